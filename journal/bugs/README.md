@@ -1,6 +1,6 @@
 # Bugs
 
-One file for each bug that was found in `e9bd3a6` or in its fixes. Those that are still open are under the README's [known issues](../../README.md#known-issues).
+One file for each bug that was found in `e9bd3a6` or in its fixes. Each ends with who found it; for the older ones that was worked out afterwards, from the reviews that name them. Those that are still open are under the README's [known issues](../../README.md#known-issues).
 
 | name | what went wrong |
 |---|---|
@@ -15,7 +15,9 @@ One file for each bug that was found in `e9bd3a6` or in its fixes. Those that ar
 | [admin-reads-follow-users-link](admin-reads-follow-users-link.md) | A user's link led an administrator to read another's closed file |
 | [admin-writes-follow-users-link](admin-writes-follow-users-link.md) | A user's link led an administrator to overwrite, remove or copy another's files |
 | [administrator-cannot-cancel-without-scheduler](administrator-cannot-cancel-without-scheduler.md) | An administrator could not cancel a user's job while no scheduler ran |
+| [anothers-append-hides-own-writes](anothers-append-hides-own-writes.md) | Somebody else's append hid from a resumed job that `data` showed its own writes |
 | [answered-put-still-queued](answered-put-still-queued.md) | A datanode said that a put which it had answered was still queued |
+| [append-tells-wrong-position](append-tells-wrong-position.md) | After an append, the descriptor's position can be wrong (open) |
 | [asyncio-task-joins-anothers-transaction](asyncio-task-joins-anothers-transaction.md) | One asyncio task's write by URL was lost when another task's transaction aborted |
 | [bare-snapshot-in-transaction](bare-snapshot-in-transaction.md) | The Rust library could make a snapshot inside a transaction |
 | [batch-ignores-misspelt-field](batch-ignores-misspelt-field.md) | A `batch` request with a misspelt `txn` committed by itself |
@@ -27,12 +29,27 @@ One file for each bug that was found in `e9bd3a6` or in its fixes. Those that ar
 | [brief-full-datanodes-fail-job](brief-full-datanodes-fail-job.md) | Datanodes that were full for five seconds failed a job |
 | [brief-full-namenodes-fail-mount-writes](brief-full-namenodes-fail-mount-writes.md) | A mount dropped its writes when the namenodes were full for a moment |
 | [burst-of-submissions-blocks-all-jobs](burst-of-submissions-blocks-all-jobs.md) | One user's burst of submissions passed the limit on his jobs, and nobody else could submit |
+| [busy-mapping-misses-truncation](busy-mapping-misses-truncation.md) | Under `run --mount`, a store was lost after `pactfs truncate` |
+| [cache-keeps-aborted-write](cache-keeps-aborted-write.md) | A cache kept the writes of an aborted transaction |
+| [cache-keeps-failed-runs-write](cache-keeps-failed-runs-write.md) | A cache can show writes that never committed (open) |
+| [cache-keeps-older-download](cache-keeps-older-download.md) | A cache kept the older of two downloads |
+| [cache-late-download-undoes-write](cache-late-download-undoes-write.md) | A late download into a cache undid a write |
+| [cache-loses-overlapping-append](cache-loses-overlapping-append.md) | Of two overlapping appends through a cache, one was lost |
+| [cache-open-files-append-empties-file](cache-open-files-append-empties-file.md) | An append by `open_files` through a cache replaced the file |
+| [cache-refetch-fails-only-writer](cache-refetch-fails-only-writer.md) | A reader's download failed the only writer of a cached file |
+| [cache-shared-by-processes-loses-appends](cache-shared-by-processes-loses-appends.md) | Processes that shared a cache lost appends |
+| [cache-splices-dropped-file](cache-splices-dropped-file.md) | A cached file that was dropped was published within the next one for its path |
+| [cached-patch-undoes-own-transactions-write](cached-patch-undoes-own-transactions-write.md) | A patch through a cache can undo a write of its own transaction (open) |
 | [capital-m-means-months](capital-m-means-months.md) | `2M` was two months in a flag, and two minutes in a job's spec |
+| [cat-in-run-splices-put](cat-in-run-splices-put.md) | Under `run`, `cat` went on in what `put` had written over its file |
+| [cat-in-run-splices-two-files](cat-in-run-splices-two-files.md) | Under `run`, `cat` went on in whatever file took its name |
 | [chain-of-duplicates-never-ends](chain-of-duplicates-never-ends.md) | On full datanodes a job could go on for ever |
 | [chain-up-to-date-while-predecessor-reruns](chain-up-to-date-while-predecessor-reruns.md) | A job was called up to date while the job before it ran again, or had failed |
 | [changed-block-size-drops-records](changed-block-size-drops-records.md) | A job lost or repeated records if the block size changed while it ran |
 | [checkpoint-fills-its-source](checkpoint-fills-its-source.md) | A namenode that was paused while it fetched a checkpoint filled the disk of its source |
 | [checkpoint-passes-for-removed-store](checkpoint-passes-for-removed-store.md) | A namenode that had just stored a checkpoint could stop, saying that its files were removed |
+| [chmod-hides-growth](chmod-hides-growth.md) | For a second after `chmod` or `O_TRUNC`, `sendfile` and mappings miss another mount's growth (open) |
+| [chmod-stops-open-descriptor](chmod-stops-open-descriptor.md) | A mode that is closed after `open` stops reads by the open descriptor (open) |
 | [chmod-takes-a-sign](chmod-takes-a-sign.md) | `chmod +111` set mode 0111 |
 | [clearing-kept-files-stops-jobs](clearing-kept-files-stops-jobs.md) | An administrator who cleared out what failed jobs had kept stopped other jobs |
 | [close-breaks-another-threads-tuple](close-breaks-another-threads-tuple.md) | A stream that was collected could make another thread's `tuple(...)` fail |
@@ -40,12 +57,14 @@ One file for each bug that was found in `e9bd3a6` or in its fixes. Those that ar
 | [closed-stream-reopened-by-name](closed-stream-reopened-by-name.md) | `put /dev/stdin` with stdin closed emptied the file |
 | [cluster-up-obeys-planted-folder](cluster-up-obeys-planted-folder.md) | `cluster up` ran a cluster that another account had planted |
 | [collected-wrapper-publishes-half-a-file](collected-wrapper-publishes-half-a-file.md) | A wrapper that was collected published half a file |
+| [commit-crashes-beside-a-generator](commit-crashes-beside-a-generator.md) | A commit could crash Python 3.13.0 while another thread dropped a generator |
 | [commit-crashes-in-a-collection](commit-crashes-in-a-collection.md) | A commit could crash Python 3.11 if another thread ended during a collection |
-| [commit-crashes-in-a-finalizer](commit-crashes-in-a-finalizer.md) | A commit can crash Python 3.11 or 3.12 if a file was left open and another thread's function ends at that moment |
+| [commit-crashes-in-a-finalizer](commit-crashes-in-a-finalizer.md) | A commit could crash Python 3.11 or 3.12 if a file was left open and another thread's function ended at that moment |
 | [commit-freezes-python](commit-freezes-python.md) | A commit could freeze a Python process for good |
 | [commit-misses-writer-on-text-or-in-generator](commit-misses-writer-on-text-or-in-generator.md) | A commit missed an open writer on a text file, and h5py's in a generator |
 | [commit-publishes-file-that-a-library-holds](commit-publishes-file-that-a-library-holds.md) | A commit published a file that h5py had not finished |
 | [commit-refuses-finished-file](commit-refuses-finished-file.md) | A commit can refuse a finished file that was left open |
+| [compaction-leaves-old-data-on-one-machine](compaction-leaves-old-data-on-one-machine.md) | Compaction moved old data onto one machine |
 | [copied-cluster-folder-drives-original](copied-cluster-folder-drives-original.md) | A copy of a local cluster's folder drove the original |
 | [copied-output-taken-for-move](copied-output-taken-for-move.md) | A task failed for a move that it had not made, or that could lose nothing |
 | [copied-samples-fill-the-scheduler](copied-samples-fill-the-scheduler.md) | Copies of one task's record filled the scheduler with samples of keys |
@@ -56,25 +75,35 @@ One file for each bug that was found in `e9bd3a6` or in its fixes. Those that ar
 | [cp-ignores-folders-copies](cp-ignores-folders-copies.md) | `cp` ignored the number of copies of the folder that it copied into |
 | [cp-of-link-destroys-its-target](cp-of-link-destroys-its-target.md) | `cp` of a link onto its own target destroyed that file |
 | [ctrl-c-leaves-fsspec-transaction-open](ctrl-c-leaves-fsspec-transaction-open.md) | Ctrl-C left `with spec.transaction` open, and later writes were lost in it |
+| [ctrl-c-leaves-nested-wrapper-open](ctrl-c-leaves-nested-wrapper-open.md) | Ctrl-C still left a transaction open within two wrappers |
 | [ctrl-c-leaves-started-transaction-open](ctrl-c-leaves-started-transaction-open.md) | Ctrl-C can leave open an fsspec transaction that no `with` of its own ends |
 | [damaged-namenode-is-admitted](damaged-namenode-is-admitted.md) | A namenode that knew its store to be damaged was admitted to a view that did not need it |
 | [damaged-sort-spill-is-published](damaged-sort-spill-is-published.md) | A byte that changed on a worker's scratch disk was published |
 | [damaged-store-without-log-is-deleted](damaged-store-without-log-is-deleted.md) | A store that had been set aside was deleted unasked, if its log was lost too |
+| [dead-datanode-keeps-machine-in-old-rack](dead-datanode-keeps-machine-in-old-rack.md) | A dead datanode's old rack was taken for its machine's |
+| [declare-lost-beside-a-blank-namenode](declare-lost-beside-a-blank-namenode.md) | `declare-lost` was offered and taken though another namenode had started on an empty folder |
 | [deep-tree-is-missed-by-job](deep-tree-is-missed-by-job.md) | A job was called up to date though the depths of a tree that it had listed had changed |
 | [deep-tree-stops-walks](deep-tree-stops-walks.md) | `mv` could nest a tree so deep that no walk reached its bottom |
+| [delayed-stat-hides-commands-append](delayed-stat-hides-commands-append.md) | Under `run --mount`, a new `open` and `read` can miss a command's append (open) |
 | [dependent-expires-before-resumed-job](dependent-expires-before-resumed-job.md) | A waiting job was discarded while the job before it could still be resumed |
+| [dependent-resumed-though-predecessor-reruns](dependent-resumed-though-predecessor-reruns.md) | A job was resumed with another, though a third that it came after had been submitted again |
 | [deposed-scheduler-shortens-workers-lease](deposed-scheduler-shortens-workers-lease.md) | A deposed scheduler could make a paused worker lose its attempts |
 | [deposed-sequencer-reads-successors-batches](deposed-sequencer-reads-successors-batches.md) | A coordinator that was deposed in the middle of a read stopped with "the queue has no gaps" |
 | [doomed-questions-stall-all-commits](doomed-questions-stall-all-commits.md) | Asking which transactions are doomed stalled everybody's commits |
 | [drain-exits-1-and-drains](drain-exits-1-and-drains.md) | `admin drain` exited 1, and then drained the datanode |
+| [drain-passes-open-transactions-last-copies](drain-passes-open-transactions-last-copies.md) | A dead datanode was called drained though it had the last copies of an open transaction's blocks |
+| [drain-passes-written-off-datanode](drain-passes-written-off-datanode.md) | `drain` called a dead datanode drained though it had the last copies |
+| [drained-datanode-takes-machines-rack](drained-datanode-takes-machines-rack.md) | A machine left its rack when the only datanode that named it was drained |
 | [duplicates-put-off-failure-on-full-datanodes](duplicates-put-off-failure-on-full-datanodes.md) | On full datanodes a task with duplicates took 45 minutes to fail, not four |
 | [duplicates-use-up-retries](duplicates-use-up-retries.md) | Three seconds of full datanodes failed a sound job |
+| [eight-links-cost-writer-its-name](eight-links-cost-writer-its-name.md) | A writer lost its writes after eight other links of its file had come and gone |
 | [emptied-datanode-passes-fsck](emptied-datanode-passes-fsck.md) | A datanode whose folder had been emptied signed receipts, and passed `fsck` |
 | [emptied-namenode-fills-up-again](emptied-namenode-fills-up-again.md) | A namenode that gave up its store to make room filled its disk again, for good |
 | [emptied-namenode-passes-wait-safe](emptied-namenode-passes-wait-safe.md) | A namenode whose folder was emptied while it ran passed `wait-safe` and `fsck` |
 | [empty-eras-slow-the-sequencer](empty-eras-slow-the-sequencer.md) | A file's empty eras multiplied the work of a commit |
 | [empty-restart-makes-new-filesystem](empty-restart-makes-new-filesystem.md) | Namenodes that all started empty made a new filesystem, if the arbiters had restarted too |
 | [example-sum-rounds-large-counts](example-sum-rounds-large-counts.md) | The k-mer example rounded counts of 2^31 and more |
+| [exclusive-create-refuses-own-file](exclusive-create-refuses-own-file.md) | `O_EXCL` made a file and then said that it existed |
 | [expired-tickets-starve-retries](expired-tickets-starve-retries.md) | Uploads whose tickets had expired together gave up on healthy datanodes |
 | [failed-get-empties-linked-file](failed-get-empties-linked-file.md) | A `get` that failed had emptied the file behind a link |
 | [failed-get-leaves-read-only-draft](failed-get-leaves-read-only-draft.md) | A `get -r` that failed left its draft behind, if the tree had a read-only folder |
@@ -83,12 +112,17 @@ One file for each bug that was found in `e9bd3a6` or in its fixes. Those that ar
 | [failed-run-keeps-batch-commits](failed-run-keeps-batch-commits.md) | A failed `run` kept what `batch` had committed under a label |
 | [failed-steps-are-not-charged](failed-steps-are-not-charged.md) | A short request could hold one of the coordinator's shared threads for seconds |
 | [failover-leaves-fates-behind](failover-leaves-fates-behind.md) | A failover could leave the records of removed files behind |
+| [failover-lets-drain-pass-open-blocks](failover-lets-drain-pass-open-blocks.md) | After a failover, `drain` and `forget` pass the last copies of an open transaction's blocks |
+| [fault-runs-samples-cannot-resume](fault-runs-samples-cannot-resume.md) | A job that listed the folder in which it kept its side effects could not be resumed |
 | [file-made-in-moving-folder-is-replaced](file-made-in-moving-folder-is-replaced.md) | A job with `replace = true` destroyed a file that was made in a folder while its task was moving that above the output |
 | [file-moved-in-two-steps-is-lost](file-moved-in-two-steps-is-lost.md) | A failed job lost a file that a task had moved by way of its working folder |
 | [file-moved-through-link-is-lost](file-moved-through-link-is-lost.md) | A failed job lost a file that a task had renamed through a link and then moved into its outputs |
 | [file-published-beneath-open-writer](file-published-beneath-open-writer.md) | A file was published without the end that its Parquet, ORC or compressing writer still owed |
+| [filled-holes-make-false-conflict](filled-holes-make-false-conflict.md) | In a very sparse file, a transaction can lose a conflict to a write far away (open) |
+| [finalizer-that-calls-exit-publishes](finalizer-that-calls-exit-publishes.md) | A finalizer that called a file's `__exit__` published half of it |
 | [folder-swap-gives-enoent](folder-swap-gives-enoent.md) | A path that existed in every commit was not found |
 | [follower-advised-to-resume](follower-advised-to-resume.md) | A job that had only waited for a failed one gave advice that is refused |
+| [footer-behind-zlib-is-missed](footer-behind-zlib-is-missed.md) | A whole Parquet or ORC file was refused if a layer wrote a short header of its own |
 | [footer-through-a-layer-is-missed](footer-through-a-layer-is-missed.md) | A whole Parquet or ORC file was refused if a layer lay between it and its writer |
 | [foreign-store-joins-beside-own-log](foreign-store-joins-beside-own-log.md) | A namenode ran on another filesystem's store, if its own log reached that position |
 | [forged-index-fills-a-worker](forged-index-fills-a-worker.md) | A forged index of a saved run filled a worker's memory |
@@ -104,7 +138,10 @@ One file for each bug that was found in `e9bd3a6` or in its fixes. Those that ar
 | [fsck-hangs-on-idle-hung-disk](fsck-hangs-on-idle-hung-disk.md) | `fsck` waited for ever for a hung disk while nobody was writing |
 | [fsck-misses-ruined-segment-tables](fsck-misses-ruined-segment-tables.md) | Ruined segment tables passed `fsck`, and cost their copies at the next restart |
 | [fsck-skips-open-transactions-copies](fsck-skips-open-transactions-copies.md) | Rot in the copies of an open transaction passed `fsck`, and was signed for |
+| [fsck-times-out-on-large-namespace](fsck-times-out-on-large-namespace.md) | `fsck` timed out on a sound cluster with many files |
+| [fsck-times-out-on-many-folders](fsck-times-out-on-many-folders.md) | `fsck` can time out on a sound cluster that is nearly all folders |
 | [fsspec-cache-acts-on-wrong-cluster](fsspec-cache-acts-on-wrong-cluster.md) | fsspec's cached instance went on using the first cluster |
+| [fsspec-cache-heeds-few-signs](fsspec-cache-heeds-few-signs.md) | fsspec's caches still uploaded half a file, or none, in silence |
 | [fsspec-cache-uploads-dropped-file](fsspec-cache-uploads-dropped-file.md) | fsspec's caches uploaded a text file that had been dropped half way |
 | [fsspec-cache-uploads-half-a-file](fsspec-cache-uploads-half-a-file.md) | fsspec's caches uploaded half a file after a failure |
 | [fsspec-closed-compressor-saves-nothing](fsspec-closed-compressor-saves-nothing.md) | Closing a compressed file from `fsspec.open(...).open()` saved nothing |
@@ -128,10 +165,14 @@ One file for each bug that was found in `e9bd3a6` or in its fixes. Those that ar
 | [generator-closed-in-except-loses-file](generator-closed-in-except-loses-file.md) | A generator that was closed in an `except` block still discarded its file in silence |
 | [generator-discards-file-in-silence](generator-discards-file-in-silence.md) | A generator that was closed discarded its file, and nobody was told |
 | [get-appends-to-open-file](get-appends-to-open-file.md) | `get` to an open descriptor added the file to what that held before |
+| [get-names-a-copy-that-is-not-on-disk](get-names-a-copy-that-is-not-on-disk.md) | `get` gave its copy its name before that was on the disk |
 | [get-to-descriptor-is-written-over](get-to-descriptor-is-written-over.md) | What `get` wrote to `/dev/stdout` was written over by the next command |
 | [glob-bars-resume-with-added-sample](glob-bars-resume-with-added-sample.md) | A missing sample cannot be added before `resume` if finished tasks globbed its folder (open) |
 | [glob-picks-wrong-files](glob-picks-wrong-files.md) | `[^U]*` picked exactly the files that it should have left out |
+| [glob-with-final-slash-takes-files](glob-with-final-slash-takes-files.md) | A glob with a final slash also matched files |
 | [half-full-namenode-never-rejoins](half-full-namenode-never-rejoins.md) | A namenode whose store took over half of its disk never rejoined |
+| [handed-on-stack-ends-transaction](handed-on-stack-ends-transaction.md) | A transaction was aborted in silence when a guard let go of its `ExitStack` |
+| [hangup-loses-mounts-writes](hangup-loses-mounts-writes.md) | Closing a mount's terminal lost its uncommitted writes |
 | [hard-link-reopens-file-in-snapshot](hard-link-reopens-file-in-snapshot.md) | Removing a second link reopened a closed file in a snapshot |
 | [held-back-removal-does-not-wait](held-back-removal-does-not-wait.md) | A mount did not wait for room when its removal or truncation was held back |
 | [hung-coordinator-disk-stops-cluster](hung-coordinator-disk-stops-cluster.md) | A coordinator whose disk hung on a read stopped every client, and nobody took over |
@@ -148,13 +189,18 @@ One file for each bug that was found in `e9bd3a6` or in its fixes. Those that ar
 | [job-counts-own-output-through-link](job-counts-own-output-through-link.md) | A job took in its own earlier output if a link lay on either path |
 | [job-escapes-pactfs-run](job-escapes-pactfs-run.md) | A job started under `run` stayed outside its transaction |
 | [job-list-shows-others-outputs](job-list-shows-others-outputs.md) | `job list` showed where other users' jobs write |
+| [job-of-a-million-lines-is-refused](job-of-a-million-lines-is-refused.md) | A job of exactly 1,000,000 lines was refused |
 | [job-output-ignores-set-copies](job-output-ignores-set-copies.md) | A job's output ignored its folder's number of copies |
+| [job-that-changes-its-data-cannot-resume](job-that-changes-its-data-cannot-resume.md) | A job that changes what its tasks read through `data` cannot be finished by `job resume` (open) |
 | [joined-build-mismatch](joined-build-mismatch.md) | A process of another build could join a transaction, and fail after it had changed something |
+| [joined-chain-answers-with-old-reference](joined-chain-answers-with-old-reference.md) | Joining a running chain of jobs answered with an old reference |
+| [keep-going-output-is-not-its-real-path](keep-going-output-is-not-its-real-path.md) | With `keep_going`, `$PACTFS_OUT` is not its own real path (open) |
 | [killed-command-makes-job-stale](killed-command-makes-job-stale.md) | A job could never be up to date or resumed, if a task ended while a killed command's change was under way |
 | [killed-daemon-leaves-cut-output](killed-daemon-leaves-cut-output.md) | A job published a file that a killed daemon had only half written |
 | [killed-workers-transactions-last-longer](killed-workers-transactions-last-longer.md) | The transactions of a killed worker stayed open for 40 s |
 | [large-block-never-repaired-from-slow-source](large-block-never-repaired-from-slow-source.md) | A block that took over 10 s to fetch was never repaired |
 | [large-block-never-stored-on-slow-link](large-block-never-stored-on-slow-link.md) | A block that took over 10 s to send was never stored |
+| [large-job-fails-after-its-last-map](large-job-fails-after-its-last-map.md) | A very large job failed for good after its last map |
 | [large-read-never-ends-on-slow-link](large-read-never-ends-on-slow-link.md) | One large read over a slow link never ended |
 | [large-records-swell-scheduler](large-records-swell-scheduler.md) | Reading a job's large records took nearly all the memory that its test allows |
 | [last-link-of-many-is-not-seen](last-link-of-many-is-not-seen.md) | A file's last link was taken for one of several, if thousands had gone with a tree |
@@ -170,26 +216,37 @@ One file for each bug that was found in `e9bd3a6` or in its fixes. Those that ar
 | [lent-files-commit-or-close](lent-files-commit-or-close.md) | In the Rust library, a handle that was lent out could commit or end a transaction |
 | [lingering-sockets-pile-up-threads](lingering-sockets-pile-up-threads.md) | A task could leave its worker any number of sleeping threads |
 | [link-count-counts-removed-tree](link-count-counts-removed-tree.md) | A file's count of links included its names in a tree that had been removed |
+| [link-gives-enoent-beside-unlink](link-gives-enoent-beside-unlink.md) | `link` can fail with `ENOENT` while another link of the file is being removed (open) |
+| [link-into-replaced-output-loses-file](link-into-replaced-output-loses-file.md) | Replacing an output destroyed a file that the new one linked to |
+| [link-through-link-loses-replaced-file](link-through-link-loses-replaced-file.md) | Replacing an output destroyed a file that the new one reached through two links |
+| [link-to-output-makes-job-stale](link-to-output-makes-job-stale.md) | A job was stale at once for its own link to its output |
 | [link-to-unpublished-output-dangles](link-to-unpublished-output-dangles.md) | A job published links that led nowhere |
 | [link-with-dots-makes-job-stale](link-with-dots-makes-job-stale.md) | A job that read through a link with `..` in its target was never up to date |
+| [linked-writer-loses-moved-folder](linked-writer-loses-moved-folder.md) | A writer did not follow its folder if the file had had another link |
 | [links-above-the-output-are-lost](links-above-the-output-are-lost.md) | A link or an empty folder that a task left in the folder above `$PACTFS_OUT` was thrown away |
 | [listing-shows-half-a-transaction](listing-shows-half-a-transaction.md) | A long listing showed a renamed file under neither name, or both |
+| [lone-corrupt-copy-is-read-without-end](lone-corrupt-copy-is-read-without-end.md) | A block's last copy, if corrupt, was read again without end |
 | [long-lines-fill-worker](long-lines-fill-worker.md) | A merge held a whole long line of every run at once |
 | [long-logs-wait-for-each-other](long-logs-wait-for-each-other.md) | Two tasks with very many requests each waited for the other's memory |
 | [long-read-fails-on-slow-link](long-read-fails-on-slow-link.md) | A long read over a slow link failed while bytes were arriving |
 | [long-snapshot-name-cuts-off-worker](long-snapshot-name-cuts-off-worker.md) | A task could break its worker's connection with a huge name of a snapshot |
+| [look-at-live-stream-breaks-tuples](look-at-live-stream-breaks-tuples.md) | A `close` during a collection could still make any thread's `tuple(...)` fail |
 | [lookup-answered-from-earlier-call](lookup-answered-from-earlier-call.md) | A name in a moved folder was looked up as an earlier call had seen it |
+| [lost-block-raises-no-alert](lost-block-raises-no-alert.md) | A block whose copies were all corrupt showed in no status or metric |
+| [lost-name-slows-growth](lost-name-slows-growth.md) | An open file whose name another mount had removed was followed only once a second |
 | [lost-or-crowded-lease-stops-jobs-for-good](lost-or-crowded-lease-stops-jobs-for-good.md) | An administrator's slip could stop all jobs for good |
 | [lost-page-write-reads-as-zeros](lost-page-write-reads-as-zeros.md) | A page whose write the disk had lost passed its checksum, and files read as zeros |
 | [lost-writes-fail-readers](lost-writes-fail-readers.md) | After an outage had cost a writer its writes, the file's readers on that mount failed at once (open) |
 | [ls-denies-dangling-link](ls-denies-dangling-link.md) | `ls` said that a link which leads nowhere does not exist |
 | [ls-hides-set-id-bits](ls-hides-set-id-bits.md) | `ls -l` and `stat` showed mode 2750 as `drwxr-x---` |
 | [ls-shows-early-time-as-1970](ls-shows-early-time-as-1970.md) | `ls -l` and `stat` showed any time before 1970 as its first second |
+| [machine-that-names-two-racks](machine-that-names-two-racks.md) | A machine whose datanodes name two racks can be counted in the wrong one (open) |
 | [made-folder-hides-missed-name](made-folder-hides-missed-name.md) | A job stayed up to date when a name appeared that a task on a mount had missed, if the job had made its folder |
 | [many-cats-in-one-pipeline-hang](many-cats-in-one-pipeline-hang.md) | Many `cat`s in one pipeline hung a transaction for ever |
 | [many-reads-bar-resume](many-reads-bar-resume.md) | A job could be neither resumed nor joined if one task had looked at 2,000 paths |
 | [mapped-page-races-with-pwrite](mapped-page-races-with-pwrite.md) | A busy mapping undid `pwrite`s to its page |
 | [mapper-takes-key-for-pattern](mapper-takes-key-for-pattern.md) | fsspec's mapper took a missing key for a pattern |
+| [mapping-does-not-follow-moved-folder](mapping-does-not-follow-moved-folder.md) | A mapping got no lease just after its folder had moved |
 | [mapping-stays-stale](mapping-stays-stale.md) | Mappings and `sendfile` went on giving old bytes |
 | [mapping-undoes-confirmed-write](mapping-undoes-confirmed-write.md) | A store through a mapping undid confirmed bytes elsewhere in its page |
 | [marks-break-threads-and-processes](marks-break-threads-and-processes.md) | Marking a block's threads and processes broke some, and missed one kind |
@@ -202,6 +259,7 @@ One file for each bug that was found in `e9bd3a6` or in its fixes. Those that ar
 | [move-to-working-folder-loses-file](move-to-working-folder-loses-file.md) | A failed job lost a file that `mv` had taken from the mount into its `outputs` |
 | [moved-folder-brings-files-under-replaced-output](moved-folder-brings-files-under-replaced-output.md) | A job with `replace = true` destroyed what its task had moved into place with a folder further up |
 | [moved-folder-hides-anothers-replacement](moved-folder-hides-anothers-replacement.md) | A job that had read a file and its replacement was called up to date, if its tasks moved the folder before and after |
+| [moved-link-is-forgotten](moved-link-is-forgotten.md) | A writer lost a link that it had made, if that link's folder had moved |
 | [moved-working-folder-is-stale](moved-working-folder-is-stale.md) | A path that started in a folder which another mount had moved gave `ESTALE` |
 | [nameless-file-grows-mount-memory](nameless-file-grows-mount-memory.md) | A mount's memory grew with every read of a file that had lost its name |
 | [namenodes-told-of-no-datanodes-ask-none](namenodes-told-of-no-datanodes-ask-none.md) | Blank namenodes made a new filesystem at once, if the cluster had been set up with no datanodes |
@@ -209,20 +267,30 @@ One file for each bug that was found in `e9bd3a6` or in its fixes. Those that ar
 | [namesake-takes-over-an-account](namesake-takes-over-an-account.md) | A user was handed her namesake's account although she had her own |
 | [namesakes-share-an-account](namesakes-share-an-account.md) | Namesakes in two clusters got one task account |
 | [nearly-full-datanode-stops-all-writes](nearly-full-datanode-stops-all-writes.md) | One nearly full datanode stopped all large writes |
+| [new-file-cannot-be-read](new-file-cannot-be-read.md) | A new file could not be read if another mount removed it at once |
+| [new-job-after-joined-submit-uses-old-reference](new-job-after-joined-submit-uses-old-reference.md) | A new job after a joined `submit` used an old reference |
+| [new-parent-of-output-hides-new-files](new-parent-of-output-hides-new-files.md) | A job was up to date though a fresh run would read new files in a folder that it had made |
 | [new-scratch-disk-hands-on-accounts](new-scratch-disk-hands-on-accounts.md) | A new scratch disk handed one user's account to the next |
 | [node-add-gives-one-name-twice](node-add-gives-one-name-twice.md) | Several `node add` at once gave out one name |
 | [o-sync-write-lost](o-sync-write-lost.md) | `O_SYNC` committed nothing |
 | [old-datanode-folder-is-touched](old-datanode-folder-is-touched.md) | An old data folder was accepted, or was changed before it was refused |
 | [old-import-hides-lost-store](old-import-hides-lost-store.md) | A namenode that had once given up its store threw its log away when it lost the next |
 | [older-backups-overtake-newer-namenode](older-backups-overtake-newer-namenode.md) | A namenode's newer commits were replaced, if the others were restored from backups and had run far past it |
+| [older-rows-delete-newer-blocks](older-rows-delete-newer-blocks.md) | Namenodes that serve older rows have the newer blocks deleted |
+| [one-bad-read-stops-repair-for-good](one-bad-read-stops-repair-for-good.md) | One failed read of a block's last copy stopped its repair for good |
 | [one-commit-stalls-all-commits](one-commit-stalls-all-commits.md) | One commit could keep the sequencer for half a minute |
+| [one-failed-read-ends-removed-file](one-failed-read-ends-removed-file.md) | One read that timed out ended a mount's replaced or removed open file for good |
 | [one-foreign-disk-replaces-filesystem](one-foreign-disk-replaces-filesystem.md) | One namenode on a folder of an earlier filesystem replaced the real one on all three |
 | [one-late-timer-ends-a-short-reads-hedging](one-late-timer-ends-a-short-reads-hedging.md) | A short read stopped watching a paused datanode after one late timer |
+| [one-link-stops-every-backup](one-link-stops-every-backup.md) | One symbolic link could make every `get -r` of its tree fail |
+| [one-machine-in-two-racks](one-machine-in-two-racks.md) | Two datanodes of one machine passed for far apart if they named different racks |
+| [one-open-makes-two-files](one-open-makes-two-files.md) | One `open` with `O_EXCL` made two files |
 | [one-slow-link-holds-up-clients](one-slow-link-holds-up-clients.md) | One datanode behind a slow link held up every reader and writer |
 | [one-user-fills-a-nodes-memory](one-user-fills-a-nodes-memory.md) | One user could make any node as large as he liked |
 | [open-file-loses-its-name](open-file-loses-its-name.md) | An open file went stale though nobody had touched its name |
 | [open-file-stays-stale](open-file-stays-stale.md) | An open file could keep its old bytes for good |
 | [open-folders-empty-anothers-listing](open-folders-empty-anothers-listing.md) | One task's open folders made another's glob of `data` come out empty |
+| [opening-for-writing-bars-resume](opening-for-writing-bars-resume.md) | A job could not be resumed if a task had only opened for writing a file that another read through `data` |
 | [outcome-stays-open-through-failovers](outcome-stays-open-through-failovers.md) | A dead client's transaction stayed open for as long as failovers went on |
 | [outputs-glob-skips-non-utf8-folder](outputs-glob-skips-non-utf8-folder.md) | A glob in `outputs` passed over a folder whose name was not UTF-8 |
 | [own-link-makes-job-stale](own-link-makes-job-stale.md) | A job was called stale for a link that it had made, copied or moved something through |
@@ -240,6 +308,7 @@ One file for each bug that was found in `e9bd3a6` or in its fixes. Those that ar
 | [probe-ends-slow-transfer](probe-ends-slow-transfer.md) | A probe that timed out could end the slow transfer that it waited behind |
 | [put-fails-on-a-very-slow-link](put-fails-on-a-very-slow-link.md) | A large block could not be stored over a link of less than about 140 KB/s |
 | [put-fails-on-slow-link](put-fails-on-slow-link.md) | `put` always failed on a link of 50 Mbit/s or less |
+| [put-replaces-under-reader](put-replaces-under-reader.md) | `pactfs put` over a file gives its readers on a mount a mixture |
 | [put-takes-unreadable-stdin-for-empty](put-takes-unreadable-stdin-for-empty.md) | `put -` took a stdin that cannot be read for an empty one |
 | [put-tree-fails-under-run](put-tree-fails-under-run.md) | `put -r` of 45,000 files always failed under `run` |
 | [put-tree-follows-swapped-link](put-tree-follows-swapped-link.md) | `put -r` followed a link that was swapped into the tree, and published a private file |
@@ -249,33 +318,42 @@ One file for each bug that was found in `e9bd3a6` or in its fixes. Those that ar
 | [python-append-repeats-byte-order-mark](python-append-repeats-byte-order-mark.md) | Appending text put a byte order mark in the middle of a file, or none at its start |
 | [python-close-returns-unsaved](python-close-returns-unsaved.md) | A `close` that had failed succeeded when it was tried again |
 | [python-connect-acts-on-wrong-cluster](python-connect-acts-on-wrong-cluster.md) | Under `pactfs run`, Python ignored the cluster file that it was given |
+| [python-file-splices-put](python-file-splices-put.md) | In a transaction, a Python file goes on in what `put` has written over it (open) |
 | [python-lost-file-hidden-from-run](python-lost-file-hidden-from-run.md) | `pactfs run` and tasks committed without a file that a Python process had lost |
 | [python-missing-snapshot-looks-empty](python-missing-snapshot-looks-empty.md) | A snapshot that did not exist looked like an empty filesystem |
+| [python-reader-never-recovers](python-reader-never-recovers.md) | After one read had timed out, a Python reader raised the same error for ever |
 | [python-rename-splits-open-file](python-rename-splits-open-file.md) | A file that was renamed while open was split in two |
 | [python-run-commits-without-a-file](python-run-commits-without-a-file.md) | Under `pactfs run`, a script lost a file and the rest committed |
+| [queued-job-ignores-folders-group-and-copies](queued-job-ignores-folders-group-and-copies.md) | A job that waited ignored its folder's group and number of copies |
 | [queued-leases-outlast-the-right-to-write](queued-leases-outlast-the-right-to-write.md) | A user who had lost the right to write a file was still given its lease |
 | [queued-work-outlives-failed-transaction](queued-work-outlives-failed-transaction.md) | Work on a queue can commit after its transaction has failed |
 | [rack-returns-and-its-copies-are-deleted](rack-returns-and-its-copies-are-deleted.md) | A machine came back after 42 s, and its copies were deleted |
 | [read-into-a-mapping-is-lost](read-into-a-mapping-is-lost.md) | A `read` straight into a writable mapping can be lost |
+| [read-into-write-only-mapping-fails](read-into-write-only-mapping-fails.md) | A `read` into a mapping that may only be written failed with `EFAULT` |
 | [read-of-changing-file-never-ends](read-of-changing-file-never-ends.md) | A read of a file that kept changing could go on for ever |
 | [read-through-own-link-is-forgotten](read-through-own-link-is-forgotten.md) | A job was called up to date though a file had changed that it read through a link of its own |
 | [reader-discards-unclosed-writes](reader-discards-unclosed-writes.md) | After writes were lost, everybody was shown the old file with no error |
 | [reader-gets-estale](reader-gets-estale.md) | A reader got `ESTALE` |
 | [reader-grows-mount-memory](reader-grows-mount-memory.md) | A mount's memory grew with every read of an open file |
+| [reader-holds-up-forget-after-failover](reader-holds-up-forget-after-failover.md) | After a failover, a reader on a mount holds up `forget` (open) |
 | [reader-makes-writer-fail](reader-makes-writer-fail.md) | A reader made another process's write fail |
 | [readers-collapse-on-shared-link](readers-collapse-on-shared-link.md) | Readers that shared a link all failed |
 | [reads-of-many-jobs-fill-the-scheduler](reads-of-many-jobs-fill-the-scheduler.md) | The reads of one user's jobs added up in the scheduler as they ended |
+| [readv-writes-outside-its-buffers](readv-writes-outside-its-buffers.md) | The mount wrote outside the buffers of a `readv` that overwrote its own vector |
 | [rebalance-leaves-blocks-in-one-rack](rebalance-leaves-blocks-in-one-rack.md) | A rebalance left both copies of a block on one machine |
 | [rebalance-never-ends](rebalance-never-ends.md) | A rebalance that could move nothing never ended |
 | [records-of-reads-outlive-all-files](records-of-reads-outlive-all-files.md) | Each ended job that had used its transaction kept a block for 30 days |
 | [refusals-outgrow-a-frame](refusals-outgrow-a-frame.md) | Refusals of changes could outgrow a frame |
 | [refused-abort-leaves-work-to-commit](refused-abort-leaves-work-to-commit.md) | Work whose `abort` was refused was committed with the label's next transaction |
+| [refused-forget-writes-datanode-off](refused-forget-writes-datanode-off.md) | A refused `forget` had written the datanode off all the same |
 | [refused-mkdirs-fill-coordinator](refused-mkdirs-fill-coordinator.md) | A refused `mkdir -p` stayed in the coordinator's memory, uncounted |
 | [refused-move-bars-own-removals](refused-move-bars-own-removals.md) | After a refused move of a folder, a task could not remove its own file there |
 | [refused-move-becomes-removal](refused-move-becomes-removal.md) | A failed job lost a file that Python had moved into its output |
 | [refused-resume-forgets-progress](refused-resume-forgets-progress.md) | After a refusal to resume it, a job with reduces showed no finished task |
 | [refused-truncates-stall-all-commits](refused-truncates-stall-all-commits.md) | One user's refused truncates stopped everybody's commits |
 | [relative-link-published-for-bytes](relative-link-published-for-bytes.md) | A relative link was published in place of bytes that were then thrown away |
+| [relative-link-through-link-loses-replaced-file](relative-link-through-link-loses-replaced-file.md) | Replacing an output destroyed a file that the new one reached through two relative links |
+| [relinked-writer-loses-its-name](relinked-writer-loses-its-name.md) | A file that was put in place by `link` lost that name to eight others |
 | [remade-link-above-output-is-refused](remade-link-above-output-is-refused.md) | A task that made a link above its job's output again, unchanged, was refused |
 | [remount-runbook-loses-new-writes](remount-runbook-loses-new-writes.md) | The runbook for an unmounted disk threw away what had been written since |
 | [removals-fill-namenodes-for-good](removals-fill-namenodes-for-good.md) | Removing files that a snapshot saw filled the namenodes so far that the snapshot could not be deleted |
@@ -284,7 +362,10 @@ One file for each bug that was found in `e9bd3a6` or in its fixes. Those that ar
 | [removed-file-shows-a-hole](removed-file-shows-a-hole.md) | The reader of a removed file saw zeros where another had written |
 | [removed-folder-hides-anothers-change](removed-folder-hides-anothers-change.md) | A job that had seen two states of a folder was called up to date, if it then removed that folder |
 | [removed-link-closes-file-in-snapshot](removed-link-closes-file-in-snapshot.md) | Removing a second link closed an open file in a snapshot |
+| [removed-link-shares-another-jobs-part](removed-link-shares-another-jobs-part.md) | A task could keep a second name for another job's part |
 | [removed-system-folder-mixes-up-jobs](removed-system-folder-mixes-up-jobs.md) | After an administrator removed `/.pactfs`, a job published another's output |
+| [removed-working-folder-conflicts-with-root](removed-working-folder-conflicts-with-root.md) | A `stat` of a removed working folder conflicted with any new name in `/` |
+| [removing-another-link-fails-writer](removing-another-link-fails-writer.md) | A writer lost its writes when another client removed a different link of its file |
 | [rename-just-after-commit-fails-reader](rename-just-after-commit-fails-reader.md) | A reader got `ESTALE` if its file was renamed just after its own mount's commit |
 | [renamed-then-moved-file-is-lost](renamed-then-moved-file-is-lost.md) | A failed job lost a file that a task had renamed, and then moved into its `outputs` |
 | [renewals-fill-namenode-disks](renewals-fill-namenode-disks.md) | One user's renewals could fill the namenodes' disks, so that not even a removal committed |
@@ -292,19 +373,30 @@ One file for each bug that was found in `e9bd3a6` or in its fixes. Those that ar
 | [repair-collapses-on-slow-link](repair-collapses-on-slow-link.md) | Repair over a slow link made hardly a copy |
 | [repair-fails-on-a-very-slow-link](repair-fails-on-a-very-slow-link.md) | A block of several parts was never repaired over a link of less than about 90 KB/s |
 | [repair-waits-a-heartbeat-between-fetches](repair-waits-a-heartbeat-between-fetches.md) | Repair was too slow for the simulator's limit, from seed 7307277 |
+| [repeated-after-ignores-folders-copies](repeated-after-ignores-folders-copies.md) | A job that named another twice in `after` ignored its folder's copies |
 | [repeated-cancellation-ends-next-job](repeated-cancellation-ends-next-job.md) | One `job cancel` could end two jobs |
 | [repeated-commits-stall-all-commits](repeated-commits-stall-all-commits.md) | Repeats of one user's commits that lacked receipts held up everybody's |
 | [replacing-destroys-what-tasks-put-there](replacing-destroys-what-tasks-put-there.md) | A job with `replace = true` destroyed what its tasks had put at its output's path |
+| [replica-test-finds-folder-locked](replica-test-finds-folder-locked.md) | A test of the replicas once found a restarted node's folder locked |
+| [restart-forgets-known-rot](restart-forgets-known-rot.md) | After a restart, `wait-safe` passed a copy that `fsck` had found corrupt |
+| [restart-lets-unread-copies-displace-good-ones](restart-lets-unread-copies-displace-good-ones.md) | A datanode that restarts while it reads what it brought back has good copies deleted for unread ones |
 | [restarted-namenode-fetches-needless-checkpoint](restarted-namenode-fetches-needless-checkpoint.md) | A namenode that was away only briefly could need a whole checkpoint |
 | [restored-live-backup-gives-wrong-answers](restored-live-backup-gives-wrong-answers.md) | A namenode that was restored from a backup of its running self gave wrong answers |
 | [restored-namenodes-swap-in-anothers-bytes](restored-namenodes-swap-in-anothers-bytes.md) | After the namenodes were restored, a file turned into another user's bytes |
 | [restored-namenodes-take-empty-filesystem](restored-namenodes-take-empty-filesystem.md) | Namenodes that were given their real folders back overwrote them with an empty filesystem |
 | [results-above-the-output-are-lost](results-above-the-output-are-lost.md) | What a task wrote in the folder above `$PACTFS_OUT` was thrown away |
+| [resume-changes-pactfs-out](resume-changes-pactfs-out.md) | `$PACTFS_OUT` was another path after `job resume` |
 | [resume-misses-file-taken-from-removed-folder](resume-misses-file-taken-from-removed-folder.md) | A job could be resumed though a file that it read was moved away, if it then removed that file's folder |
 | [resume-mixes-old-and-new](resume-mixes-old-and-new.md) | A resumed job published samples of which some had seen the old reference and some the new |
+| [resumed-data-shows-own-folder-times](resumed-data-shows-own-folder-times.md) | After `job resume`, `data` shows the times and counts of links that the job's writes have left (open) |
+| [resumed-data-shows-own-touch](resumed-data-shows-own-touch.md) | After `job resume`, `data` showed the job's own `touch` and `chmod` |
+| [resumed-data-shows-own-writes](resumed-data-shows-own-writes.md) | After `job resume`, `data` showed what the job's finished tasks had written |
 | [resumed-jobs-use-up-reserve](resumed-jobs-use-up-reserve.md) | A user could use up the namenodes' reserve by resuming a job that kept failing |
+| [resumed-listing-shows-own-names](resumed-listing-shows-own-names.md) | After `job resume`, a listing through `data` shows names that the job has added (open) |
 | [retired-job-taken-for-running](retired-job-taken-for-running.md) | A job that was retired while its name was being looked up was joined as if it still ran |
 | [retries-cut-stdin-short](retries-cut-stdin-short.md) | `run --retries` gave a command only the start of its stdin |
+| [returning-copies-displace-good-ones](returning-copies-displace-good-ones.md) | The unread copies of a returning datanode took the place of good ones |
+| [returning-copies-still-displace-good-ones](returning-copies-still-displace-good-ones.md) | Unread copies still took the place of good ones, if they spread a block or another holder was away |
 | [returning-namenode-waits-on-hung-disk](returning-namenode-waits-on-hung-disk.md) | A returning namenode asked only the follower whose disk hung |
 | [revived-name-is-not-seen-as-link](revived-name-is-not-seen-as-link.md) | A file of very many names was taken for dead, though a kept tree had just brought one back |
 | [rewritten-file-changed-before-job-ends](rewritten-file-changed-before-job-ends.md) | A job was called up to date though somebody had overwritten a file that it had read and rewritten |
@@ -318,9 +410,13 @@ One file for each bug that was found in `e9bd3a6` or in its fixes. Those that ar
 | [run-mount-hides-stores-from-commands](run-mount-hides-stores-from-commands.md) | Commands under `run --mount` did not see what was stored through a mapping |
 | [run-mount-hides-writes-from-commands](run-mount-hides-writes-from-commands.md) | Commands under `run --mount` did not see writes to a file that was still open |
 | [run-mount-lookup-spins-forever](run-mount-lookup-spins-forever.md) | A lookup under `run --mount` never returned |
+| [run-mount-mapping-undoes-command](run-mount-mapping-undoes-command.md) | Under `run --mount`, a busy mapping undid commands' writes to its page |
+| [run-mount-mapping-undoes-pwrite](run-mount-mapping-undoes-pwrite.md) | Under `run --mount`, a mapping undid a `pwrite` to its page (open) |
+| [run-mount-merge-undoes-command](run-mount-merge-undoes-command.md) | Under `run --mount`, a mapping can undo a command's write between two of its stores (open) |
 | [run-mount-reads-other-file](run-mount-reads-other-file.md) | An open file under `run --mount` gave another file's bytes |
 | [run-mount-removes-wrong-link](run-mount-removes-wrong-link.md) | `run --mount` removed another link of a file that was removed while open |
 | [run-mount-shows-newer-mtime](run-mount-shows-newer-mtime.md) | `run --mount` showed old bytes with the newest time |
+| [rwf-append-overwrites-anothers-append](rwf-append-overwrites-anothers-append.md) | `RWF_APPEND` overwrote another client's append (open) |
 | [saving-runs-never-catches-up](saving-runs-never-catches-up.md) | A worker that needed over 10 s to save its runs sent them again every 10 s |
 | [scattered-file-cannot-be-copied](scattered-file-cannot-be-copied.md) | A file of very many scattered pieces could not be copied |
 | [scattered-file-cannot-be-truncated](scattered-file-cannot-be-truncated.md) | A file of very many scattered pieces could not be emptied in one step |
@@ -328,10 +424,14 @@ One file for each bug that was found in `e9bd3a6` or in its fixes. Those that ar
 | [scheduler-multiplies-huge-requests](scheduler-multiplies-huge-requests.md) | The scheduler made ten times a request's size of it |
 | [scrub-misses-or-forgets-damage](scrub-misses-or-forgets-damage.md) | `fsck` passed a store that the next start would set aside, and a scrub could forget what another had found |
 | [scrubber-never-returns-to-old-blocks](scrubber-never-returns-to-old-blocks.md) | The scrubber never came back to old blocks while new ones were written |
+| [second-cut-file-is-not-recovered](second-cut-file-is-not-recovered.md) | The way back to a cut commit worked only once |
 | [second-failover-kills-long-transaction](second-failover-kills-long-transaction.md) | A second failover during a long replay lost the transaction |
 | [second-fsck-finds-the-same-copy](second-fsck-finds-the-same-copy.md) | `fsck` said to run it again, and then failed on the same copy |
+| [second-mount-of-transaction-loses-write](second-mount-of-transaction-loses-write.md) | Two mounts of one transaction missed each other's writes (open) |
+| [second-restart-fails-renewing-put](second-restart-fails-renewing-put.md) | Two quick restarts of datanodes failed a large put at its commit |
 | [sendfile-can-copy-padding](sendfile-can-copy-padding.md) | `sendfile` can copy the padding of a file's last page (open) |
 | [sendfile-from-data-hangs-worker](sendfile-from-data-hangs-worker.md) | Tasks that sent files of `data` to stdout with `sendfile` hung their worker past `kill -9` |
+| [sendfile-misses-growth](sendfile-misses-growth.md) | `sendfile` and mappings never saw a file grow that had had no pages |
 | [sendfile-zeros-after-truncate](sendfile-zeros-after-truncate.md) | `sendfile` gave zeros after a file was cut and grew again |
 | [setup-overwrites-keys](setup-overwrites-keys.md) | Setting up replaced keys that cannot be made again |
 | [shipped-folders-spin-worker-after-cancel](shipped-folders-spin-worker-after-cancel.md) | A job that shipped many deep folders kept its worker busy long after it was cancelled |
@@ -341,7 +441,10 @@ One file for each bug that was found in `e9bd3a6` or in its fixes. Those that ar
 | [silent-namenode-delays-writes-after-full-disks](silent-namenode-delays-writes-after-full-disks.md) | After the namenodes had been full, one that was paused stalled writes for 2 s more |
 | [silent-sockets-delay-commands](silent-sockets-delay-commands.md) | A stranger's silent sockets delayed everybody's commands |
 | [silent-workers-transactions-last-longer](silent-workers-transactions-last-longer.md) | The transactions of a silent worker stay open for 40 s, where 20 are promised |
+| [size-watch-slows-a-commit](size-watch-slows-a-commit.md) | A mount kept asking for the size of a file whose commit was waiting for answers |
 | [slash-in-links-target-is-dropped](slash-in-links-target-is-dropped.md) | A link whose target ended in a slash led to a file |
+| [slow-answer-shows-a-hole](slow-answer-shows-a-hole.md) | The reader of a removed file saw zeros, if the coordinator had been slow |
+| [slow-appends-outlast-a-tests-wait](slow-appends-outlast-a-tests-wait.md) | Two tests waited for more compaction than slow appends bring about |
 | [slow-namenode-is-admitted-while-idle](slow-namenode-is-admitted-while-idle.md) | A namenode whose disk was still slow was admitted again, and stalled writes for over a second |
 | [slow-pipe-into-put-fills-worker](slow-pipe-into-put-fills-worker.md) | A task that piped single bytes into `pactfs put` made its worker hold gigabytes |
 | [slow-put-blames-the-coordinator](slow-put-blames-the-coordinator.md) | A put that could not reach a datanode blamed the coordinator |
@@ -359,9 +462,11 @@ One file for each bug that was found in `e9bd3a6` or in its fixes. Those that ar
 | [splice-to-stdout-freezes-worker](splice-to-stdout-freezes-worker.md) | A task that spliced from a quiet socket to its stdout stopped its worker for everybody |
 | [stale-declare-lost-loses-commits](stale-declare-lost-loses-commits.md) | A declaration that had ended still let a namenode go on from its old log |
 | [starved-client-gives-up](starved-client-gives-up.md) | A client with no processor time gave up on a healthy coordinator |
+| [status-says-writable-while-writes-fail](status-says-writable-while-writes-fail.md) | `status` showed nothing amiss while every `put` was refused |
 | [stolen-key-cannot-be-shut-out](stolen-key-cannot-be-shut-out.md) | A leaver's or a stolen key could not be shut out |
 | [stopped-mount-waits-for-each-file](stopped-mount-waits-for-each-file.md) | A mount that was stopped in an outage took a timeout for each file with writes |
 | [store-of-an-outdated-byte-is-lost](store-of-an-outdated-byte-is-lost.md) | A store of the value that a stale page already holds was lost |
+| [stores-undo-later-utime](stores-undo-later-utime.md) | A store through a mapping can replace a time that was set after it |
 | [strangers-cancel-called-unknown](strangers-cancel-called-unknown.md) | Cancelling another's job could exit 3, though it was refused |
 | [submitted-jobs-use-up-reserve](submitted-jobs-use-up-reserve.md) | Jobs that had already been submitted could use up the namenodes' reserve |
 | [submitter-undoes-administrators-cancel](submitter-undoes-administrators-cancel.md) | A submitter could undo an administrator's cancellation while no scheduler ran |
@@ -379,6 +484,7 @@ One file for each bug that was found in `e9bd3a6` or in its fixes. Those that ar
 | [three-rotten-copies-lose-a-good-chunk](three-rotten-copies-lose-a-good-chunk.md) | With all three copies of a block damaged, repair deleted the only good instance of a chunk |
 | [tidying-kept-tree-changes-snapshot](tidying-kept-tree-changes-snapshot.md) | Removing part of a kept tree gave a closed file away in a snapshot, and refused an open one |
 | [tidying-removes-others-folders](tidying-removes-others-folders.md) | Removing an account's leftovers also removed other people's folders |
+| [tight-member-fills-its-disk-with-its-log](tight-member-fills-its-disk-with-its-log.md) | A namenode that rejoined on a tight disk filled it with its own log, for good |
 | [tight-namenode-repeats-checkpoints](tight-namenode-repeats-checkpoints.md) | A namenode with almost no room takes one checkpoint after another while a heavy load lasts |
 | [tight-namenode-takes-needless-checkpoints](tight-namenode-takes-needless-checkpoints.md) | A namenode on a tight disk took a checkpoint for a backlog that it had room for |
 | [tight-namenode-waits-for-timed-flushes](tight-namenode-waits-for-timed-flushes.md) | A namenode on a tight disk caught up more slowly than the others committed |
@@ -392,10 +498,11 @@ One file for each bug that was found in `e9bd3a6` or in its fixes. Those that ar
 | [two-removals-wait-for-each-others-leases](two-removals-wait-for-each-others-leases.md) | Two mounts that removed names of files which they had stored to waited 20 s for each other |
 | [two-workers-share-an-account](two-workers-share-an-account.md) | Two workers on one machine gave two users the same account |
 | [unanswered-cancellation-ends-next-job](unanswered-cancellation-ends-next-job.md) | A `job cancel` that gave up on the schedulers could end a second job |
-| [undecided-commit-is-cut-after-restores](undecided-commit-is-cut-after-restores.md) | A namenode cuts the last copy of its last commits, if the others were restored from backups that lack only those |
+| [undecided-commit-is-cut-after-restores](undecided-commit-is-cut-after-restores.md) | A namenode cut the last copy of its last commits, if the others were restored from backups that lack only those |
 | [unequal-namenode-disks-stop-all-commits](unequal-namenode-disks-stop-all-commits.md) | With disks of unequal size, a user could fill two namenodes, and then nothing committed |
 | [unfinished-uploads-bar-large-writes](unfinished-uploads-bar-large-writes.md) | One user's unfinished uploads barred everybody's large blocks |
 | [unknown-sessions-stall-all-commits](unknown-sessions-stall-all-commits.md) | Requests about a session that does not exist stalled everybody's commits |
+| [unlistable-link-loses-replaced-file](unlistable-link-loses-replaced-file.md) | Replacing an output destroyed a file that was linked to from a folder that could not be listed |
 | [unpaid-steps-hold-the-coordinator](unpaid-steps-hold-the-coordinator.md) | Steps that paid nothing for their work held the coordinator's shared threads |
 | [unprinted-answer-exits-0](unprinted-answer-exits-0.md) | A command whose answer went nowhere exited 0 |
 | [unprivileged-worker-shows-commands](unprivileged-worker-shows-commands.md) | A worker that may not mount let tasks see other users' commands |
@@ -404,6 +511,7 @@ One file for each bug that was found in `e9bd3a6` or in its fixes. Those that ar
 | [unsynced-store-mixes-with-later-write](unsynced-store-mixes-with-later-write.md) | A store that was not yet synced was mixed with another's later write |
 | [unwritten-file-leaves-fate](unwritten-file-leaves-fate.md) | A file that one transaction made, linked and removed left a row behind |
 | [up-to-date-ignores-listings-and-transaction](up-to-date-ignores-listings-and-transaction.md) | A job was called up to date though what its tasks had listed, missed or read in their transactions had changed |
+| [upgrade-leaves-kept-files-behind](upgrade-leaves-kept-files-behind.md) | `get -r /` left out what failed jobs had kept |
 | [valid-gzip-called-damaged](valid-gzip-called-damaged.md) | A sound gzip file was called damaged if it began as BGZF |
 | [wait-safe-passes-draining-machine](wait-safe-passes-draining-machine.md) | `wait-safe` passed a block whose only machine was being drained |
 | [wait-safe-passes-half-repaired-block](wait-safe-passes-half-repaired-block.md) | `wait-safe` passed a block that had regained only one of the copies that it lacked |
@@ -417,8 +525,12 @@ One file for each bug that was found in `e9bd3a6` or in its fixes. Those that ar
 | [wiped-promise-passes-wait-safe](wiped-promise-passes-wait-safe.md) | `wait-safe` passed though a running namenode's promise had been wiped |
 | [worker-with-many-runs-never-enrols](worker-with-many-runs-never-enrols.md) | A worker that held very many runs could never enrol again |
 | [write-at-end-overwrites-append](write-at-end-overwrites-append.md) | A write at the end of a file overwrote a confirmed append |
+| [writer-does-not-follow-moved-folder](writer-does-not-follow-moved-folder.md) | A writer lost its writes when another client moved its folder |
+| [writer-loses-twice-moved-folder](writer-loses-twice-moved-folder.md) | A writer lost its writes when its folder moved twice in quick succession |
 | [writer-waits-for-slow-link](writer-waits-for-slow-link.md) | A writer waited for a slow link though a fast datanode had come back |
+| [writev-append-is-torn](writev-append-is-torn.md) | A `writev` of over 256 parts can be torn by another append (open) |
 | [written-name-becomes-link](written-name-becomes-link.md) | A job stayed up to date though a name that it wrote to had become a link to a file that it read |
 | [young-namenode-folder-is-misread](young-namenode-folder-is-misread.md) | A young namenode folder of the last format was accepted, and misread |
 | [zarr-writes-outlive-abort](zarr-writes-outlive-abort.md) | Part of a zarr array was committed after its transaction had aborted |
 | [zip-filesystem-never-saves](zip-filesystem-never-saves.md) | Closing fsspec's zip filesystem did not save its archive |
+| [zip-on-cache-or-by-url-is-lost](zip-on-cache-or-by-url-is-lost.md) | A zip archive on a cache, or one that a URL named, was not saved when it was closed |

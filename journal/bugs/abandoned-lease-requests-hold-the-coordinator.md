@@ -12,3 +12,5 @@
 
 **Attempt to break it.** An independent review had one user's two mounts map 1,300 files. It stopped the mount that held the leases for 6 s, while 1,300 threads stored through the other. All waited, and went on within 0.6 s of its return. Every `msync` succeeded, and every file had both stores.
 The refusals were not counted. By reading, the client sends a refused request again until its `--timeout`, and the mount then goes on as it does whenever no lease can be had, with `ESTALE` for what is stored. The test passed three times on two processors, and its sessions last 600 s.
+
+**Found by.** An independent review; see [security-fixes](../reviews/security-fixes.md).

@@ -16,3 +16,5 @@ stops working after five or ten runs on one machine, until those ids are freed.
 **Attempt to break it.** An independent review could get no id to pass on by itself: not while its cluster had a worker, nor with a process, a key or nothing left. Following the runbook,
 it found that [a freed id brought leftovers, and could have two owners](freed-account-brings-leftovers.md), which is fixed. It also met the cost: a reproduction with a fixed range of ten ids could not tell until those were freed.
 The one test was [weaker than the three](../reviews/security-fixes.md#a-third-review-what-is-new-since-4b73d99), and their refusals have been restored. A race in it has been mended too.
+
+**Found by.** An independent review; see [second-fixes-workers](../reviews/second-fixes-workers.md).

@@ -11,3 +11,5 @@
 **Cost.** An id that has used a keyring stays with its owner until the machine restarts. A worker from which that table is hidden cannot tell, and lets it pass on.
 
 **Attempt to break it.** An independent review only read it. An id cannot be mistaken for a longer one, and the check comes before anything is removed.
+
+**Found by.** An independent review; see [second-fixes-workers](../reviews/second-fixes-workers.md).

@@ -14,3 +14,5 @@ command now shows the link.
 
 **Attempt to break it.** An independent review led an administrator to a closed folder by one link and by two, with a final slash, by `ls -R` and by `get -r`. All were refused, as was `cat` of the link to a file,
 and `ls -l` showed that link and a dangling one. In a sticky folder that anybody may write to, `ls -l` of another's link is refused by an older rule, as it was at 4b73d99.
+
+**Found by.** An independent review; see [commands-fixes](../reviews/commands-fixes.md).

@@ -15,3 +15,5 @@ reproduction now exits 0.
 
 **Attempt to break it.** An independent review reran the reproduction, and [had an administrator destroy a file through such a
 link](admin-writes-follow-users-link.md). That is fixed.
+
+**Found by.** The independent reviews of `e9bd3a6`.

@@ -15,3 +15,5 @@ command is now refused on a real cluster.
 **Attempt to break it.** On a real cluster an independent review tried a closed file three levels down, through a link to `/`, a link to the tree, a
 chain of two links, and a final `/` or `/.`. All were refused. One way was left, and is [now closed](admin-copies-file-closed-to-a-group.md): a file of mode 604, which is closed to its group alone, passes for
 open to all. A member of that group led an administrator's `cp -r` to it, and read the copy, which had the administrator's group.
+
+**Found by.** An independent attempt to break [an earlier fix](admin-writes-follow-users-link.md).

@@ -11,3 +11,5 @@
 **Cost.** An administrator must give the real path of such a file.
 
 **Attempt to break it.** An independent review tried seven modes of files and eight of folders, and each was rightly allowed or refused. It found [an older gap](admin-moves-users-folder-out-of-closed-one.md) beside it.
+
+**Found by.** An independent review.

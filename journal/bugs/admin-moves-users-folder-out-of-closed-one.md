@@ -15,3 +15,5 @@ from outside into a folder that only its group may pass, even to what that user 
 
 **Attempt to break it.** An independent review reran the reproduction. Otherwise it only read: it followed chains of several users' links, `..` in targets, held folders and
 copies of trees, and found no way round the check.
+
+**Found by.** An independent review.

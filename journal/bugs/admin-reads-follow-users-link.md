@@ -22,3 +22,5 @@ path of what only a group may read. The refusal says so.
 links to a file that only a group may read. The user's own jobs, the backup and the mount worked. The administrator's job over such a link
 failed, with the refusal that is described here. But [`ls -l` of the link was refused](admin-cannot-list-users-link.md). By reading, the
 link of an administrator with another name counts as any user's.
+
+**Found by.** Not recorded. It was met while other bugs were being fixed.

@@ -19,3 +19,5 @@ change. Plain reads [followed such links](admin-reads-follow-users-link.md) for 
 -r` [gave away a closed file inside an open tree](admin-copies-closed-file-in-open-tree.md). It also found a further cost: through a user's
 link an administrator can make a file or folder, but cannot then replace or `chown` that file, or add to that folder, since it is not the
 user's. The refusal says to give the real path. Ordinary users' writes and jobs through each other's links still work.
+
+**Found by.** An independent review; see [security-fixes](../reviews/security-fixes.md).

@@ -15,3 +15,5 @@ administrator to change one user's things through another's link.
 `keep_going`, one with a name of 250 letters, and a second time. No task committed afterwards. A stranger was refused, and links to another user's folder that the
 submitter had planted among the records led nowhere. But the submitter could [undo or forestall it](submitter-undoes-administrators-cancel.md), which is now fixed.
 So is [forging the mark of publication](forged-publication-defeats-cancel.md).
+
+**Found by.** An independent review; see [second-fixes-jobs](../reviews/second-fixes-jobs.md).

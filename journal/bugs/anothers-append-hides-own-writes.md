@@ -10,6 +10,6 @@
 
 **Cost.** A record has one more sighting for each such file, of a kind that it already had. So a task may change fewer files in place before its record is too large.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent tester had maps append through a mount, a symbolic link, a hard link and a removed file's descriptor before another's append, and each resumed job failed, as it should. It found a new bug: a resumed job is also refused for a file that its maps had only opened for reading and writing, and had not changed (opening-for-writing-bars-resume).
 
 **Found by.** An independent tester of the fix before it.

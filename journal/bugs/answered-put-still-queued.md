@@ -12,3 +12,5 @@
 
 **Attempt to break it.** An independent review only read the fix and its tests. The count is given back on every way out of a put, a refusal
 and a dropped call included.
+
+**Found by.** The project's own tests.

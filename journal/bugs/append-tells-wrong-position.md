@@ -12,6 +12,6 @@
 
 **Cost.** Such files are polled too.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent tester only read this change.
 
 **Found by.** An independent tester of the mount's fixes.

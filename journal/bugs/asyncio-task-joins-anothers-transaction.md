@@ -13,3 +13,5 @@ may begin its own transaction, and is otherwise refused.
 
 **Attempt to break it.** An independent review only read it and ran its test under load. A task that took the cached filesystem before the transaction began holds `spec`
 itself, which the guide says is covered.
+
+**Found by.** An independent review; see [python-fixes](../reviews/python-fixes.md).

@@ -14,3 +14,5 @@ simulator insists, by an option, so that its workload stays as it was.
 **Cost.** None.
 
 **Attempt to break it.** An independent review only read it, and found no way round in the client: every step passes one of the two checks.
+
+**Found by.** Not recorded. It was met while other bugs were being fixed.

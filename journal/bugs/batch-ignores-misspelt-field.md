@@ -14,3 +14,5 @@
 **Attempt to break it.** An independent review found no field in the recorders, the reproductions or the documents that is now refused. But
 [a refused `abort` left its work to be committed](refused-abort-leaves-work-to-commit.md), and [`txid` in place of
 `txn`](batch-takes-txid-for-no-label.md) still committed by itself. Both are fixed.
+
+**Found by.** An independent review; see [commands-fixes](../reviews/commands-fixes.md).

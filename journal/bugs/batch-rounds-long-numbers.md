@@ -13,3 +13,5 @@ point. Two such labels that differed only in their last digits were one transact
 
 **Attempt to break it.** An independent review tried `-0`, `1e400`, an escaped and a doubled field, an array, a cut line, and a long label on a broken line. No id was
 rounded, and no label mistaken.
+
+**Found by.** An independent review; see [commands-fixes](../reviews/commands-fixes.md).

@@ -18,3 +18,5 @@ the fix. Python has `test_nothing_is_removed_or_moved_by_a_path_that_ends_in_a_d
 **Attempt to break it.** An independent review gave such paths to seventeen command lines. None removed, moved or replaced anything.
 `mkdir`, `cp -r` and `put -r` still make `/new` when given `/new/.`, where coreutils refuse. The Python test was seen to fail without either
 half of the fix.
+
+**Found by.** An independent attempt to break [an earlier fix](rm-takes-a-final-dot.md).

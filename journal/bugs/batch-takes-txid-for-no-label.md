@@ -11,3 +11,5 @@
 **Cost.** None. An op still passes over the other fields of other ops.
 
 **Attempt to break it.** An independent review tried it with a `txn` of null, which was refused too.
+
+**Found by.** An independent review; see [commands-fixes](../reviews/commands-fixes.md).

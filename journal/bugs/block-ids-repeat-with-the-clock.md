@@ -17,3 +17,5 @@ without the fix.
 reader of JSON rounds them. With a clock that is far behind, the leap is smaller than it was.
 
 **Attempt to break it.** An independent review only read it, and found nothing. The sum cannot overflow, whatever the clock says.
+
+**Found by.** An independent review; see [blocks-fixes](../reviews/blocks-fixes.md).

@@ -23,3 +23,5 @@ the old store too. If every copy is damaged writes wait, and no tool joins the s
 promise emptied, shredded or removed. It rejoined by itself after each, but for [short-store-stops-every-start](short-store-stops-every-start.md).
 With all three stores missing at one start, the logs were set aside and did not return with the stores. Renaming them brought back every commit, and
 the runbook now says so. Folders of `e9bd3a6`, also without their store or their log, were refused and unchanged.
+
+**Found by.** The independent reviews of `e9bd3a6`.

@@ -13,3 +13,5 @@ is too large for the cluster still ends. The scheduler likewise waits up to four
 **Cost.** A task that fills the cluster does so nine times before its job fails. Attempts have a new cause, `no_room`.
 
 **Attempt to break it.** An independent review read the fix and its test, and reran the reproduction, which exited 0. The test of the bound failed when that was lifted.
+
+**Found by.** The independent reviews of `e9bd3a6`.

@@ -17,3 +17,5 @@ presumably because the shell that had started the run exited. The second broke `
 mount's removals and renames queue behind it.
 
 **Attempt to break it.** An independent review reran the reproduction and read the code, and found nothing. It tried no variants.
+
+**Found by.** The independent reviews of `e9bd3a6`.

@@ -13,3 +13,5 @@ exited 0. Since [a submission has one more field](late-submission-revives-cancel
 **Cost.** A dependent that finds its user at the limit stays failed, and must be resumed by hand.
 
 **Attempt to break it.** An independent review reran the reproduction and read the fix, and found nothing. It tried no variant.
+
+**Found by.** The independent reviews of `e9bd3a6`.

@@ -10,6 +10,6 @@
 
 **Cost.** Such a request waits once more for the transaction's mounts.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent tester ran about 5,800 random stores, writes and truncations by commands beside a busy mapping under `run --mount`, and all matched a model. It found two older bugs nearby: a store that is written back during `pactfs truncate` can make the file long again, and a mapping of a file that is open only for reading does not follow commands at all.
 
 **Found by.** An independent tester of the mount's fixes.

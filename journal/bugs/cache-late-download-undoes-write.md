@@ -10,6 +10,6 @@
 
 **Cost.** The end of a download can wait for an upload through the same cache.
 
-**Attempt to break it.** An independent tester found that [a download then gave way to an older one](cache-keeps-older-download.md). Now it fetches the file again instead.
+**Attempt to break it.** An independent tester found a new bug that this causes: if the file is replaced between two downloads, the newer gives way to the older, and `filecache` with `check_files` goes on serving the old content ([cache-keeps-older-download](cache-keeps-older-download.md)). It showed in every round, and in none with the package before this fix.
 
 **Found by.** An independent tester of recent fixes.

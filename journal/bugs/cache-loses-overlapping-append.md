@@ -12,5 +12,6 @@
 
 **Attempt to break it.** An independent tester still lost appends [among processes](cache-shared-by-processes-loses-appends.md), [after a late download](cache-late-download-undoes-write.md) and [by `open_files`](cache-open-files-append-empties-file.md),
 and found [a needless `Conflict`](cache-refetch-fails-only-writer.md). All are fixed, and the check is now against the cluster's file.
+An independent tester appended through `simplecache` and `filecache` from threads and processes. Threads on a warm cache lost nothing, but appends were still lost when the file was being downloaded meanwhile, or when processes shared the cache's folder, and `fsspec.open_files` in mode `a` replaced an uncached file with the new bytes alone; all three are older than the fix. The fix itself makes a lone appender's `close` raise `Conflict` if a reader fetches an expired copy again.
 
 **Found by.** An independent tester of recent fixes.

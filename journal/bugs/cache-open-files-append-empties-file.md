@@ -10,6 +10,6 @@
 
 **Cost.** None beyond that fix's.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent tester appended and patched by `open_files` through both caches, in binary and text and with an exception, and the old bytes were kept. With `compression="gzip"` it writes uncompressed bytes, as it did before, since fsspec's `open_many` ignores that option.
 
 **Found by.** An independent tester of recent fixes.

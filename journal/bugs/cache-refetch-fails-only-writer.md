@@ -10,6 +10,6 @@
 
 **Cost.** None beyond that fix's.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent tester read the change, and appended through both caches with `check_files` and after `clear_cache`, with no needless `Conflict`. No reader was raced against the append.
 
 **Found by.** An independent tester of recent fixes.

@@ -12,6 +12,6 @@ processes, which may share a transaction. `simplecache`'s own transaction, which
 **Cost.** Each append or patch through a cache reads the whole file twice, besides fsspec's own download if it is not cached. They are refused in `simplecache`'s transaction, with a cache's `compression` option, and through
 layers other than caches and `dir`. A cache's folder gains up to 64 empty lock files for each user. Processes of one transaction are ordered only if they share that folder and user, and it has `flock`.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent tester ran 30 kinds of plain use through both caches, among them pandas, gzip, zip, `dir` layers, links and four appending threads, and lost no append. Processes were not tried. A write within the transaction beneath the cache stays in the cache after an abort, as it did before ([cache-keeps-aborted-write](cache-keeps-aborted-write.md)).
 
 **Found by.** An independent tester of recent fixes.

@@ -11,6 +11,6 @@ new with [the last fix](fsspec-cache-heeds-few-signs.md). A `close` also publish
 
 **Cost.** Modes `a` and `r+` first copy the local file. A cached file that is open for writing can no longer be pickled, and its `name` changes as it closes.
 
-**Attempt to break it.** An independent tester found that [the drafts of two appenders replaced each other](cache-loses-overlapping-append.md), which is fixed.
+**Attempt to break it.** An independent tester wrote through both caches with pandas, pyarrow, NumPy, zipfile, `open_files`, a transaction and a forked child, and those held. It found that the fix causes a new bug: of appends or `r+` patches to one path that are open at once, only the last to close survives, so four threads lost 14 to 26 of 40 confirmed records ([cache-loses-overlapping-append](cache-loses-overlapping-append.md)). Once in 60 races of two `x` writers, the file held the bytes of the one that was refused.
 
 **Found by.** An independent tester of recent fixes.

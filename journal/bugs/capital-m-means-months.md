@@ -11,3 +11,5 @@
 **Cost.** A script that wrote months so must write `2months` or `60d`.
 
 **Attempt to break it.** An independent review tried `2M`, `2 M` and `2Ms`. All are refused.
+
+**Found by.** A reading of [the unreleased work](../unreleased-work.md).

@@ -11,6 +11,6 @@ A Python file [shows a `put` too](python-file-splices-put.md), since it reads th
 
 **Cost.** One more operation in a request that was made anyway. A `write` to that first byte fails the reader too.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent tester ran 11 cases of `cat` under `run`. Each `put`, and a rewrite through the mount, failed the reader; appends, `chmod`, `cp` and `ln` did not. Nothing was found.
 
 **Found by.** An independent tester of recent fixes.

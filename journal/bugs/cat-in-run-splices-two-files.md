@@ -10,6 +10,6 @@
 
 **Cost.** In a task or under `run`, a read of over 2 MiB fetches its first window twice, and makes one more request for each. It also counts as reading the file's size, even with `--length`. Smaller reads are as before.
 
-**Attempt to break it.** An independent tester found that `mv` and `cp` now make it fail, but that [`put` still spliced](cat-in-run-splices-put.md), which is fixed.
+**Attempt to break it.** An independent tester replaced the file under a joined reader with `mv`, `cp`, and `rm` then `put`, also through a symbolic link, and each read failed, as it should. After a plain `pactfs put`, which keeps the inode, `cat` still spliced the two files or stopped short, and all exited 0; a Python reader spliced them too (cat-in-run-splices-put).
 
 **Found by.** An independent tester of the clients.

@@ -12,3 +12,5 @@
 
 **Attempt to break it.** An independent review played random histories of attempts that overlap. A scripted chain did end, but after 38 minutes where four are promised,
 so [the count has been replaced](duplicates-put-off-failure-on-full-datanodes.md).
+
+**Found by.** An independent review; see [blocks-fixes](../reviews/blocks-fixes.md).

@@ -12,3 +12,5 @@ refused.
 **Cost.** The format of the scheduler's records has changed.
 
 **Attempt to break it.** An independent review read the fix and its test, and reran the reproduction, which exited 0. It tried no variants.
+
+**Found by.** The independent reviews of `e9bd3a6`.

@@ -13,3 +13,5 @@ reproduction exits 0.
 **Cost.** A receiver that pauses for 3 s starts its checkpoint again.
 
 **Attempt to break it.** An independent review reran the reproduction, which exits 0, and read the fix. It tried no variants.
+
+**Found by.** The independent reviews of `e9bd3a6`.

@@ -14,3 +14,5 @@ no name.
 
 **Attempt to break it.** An independent review only read it. The second look takes the lock that a replacement holds from before the rename until the
 view has changed, and it found no gap. That look may wait for a flush, on a thread that may block.
+
+**Found by.** An independent review; see [namenodes-fixes](../reviews/namenodes-fixes.md).

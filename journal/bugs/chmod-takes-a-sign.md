@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Attempt to break it.** An independent review tried `-111` and an empty mode, and the same mistake in `truncate -s +2`. All are refused.
+
+**Found by.** The independent reviews of `e9bd3a6`, which left no script for it.

@@ -13,3 +13,5 @@
 **Attempt to break it.** An independent review tried as an administrator to remove or move the folder with a final slash and through a link, and to rename another onto it. All were refused. Another user
 could neither list it nor make one for a third, and its owner could not open it or give it away. An administrator can still remove or move all of `/.pactfs`, which takes every job along with what is kept;
 new jobs then ran. [That proved harmful](removed-system-folder-mixes-up-jobs.md), and is now refused.
+
+**Found by.** An independent review; see [jobs-fixes](../reviews/jobs-fixes.md).

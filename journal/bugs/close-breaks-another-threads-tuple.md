@@ -11,3 +11,5 @@
 **Cost.** None. The calls of `gc.get_referrers` were left: they can hold only a half-made tuple that contains the file, its stream or a holder's `__dict__`.
 
 **Attempt to break it.** An independent review built tuples on two threads while others closed streams and collected. It [still failed](look-at-live-stream-breaks-tuples.md) if the stream was alive, which is fixed.
+
+**Found by.** An independent attempt to break [an earlier fix](commit-freezes-python.md).

@@ -14,3 +14,5 @@ reproduction now exits 0.
 
 **Attempt to break it.** An independent review reran the reproduction, and tried it under `run` and in a task. It broke the fix by naming
 the stream: see [closed-stream-reopened-by-name](closed-stream-reopened-by-name.md), which also changed what fills the place.
+
+**Found by.** The independent reviews of `e9bd3a6`.

@@ -13,3 +13,5 @@
 **Attempt to break it.** With stdin closed, an independent review tried `/dev/fd/0`, `/proc/self/fd/0`, `put -r`, `write` and a `put` under
 `pactfs run`. Each failed and changed nothing. `/dev/stdin` from a file or a pipe still works, and so do `put`, `mkdir`, `run` and `cluster
 up` with both streams closed.
+
+**Found by.** An independent review; see [commands-fixes](../reviews/commands-fixes.md).

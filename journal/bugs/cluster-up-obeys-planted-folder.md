@@ -15,3 +15,5 @@ now exits 0.
 still trusted.
 
 **Attempt to break it.** An independent review reran the reproduction and read the fix, and found nothing. It tried no variant.
+
+**Found by.** The independent reviews of `e9bd3a6`.

@@ -13,3 +13,5 @@ program while a collection runs. Reading the machine's stack was tried first, bu
 
 **Attempt to break it.** An independent review closed files through buffers, compressors and archives in 33 sound ways, and none was taken for a finalizer. A text layer
 over fsspec's caches [still published half a file](fsspec-cache-uploads-dropped-file.md), which is fixed.
+
+**Found by.** An independent review; see [python-fixes](../reviews/python-fixes.md).

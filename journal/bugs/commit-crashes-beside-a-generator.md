@@ -10,6 +10,6 @@
 
 **Cost.** The same two offsets are relied on in 3.13. They were checked against the headers of 3.13.0.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent tester ran the reproduction for 30 s on Python 3.13.0, and 20 programs with wrapped transactions and 964 blocks under interrupts, without a crash. It tried no other 3.13.
 
 **Found by.** An independent tester of recent fixes.

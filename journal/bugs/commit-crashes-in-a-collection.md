@@ -12,3 +12,5 @@
 
 **Attempt to break it.** Its author found that [a finalizer can also run with no collection](commit-crashes-in-a-finalizer.md). An independent review committed files that other threads held, for 30 s on each of
 Python 3.10 to 3.13, while threads ended and finalizers gave way all the time. Nothing crashed.
+
+**Found by.** An independent attempt to break [an earlier fix](commit-freezes-python.md).

@@ -13,6 +13,6 @@ for the second time. One that has changed meanwhile had a finalizer, and that fu
 
 **Cost.** The package relies on two offsets in the frames of CPython 3.11 and 3.12. They were checked against the headers of 3.11.2, 3.11.7 and 3.12.1.
 
-**Attempt to break it.** An independent tester found [another crash, on 3.13.0](commit-crashes-beside-a-generator.md), which is fixed in the same way.
+**Attempt to break it.** An independent tester committed files that another thread held, for 40 s on each of Python 3.10.13, 3.11.2, 3.11.7 and 3.12.1, while threads ended and finalizers gave way: nothing crashed, and no sound commit was refused. Python 3.13.0 crashed, four times of four, if another thread dropped an unfinished generator, and an earlier stress program crashed it before this fix too ([commit-crashes-beside-a-generator](commit-crashes-beside-a-generator.md)).
 
 **Found by.** The author of the fix for the crash in a collection.

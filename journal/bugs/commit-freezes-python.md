@@ -15,3 +15,5 @@ while those allocate. If a collection starts then, and a finalizer lets another 
 and that is fixed (`test_a_look_that_fails_leaves_the_collector_on`). By reading, an audit hook written in Python, or a program that turns the collector on and off from another thread, can still let a collection start in those calls.
 The package's own locks cannot freeze it so: by reading, each is waited for without the GIL, or guards no Python code. Its other looks at threads had the same kind of mistake:
 [one crashed](commit-crashes-in-a-collection.md), [one broke another thread's tuple](close-breaks-another-threads-tuple.md), and [one crashed in a finalizer](commit-crashes-in-a-finalizer.md).
+
+**Found by.** The independent [check of the promises](../runs/promise-checks.md).

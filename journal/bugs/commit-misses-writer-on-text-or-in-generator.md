@@ -12,3 +12,5 @@
 **Cost.** A text file that is left open also costs the commit a scan of the heap. One that an object with `write` and `close` holds must be closed first.
 
 **Attempt to break it.** An independent review only read it, and ran its tests repeatedly on a loaded machine and on Python 3.10 and 3.13.
+
+**Found by.** An independent review; see [python-fixes](../reviews/python-fixes.md).

@@ -17,3 +17,5 @@ expression looks like one of C's, and the commit is then refused too.
 
 **Attempt to break it.** An independent review left files open under pdb and IPython, and in tracebacks, lists, thread-locals and pools, and none was refused.
 It found [two misses](commit-misses-writer-on-text-or-in-generator.md), now fixed, and [some needless refusals](commit-refuses-finished-file.md).
+
+**Found by.** Not recorded. It was met while other bugs were being fixed.

@@ -21,3 +21,5 @@ Without the check half a file would be published, which is worse. The same holds
 
 **Attempt to break it.** An independent review only read the fix for `write_metadata_file`, and ran its test repeatedly.
 Another read the fix for CSV, ran its tests under load, and committed a CSV dataset. It found nothing.
+
+**Found by.** An independent review; see [python-fixes](../reviews/python-fixes.md).

@@ -10,6 +10,6 @@
 
 **Cost.** A file stays fragmented while the datanodes that would keep its spread are full or down, which for one that is down lasts until it is written off.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent tester reran one reproduction, and truncated files while the only datanode of a second rack was full or down, with 2 copies and, when full, with 3. Compaction waited, and went on across both racks once that datanode was back with room; appended files were still compacted. Nothing was found.
 
 **Found by.** Two independent testers, of the core and of the operator's tools. The second called it `compaction-gathers-old-data-on-one-machine`.

@@ -12,3 +12,5 @@ that are in use. A folder that was moved keeps its nodes. The copy's `client.tom
 **Cost.** Pid files have a third line.
 
 **Attempt to break it.** An independent review reran the reproduction, and moved a running cluster's folder, which kept its nodes.
+
+**Found by.** The independent reviews of `e9bd3a6`.

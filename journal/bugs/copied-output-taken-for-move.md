@@ -13,3 +13,5 @@ be lost. So did one that removed one of two hard links, and one that removed ano
 
 **Attempt to break it.** [An independent review](../reviews/jobs-fixes.md#keeping-what-tasks-remove) ran the reproduction again, and a job that rewrote files with `sed -i` and `gzip`. That one
 published, was up to date, and left nothing behind.
+
+**Found by.** An independent review; see [second-fixes-jobs](../reviews/second-fixes-jobs.md).

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Attempt to break it.** An independent review only read it. Sealing replaces each recorded map's abridged entry with its record, and a map with no record keeps its sample, so a sort's parts are cut as before.
+
+**Found by.** An independent review; see [security-fixes](../reviews/security-fixes.md).

@@ -16,3 +16,5 @@ does each copy in a datanode's memory. The writer, each datanode and the scrubbe
 
 **Attempt to break it.** An independent review carried the reproduction over to the new wire format, and it exits 0. It also sent the odd
 text under the others' digest, and all 60 reads gave one text.
+
+**Found by.** The independent reviews of `e9bd3a6`.

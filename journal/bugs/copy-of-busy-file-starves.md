@@ -17,3 +17,5 @@ original to stay unchanged while it is staged, and can starve as any long transa
 
 **Attempt to break it.** An independent review looked for a size that is too small to be staged and too large to commit. It copied files of 50,000, 90,000, 98,000, 98,290, 98,299, 98,304 and 102,500 pieces on a real cluster, and each copy
 succeeded. The largest read back the same, and `fsck` found nothing corrupt. It did not append meanwhile.
+
+**Found by.** An independent review; see [commands-fixes](../reviews/commands-fixes.md).

@@ -16,3 +16,5 @@ links itself, asks for a recursive copy of one that leads nowhere.
 **Attempt to break it.** An independent review tried a loop, a link to the root, to a closed file and to a hard link of the target, and
 another user's link as an administrator. Each was refused. A job that had copied through a link was stale once the link or its file had
 changed. The recorders copy links only with `-r`. `cp` of a link onto itself replaces it by a copy of its file, where cp(1) refuses.
+
+**Found by.** An independent review; see [commands-fixes](../reviews/commands-fixes.md).

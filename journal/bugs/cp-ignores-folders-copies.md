@@ -12,3 +12,5 @@ reproduction now exits 0.
 **Cost.** The further copies are made in the background.
 
 **Attempt to break it.** An independent review reran the reproduction, and read the fix and the model's new rule. It found nothing.
+
+**Found by.** The independent reviews of `e9bd3a6`.

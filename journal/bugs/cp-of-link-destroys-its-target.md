@@ -13,3 +13,5 @@ model got the same rule. `mv` stays as rename(2).
 
 **Attempt to break it.** An independent review reran the reproduction, and copied a file onto itself and onto its link, a link onto the next
 in its chain, and a tree into itself through a link. No file was lost, though the chain became a loop.
+
+**Found by.** The independent reviews of `e9bd3a6`.

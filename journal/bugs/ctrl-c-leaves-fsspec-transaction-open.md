@@ -14,3 +14,5 @@ and a leaked descriptor is empty, and counts for nothing. An `ExitStack` takes t
 
 **Attempt to break it.** An independent review interrupted the end of `with spec.start_transaction()`, of an `ExitStack` and of `end_transaction`. The first is fixed, and
 [the others are open](ctrl-c-leaves-started-transaction-open.md).
+
+**Found by.** An independent review; see [python-fixes](../reviews/python-fixes.md).

@@ -10,6 +10,6 @@
 
 **Cost.** Two scans of the heap for each such wrapper. That `ExitStack` becomes an instance of a subclass.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent tester raised `KeyboardInterrupt` from a timer's signal in about 3,400 blocks of three nested `contextmanager`s and an `ExitStack`, on Python 3.11 and 3.13.0, and no later write was lost. On a heap of three million objects such a block took 0.4 to 0.6 s.
 
 **Found by.** An independent tester of recent fixes.

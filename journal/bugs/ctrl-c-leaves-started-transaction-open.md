@@ -19,5 +19,7 @@ and all that shows the unwinding is that thread's frames, which change as they a
 **Cost.** A transaction that is entered through an `ExitStack` or a `contextmanager` scans the heap as it begins.
 
 **Attempt to break it.** An independent review found that a `contextmanager` whose traceback was kept, and an interrupt within `start_transaction`, left one open too. It wrote the fixes for those, for
-`ExitStack` and for `end_transaction`. An independent tester found that those [missed nested wrappers](ctrl-c-leaves-nested-wrapper-open.md) and
-[ended a sound transaction](handed-on-stack-ends-transaction.md). Both are fixed.
+`ExitStack` and for `end_transaction`.
+An independent tester sent real signals as an `ExitStack`, a `contextmanager` and `end_transaction` ended, and later writes were saved; but with two such wrappers nested, or a `contextmanager` that calls `start_transaction`, they were still lost ([ctrl-c-leaves-nested-wrapper-open](ctrl-c-leaves-nested-wrapper-open.md)). The fix also caused a bug: if the transaction's stack is on a second one that is disarmed by `pop_all`, the transaction is aborted with no interrupt, and its later writes commit by themselves ([handed-on-stack-ends-transaction](handed-on-stack-ends-transaction.md)).
+
+**Found by.** An independent review; see [python-fixes](../reviews/python-fixes.md).

@@ -15,3 +15,5 @@ the fix.
 **Attempt to break it.** An independent review read the plan, and damaged one follower's store on a real cluster while the other was down. The damaged
 one stayed a member, as it must, and a write committed. Once the other was back, `wait-safe` and `fsck` passed. That a damaged namenode is kept out
 when it is not needed was only read.
+
+**Found by.** An independent review; see [namenodes-fixes](../reviews/namenodes-fixes.md).

@@ -12,3 +12,5 @@ and the task is run again.
 **Cost.** Spilled bytes are hashed and copied once more in each direction. That was not measured.
 
 **Attempt to break it.** An independent review only reran the reproduction, which exited 0.
+
+**Found by.** The independent reviews of `e9bd3a6`.

@@ -15,3 +15,5 @@ A damaged store of another filesystem now keeps its namenode from joining, as a 
 **Cost.** A store that is unreadable takes its room until an operator removes it. So does one that the disk fails to read at a start.
 
 **Attempt to break it.** At first a log spoke for a store that could not name its last batch. An independent review [made that delete the last copy](short-log-speaks-for-unreadable-store.md), and took it out.
+
+**Found by.** An independent review; see [namenodes-fixes](../reviews/namenodes-fixes.md).

@@ -10,6 +10,6 @@
 
 **Cost.** None. If live datanodes of one machine name two racks, one of those is still taken, and [may be the wrong one](machine-that-names-two-racks.md).
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent tester reran the reproduction, which passed, and found a new bug: once the only datanode of a machine that names its rack is drained, the machine passes for the rack "default". `wait-safe` then passed with 23 and 26 of 64 blocks in one rack, against none before this fix (drained-datanode-takes-machines-rack).
 
 **Found by.** An independent tester of the fix before it.

@@ -12,6 +12,6 @@ The model has the same guard. Its 600,000 random schedules with a declaration pa
 
 **Cost.** It is also refused where the third namenode does hold everything, since nobody can tell. The missing one must then be started, on an empty folder if need be. A folder from a backup still cannot be seen.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent tester asked for the declaration 40 times in each case, beside a namenode whose folder, log or segments were gone, and restarted that one meanwhile. It was always refused, and nothing was lost once the missing namenode was started. With only the store gone it was taken and the file was there; with both running namenodes blank it was offered and taken, but no view formed.
 
 **Found by.** An independent tester of the operator's tools.

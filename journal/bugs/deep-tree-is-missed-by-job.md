@@ -12,3 +12,5 @@ changed.
 **Cost.** Such a job can only be run afresh.
 
 **Attempt to break it.** [An independent review](../reviews/staleness-fixes.md) only read the code and ran the test.
+
+**Found by.** Not recorded. It was met while other bugs were being fixed.

@@ -22,3 +22,5 @@ bytes: a job's input, Python's walks, and a mount. The README's limits say so.
 gave the right answer. The rest it only read. Holding a folder takes the rights that `stat` does, each folder from there on must be
 searchable, holds are charged to their user's memory and replayed after a failover, and nothing can be changed through one. It found no
 hole. `ls -R` keeps whole paths, so its own memory grows with the square of the depth.
+
+**Found by.** The independent reviews of `e9bd3a6`, which left no script for it.

@@ -10,6 +10,6 @@
 
 **Cost.** In a transaction, `link` can again fail with `ENOENT` beside a removal.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent tester ran the reproduction once, and none of 200 reads lacked an append. Twelve random checks under `run --mount` passed. It made no other attempt on this fix.
 
 **Found by.** An independent tester of the mount's fixes.

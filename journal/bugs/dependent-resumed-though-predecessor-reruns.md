@@ -10,6 +10,6 @@
 
 **Cost.** None.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent tester ran a job with two failed predecessors that were resumed one after the other, and a chain behind a job whose other predecessor had been submitted again. The first followed and published, and the chain stayed failed, where the old program had published it. Nothing was found.
 
 **Found by.** An independent tester of jobs.

@@ -11,3 +11,5 @@
 **Cost.** One more query when a worker ends.
 
 **Attempt to break it.** An independent review only read it. If the look at the lease fails, nothing is said, and a dead worker's transactions last as long as a silent one's. A scheduler that is stopped between the look and the request can still send it late. That was not tried.
+
+**Found by.** An independent review; see [jobs-fixes](../reviews/jobs-fixes.md).

@@ -23,3 +23,5 @@ Being deposed may wait for one batch to be applied in memory, and the next flush
 replica's lock or does I/O under the store's lock for writers, and nothing that keeps an ended reign for good. On a real cluster it paused the
 coordinator six times while three clients wrote, copied, removed and listed. All 836 confirmed files were right, nothing panicked, and `fsck` passed.
 It hung no disk, and did not measure what an ended reign keeps.
+
+**Found by.** The independent [check of the promises](../runs/promise-checks.md).

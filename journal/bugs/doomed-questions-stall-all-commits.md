@@ -15,3 +15,5 @@ time](refused-truncates-stall-all-commits.md).
 **Attempt to break it.** An independent review ran twelve tasks that each read a file of 5,000 extents and wrote to it. The job published
 after 21 conflicts, in the same time as on `e9bd3a6`, and twelve tasks that raised one counter left it at 12. The attack itself was not run
 again.
+
+**Found by.** An independent review; see [security-fixes](../reviews/security-fixes.md).

@@ -12,3 +12,5 @@ it fails.
 **Cost.** None.
 
 **Attempt to break it.** An independent review reran the reproduction, which exits 0, and read the fix. It tried no variants.
+
+**Found by.** The independent reviews of `e9bd3a6`.

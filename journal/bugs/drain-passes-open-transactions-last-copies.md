@@ -10,6 +10,6 @@
 
 **Cost.** They wait until that transaction ends, or the datanode returns.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent tester found that `drain` and `forget` wait in the case that was reported. Both passed after one restart of the coordinator, and `forget` also passed while the other holder was down but not yet written off; the commit then failed (failover-lets-drain-pass-open-blocks).
 
 **Found by.** An independent tester of the fix before it.

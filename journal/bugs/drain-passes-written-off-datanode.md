@@ -10,6 +10,6 @@
 
 **Cost.** That drain reads every block's row, and does not end while any block is lost. `forget --force` is then the way out.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent tester reran the reproduction, which passed, and drained a dead datanode under a load of writes, which ended. If the last copies belong to a transaction that is still open, the drain still returns, and the commit then fails ([drain-passes-open-transactions-last-copies](drain-passes-open-transactions-last-copies.md)).
 
 **Found by.** An independent tester of the operator's tools.

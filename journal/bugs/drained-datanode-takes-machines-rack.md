@@ -10,6 +10,6 @@
 
 **Cost.** A dead datanode's rack is still taken if no other on its machine names one.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent tester drained the only datanode that named its machine's rack, restarted every namenode, stopped that datanode, and gave the machine another rack; every block was in two racks after each step. Once that datanode is forgotten, nothing names the rack any more: 20 of 64 new blocks then had both copies in it and `wait-safe` passed, which is what deployment.md warns of for datanodes without `--rack`.
 
 **Found by.** An independent tester of the fix before it.

@@ -14,3 +14,5 @@ It failed without the fix. So did `a_chain_of_duplicates_that_find_no_room_ends`
 **Cost.** None.
 
 **Attempt to break it.** An independent review only read it, and reran `brief-full-datanodes-fail-job` and the tests of the earlier bugs. No duplicate starts once the count is used up, so the last wait of nothing cannot make a loop.
+
+**Found by.** An independent attempt to break [an earlier fix](chain-of-duplicates-never-ends.md).

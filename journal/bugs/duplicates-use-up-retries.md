@@ -15,3 +15,5 @@ by chance, was not repeated.
 **Cost.** If the datanodes stay full, a task that had duplicates takes longer to fail: up to about 40 minutes, not four. [That has since been fixed](duplicates-put-off-failure-on-full-datanodes.md).
 
 **Attempt to break it.** An independent review read it, and found that [a chain of duplicates never ended](chain-of-duplicates-never-ends.md). It ran no job on real processes.
+
+**Found by.** The independent [check of the promises](../runs/promise-checks.md).

@@ -10,6 +10,6 @@
 
 **Cost.** None.
 
-**Attempt to break it.** An independent tester found [a way round it](relinked-writer-loses-its-name.md), since fixed.
+**Attempt to break it.** An independent tester reran the reproduction, which exits 0, and found a way round: a file that got its name by `link` and `unlink` after it was opened still loses it, and its writes ([relinked-writer-loses-its-name](relinked-writer-loses-its-name.md)).
 
 **Found by.** An independent tester of the clients.

@@ -17,3 +17,5 @@ reproduction then passed.
 
 **Attempt to break it.** An independent review reran the reproduction, which passed. Beyond that it only read the code, and found
 nothing.
+
+**Found by.** The independent reviews of `e9bd3a6`.

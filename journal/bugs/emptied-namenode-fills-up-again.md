@@ -17,5 +17,7 @@ checkpoint that does not fit. All four failed with the flag. It also has a resta
 **Cost.** The request for batches has a new field. A namenode on so tight a disk may give up its store where batches would just have fitted. If commits during each checkpoint come to more than a quarter of what is
 left free after it, it takes one after another until the load falls. A source with rot that nobody has met stops when a checkpoint meets it.
 
-**Attempt to break it.** An independent review [broke the flag](../reviews/namenodes-fixes.md#a-third-review) in the ways that are now tested, and wrote the rule. Another found that the rule [took needless checkpoints](tight-namenode-takes-needless-checkpoints.md).
+**Attempt to break it.** An independent review [broke the flag](../reviews/namenodes-fixes.md#a-third-review-of-what-had-only-been-read) in the ways that are now tested, and wrote the rule. Another found that the rule [took needless checkpoints](tight-namenode-takes-needless-checkpoints.md).
 It found by reading no way to lose the last copy: a store is given up only once a source has found its last batch in its own history, and a later view serves from sound disks.
+
+**Found by.** An independent review; see [namenodes-fixes](../reviews/namenodes-fixes.md).

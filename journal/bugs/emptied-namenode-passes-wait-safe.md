@@ -15,3 +15,5 @@ The reproduction exits 0.
 **Attempt to break it.** An independent review swapped and truncated a running namenode's files, and found
 [swapped-namenode-files-pass-wait-safe](swapped-namenode-files-pass-wait-safe.md). The fix had also brought
 [checkpoint-passes-for-removed-store](checkpoint-passes-for-removed-store.md).
+
+**Found by.** The independent reviews of `e9bd3a6`.

@@ -11,3 +11,5 @@
 **Cost.** A transaction is refused if it cuts over 200,000 pieces from files that each have two eras nearer to their start, counting at most 8,192 for each. Truncating to nothing is not affected.
 
 **Attempt to break it.** An independent review only read it. The remembered gap is forgotten whenever an extent is added or adopted, and when a commit is taken back. The fix keeps no single file from being truncated, since a cut of over 8,192 pieces still begins an era, and removal does not come this way. Smaller cuts of many such files count towards a commit's 24 MiB too, so that may refuse them before the 200,000 do. It changes nothing, and says to split the work.
+
+**Found by.** An independent review; see [security-fixes](../reviews/security-fixes.md).

@@ -16,3 +16,5 @@ Two were [not enough](silent-datanodes-go-unheard.md), and now all must speak.
 
 **Attempt to break it.** An independent review made first starts with no datanodes, with one, and after `pactfs init`, and ran the fault tests, which start two filesystems. All formed a view.
 It [fixed](namenodes-told-of-no-datanodes-ask-none.md) the case of no datanodes, and put the rule into the model. The count in a namenode's file can be out of date: if that many empty datanodes speak before any other, the rest are not waited for. That was only read.
+
+**Found by.** Not recorded. It was met while other bugs were being fixed.

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Attempt to break it.** An independent review only reran the reproduction, which exited 0.
+
+**Found by.** The independent reviews of `e9bd3a6`.

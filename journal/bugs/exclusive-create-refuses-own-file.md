@@ -10,6 +10,6 @@
 
 **Cost.** None.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent tester reran the reproduction, and none of 2,180 new names was refused. The same change causes [new-file-cannot-be-read](new-file-cannot-be-read.md).
 
 **Found by.** An independent tester of the clients.

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Attempt to break it.** An independent review only read the fix, and ran its test on two cores.
+
+**Found by.** The project's own tests.

@@ -14,3 +14,5 @@ Devices, pipes and descriptors such as `/dev/stdout` are written through, and ne
 
 **Attempt to break it.** An independent review reran the reproduction, and tried names with a final slash, `.`, links to folders,
 `/dev/full`, named pipes and open descriptors. The last showed a new bug: [get-appends-to-open-file](get-appends-to-open-file.md).
+
+**Found by.** The independent reviews of `e9bd3a6`.

@@ -13,3 +13,5 @@ them.
 **Cost.** None.
 
 **Attempt to break it.** An independent review read it and reran its test. It found nothing.
+
+**Found by.** An independent review; see [commands-fixes](../reviews/commands-fixes.md).

@@ -16,3 +16,5 @@ copying it still removes it at its own commit.
 
 **Attempt to break it.** An independent review still lost a file [through Python's `shutil.move`](refused-move-becomes-removal.md), and [through `mv`
 to the working folder](move-to-working-folder-loses-file.md). Both are fixed.
+
+**Found by.** The independent reviews of `e9bd3a6`.

@@ -13,3 +13,5 @@ The next flush then took the last byte of each disk. The test had been passing b
 
 **Attempt to break it.** An independent review ran the test's steps by hand. With the fix the statuses quoted 0.6 MiB, and 12 s later each disk had 9 MiB free and a removal committed.
 On `4fc7029`, which lacks the whole credit, they quoted 3.3 MiB, over the test's bound, and the disks were filled to the last byte. The test passed 16 times of 16, half of them on two cores.
+
+**Found by.** An independent review; see [namenodes-fixes](../reviews/namenodes-fixes.md).

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Attempt to break it.** An independent review reran the reproduction, and read the fix. It found nothing.
+
+**Found by.** The independent reviews of `e9bd3a6`.

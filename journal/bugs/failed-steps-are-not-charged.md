@@ -15,3 +15,5 @@ measured.
 **Attempt to break it.** An independent review removed 20,000 names in one transaction on a real cluster, listed their folder 200 times, and
 committed. All of it passed, in about the time that `e9bd3a6` takes. The charge for replays was only read, and others' delay was not
 measured.
+
+**Found by.** An independent review; see [security-fixes](../reviews/security-fixes.md).

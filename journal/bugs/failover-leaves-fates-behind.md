@@ -13,3 +13,5 @@ again.
 **Cost.** At most one more sweep after a failover.
 
 **Attempt to break it.** An independent review only read it. A sweep that is inherited runs once more. A deletion that comes before it has ended can queue a second beside it, which costs only its work.
+
+**Found by.** An independent review; see [commands-fixes](../reviews/commands-fixes.md) and [second-fixes-workers](../reviews/second-fixes-workers.md).

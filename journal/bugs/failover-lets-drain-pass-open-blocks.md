@@ -12,6 +12,6 @@ A first attempt went by the oldest snapshot, and missed a plain `put`, which has
 
 **Cost.** After a failover they also wait for older transactions that have nothing on that datanode, and for sessions that have yet to reach the new coordinator. `forget --force` does not.
 
-**Attempt to break it.** An independent tester found that [a mere reader on a mount holds them up](reader-holds-up-forget-after-failover.md), which is open.
+**Attempt to break it.** An independent tester found that a file which is open on a mount only for reading, across a failover, now holds up `forget` of a dead datanode until it is closed ([reader-holds-up-forget-after-failover](reader-holds-up-forget-after-failover.md)). Before this fix it did not.
 
 **Found by.** An independent tester of the fix before it.

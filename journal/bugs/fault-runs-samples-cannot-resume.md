@@ -10,6 +10,6 @@
 
 **Cost.** None.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent tester resumed 101 jobs that added, moved, linked, replaced or removed names, and then listed or looked at them through `data` with `ls`, `find`, `du`, `tar`, `grep` and Python. The only wrong answers were bare listings that showed an added name, which is the open bug; every other job failed, or gave the same answer as before the resume.
 
 **Found by.** An independent tester of the fix before it.

@@ -14,3 +14,5 @@ A link would not, so a task that leads the path elsewhere through a link is refu
 
 **Attempt to break it.** An independent review ran sound jobs with `replace = true` on real processes. Their tasks made the output's parents, by command and on a mount, wrote beside it through an older link, changed its parent's mode, and moved a folder above it. All published.
 One that [made a link on the way again, unchanged](remade-link-above-output-is-refused.md), was refused. The race itself was not run again.
+
+**Found by.** An independent review; see [jobs-fixes](../reviews/jobs-fixes.md).

@@ -23,3 +23,5 @@ still takes one. Moving a kept folder back lists all folders in it.
 [clearing it out stopped jobs](clearing-kept-files-stops-jobs.md). Both are fixed. Earlier, its author had tried, on real processes, a tree of 140,000 files, 100,000 files removed one by one, a path of 4,000 bytes,
 another user's private file, a coordinator that was killed between the removal and the commit, and a cancellation with no scheduler. Each was kept, and the private file stayed closed. But a job that had read a
 kept file stayed up to date when that changed, since looks into `/.pactfs` were not recorded. Now those below `removed` are, and a test that failed before shows it.
+
+**Found by.** An independent review; see [jobs-fixes](../reviews/jobs-fixes.md) and [second-fixes-jobs](../reviews/second-fixes-jobs.md).

@@ -12,3 +12,5 @@ file in its old folder, and so still exited 1. Made to search for the bytes in `
 **Cost.** That of the fix above.
 
 **Attempt to break it.** [An independent review](../reviews/jobs-fixes.md#keeping-what-tasks-remove) ran the reproduction again, and attacked [the fix that it shares](file-moved-in-two-steps-is-lost.md).
+
+**Found by.** An independent review; see [jobs-fixes](../reviews/jobs-fixes.md).

@@ -14,3 +14,5 @@ Python's are looked for among the file's holders. [Writers in general](pyarrow-p
 
 **Attempt to break it.** An independent review wrote in 33 sound ways, with `tarfile`, NumPy, joblib, pandas, h5py and encrypted Parquet among them, and ended each file
 in four ways. [A layer beneath Arrow's writers](footer-through-a-layer-is-missed.md) caused a false refusal, which is fixed.
+
+**Found by.** An independent review; see [python-fixes](../reviews/python-fixes.md).

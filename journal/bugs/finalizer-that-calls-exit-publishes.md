@@ -10,6 +10,6 @@
 
 **Cost.** The end of a file's block walks the stack once more.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent tester had finalizers end a file's block in five ways, by `__exit__`, an `ExitStack`, `weakref.finalize` and a cycle. The old package published the half each time and the new one never did, and a file that a `__del__` wrote whole was still saved.
 
 **Found by.** An independent review of the fixes to the Python package.

@@ -16,3 +16,5 @@ folder moves twice during the call.
 
 **Attempt to break it.** An independent review reran the reproduction and read the code. It gave [the cost](moved-working-folder-is-stale.md) a script, and
 that has since been fixed.
+
+**Found by.** The independent reviews of `e9bd3a6`.

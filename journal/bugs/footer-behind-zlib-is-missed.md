@@ -10,6 +10,6 @@
 
 **Cost.** An unclosed writer is not seen behind any layer that changes its bytes.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent tester wrote Parquet and ORC through wrappers around zlib, gzip, bz2 and lzma compressors, and all eight were saved whole, as they also were by the package of 06686bb. A Parquet writer that was left unclosed on the file itself was still refused.
 
 **Found by.** An independent review of the fixes to the Python package.

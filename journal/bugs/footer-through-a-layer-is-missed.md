@@ -11,3 +11,5 @@
 **Cost.** An unclosed writer behind such a layer is not seen, as it never was behind a larger buffer.
 
 **Attempt to break it.** An independent review wrote Parquet and ORC through 13 kinds of layer. [One that writes a short header of its own](footer-behind-zlib-is-missed.md) was still refused, which is fixed.
+
+**Found by.** An independent review; see [python-fixes](../reviews/python-fixes.md).

@@ -16,3 +16,5 @@ fix.
 
 **Attempt to break it.** An independent review read the change, and on a real cluster replaced only the file `store/rows` with another filesystem's.
 The namenode refused to start, and said why. A store with no log was not tried.
+
+**Found by.** An independent review; see [namenodes-fixes](../reviews/namenodes-fixes.md).

@@ -12,3 +12,5 @@
 
 **Attempt to break it.** An independent review compared the bound with what makes an index: an honest one has at most eight samples for each part, and a combiner's output is partitioned as the job is.
 Sixteen jobs of 1 to 16 reduces, by range and by hash, with and without a combiner, gave the right lines. It did not make sure that a worker loaded an index from a saved run.
+
+**Found by.** An independent review; see [security-fixes](../reviews/security-fixes.md).

@@ -16,3 +16,5 @@ on the older program, with and without a scheduler, and passed on this one.
 **Attempt to break it.** An independent review had the submitter make `published`, `published-0`, a link `published-1` and a dangling link `cancelled`, and killed the schedulers. An administrator's cancellation held,
 also once a scheduler was back. She could not remove its mark, change the mode of the new `work` or move the old one. Nor could she list or copy the folder that has the job's record, by its path or by a link.
 By reading, the number comes from a cryptographic generator, is new when a job is resumed, and is first used with her rights once all tasks are done.
+
+**Found by.** An independent review; see [jobs-fixes](../reviews/jobs-fixes.md).

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Attempt to break it.** An independent review only read it, and ran its test and the seeded one of forged records three times. Neither depends on time.
+
+**Found by.** An independent review; see [security-fixes](../reviews/security-fixes.md).

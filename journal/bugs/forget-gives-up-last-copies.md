@@ -17,3 +17,5 @@ block is lost it needs `--force`, even if that datanode never had the block.
 
 **Attempt to break it.** An independent review reran the reproduction, which passed. Under load it forgot a drained datanode and a
 wiped one, and then lost a rack, with no loss of data.
+
+**Found by.** The independent reviews of `e9bd3a6`.

@@ -13,3 +13,5 @@ So was one that had been written off before it came back empty. Both were shown 
 
 **Attempt to break it.** An independent review started both holders of a block on empty folders, on real processes under load, and drained one. `forget` refused, and again after a failover, and after a restart and a second drain.
 Once the disks were back it agreed without `--force`, as it did for datanodes whose disks had been replaced. By reading, the only other way in which a copy leaves the rows is an order to delete it or its replacement.
+
+**Found by.** An independent review; see [blocks-fixes](../reviews/blocks-fixes.md).

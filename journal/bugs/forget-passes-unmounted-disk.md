@@ -11,3 +11,5 @@
 **Cost.** To forget an empty datanode that was not drained takes a look at every block.
 
 **Attempt to break it.** An independent review drained the empty datanode first, and [it was forgotten as before](forget-passes-drained-unmounted-disk.md).
+
+**Found by.** An independent review; see [blocks-fixes](../reviews/blocks-fixes.md).

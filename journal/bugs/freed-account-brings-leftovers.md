@@ -11,3 +11,5 @@
 **Cost.** A job whose user has no other on a machine begins there with one listing of `/tmp` and the other shared places.
 
 **Attempt to break it.** An independent review read it for races between entering, tidying and freeing, and found none that the runbook allows. The tests of accounts passed three times on two processors of a busy machine.
+
+**Found by.** An independent review; see [security-fixes](../reviews/security-fixes.md).

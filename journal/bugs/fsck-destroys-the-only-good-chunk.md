@@ -19,3 +19,5 @@ now reads it.
 
 **Attempt to break it.** An independent review reran the reproduction, which passed. It mended what was left for damage within one
 MiB: see [rot-in-one-part-is-never-mended](rot-in-one-part-is-never-mended.md).
+
+**Found by.** The independent reviews of `e9bd3a6`.

@@ -14,3 +14,5 @@ without the fix. The seed then passed.
 **Cost.** None.
 
 **Attempt to break it.** An independent review only read the fix, and found nothing.
+
+**Found by.** The simulator.

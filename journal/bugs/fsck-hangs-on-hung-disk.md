@@ -14,3 +14,5 @@ the fix. The reproduction then passed.
 
 **Attempt to break it.** An independent review reran the reproduction, which passed. It found that the fix needs writers: see
 [fsck-hangs-on-idle-hung-disk](fsck-hangs-on-idle-hung-disk.md).
+
+**Found by.** The independent reviews of `e9bd3a6`.

@@ -15,3 +15,5 @@ without the fix. It was not tried on a real disk.
 **Cost.** Reports have a new field.
 
 **Attempt to break it.** An independent review only read the change, and found nothing. It did not hang a disk.
+
+**Found by.** An independent review; see [blocks-fixes](../reviews/blocks-fixes.md).

@@ -14,3 +14,5 @@ fix. The reproduction then passed.
 
 **Attempt to break it.** An independent review reran the reproduction, which passed. It read the mending for races with deletion,
 and found none.
+
+**Found by.** The independent reviews of `e9bd3a6`.

@@ -15,3 +15,5 @@ first signs for it, whether it is asked to sign again, is sent the block again, 
 
 **Attempt to break it.** An independent review reran the reproduction, which passed. Beyond that it only read the code, and found
 nothing.
+
+**Found by.** The independent reviews of `e9bd3a6`.

@@ -10,6 +10,6 @@
 
 **Cost.** If the namenodes fail during the comparison, `fsck` waits that much longer before it gives up.
 
-**Attempt to break it.** An independent tester found that [folders get no time](fsck-times-out-on-many-folders.md), which is open.
+**Attempt to break it.** An independent tester found that `fsck --timeout 1s` passes with a million files, also while those are being removed under a snapshot. With a million folders it still timed out (fsck-times-out-on-many-folders).
 
 **Found by.** An independent tester of the operator's tools.

@@ -13,3 +13,5 @@ reproduction then exited 0.
 **Cost.** Each `fsspec.filesystem` call or URL reads the cluster file. A process that receives a pickled filesystem needs the same file's contents.
 
 **Attempt to break it.** An independent review reran the reproduction and read the fix. It found nothing.
+
+**Found by.** The independent reviews of `e9bd3a6`.

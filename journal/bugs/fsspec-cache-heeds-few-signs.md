@@ -14,6 +14,6 @@ is closed together with it. The checks in `put_file` are gone.
 **Cost.** Four more methods of fsspec's are wrapped. A cache's transaction refuses a file that is still open. In return, a whole file may be written through a cache inside an `except` block.
 A missing footer is still not seen through a cache; that is part of [an open bug](pyarrow-publishes-half-a-file.md).
 
-**Attempt to break it.** An independent tester found that [writers of one path still shared a local file](cache-splices-dropped-file.md), which is fixed.
+**Attempt to break it.** An independent tester wrote through both caches in some 20 ways, and compressors, `open_files`, the caches' transactions and exceptions that left a block all held. But a binary file that is simply dropped is not discarded, so a retry or a later append published its bytes, and in text mode the retry's `close` raised `FileNotFoundError` ([cache-splices-dropped-file](cache-splices-dropped-file.md)). A `close` after a failed local write also published what had been written.
 
 **Found by.** An independent review of the fixes to the Python package.

@@ -12,3 +12,5 @@
 
 **Attempt to break it.** An independent review ended a cached file in 19 ways. A dropped text or buffered layer uploaded nothing, but
 [other finalizers and the caches' transactions did](fsspec-cache-heeds-few-signs.md), which is fixed.
+
+**Found by.** An independent review; see [python-fixes](../reviews/python-fixes.md).

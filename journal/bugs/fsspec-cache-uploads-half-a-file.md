@@ -11,3 +11,5 @@
 **Cost.** A whole file that is written through a cache inside an `except` block is refused too, since nothing shows when it was opened. The cache's own local copy is still the half.
 
 **Attempt to break it.** An independent review found that [a dropped text file was still uploaded](fsspec-cache-uploads-dropped-file.md), which is fixed.
+
+**Found by.** An independent review; see [python-fixes](../reviews/python-fixes.md).

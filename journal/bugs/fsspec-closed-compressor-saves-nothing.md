@@ -13,3 +13,5 @@ that nobody closes is still discarded with a warning, since nothing shows it to 
 
 **Attempt to break it.** An independent review wrote gzip, bzip2, xz, zip and tar through pandas, in and out of a transaction, and found nothing. By
 reading, the wrapped compressors hand other filesystems' files back untouched.
+
+**Found by.** The independent reviews of `e9bd3a6`, which left no script for it.

@@ -14,3 +14,5 @@ failed without the fix. The reproduction then exited 0.
 
 **Attempt to break it.** An independent review ran 24 sound ways of writing with pandas, pyarrow and zarr in a transaction, and none was refused. The
 scan missed a writer that only C++ holds: see [pyarrow-writer-open-at-commit](pyarrow-writer-open-at-commit.md).
+
+**Found by.** The independent reviews of `e9bd3a6`.

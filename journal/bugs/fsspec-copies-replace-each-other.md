@@ -20,3 +20,5 @@ repeated over its own result.
 **Attempt to break it.** An independent review tried 13 more calls on a real cluster: lists with equal names, swaps, chains, patterns, brackets,
 `Path`s and a move into itself. None lost a file that it had not named. `copy` with two lists that name one target twice is not refused, and one copy
 wins.
+
+**Found by.** An independent review; see [python-fixes](../reviews/python-fixes.md).

@@ -15,3 +15,5 @@ fix. The reproduction then exited 0.
 
 **Attempt to break it.** An independent review reran the reproduction, read the fix, and interrupted zarr. That found
 [zarr-writes-outlive-abort](zarr-writes-outlive-abort.md).
+
+**Found by.** The independent reviews of `e9bd3a6`.

@@ -17,3 +17,5 @@ replaced a file that appeared meanwhile. `cat_file(-2, -3)` returned bytes.
 
 **Attempt to break it.** An independent review tried `Path`s, lists, brackets in folders' names and final slashes, and found
 [fsspec-copies-replace-each-other](fsspec-copies-replace-each-other.md).
+
+**Found by.** Not recorded. It was met while other bugs were being fixed.

@@ -15,3 +15,5 @@ spelling, which was refused already.
 be copied onto two hard links to one file in one call.
 
 **Attempt to break it.** An independent review found [two ways in which `mv` still lost a file](fsspec-moves-replace-what-others-move.md), now fixed. It only read `copy`, `get` and `put`.
+
+**Found by.** Not recorded. It was met while other bugs were being fixed.

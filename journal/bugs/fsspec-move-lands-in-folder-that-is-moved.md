@@ -11,3 +11,5 @@
 **Cost.** Such moves need two calls.
 
 **Attempt to break it.** An independent review only read it, and ran its tests.
+
+**Found by.** An independent review; see [python-fixes](../reviews/python-fixes.md).

@@ -13,3 +13,5 @@ inside a folder that is moved.
 **Cost.** A move of several names makes more `stat` calls first.
 
 **Attempt to break it.** An independent review ran about 1,400 random pairs of moves, and found [another way to lose a file](fsspec-move-lands-in-folder-that-is-moved.md), now fixed.
+
+**Found by.** An independent review; see [python-fixes](../reviews/python-fixes.md).

@@ -16,3 +16,5 @@ methods of `fsspec.FSMap`.
 
 **Attempt to break it.** An independent review read with pandas, pyarrow and zarr while namenodes and datanodes were killed and paused. Of 1,294
 reads, 12 raised `Unavailable` and the rest were whole.
+
+**Found by.** The independent reviews of `e9bd3a6`.

@@ -15,3 +15,5 @@ it.
 
 **Attempt to break it.** An independent review reran the reproduction and read the fix. It found no way through a link, but `rm("*/")` took files: see
 [fsspec-copies-replace-each-other](fsspec-copies-replace-each-other.md).
+
+**Found by.** The independent reviews of `e9bd3a6`.

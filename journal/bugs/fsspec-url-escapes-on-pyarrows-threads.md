@@ -13,3 +13,5 @@ once.
 
 **Attempt to break it.** An independent review wrote 40 partitions by URL, with and without options on `spec` and on the URL. Each abort left
 nothing, and each commit left all 40.
+
+**Found by.** An independent review; see [python-fixes](../reviews/python-fixes.md).

@@ -14,3 +14,5 @@ a transaction of its own. This needs Linux.
 
 **Attempt to break it.** An independent review tried forked and spawned pools, joblib and dask. Children were free once the block had ended, which
 let [waiting tasks commit](queued-work-outlives-failed-transaction.md), and the descriptor [could not be made on every Python](tracking-of-late-work-harms-sound-programs.md). Both are fixed.
+
+**Found by.** An independent review; see [python-fixes](../reviews/python-fixes.md).

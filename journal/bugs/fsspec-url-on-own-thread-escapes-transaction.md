@@ -19,3 +19,5 @@ passes `join=False`. `pactfs.connect()` is unaffected.
 **Attempt to break it.** An independent review wrote by URL with dask's threads, zarr and pyarrow's datasets, and none was refused. Work still escaped
 [after an abort](pool-tasks-outlive-failed-transaction.md) and [in spawned processes](fsspec-url-in-child-process-escapes-transaction.md), which is now refused, and
 [from a queue](queued-work-outlives-failed-transaction.md).
+
+**Found by.** An independent review; see [python-fixes](../reviews/python-fixes.md).

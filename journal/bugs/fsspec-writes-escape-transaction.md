@@ -16,3 +16,5 @@ take part wherever the beginner's `contextvars` reach. A URL on a thread without
 **Attempt to break it.** An independent review found three more ways out. [zarr's late writes](zarr-writes-outlive-abort.md) and [pyarrow's
 threads](fsspec-url-escapes-on-pyarrows-threads.md) are fixed, and [a URL on one's own thread](fsspec-url-on-own-thread-escapes-transaction.md) is
 now refused.
+
+**Found by.** The independent reviews of `e9bd3a6`.

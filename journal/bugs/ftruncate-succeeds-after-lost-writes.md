@@ -12,3 +12,5 @@ on the program before the fix. There is no reproduction.
 **Cost.** None.
 
 **Attempt to break it.** An independent review only read the code and ran the test, and found nothing.
+
+**Found by.** The independent reviews of `e9bd3a6`, which left no script for it.

@@ -12,3 +12,5 @@
 
 **Attempt to break it.** [A second independent review](../reviews/late-fixes.md) only read it. No answer, a coordinator that is behind, and one of another filesystem all keep the files.
 Only the set-aside log was asked about, so [a damaged store whose log was lost as well](damaged-store-without-log-is-deleted.md) went unasked.
+
+**Found by.** An independent review; see [namenodes-fixes](../reviews/namenodes-fixes.md).

@@ -13,3 +13,5 @@ the fix. There was no script.
 **Cost.** Up to 1 MiB of the scheduler's memory for each job.
 
 **Attempt to break it.** An independent review only read the fix, and found nothing.
+
+**Found by.** The independent reviews of `e9bd3a6`, which left no script for it.

@@ -16,3 +16,5 @@ the tree was then still there, so additions were still refused, and that a rebui
 
 **Attempt to break it.** An independent review filled disks of 96 MiB with 150,000 folders, and removed them. Additions were still refused 25 s later. After each namenode was rebuilt as the runbook says, they
 had 40 MiB free instead of 28, and additions were taken; the tree was still being taken apart meanwhile. A sparse copy of a folder got its `spare-room` back. The test could have waited for ever if all three had trimmed their logs before it looked; it now fills them again.
+
+**Found by.** Not recorded. It was met while other bugs were being fixed.

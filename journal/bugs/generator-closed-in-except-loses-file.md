@@ -14,3 +14,5 @@ otherwise `Invalid`.
 
 **Attempt to break it.** An independent review closed and dropped four kinds of generator in a transaction, under five kinds of exception and none, and closed an asynchronous one.
 Each either saved its file or raised, and no transaction committed without it.
+
+**Found by.** An independent review; see [python-fixes](../reviews/python-fixes.md).

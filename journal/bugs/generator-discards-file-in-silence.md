@@ -13,3 +13,5 @@ because of another failure leaves that one to be seen. `sys.exit(0)` gets the wa
 **Cost.** A program that lets `StopIteration` leave a file's block now gets `Invalid`.
 
 **Attempt to break it.** An independent review found that [it did not hold inside an `except` block](generator-closed-in-except-loses-file.md), which is fixed.
+
+**Found by.** An independent review; see [python-fixes](../reviews/python-fixes.md).

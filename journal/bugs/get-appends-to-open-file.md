@@ -14,3 +14,5 @@
 **Attempt to break it.** An independent review tried pipes, `>(...)`, `>`, `>>`, `<>` and `<`. None joined the file to old bytes. But the
 name is opened anew, so the shell's own position does not move: in `{ ...; } > out` a second `get` to `/dev/fd/1` is refused, and a later
 `echo` writes over what `get` wrote. `e9bd3a6` garbled both. That was [fixed later](get-to-descriptor-is-written-over.md).
+
+**Found by.** An independent review; see [commands-fixes](../reviews/commands-fixes.md).

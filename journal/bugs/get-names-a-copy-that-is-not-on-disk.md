@@ -10,6 +10,6 @@
 
 **Cost.** `get` waits for the local disk. `get -r` also waits for whatever else is unwritten on that filesystem.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent tester reran the power cut, and had `get` write to a pactfs mount, a folder that cannot be read, a FIFO, `/dev/null` and `/dev/stdout`. It found nothing. It did not make a sync fail.
 
 **Found by.** An independent tester of the operator's tools.

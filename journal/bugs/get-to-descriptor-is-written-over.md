@@ -15,3 +15,5 @@ process's descriptor cannot be moved, and is appended to as before.
 **Attempt to break it.** An independent review tried `>>`, `<>`, `<`, stderr, a closed and a full stream, a link to `/dev/stdout`, numbers
 that the caller had not opened, and `run`. `/proc/thread-self/fd/1` was still written over. That is fixed, and the test has a line for it
 which was seen to fail. Another review mixed `thread-self`, `self` and a duplicated descriptor in one file, and found nothing.
+
+**Found by.** An independent review; see [commands-fixes](../reviews/commands-fixes.md).

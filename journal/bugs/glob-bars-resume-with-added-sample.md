@@ -21,3 +21,5 @@ the work of `--again`, which the refusal names.
 
 **Attempt to break it.** There is no fix to break. [An independent review](../reviews/staleness-fixes.md) 
 agrees with the argument. So does a second look, after records came to hold every operation in order: the two commands still send the same operations, so no record can part them.
+
+**Found by.** Not recorded. It was met while other bugs were being fixed.

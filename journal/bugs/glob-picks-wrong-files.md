@@ -13,3 +13,5 @@ misreads likewise. Each part of an input is tried as a name first.
 **Cost.** One more lookup for each folder that a pattern is matched in.
 
 **Attempt to break it.** An independent review read the fix and its test, and reran the reproduction, which exited 0. It tried no variants.
+
+**Found by.** The independent reviews of `e9bd3a6`.

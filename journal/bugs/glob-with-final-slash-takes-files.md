@@ -10,6 +10,6 @@
 
 **Cost.** If an earlier version has published a job with such an input, the same spec now counts as a different one, and needs `--again`. After a plain path in `input` the slash is still ignored.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent tester ran 12 inputs and 8 `outputs` entries on a real cluster, among them `*//`, `*/.`, `**/`, `*/*/` and names with brackets, and ran each input's job again to check that it was up to date. It found nothing wrong.
 
 **Found by.** An independent tester of jobs.

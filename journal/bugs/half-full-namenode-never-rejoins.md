@@ -13,3 +13,5 @@ the fix taken out. The reproduction exits 0.
 **Cost.** Until the checkpoint has arrived there is one stale copy fewer.
 
 **Attempt to break it.** An independent review reran the reproduction, which exits 0, and read the fix. It tried no variants.
+
+**Found by.** The independent reviews of `e9bd3a6`.

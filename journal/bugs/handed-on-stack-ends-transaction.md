@@ -10,6 +10,6 @@
 
 **Cost.** A second scan of the heap as such a transaction begins.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent tester ran 20 sound programs on Python 3.11 and 3.13.0, with `pop_all`, reused and nested stacks, `AsyncExitStack`, decorators, unittest and a tracer. No transaction ended early or stayed open.
 
 **Found by.** An independent tester of recent fixes.

@@ -10,6 +10,6 @@
 
 **Cost.** None.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent tester closed real terminals under a mount that was in the foreground, in the background, in a pipe, stopped, and in use as a working folder. Each time an unclosed write and a store were committed, and the folder was unmounted. Mounts under `nohup` and `disown` went on serving.
 
 **Found by.** An independent tester of the mount's fixes.

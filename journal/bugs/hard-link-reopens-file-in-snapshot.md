@@ -17,3 +17,5 @@ file whose links are all older than the snapshots, and none moved since, is stil
 **Attempt to break it.** The second recorder found that [it closed files that were open](removed-link-closes-file-in-snapshot.md), which is
 fixed. An independent review reran the reproduction. By reading, a file whose links are all older than the snapshots is given only to those
 who could read it just before a removal, as promised.
+
+**Found by.** The independent reviews of `e9bd3a6`.

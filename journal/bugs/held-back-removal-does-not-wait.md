@@ -15,3 +15,5 @@ fix. It checks the refusal, and uses no mount. The fault run has not been repeat
 
 **Attempt to break it.** An independent review only read it, with every caller of `is_namenodes_full`, and found no fault. They all now treat this
 refusal as a shortage, so a job whose publication is held back waits until there is room or it is cancelled.
+
+**Found by.** The independent [check of the promises](../runs/promise-checks.md).

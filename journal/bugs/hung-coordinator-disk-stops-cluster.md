@@ -14,3 +14,5 @@ With its debug assertions redb reads the whole file as it opens, so that no late
 **Cost.** Such a failover takes about 2 s, where a hung write takes 0.6 s. Each read from the disk takes one more short lock.
 
 **Attempt to break it.** An independent review reran the reproduction, which exits 0, and read the fix. It tried no variants.
+
+**Found by.** The independent reviews of `e9bd3a6`.

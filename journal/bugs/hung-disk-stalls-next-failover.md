@@ -12,3 +12,5 @@ The reproduction exits 0, with a wait of 80 ms.
 **Cost.** None known.
 
 **Attempt to break it.** An independent review reran the reproduction, which exits 0, and read the fix. It tried no variants.
+
+**Found by.** The independent reviews of `e9bd3a6`.

@@ -11,3 +11,5 @@
 **Cost.** Two more system calls for each file that is removed or measured.
 
 **Attempt to break it.** An independent review only read it, and found nothing.
+
+**Found by.** An independent attempt to break [an earlier fix](hung-mount-stops-users-tasks.md).

@@ -12,3 +12,5 @@ showed the bug before the fix and not after it.
 **Cost.** None.
 
 **Attempt to break it.** An independent review put the mount one level down, in a folder of an account's. There it [still hung the tidying, and that user's tasks too](hung-mount-stops-users-tasks.md), which is fixed.
+
+**Found by.** An independent review; see [blocks-fixes](../reviews/blocks-fixes.md).

@@ -11,3 +11,5 @@
 **Cost.** One more system call for each folder that is removed or measured. A single file that is mounted there is still asked.
 
 **Attempt to break it.** An independent review only read it. Only a mount point is passed over. Where a filesystem's listings do not give kinds, a mount within it is still asked, and can hang the walk. [That has since been fixed](hung-mount-on-a-file-stops-users-tasks.md), for single files too.
+
+**Found by.** An independent review; see [second-fixes-workers](../reviews/second-fixes-workers.md).

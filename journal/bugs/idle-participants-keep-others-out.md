@@ -14,3 +14,5 @@ again for its next request. It also waits if the socket's backlog is full, which
 
 **Attempt to break it.** An independent review read it, and ran two builds against each other. [The changed reply had no new
 version](joined-build-mismatch.md).
+
+**Found by.** Not recorded. It was met while other bugs were being fixed.

@@ -14,3 +14,5 @@ without the fix, and pass with it.
 **Cost.** That of the leases.
 
 **Attempt to break it.** An independent review's random calls, with many idle stores and with faults, met no `ESTALE`. One could be had by [slowing a thread](slow-thread-refuses-a-store.md), which is fixed.
+
+**Found by.** An independent review; see [mount-fixes](../reviews/mount-fixes.md).

@@ -16,3 +16,5 @@ A partition that is not empty takes 12 bytes, not 8. No format changed.
 **Attempt to break it.** Its author checked sorts with both budgets full against `sort`, one with a worker killed among the reduces. They were right, but showed [a second bug](pieces-of-saved-runs-fill-a-worker.md).
 An independent review ran twelve jobs, two at a time, by range and by hash, with `--memory` of 1, 2 and 16 MiB and two of three workers killed among the reduces. All were right.
 Neither budget is ever waited for, so they cannot deadlock. With the first one full a lost run cannot be recomputed, and its job redoes the reduces that read it, which is a further cost.
+
+**Found by.** An independent review; see [security-fixes](../reviews/security-fixes.md).

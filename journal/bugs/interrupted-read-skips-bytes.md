@@ -12,3 +12,5 @@
 
 **Attempt to break it.** An independent review made 600 random reads of four kinds against a model, interrupting some and seeking after each of those. None was wrong or
 refused.
+
+**Found by.** An independent review; see [python-fixes](../reviews/python-fixes.md).

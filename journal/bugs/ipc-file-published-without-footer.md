@@ -14,3 +14,5 @@ A copy of a damaged file comes in other pieces, and is saved. A stream is valid 
 **Attempt to break it.** An independent review copied whole and cut IPC files through Arrow in pieces of 1 to 64 bytes, wrote them through buffers of ten sizes, and put two in one file. All were saved.
 A file that was emptied of an unfinished one and used for other content was refused. Truncating to nothing now forgets the writer, and `test_a_file_may_be_emptied_…` failed without that.
 A program that itself wrote those two pieces [was refused too](ipc-lookalike-is-refused.md), which is fixed.
+
+**Found by.** An independent review; see [python-fixes](../reviews/python-fixes.md).

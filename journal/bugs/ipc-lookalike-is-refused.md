@@ -11,3 +11,5 @@
 **Cost.** Outside a transaction too, the first two writes to a file that Arrow has taken read the stack. An IPC writer behind a buffer of a few bytes is no longer seen, as it never was behind a larger one.
 
 **Attempt to break it.** An independent review read it, ran its test under load, and wrote Feather files and an IPC dataset. It found nothing.
+
+**Found by.** An independent review; see [python-fixes](../reviews/python-fixes.md).

@@ -12,3 +12,5 @@ files' inodes would have refused a job that makes hard links to its input.
 **Cost.** Planning a job whose output exists takes one more lookup for each folder and link of its input.
 
 **Attempt to break it.** An independent review read the fix and its test, and reran the reproduction, which exited 0. It tried no variants.
+
+**Found by.** The independent reviews of `e9bd3a6`.

@@ -14,3 +14,5 @@ A Python client that has joined refuses likewise.
 
 **Attempt to break it.** An independent review reran the reproduction, and tried `job cancel`, `admin drain`, `mount` and `snapshot delete`
 under `run`. The first three are refused, and the last joins. `user revoke` changes only local files, and that stays done.
+
+**Found by.** The independent reviews of `e9bd3a6`.

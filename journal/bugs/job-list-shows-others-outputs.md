@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Attempt to break it.** An independent review only read the fix, and found nothing.
+
+**Found by.** The independent reviews of `e9bd3a6`, which left no script for it.

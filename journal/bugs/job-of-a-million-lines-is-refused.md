@@ -10,6 +10,6 @@
 
 **Cost.** None.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent tester submitted 1,000,000 lines in one list and in two, and both jobs started; 1,000,001 lines failed. 1,000,000 lines beside an empty list still fail, by the code because the empty one counts as a task. No job was run to its end.
 
 **Found by.** The independent [check of the promises](../runs/promise-checks.md).

@@ -13,3 +13,5 @@ unless the job [waits for others](queued-job-ignores-folders-group-and-copies.md
 **Cost.** Further copies are made in the background.
 
 **Attempt to break it.** An independent review reran the reproduction, and read the fix. It found nothing.
+
+**Found by.** The independent reviews of `e9bd3a6`.

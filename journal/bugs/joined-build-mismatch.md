@@ -17,3 +17,5 @@ also exit 0 when made to send 2.
 
 **Attempt to break it.** An independent review tried the other way round: `mkdir`, `put` and `ls` of 4b73d99 under this program's `run`. Each was told of another version, and nothing changed. It also
 reran both reproductions with version 2, and [judged what stands in for them](../reviews/second-fixes-workers.md).
+
+**Found by.** An independent review; see [commands-fixes](../reviews/commands-fixes.md).

@@ -11,6 +11,6 @@
 **Cost.** The check takes longer. A `run` that has joined also exits 1 if it was a later job of the chain that changed what an earlier one read; that one is then stale by the usual rule.
 A `run` that makes a new job checks nothing, as before, even if a `submit` before it has joined.
 
-**Attempt to break it.** An independent tester found [a way round](new-job-after-joined-submit-uses-old-reference.md).
+**Attempt to break it.** An independent tester joined a sound chain of three jobs, which exited 0, and one whose reference was replaced and whose schedulers were restarted, which exited 1 as it should. It reproduced both costs: a `run` that makes a new job after a `submit` has joined still exits 0 with the old reference ([new-job-after-joined-submit-uses-old-reference](new-job-after-joined-submit-uses-old-reference.md)), and a sound chain exits 1 if its last job publishes in a folder that its first has listed.
 
 **Found by.** An independent tester of jobs.

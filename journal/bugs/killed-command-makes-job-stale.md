@@ -11,3 +11,5 @@
 **Cost.** Each request of a participant is awaited by a task of the runtime's own. That was not measured.
 
 **Attempt to break it.** An independent review killed `pactfs mv` and `pactfs rm -r` after 5 to 80 ms, in three jobs. The two undisturbed ones were up to date, and the one whose file was removed afterwards was stale. It did not fail a namenode during the wait.
+
+**Found by.** An independent review; see [staleness-fixes](../reviews/staleness-fixes.md).

@@ -14,3 +14,5 @@ now exits 0.
 noticed.
 
 **Attempt to break it.** An independent review read the fix and its test, and reran the reproduction, which exited 0. It tried no variants.
+
+**Found by.** The independent reviews of `e9bd3a6`.

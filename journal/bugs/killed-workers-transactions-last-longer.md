@@ -13,3 +13,5 @@ So a mistake, or a successor of the same name, loses nothing, as it would if the
 **Cost.** The protocol has one more request, `WorkerEnded`. A worker that dies while no scheduler is active, or with its machine, is merely [silent](silent-workers-transactions-last-longer.md). A failover forgets what was said.
 
 **Attempt to break it.** An independent review found by reading that the request ends no transaction by itself, and that only a scheduler's is taken. [A deposed one could send it](deposed-scheduler-shortens-workers-lease.md).
+
+**Found by.** An independent review; see [jobs-fixes](../reviews/jobs-fixes.md).

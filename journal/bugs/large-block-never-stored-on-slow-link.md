@@ -16,3 +16,5 @@ without the fix. The reproduction then passed.
 **Attempt to break it.** An independent review reran the reproduction, which passed. It then put one datanode of three behind a
 slow link, and found that clients now waited for that one: see
 [one-slow-link-holds-up-clients](one-slow-link-holds-up-clients.md).
+
+**Found by.** The independent reviews of `e9bd3a6`.

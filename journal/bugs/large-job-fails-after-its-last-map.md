@@ -11,6 +11,6 @@ The job of 999,997 maps takes half an hour, and was not run again.
 
 **Cost.** One more request for each job with a reduce stage.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent tester ran 1,107 jobs of 60 maps and 2 reduces, with and without committing maps, through 29 kills and pauses of schedulers, workers, namenodes and arbiters, and cancelled 86 more. Each output had every map once, and matched the attempt that had committed. The reproduction with 355,000 committing maps now published the right output, in 9 minutes.
 
 **Found by.** An independent tester of every promise.

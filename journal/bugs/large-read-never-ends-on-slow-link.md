@@ -14,3 +14,5 @@ Without the fix it was stopped after 400 s. With it, it takes two or three minut
 
 **Attempt to break it.** An independent review limited a client's whole link with the kernel. A read of 24 MiB ended at 250 KB/s, and gave one whole version when the file was replaced meanwhile.
 So did one of 12 MiB at 125 KB/s with one datanode's copy rotten. But a read failed for good if its datanodes restarted after its first 30 s: see [slow-read-has-no-second-try](slow-read-has-no-second-try.md), whose fix has replaced this one.
+
+**Found by.** An independent review; see [blocks-fixes](../reviews/blocks-fixes.md).

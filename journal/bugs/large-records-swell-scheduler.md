@@ -13,3 +13,5 @@ kept.
 **Cost.** A job with large records takes more requests to read.
 
 **Attempt to break it.** An independent review only read the fix, and ran its test.
+
+**Found by.** The project's own tests.

@@ -14,3 +14,5 @@ relies on the step's count, unless the file has been linked since.
 
 **Attempt to break it.** [A second independent review](../reviews/late-fixes.md) found by reading that no file can be freed by it, since that goes by the count of entries. But
 [a name that came back with its tree was missed](revived-name-is-not-seen-as-link.md).
+
+**Found by.** An independent review; see [commands-fixes](../reviews/commands-fixes.md).

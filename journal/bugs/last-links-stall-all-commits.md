@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Attempt to break it.** An independent review only read it, and found no other work in that check that grows with the whole transaction.
+
+**Found by.** An independent review; see [security-fixes](../reviews/security-fixes.md).

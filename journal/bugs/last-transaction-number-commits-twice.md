@@ -16,3 +16,5 @@ refused the number outright; `the_coordinator_takes_any_transaction` uses it, an
 
 **Attempt to break it.** An independent review carried the reproduction over to the new wire format, and it exits 0: the number commits
 once, and is not open an hour later. It read the ledger for other numbers that could open again, and found none.
+
+**Found by.** The independent reviews of `e9bd3a6`.

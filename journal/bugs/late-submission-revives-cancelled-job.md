@@ -18,3 +18,5 @@ round trip, and the last sends its shipped files twice.
 
 **Attempt to break it.** [A second independent review](../reviews/late-fixes.md) raced three submitters, a resumer, the owner's cancel and an administrator's on one name for a minute, while six schedulers were killed.
 None of 753 commands looped or was wrongly refused. By reading it found that [a repeated cancellation ended a second job](repeated-cancellation-ends-next-job.md).
+
+**Found by.** The simulator.

@@ -13,3 +13,5 @@ reproduction exits 0.
 
 **Attempt to break it.** An independent review's [random calls](../reviews/mount-fixes.md) lost nothing, but found that the fix [left the opener without a
 snapshot](truncating-reader-gets-estale.md). That is fixed.
+
+**Found by.** The independent reviews of `e9bd3a6`.

@@ -14,3 +14,5 @@ somebody else did.
 
 **Attempt to break it.** [A second independent review](../reviews/late-fixes.md) ran five such stories by hand, and found that [a move still hid a change](later-move-hides-anothers-change.md).
 Its random jobs showed that the removal of a symbolic link was still hidden. That now counts too: `nor_is_the_removal_of_a_link_that_a_task_has_read_through` failed before.
+
+**Found by.** A random comparison with fresh runs.

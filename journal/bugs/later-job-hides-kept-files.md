@@ -14,3 +14,5 @@ its folder stays until it is removed. It now says that publication ends that, an
 
 **Attempt to break it.** An independent review ran a job again after one failure and after seven, and once more when it was up to date. Each time it named the folders, or five and that there were more. Another user's job
 of that name was told nothing, and he was refused her status. Names that differ only in spaces or dots are told of each other's folders too, which hides nothing.
+
+**Found by.** An independent review; see [jobs-fixes](../reviews/jobs-fixes.md).

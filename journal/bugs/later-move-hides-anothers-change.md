@@ -13,3 +13,5 @@ there.
 **Cost.** None. [A file that is moved twice](twice-moved-file-hides-anothers-change.md) was still missed.
 
 **Attempt to break it.** An independent one did. A removal was still hidden where a task had read a file and a later one moved its folder. The logic has been [replaced](moved-folder-hides-anothers-replacement.md), and this test still passes.
+
+**Found by.** An independent review; see [late-fixes](../reviews/late-fixes.md).

@@ -16,3 +16,5 @@ none. It failed without the fix.
 
 **Attempt to break it.** [An independent review](../reviews/staleness-fixes.md) ran random changes between a job's stages, and found that [a removal was
 still hidden](later-append-hides-anothers-removal.md).
+
+**Found by.** Not recorded. It was met while other bugs were being fixed.

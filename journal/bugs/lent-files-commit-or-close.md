@@ -14,3 +14,5 @@ through the transaction's own handle.
 
 **Attempt to break it.** An independent review only read the fix. A clone of the `Files` that a `Transaction` dereferences to can still
 commit, which the simulator uses.
+
+**Found by.** The independent reviews of `e9bd3a6`, which left no script for it.

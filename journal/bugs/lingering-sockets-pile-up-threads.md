@@ -13,3 +13,5 @@
 **Attempt to break it.** Under a real `pactfs run`, an independent review passed 120 lingering sockets, three in each of 40 messages. Two
 seconds later no discarding thread was left, and the transaction took a `mkdir` and committed. A program that blocks or handles `SIGURG` was
 not tried.
+
+**Found by.** An independent review; see [security-fixes](../reviews/security-fixes.md).

@@ -23,3 +23,5 @@ early after one. The commit's check gave up after 4,096 rows, which [has been me
 
 **Attempt to break it.** An independent review raced links, moves and removals that merge in one batch, in 1,500 random histories and on a real cluster through failovers,
 and found no wrong count. It found [a panic](count-on-lost-snapshot-panics.md), which is fixed. [More](../reviews/commands-fixes.md#links-and-names).
+
+**Found by.** The independent reviews of `e9bd3a6`.

@@ -12,6 +12,6 @@
 
 **Cost.** That wait.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent tester saw no `ENOENT` in 142 rounds of linking and removing by three processes beside two that kept calling `stat`. But under `run --mount` the delayed stat made about half of 200 reads miss a command's append, against at most 2 before the fix (delayed-stat-hides-commands-append).
 
 **Found by.** An independent tester of the clients.

@@ -10,6 +10,6 @@
 
 **Cost.** One more look for each link.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent tester still lost the only copy when the first link is relative, `previous -> ../bam` ([relative-link-through-link-loses-replaced-file](relative-link-through-link-loses-replaced-file.md)). Three sets of harmless links were published over an old output, and none was refused.
 
 **Found by.** An independent tester of recent fixes.

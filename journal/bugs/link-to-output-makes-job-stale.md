@@ -10,6 +10,6 @@
 
 **Cost.** A few questions for each such link, as the job ends.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent tester tried six links: relative, absolute, through `..`, through a second link, to a file in the output and to its parent. The job was up to date each time. It did not try whether such a link now hides another's change.
 
 **Found by.** An independent tester of the fix before it.

@@ -12,3 +12,5 @@ in `$PACTFS_OUT` through the mount. Each job exited 0.
 **Cost.** It shares [the new operation](replacing-destroys-what-tasks-put-there.md). Such a link is refused even if a later task would have removed it. One that a task leaves outside `$PACTFS_OUT` is not checked.
 
 **Attempt to break it.** An independent review made relative links and links to lasting paths, through `outputs`, a mount and `pactfs ln -s`, one of them into a folder called as the worker's `--data` is. None was refused.
+
+**Found by.** Not recorded. It was met while other bugs were being fixed.

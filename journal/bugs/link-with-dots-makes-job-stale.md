@@ -15,3 +15,5 @@ Without the fix that test failed at an earlier route. The script now exits 0.
 
 **Attempt to break it.** [An independent review](../reviews/staleness-fixes.md) ran the script again, and random jobs whose links had `..` before and after
 a name. It found no fault in following those.
+
+**Found by.** An independent review.

@@ -10,6 +10,6 @@
 
 **Cost.** None.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent tester moved a linked writer's folder and removed its other link on either mount, and the writes arrived. They were lost if the other link's folder moved and the writer's own name was then removed (moved-link-is-forgotten). The name that is now kept also makes `sendfile` see growth only once a second, if another mount has removed it (lost-name-slows-growth).
 
 **Found by.** An independent tester of the mount's fixes.

@@ -11,3 +11,5 @@
 **Cost.** A task that makes a scratch folder there must remove it.
 
 **Attempt to break it.** An independent review ran sound jobs on real processes. Their tasks made a scratch folder there and removed it, copied and removed trees in the output, wrote to a removed file on a mount, removed in reduces what maps had made, and stored 30,000 files. All published.
+
+**Found by.** An independent review; see [jobs-fixes](../reviews/jobs-fixes.md).

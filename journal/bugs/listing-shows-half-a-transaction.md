@@ -12,3 +12,5 @@ exits 0.
 **Cost.** The first name of a large folder comes only when all have been read.
 
 **Attempt to break it.** An independent review reran the reproduction and read the code, and found nothing. It tried no variants.
+
+**Found by.** The independent reviews of `e9bd3a6`.

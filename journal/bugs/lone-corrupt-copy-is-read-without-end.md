@@ -10,6 +10,6 @@
 
 **Cost.** A failure that passes is noticed after as long again as it lasted, and an hour at most. `fsck` reads the copy at once. A new coordinator starts again from 2 s.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent tester read the change, and reran the case of one passing bad read, whose block was still repaired. The rate of rereading was not measured.
 
 **Found by.** An independent tester.

@@ -12,3 +12,5 @@ fitted a pool of 1 GiB.
 **Cost.** None. In a larger pool several may still wait together, for 30 s at most.
 
 **Attempt to break it.** An independent review only read it. A log that waits holds over 512 MiB of the pool, so two cannot wait in one of 1 GiB.
+
+**Found by.** An independent review; see [jobs-fixes](../reviews/jobs-fixes.md).

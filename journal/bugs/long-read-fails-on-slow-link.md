@@ -14,3 +14,5 @@ steps failed without the fix.
 **Cost.** None.
 
 **Attempt to break it.** An independent review made one read of 24 MiB at 500 KB/s, and [it never ended](large-read-never-ends-on-slow-link.md).
+
+**Found by.** Not recorded. It was met while other bugs were being fixed.

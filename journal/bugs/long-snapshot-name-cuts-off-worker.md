@@ -15,3 +15,5 @@ and asked again.
 words, and found [two more ways to outgrow a frame](refusals-outgrow-a-frame.md). They are fixed. The reproduction has since become vacuous, because it sends [version 1](joined-build-mismatch.md).
 With version 2 it exits 0. The test above asks only the coordinator, so a later review added `a_participants_huge_name_of_a_snapshot_gets_no_further_than_the_owner`, which sends the same name as a task does, and
 saw it fail without the worker's half of the fix. Together they are as strict: neither half may quote the name.
+
+**Found by.** The independent reviews of `e9bd3a6`.

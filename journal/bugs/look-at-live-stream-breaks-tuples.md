@@ -11,6 +11,6 @@ was left open were refused.
 
 **Cost.** None.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent tester built 311,739 tuples on two threads while two others closed 852 files through a text layer and a cache, on Python 3.11. None failed, but neither did any with the package of 06686bb, so this shows little.
 
 **Found by.** An independent review of the fixes to the Python package.

@@ -15,3 +15,5 @@ transaction keeps none, since folders move within its one snapshot, and it finds
 
 **Attempt to break it.** An independent review ended the first call in eleven ways. After `stat`, and after an `access`, `open` or `unlink` of a missing name, the next call was right. It was wrong after `readlink`,
 as was known, and also after six calls that the kernel refuses by itself. Those [belong to the open bug](path-descriptor-sees-old-folder.md).
+
+**Found by.** An independent review; see [mount-fixes](../reviews/mount-fixes.md).

@@ -10,6 +10,6 @@
 
 **Cost.** While copies are corrupt, each status reads up to a page of rows more.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent tester reran the reproduction, which passed, and tried a block with one corrupt copy and the other on a dead datanode. That block was counted as short, also after a failover and a restart of its holder, but `status` gave no advice though it could not be read.
 
 **Found by.** An independent tester of the operator's tools.

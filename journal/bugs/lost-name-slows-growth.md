@@ -10,6 +10,6 @@
 
 **Cost.** None.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent tester read the change and ran the reproduction once, in which `sendfile` saw every append within 0.03 s. It found nothing.
 
 **Found by.** An independent tester of the mount's fixes.

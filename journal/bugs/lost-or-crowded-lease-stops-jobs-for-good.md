@@ -12,3 +12,5 @@
 
 **Attempt to break it.** An independent review had an administrator's task rename the lease, and make names in it and beside it by `mkdir -p`, `put`, `ln` and through a link, on real processes. All were refused.
 Such a task could still [take another job's parts](task-takes-another-jobs-parts.md).
+
+**Found by.** An independent review; see [jobs-fixes](../reviews/jobs-fixes.md).

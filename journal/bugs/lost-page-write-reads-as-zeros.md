@@ -16,3 +16,5 @@ knows the layout of redb's pages, so a release of redb that changes it will fail
 
 **Attempt to break it.** An independent review checked that the reproduction still finds a page to lose, without which it exits 2, and read the check
 for races with writes and with a file that shrinks. It found nothing.
+
+**Found by.** The independent reviews of `e9bd3a6`.

@@ -19,4 +19,6 @@ That needs the bytes of every draft, which the mount does not always keep, and m
 
 **Cost.** One more request when a file is read that has writes waiting, and when those are committed after 5 s. After a loss, a refusal can take 20 s, even the writer's own `fstat` or `read`.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent tester paused or killed all namenodes for 7 to 30 s, four times, under a mount with `--timeout 5s` and ten idle writers of different kinds, and none lost a write. Writes were lost when the writer started a child process during the outage, presumably since that closes its descriptors. The tester only read the 20 s wait.
+
+**Found by.** The independent [check of the promises](../runs/promise-checks.md).

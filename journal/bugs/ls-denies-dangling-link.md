@@ -12,3 +12,5 @@
 
 **Attempt to break it.** An independent review tried `-l`, `-R`, `--json`, `--at` and `pactfs run`, a loop, a final slash, a link through a
 file and one into a closed folder. Missing names and snapshots are still errors, and nothing was wrong.
+
+**Found by.** An independent review; see [commands-fixes](../reviews/commands-fixes.md).

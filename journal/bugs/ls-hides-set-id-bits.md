@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Attempt to break it.** An independent review only read the fix and its test.
+
+**Found by.** An independent review.

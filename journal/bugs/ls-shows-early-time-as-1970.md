@@ -12,3 +12,5 @@
 
 **Attempt to break it.** An independent review tried whole and broken seconds before 1970, and its first moment, in `ls -l` and `stat`. Each
 was shown right.
+
+**Found by.** An independent review; see [commands-fixes](../reviews/commands-fixes.md).

@@ -13,3 +13,5 @@
 makes the job stale.
 
 **Attempt to break it.** An independent review ran pipelines that test for a folder before making it. They are up to date when left alone, but [the cost](test-for-folder-counts-as-listing.md) is real.
+
+**Found by.** Not recorded. It was met while other bugs were being fixed.

@@ -16,3 +16,5 @@ processes that all wait on each other would still hang.
 
 **Attempt to break it.** An independent review reran the reproduction, and had 40 `get`s of 40 MiB write to named pipes that one `paste`
 read, under `run`. It ended with the right count of bytes.
+
+**Found by.** The independent reviews of `e9bd3a6`.

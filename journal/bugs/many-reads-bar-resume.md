@@ -16,3 +16,5 @@ make its worker hold some tens of MiB more.
 
 **Attempt to break it.** [An independent review](../reviews/staleness-fixes.md) removed the file, made it a terabyte long, and put a link and a folder in
 its place. Each job published, and was then called stale. The record outlived restarts of every scheduler and namenode, and went with its job.
+
+**Found by.** Not recorded. It was met while other bugs were being fixed.

@@ -12,3 +12,5 @@
 
 **Attempt to break it.** An independent review tried folders, names below a file, and `getitems`. With `on_error="omit"` that raised `KeyError` for a missing key like
 `a[1]`. It now reads key by key too, and `test_a_mapper_can_omit_…` failed without that.
+
+**Found by.** An independent review; see [python-fixes](../reviews/python-fixes.md).

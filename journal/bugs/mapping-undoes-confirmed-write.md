@@ -18,3 +18,5 @@ We did not measure the speed.
 
 **Attempt to break it.** An independent review's [random calls](../reviews/mount-fixes.md) on two mounts undid no write. But it found that [a store of an
 outdated byte is lost](store-of-an-outdated-byte-is-lost.md), which leases have since cured.
+
+**Found by.** The independent reviews of `e9bd3a6`.

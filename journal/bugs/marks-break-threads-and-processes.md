@@ -16,3 +16,5 @@ An independent review found them.
 `forkserver`, asyncio's executors, joblib, dask's schedulers and its distributed one, xarray, and work that was still running at exit. The fix held, but for a thread that keeps a data frame in `_target`,
 which failed to start. That is fixed, and `test_a_thread_may_keep_anything_…` failed without it. A second `start` raises as usual, and leaves a harmless mark. Three older bugs showed:
 [with Ctrl-C](ctrl-c-leaves-fsspec-transaction-open.md), [with asyncio](asyncio-task-joins-anothers-transaction.md) and [with forked pools](pool-forked-in-block-never-writes.md).
+
+**Found by.** An independent review; see [python-fixes](../reviews/python-fixes.md).

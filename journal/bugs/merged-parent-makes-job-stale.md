@@ -12,3 +12,5 @@ same batch could be played in the wrong order.
 **Cost.** None.
 
 **Attempt to break it.** An independent review read it, and ran 40,000 undisturbed random jobs with one more batch of two tasks that move, write and remove trees. None was stale. No merge was tried on real processes.
+
+**Found by.** An independent review; see [staleness-fixes](../reviews/staleness-fixes.md).

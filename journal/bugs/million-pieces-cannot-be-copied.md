@@ -28,3 +28,5 @@ pieces on real clusters, with edits, reads and copies of the copy in the same tr
 written, cut, moved, removed or closed, or a node was killed or paused. Every copy had the bytes of a plain model or was absent, none lost a
 conflict without cause, and no block was left at the end. It also tried `run --mount`, tasks, and namenodes that filled up during a copy.
 Copies of a file that was being appended to starved no more than with `4fc7029`. It found nothing.
+
+**Found by.** An independent review; see [commands-fixes](../reviews/commands-fixes.md).

@@ -11,3 +11,5 @@
 **Cost.** It shares [the new operation](replacing-destroys-what-tasks-put-there.md).
 
 **Attempt to break it.** An independent review found that [other names in that folder were still thrown away](results-above-the-output-are-lost.md). Tasks that write there and then move the file into the output were not refused.
+
+**Found by.** Not recorded. It was met while other bugs were being fixed.

@@ -14,3 +14,5 @@ Another cluster's tasks on a worker that may not mount can see commands, as can 
 
 **Attempt to break it.** An independent review started one worker of each kind at the same moment, five times, with the same range or different ones, and killed the survivor each time. Just one ran every time,
 and either kind could follow the other.
+
+**Found by.** An independent review; see [blocks-fixes](../reviews/blocks-fixes.md).

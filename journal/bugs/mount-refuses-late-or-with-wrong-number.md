@@ -13,3 +13,5 @@ opened, and failed only when it was listed.
 
 **Attempt to break it.** An independent review only read the refusals, and found nothing. On a real mount, as the superuser, it opened, synced and listed
 a folder, before and after another mount had moved it, and that worked.
+
+**Found by.** An independent review; see [mount-fixes](../reviews/mount-fixes.md).

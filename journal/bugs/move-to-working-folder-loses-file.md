@@ -18,3 +18,5 @@ now fixed. So is one that is [moved on into `$PACTFS_OUT`, touched, or empty](fi
 [fails some sound jobs](copied-output-taken-for-move.md), which was left open too.
 
 **Since then.** This fix has been taken out, and its test replaced: [whatever a task removes is kept](file-moved-in-two-steps-is-lost.md) until its job has published.
+
+**Found by.** An independent review; see [jobs-fixes](../reviews/jobs-fixes.md).

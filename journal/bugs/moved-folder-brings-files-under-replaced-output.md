@@ -12,3 +12,5 @@
 
 **Attempt to break it.** An independent review tried the move and the link on real processes, by command and on a mount. All four were refused and lost nothing, and a move of a folder without the output's name published.
 [A file that was made there meanwhile](file-made-in-moving-folder-is-replaced.md) was lost.
+
+**Found by.** An independent review; see [jobs-fixes](../reviews/jobs-fixes.md).

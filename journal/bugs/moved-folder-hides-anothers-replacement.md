@@ -25,3 +25,5 @@ job stale if it then removed the folder. That was mended, and the same 400 then 
 
 An independent review found that [removing a folder](removed-folder-hides-anothers-change.md) hid others' changes, and that [a killed command](killed-command-makes-job-stale.md) spoilt the record.
 With `SEEDS=100000` the model still objects to six disturbed jobs, [in each of which it is wrong](../reviews/staleness-fixes.md#the-pictures-of-a-job).
+
+**Found by.** An independent review; see [late-fixes](../reviews/late-fixes.md).

@@ -10,6 +10,6 @@
 
 **Cost.** Until it is closed, a file that has lost a known link goes on asking which of its names it has, which is one more request each time that its path is needed.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent tester ran 162 random histories of links, removals, renames and moved folders on two mounts around an open writer, before and after the fix. No write was lost or refused, and nothing failed that had worked before. It found an older bug: a link made by way of the descriptor fails with `ENOENT` after another mount has moved the folder or removed another link.
 
 **Found by.** An independent tester of the mount's fixes.

@@ -18,3 +18,5 @@ as that listing. The kernel resolves `..` and `getcwd` itself, by the old place,
 **Attempt to break it.** An independent review reran the reproduction, and ran [random calls](../reviews/mount-fixes.md) relative to folders that kept moving. It found
 [lookups answered from an old snapshot](lookup-answered-from-earlier-call.md). It only read `Find` for what a guessed number gives, and found no path that `stat` and listings would not.
 The `data` folder, which all users can enter, never sends it. A long search goes to a thread of its own under its user's limit on long requests, but one request can ask for thousands.
+
+**Found by.** An independent review; see [mount-fixes](../reviews/mount-fixes.md).

@@ -14,3 +14,5 @@
 **Attempt to break it.** An independent review kept six files open on a real mount after they had lost their names, there or on another mount.
 Each took about 2,300 random calls, which on four of them included writes and truncations, while the coordinator was killed three times and
 paused once. Every read matched a model, and no call failed. Memory was not measured again.
+
+**Found by.** An independent review; see [mount-fixes](../reviews/mount-fixes.md).

@@ -11,3 +11,5 @@
 **Cost.** The first start of a cluster with no datanodes takes 3 s.
 
 **Attempt to break it.** [A second independent review](../reviews/late-fixes.md) only read it. A datanode that is silent for those 3 s still went unheard. Now [adding one says to hand out files that name it](silent-datanodes-go-unheard.md).
+
+**Found by.** An independent review; see [namenodes-fixes](../reviews/namenodes-fixes.md).

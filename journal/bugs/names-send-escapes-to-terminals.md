@@ -12,3 +12,5 @@ the name as it is.
 **Cost.** None.
 
 **Attempt to break it.** An independent review only read the fix, and found nothing.
+
+**Found by.** The independent reviews of `e9bd3a6`, which left no script for it.

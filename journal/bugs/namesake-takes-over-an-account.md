@@ -14,3 +14,5 @@ machine waits for it.
 
 **Attempt to break it.** An independent review ran two real clusters on one range, each with the same two users, and restarted them in the
 other order. All four kept their own accounts. A crash before the sync was not tried.
+
+**Found by.** An independent review; see [security-fixes](../reviews/security-fixes.md).

@@ -12,3 +12,5 @@
 the outside check had fixed ranges, and now draw theirs at random.
 
 **Attempt to break it.** An independent review fixed its cost, by which [a cluster made afresh ran out of accounts](task-accounts-are-used-up.md). An id then passed on as a last resort, until [that was undone](account-passes-on-with-files.md).
+
+**Found by.** Not recorded. It was met while other bugs were being fixed.

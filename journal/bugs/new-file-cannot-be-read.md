@@ -10,6 +10,6 @@
 
 **Cost.** None.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent tester opened with `O_CREAT` and read 1,800 times while another mount removed, replaced and renamed that name. None failed, and each read gave nothing or the whole replacement.
 
 **Found by.** An independent tester of the mount's fixes.

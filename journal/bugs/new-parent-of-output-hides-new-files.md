@@ -10,6 +10,6 @@
 
 **Cost.** A listing does not tell whether a glob would go further down. So such a job is stale, and may not be resumed, also where it would not: for instance once another job has published beside it in that new folder. A large tree that is moved or linked there counts towards the size of its record.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent tester ran 18 jobs that add folders or links to what they have listed, by publication, `mv`, `cp`, `ln` and `mkdir`; each was stale after a later addition, where the old program missed 16. But a job that adds a link to its own output, or to a folder above it, is now stale as soon as it has published ([link-to-output-makes-job-stale](link-to-output-makes-job-stale.md), new with this fix).
 
 **Found by.** An independent tester of jobs.

@@ -12,3 +12,5 @@ left in `/dev/shm`.
 **Cost.** Emptying the scratch folder no longer frees ids.
 
 **Attempt to break it.** An independent review reran the reproduction and read the fix, and found nothing. It tried no variant.
+
+**Found by.** The independent reviews of `e9bd3a6`.

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Attempt to break it.** An independent review reran the reproduction, and started four `init`s of one folder at once. One made it.
+
+**Found by.** The independent reviews of `e9bd3a6`.

@@ -13,3 +13,5 @@ reproduction exits 0.
 
 **Attempt to break it.** An independent review reran the reproduction and read the code. Its [random calls](../reviews/mount-fixes.md) included `O_SYNC`,
 but killed no mount. It found nothing.
+
+**Found by.** The independent reviews of `e9bd3a6`.

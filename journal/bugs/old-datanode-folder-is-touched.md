@@ -15,3 +15,5 @@ its `owner`, were all changed before the fix, and were refused and unchanged aft
 
 **Attempt to break it.** An independent review started datanodes and namenodes on real folders of e9bd3a6 and 4b73d99, some without `owner` or `filesystem`. All were refused and
 unchanged, but for [4b73d99's namenodes'](young-namenode-folder-is-misread.md).
+
+**Found by.** Not recorded. It was met while other bugs were being fixed.

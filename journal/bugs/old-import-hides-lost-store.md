@@ -12,3 +12,5 @@ set nothing aside, and so knew of no commit. Such a log outranks any older one.
 **Cost.** One more sync of a folder after each checkpoint.
 
 **Attempt to break it.** An independent review killed a namenode as it gave up its store, and it rejoined. The rest it only read. A crash between the record and the removal leaves the file, but then the log has one more record at most, and the next removes it.
+
+**Found by.** An independent review; see [namenodes-fixes](../reviews/namenodes-fixes.md).

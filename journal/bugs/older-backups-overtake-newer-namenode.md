@@ -19,3 +19,5 @@ without the fix, at the first. The reproduction then exited 0.
 **Attempt to break it.** An independent review looked for a sound namenode that is now refused, and found none. Under writes, and with the others' logs trimmed, one came back on a folder that was several
 views old: whole, without its log, and with rot in a large store. It also came back without its log, without its store, and empty, and all three lost their logs at once. Each time it rejoined.
 The rows do grow without bound, by a few dozen bytes for each view. Of what was left, the review [fixed one](full-disk-deletes-what-was-set-aside.md), and [one was fixed later](undecided-commit-is-cut-after-restores.md).
+
+**Found by.** An independent review; see [namenodes-fixes](../reviews/namenodes-fixes.md).

@@ -18,6 +18,6 @@ would look like those of a client that died, and only a datanode that wrote down
 
 **Cost.** After a restore that was meant, those blocks take their room until the next failover.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent tester restored all three namenodes, and under that one coordinator either waited a minute or restarted, drained, forgot and emptied datanodes. `wait-safe`, `drain` and `fsck` all ended well, and after the runbook's steps a newer 20 MiB file was whole and a compacted log had its full length, where the old program had lost both. The part that is still open was not tried.
 
 **Found by.** An independent tester of the operator's tools.

@@ -10,6 +10,6 @@
 
 **Cost.** A lone copy that really is corrupt was read again at each retry, until [a later fix](lone-corrupt-copy-is-read-without-end.md).
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent tester reran the reproduction, which passed. With 52 lone copies of 1 MiB that really were corrupt, their datanode read about 63 MiB/s without a pause for the minute that it was watched, and its log grew to 4,500 lines; before the fix it read about 100 MiB in that minute, and logged 159. It did not try whether that delays other repairs.
 
 **Found by.** An independent tester of the core.

@@ -14,3 +14,5 @@ time](refused-truncates-stall-all-commits.md).
 
 **Attempt to break it.** An independent review reran the reproduction, and [reached the same scans without a
 commit](doomed-questions-stall-all-commits.md). That is fixed.
+
+**Found by.** The independent reviews of `e9bd3a6`.

@@ -10,6 +10,6 @@
 
 **Cost.** A read of such a file may wait for the timeout twice before it fails.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent tester read nine replaced or removed files of 20 MiB at random, through Python and a mount, while all datanodes or all namenodes were paused or killed seven times, for 6 to 40 s. Of about 14,700 reads, 248 failed and 7 on the mount were short, but none gave a wrong byte, and every file read well again after each outage.
 
 **Found by.** An independent tester of the clients.

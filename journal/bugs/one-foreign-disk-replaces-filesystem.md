@@ -14,3 +14,5 @@ exits 0.
 
 **Attempt to break it.** An independent review gave a namenode only the store of another filesystem, and found
 [foreign-store-joins-beside-own-log](foreign-store-joins-beside-own-log.md).
+
+**Found by.** The independent reviews of `e9bd3a6`.

@@ -13,3 +13,5 @@ none. No test in the repository brings the late timer about on purpose.
 **Cost.** A client that is often held up may ask a second copy a little more often, within its retry budget.
 
 **Attempt to break it.** An independent review only read the fix, and found nothing.
+
+**Found by.** The project's own tests.

@@ -10,6 +10,6 @@
 
 **Cost.** A target of exactly 4,096 bytes is refused.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent tester took a link of 4,095 bytes out with `get -r` and back with `put -r`, and saw one of 4,096 refused. It found nothing.
 
 **Found by.** An independent tester of the operator's tools.

@@ -10,6 +10,6 @@
 
 **Cost.** Machines in different racks must have different names, or `--host`. `df` still shows the rack that each datanode gives.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent tester reran the reproduction, which passed, and moved a machine with one dead datanode to another rack. The dead one's old rack was taken for the machine's, and `wait-safe` passed with over half of the blocks in one rack ([dead-datanode-keeps-machine-in-old-rack](dead-datanode-keeps-machine-in-old-rack.md), new with this fix).
 
 **Found by.** An independent tester of the operator's tools.

@@ -10,6 +10,6 @@
 
 **Cost.** None.
 
-**Attempt to break it.** An independent tester found that [reads failed too](new-file-cannot-be-read.md), which is fixed.
+**Attempt to break it.** An independent tester reran the reproduction: 1,015 calls made 1,015 files. It found that the fix also changes `O_CREAT` without `O_EXCL`: if another mount removes the new file at once, the first `read` now fails with `ESTALE`, 8 times in about 11,600, and never before the fix ([new-file-cannot-be-read](new-file-cannot-be-read.md)).
 
 **Found by.** An independent tester of the clients.

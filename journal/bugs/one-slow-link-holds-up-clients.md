@@ -19,3 +19,5 @@ it.
 **Attempt to break it.** An independent review read the code, and found no way to lose data. A writer takes no new ticket while a
 slow put runs. So it still waits for the slow link if its ticket has no spare, or if its put to a fast datanode is given up after
 5 s of silence. The writer's test would fail in those cases too.
+
+**Found by.** An independent review; see [blocks-fixes](../reviews/blocks-fixes.md).

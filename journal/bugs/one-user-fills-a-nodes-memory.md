@@ -15,3 +15,5 @@ together can still take more than a machine has.
 
 **Attempt to break it.** An independent review reran the reproduction, and found [requests that the scheduler
 multiplied](scheduler-multiplies-huge-requests.md). That is fixed. Requests that wait [take about half as much again as they count for](waiting-requests-fill-the-coordinator.md).
+
+**Found by.** The independent reviews of `e9bd3a6`.

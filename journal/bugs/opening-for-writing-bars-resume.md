@@ -10,6 +10,6 @@
 
 **Cost.** None.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent tester resumed eight jobs. Those that had only opened a file on their mount for writing or appending were published, and those that had appended, truncated or made a file were refused. An empty `pactfs write --append` to an existing file still bars the resume; no wrong answer was found.
 
 **Found by.** An independent tester of the fix before it.

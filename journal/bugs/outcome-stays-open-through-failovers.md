@@ -13,3 +13,5 @@ reproduction exits 0, after 26 s.
 **Cost.** The row of a session has one more field. Reigns that are each shorter than a quarter of the lease still count for nothing.
 
 **Attempt to break it.** An independent review reran the reproduction, which exits 0, and read the fix. It tried no variants.
+
+**Found by.** The independent reviews of `e9bd3a6`.

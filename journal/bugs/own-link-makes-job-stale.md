@@ -15,3 +15,5 @@ but for [some that were fixed later](own-move-onto-listed-name-makes-job-stale.m
 **Cost.** None. As before, `cp -r` of a link counts as reading the tree that it leads to.
 
 **Attempt to break it.** [A second independent review](../reviews/late-fixes.md) read it and reran the random jobs, and found nothing more about links.
+
+**Found by.** An independent review; see [staleness-fixes](../reviews/staleness-fixes.md).

@@ -16,3 +16,5 @@ during the job or after it, is noticed. The reproduction exits 0.
 **Cost.** That of the other fix. A change to the folder between the job's submission and the move counts too, though no task saw it.
 
 **Attempt to break it.** An independent review read the code, and ran the test and 100,000 random jobs of each kind. It found nothing against this fix.
+
+**Found by.** A random comparison with fresh runs.

@@ -17,3 +17,5 @@ the real path, which may not be the one that the task used.
 
 **Attempt to break it.** [An independent review](../reviews/staleness-fixes.md) ran random jobs over hard and symbolic links, and found [three more
 routes](own-link-makes-job-stale.md). Thirty tasks that wrote through a link, in folders that another client kept changing, had no conflict.
+
+**Found by.** An independent review; see [second-fixes-jobs](../reviews/second-fixes-jobs.md).

@@ -13,3 +13,5 @@ pandas 2 does. By hand, pandas 2 itself failed with each of three ways of openin
 **Cost.** None.
 
 **Attempt to break it.** An independent review only read it, and ran its test repeatedly. It did not run pandas 2.
+
+**Found by.** An independent review; see [python-fixes](../reviews/python-fixes.md).

@@ -20,3 +20,5 @@ a job wrote in a folder that it listed now makes it stale.
 
 **Attempt to break it.** [An independent review](../reviews/staleness-fixes.md) ran the script again, and random jobs that listed and wrote while others
 did, also across `resume` and failovers. No name was missed. It found [a needless refusal](own-move-onto-listed-name-makes-job-stale.md).
+
+**Found by.** An independent review; see [jobs-fixes](../reviews/jobs-fixes.md).

@@ -24,4 +24,6 @@ could open a file that was never at its path, such as one that is half written i
 
 **Cost.** Each lookup of a second try reads a file in `/proc`.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent tester opened or asked for the stat of a path about 8,400 times while a folder on it was swapped 336 times, and no call failed. The open reproduction still exits 1. It only read the part that tells one call from the next.
+
+**Found by.** An independent review; see [changed-tests](../reviews/changed-tests.md) and [mount-fixes](../reviews/mount-fixes.md) and [second-fixes-workers](../reviews/second-fixes-workers.md).

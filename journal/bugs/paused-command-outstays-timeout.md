@@ -15,3 +15,5 @@ then ended after 22 s and 11 s.
 
 **Attempt to break it.** With every namenode down, an independent review stopped `ls --timeout 2s` for 1.6 s in every 4. It gave up after 23
 s, within the new bound, where `e9bd3a6` took 3 s. Left alone it took 2 s. 200 commands at once on a healthy cluster all passed.
+
+**Found by.** An independent review; see [commands-fixes](../reviews/commands-fixes.md).

@@ -15,3 +15,5 @@ that those still expire.
 versions that they pin and the blocks that they stored. They hold no lock. [That breaks another promise](silent-workers-transactions-last-longer.md).
 
 **Attempt to break it.** [A second independent review](../reviews/late-fixes.md) only read it, and found nothing. The role is in the row, so a successor gives the same lease.
+
+**Found by.** The independent [check of the promises](../runs/promise-checks.md).

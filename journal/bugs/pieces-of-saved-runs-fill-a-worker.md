@@ -11,3 +11,5 @@
 **Cost.** One more copy of what is read from saved runs, and more round trips for a reduce that reads very many. Neither was measured.
 
 **Attempt to break it.** An independent review read it, and checked the answers of [sorts that read saved runs](indexes-of-runs-fill-a-worker.md). It measured no memory.
+
+**Found by.** An independent attempt to break [an earlier fix](indexes-of-runs-fill-a-worker.md).

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Attempt to break it.** An independent review only read it and ran its test under load.
+
+**Found by.** An independent review; see [python-fixes](../reviews/python-fixes.md).

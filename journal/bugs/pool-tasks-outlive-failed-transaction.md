@@ -14,3 +14,5 @@ file committed by itself.
 **Cost.** A thread or task that the failed block began for unrelated work needs `join=False` or a transaction of its own, for as long as it lives.
 
 **Attempt to break it.** An independent review found that the first form of this fix, a scan of the heap, [harmed sound programs](tracking-of-late-work-harms-sound-programs.md), and replaced it.
+
+**Found by.** An independent review; see [python-fixes](../reviews/python-fixes.md).

@@ -13,3 +13,5 @@ without the fix. The reproduction now exits 0.
 **Cost.** The printed command needs root.
 
 **Attempt to break it.** An independent review reran the reproduction and read the fix, and found nothing. It tried no variant.
+
+**Found by.** The independent reviews of `e9bd3a6`.

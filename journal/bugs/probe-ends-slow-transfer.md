@@ -12,3 +12,5 @@
 
 **Attempt to break it.** An independent review had a client list 20,000 names at 100 KB/s, and then at once paused the coordinator, or killed it. That client's next commit took 0.64 s and 0.07 s.
 By reading, the wait for a slow connection delays no eviction, election or turn to another datanode, which have timers of their own.
+
+**Found by.** An independent review; see [blocks-fixes](../reviews/blocks-fixes.md).

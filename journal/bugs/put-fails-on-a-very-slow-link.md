@@ -21,3 +21,5 @@ A client whose own link is slow may send spare copies: 2 MiB took 14 MiB of a li
 **Attempt to break it.** An independent review read the gate for a way to store or overwrite with an old, revoked or another's ticket, and found none. The rest was on real processes. A put at 40 KB/s whose transaction was aborted
 failed 12 s later, when its part had arrived, and left nothing on the disks. One whose only other datanode was paused failed 49 s later. At 700 bytes a second a put failed after 76 s, and changed nothing.
 One user sent 23 GiB of the new frames, empty and not, to three namenodes and a datanode, and dripped bytes into 200 connections to each. None grew by more than 21 MB, and a put of 6 MiB took 0.5 s instead of 0.2 s.
+
+**Found by.** An independent review; see [blocks-fixes](../reviews/blocks-fixes.md).

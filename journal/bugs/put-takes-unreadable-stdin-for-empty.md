@@ -13,3 +13,5 @@ reproduction now exits 0.
 
 **Attempt to break it.** An independent review reran the reproduction, and tried a folder as stdin, and a write-only stdin in a task. Both
 are refused. Stdout had the same mistake: [unprinted-answer-exits-0](unprinted-answer-exits-0.md).
+
+**Found by.** The independent reviews of `e9bd3a6`.

@@ -12,3 +12,5 @@ request, so a tree of more entries than that, which could commit by itself, is r
 **Cost.** None: the coordinator's limit is as it was.
 
 **Attempt to break it.** An independent review reran the reproduction, and read the fix. It did not try trees near the new limit.
+
+**Found by.** The independent reviews of `e9bd3a6`.

@@ -17,3 +17,5 @@ error from `put`. It now waits until `put` opens a subfolder.
 
 **Attempt to break it.** An independent review reran the reproduction and read the fix. With `O_NOFOLLOW` taken out, the test's present form
 stored the secret and failed.
+
+**Found by.** The independent reviews of `e9bd3a6`.

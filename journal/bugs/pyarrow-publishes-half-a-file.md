@@ -36,3 +36,5 @@ destructor's. While nodes failed, every dataset was whole or absent. A second on
 It agrees that the swallowed failure has no fix, nor has a dropped writer in general.
 A third told [a dropped IPC writer](ipc-file-published-without-footer.md) by its format, and fixed that case. A fourth found more that could be told, and fixed it:
 [open writers of known kinds](file-published-beneath-open-writer.md), [collected wrappers](collected-wrapper-publishes-half-a-file.md) and [fsspec's caches](fsspec-cache-uploads-half-a-file.md).
+
+**Found by.** The independent reviews of `e9bd3a6`.

@@ -18,3 +18,5 @@ seven sound ways of writing.
 **Attempt to break it.** An independent review left files open after pandas' and pyarrow's writers, on Python 3.10 to 3.13. It found
 [three needless refusals](commit-refuses-finished-file.md), which are fixed where Arrow alone holds the file. While nodes failed, every IPC file was whole or absent.
 With pyarrow 21, which names the function that ends an IPC file, a later review saw `test_a_commit_closes_a_file_that_pyarrow_has_completed` fail. That name is now known, and it passes.
+
+**Found by.** An independent review; see [python-fixes](../reviews/python-fixes.md).

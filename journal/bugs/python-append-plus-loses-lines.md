@@ -13,3 +13,5 @@ The tests failed without the fix. The reproduction then exited 0.
 **Cost.** Each write of text goes straight to the buffer. A million short lines took 0.56 s, on a busy machine with a debug build.
 
 **Attempt to break it.** An independent review reran the reproduction and read the fix. It found nothing.
+
+**Found by.** The independent reviews of `e9bd3a6`.

@@ -14,3 +14,5 @@ reads off the text layer, ours or a library's.
 a scan of Python's heap.
 
 **Attempt to break it.** An independent review reran the reproduction and read the fix. It found nothing.
+
+**Found by.** The independent reviews of `e9bd3a6`.

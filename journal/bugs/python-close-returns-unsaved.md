@@ -14,3 +14,5 @@ exited 0.
 
 **Attempt to break it.** An independent review wrote compressed CSV files with pandas while nodes failed. The 252 calls that returned had saved their
 files, and the 9 that raised had left none.
+
+**Found by.** The independent reviews of `e9bd3a6`.

@@ -12,3 +12,5 @@ exited 0.
 **Cost.** A task that names a file must also say `join=False`.
 
 **Attempt to break it.** An independent review reran the reproduction and read the fix. It found nothing.
+
+**Found by.** The independent reviews of `e9bd3a6`.

@@ -17,3 +17,5 @@ the task or `run` fails even though a shell went on regardless.
 in its block, on a daemon thread, to the collector or in a forked child. Nor did it when the file was one of a hundred, one of two with the same
 name, or opened to append, to update or through fsspec. Sound scripts committed, with threads, pandas, caught errors and refused opens. An exception
 that ends only its own thread counts as raised, so the rest commits without that file. Tasks were not tried.
+
+**Found by.** An independent review; see [python-fixes](../reviews/python-fixes.md).

@@ -12,3 +12,5 @@ absence.
 **Cost.** One more request for each missing file at a snapshot.
 
 **Attempt to break it.** An independent review only read the fix and ran its test. It found nothing.
+
+**Found by.** The independent reviews of `e9bd3a6`, which left no script for it.

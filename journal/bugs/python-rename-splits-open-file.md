@@ -14,3 +14,5 @@ No operation names a file by inode alone, so the file cannot follow its new name
 makes one more request.
 
 **Attempt to break it.** An independent review reran the reproduction and read the fix. It found nothing.
+
+**Found by.** The independent reviews of `e9bd3a6`.

@@ -14,3 +14,5 @@ The reproduction then exited 0.
 
 **Attempt to break it.** An independent review got past the handler with `os._exit`, a kill and a pool's worker. The transaction's owner now keeps the
 account in its place: see [python-lost-file-hidden-from-run](python-lost-file-hidden-from-run.md).
+
+**Found by.** The independent reviews of `e9bd3a6`.

@@ -10,6 +10,6 @@
 
 **Cost.** One more rehearsal of publication for each job that has waited. If that is refused, the output keeps what it got at submission. A change to the folder while tasks run is still not noticed.
 
-**Attempt to break it.** An independent tester found [a way round](repeated-after-ignores-folders-copies.md).
+**Attempt to break it.** An independent tester ran 20 jobs that waited for one, a job that waited for three, a resumed chain, and a job that started beside an open transaction in its old output, and found nothing wrong in those. A job that names the same job twice in `after` still misses its folder's copies ([repeated-after-ignores-folders-copies](repeated-after-ignores-folders-copies.md)).
 
 **Found by.** An independent tester of jobs.

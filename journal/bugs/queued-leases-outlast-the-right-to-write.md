@@ -12,3 +12,5 @@
 **Cost.** One more lookup for a lease that was waited for.
 
 **Attempt to break it.** Another independent review found the same bug, and added the second look at the path. An independent review found no way to a lease without the right. But [the queue itself was too long](abandoned-lease-requests-hold-the-coordinator.md).
+
+**Found by.** An independent review; see [mount-fixes](../reviews/mount-fixes.md) and [security-fixes](../reviews/security-fixes.md).

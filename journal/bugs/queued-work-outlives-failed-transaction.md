@@ -23,3 +23,5 @@ transaction. A child that cannot read its parent's descriptors, or outlives it w
 
 **Attempt to break it.** An independent review found that [a thread whose target is a pool's `map` went unmarked](marks-break-threads-and-processes.md), which is fixed.
 Another looked for a fix for other queues, by reading, and found none.
+
+**Found by.** An independent review; see [python-fixes](../reviews/python-fixes.md).

@@ -20,3 +20,5 @@ datanodes are forgotten.
 
 **Attempt to break it.** An independent review reran the reproduction, which passed. Under load it kept a rack of three away for
 36 s, waited until it was safe, and wiped another. Nothing was lost.
+
+**Found by.** The independent reviews of `e9bd3a6`.

@@ -47,4 +47,7 @@ for 61 in pieces of 8 KiB, and 230 for 290 in pieces of 1 MiB. AIO on an everyda
 
 **Attempt to break it.** An [independent review](../reviews/mount-fixes.md#a-fourth-review-what-drops-pages) of the first part found the lone program above, and added the rest. Another tried to make the kept pages wrong. After each of 2,220 random stores, writes, appends, truncations, opens and changes of mode on two mounts,
 a mapping agreed with a model, and so did the cluster in the end. After a broken lease an `open` showed the other's write, even if this mount had committed first. But its lone reader lost up to 24 pages beside a process that did nothing but open the file twice as the
-reading began, which the latest part has mended. An independent tester found two bugs in that part, since fixed: [a stray write](readv-writes-outside-its-buffers.md), and [a needless `EFAULT`](read-into-write-only-mapping-fails.md).
+reading began, which the latest part has mended.
+An independent tester made about 10,000 random reads and vector reads into mappings that others mapped, truncated or wrote, most of them while nodes were killed and paused, and lost no byte; AIO, io_uring and killing the mount during such reads also held. It found two new bugs: a read into a mapping that is only `PROT_WRITE` fails with `EFAULT` ([read-into-write-only-mapping-fails](read-into-write-only-mapping-fails.md)), and a `readv` whose vector changes during the call has the mount write outside its buffers ([readv-writes-outside-its-buffers](readv-writes-outside-its-buffers.md)). An independent tester, on cafac23, made about 140 reads into mappings on the same mount and on another, with nobody else using the mapped file, and all were right.
+
+**Found by.** An independent review; see [changed-tests](../reviews/changed-tests.md) and [mount-fixes](../reviews/mount-fixes.md).

@@ -10,6 +10,6 @@
 
 **Cost.** None.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent tester made about 490 calls of `read` and `readv`, of up to 3 MiB, into seven kinds of memory, write-only mappings among them. All had the right bytes, and the rest of each mapping was untouched.
 
 **Found by.** An independent tester of the mount's fixes.

@@ -14,3 +14,5 @@ And a try whose tickets expired no longer led to a snapshot.
 
 **Attempt to break it.** An independent review read 7 MiB over 150 KB/s on real processes, while every 4 s the file was replaced, had 3 MiB overwritten, or grew by 1 MiB.
 The reads ended after 104, 97 and 64 s, each with exactly one version of the file. By reading, the tries that count as progress are bounded, since each must miss less than all before it.
+
+**Found by.** An independent review; see [blocks-fixes](../reviews/blocks-fixes.md).

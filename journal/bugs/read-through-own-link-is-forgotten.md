@@ -17,3 +17,5 @@ first.
 **Attempt to break it.** An independent review tried, on real processes, a relative link made on the mount, a chain of two that were removed again, a target
 with `..`, and reads below folders that were copied, nested in their own old name, flattened or moved in a circle. Each job was up to date, and stale once
 the file had changed. One whose link had `..` after a name could never be joined: that is safe, though the message wrongly blames too many files.
+
+**Found by.** An independent review; see [jobs-fixes](../reviews/jobs-fixes.md).

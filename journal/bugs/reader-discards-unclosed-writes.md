@@ -15,3 +15,5 @@ fix, and passes now. The reproduction exits 0.
 **Cost.** A writer that idles after such a loss keeps the file from being read on its mount. That is [an open bug](lost-writes-fail-readers.md).
 
 **Attempt to break it.** An independent review reran the reproduction and read the code, and found nothing. It tried no variants.
+
+**Found by.** The independent reviews of `e9bd3a6`.

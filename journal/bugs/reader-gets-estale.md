@@ -17,3 +17,5 @@ exits 0.
 
 **Attempt to break it.** An independent review found [one more way](truncating-reader-gets-estale.md), which is fixed, and showed that [the gap that was
 left](rename-just-after-commit-fails-reader.md) was easy to hit. That is fixed too.
+
+**Found by.** The independent reviews of `e9bd3a6`.

@@ -12,3 +12,5 @@ exits 0.
 **Cost.** Each replacement costs a request, and starts read-ahead afresh.
 
 **Attempt to break it.** An independent review reran the reproduction, and fixed [the case that was left](nameless-file-grows-mount-memory.md).
+
+**Found by.** The independent reviews of `e9bd3a6`.

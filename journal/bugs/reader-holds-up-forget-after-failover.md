@@ -10,6 +10,6 @@
 
 **Cost.** None.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** There is no fix to break.
 
 **Found by.** An independent tester of recent fixes.

@@ -12,3 +12,5 @@
 
 **Attempt to break it.** An independent review reran the reproduction and read the code. Its [random calls](../reviews/mount-fixes.md) on two mounts, with
 and without faults, found no way back to this bug.
+
+**Found by.** The independent reviews of `e9bd3a6`.

@@ -12,3 +12,5 @@
 
 **Attempt to break it.** An independent review read every place that takes a turn. No holder takes a second, waits for room, or waits for a job that needs one, so it found no deadlock.
 It ran 16 jobs of one user at once, each with reduces and `data`, and all published the right lines. It did not resume any, or fail a scheduler.
+
+**Found by.** An independent review; see [security-fixes](../reviews/security-fixes.md).

@@ -14,3 +14,5 @@ without the fix. The reproduction then passed.
 
 **Attempt to break it.** An independent review reran the reproduction, which passed. Beyond that it only read the code, and found
 nothing.
+
+**Found by.** The independent reviews of `e9bd3a6`.

@@ -13,3 +13,5 @@ It broke `alive`, as twelve of its sleeping clients died of SIGHUP; that was pro
 **Cost.** Such records lie on the namenodes' disks until their job is forgotten.
 
 **Attempt to break it.** An independent review ran its test, and a fault run of a minute and a half, in which `reclaim` held.
+
+**Found by.** The independent [check of the promises](../runs/promise-checks.md).

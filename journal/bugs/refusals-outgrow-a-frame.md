@@ -14,3 +14,5 @@ was not run.
 
 **Attempt to break it.** An independent review sent 20,000 refused removals with short paths through `batch`, and every refusal kept its
 text. The case past 24 MiB was only read.
+
+**Found by.** An independent review; see [security-fixes](../reviews/security-fixes.md).

@@ -14,3 +14,5 @@ that included lines which had worked before.
 
 **Attempt to break it.** An independent review tried an `abort` with a doubled field, with a trailing comma, with no label and with an unknown one. Nothing that had been
 given up was committed.
+
+**Found by.** An independent review; see [commands-fixes](../reviews/commands-fixes.md).

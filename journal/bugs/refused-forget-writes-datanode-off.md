@@ -10,6 +10,6 @@
 
 **Cost.** It reads the blocks' rows twice, and repair begins only after the first time.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent tester reran the reproduction, which passed. With another holder just paused, or its files just removed, `forget` exited 3 and said that the datanode was written off, and the file was whole once that had returned. Twelve more forgets under load, three with a coordinator restart, lost nothing.
 
 **Found by.** The independent [check of the promises](../runs/promise-checks.md).

@@ -12,3 +12,5 @@
 
 **Attempt to break it.** An independent review reran the reproduction, in which the coordinator grew by 465 MiB. Reading what else a failed
 step costs found [work that was not charged](failed-steps-are-not-charged.md), which is fixed.
+
+**Found by.** The independent reviews of `e9bd3a6`.

@@ -12,3 +12,5 @@ The reproduction exits 0.
 **Cost.** None.
 
 **Attempt to break it.** [An independent review](../reviews/jobs-fixes.md#keeping-what-tasks-remove) ran the reproduction again, and attacked [what has replaced the bar](file-moved-in-two-steps-is-lost.md).
+
+**Found by.** An independent review.

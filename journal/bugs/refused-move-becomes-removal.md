@@ -18,3 +18,5 @@ afterwards by a rename. A task that fell back on a copy could still rename the o
 been refused, the task cannot remove even a file that it then makes there itself. That was left as part of the cost. No failover was tried.
 
 **Since then.** This fix has been taken out, and its test replaced: [whatever a task removes is kept](file-moved-in-two-steps-is-lost.md) until its job has published.
+
+**Found by.** An independent review; see [jobs-fixes](../reviews/jobs-fixes.md).

@@ -12,3 +12,5 @@ and its work was kept for a further 7 days. The work itself was safe.
 **Cost.** None.
 
 **Attempt to break it.** [A second independent review](../reviews/late-fixes.md) only read it, and found nothing.
+
+**Found by.** An independent review; see [staleness-fixes](../reviews/staleness-fixes.md).

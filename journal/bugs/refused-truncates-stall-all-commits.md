@@ -16,3 +16,5 @@ such commit at a time.
 
 **Attempt to break it.** An independent review reran the reproduction, and [reached the same scans without a
 commit](doomed-questions-stall-all-commits.md). That is fixed.
+
+**Found by.** The independent reviews of `e9bd3a6`.

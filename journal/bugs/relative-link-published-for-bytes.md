@@ -13,3 +13,5 @@ task's output.
 **Cost.** A task that links to its own uncollected copy of a file which another task publishes now fails.
 
 **Attempt to break it.** An independent review read the fix and its test, and reran the reproduction, which exited 0. It tried no variants.
+
+**Found by.** The independent reviews of `e9bd3a6`.

@@ -10,6 +10,6 @@
 
 **Cost.** None.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent tester took a writer's first name away by removal on either mount, by replacement and twice over, then made and removed ten more links, and the writes arrived. `close` still failed with `ESTALE` if the ten links came before the first name went, or if another mount had moved the new link's folder (moved-link-is-forgotten).
 
 **Found by.** An independent tester of the mount's fixes.

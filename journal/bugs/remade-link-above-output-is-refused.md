@@ -11,3 +11,5 @@
 **Cost.** None. A link whose target is spelt differently still counts as leading elsewhere while the output does not exist.
 
 **Attempt to break it.** An independent tester ran 21 variants on real processes, and nothing was lost. While the output does not exist, it is still refused if one task removes the link and another makes it again, or if the link's folder is moved away and back. The race was not run.
+
+**Found by.** An independent review; see [jobs-fixes](../reviews/jobs-fixes.md).

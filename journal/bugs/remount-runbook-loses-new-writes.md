@@ -15,3 +15,5 @@ the runbook's own commands. It failed on the old runbook, but only because that 
 
 **Attempt to break it.** An independent review reran the reproduction, which passed. It followed the runbook for two datanodes in
 different racks, under load and with a transaction open, and lost nothing.
+
+**Found by.** The independent reviews of `e9bd3a6`.

@@ -15,3 +15,5 @@ reproduction exits 0.
 
 **Attempt to break it.** An independent review reran the reproduction, which exits 0, and read the fix. It tried no variants.
 A fault run found [held-back-removal-does-not-wait](held-back-removal-does-not-wait.md).
+
+**Found by.** The independent reviews of `e9bd3a6`.

@@ -12,3 +12,5 @@ reproduction exits 0.
 **Cost.** Those writes take space in the mount's `$TMPDIR` until the file is closed.
 
 **Attempt to break it.** An independent review reran the reproduction and read the code, and found nothing. It tried no variants.
+
+**Found by.** The independent reviews of `e9bd3a6`.

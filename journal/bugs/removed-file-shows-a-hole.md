@@ -15,3 +15,5 @@ still missing for such readers, as `docs/mount.md` says. That gap is a round tri
 
 **Attempt to break it.** An independent review looked for writes that the new request could lose. It made a write, a store through a mapping and a truncation, each just as another client appended, renamed, removed or replaced the file,
 or while all namenodes were paused for longer than that request waits. Every change that was acknowledged was in the file if that still had a name, and no reader saw a hole. The truncation of a file that had lost its name failed with `ESTALE`.
+
+**Found by.** An independent review; see [mount-fixes](../reviews/mount-fixes.md).

@@ -16,3 +16,5 @@ Its last three, in which a file is moved out, were added later and have not been
 in it. If a task commits just as its job fails, `resume` is refused where two tasks had looked into a listed folder that is gone. No format changes. [One route](resume-misses-file-taken-from-removed-folder.md) was closed later.
 
 **Attempt to break it.** An independent review let a job on real processes remove a tree after others had taken a file from it, taken a folder from it, or rewritten a file by a new link. The first was removed through a mount. Each job was stale, and an undisturbed one was up to date.
+
+**Found by.** An independent review; see [staleness-fixes](../reviews/staleness-fixes.md).

@@ -17,3 +17,5 @@ are older than the snapshots, and it was moved or linked since.
 **Attempt to break it.** An independent review ran nine series of moves, links and removals on a real cluster. No closed file was opened. An
 open one is [still refused](snapshot-refuses-file-that-lost-a-link.md) in two of them, which `e9bd3a6` allowed: if only a name older than
 the snapshot is left, and if nine later links have come and gone.
+
+**Found by.** The independent [check of the promises](../runs/promise-checks.md).

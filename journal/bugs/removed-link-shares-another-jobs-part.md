@@ -10,6 +10,6 @@
 
 **Cost.** None.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent tester had tasks link to another job's part and get rid of the link in five ways: `rm`, `rm -r` of its folder by command and by mount, and `mv` and `cp` over it. All were refused and the parts stayed whole, where the old program let four through. Nothing was found.
 
 **Found by.** An independent tester of jobs.

@@ -14,3 +14,5 @@ It can still rename within a running job's own folder, which is how it cancels w
 
 **Attempt to break it.** An independent review tried `rm`, `mv` and `cp` of and onto those folders, through links, a mount, `pactfs run` and `batch`. All were refused, and kept files could still be brought back and cleared.
 It did not try Python. It found [two ways to stop jobs for good](lost-or-crowded-lease-stops-jobs-for-good.md).
+
+**Found by.** An independent attempt to break [an earlier fix](clearing-kept-files-stops-jobs.md).

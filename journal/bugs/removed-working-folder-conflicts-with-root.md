@@ -10,6 +10,6 @@
 
 **Cost.** None.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent tester reran the reproduction, which exits 0, and in one transaction removed, made again and moved a working folder. It found nothing.
 
 **Found by.** An independent tester of the clients.

@@ -10,6 +10,6 @@
 
 **Cost.** None.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent tester reran the reproduction, which exits 0, and ran random loads on two mounts that include making and removing links of open files. Those found nothing. A removed link does still fail a writer whose folder moves ([linked-writer-loses-moved-folder](linked-writer-loses-moved-folder.md)).
 
 **Found by.** An independent tester of the clients.

@@ -19,3 +19,5 @@ append can lie earlier in their bytes than it did in the file.
 
 **Attempt to break it.** An independent review reran the reproduction, and saw readers shown [a hole that the file never had](removed-file-shows-a-hole.md). By reading, the repeated
 writes cannot commit: the only handle that could commit that transaction is dropped as it begins. No document promised that more than 64 MiB commit together on an everyday mount.
+
+**Found by.** An independent review; see [mount-fixes](../reviews/mount-fixes.md).

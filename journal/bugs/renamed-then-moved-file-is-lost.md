@@ -16,3 +16,5 @@ symbolic link. With `/l` a link to `/r`, a task ran `pactfs mv /l/a /l/b` and th
 and `/r` was empty. So it was after a rename on the mount, `cp -p` and `pactfs rm /l/b`.
 
 **Since then.** This fix has been taken out, and its test replaced: [whatever a task removes is kept](file-moved-in-two-steps-is-lost.md) until its job has published.
+
+**Found by.** An independent review; see [second-fixes-jobs](../reviews/second-fixes-jobs.md).

@@ -17,3 +17,5 @@ outside the reserve for an hour, as he can with folders.
 
 **Attempt to break it.** An independent review reran the reproduction, and read every request that adds a row to the ledger. It mended [the
 cost to a user who keeps trying](spent-allowance-bars-removals.md).
+
+**Found by.** The independent reviews of `e9bd3a6`.

@@ -15,3 +15,5 @@ lists, and not the wait. The reproduction now exits 0.
 
 **Attempt to break it.** An independent review reran the reproduction, and [stalled commits with requests about no
 session](unknown-sessions-stall-all-commits.md). That is fixed.
+
+**Found by.** The independent reviews of `e9bd3a6`.

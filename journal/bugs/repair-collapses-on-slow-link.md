@@ -14,3 +14,5 @@ It failed without the fix. The reproduction then passed.
 
 **Attempt to break it.** An independent review reran the reproduction, which passed. By reading, it found a further cost: a fetch
 now stays with a slow source though another is fast.
+
+**Found by.** The independent reviews of `e9bd3a6`.

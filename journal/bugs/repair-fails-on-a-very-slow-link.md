@@ -11,3 +11,5 @@
 **Cost.** None. A fetch still begins again when the coordinator changes.
 
 **Attempt to break it.** An independent review only read it, and reran its test. The parts are kept no longer than the fetch lives, and that ends when its tickets are no longer renewed.
+
+**Found by.** An independent review; see [blocks-fixes](../reviews/blocks-fixes.md).

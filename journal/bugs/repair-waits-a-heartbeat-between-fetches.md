@@ -14,3 +14,5 @@ seed's settings, 530 blocks and the same limit of 120 s. It failed without the f
 **Cost.** One more report at the end of each spell of repair.
 
 **Attempt to break it.** An independent review only read the fix and its script, and found nothing.
+
+**Found by.** The independent reviews of `e9bd3a6`, which left no script for it.

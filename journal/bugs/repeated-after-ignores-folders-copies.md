@@ -10,6 +10,6 @@
 
 **Cost.** None.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent tester named one job three times in `after`, and the output had the folder's four copies. Nothing was found.
 
 **Found by.** An independent tester of recent fixes.

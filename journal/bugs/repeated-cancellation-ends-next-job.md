@@ -12,3 +12,5 @@
 
 **Attempt to break it.** An independent review killed a scheduler between a cancellation and its answer, and submitted the name again. The command gave up on the schedulers, and
 [ended the new job by itself](unanswered-cancellation-ends-next-job.md). By reading, it found no way through a scheduler.
+
+**Found by.** An independent review; see [late-fixes](../reviews/late-fixes.md).

@@ -14,3 +14,5 @@ A user's long commits enter the sequencer's queue one at a time.
 **Cost.** One user's large commits that are repeated no longer share a batch. Others still wait for one of them at a time.
 
 **Attempt to break it.** An independent review only read it, and found no repeat that avoids the queue of long commits.
+
+**Found by.** Not recorded. It was met while other bugs were being fixed.

@@ -13,3 +13,5 @@ Tasks may still read the old output, and remove or move things out of it.
 
 **Attempt to break it.** An independent review ran every example twice, and a job that copies its old output, reads it through a link and opens it for writing on a mount. None was refused.
 It found [a way round](moved-folder-brings-files-under-replaced-output.md), and [a cost that a hostile client could impose](unpaid-steps-hold-the-coordinator.md).
+
+**Found by.** Not recorded. It was met while other bugs were being fixed.

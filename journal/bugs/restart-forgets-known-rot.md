@@ -10,6 +10,6 @@
 
 **Cost.** A row for each corrupt copy. One that was cleared just before a failover may be taken for corrupt again, and replaced. Rot in a copy that no row lists, found while its datanode was written off, is still known only in memory.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent tester corrupted 976 copies in 43 rounds, had `fsck` find them while other datanodes were down, and then restarted every node, or the holder and the coordinator. After each `wait-safe`, `fsck` found no corrupt copy, where the old program left some in three rounds of three. Keeping the corrupt copy's datanode down for longer than `repair_grace`, in six variants, lost nothing either.
 
 **Found by.** An independent tester of the operator's tools.

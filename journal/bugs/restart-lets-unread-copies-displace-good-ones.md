@@ -7,10 +7,10 @@
 
 **Fix.** The rows already say whether a datanode has ever had copies taken out of them, and whether its last inventory ended. If the first holds, its inventory reads every copy, unless this coordinator saw it join with none left unfinished. One that was forgotten, and joins with copies, counts as having had them taken out.
 
-**Test.** `a_datanode_that_restarts_while_it_brings_copies_back_is_told_to_read_them_all` failed without the fix. The reproduction now exits 0, since `wait-safe` is still having blocks spread when its 120 s are up. So it never came to take the disk.
+**Test.** `a_datanode_that_restarts_while_it_brings_copies_back_is_told_to_read_them_all` failed without the fix. The reproduction now exits 0, since `wait-safe` is still having blocks spread when its 120 s are up. So it never came to take the disk. In one run that took the disk after 25 s regardless, no block was missing.
 
 **Cost.** A datanode that has ever been written off or lost a copy reads its whole disk if it restarts, or the coordinator changes, during its inventory. `wait-safe` waits for that.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent tester reran the reproduction with 300 s for `wait-safe`. That was still having blocks spread, and had got to about the 10,700th of 12,000, so the disk was again not taken.
 
 **Found by.** An independent tester of the fix before it.

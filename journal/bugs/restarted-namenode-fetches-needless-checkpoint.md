@@ -12,3 +12,5 @@
 
 **Attempt to break it.** [A second independent review](../reviews/late-fixes.md) only read it, and found nothing. The source must hold the asker's last mark, and so all before it, and sends only
 what it has decided. A tail that was aborted, or is of another history, has another mark, and takes the old way with its check of kinship.
+
+**Found by.** The project's own tests.

@@ -19,3 +19,5 @@ looked into, that was the first and newest backup, and the namenode took its che
 **Attempt to break it.** An independent review read the scrub at the start, and found nothing. It began the reproduction twice, and its own time limit
 ended both runs. The first had no result, and in the second the replicas agreed for each of the six backups that were reached. It tried no new kind of
 backup, and no store above 128 MiB.
+
+**Found by.** The independent reviews of `e9bd3a6`.

@@ -18,3 +18,5 @@ them are a few bytes longer.
 **Attempt to break it.** An independent review reran the reproduction, which passed. It found that the fix rested on the clock:
 see [block-ids-repeat-with-the-clock](block-ids-repeat-with-the-clock.md), which changed the leap. It gave the client's check a
 test, `receipts_for_other_bytes_under_a_blocks_id_are_not_taken`, which failed without the check.
+
+**Found by.** The independent reviews of `e9bd3a6`.

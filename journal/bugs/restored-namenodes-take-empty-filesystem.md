@@ -23,3 +23,5 @@ it, still replaces that folder.
 **Attempt to break it.** An independent review followed the runbooks for two emptied disks, and for two damaged ones beside an old backup. Both
 worked, as did six first starts that were each killed five times. The case that was not caught, and has since been fixed, is
 [older-backups-overtake-newer-namenode](older-backups-overtake-newer-namenode.md).
+
+**Found by.** The independent reviews of `e9bd3a6`.

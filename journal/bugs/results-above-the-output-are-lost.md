@@ -12,3 +12,5 @@
 
 **Attempt to break it.** An independent review tried, on real processes, `..` on a mount, a hard link, a link to that folder, the folder of records, a map of a job with reduces, and moving the output aside for a new one.
 All were refused. [Links and empty folders](links-above-the-output-are-lost.md) were not.
+
+**Found by.** An independent review; see [jobs-fixes](../reviews/jobs-fixes.md).

@@ -11,6 +11,6 @@ A link among the running jobs is followed as if its target had been named, since
 
 **Cost.** One more commit for each start of such a job, and one more name in `/.pactfs/jobs/active`. No record's format changes. The path that `realpath` gives on a mount still changes.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent tester ran 25 uses of `$PACTFS_OUT` by commands, a mount and Python (the package of 06686bb), as administrator and as a user, with and without `keep_going`, and also three resumptions in a row with schedulers killed, and cancellations with no scheduler; the paths that were handed on held, and no link was left behind. One use differed: a task that mixes a resolved path with `$PACTFS_OUT` now fails, or publishes a dangling link ([keep-going-output-is-not-its-real-path](keep-going-output-is-not-its-real-path.md), new with this fix). A mount under task accounts could not be tried, since they may not open /dev/fuse here.
 
 **Found by.** An independent tester of jobs.

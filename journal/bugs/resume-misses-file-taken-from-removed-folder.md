@@ -15,3 +15,5 @@ A folder that is no longer kept by then is taken for an empty one, since those a
 
 **Attempt to break it.** An independent tester ran 1,008 combinations on real processes, of how the file was read, what somebody else changed, how the tree was removed, and whether in a first or a resumed run. None was wrongly resumed or refused.
 By reading, changing what is kept while the job runs counts as making that change to the tree before it was removed. So a name that others had added is hidden only if it is taken away again, and then it is in no result.
+
+**Found by.** Not recorded. It was met while other bugs were being fixed.

@@ -18,3 +18,5 @@ a sample's files with braces.
 
 **Attempt to break it.** An independent review mended a corrupt sample under a glob, through `data` and through the mount, and added a missing one
 under braces: each was resumed. Adding one under a glob was refused, as was a change to the old output that a task had read. It found no mixed result.
+
+**Found by.** The independent reviews of `e9bd3a6`.

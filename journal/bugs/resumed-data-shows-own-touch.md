@@ -10,6 +10,6 @@
 
 **Cost.** A record has one more sighting for each such file, of a kind that it already had. So a task may change fewer files in place before its record is too large.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent tester had maps use `chmod`, `fchmod` and `touch` on files and folders, and each resumed job that looked at those failed, as it should. But `data` still showed the time that the job's new file had given its folder, and the count of links after its `ln` or `rm`, and a wrong result was published (resumed-data-shows-own-folder-times).
 
 **Found by.** An independent tester of the fix before it.

@@ -11,6 +11,6 @@ So the wrong answer has become [a refusal](job-that-changes-its-data-cannot-resu
 
 **Cost.** Such jobs must be run with `--again`. So must a resumed job with `data` whose record grows too large to be checked, if its earlier tasks used their transactions. Publishing a resumed job reads its records twice.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent tester compared resumed with unbroken runs for 16 changes by a task and 6 looks through `data`, and tried a second resumption and a failover. All were refused or gave the same answer, but for a task's `touch` and `chmod`, which are still shown ([resumed-data-shows-own-touch](resumed-data-shows-own-touch.md)). A job that appends to a file still counts twice if somebody else appends to it before the resumption ([anothers-append-hides-own-writes](anothers-append-hides-own-writes.md)).
 
 **Found by.** An independent tester of jobs.

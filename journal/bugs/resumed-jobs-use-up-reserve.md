@@ -13,3 +13,5 @@ But beyond 8 KiB their text is saved first, in a commit that can be refused, and
 already submitted could put in the reserve [has been bounded since](submitted-jobs-use-up-reserve.md).
 
 **Attempt to break it.** An independent review only read the change and ran its test.
+
+**Found by.** The independent reviews of `e9bd3a6`, which left no script for it.

@@ -14,3 +14,5 @@ the fix. The older test now also waits for its previous job to be retired before
 **Cost.** One more read for each submission that meets a running job.
 
 **Attempt to break it.** An independent review only read the fix, and ran its test.
+
+**Found by.** The project's own tests.

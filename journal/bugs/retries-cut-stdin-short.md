@@ -13,3 +13,5 @@ makes the pipe one page again.
 
 **Attempt to break it.** An independent review reran the reproduction, and had a command resize its pipe at random before each read of a
 random length. It got all of 1.3 MB.
+
+**Found by.** The independent reviews of `e9bd3a6`.

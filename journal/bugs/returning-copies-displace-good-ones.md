@@ -10,6 +10,6 @@
 
 **Cost.** A rebalance's move that straddles a failover is undone, and made again.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent tester brought back a rotten datanode among three machines and lost nothing, and a rebalance under load still ended. But if a good holder is away for 7 s just then, or the good copies share a machine, they are still deleted for unread ones, and 433 to 815 of 12,000 blocks went with one more disk ([returning-copies-still-displace-good-ones](returning-copies-still-displace-good-ones.md)).
 
 **Found by.** An independent tester of the core.

@@ -10,6 +10,6 @@
 
 **Cost.** After a datanode that was written off returns, `wait-safe` waits for it to read all that it keeps. If it restarts meanwhile, it reads all that it has, since [a later fix](restart-lets-unread-copies-displace-good-ones.md).
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent tester found that nothing was lost in the reproduction's mode `wider`, also when the coordinator was restarted while the datanode read its copies. When the datanode itself was restarted during that reading, `wait-safe` passed, and 638 and 683 of 12,000 blocks went with one more disk (restart-lets-unread-copies-displace-good-ones).
 
 **Found by.** An independent tester of the fix before it.

@@ -13,3 +13,5 @@ with a wait of 4 s.
 **Cost.** A checkpoint that is given up starts again from its beginning.
 
 **Attempt to break it.** An independent review reran the reproduction, which exits 0, and read the fix. It tried no variants.
+
+**Found by.** The independent reviews of `e9bd3a6`.

@@ -14,3 +14,5 @@ folder with one of them was moved out between that step and its commit. The file
 **Attempt to break it.** An independent one tried five other ways back, and broke it. A file that is itself moved out of what is kept gains a link, but a rename did not touch its row, so the
 commit still relied on the step's count. Such a rename now writes the row. `so_is_one_that_comes_back_by_any_other_way` failed before that. Its other ways are a hard link,
 the job's whole folder, a symbolic link, and a later change in the same batch.
+
+**Found by.** An independent review; see [late-fixes](../reviews/late-fixes.md).

@@ -21,3 +21,5 @@ afresh.
 tasks that `chmod` and `touch`, swap two files, link one, or remove a folder and make it anew. Each job was up to date, and stale after another's later change.
 One that rewrote a file [by another name than it had read it by](own-write-through-link-makes-job-stale.md) was wrongly called stale, which is fixed.
 No further change was made while a job ran.
+
+**Found by.** An independent review; see [jobs-fixes](../reviews/jobs-fixes.md).

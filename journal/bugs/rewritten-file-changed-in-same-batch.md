@@ -17,3 +17,5 @@ a few bytes longer.
 
 **Attempt to break it.** [An independent review](../reviews/staleness-fixes.md) ran the script again, which exited 0, and read the code. Its random jobs
 met no wrong answer of this kind, but did not aim at one batch.
+
+**Found by.** Not recorded. It was met while other bugs were being fixed.

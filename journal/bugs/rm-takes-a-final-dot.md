@@ -12,3 +12,5 @@
 
 **Attempt to break it.** An independent review tried `/d/./`, `/d/.//.`, `/.`, `..`, several paths at once and `pactfs run`. All were
 refused, and names such as `x.` and `...` can still be removed. But [`batch` and `mv` still took a final dot](batch-takes-a-final-dot.md).
+
+**Found by.** An independent review; see [commands-fixes](../reviews/commands-fixes.md).

@@ -17,3 +17,5 @@ with room, and until it is made a read that spans both damaged chunks fails.
 one with a short last chunk. It also damaged three copies in one place each, with no spare datanode. Each was mended, and read
 back right. Two copies with the same bad chunk gave an error, and both were kept. But three copies with two bad chunks each lost a
 good chunk: see [three-rotten-copies-lose-a-good-chunk](three-rotten-copies-lose-a-good-chunk.md).
+
+**Found by.** An independent review; see [blocks-fixes](../reviews/blocks-fixes.md).

@@ -16,3 +16,5 @@ program from before the fix. The reproduction now exits 0.
 **Attempt to break it.** An independent review reran the reproduction, and tried a `run` as another user inside a `run`, and a cluster file
 that is a pipe. Both behave. The check is of files, and is no barrier: a script that rewrites the owner's file, or drops
 `PACTFS_TXN_CLUSTER` but keeps `PACTFS_TXN`, joins as the owner whatever `PACTFS_CLUSTER` then names.
+
+**Found by.** The independent reviews of `e9bd3a6`.

@@ -15,3 +15,5 @@ They failed without the fix, and the reproduction now exits 0.
 rewritten its own input. The scheduler has a new request, `Check`.
 
 **Attempt to break it.** An independent review read the fix and its test, and reran the reproduction, which exited 0. It tried no variants.
+
+**Found by.** The independent reviews of `e9bd3a6`.

@@ -13,3 +13,5 @@ left no process in 365 tries.
 **Cost.** None.
 
 **Attempt to break it.** An independent review reran the reproduction, and it left no process in 456 tries. Otherwise it only read the fix.
+
+**Found by.** The independent reviews of `e9bd3a6`.

@@ -18,3 +18,5 @@ at random moments, and each died.
 replacing its name with a link. `pactfs cp` saw the stores each time, as did a `pactfs put` that read from the mount itself. 108,000 stores and writes
 raced four loops of `pactfs stat`, and none was lost. After a `pactfs mv` of the file or its folder, commands saw the old bytes, but the run then failed
 with `ESTALE` and committed nothing, as docs/mount.md says of writers. It did not try another user, or kills.
+
+**Found by.** An independent review; see [mount-fixes](../reviews/mount-fixes.md).

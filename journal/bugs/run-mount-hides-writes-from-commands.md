@@ -14,3 +14,5 @@ now. The reproduction exits 0.
 trip.
 
 **Attempt to break it.** An independent review reran the reproduction, and fixed [the case of mappings](run-mount-hides-stores-from-commands.md).
+
+**Found by.** The independent reviews of `e9bd3a6`.

@@ -11,6 +11,6 @@ Otherwise a later store of the old value would leave no difference. Beyond 256 M
 
 **Cost.** After a first command, a file that is open for both reading and writing takes up to 256 MiB more memory, and its mappings are written back more slowly. Each write by a command has the mount settle twice.
 
-**Attempt to break it.** An independent tester found that [a write between two stores](run-mount-merge-undoes-command.md) was still undone.
+**Attempt to break it.** An independent tester found two ways round it on cafac23: a mapping that stored to both ends of a page undid 6 to 10 of 300 commands' writes between them (run-mount-merge-undoes-command), and a store was lost after `pactfs truncate` beside a reader of the mapping (busy-mapping-misses-truncation). Random calls checked against a local folder, and a mapping of 300 MiB, were right. An owner's store now fails with `EACCES` if the mode is set to 200 before it is written back.
 
 **Found by.** An independent tester of the clients.

@@ -14,6 +14,6 @@ when the kernel holds it locked. Twins cannot tell such a page from one to which
 
 **Cost.** In a transaction, a read that overlaps a write to the same file can be made twice.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent tester ran the reproduction once, which lost none of 1,000 writes, and about 50,000 random writes, stores, reads, stats and opens by several processes under `run --mount`. It saw no loss and no hang.
 
 **Found by.** An independent tester of the clients.

@@ -13,6 +13,6 @@ A whole cure would have the transaction's owner keep commands' writes out while 
 
 **Cost.** Up to 8,192 more edits in a mounted transaction that commands use too, and as many more pieces in its files.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent tester ran about 5,800 random rounds of scattered stores and commands against a model, and found no new bug. Only two stored bytes can still undo a `pactfs truncate` that runs during their write-back, as before the fix. Ten files of 1,000 separate stores each took 0.25 s in place of 0.09 s, in one run on a loaded machine.
 
 **Found by.** An independent tester of the mount's fixes.

@@ -15,3 +15,5 @@ exits 0.
 
 **Attempt to break it.** An independent review reran the reproduction and read the code. Its [random calls](../reviews/mount-fixes.md) under `run --mount`,
 through a failover, matched the model, and so did what committed match what the command saw. No `pactfs` command was among those calls.
+
+**Found by.** The independent reviews of `e9bd3a6`.

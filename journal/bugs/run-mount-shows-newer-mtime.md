@@ -13,3 +13,5 @@ reproduction now exits 0. The test reads through commands, not through a mount.
 
 **Attempt to break it.** An independent review reran the reproduction, and read how the mount uses a stat's count of links and last change.
 It found nothing.
+
+**Found by.** The independent reviews of `e9bd3a6`.

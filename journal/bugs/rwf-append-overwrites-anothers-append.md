@@ -12,6 +12,6 @@
 
 **Cost.** A look in `/proc` for each descriptor that is being written, every 20 ms, and for each `pwritev2`.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent tester had four processes on two mounts make 1,600 appends with `RWF_APPEND`, and each landed once. It did not try the cases that are listed as open, or `RWF_NOAPPEND`.
 
 **Found by.** An independent tester of the clients.

@@ -13,3 +13,5 @@ reproduction now exits 0.
 **Cost.** None.
 
 **Attempt to break it.** An independent review only reran the reproduction, which exited 0.
+
+**Found by.** The independent reviews of `e9bd3a6`.

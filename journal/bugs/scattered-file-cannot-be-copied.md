@@ -25,3 +25,5 @@ does not fit is staged. The limit was [lifted later](million-pieces-cannot-be-co
 of 110,000 pieces ran three at a time. Two were made and the rest refused, and afterwards all was freed. They were refused with most of the
 disks free: a copy must find room for all its rows at every round, at about 1 KiB each, though it has been charged for those that are
 staged.
+
+**Found by.** The independent reviews of `e9bd3a6`, which left no script for it.

@@ -24,3 +24,5 @@ in one transaction, without truncating, is still refused.
 lengthened the file, and read it and a snapshot from before. All was right, and all was freed. The random workload and the simulator's mode
 for [copies](scattered-file-cannot-be-copied.md) begin an era at every truncation too. It saw the two tests of the namespace fail without
 the fix. By reading, it found that [the search for long cuts had no bound](truncations-scan-without-bound.md).
+
+**Found by.** The independent reviews of `e9bd3a6`, which left no script for it.

@@ -21,3 +21,5 @@ changed, and `fsck --json` has two more fields.
 **Attempt to break it.** An independent review checked that the reproduction still finds its bit to flip, and damaged other parts of a running
 namenode's files. It found [scrub-misses-or-forgets-damage](scrub-misses-or-forgets-damage.md). No scrub reads the promise, whose loss leaves only an
 older promise.
+
+**Found by.** The independent reviews of `e9bd3a6`.

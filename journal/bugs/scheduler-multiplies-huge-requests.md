@@ -13,3 +13,5 @@ size.
 
 **Attempt to break it.** An independent review ran jobs with names of up to 255 bytes and asked for their status. One of 256 is refused both
 ways. Specs of 65,000, 65,536 and 70,000 empty lines were each refused with the right line. Memory was not measured again.
+
+**Found by.** An independent review; see [security-fixes](../reviews/security-fixes.md).

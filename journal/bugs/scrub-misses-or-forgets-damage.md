@@ -14,3 +14,5 @@ store aside. By reading, a slow scrub in the background also cleared the damage 
 
 **Attempt to break it.** An independent review changed one byte of the mark in a running namenode's store. `fsck` named that namenode, and passed once
 it was mended. The race of two scrubs was only read, and nothing was found.
+
+**Found by.** An independent review; see [namenodes-fixes](../reviews/namenodes-fixes.md).

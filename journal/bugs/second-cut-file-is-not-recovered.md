@@ -11,6 +11,6 @@ Numbering the copy by its log's epoch might mend that, and has not been tried.
 
 **Cost.** None.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** There is no fix to break.
 
 **Found by.** An independent tester of recent fixes.

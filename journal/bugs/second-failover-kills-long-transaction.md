@@ -13,3 +13,5 @@ reproduction exits 0.
 
 **Attempt to break it.** An independent review only read the fix. In its run of the reproduction the commit was answered before the second failover,
 so that run shows nothing, and the simulator's test is the evidence.
+
+**Found by.** The independent reviews of `e9bd3a6`.

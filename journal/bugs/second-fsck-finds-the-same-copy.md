@@ -12,3 +12,5 @@
 
 **Attempt to break it.** An independent review spoilt two copies each of three blocks. `fsck` took under a second, the next found no corrupt copy, and the files read back whole. With all three copies spoilt in one chunk,
 it did not wait, it reported them both times, and the rest of a file could still be read. A datanode that dies during the wait was not tried.
+
+**Found by.** An independent review; see [blocks-fixes](../reviews/blocks-fixes.md).

@@ -13,6 +13,6 @@ settle at each `open`, and to stop gathering writes while there are two. Neither
 
 **Cost.** One more variable, `PACTFS_MOUNT_TXN`. A write that is lost under such a nested `run` now fails the outer one, and not the inner.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent tester reran the first reproduction, which exits 0, and nested `run --mount` two deep, under `--mount-at`, around a new transaction, and with a failing command, a late descendant and a daemon. It found nothing.
 
 **Found by.** An independent tester of the clients.

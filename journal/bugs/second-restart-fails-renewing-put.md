@@ -10,6 +10,6 @@
 
 **Cost.** A commit whose new receipts are never counted gives up later, by the time of three renewals.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent tester restarted two of three datanodes 1, 3, 6 and 12 times during the commit of a 300 MiB put with `--timeout 3s`, and once two namenodes as well. Each put succeeded and read back intact. With the two left dead, it failed after 4 s and published nothing.
 
 **Found by.** An independent tester of recent fixes.

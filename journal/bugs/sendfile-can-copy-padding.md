@@ -53,3 +53,5 @@ and the form that always refused never let the size fall.
 a cure by reading only, and found none: an append goes to where the kernel last saw the end, and raises the kernel's size after our answer, so a padded
 page could only be refused, which kills a program that maps it. With no truncation by another mount, its [random calls](../reviews/mount-fixes.md) saw no
 zeros.
+
+**Found by.** An independent review; see [mount-fixes](../reviews/mount-fixes.md).

@@ -13,3 +13,5 @@ task's ends before the command can start.
 **Cost.** A running task takes up to two more threads in its worker.
 
 **Attempt to break it.** An independent review only reran the reproduction, which exited 0.
+
+**Found by.** The independent reviews of `e9bd3a6`.

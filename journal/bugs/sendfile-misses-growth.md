@@ -10,6 +10,6 @@
 
 **Cost.** A mount on which any file is open sends the coordinator 50 more requests a second.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent tester saw `sendfile` follow growth within 40 ms with 100 files open, and copy no zeros in 202 tries while another mount appended and truncated. After the folder had moved it took up to 0.94 s, as the search once a second implies, where mount.md says about 20 ms. An independent tester, on cafac23, saw `sendfile` follow an append within 0.03 s, but take a second just after a `chmod` (chmod-hides-growth), or once another mount had removed the name by which a linked file was open (lost-name-slows-growth).
 
 **Found by.** An independent tester of the clients.

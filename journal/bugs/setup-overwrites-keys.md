@@ -15,3 +15,5 @@ makes only new files.
 
 **Attempt to break it.** An independent review reran the reproduction, and gave `user add --out` a link, a folder, `/dev/stdout` and a
 node's file behind a linked folder, and `init` a folder that had lost only its `cluster.toml`. All are refused.
+
+**Found by.** The independent reviews of `e9bd3a6`.

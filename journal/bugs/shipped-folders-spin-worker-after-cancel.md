@@ -12,3 +12,5 @@ checks again.
 **Cost.** A larger tree must be packed with `tar`. Making a working folder still cannot be interrupted, but is now bounded.
 
 **Attempt to break it.** An independent review only reran the reproduction, which exited 0.
+
+**Found by.** The independent reviews of `e9bd3a6`.

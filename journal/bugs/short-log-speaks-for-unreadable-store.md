@@ -12,3 +12,5 @@
 
 **Attempt to break it.** An independent review ruined one namenode's header twice over. Both stores were kept byte for byte under their own names, and it rejoined each time.
 It then ruined all three, removed their logs, emptied the datanodes and started the namenodes twice. The kept stores alone still stopped a new filesystem from being made.
+
+**Found by.** An independent review; see [namenodes-fixes](../reviews/namenodes-fixes.md).

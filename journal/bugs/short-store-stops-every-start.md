@@ -14,3 +14,5 @@ shrinks the file only afterwards, so no crash leaves one.
 
 **Attempt to break it.** On a real cluster an independent review cut 1, 4,096 and 40,000 bytes from a killed namenode's store, and then cut it to
 4,096, 100 and 0 bytes. It started each time, nothing panicked, `wait-safe` passed each time, and `fsck` passed at the end.
+
+**Found by.** An independent review; see [namenodes-fixes](../reviews/namenodes-fixes.md).

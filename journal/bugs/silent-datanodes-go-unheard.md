@@ -16,3 +16,5 @@ A filesystem is now made only if every disk of every namenode and datanode in th
 
 **Attempt to break it.** An independent review ran `pactfs init` and started three of its four datanodes. `status` named the fourth, and its advice worked when followed: remove it, restart the namenodes, add it again.
 A later cold start needed no datanode. Both fault rigs, `cluster up` and every reproduction that calls `init` start all their datanodes, and those that were run passed. `init` did not say that the first start waits; it and its help now do.
+
+**Found by.** An independent review; see [namenodes-fixes](../reviews/namenodes-fixes.md).

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Attempt to break it.** [A second independent review](../reviews/late-fixes.md) only read it, and found nothing: one that is skipped counts just as one that timed out.
+
+**Found by.** The independent [check of the promises](../runs/promise-checks.md).

@@ -16,3 +16,5 @@ addresses can still fill the places.
 **Attempt to break it.** An independent review filled the places from 256 addresses, and nobody made way. The bound of 256 is now 4, so it
 takes over a thousand addresses. `a_stranger_with_many_addresses_makes_way_too` was seen to fail without that. A crowd of honest machines is
 now hung up on at a full port too.
+
+**Found by.** The independent reviews of `e9bd3a6`, which left no script for it.

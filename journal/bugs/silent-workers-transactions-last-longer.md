@@ -18,3 +18,5 @@ blocks and old versions for 20 s longer, and no lock. A worker that a scheduler 
 **Cost.** None.
 
 **Attempt to break it.** An independent review found the argument sound: at 20 s nobody can know whether a silent worker will speak by 30 s. It fixed the case of a killed worker, which the argument had left out.
+
+**Found by.** Not recorded. It was met while other bugs were being fixed.

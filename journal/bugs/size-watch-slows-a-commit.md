@@ -13,6 +13,6 @@ With 700 ms `fsync` still fails, and with no watch it does at 800 ms. The other 
 
 **Cost.** None.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent tester alternated 80 appends on a mount with 80 by command. All were kept, and `sendfile` on the open file followed within 50 ms. No slow link was tried, and nothing was found.
 
 **Found by.** A run of the test suite on an overloaded machine.

@@ -12,3 +12,5 @@
 
 **Attempt to break it.** An independent review read and wrote through such links to a file, a folder and nothing, by commands, on a mount and from Python, and all agreed.
 By reading, the job system's own resolvers look at the same names, since the fix only adds refusals.
+
+**Found by.** An independent review; see [commands-fixes](../reviews/commands-fixes.md).

@@ -10,6 +10,6 @@
 
 **Cost.** On a slow cluster, a commit to a file that is open for reading waits for the stat however long that takes.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent tester paused all namenodes for 3, 8 and 22 s during `fsync`, `msync` and `ftruncate`, on mounts with timeouts of 5 s and 30 s, and also had two mounts contend for leases. The same calls succeeded as before the fix, each that succeeded had its bytes in the file, and none failed later than before. It did not race a removal against the slow answer.
 
 **Found by.** A run of the test suite on an overloaded machine.

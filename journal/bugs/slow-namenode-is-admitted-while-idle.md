@@ -12,3 +12,5 @@
 
 **Attempt to break it.** The same cause was found independently, and a very similar fix tried. `a_namenode_is_admitted_again_only_once_its_disk_is_quick` came of that. It fails with no fix, and
 passes with this one. With writes of anything up to 3 s, the other fix let the namenode in after a single quick trial, and by reading so can this one. Writes then stall once more.
+
+**Found by.** The project's own tests.

@@ -11,3 +11,5 @@
 **Cost.** A write may fail up to a third of its timeout later.
 
 **Attempt to break it.** An independent review paused one of two datanodes during a slow put, and in another run slowed it to 700 bytes a second. Both errors spoke of the datanodes.
+
+**Found by.** An independent review; see [blocks-fixes](../reviews/blocks-fixes.md).

@@ -15,3 +15,5 @@ Reading back uses the same code, and has no slow test of its own.
 **Cost.** A read that gets some of its blocks, and cannot get the others, may fail some seconds later.
 
 **Attempt to break it.** An independent review changed the file during the read, again and again, and [the read never ended](read-of-changing-file-never-ends.md). By reading, what is kept cannot give wrong bytes.
+
+**Found by.** An independent review; see [blocks-fixes](../reviews/blocks-fixes.md).

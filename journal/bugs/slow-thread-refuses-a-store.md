@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Attempt to break it.** An independent review read it, ran its test on a very busy machine, and met no refusal in random stores, appends and truncations on two mounts.
+
+**Found by.** An independent review; see [mount-fixes](../reviews/mount-fixes.md).

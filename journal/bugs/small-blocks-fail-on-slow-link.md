@@ -24,3 +24,5 @@ falls silent is given up 5 s after its last answer to an earlier one. A copy sti
 **Attempt to break it.** An independent review sent twelve writes through one client with one of two datanodes paused or killed, and each failed after 30 or 31 s.
 With it cut off from the client alone, [most failed untried](waiting-block-has-no-time-left.md). On loopback, 200 MiB in blocks of 64 KiB or 4 MiB, and 3,072 tiny files, took about as long as before.
 The limit of 140 KB/s was [a bug of its own](put-fails-on-a-very-slow-link.md). The mount was not tried.
+
+**Found by.** The independent [check of the promises](../runs/promise-checks.md).

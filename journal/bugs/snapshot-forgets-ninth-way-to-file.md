@@ -12,3 +12,5 @@ read it in a snapshot until upkeep had run, and then only eight.
 **Cost.** The keys and rows of fates change, within format 6. Upkeep writes at most one more row for each name that it removes, and the largest row is an eighth of what it was.
 
 **Attempt to break it.** [A second independent review](../reviews/late-fixes.md) only read it, and found nothing.
+
+**Found by.** An independent review; see [commands-fixes](../reviews/commands-fixes.md).

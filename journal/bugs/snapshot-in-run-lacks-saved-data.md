@@ -15,3 +15,5 @@ simulator mixes with other steps, keeps its meaning, and its description now say
 
 **Attempt to break it.** An independent review reran the reproduction, and looked for other ways to the bare operation. Only a Rust program
 that builds the step itself has one.
+
+**Found by.** The independent reviews of `e9bd3a6`.

@@ -25,3 +25,5 @@ more than eight different ways, only eight of those counted, which [has been men
 **Attempt to break it.** An independent review held what snapshots give under random, overlapping changes against walks of the tree. Outside what is kept of a task's removals it
 found nothing wrong. But [removing part of a kept tree gave a closed file away](tidying-kept-tree-changes-snapshot.md), and [a file that never was left a fate](unwritten-file-leaves-fate.md).
 Both are fixed.
+
+**Found by.** The independent [check of the promises](../runs/promise-checks.md).

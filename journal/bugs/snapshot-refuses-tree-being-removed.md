@@ -12,3 +12,5 @@ fate was there.
 **Cost.** Such a look may wait for one batch to be applied.
 
 **Attempt to break it.** An independent review reran the reproduction, and read the fix. It found nothing.
+
+**Found by.** The independent reviews of `e9bd3a6`.

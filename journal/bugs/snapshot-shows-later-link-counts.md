@@ -14,3 +14,5 @@ reproduction now exits 0.
 **Attempt to break it.** An independent review reran the reproduction, and added links after a snapshot, killed every namenode and removed
 the tree. The snapshot's count stayed. One that is made just after an `rm -r` keeps a count that is too high: see
 [link-count-counts-removed-tree](link-count-counts-removed-tree.md).
+
+**Found by.** The independent reviews of `e9bd3a6`.

@@ -14,3 +14,5 @@ prune, and a snapshot keeps one for each inode that has changed since. The cost 
 
 **Attempt to break it.** An independent review reran the reproduction, and appended after a snapshot, killed every namenode and removed the
 tree. The snapshot's times stayed. By reading, jobs look for changed inputs at the present, and so still see them.
+
+**Found by.** The independent reviews of `e9bd3a6`.

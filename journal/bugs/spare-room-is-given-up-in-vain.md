@@ -12,3 +12,5 @@
 
 **Attempt to break it.** An independent review read it, and found nothing: a write that fails marks the log full, so the writer's next try is a real one unless room has been found since.
 The tests of full disks passed eight times of eight. The race was not reproduced.
+
+**Found by.** An independent review; see [namenodes-fixes](../reviews/namenodes-fixes.md).

@@ -13,3 +13,5 @@ attempt on real processes did not show the bug: after a flood the user's `rm` pa
 
 **Attempt to break it.** An independent review only read it. A command asks for a row for its session and then for its transaction, so each
 waits for two turns at least, and a loop of the same user's that is still running competes for them. Full disks were not tried.
+
+**Found by.** An independent review; see [security-fixes](../reviews/security-fixes.md).

@@ -22,3 +22,5 @@ answer on the wire changed.
 **Attempt to break it.** An independent review ran the model: both mutants of declarations fail, and 600,000 random schedules and the exhaustive
 search of 14,627,358 states pass. On real processes it followed the runbook for a cold start with one namenode missing, and restarted another
 meanwhile. It found nothing.
+
+**Found by.** The independent reviews of `e9bd3a6`.

@@ -14,3 +14,5 @@ the timeout, up to five minutes. That holds for each wait, and a command that fa
 **Attempt to break it.** An independent review stopped a command for 1.6 s in every 9, with every namenode down. It found a new bug:
 [paused-command-outstays-timeout](paused-command-outstays-timeout.md). By reading, no lease or fence rests on a postponed deadline. The
 simulator never notes a hold-up, and so does not exercise this.
+
+**Found by.** The project's own tests.

@@ -10,6 +10,6 @@
 
 **Cost.** None.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent tester ran `status` with full namenodes, with one datanode and none, after they had returned, and thirty times just after a failover. The advice appeared only when it was due. It did not check the new metric.
 
 **Found by.** An independent tester of the operator's tools.

@@ -17,3 +17,5 @@ not told why. Files gain two optional fields.
 
 **Attempt to break it.** An independent review followed each of the runbook's three parts on eleven processes made by `init`, with a job and
 a transaction of the leaver's under way and another job across the change of all keys. Everything went as it says.
+
+**Found by.** The independent reviews of `e9bd3a6`, which left no script for it.

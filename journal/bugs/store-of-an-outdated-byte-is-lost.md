@@ -39,3 +39,5 @@ Other files take no lease, and their commits cost one look in a table.
 
 **Attempt to break it.** An [independent review](../reviews/mount-fixes.md#a-third-review-leases) found [mixed bytes](unsynced-store-mixes-with-later-write.md), [a refusal that rested on a clock](slow-thread-refuses-a-store.md)
 and [leases after a `chmod`](queued-leases-outlast-the-right-to-write.md), which are fixed. A first form let a file that the kernel had forgotten get a second node, whose lease the first then returned, so that `msync` was refused. That has a test, whose program failed before.
+
+**Found by.** An independent review; see [mount-fixes](../reviews/mount-fixes.md).

@@ -10,6 +10,6 @@
 
 **Cost.** None.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent tester only read this change.
 
 **Found by.** An independent tester of the mount's fixes.

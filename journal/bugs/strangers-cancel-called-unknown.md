@@ -14,3 +14,5 @@ passed on whatever the filesystem then said.
 
 **Attempt to break it.** An independent review killed the scheduler of a real cluster. A stranger's cancel exited 1, for a job that ran and for one that
 did not exist. But [an administrator's was refused too](administrator-cannot-cancel-without-scheduler.md), because of another fix.
+
+**Found by.** The project's own tests.

@@ -16,3 +16,5 @@ to store what it read, and then goes without. Each job's final status still goes
 
 **Attempt to break it.** An independent review had more of a user's jobs wait for their starts and manifests than there was credit for, and cancelled one. The rest published once there was room, and no pin was left.
 By reading, one user can spend all of the credit, but that holds up others only while no task could commit anyway. The credit [missed the errors in final statuses](failed-jobs-statuses-use-up-reserve.md).
+
+**Found by.** An independent review; see [namenodes-fixes](../reviews/namenodes-fixes.md).

@@ -14,3 +14,5 @@ nothing committed.
 
 **Attempt to break it.** [An independent review](../reviews/jobs-fixes.md#keeping-what-tasks-remove) found that [a forged mark of publication](forged-publication-defeats-cancel.md) still defeated the cancellation, and that a stranger's `job cancel` exited 0
 afterwards, since anybody could list the new folder. Both are fixed: that folder is now the submitter's, with mode 500, which only an administrator can change. The test asks for both refusals.
+
+**Found by.** An independent review; see [jobs-fixes](../reviews/jobs-fixes.md).

@@ -17,3 +17,5 @@ without the fix.
 also cut a segment to 100 bytes, and one page from the store. Each time the namenode stopped, and `wait-safe` passed only after it had been started
 again. But the size of `log/promise` is not checked: with that file cut to nothing, `wait-safe` and `fsck` passed. The next start takes it for an
 older disk's promise, and the namenode rejoined. That is [fixed](wiped-promise-passes-wait-safe.md).
+
+**Found by.** An independent review; see [namenodes-fixes](../reviews/namenodes-fixes.md).

@@ -19,3 +19,5 @@ This fix was later undone, with its tests, because [an id's files passed on with
 and had opened its working folder to all. A user of a new cluster then got the id and could reach none of those, and what the links led to was unharmed. While something was mounted
 within the old folder, the id did not pass on. But the new user read [a key in the kernel's keyring](account-passes-on-with-keys.md), which is fixed, and
 [a file within another's folder](account-passes-on-with-files.md), which was open. A crash of the machine was not tried.
+
+**Found by.** An independent review; see [blocks-fixes](../reviews/blocks-fixes.md).

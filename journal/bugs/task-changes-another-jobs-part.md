@@ -12,3 +12,5 @@ A link that the other job or the submitter's own client makes still shares the f
 **Cost.** A task must copy another job's unpublished file, and cannot link to it. The commit of a task that links to something older, changes its attributes or moves a folder goes through its reads once more.
 
 **Attempt to break it.** An independent tester [went round it](removed-link-shares-another-jobs-part.md) with a link that was made and removed. Of 27 other routes, one altered the metadata of the other job's folder, by making and removing a name in it, and the rest nothing.
+
+**Found by.** An independent review; see [jobs-fixes](../reviews/jobs-fixes.md).

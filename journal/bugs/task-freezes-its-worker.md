@@ -15,3 +15,5 @@ sleeping thread, and nothing bounds their number.
 
 **Attempt to break it.** An independent review reran the reproduction, and [ended the threads that piled
 up](lingering-sockets-pile-up-threads.md).
+
+**Found by.** The independent reviews of `e9bd3a6`.

@@ -16,3 +16,5 @@ within a folder that a site has opened to all, nor while the user has any job on
 
 **Attempt to break it.** An independent review reran the reproduction, which passed. It left links, bind mounts and a very deep tree, and had a process of the account swap folders with links
 through 60 jobs. Nothing outside was touched. It found that [others' folders within the account's were removed](tidying-removes-others-folders.md), and that [a hung mount stopped all removal](hung-mount-stops-tidying.md).
+
+**Found by.** The independent reviews of `e9bd3a6`, which left no script for it.

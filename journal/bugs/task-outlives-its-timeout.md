@@ -12,3 +12,5 @@ first form of the test, with fewer processes, passed without the fix.
 **Cost.** The processes of such a task may see each other die.
 
 **Attempt to break it.** An independent review only reran the reproduction, which exits 0.
+
+**Found by.** The independent reviews of `e9bd3a6`.

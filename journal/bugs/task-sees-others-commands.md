@@ -13,3 +13,5 @@ outside. A worker that may not mount only warns.
 
 **Attempt to break it.** An independent review reran the reproduction, and showed the bug on [a worker that may not
 mount](unprivileged-worker-shows-commands.md). That has since been fixed.
+
+**Found by.** The independent reviews of `e9bd3a6`.

@@ -12,3 +12,5 @@
 
 **Attempt to break it.** An independent review ran tasks that run and cancel another job, on real processes. With `PACTFS_TXN` unset both work, and with it the command itself refuses a submission. Listing the jobs' folders works too, and so does copying another's part and changing the copy.
 Truncating that part was refused, also by a hard link that the same task had made. [Its mode, and a link that an earlier task made](task-changes-another-jobs-part.md), got past the check.
+
+**Found by.** An independent review; see [jobs-fixes](../reviews/jobs-fixes.md).

@@ -18,3 +18,5 @@ task.
 **Attempt to break it.** An independent review reran the reproduction on a debug build and a very busy machine. It ran out of its ten minutes once,
 and then exited 0 after eight, since the tasks take turns. Its log showed [two tasks waiting for each other](long-logs-wait-for-each-other.md).
 The first of the tests failed when requests were made to take nothing from the pool.
+
+**Found by.** The independent reviews of `e9bd3a6`.

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Attempt to break it.** There is no fix to break.
+
+**Found by.** An independent review; see [staleness-fixes](../reviews/staleness-fixes.md).

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Attempt to break it.** An independent review read it. Both tests are as strict as they were.
+
+**Found by.** The project's own tests.

@@ -23,3 +23,5 @@ copy there. A crash in the middle can leave the old copy's space in use until th
 **Attempt to break it.** An independent review reran the reproduction, which passed. Six times it damaged both copies of three 64 MiB blocks on a cluster of two datanodes, and killed datanodes and the
 coordinator at random during the mending. It also damaged every large copy under load, with a failover. Nothing was lost, and no space stayed in use. 3,200 corrupt copies on one datanode were made again in 6 s, against 8 s before.
 It found that [a second `fsck` now failed too](second-fsck-finds-the-same-copy.md).
+
+**Found by.** An independent review.

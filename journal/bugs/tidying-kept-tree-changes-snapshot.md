@@ -16,3 +16,5 @@ commands now give both answers as they were before the removal.
 **Cost.** While there are snapshots, such a removal writes one more row. A `chmod` within a kept tree still counts, as if it had come before the removal.
 
 **Attempt to break it.** [A second independent review](../reviews/late-fixes.md) only read it and reran its tests, and found nothing.
+
+**Found by.** An independent review; see [commands-fixes](../reviews/commands-fixes.md).

@@ -13,3 +13,5 @@
 **Attempt to break it.** An independent review had one user's running task keep a closed folder and a loose file in another's open folder in `/dev/shm`, and let the other's job end.
 The closed folder stayed whole. The loose file went, as the documents say, and as its folder's owner could have made it. Neither links nor a bind mount led the tidying out of an account's folder.
 Races with renames were only read.
+
+**Found by.** An independent review; see [blocks-fixes](../reviews/blocks-fixes.md).

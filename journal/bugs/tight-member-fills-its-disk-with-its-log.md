@@ -10,6 +10,6 @@
 
 **Cost.** More and smaller flushes with under 512 MiB free. A disk that does fill to the last byte still waits for an operator.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent tester ran commits of 1 MiB against a member with 30 or 70 MiB free, with 70 also while each namenode in turn was killed or paused: its disk never filled, no confirmed folder was lost, and the replicas agreed. Commits of 12 MiB still filled a disk with 50 to 120 MiB free, five times in five, once with 88 MiB of log, and it stayed out after the load had ended, as it did before the fix.
 
 **Found by.** An independent attempt to break [the fix of catching up on a tight disk](tight-namenode-waits-for-timed-flushes.md).

@@ -16,6 +16,6 @@ Where the room is less than the load makes the store grow, it cannot be a member
 
 **Cost.** Until the load falls or it is given room, the cluster has no namenode to spare. One that now rejoins with very little room can be filled by its store's growth, as any member can, and then waits for room.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent tester ran the reproduction's load for 30 s with 18, 22, 26, 30 and 36 MiB free, once each. Only with 36 was the namenode a member by then, after 26 checkpoints. None filled its disk, and all were members within 30 s of the load's end.
 
 **Found by.** An independent review of the fixes to namenodes.

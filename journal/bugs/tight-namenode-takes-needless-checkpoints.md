@@ -12,3 +12,5 @@
 
 **Attempt to break it.** An independent review started a tight namenode under a load of 13 MiB of rows a second, and broke it twice.
 It [caught up more slowly than the others committed](tight-namenode-waits-for-timed-flushes.md), which is fixed. With less room [the checkpoints do repeat](tight-namenode-repeats-checkpoints.md), which is open.
+
+**Found by.** An independent review; see [namenodes-fixes](../reviews/namenodes-fixes.md).

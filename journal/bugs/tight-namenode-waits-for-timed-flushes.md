@@ -16,3 +16,5 @@ and rejoined within 3 s of the load's end. The replicas agreed each time. But th
 That is fixed, by flushes that would now probably let this fix's test pass without it.
 
 The harness's option of free space leaves every other test as strict. They all start their nodes without it, and the disk then answers what the real one does, as before.
+
+**Found by.** An independent review; see [changed-tests](../reviews/changed-tests.md) and [namenodes-fixes](../reviews/namenodes-fixes.md).

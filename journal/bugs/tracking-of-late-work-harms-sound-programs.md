@@ -16,3 +16,5 @@ queue of its own. A thread that the failed block started, and that serves such a
 
 **Attempt to break it.** An independent review used the wrapped calls inside and outside a block, on Python 3.10, 3.11 and 3.13: keyword arguments, subclasses, `spawn`, pickling, asyncio's executors and a reload.
 Nothing differed outside one. Inside, [the marks on threads and processes broke sound programs](marks-break-threads-and-processes.md), which is fixed. Python 3.14 was not tried.
+
+**Found by.** An independent review; see [python-fixes](../reviews/python-fixes.md).

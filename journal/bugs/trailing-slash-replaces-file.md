@@ -16,3 +16,5 @@ before. So do fsspec's, which has its own rules for it.
 **Attempt to break it.** An independent review reran the reproduction, and tried a final `/`, `//` and `/.` on files, folders and links with
 most file commands, in a task, in a job's spec and through a mount. No file was replaced. It found
 [rm-takes-a-final-dot](rm-takes-a-final-dot.md).
+
+**Found by.** The independent reviews of `e9bd3a6`.

@@ -13,3 +13,5 @@ the file back. Only the next trial would have removed it, and the datanode was w
 
 **Attempt to break it.** An independent review put a file called `trial` in a killed datanode's folder, and the next start removed it. A folder of
 that name did not stop the start. It cut no power.
+
+**Found by.** The simulator.

@@ -14,3 +14,5 @@ calls no longer meet it.
 
 **Attempt to break it.** An independent review opened a file so, renamed it on another mount and read it. It then removed the new name, and went on
 writing and reading through four failovers. Every read was right. It did not race the rename with the open.
+
+**Found by.** An independent review; see [mount-fixes](../reviews/mount-fixes.md).

@@ -14,3 +14,5 @@ then refused could be sent again and again.
 
 **Attempt to break it.** An independent review cut three files of 50,000 to 98,000 pieces in one commit, two of them in the middle of a piece, and then wrote beyond each cut. No old byte came back.
 The bound itself was only read.
+
+**Found by.** An independent review; see [commands-fixes](../reviews/commands-fixes.md).

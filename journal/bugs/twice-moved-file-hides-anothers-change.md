@@ -14,3 +14,5 @@ where an earlier task has put something was not brought by the job. It counts to
 
 **Attempt to break it.** An independent one did: a removal between two moves of the folder was missed, and so was a replacement by a link to a file that the job had read elsewhere. The logic has been replaced, and this test still passes. Before that, of 400 random jobs, none of the 137 that nobody else disturbed was called stale. Two were called up to date though a fresh run would read otherwise, and neither moved anything.
 In one, a task removed another's folder without looking. In the other, a path that the job had only written became a link after it ended.
+
+**Found by.** An independent review; see [late-fixes](../reviews/late-fixes.md).

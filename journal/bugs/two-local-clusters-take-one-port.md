@@ -13,3 +13,5 @@ That race is shown by the test below. That it was the one in that run is inferre
 
 **Attempt to break it.** An independent review made `cluster up` hang for good, by holding the lock and by planting a FIFO in the folder's place. The wait is now bounded, and only a folder is opened.
 `a_stranger_who_holds_the_lock_or_has_planted_a_fifo_stops_nobody` does both. It was not run against the first form, and nobody has tried to break the second.
+
+**Found by.** The project's own tests.

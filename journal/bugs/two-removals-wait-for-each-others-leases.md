@@ -12,3 +12,5 @@
 
 **Attempt to break it.** An independent review ran three mounts for 40 s, twice, on a very busy machine. Each stored to its own file, appended to and truncated the next one's, and linked, renamed, replaced and removed
 names of both. No call failed, and the longest round of calls took 2.6 s.
+
+**Found by.** An independent review; see [mount-fixes](../reviews/mount-fixes.md).

@@ -16,3 +16,5 @@ clusters that share a range, and run one after the other, share an id.
 **Attempt to break it.** An independent review reran the reproduction, and found that [a restart could hand on a namesake's
 account](namesake-takes-over-an-account.md). That is fixed. Three fault checks side by side had also used up their fixed range, so each now
 draws its own.
+
+**Found by.** The independent reviews of `e9bd3a6`.

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Attempt to break it.** An independent review only read it, and found nothing. A request that names no job ends none, so the command knows of every job that it may have cancelled.
+
+**Found by.** An independent attempt to break [an earlier fix](repeated-cancellation-ends-next-job.md).

@@ -17,6 +17,6 @@ The first case was run three times more. The namenode rejoined as before, and ea
 **Cost.** A failover that aborts batches leaves a file as large as they were, at most those in flight, until an operator removes it. Writing it takes two fsyncs on the namenode that returns.
 One that has no room for it stays out, and says that its disk is full. Only the namenode's log tells of the file, since most are of aborted batches.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent tester killed and paused namenodes 67 times under ten writers: all 56,044 confirmed files were whole, and seven `.cut` files of at most 1.1 KB were left. The runbook brought the last commit back the first time, but a second recovery on the same namenode did not, five times of five, since its backup already had segment 100000000000 and a later one ([second-cut-file-is-not-recovered](second-cut-file-is-not-recovered.md)).
 
 **Found by.** An independent review of the fixes to namenodes.

@@ -17,3 +17,5 @@ other's port for clients. `Room` changed on the wire.
 
 **Attempt to break it.** An independent review reran the reproduction, which exits 0, and read the fix and the replaced test, which it [judged as
 strict](../reviews/namenodes-fixes.md). It tried no variants.
+
+**Found by.** The independent reviews of `e9bd3a6`.

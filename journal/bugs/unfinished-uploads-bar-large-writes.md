@@ -11,3 +11,5 @@
 **Cost.** A datanode may hold 64 more uploads for each writer. An upload still reserves room for its whole block, so a user can make a datanode with under 256 GiB free look full, as he could by filling it.
 
 **Attempt to break it.** An independent review only read it. The new rule refuses only what the old one did, so no sound upload is newly refused.
+
+**Found by.** An independent review; see [security-fixes](../reviews/security-fixes.md).

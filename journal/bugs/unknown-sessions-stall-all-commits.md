@@ -15,3 +15,5 @@ took from 0.1 to 2.4 s on a very busy machine, and nothing was refused.
 
 **Attempt to break it.** An independent review looked for harm to ordinary use on a real cluster. One user aborted 3,000 open transactions
 at once, and then ran 200 commands at once. All passed, about as fast as on `e9bd3a6`, and nothing stayed open. The flood was not run again.
+
+**Found by.** An independent review; see [security-fixes](../reviews/security-fixes.md).

@@ -11,3 +11,5 @@
 **Cost.** The commit of a task that has made some hundreds of links may now run on a thread of its own.
 
 **Attempt to break it.** An independent review read it, and looked for the same mistake in large copies. Counting the pieces to be borrowed is not paid for, but a request with a copy never runs on the shared threads.
+
+**Found by.** An independent review; see [jobs-fixes](../reviews/jobs-fixes.md) and [security-fixes](../reviews/security-fixes.md).

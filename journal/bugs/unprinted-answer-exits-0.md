@@ -16,3 +16,5 @@ since the request may have committed. A node starts whatever its stdout is.
 **Attempt to break it.** An independent review gave `ls`, `cat`, `du`, `df`, `status`, `fsck`, `txn list`, `completions` and `batch` a
 stdout that was closed, read-only or full. Each failed, and only `--help` exits 0. `snapshot create` and `cluster up` still exit 0 once
 their change is made, and so does `ls` into a pipe whose reader leaves.
+
+**Found by.** An independent review; see [commands-fixes](../reviews/commands-fixes.md).

@@ -16,3 +16,5 @@ task again about twice a second. The tasks of a worker that may mount take no tu
 
 **Attempt to break it.** An independent review ran three users' jobs of 33 tasks at once on two such workers. All ended within a second of each other, and no task saw another account's process.
 It showed and closed [the gap with workers that may mount](mixed-workers-show-commands.md).
+
+**Found by.** An independent review; see [blocks-fixes](../reviews/blocks-fixes.md) and [security-fixes](../reviews/security-fixes.md).

@@ -13,3 +13,5 @@
 **Attempt to break it.** An independent review read every command that reports. `user revoke`, `node revoke`, `node rekey` and `txn abort`
 still exited 1 after their change, and now do not. `user revoke` was seen to, and has the test
 `a_revocation_that_cannot_be_reported_is_not_called_a_failure`.
+
+**Found by.** An independent review; see [commands-fixes](../reviews/commands-fixes.md).

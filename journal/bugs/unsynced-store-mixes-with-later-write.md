@@ -14,3 +14,5 @@ In random calls by nine processes on three mounts, with stores left unsynced, al
 **Cost.** Whoever recalls a lease also waits for the holder's stores to commit, for 20 s at most, as when the namenodes are full. After a write-back, `msync` asks about its lease after its commit, and not beside it.
 
 **Attempt to break it.** An [independent review](../reviews/mount-fixes.md#a-fourth-review-what-drops-pages) made [two mounts wait for each other](two-removals-wait-for-each-others-leases.md), which is fixed. Beside jobs, compaction and random truncations it met no wrong byte.
+
+**Found by.** An independent review; see [mount-fixes](../reviews/mount-fixes.md).

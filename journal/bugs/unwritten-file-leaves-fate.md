@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Attempt to break it.** [A second independent review](../reviews/late-fixes.md) only read it, and found nothing.
+
+**Found by.** An independent review; see [commands-fixes](../reviews/commands-fixes.md).

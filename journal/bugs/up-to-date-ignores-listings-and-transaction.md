@@ -21,3 +21,5 @@ request before it commits, and lists again what it listed. If one task looks at 
 **Attempt to break it.** An independent review read a reference through a linked folder in nine ways, imported Python code from `data`, and built an
 index, logs and temporary folders through the mount. It found that [reads through a task's own links](read-through-own-link-is-forgotten.md) were
 missed, and that [a job's writes hid later ones](rewritten-file-changed-before-job-ends.md). Both are fixed.
+
+**Found by.** The independent reviews of `e9bd3a6`.

@@ -10,6 +10,6 @@
 
 **Cost.** One more listing, and one for each user who has such a folder.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent tester copied the root after failed jobs: as the administrator, as another user, at a snapshot, through a link and under `run`, and with a kept file whose path had had 4,080 bytes. The administrator's copies succeeded with `.pactfs/removed`, and the other user's left it out. The submitter's own `get -r /` fails if a kept file has a mode that refuses her, as it did while that file was in place.
 
 **Found by.** An independent tester of the operator's tools.

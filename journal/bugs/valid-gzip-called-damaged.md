@@ -12,3 +12,5 @@ the job fails and says how to keep the file whole.
 **Cost.** None.
 
 **Attempt to break it.** An independent review only reran the reproduction, which exited 0.
+
+**Found by.** The independent reviews of `e9bd3a6`.

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Attempt to break it.** An independent review read it, with one machine, two and more. If only one machine stays, spread is not checked, but the command then says that only a disk may be taken. Nothing was found.
+
+**Found by.** An independent review; see [blocks-fixes](../reviews/blocks-fixes.md).

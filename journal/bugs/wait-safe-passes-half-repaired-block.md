@@ -12,3 +12,5 @@
 
 **Attempt to break it.** An independent review read how the position is carried within a batch and past the survey's cursor. On real processes, with three writers of files of two and of four copies, `wait-safe` ended
 within about a second, four times in four. Namenode folders of the format before, young and with 80,000 files, were refused and left byte for byte as they were.
+
+**Found by.** An independent review; see [blocks-fixes](../reviews/blocks-fixes.md).

@@ -11,3 +11,5 @@
 **Cost.** None. Blocks that are written after `wait-safe` began are still not waited for.
 
 **Attempt to break it.** An independent review filled one of two machines on real processes, and kept a transaction open. `wait-safe` waited and named the transaction and the lack of room, and ended a second after room was made.
+
+**Found by.** An independent review; see [blocks-fixes](../reviews/blocks-fixes.md).

@@ -21,3 +21,5 @@ the background after each failover or change of datanodes. A second rack or mach
 
 **Attempt to break it.** An independent review reran the reproduction, which passed. It followed the datanode runbooks under load,
 with three racks, 2 copies and 64 MiB blocks, and lost nothing.
+
+**Found by.** The independent reviews of `e9bd3a6`.

@@ -18,3 +18,5 @@ failed without the fix. The reproduction then passed.
 
 **Attempt to break it.** An independent review reran the reproduction, which passed. With the probe's errors ignored, the store's
 test failed. With an idle datanode's filesystem frozen, `wait-safe` waited and named it.
+
+**Found by.** The independent reviews of `e9bd3a6`.

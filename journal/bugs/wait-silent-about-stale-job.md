@@ -13,3 +13,5 @@ or its output is gone.
 **Cost.** Waiting for a job that is published already walks its input and output.
 
 **Attempt to break it.** An independent review only read the fix, and ran its test.
+
+**Found by.** The independent reviews of `e9bd3a6`, which left no script for it.

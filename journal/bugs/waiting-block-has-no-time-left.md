@@ -16,3 +16,5 @@ The twelve writes then failed with the true reason, within 11 s of a timeout of 
 
 **Attempt to break it.** An independent review put 6 MiB over a link that the kernel held to 125 KB/s, and cut one of two datanodes off from the client alone. A cut of 24 s failed the put after 39 s, since
 [its slow crossing had used up its timeout](put-fails-on-a-very-slow-link.md). With a lasting cut it still [blamed the coordinator](slow-put-blames-the-coordinator.md). Both are fixed.
+
+**Found by.** An independent review; see [blocks-fixes](../reviews/blocks-fixes.md).

@@ -13,3 +13,5 @@
 **Attempt to break it.** An independent review read it, ran its test three times on two processors, and sent no other flood. The memory is bounded, since every call is charged and so a share admits at most 150,000, but the bound is not the 1 GiB that is counted. The README now says so.
 A connection has at most 16,384 calls under way, so it takes nine full ones to use a share up with small requests. Workers and administrators are not counted.
 The older test's 128,000 calls fit even if all wait at once: each may count for 8,388 bytes, and has 7,168 and a request of a few numbers. It passed three times too.
+
+**Found by.** An independent review; see [security-fixes](../reviews/security-fixes.md).

@@ -11,3 +11,5 @@
 **Cost.** If a tree has grown so much since the job, the job must be submitted with `--again`.
 
 **Attempt to break it.** An independent review only read it. No sound job fails for it as it ends: a tree that is too large for this check is too large for a record, and that is found first and only makes the record partial.
+
+**Found by.** An independent review; see [security-fixes](../reviews/security-fixes.md).

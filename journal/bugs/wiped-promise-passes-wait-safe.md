@@ -12,3 +12,5 @@ Otherwise the namenode leaves the view and stops, as when any of its files is cu
 **Cost.** A read of 8 KiB each second.
 
 **Attempt to break it.** An independent review only read the change and ran its test. In its fault runs no namenode stopped without cause.
+
+**Found by.** An independent attempt to break [an earlier fix](swapped-namenode-files-pass-wait-safe.md).

@@ -13,3 +13,5 @@ MiB, which keeps those out of the list and of the seal.
 after a takeover.
 
 **Attempt to break it.** An independent review read the fix and its test, and reran the reproduction, which exited 0. The test failed when the bound was lifted.
+
+**Found by.** The independent reviews of `e9bd3a6`.

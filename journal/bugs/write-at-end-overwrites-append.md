@@ -16,3 +16,5 @@ is open again, and is [recorded](sendfile-can-copy-padding.md).
 
 **Attempt to break it.** An independent review reran the reproduction and read the code. Its [random calls](../reviews/mount-fixes.md) on two mounts, with
 and without faults, found no way back to this bug.
+
+**Found by.** The independent reviews of `e9bd3a6`.

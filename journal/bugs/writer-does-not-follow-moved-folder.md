@@ -11,6 +11,6 @@ before it commits those, and they still fail with `ESTALE` if the folder moves j
 
 **Cost.** A few more requests each time that a file which another client has removed is polled, read or written.
 
-**Attempt to break it.** An independent tester found three ways round it, since fixed: [another link](linked-writer-loses-moved-folder.md), [a second move](writer-loses-twice-moved-folder.md) and [a mapping](mapping-does-not-follow-moved-folder.md).
+**Attempt to break it.** An independent tester moved the folder of open files about 400 times during 36,000 operations while nodes were killed and paused, and no write or append was lost or doubled; files of 100 MiB also followed. It found three ways round the fix, each ending in `ESTALE`: two quick moves ([writer-loses-twice-moved-folder](writer-loses-twice-moved-folder.md)), one move of a file that has had another link ([linked-writer-loses-moved-folder](linked-writer-loses-moved-folder.md)), and one move before a mapping is first touched ([mapping-does-not-follow-moved-folder](mapping-does-not-follow-moved-folder.md)).
 
 **Found by.** An independent tester of the clients.

@@ -10,6 +10,6 @@
 
 **Cost.** None.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent tester stored, synced, dropped pages and appended for 64 rounds while another mount moved the folder 126 times, and no call failed. In thirteen random runs of six processes on two mounts, with folders moving but no file renamed or removed, no call on an open file failed or read wrong bytes.
 
 **Found by.** An independent tester of the mount's fixes.

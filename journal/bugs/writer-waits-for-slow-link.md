@@ -11,3 +11,5 @@
 **Cost.** A few more requests for each block that is held up so, and a few parts sent in vain to a datanode that keeps refusing them.
 
 **Attempt to break it.** An independent review read the change, and reran its test and the reproductions for slow links. It found nothing.
+
+**Found by.** Not recorded. It was met while other bugs were being fixed.

@@ -13,3 +13,5 @@ thing of its kind. If it becomes a symbolic link, or another file that has furth
 **Cost.** A link there makes the job stale even if it leads to nothing that the job has read.
 
 **Attempt to break it.** An independent review read the code, and ran the test and 100,000 random jobs of each kind. It found nothing against this fix.
+
+**Found by.** A random comparison with fresh runs.

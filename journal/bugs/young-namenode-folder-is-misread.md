@@ -12,3 +12,5 @@
 
 **Attempt to break it.** An independent review killed the namenodes of a young cluster of 4b73d99, and started this program on two of their folders. Both were refused, no name or byte in them changed,
 and the old program then served its file again.
+
+**Found by.** An independent review; see [blocks-fixes](../reviews/blocks-fixes.md).

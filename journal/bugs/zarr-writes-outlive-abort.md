@@ -14,3 +14,5 @@ zarr with a copied context. With zarr itself, the interrupted run then left noth
 
 **Attempt to break it.** An independent review interrupted zarr itself at three moments in a write of 3,000 chunks. Nothing was left 2 s later, and
 zarr could then write outside a transaction.
+
+**Found by.** An independent review; see [python-fixes](../reviews/python-fixes.md).

@@ -13,3 +13,5 @@ raised `ValueError` for a new archive, as `zipfile` did for any very short file.
 
 **Attempt to break it.** An independent review closed archives twice, with a member open, in transactions and against a rival, and each was saved or raised. It found that
 [one on a cache, or named by a URL, was still lost](zip-on-cache-or-by-url-is-lost.md), and that [a dropped one published the file that it was given](finalizer-that-calls-exit-publishes.md). Both are fixed.
+
+**Found by.** An independent review; see [python-fixes](../reviews/python-fixes.md).

@@ -11,6 +11,6 @@
 
 **Cost.** One more method of fsspec's is wrapped. A program that wrote by such a URL, and closed the archive behind it or left that to a cache, must open the zip filesystem itself.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent tester wrote, appended to, closed twice and dropped archives on both caches, and wrote by `zip://` URLs with pandas and `open_files`. Each closed archive was saved, a dropped one left the old file, and each URL raised `Invalid`.
 
 **Found by.** An independent review of the fixes to the Python package.
