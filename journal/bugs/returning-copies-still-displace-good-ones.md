@@ -7,6 +7,7 @@
 **Fix.** A datanode reads each copy that a check found unlisted and that it was told to keep, before it says that the check has ended. Until then it is not trusted, so no good copy is given up for one of its own, and `wait-safe` waits.
 
 **Test.** `a_datanode_that_was_given_up_reads_the_copies_that_it_brings_back` failed without the fix. The reproduction now exits 0 in both its modes.
+`a_check_finds_missing_unlisted_and_corrupt_copies_in_its_range_alone` had demanded that a check end before the verdict, and [now demands that it does not](../reviews/changed-tests.md).
 
 **Cost.** After a datanode that was written off returns, `wait-safe` waits for it to read all that it keeps. If it restarts meanwhile, it reads all that it has, since [a later fix](restart-lets-unread-copies-displace-good-ones.md).
 

@@ -101,7 +101,8 @@ pub struct News {
     pub unfetched: Vec<BlockId>,
     /// Blocks whose [`Fetch`] is getting on. Each is ordered again, with new tickets, before the old ones expire.
     pub fetching: Vec<BlockId>,
-    /// Sent with, or after, the last of the `missing` and `corrupt` copies that the check found.
+    /// Sent with, or after, the last of the `missing` and `corrupt` copies that the check found, and only once
+    /// the unlisted ones have had their verdicts, and those that are kept have been read.
     pub checked: Option<Checked>,
     /// The last [`Orders::probe`] that has passed. Sent with, or after, the `corrupt` copies that it found.
     pub probed: Option<Probe>,

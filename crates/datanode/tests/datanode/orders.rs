@@ -116,11 +116,16 @@ async fn a_check_finds_missing_unlisted_and_corrupt_copies_in_its_range_alone() 
         read: false,
     };
 
-    let news = run_check(&node, check.clone()).await;
-    assert_eq!(news.checked, Some(Checked { id: 1, corrupt_copies: 0, unlisted_bytes: 1000 }));
-    assert_eq!(news.missing, [lost]);
+    // It has not ended while an unlisted copy awaits its verdict.
+    node.answer(|_| Orders { check: Some(check.clone()), ..orders() }).await;
+    let news = node.hear(|news| !news.missing.is_empty(), verdict(Verdict::Keep)).await;
+    assert_eq!((news.missing, news.checked), (vec![lost], None));
     assert_eq!(Vec::from_iter(news.stored.iter().map(|stored| stored.copy)), [copies[2]]);
+    let news = node.hear(|news| news.checked.is_some(), orders()).await;
+    assert_eq!(news.checked, Some(Checked { id: 1, corrupt_copies: 0, unlisted_bytes: 1000 }));
+    assert!(news.missing.is_empty() && news.stored.is_empty());
 
+    let check = Check { listed: vec![copies[0], copies[1], copies[2], lost], ..check };
     for id in [2, 3] {
         let news = run_check(&node, Check { id, read: true, ..check.clone() }).await;
         assert_eq!((news.checked.unwrap().corrupt_copies, news.corrupt), (1, vec![copies[1]]));
