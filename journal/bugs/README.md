@@ -215,6 +215,7 @@ One file for each bug that was found in `e9bd3a6` or in its fixes. Each ends wit
 | [later-task-hides-anothers-change](later-task-hides-anothers-change.md) | A job was called up to date though somebody had changed a file between two of its tasks |
 | [lent-files-commit-or-close](lent-files-commit-or-close.md) | In the Rust library, a handle that was lent out could commit or end a transaction |
 | [lingering-sockets-pile-up-threads](lingering-sockets-pile-up-threads.md) | A task could leave its worker any number of sleeping threads |
+| [link-by-descriptor-gives-enoent](link-by-descriptor-gives-enoent.md) | A link by descriptor fails with `ENOENT` after another mount's move or removal (open) |
 | [link-count-counts-removed-tree](link-count-counts-removed-tree.md) | A file's count of links included its names in a tree that had been removed |
 | [link-gives-enoent-beside-unlink](link-gives-enoent-beside-unlink.md) | `link` can fail with `ENOENT` while another link of the file is being removed (open) |
 | [link-into-replaced-output-loses-file](link-into-replaced-output-loses-file.md) | Replacing an output destroyed a file that the new one linked to |
@@ -331,6 +332,7 @@ One file for each bug that was found in `e9bd3a6` or in its fixes. Each ends wit
 | [read-into-a-mapping-is-lost](read-into-a-mapping-is-lost.md) | A `read` straight into a writable mapping can be lost |
 | [read-into-write-only-mapping-fails](read-into-write-only-mapping-fails.md) | A `read` into a mapping that may only be written failed with `EFAULT` |
 | [read-of-changing-file-never-ends](read-of-changing-file-never-ends.md) | A read of a file that kept changing could go on for ever |
+| [read-only-mapping-misses-command](read-only-mapping-misses-command.md) | Under `run --mount`, a read-only mapping misses a command's changes (open) |
 | [read-through-own-link-is-forgotten](read-through-own-link-is-forgotten.md) | A job was called up to date though a file had changed that it read through a link of its own |
 | [reader-discards-unclosed-writes](reader-discards-unclosed-writes.md) | After writes were lost, everybody was shown the old file with no error |
 | [reader-gets-estale](reader-gets-estale.md) | A reader got `ESTALE` |
@@ -466,6 +468,7 @@ One file for each bug that was found in `e9bd3a6` or in its fixes. Each ends wit
 | [stolen-key-cannot-be-shut-out](stolen-key-cannot-be-shut-out.md) | A leaver's or a stolen key could not be shut out |
 | [stopped-mount-waits-for-each-file](stopped-mount-waits-for-each-file.md) | A mount that was stopped in an outage took a timeout for each file with writes |
 | [store-of-an-outdated-byte-is-lost](store-of-an-outdated-byte-is-lost.md) | A store of the value that a stale page already holds was lost |
+| [store-undoes-commands-truncation](store-undoes-commands-truncation.md) | Under `run --mount`, a mapping's stores can undo a command's truncation (open) |
 | [stores-undo-later-utime](stores-undo-later-utime.md) | A store through a mapping can replace a time that was set after it |
 | [strangers-cancel-called-unknown](strangers-cancel-called-unknown.md) | Cancelling another's job could exit 3, though it was refused |
 | [submitted-jobs-use-up-reserve](submitted-jobs-use-up-reserve.md) | Jobs that had already been submitted could use up the namenodes' reserve |

@@ -100,3 +100,6 @@ The README's 32 known issues match the 27 scripts and the 6 Python cases that ar
 A third reader, who did not write that change, finds both **as strict in what they are there to show**, by reading alone. The old wait was wrong: a file is queued at every 32nd fragment, so a pass that
 runs late among slow appends can leave up to 31 for good. Each append makes a block, so fewer than 64 means that compaction has swapped a run, and in so small a file every run begins at the first byte.
 So the first test still has a block of compaction's that the older rows never knew, and the second still compares the id of such a block. Their verdicts are unchanged. They no longer show in passing how far a log is compacted.
+
+Another independent reader finds, by reading, that the old `a_check_finds_missing_unlisted_and_corrupt_copies_in_its_range_alone` was wrong. It never gave the unlisted copy a verdict, yet demanded that the check end, which is what let unread copies displace good ones.
+The new one is as strict: it demands the same missing, unlisted and corrupt copies and the same counts, and also that the check not end before the verdict. It adds no race.
