@@ -4,6 +4,53 @@ These are the runs behind [the list of promises](../../docs/promise-list.md), th
 All were on one machine of 32 cores that was busy with builds and tests. *Load* is its load average over a minute, lowest and highest.
 Unless a note says so, no breach below was one that starvation explains.
 
+## The last checks
+
+| commit | its subject |
+|---|---|
+| `61f773d` | Read frames' variables by address on Python 3.13 too, whose f_locals can crash on a closed generator |
+| `654ad15` | Check an append or patch through a cache against the cluster's file, since the cache's copy can be old or missing |
+| `7bbd6ca` | Replace no output by one that may hide links, and have two tests wait only for the compaction that they need |
+
+Every `faults/run` had the Python client. Each reproduction had an empty table of task accounts and process ids of its own, so that it could signal nobody else.
+
+| commit | check | seed | length | load | result |
+|---|---|---|---|---|---|
+| `61f773d` | `faults/run --racks --harsh` | 12201 | 10 min, 30 faults, 6 harsh interludes | 65–229 | **Broke `progress`** (1) |
+| `61f773d` | `outside` | 12202 | 629 s, 210 faults | 65–203 | **Broke M6** (2), **and the judge failed O3** (3) |
+| `61f773d` | `faults/outside/probe` | | | 65–145 | all eleven held |
+| `61f773d` | the 7 acceptance checks and 23 older reproductions | | | 125–203 | all passed |
+| `61f773d` | 142 reproductions: all but the three longest; and the eight copies | | | 65–203 | 137 and all eight no longer showed their bug, and 5 could not tell (4) |
+| `654ad15` | `faults/run --minutes 30 --racks` | 7101 | | 64–616 so far | **Still running** when this was written (5) |
+| `654ad15` | `outside --seconds 1800` | 12302 | | the same | **Still running** (5) |
+| `654ad15` | `faults/run` | 12303 | 8 min, 25 faults | 98–616 | held |
+| `654ad15` | `faults/run --harsh` | 12304 | 10 min, 54 faults, 7 harsh interludes | 64–177 | held |
+| `654ad15` | `outside --impatient` | 12102 | | | Still running |
+| `654ad15` | `faults/outside/probe` | | | 98–616 | all eleven held |
+| `654ad15` | the simulator | 1,500 from 12310000; with jobs, 1,500 from 12320000; scattered, 500 from 12330000 | | 64–147 | held |
+| `654ad15` | a job of 355,000 maps with `keep_going` | | 10 min | 106–616 | right |
+| `654ad15` | the 7 acceptance checks and 23 older reproductions | | | 155–566 | all passed |
+| `654ad15` | the 145 reproductions, once each | | | 88–616 | 141 no longer showed their bug, and the four of an older wire could not tell |
+| `654ad15` | the eight copies, and `e9bd3a6`'s program and folders | | | | The copies had not yet been run. The old program and folders had not yet been tried |
+| `654ad15` | the 24 scripts in `bugs/open`, and 7 Python tests of known issues | | | 118–163 | **22 and all 7 showed their bug.** `link-gives-enoent-beside-unlink` and `run-mount-mapping-undoes-pwrite` are races |
+| `654ad15` | 85 scripts of other independent testers' finds | | | 64–156 | 67 no longer showed their bug, 1 could not tell, and **17 did** (6) |
+| `7bbd6ca` | the six scripts of (6) whose fixes came after `654ad15` | | | about 102 | none showed its bug |
+| `7bbd6ca` | the 8 scripts that had since joined `bugs/open`, and 10 Python tests of known issues | | | 101–113 | **7 and all 10 showed their bug.** `delayed-stat-hides-commands-append` is a race |
+| `7bbd6ca` | `faults/run --racks --harsh` | 12201 | 1.6 min, 8 faults | 101–156 | held |
+| `7bbd6ca` | `outside` | 12402 | 161 s, 66 faults | 101–156 | held |
+
+1. **Two pipelines never ended**, from the first seconds: their jobs failed again at every `job resume`. The record does not give the error. It fits [fault-runs-samples-cannot-resume](../bugs/fault-runs-samples-cannot-resume.md), which came with a fix and had just been mended.
+2. A reader got `EIO` after 3 s, as two paused namenodes came back, just as in (1) of the next section. It was not traced further. Readers have since been made to wait for up to 20 s.
+3. `forget` was refused since a second datanode had just been stopped, said that it had written the first off, and exited 3. That is true, and the judge was wrong to demand 1. It now demands 3 with those words and 1 without,
+   and [an independent reader](../reviews/changed-tests.md) has checked that. Judged again, the record breaks only M6.
+4. Four speak an older wire. `repair-collapses-on-slow-link` failed in its set-up, probably since two scripts with the same process id chose one name for a network namespace. With names of its own it passed.
+5. **So this journal has no half hour of either recorder on a version after `5f0be01`.** The machine was far from quiet, so whatever seed 7101 gives, it cannot show why a worker once died on it.
+6. Six were fixed afterwards: `busy-mapping-misses-truncation`, `cache-keeps-aborted-write`, `cache-keeps-older-download`, `lost-name-slows-growth`, `moved-link-is-forgotten`, `relative-link-through-link-loses-replaced-file`.
+   Of the others, 7 are among the known issues. Four show what a document describes, and are not counted as broken promises: `filled-namenode-never-rejoins`, `own-rewrite-of-input-bars-resume`, `put-replaces-under-reader`, `stores-undo-later-utime`.
+   `cache-loses-overlapping-append` could not tell, since its append is now refused with a conflict.
+
+Not checked: a job of 1,000,000 tasks to its end, since the fix; a ticket's ranges; a snapshot's expiry by a real clock; and separate machines.
+
 ## While the known issues of `06686bb` were being fixed
 
 Every `faults/run` had the Python client. *Full disks* is as in the section on `e9bd3a6`. Each reproduction had an empty table of task accounts.
@@ -43,8 +90,8 @@ Every `faults/run` had the Python client. *Full disks* is as in the section on `
 3. It exited 1, but had written the datanode off and taken its copies out of the lists. Nothing was lost. This is [refused-forget-writes-datanode-off](../bugs/refused-forget-writes-datanode-off.md).
 4. Each version's command was refused by the other's cluster. This version's namenodes and datanodes refused the old folders, changed no byte in them, and the old version then read its file. A first try failed by a slip in the script, which took another command's exit code.
 5. A list of exactly 1,000,000 lines was refused, since the list counted as a task: [job-of-a-million-lines-is-refused](../bugs/job-of-a-million-lines-is-refused.md).
-   **A job of 999,997 maps and 2 reduces ran all its maps, for 28 minutes, and then failed**, since the transaction that ends the map stage had read too much: `large-job-fails-after-its-last-map`.
-   Its coordinator and its scheduler had each been killed once. Another user's small jobs took a second or so meanwhile. With no faults, jobs of 50,000 and 530,000 maps were right. Their maps made no commits, which is what counts.
+   **A job of 999,997 maps and 2 reduces ran all its maps, for 28 minutes, and then failed**, since the transaction that ends the map stage had read too much: [large-job-fails-after-its-last-map](../bugs/large-job-fails-after-its-last-map.md).
+   Its coordinator and its scheduler had each been killed once. Another user's small jobs took a second or so meanwhile. With no faults, jobs of 50,000 and 530,000 maps were right. Their maps made no commits, which is what counts: one of 355,000 with `keep_going` failed in the same way.
 6. They are the same as in the table of the next section. Four speak an older wire and cannot tell: `last-transaction-number-commits-twice`, `copies-of-a-block-can-differ`, `burst-of-submissions-blocks-all-jobs` and `renewals-stall-every-commit`.
    Three more speak it and pass in vain, and a fourth is outrun. The copies were made afresh. Two of them could not tell at first, until they allowed for long session numbers. That of `renewals-fill-namenode-disks` was refused after 3 pairs.
 7. So on `06686bb` far more promises were broken than random faults showed. Their stories are in `journal/bugs`. Of the other four, `run-mount-mapping-undoes-pwrite` is a race, and three were found in later fixes.
