@@ -4,12 +4,12 @@
 
 **Cause.** [The check of links](link-into-replaced-output-loses-file.md) lists the new output as the submitter, and passed over a folder that it might not list.
 
-**Fix.** The job fails there, and the old output stays. Links from outside the new output are no part of the check: whoever replaces an output removes what they lead to.
+**Fix.** The check opens such a folder in a transaction that it never commits, and lists it there. Failing the job instead was tried first, and broke an older test, which rightly wants such an output published. Links from outside the new output are no part of the check: whoever replaces an output removes what they lead to.
 
 **Test.** `nor_what_it_links_to_from_a_folder_that_its_owner_cannot_list` failed without the fix. The reproduction now exits 0.
 
-**Cost.** An output with such a folder cannot replace another, even if it has no link.
+**Cost.** A link in a folder that its owner cannot even enter counts as leading nowhere.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent tester had links in folders of mode 311, 644 and 000 refused by the first form of the fix. Nobody has tried the present one.
 
 **Found by.** An independent reading of what earlier fixes had left.

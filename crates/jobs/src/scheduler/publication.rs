@@ -100,13 +100,14 @@ async fn check_no_link_is_broken(submitter: &Client, job: &Job) -> Result<()> {
         return Ok(());
     }
     let (mut unlisted, mut rehearsal) = (vec![(job.id.out(), output.clone(), None)], None);
+    let opening = submitter.begin().await?;
     while let Some((folder, published, after)) = unlisted.pop() {
-        let page = now.list_page(&folder, after, Detail::Stats).await;
+        let mut page = now.list_page(&folder, after.clone(), Detail::Stats).await;
+        // Tasks may leave folders that even their owner cannot list. It can open them, in a transaction that it never commits.
         if page.as_ref().is_err_and(|error| error.kind == ErrorKind::Denied) {
-            return Err(Error::invalid(format!(
-                "{published:.200} would be closed to its owner, so it may hide links to what publication replaces; \
-                 let its owner list it"
-            )));
+            let change = AttributeChange { mode: Some(0o700), ..Default::default() };
+            unless_refused(opening.run(vec![Op::SetAttributes { path: folder.clone(), change }]).await)?;
+            page = opening.list_page(&folder, after, Detail::Stats).await;
         }
         // The job may have ended.
         let Some(page) = unless_refused(page)? else { continue };

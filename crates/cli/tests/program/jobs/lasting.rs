@@ -103,6 +103,6 @@ fn nor_what_it_links_to_from_a_folder_that_its_owner_cannot_list() {
     rig.sh("echo only copy | pactfs --cluster bob.toml put - /out/job/a");
     let command = "D=$PACTFS_OUT/d; pactfs mkdir $D; pactfs ln -s /out/job/a $D/a; pactfs chmod 311 $D";
     let spec = rig.spec("job", "/in", &format!("replace = true\nmap.command = '{command}'"));
-    check_says(&rig.refused(&format!("pactfs --cluster bob.toml job run {spec}")), &["/out/job/d would be closed"]);
+    check_says(&rig.refused(&format!("pactfs --cluster bob.toml job run {spec}")), &["/out/job/d/a is a link to"]);
     assert_eq!(rig.cat("/out/job/a"), b"only copy\n");
 }
