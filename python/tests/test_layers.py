@@ -2,6 +2,7 @@
 
 import contextlib
 import gc
+import gzip
 import io
 import os
 import shutil
@@ -183,6 +184,20 @@ def test_a_cache_keeps_nothing_of_a_transaction_that_fails(client, cache, home, 
         assert cache.cat(path).endswith(b"half")
         client.put(f"{home}/rival", b"2") if end is errors.Conflict else 1 / 0
     assert client.read(path) == cache.cat(path) == b"old"
+
+
+@pytest.mark.xfail(strict=True, raises=StillThere, reason="what a cache unpacks is not noted as downloaded")
+def test_nor_does_a_cache_that_unpacks(cache, path, tmp_path):
+    spec = cache.fs
+    spec.pipe(path, gzip.compress(b"old"))
+    unpacking = fsspec.filesystem("simplecache", fs=spec, cache_storage=str(tmp_path / "gzip"), compression="gzip")
+    with pytest.raises(ZeroDivisionError), spec.transaction:
+        spec.pipe(path, gzip.compress(b"aborted"))
+        unpacking.open(path).close()
+        1 / 0
+    with unpacking.open(path) as file:
+        if file.read() != b"old":
+            raise StillThere
 
 
 FAILING_WRITER = """

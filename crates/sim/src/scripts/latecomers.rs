@@ -153,7 +153,8 @@ fn a_worker_that_was_wrongly_said_to_have_ended_has_its_long_lease_again() {
         world.host.sleep(4 * SECOND).await;
         let workers = Vec::from_iter(world.all(Role::Worker).flat_map(|machine| machine.process()));
         workers.iter().for_each(|process| process.pause());
-        world.host.sleep(25 * SECOND).await;
+        // Past the short lease, but under 30 s even by a scheduler's fast clock.
+        world.host.sleep(23 * SECOND).await;
         workers.iter().for_each(|process| process.resume());
         let status = jobs.wait("job0", |_| {}).await.unwrap();
         assert_eq!((status.state, status.counters.interrupted_attempts), (JobState::Published, 0));
