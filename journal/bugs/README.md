@@ -65,6 +65,7 @@ One file for each bug that was found in `e9bd3a6` or in its fixes. Each ends wit
 | [commit-publishes-file-that-a-library-holds](commit-publishes-file-that-a-library-holds.md) | A commit published a file that h5py had not finished |
 | [commit-refuses-finished-file](commit-refuses-finished-file.md) | A commit can refuse a finished file that was left open |
 | [compaction-leaves-old-data-on-one-machine](compaction-leaves-old-data-on-one-machine.md) | Compaction moved old data onto one machine |
+| [compressed-cache-keeps-aborted-write](compressed-cache-keeps-aborted-write.md) | A cache with `compression` keeps what was read in an aborted transaction (open) |
 | [copied-cluster-folder-drives-original](copied-cluster-folder-drives-original.md) | A copy of a local cluster's folder drove the original |
 | [copied-output-taken-for-move](copied-output-taken-for-move.md) | A task failed for a move that it had not made, or that could lose nothing |
 | [copied-samples-fill-the-scheduler](copied-samples-fill-the-scheduler.md) | Copies of one task's record filled the scheduler with samples of keys |
@@ -90,6 +91,7 @@ One file for each bug that was found in `e9bd3a6` or in its fixes. Each ends wit
 | [deposed-scheduler-shortens-workers-lease](deposed-scheduler-shortens-workers-lease.md) | A deposed scheduler could make a paused worker lose its attempts |
 | [deposed-sequencer-reads-successors-batches](deposed-sequencer-reads-successors-batches.md) | A coordinator that was deposed in the middle of a read stopped with "the queue has no gaps" |
 | [doomed-questions-stall-all-commits](doomed-questions-stall-all-commits.md) | Asking which transactions are doomed stalled everybody's commits |
+| [dotdot-after-link-loses-replaced-file](dotdot-after-link-loses-replaced-file.md) | Replacing an output destroys a file that the new one reaches by `..` after a link (open) |
 | [drain-exits-1-and-drains](drain-exits-1-and-drains.md) | `admin drain` exited 1, and then drained the datanode |
 | [drain-passes-open-transactions-last-copies](drain-passes-open-transactions-last-copies.md) | A dead datanode was called drained though it had the last copies of an open transaction's blocks |
 | [drain-passes-written-off-datanode](drain-passes-written-off-datanode.md) | `drain` called a dead datanode drained though it had the last copies |

@@ -10,6 +10,6 @@
 
 **Cost.** All that a failed transaction downloaded into a cache's folder must be fetched again. A reader that is just opening such a copy can get an error.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent tester ran 31 aborted transactions through `simplecache` and `filecache`, writing through the cache or beneath it and reading in three ways. Without compression the cache always gave the committed content afterwards. With `compression="gzip"` both caches kept aborted bytes, as they did before the fix ([compressed-cache-keeps-aborted-write](compressed-cache-keeps-aborted-write.md)).
 
 **Found by.** An independent tester of recent fixes.

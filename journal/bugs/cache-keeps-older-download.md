@@ -10,6 +10,6 @@
 
 **Cost.** Downloads that overlap read both copies to compare them. If those differ there is a second download, and closes through that cache can wait for it.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent tester raced three reading threads against a replacement of the file, 126 times, through `simplecache` and `filecache` with `check_files`. No read was torn, and the cache always ended with the new content. Of 180 racing reads through `filecache`, 27 raised `TypeError`, which was not traced; the original reproduction puts such an error down to fsspec.
 
 **Found by.** An independent tester of recent fixes.

@@ -10,6 +10,6 @@
 
 **Cost.** A few more questions for each link that would dangle within the output.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent tester ran eight replacing jobs that reached the old output through relative links, and three with harmless links (sound, dangling and looping), which all published. Seven of the eight failed and kept the old output. One with `..` after a link (`previous/../bam/s1.bam`) still lost the file, as it did before the fix ([dotdot-after-link-loses-replaced-file](dotdot-after-link-loses-replaced-file.md)).
 
 **Found by.** An independent tester of the fix before it.

@@ -103,3 +103,6 @@ So the first test still has a block of compaction's that the older rows never kn
 
 Another independent reader finds, by reading, that the old `a_check_finds_missing_unlisted_and_corrupt_copies_in_its_range_alone` was wrong. It never gave the unlisted copy a verdict, yet demanded that the check end, which is what let unread copies displace good ones.
 The new one is as strict: it demands the same missing, unlisted and corrupt copies and the same counts, and also that the check not end before the verdict. It adds no race.
+
+`a_worker_that_was_wrongly_said_to_have_ended_has_its_long_lease_again` failed on seed 0 once other changes had shifted the simulator's draws. An independent reader finds the old test wrong: its pause of 25 s is 31.25 s on a scheduler whose clock is fast, and after 30 s a silent worker is rightly given up.
+The pause is now 23 s, and as strict on its four seeds. In the author's runs with the worker's lease cut to 20 s, the lease ended the attempt on all four, against three before. On a coordinator with a slow clock, other draws might let it miss that.
