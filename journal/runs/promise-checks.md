@@ -31,9 +31,9 @@ Every `faults/run` had the Python client. Each reproduction had an empty table o
 | `654ad15` | a job of 355,000 maps with `keep_going` | | 10 min | 106–616 | right |
 | `654ad15` | the 7 acceptance checks and 23 older reproductions | | | 155–566 | all passed |
 | `654ad15` | the 145 reproductions, once each | | | 88–616 | 141 no longer showed their bug, and the four of an older wire could not tell |
-| `654ad15` | the eight copies, and `e9bd3a6`'s program and folders | | | | The copies had not yet been run. The old program and folders had not yet been tried |
+| `654ad15` | the eight copies, and `e9bd3a6`'s program and folders | | | | None of the copies showed its bug. The old program and folders were refused |
 | `654ad15` | the 24 scripts in `bugs/open`, and 7 Python tests of known issues | | | 118–163 | **22 and all 7 showed their bug.** `link-gives-enoent-beside-unlink` and `run-mount-mapping-undoes-pwrite` are races |
-| `654ad15` | 85 scripts of other independent testers' finds | | | 64–156 | 67 no longer showed their bug, 1 could not tell, and **17 did** (6) |
+| `654ad15` | 87 scripts of testers' finds | | | 64–156 | 69 no longer showed their bug, 1 could not tell, and **17 did** (6) |
 | `7bbd6ca` | the six scripts of (6) whose fixes came after `654ad15` | | | about 102 | none showed its bug |
 | `7bbd6ca` | the 8 scripts that had since joined `bugs/open`, and 10 Python tests of known issues | | | 101–113 | **7 and all 10 showed their bug.** `delayed-stat-hides-commands-append` is a race |
 | `7bbd6ca` | `faults/run --racks --harsh` | 12201 | 1.6 min, 8 faults | 101–156 | held |
