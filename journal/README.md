@@ -14,6 +14,9 @@ says what was measured and what was only reasoned. Figures are of the code at th
 | [removing-a-tree](removing-a-tree.md) | How is every folder's permission checked without visiting every folder? |
 | [snapshot-rights](snapshot-rights.md) | How does closing a file close it in old snapshots too? |
 | [database](database.md) | A B-tree or a merge tree? |
+| [bytes-a-file](bytes-a-file.md) | How does a file come to take 212 bytes of a namenode's disk, and not 566? |
+| [frozen-files](frozen-files.md) | How is a store copied quickly while it is written, without making it grow? |
+| [hundred-million](hundred-million.md) | What changes at 100 million files? |
 | [disk-waits](disk-waits.md) | What does a commit's fsync wait behind, and how does the store keep up? |
 | [sessions-and-pins](sessions-and-pins.md) | What shows a transaction open, and keeps its snapshot, with no write to begin it? |
 | [client-resume](client-resume.md) | How does an open transaction outlive its coordinator? |
@@ -37,6 +40,7 @@ says what was measured and what was only reasoned. Figures are of the code at th
 | [reclaim-and-repair](reclaim-and-repair.md) | What do datanodes delete and copy, and on whose word? |
 | [copysets](copysets.md) | How does a worker write to few datanodes, and what does that cost repair? |
 | [taking-a-disk](taking-a-disk.md) | When is it safe to take a disk, and what may an operator be told while the coordinator does not know? |
+| [backup](backup.md) | What is in a backup, and how does a restore keep the lost future from coming back? |
 
 | jobs | the question |
 |---|---|
@@ -45,13 +49,17 @@ says what was measured and what was only reasoned. Figures are of the code at th
 | [waiting-for-a-core](waiting-for-a-core.md) | Why is a seventh of the processors idle during the night, and can priorities fill it? |
 | [lending-slots](lending-slots.md) | Where do the troubled night's seconds go, and should a task that waits keep its slot? |
 | [large-buffers](large-buffers.md) | What do large buffers cost a sort, and where does the CPU for writing go? |
+| [cheaper-writes](cheaper-writes.md) | What does each written byte pay, and which copies need the page cache? |
+| [cpu-of-a-night](cpu-of-a-night.md) | What is a night's CPU time spent on, and which ways of starting tasks sooner paid? |
 | [starting-a-task](starting-a-task.md) | What does a task pay to start, and to call `pactfs`? |
 | [courier](courier.md) | Can a task call `pactfs` without starting it? |
 | [block-cache](block-cache.md) | Is it worth keeping the blocks to which small reads return? |
+| [hot-files](hot-files.md) | What does a task that patches a file, or scatters small ones, wait for, and which round trips can go? |
 | [jobs-exactly-once](jobs-exactly-once.md) | How does a job happen once, whoever dies? |
 | [scheduling](scheduling.md) | How are slots kept busy with short tasks, and stragglers found? |
 | [packing](packing.md) | How are wide, uneven and long tasks placed? A spare slot, or pausing? |
 | [blame](blame.md) | Is that the task's fault or the worker's, and when do retries end? |
+| [sick-workers](sick-workers.md) | What does a slow, hung or unplugged machine really cost a night? |
 | [silent-workers](silent-workers.md) | Is that worker dead, or only late? |
 | [shuffle](shuffle.md) | Maps' output in the filesystem, or on the workers? |
 | [cut-links](cut-links.md) | How does the shuffle survive lost links between workers, and need few of them? |
@@ -69,9 +77,16 @@ says what was measured and what was only reasoned. Figures are of the code at th
 | the whole | the question |
 |---|---|
 | [one-program](one-program.md) | Can one program be both a server and a quick command? |
+| [renovation](renovation.md) | What was removed, moved and renamed so that the layout shows the design, and what did that cost? |
 | [mount](mount.md) | How do unmodified programs take part in a transaction? |
+| [mount-speed](mount-speed.md) | How near can the everyday mount come to twice GlusterFS's speed, and still show every commit at once? |
+| [all-users](all-users.md) | How does one mount serve every account, when the kernel shares its caches between them? |
+| [posix](posix.md) | What did pjdfstest and fsx ask for, why is one write still refused, and how are FIFOs, extended attributes, holes and a ctime stored? |
 | [read-path](read-path.md) | How does a worker fetch a reference once, and what does a task pay to read? |
+| [write-behind](write-behind.md) | How is an output uploaded while it is written, when it may yet change or be a temporary file? |
 | [python-and-dashboard](python-and-dashboard.md) | How is it reached from Python, and from a browser? |
+| [snakemake](snakemake.md) | How does an unmodified Snakefile get atomic outputs, when its jobs list the folders that others write in? |
+| [spark](spark.md) | How is a Spark job's commit made one transaction, and how does it compare with HDFS? |
 | [explaining-a-night](explaining-a-night.md) | How do timelines outlive their scheduler, and where do a whole night's figures come from? |
 | [simulator](simulator.md) | What do seeded faults find in the production code, and what do they miss? |
 | [fault-check](fault-check.md) | What did real clients see while nodes failed under load? |
@@ -83,11 +98,16 @@ says what was measured and what was only reasoned. Figures are of the code at th
 | [runs/performance](runs/performance.md) | What did each run of the benchmarks give, alone and beside the peers? |
 | [runs/scale](runs/scale.md) | What did earlier programs do on many machines, in crowds and with large namespaces? |
 | [scale](scale.md) | What gives way as the cluster and the namespace grow? |
+| [starved-clients](starved-clients.md) | Why did small crowds fail, and when should a client that has no processor time give up? |
+| [five-hundred-nodes](five-hundred-nodes.md) | What does the night do on 500 storage nodes now, and what holds it back? |
 | [crowd](crowd.md) | Can a night run on a thousand nodes of one machine, and what do they keep when idle? |
 | [security](security.md) | What can a hostile peer do? |
+| [revocation](revocation.md) | How is one key shut out of a thousand nodes, and what may a worker do, at almost no cost to a task? |
+| [moving-trees](moving-trees.md) | How are trees of any size copied in, out and back, and what did snapshots forget? |
 | [healed-cuts](healed-cuts.md) | How is a cut network told from a slow peer, so that work resumes when it heals? |
 | [sparse-files](sparse-files.md) | How is a sparse file kept from gaining more extents than a commit can handle? |
 | [disk-reserve](disk-reserve.md) | How does a removal still commit when users have filled the namenodes' disks? |
+| [quotas-and-audit](quotas-and-audit.md) | How is usage exact without conflicts, and where does an audit log cost the sequencer nothing? |
 | [ticket-ranges](ticket-ranges.md) | How is a reader kept from bytes that were overwritten, when chunks are compressed whole? |
 | [speed-review](speed-review.md) | What did a second reader find in the work on speed and scale, and are its fault tests as strict? |
 | [edges-review](edges-review.md) | What did a second reader find in the mount, the benchmarks and Python? |
@@ -95,6 +115,15 @@ says what was measured and what was only reasoned. Figures are of the code at th
 | [hostile-and-careless-users](reviews/hostile-and-careless-users.md) | What could a hostile user and a careless one still do, once jobs had `data`, `outputs` and `resume`? |
 | [security-fixes](reviews/security-fixes.md) | Do the fixes for hostile users hold, and what else could a request cost? |
 | [jobs-as-a-new-user](reviews/jobs-as-a-new-user.md) | Does each sentence about jobs hold for a new user, and which test did each known bug leave? |
+<<<<<<< aside
+| [operations](reviews/operations.md) | What goes wrong where backups, revocation, quotas, the audit log, formats and `import` meet? |
+| [from-the-documents](reviews/from-the-documents.md) | Can a stranger deploy the package, run a pipeline and follow the runbooks, with only the documents? |
+| [mount-and-integrations](reviews/mount-and-integrations.md) | Can the Snakemake executor, the Spark committer or the faster mount give a wrong answer? |
+| [night-speed](reviews/night-speed.md) | Did the cache, write-behind, direct writes or the wait for room cost a right answer? |
+| [following-the-code](reviews/following-the-code.md) | Can a stranger follow one write and one task through the source, from ARCHITECTURE.md alone? |
+| [upgrades](upgrades.md) | How is a cluster upgraded while it works, and rolled back, and what keeps a format from changing? |
+||||||| base
+=======
 | [blocks-fixes](reviews/blocks-fixes.md) | Do the fixes for spread, probes, rot, ids and slow links hold, and are the tests that they changed as strict? |
 | [jobs-fixes](reviews/jobs-fixes.md) | Do the fixes to jobs hold for a careless analyst, and are the tests that they changed as strict? |
 | [second-fixes-jobs](reviews/second-fixes-jobs.md) | Do the fixes that came of that review hold, and are the checks that reviewers changed as strict? |
@@ -105,5 +134,6 @@ says what was measured and what was only reasoned. Figures are of the code at th
 | [bugs/](bugs) | For each bug that was found in `e9bd3a6` or in its fixes: how did it show, what was done, and what did that cost? |
 | [cost-of-fixes](cost-of-fixes.md) | What did those fixes cost in all, in speed, formats and availability? |
 | [unreleased-work](unreleased-work.md) | What followed `e9bd3a6` and was set aside, and which of its fixes were carried over? |
+>>>>>>> fixes
 | [first-use](first-use.md) | Do our own instructions work, for root and for an ordinary user? |
 | [fair-peers](fair-peers.md) | What is a fair comparison with Spark, MapReduce and HDFS? |

@@ -16,7 +16,7 @@ Our checks missed these because each fault test has one slow or dead node among 
 
 ## Liveness: a lane, not a priority
 
-A priority inside one queue does not help a heartbeat that waits in a socket or for a thread. So vital calls have [their own connections](../crates/net/src/vital.rs),
+A priority inside one queue does not help a heartbeat that waits in a socket or for a thread. So vital calls have [their own connections](../crates/base/net/src/vital.rs),
 which say so in their first byte, before TLS. The namenode moves each socket to the right runtime before the handshake, since after a failover handshakes are the
 load. A second port would have done the same, but would change every roster and firewall. Telling by the certificate's role is too late, and cannot tell a user's renewal from
 the same user's flood. We reasoned about those two and did not build them.
@@ -28,7 +28,7 @@ noticed as quickly as before. The price is that when most datanodes freeze at on
 
 ## Admission
 
-[The limit](../crates/namenode/src/admission.rs) on requests under way follows Little's law, aiming at 30 ms. It replaced a fixed 2,048, which suits creates but would be over half a second of tasks' commits at 0.3 ms each.
+[The limit](../crates/meta/namenode/src/admission/mod.rs) on requests under way follows Little's law, aiming at 30 ms. It replaced a fixed 2,048, which suits creates but would be over half a second of tasks' commits at 0.3 ms each.
 Classes are not strictly ordered, or one user's flood would stop the night. A single `stat` is not queued, since it costs no more to answer.
 
 The first queue (a2f79f6) served one request from each user in turn. **That cost creates about 40% past overload.** Three runs on one idle machine of 32 cores, with steps of 3 s; the
@@ -41,7 +41,7 @@ program before had one run there, and no analysts beside it:
 | 16 requests a turn (41da976), medians of three later runs on a like machine | 110,713 | 123,165 | 119,664 | 102,589 | 115,778 | 34 ms |
 
 Our guess was that a user's requests share a connection, so that serving them one at a time costs a wake-up and a write for each, at both ends. We did not profile it. Now a turn is 16 requests,
-and [someone who asks little goes ahead of the round](../crates/namenode/src/fair_queue.rs).
+and [someone who asks little goes ahead of the round](../crates/meta/namenode/src/admission/fair_queue.rs).
 
 In the same run, 16,384 callers who listed folders gave analysts a p99 of 751 ms. The limit had grown to its most while nothing tested it, and took most of a second to fall. Now it grows only while requests queue.
 
@@ -50,11 +50,45 @@ One suspect is that 2,048 clients each open a vital connection in the middle of 
 100 ms. A listing's answer is encoded and encrypted after its permit has been given back, so the limit does not see that cost; that is from the code. In all these runs no node was suspected, `status` was always confirmed and
 writable, and a coordinator that was killed under the most callers was replaced within 0.31 s.
 
+## Listings and creates, again
+
+**Listings.** We had blamed the encoding that the limit does not see. That was wrong: the limit sees it well enough, as time spent waiting for a thread. The fault was the target.
+Commits wait for disks, so 30 ms of them costs others little. But 30 ms of reads is 30 ms in the threads' queue, and an analyst's request goes through that queue several times.
+On an idle machine of 32 cores, with steps of 3 s:
+
+| reads' target, and least limit | listings a second at 1,024, 4,096 and 16,384 callers | analysts' p99, ms |
+|---|---|---|
+| 30 ms, 512 | 30,901, 29,878, 29,442 | 51, **201**, **188** |
+| 5 ms, 64 | 30,437, 30,310, 30,191 | 42, 23, 27 |
+| the same again | 29,715, 30,159, 29,665 | 32, 22, 26 |
+
+A read also waits for the reign to be confirmed. Where that takes 5 ms, a fixed target would drive the limit to its least, and cap reads at about 13,000 a second (reasoned). So the
+program adds four round trips, which it times on the vital threads. To give the permit back during the
+confirmation would not do: a read would then hold it only while it ran, and the limit would never be reached.
+
+The trial had also, by accident, started the limit at 128. When the real change started it at 1,024 as before, the p99 at 4,096 callers was 142 to 162 ms again. We first blamed noise in the round trips, and were wrong.
+Our reading is that a high limit is never reached: admitted reads are served quickly, and the flood waits unread in the sockets, where nobody has priority. So a limit that is not reached now falls back to where it started,
+as TCP's window does. The final form has run only on a busy machine, where the p99 was at most 50 ms in two runs, and **not with a slow network**.
+
+**Creates still miss their goal**, with 80 to 84% of their best rate at 65,536 callers. The sequencer is the bottleneck at every step: it is busy 85 to 100% of the time. On a busy machine its threads
+took 7.9 µs for each create at 16,384 callers and 10.3 at 65,536, spread over the same functions, none of which grew by more than 0.3 µs. We take that for colder caches, with 2,048 sessions and folders in place of 512.
+Those clients also each dialed all three namenodes in the vital lane during the step, because their first renewal waited over 0.2 s for its own handshake. A renewal now waits 2 s before it looks for a successor. All these runs have that:
+
+| creates a second | best step | 65,536 callers | share |
+|---|---|---|---|
+| as it is | 115,194 and 138,326 | 97,317 and 111,190 | 84% and 80% |
+| a target of 8 ms for commits | 113,996 | 88,396 | 78% |
+| turns of 64 requests | 132,452 | 102,184 | 77% |
+| both | 126,066 | 103,804 | 82% |
+
+None was kept. They were constants changed for a trial, and not designs. We would next give the sequencer a thread that nothing else runs on, and take per-transaction work off it.
+The benchmark also counts a namespace that has grown by a million files against this step, which was worth up to 6% here.
+
 ## Blocks: a window at the client
 
 [overload.md](overload.md) proposed that datanodes grant room before a part is sent. We did not build that. It adds a round trip, and a block's three copies would still wait in three queues of different
 lengths, so that the last is late and is repaired. [client-uploads.md](client-uploads.md) had ruled out a window in each client because thousands of tasks have one block each. But tasks upload through their
-worker's client, so there are only hundreds. [The window](../crates/client/src/window.rs) keeps a part's delay under 0.4 s. Three alternate runs, with steps of 4 s:
+worker's client, so there are only hundreds. [The window](../crates/access/client/src/data/congestion.rs) keeps a part's delay under 0.4 s. Three alternate runs, with steps of 4 s:
 
 | blocks of 1 MiB a second | 64 callers | 256 | 1,024 | 4,096 | 256 again | a datanode's peak memory |
 |---|---|---|---|---|---|---|
@@ -66,7 +100,7 @@ cures it. Its disk may be the difference. The lighter steps are lower with the w
 
 ## Clients
 
-Resends, hedged reads, spare copies and dials share [one token bucket](../crates/net/src/budget.rs). A first dial is charged but never put off, since a call has no other way to go. An answered resend earns two tokens, or
+Resends, hedged reads, spare copies and dials share [one token bucket](../crates/base/net/src/budget.rs). A first dial is charged but never put off, since a call has no other way to go. An answered resend earns two tokens, or
 the thousand calls that waited out a change of view would leave at the bucket's trickle. On a connection that detects cuts, nothing is sent again at all. A caller that stops waiting sends a *withdrawal*, and the
 coordinator's queue and the datanodes' disk queues skip that call. Only calls that have not begun are skipped, which is the same as losing them, so no promise about outcomes changes.
 
@@ -74,7 +108,9 @@ The simulator then found (seed 13950) that a repair which met a full disk queue 
 
 ## Small crowds
 
-`scripts/crowd --night --nodes 100 --seed 30481874`, with every map making a read, confined to a few cores that other work also used. The driver runs 600 analysts who do not slow down, and the kernel gives it
+[starved-clients.md](starved-clients.md) has how these came to pass.
+
+`verify/crowd --night --nodes 100 --seed 30481874`, with every map making a read, confined to a few cores that other work also used. The driver runs 600 analysts who do not slow down, and the kernel gives it
 no more than any one node. On 2 cores that is a third of its share in the full crowd, for the same analysts.
 
 | cores | program | result |

@@ -19,8 +19,8 @@ a job ends if the fault never does.
 
 ## Blame goes to whatever the trouble follows
 
-One ending says little, so the scheduler now looks at several ([`setbacks.rs`](../crates/jobs/src/scheduler/setbacks.rs),
-[`standings.rs`](../crates/jobs/src/scheduler/standings.rs), [`health.rs`](../crates/jobs/src/scheduler/health.rs)). Trouble that follows a task to
+One ending says little, so the scheduler now looks at several ([`setbacks.rs`](../crates/jobs/scheduler/src/policy/retries.rs),
+[`standings.rs`](../crates/jobs/scheduler/src/policy/exclusions.rs), [`health.rs`](../crates/jobs/scheduler/src/fleet/health.rs)). Trouble that follows a task to
 other workers is the task's. Trouble that one job meets on one worker rests that worker for that job. Only trouble of two users rests it
 for everybody. The alternatives below were reasoned about, not built.
 

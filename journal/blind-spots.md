@@ -15,7 +15,7 @@ The check judged its record strictly, but the record held only one kind of use.
 | The runbook for replacing a disk loses data. | The harness waited for a clean `fsck` before the next loss, which no operator does. All files had three copies. | It replaces all eight disks as fast as `wait-safe` allows, and a file with two copies must survive. |
 | A client stays stuck after a cut heals. | Cuts lasted 8 s at most, only the probe's writes were timed, and there were no racks. | A busy client is cut from datanodes for up to 58 s, and its own next write is timed. `--racks` adds racks. |
 
-The new promises of jobs got checks at the same time. [docs/promises.md](../docs/promises.md) lists them all.
+The new promises of jobs got checks at the same time. [docs/internals/fault-check.md](../docs/internals/fault-check.md) lists them all.
 
 ## Choices
 
@@ -29,7 +29,7 @@ neither limit, and a stage that mounts asks for more memory than the first two h
 
 ## That the new checks can fail
 
-Each rule has a hand-made record in `faults/tests/test_users.py` that breaks it. These bugs were also planted in the program. Several shared one build, since each shows in its own way.
+Each rule has a hand-made record in `verify/faults/tests/test_users.py` that breaks it. These bugs were also planted in the program. Several shared one build, since each shows in its own way.
 
 | planted bug | reported as |
 |---|---|

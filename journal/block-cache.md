@@ -34,3 +34,5 @@ is the last commit that has it. Without it a patch task on 32 machines still too
 
 We had guessed that the datanode was half of a read's wait. Timed on the busy machine, with the cache, a read waits 3.1 ms for the coordinator on average and 0.5 ms for its bytes. What is left is
 [waiting for a core](waiting-for-a-core.md).
+
+A later [cache of files](hot-files.md) saves both trips, and was kept.

@@ -76,6 +76,7 @@ Same machine, same noise, three alternating runs unless it says otherwise.
 
 - **A wrong guess:** we expected `O_DIRECT` to win, by sparing the page cache. It halved the night's rate. Each write
   then waits for the device alone, and readers go to the disk too. A deeper queue might change that; we did not try one.
+  It is [now used](cheaper-writes.md) for two of the three copies of large blocks.
 - **A mistake:** at first a big block was synced only when whole. The neighbour's p99 was then 318 ms, and 480 to 910 ms
   in the other layouts (one run each). Syncing parts with each group brought it to 60-170 ms in the next three runs.
 - **Deleting is not free.** The night's mix ran at 1463, 2321 and 2688 MB/s without its deletions, and at 1348, 1680 and
@@ -99,7 +100,7 @@ Groups were later [measured in time rather than bytes](disk-waits.md), for the n
 
 ## How it is tested
 
-`crates/datanode/tests` cuts the power at every step of a run of writes and deletions, losing, shortening and garbling
+`crates/data/datanode/tests` cuts the power at every step of a run of writes and deletions, losing, shortening and garbling
 unsynced writes, and again during recovery; and it flips every bit of four slots. Five planted mistakes were each
 caught: no fsync before the receipt, trusting unmarked slots, no fsync at recovery, none before a hole, none of the folder.
 

@@ -26,7 +26,7 @@ That does not explain everything. In the last half of the second quiet night, on
 
 ## The same queue on one machine
 
-Since `9f1195f` [status and metrics say where commits wait](../docs/monitoring.md#where-commits-wait). We ran two namenodes, with the follower's disk throttled by a control group and all else in memory. This kernel cannot delay packets,
+Since `9f1195f` [status and metrics say where commits wait](../docs/operating/monitoring.md#where-commits-wait). We ran two namenodes, with the follower's disk throttled by a control group and all else in memory. This kernel cannot delay packets,
 so **a slow link was not tried**. A throwaway driver kept 10,000 callers committing records like the night's maps', and checked only that each commit succeeded.
 
 At 60 MB/s the sequencer was busy for 10 to 13% of the time, the window was full for 79 to 84%, the follower owed a vote for 94 to 97%, and batches held 60 commits. That is the picture above. The coordinator's store was never braked.
@@ -36,9 +36,9 @@ Patch commits at the same 60 MB/s gave the opposite one: the sequencer 86% busy,
 
 1. **A wide sort's maps committed 29 KB each.** A map's "won" record holds its run's index, with eight keys for each reduce, up to 1,536. So the bytes grew as maps times reduces, and a run of 1 MiB reached that limit.
    By our reckoning a fifth of the tasks then made over two thirds of the batches' bytes. Now a run of more than half a MiB has at most a sample for each 2 KiB, and keys and offsets are
-   [written as differences](../crates/records/src/shuffle/partition/packed.rs). The price is that a reduce reads about 2 KiB of each such run in vain, where it read 0.7; that falls on all workers, and not on one coordinator.
+   [written as differences](../crates/jobs/records/src/shuffle/partition/packed.rs). The price is that a reduce reads about 2 KiB of each such run in vain, where it read 0.7; that falls on all workers, and not on one coordinator.
 2. **The places in flight went to small batches.** A member votes for all that shared an fsync, so places come free together. The first went to the batch that had filled meanwhile, and each of the others to 32 commits, however many waited.
-   Now [each batch takes its share of the queue](../crates/namenode/src/departure.rs). Also, a batch that fewer than 32 changes had filled waited until only one was in flight; we found that by reading.
+   Now [each batch takes its share of the queue](../crates/meta/namenode/src/pipeline/batch_policy.rs). Also, a batch that fewer than 32 changes had filled waited until only one was in flight; we found that by reading.
 3. **A vote that was 200 ms late had the whole window sent again**, though TCP had lost nothing. Now only the last batch is repeated, and a member that lacks earlier ones says so.
 
 Alternately, on a machine that other work kept at a load of 25 to 65. The last row stands for the smaller index by giving the driver smaller records: 1 KB and 5.6 KB in place of 1.5 and 29.

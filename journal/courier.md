@@ -14,7 +14,7 @@ in a virtual machine each such question is a trap. Those alone were 6% of all th
 | A small program that knows the commands itself | Reasoned, not built. Every flag and message would exist twice |
 | **A small program that knows nothing, and has the worker run the command** | Kept, in 9f4b324 |
 
-The [courier](../crates/courier/src/lib.rs) is 6.5 KB, and is linked against nothing. It sends its arguments over the transaction's socket. The worker parses them with
+The [courier](../crates/jobs/courier/src/lib.rs) is 6.5 KB, and is linked against nothing. It sends its arguments over the transaction's socket. The worker parses them with
 the same code as the whole program, and runs the command through the same gate as any participant's. Local files and stdin are read by the courier, so with the task's rights. For any other
 command or any doubt it becomes the whole program. A test runs one script both ways, and compares all that is printed.
 
@@ -49,7 +49,7 @@ have opened. Both are mended. Another panic in parsing would still stop a worker
 ## One budget for a task's connections
 
 Each connection to a transaction's socket was bounded, but their sum was not: a task of 10 MB could make its worker hold 64 MiB for each of 1,024.
-Our hostile test sent one bad frame at a time. Now all of a transaction's participants share [one budget](../crates/client/src/join/budget.rs),
+Our hostile test sent one bad frame at a time. Now all of a transaction's participants share [one budget](../crates/access/client/src/join/budget.rs),
 which also covers answers that nobody reads, couriers' commands, and the log of requests. Requests and answers wait for room. A courier's command cannot, since
 the commands that hold the room may be in its own pipeline, so it falls back to the whole program. The budget is for each task, not for the worker: a shared
 one would let a task that stalls halfway through a frame hold up other users' tasks.

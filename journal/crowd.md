@@ -6,7 +6,7 @@ The second is mended, the first only partly, and the third hardly. [runs/scale.m
 ## Holding a night open
 
 `bench night --hold COMMAND` puts a command after the last of each map, and turns duplicates off, since they would be held too, in the slots of maps that had yet to start. The gate and the kill stay in
-`scripts/crowd`, which counts the maps that wait in `/proc/locks`.
+`verify/crowd`, which counts the maps that wait in `/proc/locks`.
 
 The first trial never reached its fault: `status` showed 385 transactions with 960 maps held. A transaction that has made no request is only a number in its session's row, and maps that count or sort make none.
 So we had each map make one read. That also makes it save its run, which we knew, and so makes every reduce call most datanodes, whose price we had not reckoned.
@@ -111,7 +111,7 @@ That is little more than the noise, and an hour later, with the machine busier, 
 
 ## The crowd passes
 
-At 36be254 `scripts/crowd --night --touch --seed 30481874` passed three times running on an otherwise idle machine of 32 cores, with its limits unchanged. No attempt was lost and no worker was suspected. Saved runs now [stay on their workers too](sealing.md), and the coordinator
+At 36be254 `verify/crowd --night --touch --seed 30481874` passed three times running on an otherwise idle machine of 32 cores, with its limits unchanged. No attempt was lost and no worker was suspected. Saved runs now [stay on their workers too](sealing.md), and the coordinator
 [admits work by class](admission.md); we did not separate the two.
 
 | run | a write after the kill, s | from the gate until the outputs were checked, s | longest stall, s | analysts' p99, s |
@@ -121,4 +121,12 @@ At 36be254 `scripts/crowd --night --touch --seed 30481874` passed three times ru
 | 3 | 0.84 | 22.1 | **10.1** | **7.2** |
 
 The check has no limit on the last two columns, which are far beyond the night's guards. We suspect the driver, which competes with 1,000 nodes for the cores, but did not show it.
-The plain crowd passed once, with 3 duplicates among 6,000 tasks. Its idle coordinator used 0.11 to 0.12 cores, and its idle datanodes and workers at most 23 MiB and 7 threads.
+At 90bbd2f the same command, which `--night` alone now means, passed three times running again, with no attempt lost and no worker suspected. Compilers were running beside the first two.
+
+| run | a write after the kill, s | from the gate until the outputs were checked, s | longest stall, s | analysts' p99, s |
+|---|---|---|---|---|
+| 1 | **2.37** | 39.2 | **16.5** | **7.7** |
+| 2 | 1.44 | 40.4 | **15.7** | **7.2** |
+| 3 | 0.36 | 14.0 | **4.8** | **3.1** |
+
+At 36be254 the plain crowd passed once, with 3 duplicates among 6,000 tasks. Its idle coordinator used 0.11 to 0.12 cores, and its idle datanodes and workers at most 23 MiB and 7 threads.

@@ -57,7 +57,7 @@ needs all pairs, so a worker now keeps up to 1,024 connections rather than dial 
 
 ## How we know
 
-`crates/cli/tests/program/jobs/cut_links.rs` puts each of six real workers behind a relay that looks at who calls, and swallows or refuses the calls
+`crates/app/cli/tests/program/jobs/cut_links.rs` puts each of six real workers behind a relay that looks at who calls, and swallows or refuses the calls
 of some pairs, or of all. Jobs must give the right answer with **no attempt more than they have tasks**. With
-`faults/planted/13-never-save-unreachable-runs.patch`, neither test's first job ended in two minutes. Crews are tested on the scripted board;
-[docs/scale.md](../docs/scale.md) says what has run on many machines.
+`verify/faults/planted/13-never-save-unreachable-runs.patch`, neither test's first job ended in two minutes. Crews are tested on the scripted board;
+[docs/operating/sizing.md](../docs/operating/sizing.md) says what has run on many machines.

@@ -12,7 +12,7 @@ Both build with cargo alone. **redb** 5.0.1 is a copy-on-write B-tree. **lsm-tre
 we used it without fjall's journal, since our log is the write-ahead log, with LZ4, pinned filters and two compaction
 threads. LMDB and RocksDB were not measured. Commit `09a23fd` is the last with both engines.
 
-`crates/store/examples/measure.rs` goes through the whole store: 10.5 rows a file, 1,000 sessions writing at once, 500
+`crates/meta/store/examples/measure.rs` goes through the whole store: 10.5 rows a file, 1,000 sessions writing at once, 500
 datanodes, a flush at 64 MiB, 512 MiB of engine cache, 8 reading threads for 3 s a figure. All of the data fitted in the
 kernel's cache, so **reads from a cold disk are not measured**. Each figure is from one run on a 32-core virtual machine
 busy with compilers (load 10 to 75). Trust factors of two or more, and nothing finer.
@@ -51,7 +51,7 @@ we tried neither.
 From its source, not measured: lsm-tree holds the lock that readers take while it syncs its manifest, so reads would
 wait for a flush, and it does not verify that manifest's checksum when it opens.
 
-The price is about 90 GB for 100 million files (extrapolated), and a load rate that falls with size. The copy index is
+The price was about 90 GB for 100 million files (extrapolated; rows have [since been packed](bytes-a-file.md), to a quarter of that), and a load rate that falls with size. The copy index is
 the likely cause: its rows scatter over datanodes, and each dirties a page.
 
 ## What redb lacks, and we added

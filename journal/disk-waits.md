@@ -23,9 +23,9 @@ control group whose `blkio.throttle.write_bps_device` is set to 320 MB/s when th
 
 ## Two cures, each with a switch
 
-- **Groups measured in time** ([`pace.rs`](../crates/datanode/src/store/pace.rs)). A lane takes as much as it last synced in 20 ms, from 512 KiB to 8 MiB. A fixed 2 MiB had
+- **Groups measured in time** ([`group_size.rs`](../crates/data/datanode/src/store/group_size.rs)). A lane takes as much as it last synced in 20 ms, from 512 KiB to 8 MiB. A fixed 2 MiB had
   [seemed to cost throughput](block-store.md#tried-on-the-way), and would be too little on a spinning disk (reasoned; we have none).
-- **The store's flush in pieces** ([`checked_file.rs`](../crates/store/src/engine/checked_file.rs)). Before each of redb's syncs, which all stay, `sync_file_range` writes its pages 2 MiB at a time.
+- **The store's flush in pieces** ([`checked_file.rs`](../crates/meta/store/src/engine/checked_file.rs)). Before each of redb's syncs, which all stay, `sync_file_range` writes its pages 2 MiB at a time.
 
 A trial build of `884cf19` could turn each off. On quiet 32-core machines, in the order run, every output checked:
 
@@ -70,7 +70,7 @@ the cursor apart. With a cheaper sequencer too, [patch commits went 2.6 times as
 
 ## A brake in place of a wall
 
-At 512 MiB unflushed a replica stopped applying until the flush in progress ended, which had stalled writes for 3.5 s at 25 million files. Now [each step earns a pause](../crates/replica/src/brake.rs) from half
+At 512 MiB unflushed a replica stopped applying until the flush in progress ended, which had stalled writes for 3.5 s at 25 million files. Now [each step earns a pause](../crates/meta/replica/src/write_throttle.rs) from half
 of that on, in proportion to the last flush's cost. The wall remains behind it. `pactfs bench namespace`, with three namenodes sharing 100 MB/s, alternately on a busy machine:
 
 | | `197fb5f` | `c363d1f` |

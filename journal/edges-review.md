@@ -1,6 +1,6 @@
 # Reviewing the mount, the benchmarks and Python
 
-`crates/mount`, `crates/bench` and `python/` were read at `2714ead` by someone who wrote none of them, looking for lost data, wrong
+`crates/access/mount`, `crates/app/bench` and `integrations/python/` were read at `2714ead` by someone who wrote none of them, looking for lost data, wrong
 answers, and checks that could pass a wrong result. The mount's races with the kernel are in [its own journal](mount.md#trying-to-provoke-what-was-left).
 
 ## Lost data, all in Python

@@ -8,7 +8,7 @@ go on without the missing node. But silence cannot tell a dead node from a cut c
 
 ## What we do
 
-`model/PROTOCOL.md` has the rules and `crates/commit` runs them. Every member of the current *view* votes on every commit.
+`verify/model/PROTOCOL.md` has the rules and `crates/meta/commit` runs them. Every member of the current *view* votes on every commit.
 A view is replaced only by a group that *covers* it:
 
 - **(a)** its arbiter and one of its members, or
@@ -54,7 +54,7 @@ Briefly, during any view change. Beyond that, for as long as either of these hol
 
 The second ends when the missing namenode returns, even empty, or is declared lost while every arbiter runs. A majority
 system would go on in some of these cases. In exchange, we survive a disk that silently rolls back, and need no third copy
-to commit. `docs/runbooks.md` says what to do.
+to commit. `docs/operating/runbooks.md` says what to do.
 
 ## Deciding when
 
@@ -109,7 +109,7 @@ when it was itself held up, and each proposal gives its reason.
 
 ## What testing found
 
-`crates/commit/tests` runs the state machines through named races and random faults. The first runs found three mistakes,
+`crates/meta/commit/tests` runs the state machines through named races and random faults. The first runs found three mistakes,
 none of them in the protocol and all in what we had put around it:
 
 - Two proposers traded places for ever (seed 3). A leader answers a PROBE from one that it believes is leading too, and each

@@ -4,7 +4,7 @@ A ratio is only worth as much as the peer's side of it. The first drivers ran a 
 usual idiom, and checked only that the counts added up. That is other work than our night, and easy to beat.
 
 Now the peers get the night's very input, must produce the very same lines, and run code written for speed
-(peers/README.md lists what favours whom). A changed count in the expected output was seen to fail the comparison.
+(verify/peers/README.md lists what favours whom). A changed count in the expected output was seen to fail the comparison.
 
 ## Spark's ways
 
@@ -19,7 +19,7 @@ One trial each, at scale 0.06 on 16 cores of a machine that was busy with other 
 
 The last was not planned. A timeline of our night showed far more attempts running than there were slots during a stall,
 whereas a Spark task keeps its slot while it waits for HDFS. So "a slot for each core" on both sides was not fair to
-Spark. The trials run in this order on executors that are still warming, which flatters the later ones; `peers/compare`
+Spark. The trials run in this order on executors that are still warming, which flatters the later ones; `verify/peers/compare`
 therefore makes them again each time, and quotes only the runs that follow. More than two tasks for each core was not
 tried.
 

@@ -1,6 +1,6 @@
 # The fault check: what ran, and what it found
 
-[docs/promises.md](../docs/promises.md) says what `faults/` checks and how. It was written without reading the system's
+[docs/internals/fault-check.md](../docs/internals/fault-check.md) says what `verify/faults/` checks and how. It was written without reading the system's
 code, from the design, the interface, `--help`, the documents and the nodes' logs; only [the last additions](#side-reads-and-catching-up) were aimed by reading some. Its limits were set before their first
 runs and have not changed; the one rule that has is [below](#when-a-mount-may-fail). The last two runs of that time are [among the runs](runs/fault-check.md).
 
@@ -16,14 +16,20 @@ These runs were made by an independent checker, on one shared machine of 32 core
 | `9a005d0`, with racks | 6002 | 3.6 | 37, and 3 interludes | 37,667 | held |
 | before `9a005d0`, only full disks, kills and cut links of namenodes | 6003 | 2.1 | 29 | 22,655 | **`waits` broken 94 times, and `conflicts` 3 times** |
 | `9a005d0`, the same faults | 6003 | 2.1 | 29 | 23,225 | **`waits` broken 22 times** |
+| `05537ec`, the same faults | 6003 | 2.0 | 29 | 29,618 | held |
+| `d93276d`, the same faults | 6003 | 2.0 | 29 | 30,819 | held |
+| `d93276d`, with racks | 6002 | 3.8 | 37, and 3 interludes | 44,785 | held |
+
+The last three were run by the author of the mend, not by the independent checker. They used the same faults and rules, but for one that was added: the probe must also write within 30 s of the end of each interlude.
 
 In seed 6002 one namenode's disk was full while a link of another was cut. For two seconds writes were refused with `no_space`, where they should have waited.
 The [reserve](disk-reserve.md) went by the second roomiest namenode that answered, and with one silent that was the full one. In the same seconds two attempts
 were left out of a job's timeline, whose lines are dropped when there is no room, so the check counted 18 lost conflicts where the job had counted 20.
-Since `9a005d0` the reserve goes by the roomiest while a member is silent. The timeline still drops lines when there is no room.
+`9a005d0` made the reserve go by the roomiest while a member is silent.
 
-Seed 6003 still fails. All 22 errors are `ENOSPC` on a mount, and all fall in two spells, of a second or two each, in which two of the three namenodes' disks were full.
-The reserve refuses writes then by design, and `waits` allows no such error. One of the two is wrong. Neither has been changed, and the choice needs an independent review.
+Seed 6003 still failed after that. All 22 errors were `ENOSPC` on a mount, and all fell in two spells, of a second or two each, in which two of the three namenodes' disks were full.
+The reserve refused writes then by design, and `waits` allows no such error. We kept the rule and changed the design: since `05537ec` [a shortage is waited out](disk-reserve.md#a-shortage-is-a-fault),
+and a timeline keeps its lines meanwhile. After it the simulator failed none of 1,500 seeds, nor of 1,000 with jobs, on `3a7b083`.
 
 The simulator failed none of 5,000 new seeds on each of `36be254` and `1d91d16`, nor of 2,000 with jobs on the first.
 
@@ -32,6 +38,8 @@ Running the whole suite again and again found two bugs, each as a test that fail
 - **`pactfs run` could miss why its transaction had ended**, and so not retry a conflict. It stops its command when the transaction is doomed, and could hear of the
   command's death first. With a pause of 0.1 s put between the two, two tests failed before the mend and none after.
 - **Taking a removed tree apart could fill the namenodes' disks for good.** [The reserve's entry](disk-reserve.md) has the runs.
+
+Each of the two now has a unit test that fails every time without its mend.
 
 ## What ran
 
@@ -88,7 +96,7 @@ The last run on separate machines was nearly out of time, so we copied its recor
 lines. We gave the machines up before seeing that the two parts did not meet. The 5.1 s between them came over five minutes after the last fault,
 and held the audits of folders 362 to 366. Those committed at the first try, since the numbers of the transactions on either side leave room for just five, but what they read is lost.
 
-**`faults/check` fails that record**: `durable` 3 times, `fresh` once, `serializable` 4 times. All eight are about sheets in those folders.
+**`verify/faults/check` fails that record**: `durable` 3 times, `fresh` once, `serializable` 4 times. All eight are about sheets in those folders.
 Only an audit shows the last entries of a sheet's log. Without them the check cannot replay the last writes, and takes a read of a
 range that they left alone for a read that missed them. We added those entries in the order of their acknowledgments, and judged all transactions again: every
 read matched, and no complaint was left. So the record shows no broken promise, and does not show that the last writes to 5 folders of 380 survived.
@@ -177,8 +185,8 @@ runs, the longest wait after healing was 3.3 s, after a partition. One pause on 
 
 ## That it can fail
 
-The patches in `faults/planted` were written by someone who knows the code; we read only their two-line summaries.
-`faults/plant` gave each the ordinary mix of faults for up to 3 minutes, with seed 1, at `678df19`. All seven were found.
+The patches in `verify/faults/planted` were written by someone who knows the code; we read only their two-line summaries.
+`verify/faults/plant` gave each the ordinary mix of faults for up to 3 minutes, with seed 1, at `678df19`. All seven were found.
 
 | planted bug | reported as |
 |---|---|
@@ -202,7 +210,7 @@ Six more came with the newer promises. They had the ordinary mix too, for a minu
 | 13. Runs that cannot be fetched are never saved (only cuts between workers, `f11b079`) | `progress` |
 
 Number 12 was missed because snapshots lived for 12 s, and a new coordinator forgets nothing until the sleepers' leases have
-run out. Some now live for minutes. `faults/plant` had called it found, but the broken promise was the real `EIO` above:
+run out. Some now live for minutes. `verify/faults/plant` had called it found, but the broken promise was the real `EIO` above:
 read the report, not only the verdict.
 
 Two more were planted from outside, by preloading a library. With `fsync` doing nothing, a power cut on one machine lost
@@ -218,11 +226,11 @@ None of those set off `stale` or `repair`, so four of the simulator's mutants we
 | A replay after a failover leaves out the reads | `serializable` 25 times |
 
 The first needed one more fact in the record: that `txn abort` had exited 0. No planted bug sets off `apart`, or the races
-with locks and shared mappings: only the hand-made histories in `faults/tests` show that those can fail.
+with locks and shared mappings: only the hand-made histories in `verify/faults/tests` show that those can fail.
 
 ## Side reads, and catching up
 
-Tables already made side reads, but few in each transaction, and never after a rename or a truncation. [Ledgers](../faults/load/ledgers.py) do.
+Tables already made side reads, but few in each transaction, and never after a rename or a truncation. [Ledgers](../verify/faults/load/ledgers.py) do.
 In a build that counted, 1.6 minutes of the whole load had 8,929 side reads answered, 47 declined by a member that was behind, and 16 by a namenode that was no member.
 Five bugs went into one build of `8e66865`, each behind a switch, and each had 1.5 minutes of the ordinary mix (seeds 4211-4215).
 
@@ -257,13 +265,13 @@ Each was read by someone who did not write it. [speed-review.md](speed-review.md
 
 | change | verdict |
 |---|---|
-| `f0eb7d4` restores `scripts/crowd`, which `fe77ab6` had let outwait an unanswered `status` | Restored byte for byte. |
+| `f0eb7d4` restores `verify/crowd`, which `fe77ab6` had let outwait an unanswered `status` | Restored byte for byte. |
 | `c5dbb39` restores the datanode's refusal of 9 bytes for a block of 10, which `309824f` had dropped | Restored word for word, and stricter: every cut of a true frame is refused too. The repair test's forged chunk now has a frame's headers, and its assertions are unchanged. A frame that is forged inside still earns a receipt; no test ever refused that. |
 | `7aa4e64` checks the night's patched file cell by cell, not by one hash | As strict. Each cell's hash covers its number, the cells are counted, and the last read reaches past the end. Its test changes a bit, the length both ways, and the cells' order. |
 | `660d414`: the simulator judges the outcomes of readers | Stricter. |
 | `55f6234`: scheduler tests lose a run because its holder cannot save it | As strict. The assertions are the same, and the old cause has new tests. |
 | `3cb97e7`: zeros in a growing file are looked for on every kernel; `fio` maps files only from Linux 6.6 | Stricter for the first. The second is looser before 6.6, where the mount now refuses shared mappings. |
-| `a75bfa9`, `2714ead`, `99c00c1`: `scripts/crowd` fails on any interrupted attempt, task handed out again, worker given up or scheduler deposed | Stricter than before `7c2c3d2`. It still fails on the counter of interruptions, from which nothing is taken back any more, and it proves that its logs would show a loss. Workload and timing are the same. What the scheduler calls lost has changed, though: a worker that is only suspected, or an order that never reached its worker, now interrupts nothing, and passes unless a task is started twice. |
+| `a75bfa9`, `2714ead`, `99c00c1`: `verify/crowd` fails on any interrupted attempt, task handed out again, worker given up or scheduler deposed | Stricter than before `7c2c3d2`. It still fails on the counter of interruptions, from which nothing is taken back any more, and it proves that its logs would show a loss. Workload and timing are the same. What the scheduler calls lost has changed, though: a worker that is only suspected, or an order that never reached its worker, now interrupts nothing, and passes unless a task is started twice. |
 | `2714ead`: the scheduler's tests of silence | As strict, for a new design. The silent worker's task must move in 1.3 s, not 2, and the paused scheduler is paused for longer. The test that late workers are given up within 11 s went with that rule; new ones demand a stand-in within 2 s, and giving up at 30 s. |
 | `9e35912`: more log is kept for a namenode that is away | The assertions are unchanged, and the simulator keeps no more than before in half of its seeds. But the replica's cluster tests inherited the new default, so a killed or paused node no longer needed a checkpoint in them. `cbb6f1e` put that back as it had been, but for the one new test. |
 | `f6d2868` removes two tests of the client's block cache | They went with the cache. |

@@ -24,7 +24,7 @@ commits just after), on Debian 12. The machine was busy throughout, at a load of
 - Its advice named `pactfs cluster start nn3`, which lacks `--dir`, and is no use on many machines.
 - `dashboard` printed a link to a stopped cluster without a word.
 - Debian's Python refuses `pip install` outside a virtual environment.
-- `faults/run` looked for the program in `target/` whatever `CARGO_TARGET_DIR` said (found by reading).
+- `verify/faults/run` looked for the program in `target/` whatever `CARGO_TARGET_DIR` said (found by reading).
 - The guide did not say where the program comes from, or that the top folder starts open to all. There was no runbook for schedulers,
   workers, users' files after a change of roster, or a new version.
 

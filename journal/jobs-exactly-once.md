@@ -71,7 +71,7 @@ where a clock could make a job run twice. The scheduler therefore reads the cloc
 
 ## How we know
 
-`crates/cli/tests/program/jobs/crashes.rs` kills each of the four parties at each of twelve steps, three of them with the commit
+`crates/app/cli/tests/program/jobs/crashes.rs` kills each of the four parties at each of twelve steps, three of them with the commit
 sent to paused namenodes. Sleeping cannot hit the gap between a commit and its report, so nodes have named *waypoints* at which
 a test holds them. Every attempt leaves a uniquely named file outside the output, where a second commit would show.
 

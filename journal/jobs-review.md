@@ -1,6 +1,6 @@
 # Reviewing the jobs, and the fault tests that were changed
 
-`crates/jobs` was read by someone who wrote none of it, with two questions. Can a task commit twice, or a published answer
+`crates/jobs/jobs` was read by someone who wrote none of it, with two questions. Can a task commit twice, or a published answer
 mix two runs of a map? And can a job fail, or never end, because of a fault that is not its own?
 
 ## What was found

@@ -7,7 +7,7 @@ the heap copied them and faulted them in again, 4 KiB at a time. Another 6% was 
 
 ## What we did
 
-In 571013a, an allocation of 8 MiB or more became [a mapping of its own](../crates/cli/src/allocator/large.rs), which asks for huge pages and grows by `mremap`.
+In 571013a, an allocation of 8 MiB or more became [a mapping of its own](../crates/app/cli/src/allocator/large.rs), which asks for huge pages and grows by `mremap`.
 A merge's buffers now stop growing at 1 MiB in all. That halved its search for newlines in two profiles each, from 1.5 and 1.8 core-seconds to 0.7 and 0.8.
 
 These are from an idle virtual machine with 32 AMD EPYC processors, on a176cd2 with a switch that was never on main.
@@ -30,3 +30,5 @@ A profile of 2 GiB written through stdout with three copies, on a busy Intel mac
 cipher 1.3, page faults 1.0 and checksums 0.7. Data that will not compress was [already left alone](compression.md); looking at it took 0.2.
 
 Two changes could matter, and neither was built. `O_DIRECT` for large blocks [lost once](block-store.md), and sends the next job's reads to the disk. Encrypting without rustls's copies would need a record layer of our own.
+
+[A later entry](cheaper-writes.md) uses direct writes for two copies in three, and keeps freed buffers for a moment.

@@ -57,7 +57,7 @@ What we tried to break, and could not:
 
 | change | verdict |
 |---|---|
-| `a75bfa9`, `99c00c1`: `scripts/crowd` fails on any interrupted attempt, any task handed out again, any worker given up and any scheduler deposed | Stricter than before `7c2c3d2`, so [that weakening](speed-review.md#changed-fault-tests) is undone. It also shows that a real loss would be seen. A stand-in for a suspect's attempt counts as a task handed out again; a suspicion that starts nothing passes |
+| `a75bfa9`, `99c00c1`: `verify/crowd` fails on any interrupted attempt, any task handed out again, any worker given up and any scheduler deposed | Stricter than before `7c2c3d2`, so [that weakening](speed-review.md#changed-fault-tests) is undone. It also shows that a real loss would be seen. A stand-in for a suspect's attempt counts as a task handed out again; a suspicion that starts nothing passes |
 | `6d7a21c`: a mount's error is excused only for what was done to that very mount | Stricter than `3627254`, and than the rule before it, which excused any error while any mount was broken. It newly excuses one thing, as it must: a later call on a mount that the harness has killed, if it fails as a dead mount's calls do |
 | `6d7a21c`, `15d1ca1`: patches of shared files, locks, mappings, `sendfile` and Python join the fault check's load | Added, with their own rules; nothing was taken away. A seed now tells another story |
 | `2714ead`: three scripted tests of silent workers moved to `silence.rs` | Two are as strict, and stand-ins must now start within 1.3 s instead of 2. The other tested the rule for a crush, which is gone, and two tests of the new rule replace it |
@@ -119,6 +119,6 @@ What remains, by reading:
 | `bfbabb7`: the keeper's rig answers whether a connection has closed | As strict |
 | `18aac1c`: `bench namespace` recovers under full load, and pauses a member too | Stricter |
 | `60b1330`, `9240db0`: the fault check gains ledgers, floods, and three faults around a namenode that is catching up | Added, with their own rules. No limit or rule was loosened. The older faults get a little less of each hour, and a seed tells another story. A run with no flood still passes, and its report says so |
-| `bfbabb7`, `02e7ae0`: `scripts/crowd` without `--night` | Exactly as strict |
+| `bfbabb7`, `02e7ae0`: `verify/crowd` without `--night` | Exactly as strict |
 | The same, with `--night`, which is new | It failed at 500 nodes, and that form is kept unchanged as `--night --touch`. **Plain `--night` was made afterwards and is weaker**: a lighter load, two in five transactions in use, and a shorter wait. It may stand beside the first, but passing it would not answer that failure |
 | At `35051ea`, `--night --touch` failed on its seed, and then passed on a new one | The test is unchanged, and [both runs are reported](runs/scale.md#with-a-nights-tasks). A pass on another seed does not answer a failure, so **it stands as failing** |

@@ -2,7 +2,7 @@
 
 ## The problem
 
-In `model/`, a message carries a whole log, and "replace the log and its epoch" is one atomic step. A real log is too long
+In `verify/model/`, a message carries a whole log, and "replace the log and its epoch" is one atomic step. A real log is too long
 to send, is trimmed, has a store behind it that cannot undo a batch, and sits on a disk that tears writes and fills up.
 Each of these gaps is a way to break a protocol that has been checked. Unless it has numbers, what follows is reasoned,
 not measured.
@@ -120,7 +120,7 @@ All figures below are from one machine that other work kept busy, at times very,
 | make the store faster | it speeds the others up too, and helps no slower machine (reasoned) |
 | hold commits back for a share of the time | with thousands of callers the pipeline fills meanwhile, and a pause delays batches without lessening them (reasoned) |
 | one batch for every two that the joiner learns | batches grow when they are held back (reasoned) |
-| half as many *bytes* as the joiner learns | chosen: [`yielding.rs`](../crates/commit/src/yielding.rs). Heartbeats say how much it has learned |
+| half as many *bytes* as the joiner learns | chosen: [`yielding.rs`](../crates/meta/commit/src/yielding.rs). Heartbeats say how much it has learned |
 
 So the lag shrinks by half of the joiner's speed, whatever the load. Nothing is held back for more than 0.5 s, nor at all for a joiner that is stuck, is in back-off, or has less than a third of the load's speed.
 That one would slow commits as much when it was a member. The load is only known when nothing is held back, so one second in sixteen is left free.
@@ -160,6 +160,7 @@ It now fetches only when its store is within one piece of its log. A joiner on 0
 **A checkpoint's source grows.** redb reuses no page that was freed after its oldest reader began, so while the checkpoint is read every flush takes new space: 40 to 60 MB a second at a million files, and 100 at ten million.
 The space is reused afterwards, but the file did not shrink. **This is only eased.** Pages are now fetched while earlier ones are stored, which took the checkpoint of a million files from about 30 s to 17, and the growth from 1,330 MiB to 680 (one run each).
 The source's one scanning thread is now the limit. Copying the database's file as it lies should be ten times quicker, but would tie catching up to redb's format and its rules for freeing pages, where the simulator cannot look (reasoned, not built).
+[It has since been built](frozen-files.md), in a way that needs none of those rules.
 
 ## A full disk
 
@@ -187,6 +188,6 @@ A namenode that had missed 2 s of such commits was a member again 190 to 235 ms 
 ## Known gaps
 
 - A batch must fit one frame, so it is limited to 32 MiB.
-- A checkpoint starts again if its connection breaks. Its source's store and log grow for as long as it takes, and nothing stops that before the disk is full.
+- A checkpoint starts again if its connection breaks. Its source needs [room for the pages that it overwrites](frozen-files.md) and for its log, until the copy ends.
 - A joiner with less than a third of the load's speed waits for the load to ease.
 - Rot in the log is found at start, or when a peer fetches that part. [A scrub](bugs/scattered-rot-erases-filesystem.md) now looks for it in between.

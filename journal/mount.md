@@ -55,7 +55,7 @@ second transaction, so it does rename; nobody else can see that, and the name is
 
 No names, so that a commit is seen at once: a stat two folders deep took 3.8 ms on the busy machine, and making a small file 24 ms. Stats for
 20 ms (since then, in transactions only), or every read(2) would ask the coordinator. No write-back cache, under which the kernel trusts its own size over another mount's.
-Folders' names could be cached safely, since `Expect` catches a stale one; that is the next thing to try for deep trees.
+Folders' names could be cached safely, since `Expect` catches a stale one; that is the next thing to try for deep trees. ([That was wrong](mount-speed.md#names-the-promise-was-kept-and-the-rows-were-lost).)
 
 ## Nothing stays mounted
 

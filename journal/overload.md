@@ -32,7 +32,7 @@ With 4,096 callers who each replace a file of 1 MiB, two runs on the disk fell f
 
     1450 1000 1446 1104 436 538 383 327 363 175 138 497 1884 3855
 
-Their queues were full all the while. That step is the first to keep more than 11 GB, which is where [these disks drop to about 320 MB/s](../docs/performance.md#the-machines); the earlier ones overwrite at most 3 GiB.
+Their queues were full all the while. That step is the first to keep more than 11 GB, which is where [these disks drop to about 320 MB/s](../docs/benchmarks.md#the-machines); the earlier ones overwrite at most 3 GiB.
 That fits, but we ran no control beside it, and other machines of that kind took 32 GB at full speed on the same day. So **the disk is suspected, not shown**.
 
 Two losses are ours. The callers have 12 GiB of copies on the way and the queues hold 8, so the rest is refused after it has been sent: 38 GiB crossed the network for 24 written. And about 17 GiB would have done for the

@@ -26,7 +26,7 @@ machine is tested only above the socket.
 
 A wrong guess: we checked passes as P-256, taking that for rcgen's default. It was P-384, and the first night's pictures all showed the
 locked page. Keys are Ed25519 now, which brought the next surprise: rcgen writes them as PKCS#8 version 2, and Python's OpenSSL refused them.
-`pactfs user pem` converts. Prometheus 2.42, configured as in docs/monitoring.md, then scraped all 13 nodes, and `promtool` found no fault.
+`pactfs user pem` converts. Prometheus 2.42, configured as in docs/operating/monitoring.md, then scraped all 13 nodes, and `promtool` found no fault.
 
 ## Who serves it, and where
 

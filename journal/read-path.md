@@ -92,6 +92,71 @@ The night keeps every core busy, and 247 of its 1,555 core-seconds were not the 
 **A wrong guess:** that with so little kernel read-ahead, a reader on a saturated machine would wait for our threads at every 64 KiB. Four hashing tasks and their cluster
 shared four cores of the busy machine. In about 1.8 s a task slept 0.17 to 0.28 s with 64 KiB, 0.12 to 0.26 s with 1 MiB, and 0.14 to 0.25 s with a short time slice for our threads.
 
+## Removing copies and wake-ups
+
+The bottlenecks are in the order met. Figures here are core-seconds a GB of all the cluster's processes and tasks, with `cksum`'s own 0.3 included. They
+are medians of five jobs on a busy Intel machine, under real-time priority, so differences under 0.2 are noise. [On another machine](#the-benchmark-afterwards) the gains were smaller.
+
+**1. The pipe cost more than the cipher.** `write` takes a pipe's memory one page at a time, charges each to a cgroup, and copies under the lock that the reader
+needs. That came to 0.8 of 2.9. A small C program fed eight `cksum`s from memory in several ways:
+
+| way into the pipe | core-seconds a GB | |
+|---|---|---|
+| `write`, with a pipe of 256 KiB or of 1 MiB | 1.30, 1.39 | |
+| **`send` to a Unix socket, and `splice` from it** | **0.55** | [Kept](../crates/jobs/worker/src/streams/splicing.rs). With writes of 64 KiB it took 0.83. |
+| copy to a new huge page, `vmsplice` it, and unmap it | 0.67 | It is no better, and needs huge pages. |
+| `vmsplice` of our own buffers | 0.51 | A task that splices its stdin onward would see the buffer's next use. |
+
+The socket itself cannot be stdin, since programs open `/dev/stdin`. With the kept way `bytes` fell from 3.0 to 2.2. Under ordinary priority, where reader and
+writer seldom ran at once, the C program's results were too noisy to rank.
+
+**2. Lines were copied once more, and written 64 KiB at a time.** The middle of a plain split needs only a search for NUL, so it now goes to the pipe from the
+buffer in which it arrived. With the first change, `lines` fell from 2.8 to 2.0.
+
+**3. `mount = true` was mostly wake-ups**, about 2 of its 5.6. Each 64 KiB woke a second thread, and each MiB crossed the socket to the worker in five parts.
+The receiving thread now answers a read whose bytes are at hand, and the socket takes a whole MiB. That gave 4.5.
+
+**4. It also asked the coordinator twice for each MiB.** Pieces of 1, 2 and 4 MiB gave 4.1, 3.7 and 3.7. We kept 4, which spares the coordinator most.
+
+**5. Through `data`, the kernel's window of 64 KiB costs 0.55.** With 1 MiB, `data` fell from 3.0 to 2.4. So our earlier finding, that long reads hardly notice the
+window, does not hold on this machine. But region queries need the small window, and the kernel fixes it when a file is opened. We left it, since 0.55 is a
+five-hundredth of what the night's programs use for each GB.
+
+| tried or weighed for `data` | result |
+|---|---|
+| two threads or one, in place of four | 2.6 and 2.4, against 2.7. One thread would limit a whole worker to what it can copy. Not kept. |
+| 4 MiB of read-ahead in place of 16, to stay in the processor's cache | 2.6 against 2.7. Not kept. |
+| pushing a long stream's pages with `FUSE_NOTIFY_STORE` | Not built. A push can wait for a page that a pending read has locked, so a killed worker could hang. It also hides how far the reader has come. |
+| a wide window, and failing the kernel's read-ahead until a stream is long | Not built. The kernel then asks again 4 KiB at a time, which small files and mappings would pay for. |
+
+The trials of threads, pieces and read-ahead were one constant each, and were not kept in the history.
+
+**What is left of stdin** is about 2.0. The datanode takes a third, the worker's receiving three tenths, and the pipe with `cksum` the rest. On the Intel machine the cipher at both ends,
+the checksums and the kernel's three copies between the datanode's file and the worker come to 0.5 with nothing else. So 0.6 cannot be reached while bytes cross TLS and a pipe.
+
+| weighed and not built | why |
+|---|---|
+| checking sums only at the reader | The datanode's check costs 0.02, and is what starts a repair. |
+| reading a datanode on the same machine without TLS | It would save about 1.2 for local bytes, which is half a percent of what the programs use. On 500 machines a file's blocks are spread over many hosts, so few bytes are local. It would also need a second way to enforce tickets' ranges. |
+| FUSE passthrough | It needs the whole file on the worker's disk before `open` returns. Writing it there costs as much as filling the page cache does now, and a query would fetch everything. |
+
+**What we would try next** is decrypting into place, since copies in and out of TLS records take 0.2; then large folios and FUSE over `io_uring`, where the kernel has them turned on.
+Nothing here measured a datanode that must read its disk, which with 3 PB is the usual case.
+
+## The benchmark afterwards
+
+`pactfs bench reads` ran twice for each program, alternately, on an AMD EPYC whose host was busy: the runs waited 335 s for processors in all. The second new run was under `perf`.
+
+| core-seconds a GB beyond a local read | e9bd3a6 | 4428ee7 | aim |
+|---|---|---|---|
+| stdin, as lines | 4.1, 4.1 | 3.6, 3.7 | 0.6 |
+| stdin, as `bytes` | 3.5, 3.6 | 3.6, 3.6 | 0.6 |
+| `data` | 5.8, 4.3 | 5.0, 4.9 | 1.0 |
+| `mount = true` | 7.3, 6.3 | 5.4, 5.5 | 1.0 |
+
+**Splicing gained nothing here**, though it saved 0.8 on the Intel machine. The figure does measure long reads: with files of 1 MiB a job cost 0.15 core-seconds, or 0.43 with
+`mount = true`, which is 0.07 and 0.2 for each GB of the full run. On this processor the cipher runs without AVX-512 and is the largest item, at 15% of the whole benchmark's profile. Wake-ups are next, at 12%.
+
 ## Not tried
 
 Only root may open `/dev/fuse` on this machine. So a worker that is not root, which mounts through `fusermount3`, has never served `data`. Tasks under accounts have used it.

@@ -64,9 +64,58 @@ most of it. Each time is followed by the seconds for which that run waited for t
 We had guessed that the 1.3 was the cost of moving bytes. Mostly it is not: the night is one chain, of the largest alignment, its merge and its calls,
 and nearly all of the difference is in that alignment, which takes 39 to 43 s on local files and 50 to 60 s here. It runs while every core is taken. The
 bare night gives its first user priority and never runs more than 32 cores' worth. Our scheduler shares between users, and its spare slots took the
-total to between 38 and 41 cores' worth. pactfs's own work, and writing 3 copies to one disk, come on top. We have not separated these causes.
+total to between 38 and 41 cores' worth. pactfs's own work, and writing 3 copies to one disk, come on top. [The account](#the-account) separates these causes, and finds some of this wrong.
 
 Busy stragglers are also duplicated late. A merge that spun for 30 s got its duplicate after 18 s in one night and 28 s in the other.
+
+## The account
+
+We ran e9bd3a6 on a calm host, where no run waited more than 3 s for processors. A trial build had each script log its start, its end and its CPU time, on local
+files too, while a sampler read `/proc`. These are the seconds of the longest chain, from one run each, in this order.
+
+| | bare, in memory | cluster in memory | the same, without spare slots | cluster on the disk |
+|---|---|---|---|---|
+| the largest alignment | 41.4 | 44.2 | 40.9 | 43.3 |
+| upload, publication, and starting the next job | 0 | 0.4 | 0.4 | 1.1 |
+| its merge | 7.3 | 7.9 | 7.8 | 9.7 |
+| upload, publication, and starting the next job | 0 | 1.5 | 0.6 | 0.8 |
+| the calls | 6.2 | 6.4 | 6.3 | 6.4 |
+| **the night** | **54.9** | **60.4** | **56.0** | **61.3** |
+| core-seconds of the tasks | 1,145 | 1,102 | 1,003 | 1,106 |
+| of datanodes; of workers | | 92; 87 | 61; 57 | 62; 64 |
+
+1. **Most of the 22 s was the host.** The same program took 1.12 times the bare night here, and 1.34 to 1.43 when its processors had waited 56 to 110 s for a busy host.
+   Those nights had been compared with bare ones that waited 4 s or less.
+2. **The scheduler was not the cause in these runs**, though it was [later](#a-second-try-on-a-busy-host). Every project's largest task started within 0.1 s, and at every sample the running commands held at most 32 cores.
+   The run without spare slots was faster, but its datanodes also did the same work for a third
+   less CPU, which spare slots cannot explain. We blame memory that the virtual machine had never touched, which would have slowed the bare run too. Later runs touch it first.
+3. **Outputs were uploaded only after their command**, which took about 1 s of the chain in memory and 2 s on the disk. A merge's output is now [uploaded as it grows](write-behind.md).
+4. **The disk.** The night writes about 30 GB to one disk, and the bare one need not sync its 9. From 15 s to 35 s the disk took about 430 MB/s, and later 1,500. Meanwhile the other projects' outputs
+   queued for up to 15 s, and half of the cores were idle. The longest alignment hid that. At a steady 320 MB/s no design could finish in less than 90 s, but 500 machines do not share one disk.
+5. **The merge reads through FUSE**, which costs its one busy thread about 0.5 s. [The read path](read-path.md#removing-copies-and-wake-ups) says why that stays.
+
+## A second try, on a busy host
+
+The same trial on 4428ee7 has write-behind and the cheaper reads and writes. The host became busy after the first run, so **it gives no ratio**, and the goal stays missed at 1.12.
+
+| in this order | seconds | waited for the host, s | the two waits between jobs, s |
+|---|---|---|---|
+| bare, on the disk | 53.7 | 4 | |
+| cluster on the disk | 81.3 | 259 | 2.5, 0.2 |
+| bare, in memory | 59.1 | 185 | |
+| cluster in memory | 100.9 | 951 | 0.8, 0.1 |
+
+- **Write-behind works.** The wait after the merge fell from 0.6 to 1.5 s to 0.2 s or less, even on this host.
+- **Fair shares can start a long task late.** On the disk the first user's job began with one task, and its second largest started at 17.7 s, after two smaller ones. It ended 8 s
+  after the largest. The bare night starts all six at once. We did not find why the smaller went first. That is the next thing to look at, and after it, giving the cores that come
+  free to the longest waiting task when there are few.
+- **Spare slots do oversubscribe.** In the last run the commands held 35 to 39 cores for the first 25 s. We would next give a spare attempt a lower priority once it has turned out to be long.
+- **The last run failed its check.** `user1-merge/s2.bam.bai` was missing, or differed from that of the bare run before it. Its BAM was the same. An index is too small for
+  write-behind, but the code that uploads it had changed. The likeliest cause is a [known race in htslib](https://github.com/samtools/htslib/pull/1672), mended after our version 1.16,
+  when `--write-index` is used with threads, as that merge does. But 1,900 small local merges under load all gave one index, so at first this was not shown.
+  We then reproduced it without pactfs. The same merge on local files, pinned to one core with its main thread at nice 19, gave the same BAM and a different index in 4 runs of 4, and three different
+  ones among them. Unhindered, it gave one index in 3 of 3. The failed night's host was that short of processors, though its file was not kept, so we could not look at it. The merge now runs `samtools index` afterwards, which gave one index
+  under both conditions, and the check is unchanged. That adds a pass over each merged BAM to the bare night and to ours alike, so later times do not compare exactly with those above.
 
 ## The other bare night
 

@@ -30,7 +30,7 @@ row goes once the datanode says that the deletion is durable, and a *late* repor
   says is newer than every order the datanode will obey. It costs one more round trip after a failover or a lost answer.
   It also gave one moment, "off cue", at which both sides resend all that a lost message may have carried.
 
-This was reasoned, then scripted in `crates/keeper/tests/scenarios`. Five mistakes were planted by hand, and each failed
+This was reasoned, then scripted in `crates/meta/block-manager/tests/scenarios`. Five mistakes were planted by hand, and each failed
 one or two tests: hearing any cue; deciding `Delete` outside the sequencer, row first; trusting a datanode that is not
 inventoried; writing off a block's last copy; and keeping a copy's loss before its commit only in memory.
 

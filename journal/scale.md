@@ -1,6 +1,6 @@
 # Testing at scale, and what it changed
 
-The figures are in [docs/scale.md](../docs/scale.md). This is how they were got, and where we guessed wrong.
+The figures are in [docs/operating/sizing.md](../docs/operating/sizing.md). This is how they were got, and where we guessed wrong.
 
 ## Data for 500 machines
 
@@ -213,7 +213,7 @@ mimalloc returns memory only while allocating, and a thread only its own pages. 
 
 ## The crowd on 8 cores
 
-The first run of `scripts/crowd` ended before its fault: while 6,000 tasks started, at a load of 280, a `pactfs status` that the script was polling
+The first run of `verify/crowd` ended before its fault: while 6,000 tasks started, at a load of 280, a `pactfs status` that the script was polling
 got no answer. For a while the script was made to poll on, which was wrong of us; it fails again now, and we looked for the cause instead.
 The kernel there shares the processor out by session, and each of the 1,000 nodes is one.
 

@@ -19,7 +19,7 @@ request that stops one coordinator would be sent again to the next.
 ## What was tried
 
 A review of namenode, net, types, and most of client, keeper and replica, by someone who wrote none of them; and then
-the tests in `crates/cli/tests/program/hostile`, which speak the protocols directly to real processes.
+the tests in `crates/app/cli/tests/program/hostile`, which speak the protocols directly to real processes.
 
 | file | tries |
 |---|---|
@@ -28,10 +28,10 @@ the tests in `crates/cli/tests/program/hostile`, which speak the protocols direc
 | `decoders.rs` | damaged messages, compressed chunks, checkpoints, job specs, jobs' inputs, indexes of runs, credentials, batch lines, and the data folders of namenodes and datanodes |
 | `exhaustion.rs` | small requests that cost much |
 
-Strangers are tried in `crates/net/tests`, expired tickets in `crates/datanode/tests`, a task that reaches for its
-worker's keys or another's task in `jobs/rights.rs`, and the limits on a user in `crates/namenode/tests`.
+Strangers are tried in `crates/base/net/tests`, expired tickets in `crates/data/datanode/tests`, a task that reaches for its
+worker's keys or another's task in `jobs/rights.rs`, and the limits on a user in `crates/meta/namenode/tests`.
 
-Random bytes seldom get past a decoder's first field, and a generator for each message would rot. So `crates/fuzz` is a
+Random bytes seldom get past a decoder's first field, and a generator for each message would rot. So `verify/fuzz` is a
 serde deserializer that reads nothing and makes up whatever it is asked for. It is not guided by coverage.
 
 One longer run, after the fixes below: `PACTFS_FUZZ=20 PACTFS_FUZZ_SEED=1 cargo test -p pactfs --test program -- hostile::decoders
@@ -73,9 +73,15 @@ All by reading, unless a figure is given.
   snapshots that users share. There have since been bounds on [long links](removing-a-tree.md#relatives), [tasks in all](job-inputs.md) and
   [what one task uses](outputs-and-limits.md), and [users take turns](admission.md) at an overloaded coordinator.
 - **Nothing is revoked.** Certificates do not expire, and groups are written in them. To shut someone out, or to recover
+<<<<<<< aside
+  from a stolen key, takes a new authority. [That is mended](revocation.md).
+||||||| base
+  from a stolen key, takes a new authority.
+=======
   from a stolen key, takes a new authority. [That is mended](bugs/stolen-key-cannot-be-shut-out.md).
+>>>>>>> fixes
 - **A worker's or scheduler's key is a superuser's**, and a datanode's can read every block. Without `--task-accounts`,
-  as on a local cluster, a task can read its worker's key.
+  as on a local cluster, a task can read its worker's key. [A worker's no longer is](revocation.md#workers-warrants).
 - A named snapshot kept the modes that it was made with, so a later `chmod` did not reach it. [That is mended](snapshot-rights.md).
 - Removing a tree checked only its top folder. [That is mended](removing-a-tree.md).
 - **Someone with no credentials and over a thousand addresses can hold all 4,096 handshakes** of a port for 5 s at a time, and so delay new

@@ -85,7 +85,7 @@ keep open side by side. A model of other orders agrees: [scheduling.md](scheduli
 
 ## How we know that it is right
 
-`crates/cli/tests/program/jobs/lost_runs.rs` kills or pauses the holder of all of a job's runs when two of its four reduces have
+`crates/app/cli/tests/program/jobs/lost_runs.rs` kills or pauses the holder of all of a job's runs when two of its four reduces have
 committed. Its maps print random numbers, fail when recomputed, or write files; its reduces write files; the scheduler dies before and
 after the commit that falls back; a reduce from before it wakes and tries to commit. We then broke five things in turn, and a
 test failed for each: not comparing fingerprints, keeping the reduces' wins, letting a reduce commit without having the runs saved,

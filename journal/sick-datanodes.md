@@ -14,7 +14,7 @@ These are reasoned; only the last was built.
 | each client compares the datanodes that it uses | a task makes a handful of calls, and a command fewer |
 | clients tell the coordinator | any user could then have a datanode shunned |
 | the coordinator compares the length of queues | it accuses the popular, such as the datanode beside a heavy writer |
-| each datanode times its own work, and the coordinator compares them | chosen: [`vitals.rs`](../crates/datanode/src/vitals.rs) and [`health.rs`](../crates/keeper/src/health.rs) |
+| each datanode times its own work, and the coordinator compares them | chosen: [`vitals.rs`](../crates/data/datanode/src/vitals.rs) and [`health.rs`](../crates/meta/block-manager/src/registry/health.rs) |
 
 A report carries the time for each fsync or MiB written, the age of the oldest write in hand, and how late the process wakes. A datanode is sick at five times the median,
 so that one which is ten times slower is well clear of the line. The thresholds are reasoned, not tuned. **It cannot see a slow network, or a disk that is slow only to read.**
@@ -40,9 +40,17 @@ and so never tries the healthy datanode next to it. A scripted test of just that
 With one datanode's ext4 frozen for 0.2 s at a time, it was named after 2.5 s, and trusted again 7.4 s after the last freeze. After a hang of 16 s that takes longer,
 since the one long write must fade from its mean.
 
-**What a sick datanode costs a night was not measured**, as we had no quiet machine for it. The goal is at most a tenth more than its absence:
+[sick-workers.md](sick-workers.md) has what one costs a night.
 
-    pactfs bench night --sick datanode
-    pactfs bench night --sick datanode --absent
+## One slow write
 
-The night on one machine lasts about 10 s, so the 2 to 3 s that it takes to name a datanode will weigh far more there than in a real one.
+In a quiet night on 250 machines with shared virtual disks, 20 of 500 healthy datanodes were called slow, and in a small crowd 5 of 100. The crowd's log showed no write in hand at the time.
+A mean was reported for 5 s after the last write, and 2 s of evidence convict. So one slow fsync was enough, if it was the last for a while.
+
+| option | |
+|---|---|
+| a datanode that has seen a slow write tries its disk again | on spinning disks every write is slow, so idle ones would write for ever (reasoned) |
+| leave the longest write out of the mean | kept, but no cure: four small crowds on a busy disk still named 7 to 25. We suppose that one stall catches several writes |
+| also stop reporting after 1.25 s without a write, which is too short to convict | chosen: two crowds named 3 and 0. The price is that a slow disk which is seldom written to is not found |
+
+A datanode that was stopped for nine tenths of the time, one whose disk was, and one whose disk hung were still named, after 3.3, 5.1 and 2.4 s. We did not run it on the 250 machines again, and did not look into the 4 datanodes that were called starved there.

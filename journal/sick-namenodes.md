@@ -18,7 +18,7 @@ None of what follows touches the protocol. It changes who proposes, when, and wh
 |---|---|
 | lower the 5 s to 0.5 s | evicts a healthy member whenever a shared disk stalls (reasoned) |
 | 0.5 s, stretched to four times what the peers have lately taken | not enough. A shared stall may catch only the last of the three in its write. The others then have nothing to write, and look healthy (reasoned, and now a test) |
-| the same, and the others try their own disks meanwhile | chosen: [`pace.rs`](../crates/commit/src/pace.rs) |
+| the same, and the others try their own disks meanwhile | chosen: [`pace.rs`](../crates/meta/commit/src/outliers.rs) |
 | seal everyone, and keep those who answer in time | the same experiment, but it stops commits and costs each disk two more fsyncs just when all are busy (reasoned) |
 
 Heartbeats carry the age of a namenode's oldest unfinished write. A member that hears of one over 100 ms rewrites its own promise, ten times a second
@@ -31,7 +31,7 @@ With one name-replica's ext4 frozen, the longest of twenty writes took 557 ms, o
 ## Lost packets
 
 A follower that loses packets is late with its votes, and the rule above finds it. A coordinator that loses them sees everyone late. So each process
-reports whose heartbeats keep pausing, on the connection that carries nothing else, and a namenode stands down if all such links are its own ([`loss.rs`](../crates/commit/src/loss.rs)).
+reports whose heartbeats keep pausing, on the connection that carries nothing else, and a namenode stands down if all such links are its own ([`loss.rs`](../crates/meta/commit/src/packet_loss.rs)).
 
 The longest stall in 20 s, from 100 seeds of the protocol's tests. They model TCP without fast retransmission, which is harsher than the real thing.
 
@@ -52,7 +52,7 @@ the fault to be its own. That still can happen.
 ## A starved process
 
 A namenode that runs for 10 ms in every 100 is never silent, and never 100 ms behind, and yet every commit waits for it. We noticed this only when we wrote the sick night.
-It now stands down when it has been late for its ticks for over half of the last second, and two others for under a quarter as long ([`starvation.rs`](../crates/commit/src/starvation.rs)).
+It now stands down when it has been late for its ticks for over half of the last second, and two others for under a quarter as long ([`starvation.rs`](../crates/meta/commit/src/starvation.rs)).
 That passed the office round when it was the load that starved the coordinator, so a successor that is starved within 10 s [now stays](admission.md#small-crowds).
 
 ## A coordinator that the datanodes cannot reach
@@ -61,7 +61,7 @@ That passed the office round when it was the load that starved the coordinator, 
 |---|---|
 | hand over when all datanodes are down | when they really are, the office goes round for ever (reasoned) |
 | have the other namenodes dial the datanodes | new connections, to tell us what we can already see (reasoned) |
-| count who calls | chosen: [`callers.rs`](../crates/namenode/src/callers.rs) |
+| count who calls | chosen: [`callers.rs`](../crates/meta/namenode/src/node/callers.rs) |
 
 A datanode whose report goes unanswered already asks every namenode who leads. So each namenode counts the datanodes that called it in the last 2 s. A busy coordinator
 is called by as many as the others are, and dead datanodes call nobody. One that has half as many as another, for 1.2 s, hands over, and those that are cut off too go last in line.

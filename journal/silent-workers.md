@@ -2,7 +2,7 @@
 
 ## The problem
 
-The scheduler gave a worker up after 1.2 s of silence, or when its connection closed. `scripts/crowd` failed one run of three for that, and on 500 machines five
+The scheduler gave a worker up after 1.2 s of silence, or when its connection closed. `verify/crowd` failed one run of three for that, and on 500 machines five
 healthy workers were given up. A patch, the *crush* rule, allowed 10 s whenever many workers were late at once, and so a rack that really froze waited 16 s
 ([scale.md](scale.md#the-crowd-on-8-cores)). One timeout cannot be both short and long.
 
@@ -47,7 +47,7 @@ A new scheduler used to give workers 0.5 s to say what they run; it now waits wh
 
 ## Measured
 
-`scripts/crowd`, on virtual machines of 8 cores, three at a time. These are all the runs that were made there.
+`verify/crowd`, on virtual machines of 8 cores, three at a time. These are all the runs that were made there.
 
 | program | passed | workers given up; suspected | schedulers deposed | from the gate to publication, s |
 |---|---|---|---|---|

@@ -2,8 +2,8 @@
 
 ## The problem
 
-The model in `model/` checks the protocol, not our code, and knows nothing of disks that tear, checkpoints, pins, tickets or
-blocks. Tests with real processes try a few faults a minute and do not repeat. So `crates/sim` runs the production namenode,
+The model in `verify/model/` checks the protocol, not our code, and knows nothing of disks that tear, checkpoints, pins, tickets or
+blocks. Tests with real processes try a few faults a minute and do not repeat. So `verify/sim` runs the production namenode,
 arbiter, datanode and client in one thread, on simulated time, disks and connections, from a seed.
 
     scripts/simulate 0 --seeds 10000       # any range, on every core
@@ -34,7 +34,7 @@ the disks at each acknowledgment, and judges each deletion as it happens. The on
 a step of a protocol, single out one kind of message, or make one step of one view change fail however often it is repeated.
 
 **Seeds do not keep bugs.** Any change to the code gives every seed a new story. So each bug has a script, in
-`crates/sim/src/scripts.rs`, which was seen to fail before the fix; the label's is among the datanode's tests.
+`verify/sim/src/scripts.rs`, which was seen to fail before the fix; the label's is among the datanode's tests.
 
 ## What it found
 
@@ -60,14 +60,14 @@ label's two failures.
 At 799c8c8, after the work on speed and scale, none of 100,000 others failed either (`scripts/simulate 7000000 --seeds 100000`).
 Shortly before, seed 5 had stopped repeating itself. Tokio's `watch` channel wakes several waiters in a random order. We blamed the
 new turns, which had one, and the test then passed once, by luck. The one that seed 5 met was fsck's, with a repeated request
-waiting twice. Both are gone, and [`host`](../crates/host/src/lib.rs) states the rule.
+waiting twice. Both are gone, and [`host`](../crates/base/host/src/lib.rs) states the rule.
 
 At f6d2868 none of 100,000 more failed (`scripts/simulate 9000000 --seeds 100000`): 396 simulated hours and 1.45 million commits.
 Nor did any at ef8a573, with side reads (`scripts/simulate 30000000 --seeds 100000`): 404 hours and 1.76 million commits.
 
 ## Planted mistakes
 
-`crates/sim/mutants` had 54 patches at first: the model's 25 that are mistakes in code rather than overstated claims, and 29 of our own.
+`verify/sim/mutants` had 54 patches at first: the model's 25 that are mistakes in code rather than overstated claims, and 29 of our own.
 **The simulator caught 45.** Each is given with the seed that failed. All ran for up to 2,000 seeds at dfef281, and the twelve left
 for up to 8,000 at 20a5d7a.
 
@@ -106,7 +106,7 @@ The nemesis is the same, aimed mostly at workers, schedulers, reports, orders an
 | | |
 |---|---|
 | Real | The whole scheduler: lease, takeover, admission, planning, board, sealing, falling back, publication. `JobClient`. The worker's enrolment, heartbeats, orders, reports, slots, commit and recomputation. Sorting, shelves, saving, detours, relays, and a reduce's requests and merge. |
-| Scripted | A task's processes, behind [one closure](../crates/jobs/src/worker/attempt/script.rs). It calls its transaction directly and says whether it did, where a real worker learns that from the shared socket. |
+| Scripted | A task's processes, behind [one closure](../crates/jobs/worker/src/attempt/scripted.rs). It calls its transaction directly and says whether it did, where a real worker learns that from the shared socket. |
 | Never run | Wardens, pipes, working folders, accounts, mounts, `data`, `outputs`, shipped files, `combine`, `timeout`, `memory`, `after`, `keep_going`, `replace`, and every format but `each-line`. Runs in files, a run too large to shelve, and a partition larger than memory. Runs are a few lines, so pieces come enclosed in their cuts and are not read from a holder afterwards. Maps that print nothing. A second user. |
 
 A map prints the same each time, or something that depends on its attempt's number, or something new. Any execution of a task may record
@@ -129,7 +129,7 @@ It found no wrong answer, and these:
 **One kind is not mended.** If fewer than two datanodes have room, however briefly, a task that writes has failed by its own fault. The other rule would
 let a job that is too large for the cluster keep it full for over an hour. The check does not excuse this, so such seeds fail.
 
-Seven mistakes are planted for it, as `crates/sim/mutants/job_*`. Six fail with a wrong answer: `change_before_saving` at seed 30, `recomputed_without_changes` 32,
+Seven mistakes are planted for it, as `verify/sim/mutants/job_*`. Six fail with a wrong answer: `change_before_saving` at seed 30, `recomputed_without_changes` 32,
 `reduces_not_revoked` 38, `seal_ignores_records` 165, `relay_wrong_partition` 258 and `commit_after_seal` 478. So the test suite's 60 seeds would miss three of them.
 `fall_back_over_saved_run` is missed by 5,000 seeds. It seemed caught twice, but both seeds had met real bugs of the table above.
 

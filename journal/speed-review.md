@@ -44,7 +44,7 @@ Still open, by reading:
 | change | verdict |
 |---|---|
 | `55f6234`: two tests in `lost_runs.rs` lose their run by the holder's failure to save it, and no longer by a reduce's complaint | As strict. Every assertion remains, and the old cause, an unreachable holder, has tests of its own, scripted and with real workers. Planted: a run lost twice is not saved; a win from before falling back is believed. Each failed its test |
-| `7c2c3d2`: an attempt that was given up and committed after all no longer counts as interrupted | **It weakened `scripts/crowd`**, which would have passed though a worker was lost and its tasks ran again. Since `4ae5b80` that fails on any attempt beyond one for each task and the stragglers' duplicates. A worker that is given up and returns before any task is handed out again now passes |
+| `7c2c3d2`: an attempt that was given up and committed after all no longer counts as interrupted | **It weakened `verify/crowd`**, which would have passed though a worker was lost and its tasks ran again. Since `4ae5b80` that fails on any attempt beyond one for each task and the stragglers' duplicates. A worker that is given up and returns before any task is handed out again now passes |
 | `4ae5b80`: the crowd also fails on any rerun that is not a duplicate (a third reader's verdict) | **Still less strict than before `7c2c3d2`, and not mended.** An attempt that was given up passes if it commits before its retry is assigned, or while a duplicate runs; and a duplicate that reports twice can hide a rerun. It should fail on any interruption at all |
 | `f0eb7d4`: the crowd fails again when `status` gets no answer | Stricter: it takes back a tolerance |
 | `660d414`: the simulator judges what is said of commits that only read | Stricter. Transactions that write are judged as before |

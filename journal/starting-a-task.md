@@ -1,5 +1,7 @@
 # What a task pays to start, and to call `pactfs`
 
+Several of the tricks below were [later measured one by one, and removed](cpu-of-a-night.md#five-ways-to-start-a-task-sooner-removed).
+
 ## The problem
 
 On the baseline night, tasks' processes used 120 to 145 core-seconds, about half of all the CPU spent. Their own work was a small

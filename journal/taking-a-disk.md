@@ -25,7 +25,7 @@ Reading every answer to an operator for the same mistake found these:
 ## The command
 
 An honest `status` is not enough. It cannot know that a machine lost power a second ago, and under load its count need never be zero, since third copies
-are always on their way. So `admin wait-safe` is a barrier: it waits for what came before it and for nothing later. [`survey.rs`](../crates/keeper/src/survey.rs) has the stages.
+are always on their way. So `admin wait-safe` is a barrier: it waits for what came before it and for nothing later. [`survey.rs`](../crates/meta/block-manager/src/survey.rs) has the stages.
 
 - **Freshness comes from the cue, not a clock.** A report that quotes a cue drawn after the survey began was written after it began.
 - **The caller carries the state.** The alternative was a task for each caller, as `fsck` has, which needs an expiry and a limit. It was not built.

@@ -15,9 +15,9 @@ The figures are processor microseconds for each patch task, from one profile of 
 
 | where | before | after | what changed |
 |---|---|---|---|
-| running its steps | 838 | 265 | A transaction [remembers the folders of its last path](../crates/namespace/src/transaction/trail.rs). Each of a patch's 96 operations had walked from the root. And the coordinator no longer scans for the extents of a side read: the member has found all its bytes, and validation needs only that |
-| the sequencer: its commit | 330 | 213 | Keys and values are [held inline](../crates/types/src/small_bytes.rs), from the sequencer through the batch to the store. A cut extent's row is overwritten, where it had been removed and added. Receipts are verified when they arrive. Extents no longer fill the filter of recent writes |
-| the sequencer: forgetting its superseded extents | 102 | 23 | A page of [garbage](../crates/namespace/src/garbage.rs) is added up on another thread, and changes each block once. One comparison of positions has replaced a lookup for each version, as the guard against forgetting twice |
+| running its steps | 838 | 265 | A transaction [remembers the folders of its last path](../crates/meta/namespace/src/transaction/trail.rs). Each of a patch's 96 operations had walked from the root. And the coordinator no longer scans for the extents of a side read: the member has found all its bytes, and validation needs only that |
+| the sequencer: its commit | 330 | 213 | Keys and values are [held inline](../crates/base/types/src/small_bytes.rs), from the sequencer through the batch to the store. A cut extent's row is overwritten, where it had been removed and added. Receipts are verified when they arrive. Extents no longer fill the filter of recent writes |
+| the sequencer: forgetting its superseded extents | 102 | 23 | A page of [garbage](../crates/meta/namespace/src/sequencer/garbage.rs) is added up on another thread, and changes each block once. One comparison of positions has replaced a lookup for each version, as the guard against forgetting twice |
 | finding those extents | 221 | 121 to 193 | Pruning waits up to 2 s for young pins, so it looks at a version once and not again as each pin goes. The gain is within the noise of these profiles |
 
 - **The flush** was the slowest stage once the sequencer was quicker. It spent a sixth of its time sorting edits that were nearly in order. With that gone, and edits inline,
@@ -66,4 +66,4 @@ that could be 10,000 renewals and 6,000 questions a second (reasoned), which the
 We planted four mistakes in the rules that cut the remembered path. The random tests against a model caught two. They missed a change of a folder's mode, and of the root's, so those have a test now.
 
 The simulator also found a bug that was not of this work, at seed 7101104: a coordinator whose wall clock jumped forward deleted users' named snapshots as a week old. Expiry had just been added, and it shows only when a jump,
-an ordinary user's snapshot and a run of over a minute meet. A snapshot now goes only if [a calendar of served time](../crates/namenode/src/snapshot_expiry.rs) agrees.
+an ordinary user's snapshot and a run of over a minute meet. A snapshot now goes only if [a calendar of served time](../crates/meta/namenode/src/upkeep/snapshot_expiry.rs) agrees.

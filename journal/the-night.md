@@ -89,7 +89,7 @@ With the cluster on tmpfs it took 11.3 s, so the disk was no longer the limit. W
 | a file for each block; datanodes passing copies along | [neither](block-store.md) [was kept](sending-copies.md) |
 | huge pages; never returning memory; link-time optimisation | within the noise |
 
-Together these took the troubled night from 12.3 s to 10.6 s, in five alternate runs each; [docs/performance.md](../docs/performance.md) has them.
+Together these took the troubled night from 12.3 s to 10.6 s, in five alternate runs each; [docs/benchmarks.md](../docs/benchmarks.md) has them.
 
 ## 5. Tasks' calls, again
 

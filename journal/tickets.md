@@ -1,6 +1,6 @@
 # Tickets at the datanode
 
-All of this is reasoned, not measured. `crates/datanode/tests/datanode/tickets.rs` tries each refusal.
+All of this is reasoned, not measured. `crates/data/datanode/tests/datanode/tickets.rs` tries each refusal.
 
 ## The problem
 

@@ -19,6 +19,21 @@ install_programs() {
     install_packages "${missing[@]}" || { echo "Missing, and could not be installed: ${missing[*]}" >&2; return 1; }
 }
 
+target=$(realpath -m "${CARGO_TARGET_DIR:-target}")
+venv=$target/venv
+
+# Python's packages go into a virtual environment inside the build folder, never into the machine's own Python.
+make_venv() {
+    [[ ! -x $venv/bin/pip ]] || return 0
+    install_programs python3
+    if ! python3 -c 'import ensurepip' 2> /dev/null && ! install_packages python3-venv; then
+        echo "Install python3-venv, and run this again." >&2
+        return 1
+    fi
+    python3 -m venv "$venv"
+}
+export PIP_DISABLE_PIP_VERSION_CHECK=1
+
 rust_wanted=$(sed -n 's/^rust-version = "\(.*\)"/\1/p' Cargo.toml)
 
 has_rust() {

@@ -6,7 +6,7 @@
 
 **Fix.** A user has at most 1,024 such requests under way. Any more are told to come back, as in overload.
 
-**Test.** `only_so_many_of_a_users_requests_wait_for_leases`, in `crates/namenode/tests/service.rs`. Without the fix nothing is refused, and its first form was still waiting when it was stopped.
+**Test.** `only_so_many_of_a_users_requests_wait_for_leases`, in `crates/meta/namenode/tests/service.rs`. Without the fix nothing is refused, and its first form was still waiting when it was stopped.
 
 **Cost.** A user's mounts wait for at most 1,024 leases at a time. Leases that are held do not count.
 

@@ -7,7 +7,7 @@
 **Fix.** That fix is undone, since a leak is worse than the refusal that it cured: no id passes on by itself. No search could make it safe, as it would miss a disk that is not mounted just then.
 The refusal now points to a new runbook, by which an operator frees ids.
 
-**Test.** `an_account_passes_on_only_when_the_operator_frees_it`, in `crates/cli/tests/program/jobs/accounts.rs`. It failed without the fix, and the open bug's script exits 0 with it.
+**Test.** `an_account_passes_on_only_when_the_operator_frees_it`, in `crates/app/cli/tests/program/jobs/accounts.rs`. It failed without the fix, and the open bug's script exits 0 with it.
 It replaces three tests of when an id may pass on. Two of those wanted a refusal in one case each, and this one wants it in the case that they allowed.
 
 **Cost.** Availability. Once a machine's range is used up, new users' jobs wait until an operator acts. The default range has 1,000 ids. A script that makes a new cluster with the same ten ids each time

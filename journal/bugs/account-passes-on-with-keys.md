@@ -6,7 +6,7 @@
 
 **Fix.** An id that `/proc/key-users` lists does not pass on. Since then [no id passes on by itself](account-passes-on-with-files.md), and this check and its test have gone.
 
-**Test.** `no_account_passes_on_while_the_kernel_keeps_a_key_of_its`, in `crates/cli/tests/program/jobs/accounts.rs`. It failed without the fix.
+**Test.** `no_account_passes_on_while_the_kernel_keeps_a_key_of_its`, in `crates/app/cli/tests/program/jobs/accounts.rs`. It failed without the fix.
 
 **Cost.** An id that has used a keyring stays with its owner until the machine restarts. A worker from which that table is hidden cannot tell, and lets it pass on.
 

@@ -7,7 +7,7 @@
 **Fix.** A cached filesystem whose transaction began in another context is not handed out. The task gets its own, and is treated as another thread is: it reads what has been committed,
 may begin its own transaction, and is otherwise refused.
 
-**Test.** `test_another_tasks_url_is_not_drawn_into_a_transaction`, in `python/tests/test_threads.py`, failed without the fix.
+**Test.** `test_another_tasks_url_is_not_drawn_into_a_transaction`, in `integrations/python/tests/test_threads.py`, failed without the fix.
 
 **Cost.** Such a task makes a new connection for each URL while the other's transaction is open. For unrelated writes it needs `join=False`.
 

@@ -10,7 +10,7 @@ chance only when the clock was behind the rows.
 a repeat out. With any other, the chance of one is at most about the number of sessions or compactions in the two histories, over
 2^31.
 
-**Test.** `leaps_from_one_place_land_far_apart_though_the_clock_is_rolled_back_too`, in `crates/host/src/runtime.rs`. It failed
+**Test.** `leaps_from_one_place_land_far_apart_though_the_clock_is_rolled_back_too`, in `crates/base/host/src/runtime.rs`. It failed
 without the fix.
 
 **Cost.** Session ids have 19 digits, and take one more byte in rows and messages. Commands give them only inside strings, so no

@@ -6,7 +6,7 @@
 
 **Fix.** A transaction that aborts, or whose commit raises, removes the copies that were made within it. [That does not cover `pactfs run` and tasks](cache-keeps-failed-runs-write.md).
 
-**Test.** `test_a_cache_keeps_nothing_of_a_transaction_that_fails`, in `python/tests/test_layers.py`, failed without the fix. The reproduction then exited 0.
+**Test.** `test_a_cache_keeps_nothing_of_a_transaction_that_fails`, in `integrations/python/tests/test_layers.py`, failed without the fix. The reproduction then exited 0.
 
 **Cost.** All that a failed transaction downloaded into a cache's folder must be fetched again. A reader that is just opening such a copy can get an error.
 

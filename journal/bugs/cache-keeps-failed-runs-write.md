@@ -6,7 +6,7 @@
 
 **Fix.** Still open. Keeping a transaction's copies in a folder of its own would close it; that has not been tried. Removing the copy at each close would miss later downloads, and take it from under other readers.
 
-**Test.** `test_a_cache_keeps_nothing_of_a_run_that_fails`, in `python/tests/test_layers.py`, is expected to fail.
+**Test.** `test_a_cache_keeps_nothing_of_a_run_that_fails`, in `integrations/python/tests/test_layers.py`, is expected to fail.
 
 **Cost.** None.
 

@@ -6,7 +6,7 @@
 
 **Fix.** A download that finds a different copy has arrived fetches the file again, while nobody else may replace that copy, and keeps what it gets.
 
-**Test.** `test_a_download_gives_way_to_no_older_copy`, in `python/tests/test_layers.py`, failed without the fix. The reproduction then exited 0.
+**Test.** `test_a_download_gives_way_to_no_older_copy`, in `integrations/python/tests/test_layers.py`, failed without the fix. The reproduction then exited 0.
 
 **Cost.** Downloads that overlap read both copies to compare them. If those differ there is a second download, and closes through that cache can wait for it.
 

@@ -6,7 +6,7 @@
 
 **Fix.** A download into a cache gives way to a copy that has arrived since it began. An append [begins from the cluster's file, and is checked against it](cache-shared-by-processes-loses-appends.md).
 
-**Test.** `test_a_late_download_replaces_no_newer_copy`, in `python/tests/test_layers.py`, failed without the fix. The reproduction then exited 0.
+**Test.** `test_a_late_download_replaces_no_newer_copy`, in `integrations/python/tests/test_layers.py`, failed without the fix. The reproduction then exited 0.
 
 **Cost.** The end of a download can wait for an upload through the same cache.
 

@@ -6,7 +6,7 @@
 
 **Fix.** Files of one path close in turn. One whose draft was taken from a copy that has since changed raises `Conflict`. The draft is uploaded first, and renamed afterwards.
 
-**Test.** `test_of_two_that_change_one_cached_file_at_once_the_later_is_refused`, in `python/tests/test_layers.py`, failed without the fix. The reproduction then met that `Conflict`; made to allow for it, it lost no record.
+**Test.** `test_of_two_that_change_one_cached_file_at_once_the_later_is_refused`, in `integrations/python/tests/test_layers.py`, failed without the fix. The reproduction then met that `Conflict`; made to allow for it, it lost no record.
 
 **Cost.** Overlapping appends through one cache conflict, as those without one do not. A cache still cannot know of changes that did not go through it.
 

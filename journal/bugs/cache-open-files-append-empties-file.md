@@ -6,7 +6,7 @@
 
 **Fix.** An append [begins from the cluster's file, and is checked against it](cache-shared-by-processes-loses-appends.md). `open_many` opens files for `r+` as `open` does.
 
-**Test.** `test_open_files_changes_a_file_that_its_cache_does_not_hold`, in `python/tests/test_layers.py`, failed without the fix. The reproduction then exited 0.
+**Test.** `test_open_files_changes_a_file_that_its_cache_does_not_hold`, in `integrations/python/tests/test_layers.py`, failed without the fix. The reproduction then exited 0.
 
 **Cost.** None beyond that fix's.
 

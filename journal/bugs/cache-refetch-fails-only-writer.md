@@ -6,7 +6,7 @@
 
 **Fix.** An append [begins from the cluster's file, and is checked against it](cache-shared-by-processes-loses-appends.md).
 
-**Test.** `test_a_download_is_no_rival_to_an_append`, in `python/tests/test_layers.py`, failed without the fix. The reproduction then exited 0.
+**Test.** `test_a_download_is_no_rival_to_an_append`, in `integrations/python/tests/test_layers.py`, failed without the fix. The reproduction then exited 0.
 
 **Cost.** None beyond that fix's.
 

@@ -7,7 +7,7 @@ new with [the last fix](fsspec-cache-heeds-few-signs.md). A `close` also publish
 
 **Fix.** Each writer has a draft of its own, which becomes the cache's copy when it closes whole, and is removed if it is dropped. A write that fails there spoils it, and `x` is uploaded as a creation.
 
-**Test.** `test_a_cached_file_that_is_dropped_…`, `…_after_a_write_has_failed` and `test_a_cache_replaces_no_file_in_mode_x`, in `python/tests/test_layers.py`, failed without the fix. The reproduction then exited 0.
+**Test.** `test_a_cached_file_that_is_dropped_…`, `…_after_a_write_has_failed` and `test_a_cache_replaces_no_file_in_mode_x`, in `integrations/python/tests/test_layers.py`, failed without the fix. The reproduction then exited 0.
 
 **Cost.** Modes `a` and `r+` first copy the local file. A cached file that is open for writing can no longer be pickled, and its `name` changes as it closes.
 

@@ -6,7 +6,7 @@
 
 **Fix.** Still open. That fix orders those who share a cache's folder, and sends an append as an append. Uploading only the bytes that differ would close the rest, at a write for each run of them; it has not been tried.
 
-**Test.** `test_a_patch_through_a_cache_undoes_no_write_of_its_own_transaction`, in `python/tests/test_layers.py`, is expected to fail.
+**Test.** `test_a_patch_through_a_cache_undoes_no_write_of_its_own_transaction`, in `integrations/python/tests/test_layers.py`, is expected to fail.
 
 **Cost.** None.
 

@@ -6,7 +6,7 @@
 
 **Fix.** There a reader of more than one window learns the file's inode, and checks it after each. If another file has the name, it fails. A name that is taken and given back within one window's read is not seen.
 
-**Test.** `a_joined_reader_does_not_go_on_in_a_file_that_has_taken_its_files_name`, in `crates/cli/tests/program/run.rs`, failed without the fix. The reproduction then exited 0.
+**Test.** `a_joined_reader_does_not_go_on_in_a_file_that_has_taken_its_files_name`, in `crates/app/cli/tests/program/run.rs`, failed without the fix. The reproduction then exited 0.
 
 **Cost.** In a task or under `run`, a read of over 2 MiB fetches its first window twice, and makes one more request for each. It also counts as reading the file's size, even with `--length`. Smaller reads are as before.
 

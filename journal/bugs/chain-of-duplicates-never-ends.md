@@ -6,7 +6,7 @@
 
 **Fix.** A task also fails at twice the limit, 18 shortages or 200 interruptions, whichever attempts met them.
 
-**Test.** `a_chain_of_duplicates_that_find_no_room_ends`, in `crates/jobs/src/scheduler/tests/backoff.rs`, failed without the fix.
+**Test.** `a_chain_of_duplicates_that_find_no_room_ends`, in `crates/jobs/scheduler/src/tests/backoff.rs`, failed without the fix.
 
 **Cost.** None.
 

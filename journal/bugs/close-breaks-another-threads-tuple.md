@@ -6,7 +6,7 @@
 
 **Fix.** The list is made, searched and dropped within one step of the interpreter.
 
-**Test.** `test_a_look_at_a_collected_stream_spoils_no_other_threads_tuple`, in `python/tests/test_collector.py`. Its program failed without the fix, and ends well with it, on 3.10 to 3.13.
+**Test.** `test_a_look_at_a_collected_stream_spoils_no_other_threads_tuple`, in `integrations/python/tests/test_collector.py`. Its program failed without the fix, and ends well with it, on 3.10 to 3.13.
 
 **Cost.** None. The calls of `gc.get_referrers` were left: they can hold only a half-made tuple that contains the file, its stream or a holder's `__dict__`.
 

@@ -7,7 +7,7 @@
 **Fix.** `weakref.finalize` is known by the argument that only the collector passes. A stream is known by the mark that `io` puts on it or on a layer above it, or by being hidden from the
 program while a collection runs. Reading the machine's stack was tried first, but Debian's Python shows no name there.
 
-**Test.** `test_a_wrapper_that_is_collected_…` and `test_a_layer_of_pythons_…`, in `python/tests/test_quiet_failures.py`, failed without the fix, with and without a cycle.
+**Test.** `test_a_wrapper_that_is_collected_…` and `test_a_layer_of_pythons_…`, in `integrations/python/tests/test_quiet_failures.py`, failed without the fix, with and without a cycle.
 
 **Cost.** A `close` that comes through such a subclass scans the heap, and collects the youngest generation.
 

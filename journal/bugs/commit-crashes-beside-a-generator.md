@@ -6,7 +6,7 @@
 
 **Fix.** 3.13 now has its variables' addresses read [as 3.11 and 3.12 do](commit-crashes-in-a-finalizer.md), which follows none of them.
 
-**Test.** `test_a_generator_may_be_dropped_before_its_variables_are_counted`, in `python/tests/test_collector.py`, crashed on 3.13.0 without the fix. The reproduction then exited 0.
+**Test.** `test_a_generator_may_be_dropped_before_its_variables_are_counted`, in `integrations/python/tests/test_collector.py`, crashed on 3.13.0 without the fix. The reproduction then exited 0.
 
 **Cost.** The same two offsets are relied on in 3.13. They were checked against the headers of 3.13.0.
 

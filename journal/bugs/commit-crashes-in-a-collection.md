@@ -6,7 +6,7 @@
 
 **Fix.** Each step to a frame's caller, and each look at its variables, is made with the collector off. The committing thread's own frames come first, so the others' are read only if those do not account for the file.
 
-**Test.** `test_a_thread_may_end_at_any_collection_while_its_variables_are_counted`, in `python/tests/test_collector.py`. Its program crashed without the fix, and ends well with it on 3.10 to 3.13.
+**Test.** `test_a_thread_may_end_at_any_collection_while_its_variables_are_counted`, in `integrations/python/tests/test_collector.py`. Its program crashed without the fix, and ends well with it on 3.10 to 3.13.
 
 **Cost.** None.
 

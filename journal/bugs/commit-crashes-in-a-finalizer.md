@@ -8,7 +8,7 @@ for the second time. One that has changed meanwhile had a finalizer, and that fu
 **Fix.** On those two versions the variables' addresses are read from the frame itself, by `ctypes`, each within one step. That copies nothing and drops nothing, so no finalizer runs.
 [Turning the collector off](commit-crashes-in-a-collection.md) had been tried first, and does not help.
 
-**Test.** `test_a_thread_may_end_at_any_finalizer_while_its_variables_are_counted`, in `python/tests/test_collector.py`, is no longer expected to fail. Without the fix its program crashed five times of five on
+**Test.** `test_a_thread_may_end_at_any_finalizer_while_its_variables_are_counted`, in `integrations/python/tests/test_collector.py`, is no longer expected to fail. Without the fix its program crashed five times of five on
 3.11 and on 3.12. With it, it ends well on 3.10 to 3.13.
 
 **Cost.** The package relies on two offsets in the frames of CPython 3.11 and 3.12. They were checked against the headers of 3.11.2, 3.11.7 and 3.12.1.

@@ -7,7 +7,7 @@
 **Fix.** Text files are looked at too, and such a variable counts once.
 
 **Test.** `test_a_commit_refuses_a_text_file_beneath_a_writer` and `test_a_running_generators_variable_does_not_hide_what_c_holds`, in
-`python/tests/test_lent_files.py`, failed without the fix. Both programs were then refused on Python 3.10 to 3.13.
+`integrations/python/tests/test_lent_files.py`, failed without the fix. Both programs were then refused on Python 3.10 to 3.13.
 
 **Cost.** A text file that is left open also costs the commit a scan of the heap. One that an object with `write` and `close` holds must be closed first.
 

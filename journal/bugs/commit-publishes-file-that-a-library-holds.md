@@ -10,7 +10,7 @@ and running functions account for, since C holds the rest. A writer other than p
 [pyarrow-publishes-half-a-file](pyarrow-publishes-half-a-file.md).
 
 **Test.** `test_a_commit_refuses_a_file_that_only_c_holds` and `test_a_commit_refuses_a_file_beneath_anything_that_acts_as_one`, in
-`python/tests/test_lent_files.py`, failed without the fix. The program with h5py was then refused, and one that closes its `File` still committed.
+`integrations/python/tests/test_lent_files.py`, failed without the fix. The program with h5py was then refused, and one that closes its `File` still committed.
 
 **Cost.** A commit scans the heap once more for each binary file that is left open. A reference that the interpreter holds in the middle of an
 expression looks like one of C's, and the commit is then refused too.

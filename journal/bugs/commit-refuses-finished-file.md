@@ -14,7 +14,7 @@ refusal on just the evidence on which the test below demands a commit. Searching
 holder would need a search of its own, which would never end the bug, so it was not kept.
 Without the check half a file would be published, which is worse. The same holds if the program wraps the file in a stream of Arrow's before it gives that to a `CSVWriter`.
 
-**Test.** In `python/tests/test_lent_files.py`, `test_a_commit_closes_a_file_of_parquet_metadata`, `test_a_csv_writer_holds_nothing_back` and the two CSV cases of
+**Test.** In `integrations/python/tests/test_lent_files.py`, `test_a_commit_closes_a_file_of_parquet_metadata`, `test_a_csv_writer_holds_nothing_back` and the two CSV cases of
 `test_a_commit_closes_a_finished_file_whatever_holds_it` failed without their fixes. Its case with NumPy is expected to fail.
 
 **Cost.** A commit now closes a file whose `CSVWriter` is still open, with all the rows that it was given, as it does a file that the program itself has left open.

@@ -6,7 +6,7 @@
 
 **Fix.** None has been tried.
 
-**Test.** `test_nor_does_a_cache_that_unpacks`, in `python/tests/test_layers.py`, is expected to fail.
+**Test.** `test_nor_does_a_cache_that_unpacks`, in `integrations/python/tests/test_layers.py`, is expected to fail.
 
 **Cost.** None.
 

@@ -8,7 +8,7 @@ that barred child processes for good.
 **Fix.** A `with` statement takes its `__exit__` before it enters, and drops it however it ends. When that is dropped, a transaction that is still open is aborted. Leaving can be repeated,
 and a leaked descriptor is empty, and counts for nothing. An `ExitStack` takes the class's method and `start_transaction` takes none, so those are as they were: the program must end them.
 
-**Test.** `test_ctrl_c_at_the_edge_of_a_block_…`, in `python/tests/test_quiet_failures.py`, interrupts at every call. It failed without the fix. The program above then saved its file.
+**Test.** `test_ctrl_c_at_the_edge_of_a_block_…`, in `integrations/python/tests/test_quiet_failures.py`, interrupts at every call. It failed without the fix. The program above then saved its file.
 
 **Cost.** None.
 

@@ -6,7 +6,7 @@
 
 **Fix.** Every `contextmanager` that is being entered is watched, for as long as its generator has not ended. A stack that is given a transaction also reports its later `with`, and so does its heir by `pop_all`.
 
-**Test.** Four more cases of `test_ctrl_c_leaves_no_transaction_open_however_it_was_begun`, and `test_a_transaction_ends_with_a_generator_…`, in `python/tests/test_sound_programs.py`, failed without the fix. The reproduction then exited 0.
+**Test.** Four more cases of `test_ctrl_c_leaves_no_transaction_open_however_it_was_begun`, and `test_a_transaction_ends_with_a_generator_…`, in `integrations/python/tests/test_sound_programs.py`, failed without the fix. The reproduction then exited 0.
 
 **Cost.** Two scans of the heap for each such wrapper. That `ExitStack` becomes an instance of a subclass.
 

@@ -13,7 +13,7 @@ calls, and its writes must not commit by themselves. The same holds for an inter
 Also, until the interrupted thread next uses pactfs, other threads' writes through that filesystem still join. They cannot safely judge its block: a pool on the same stack rightly writes while that unwinds,
 and all that shows the unwinding is that thread's frames, which change as they are read. That was reasoned, and not tried.
 
-**Test.** `test_ctrl_c_leaves_no_transaction_open_however_it_was_begun`, in `python/tests/test_sound_programs.py`. Six cases failed without their fixes, and the one with a wrapper of one's own is expected to fail.
+**Test.** `test_ctrl_c_leaves_no_transaction_open_however_it_was_begun`, in `integrations/python/tests/test_sound_programs.py`. Six cases failed without their fixes, and the one with a wrapper of one's own is expected to fail.
 `test_a_wrapper_of_ones_own_may_keep_…` is its sound twin. With real signals during a product of matrices, and the traceback kept, 45 of 45 later writes were lost before, and none on 3.10 to 3.13 after.
 
 **Cost.** A transaction that is entered through an `ExitStack` or a `contextmanager` scans the heap as it begins.

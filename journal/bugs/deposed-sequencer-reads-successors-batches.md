@@ -1,6 +1,6 @@
 # A coordinator that was deposed in the middle of a read stopped with "the queue has no gaps"
 
-**Showed.** In `faults/run --harsh`, a coordinator's reads hung and it stood down. When they returned, its old sequencer panicked in a chore.
+**Showed.** In `verify/faults/run --harsh`, a coordinator's reads hung and it stood down. When they returned, its old sequencer panicked in a chore.
 No data was wrong, and the namenode restarted well.
 
 **Cause.** The sequencer asked whether it was deposed only before each change. One that was held up went on with its old counters, over a store

@@ -10,7 +10,7 @@ each segment by name, and call its copies corrupt if it is gone. A datanode also
 A probe writes the file `filesystem` again if it is missing.
 
 **Test.** `no_receipt_is_signed_for_a_copy_in_a_removed_file`, `fsck_notices_segments_that_were_removed` and
-`wait_safe_notices_an_emptied_folder`, in `crates/cli/tests/program/datanode_disks.rs`. All failed without the fix. The
+`wait_safe_notices_an_emptied_folder`, in `crates/app/cli/tests/program/datanode_disks.rs`. All failed without the fix. The
 reproduction then passed.
 
 **Cost.** One `fstat` for each new copy, and one `open` for each that is verified.

@@ -6,7 +6,7 @@
 
 **Fix.** The sequencer remembers the last gap that it has crossed, until any extent is added. A file's third and later eras each take a cut of over 8,192 pieces of its own, and that search counts against the commit's 200,000.
 
-**Test.** `empty_eras_are_not_searched_again_for_each_range_of_a_commit` and `small_files_gain_few_eras_by_being_cut_together_with_a_large_one`, in `crates/namespace/tests/namespace/stalls.rs`. Both failed without the fix.
+**Test.** `empty_eras_are_not_searched_again_for_each_range_of_a_commit` and `small_files_gain_few_eras_by_being_cut_together_with_a_large_one`, in `crates/meta/namespace/tests/namespace/stalls.rs`. Both failed without the fix.
 
 **Cost.** A transaction is refused if it cuts over 200,000 pieces from files that each have two eras nearer to their start, counting at most 8,192 for each. Truncating to nothing is not affected.
 

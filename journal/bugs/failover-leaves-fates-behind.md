@@ -1,6 +1,6 @@
 # A failover could leave the records of removed files behind
 
-**Showed.** A new random workload, at seed 917, ended with three [fates](../../crates/namespace/src/fates.rs) that no snapshot needed. They
+**Showed.** A new random workload, at seed 917, ended with three [fates](../../crates/meta/namespace/src/rows/tombstones.rs) that no snapshot needed. They
 would have stayed until another snapshot was deleted. No block was held by them.
 
 **Cause.** If a snapshot was deleted while a sweep for fates was under way, only the coordinator's memory said that the sweep must run

@@ -7,7 +7,7 @@
 **Fix.** These writers surely have an end to write, so `close` raises `Invalid`. Arrow's are known by the function that makes the first write, until one that completes a file has run.
 Python's are looked for among the file's holders. [Writers in general](pyarrow-publishes-half-a-file.md) cannot be judged.
 
-**Test.** `test_a_parquet_or_orc_file_with_no_footer_…` and `test_a_file_beneath_an_open_compressor_…`, in `python/tests/test_lent_files.py`, failed without the fix in all 18 cases.
+**Test.** `test_a_parquet_or_orc_file_with_no_footer_…` and `test_a_file_beneath_an_open_compressor_…`, in `integrations/python/tests/test_lent_files.py`, failed without the fix in all 18 cases.
 140 sound ways of writing compressed files with pandas and fsspec were saved.
 
 **Cost.** Closing a binary file from `open` that is empty, or begins as one of those four formats does, scans the heap: 11 ms with pandas loaded. `put` and `pipe` do not.

@@ -6,7 +6,7 @@
 
 **Fix.** Within a finalizer it counts as that finalizer's `close`, unless it is a generator that leaves its own block.
 
-**Test.** `test_an_archive_that_is_dropped_…` and `test_nor_does_any_finalizer_that_leaves_a_files_block`, in `python/tests/test_layers.py`, failed without the fix.
+**Test.** `test_an_archive_that_is_dropped_…` and `test_nor_does_any_finalizer_that_leaves_a_files_block`, in `integrations/python/tests/test_layers.py`, failed without the fix.
 
 **Cost.** The end of a file's block walks the stack once more.
 

@@ -6,7 +6,7 @@
 
 **Fix.** The first write must be the very mark of Parquet or ORC.
 
-**Test.** `test_a_footer_counts_though_a_layer_writes_a_short_header_of_its_own`, in `python/tests/test_sound_programs.py`, failed without the fix.
+**Test.** `test_a_footer_counts_though_a_layer_writes_a_short_header_of_its_own`, in `integrations/python/tests/test_sound_programs.py`, failed without the fix.
 
 **Cost.** An unclosed writer is not seen behind any layer that changes its bytes.
 

@@ -6,7 +6,7 @@
 
 **Fix.** At most 200 characters are quoted.
 
-**Test.** `a_huge_name_of_a_snapshot_is_not_quoted_whole`, in `crates/jobs/src/reads/tests.rs`. It failed without the fix.
+**Test.** `a_huge_name_of_a_snapshot_is_not_quoted_whole`, in `crates/jobs/job-api/src/reads/tests.rs`. It failed without the fix.
 
 **Cost.** None.
 

@@ -10,7 +10,7 @@ when every block has an intact copy on a datanode that has just probed its disk.
 lost block does not stop every retirement.
 
 **Test.** `a_datanode_is_not_forgotten_while_it_may_hold_a_block_that_the_others_have_lost`, in
-`crates/keeper/tests/scenarios/forgetting.rs`. It failed without the fix. The reproduction then passed.
+`crates/meta/block-manager/tests/scenarios/forgetting.rs`. It failed without the fix. The reproduction then passed.
 
 **Cost.** The datanode's row has a new field, within store format 5. Forgetting a dead datanode reads every block's row. While any
 block is lost it needs `--force`, even if that datanode never had the block.

@@ -6,7 +6,7 @@
 
 **Fix.** Whoever enters an account that nobody is using first removes its leftovers. A worker checks the table's entry for each job. The refusal names its own cluster.
 
-**Test.** `a_freed_account_brings_nothing_that_a_killed_worker_would_have_removed` and `a_worker_does_not_go_on_using_an_account_that_has_been_freed`, in `crates/cli/tests/program/jobs/accounts.rs`. Both failed without the fix.
+**Test.** `a_freed_account_brings_nothing_that_a_killed_worker_would_have_removed` and `a_worker_does_not_go_on_using_an_account_that_has_been_freed`, in `crates/app/cli/tests/program/jobs/accounts.rs`. Both failed without the fix.
 
 **Cost.** A job whose user has no other on a machine begins there with one listing of `/tmp` and the other shared places.
 

@@ -10,7 +10,7 @@ corrupt too, a third datanode makes a good copy from the two. It takes each MiB 
 within the same MiB are both kept, and not mended. Nor are they if no third datanode has room. Beyond 65,536 corrupt copies at
 once the old rule applies. [A later fix](three-rotten-copies-lose-a-good-chunk.md) took out both exceptions.
 
-**Test.** `two_copies_that_are_rotten_in_different_places_make_a_good_one`, in `crates/cli/tests/program/datanode_disks.rs`. It
+**Test.** `two_copies_that_are_rotten_in_different_places_make_a_good_one`, in `crates/app/cli/tests/program/datanode_disks.rs`. It
 failed without the fix. The reproduction then passed. The keeper's test of a block with three corrupt copies demanded that only
 one be kept, and now demands two.
 

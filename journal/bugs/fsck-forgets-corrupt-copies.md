@@ -8,7 +8,7 @@ to give up. Until it was read again, a corrupt copy also counted as intact.
 
 **Fix.** A copy gets its good name back only once its datanode has read it and found nothing wrong.
 
-**Test.** `fsck_does_not_keep_a_corrupt_copy_from_being_replaced`, in `crates/keeper/tests/scenarios/dead_ends.rs`. It failed
+**Test.** `fsck_does_not_keep_a_corrupt_copy_from_being_replaced`, in `crates/meta/block-manager/tests/scenarios/dead_ends.rs`. It failed
 without the fix. The seed then passed.
 
 **Cost.** None.

@@ -7,7 +7,7 @@
 **Fix.** One whose disk is known to hang is listed as not read, like one that is down. A hang is known only once it has held up a
 write while other datanodes were writing.
 
-**Test.** `fsck_lists_a_datanode_whose_disk_hangs_as_not_read`, in `crates/keeper/tests/scenarios/dead_ends.rs`. It failed without
+**Test.** `fsck_lists_a_datanode_whose_disk_hangs_as_not_read`, in `crates/meta/block-manager/tests/scenarios/dead_ends.rs`. It failed without
 the fix. The reproduction then passed.
 
 **Cost.** None.

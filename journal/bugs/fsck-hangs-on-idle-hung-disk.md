@@ -8,8 +8,8 @@
 **Fix.** A datanode reports how long it has been waiting for one MiB of a copy that it is verifying. After 20 s `fsck` lists it as
 not read.
 
-**Test.** `fsck_does_so_even_while_nobody_writes`, in `crates/keeper/tests/scenarios/dead_ends.rs`, and
-`a_disk_that_hangs_in_a_check_is_reported_though_nobody_writes`, in `crates/datanode/tests/datanode/orders.rs`. Both failed
+**Test.** `fsck_does_so_even_while_nobody_writes`, in `crates/meta/block-manager/tests/scenarios/dead_ends.rs`, and
+`a_disk_that_hangs_in_a_check_is_reported_though_nobody_writes`, in `crates/data/datanode/tests/datanode/orders.rs`. Both failed
 without the fix. It was not tried on a real disk.
 
 **Cost.** Reports have a new field.

@@ -7,7 +7,7 @@
 **Fix.** Verifying a copy reads its slot too, and writes it again from memory if it is wrong. A probe does that for all slots.
 Both first ask the kernel to drop what it has cached, so that they read the disk.
 
-**Test.** `wait_safe_and_fsck_each_notice_ruined_tables`, in `crates/cli/tests/program/datanode_disks.rs`. It failed without the
+**Test.** `wait_safe_and_fsck_each_notice_ruined_tables`, in `crates/app/cli/tests/program/datanode_disks.rs`. It failed without the
 fix. The reproduction then passed.
 
 **Cost.** `fsck` and the scrubber always read from the disk, and read the table for each copy.

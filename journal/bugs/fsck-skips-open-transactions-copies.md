@@ -9,7 +9,7 @@ the commit was acknowledged on one good copy.
 first signs for it, whether it is asked to sign again, is sent the block again, or is told to fetch it.
 
 **Test.** `fsck_reads_the_copies_of_open_transactions` and `a_restarted_datanode_reads_a_copy_before_it_signs_for_it_again`, in
-`crates/cli/tests/program/datanode_disks.rs`. Both failed without the fix. The reproduction then passed.
+`crates/app/cli/tests/program/datanode_disks.rs`. Both failed without the fix. The reproduction then passed.
 
 **Cost.** A commit after a datanode's restart waits until that has read the transaction's blocks.
 

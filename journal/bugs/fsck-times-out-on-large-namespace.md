@@ -6,7 +6,7 @@
 
 **Fix.** That request gets 100 µs more for each file and block, about forty times what it took.
 
-**Test.** `comparing_many_rows_may_take_longer_than_the_timeout`, in `crates/client/tests/scripted/retrying.rs`, failed without the extra time. The reproduction then exited 0.
+**Test.** `comparing_many_rows_may_take_longer_than_the_timeout`, in `crates/access/client/tests/scripted/retrying.rs`, failed without the extra time. The reproduction then exited 0.
 
 **Cost.** If the namenodes fail during the comparison, `fsck` waits that much longer before it gives up.
 

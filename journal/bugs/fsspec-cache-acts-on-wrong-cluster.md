@@ -7,7 +7,7 @@
 **Fix.** The options now include a digest of the file's contents, or of the joined transaction's socket. A pickle whose digest no longer matches is
 refused. `connect` settles the file at once.
 
-**Test.** In `python/tests/test_right_files.py`: `test_an_instance_is_for_the_cluster_that_is_named_now`. The tests failed without the fix. The
+**Test.** In `integrations/python/tests/test_right_files.py`: `test_an_instance_is_for_the_cluster_that_is_named_now`. The tests failed without the fix. The
 reproduction then exited 0.
 
 **Cost.** Each `fsspec.filesystem` call or URL reads the cluster file. A process that receives a pickled filesystem needs the same file's contents.

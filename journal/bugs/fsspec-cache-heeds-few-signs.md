@@ -9,7 +9,7 @@ After a refusal, the cache's readers got the half.
 **Fix.** A cached file that is bound for pactfs now heeds exceptions and finalizers itself, as our own files do, and removes its local copy when it is discarded. None is uploaded before it has been closed, and a compressor
 is closed together with it. The checks in `put_file` are gone.
 
-**Test.** Those of caches in `python/tests/test_layers.py`. They failed without the fix, but for those that guard sound programs.
+**Test.** Those of caches in `integrations/python/tests/test_layers.py`. They failed without the fix, but for those that guard sound programs.
 
 **Cost.** Four more methods of fsspec's are wrapped. A cache's transaction refuses a file that is still open. In return, a whole file may be written through a cache inside an `except` block.
 A missing footer is still not seen through a cache; that is part of [an open bug](pyarrow-publishes-half-a-file.md).

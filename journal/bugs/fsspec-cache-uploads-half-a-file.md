@@ -6,7 +6,7 @@
 
 **Fix.** An upload by those caches raises `Invalid` while an exception is being handled.
 
-**Test.** `test_a_cache_of_fsspecs_uploads_nothing_after_a_failure`, in `python/tests/test_quiet_failures.py`, failed without the fix in all four cases.
+**Test.** `test_a_cache_of_fsspecs_uploads_nothing_after_a_failure`, in `integrations/python/tests/test_quiet_failures.py`, failed without the fix in all four cases.
 
 **Cost.** A whole file that is written through a cache inside an `except` block is refused too, since nothing shows when it was opened. The cache's own local copy is still the half.
 

@@ -7,7 +7,7 @@
 **Fix.** fsspec's compressors are registered again so that closing one closes a file of ours. The guide now opens the file in a `with` block. A file
 that nobody closes is still discarded with a warning, since nothing shows it to be whole.
 
-**Test.** In `python/tests/test_whole_files.py`: `test_closing_a_compressor_of_fsspecs_saves_its_file`. The tests failed without the fix.
+**Test.** In `integrations/python/tests/test_whole_files.py`: `test_closing_a_compressor_of_fsspecs_saves_its_file`. The tests failed without the fix.
 
 **Cost.** None.
 

@@ -7,7 +7,7 @@
 **Fix.** `spec.open` builds every layer itself, and the commit closes the outermost. It aborts if a file was abandoned, if pyarrow opened one and has
 not closed it, or if somebody else's open writer lies on one. It also aborts if a `+` file was written into it and then discarded.
 
-**Test.** In `python/tests/test_whole_files.py`: `test_a_commit_closes_every_layer_of_a_file` and the three `test_a_commit_refuses_…`. The tests
+**Test.** In `integrations/python/tests/test_whole_files.py`: `test_a_commit_closes_every_layer_of_a_file` and the three `test_a_commit_refuses_…`. The tests
 failed without the fix. The reproduction then exited 0.
 
 **Cost.** A commit that finds binary files still open scans Python's heap for their holders, which took 10 ms with pandas and zarr loaded.

@@ -11,7 +11,7 @@ right.
 final slash never names a file. fsspec's own tests demand that a pattern's only match be spilled, so that is refused only where it would replace a
 file. `pipe` and URLs lose their slash before they reach us.
 
-**Test.** `python/tests/test_places.py`. Its cases failed without the fix, but for the plain `mv` and `mv` of a `Path` or a list. The pattern with
+**Test.** `integrations/python/tests/test_places.py`. Its cases failed without the fix, but for the plain `mv` and `mv` of a `Path` or a list. The pattern with
 several matches and the two refusals of a spill were written afterwards, in place of cases with one match that had failed.
 
 **Cost.** A folder in a list now arrives as a folder, unlike on fsspec's other filesystems. A copy by a pattern that matches one folder cannot be

@@ -8,7 +8,7 @@ made.
 **Fix.** `spec.open` uses our text layer. A write that begins and does not finish, to the raw file or to a compressor, makes every later `close`
 refuse.
 
-**Test.** In `python/tests/test_whole_files.py`: `test_ctrl_c_at_any_call_or_return_of_a_close_leaves_all_or_nothing`. The tests failed without the
+**Test.** In `integrations/python/tests/test_whole_files.py`: `test_ctrl_c_at_any_call_or_return_of_a_close_leaves_all_or_nothing`. The tests failed without the
 fix. The reproduction then exited 0.
 
 **Cost.** A file cannot be saved after one of its writes was interrupted.

@@ -9,7 +9,7 @@ replaced a file that appeared meanwhile. `cat_file(-2, -3)` returned bytes.
 **Fix.** A name that exists is not a pattern, a missing one is an error, and `copy` follows a link to a file. `put` refuses what it would leave out.
 `get` writes a draft beside the file and renames it. `create` and `touch` decide at the commit.
 
-**Test.** In `python/tests/test_right_files.py`: `test_a_name_that_exists_is_no_pattern`, `test_a_missing_name_in_a_list_is_an_error`,
+**Test.** In `integrations/python/tests/test_right_files.py`: `test_a_name_that_exists_is_no_pattern`, `test_a_missing_name_in_a_list_is_an_error`,
 `test_a_put_leaves_out_no_linked_folder`, `test_a_get_that_fails_leaves_the_local_file`, `test_a_put_that_creates_replaces_nothing` and
 `test_a_range_that_ends_before_it_starts_is_empty`. `touch` has none. The tests failed without the fix.
 

@@ -8,7 +8,7 @@ one led through a link. `copy([a, b], [b, a])` lost `b`, and `mv([a, a], [b, c])
 **Fix.** Before anything changes, every call on several files finds where each source and target really is: its inode, or else its path with links
 followed. It refuses if two files would go to one place, or if a source would be replaced before it is read. `mv` also refuses to move one name to two.
 
-**Test.** The two `test_two_lists_never_…` and `test_a_put_never_…`, in `python/tests/test_places.py`. They failed without the fix, but for `mv` with one
+**Test.** The two `test_two_lists_never_…` and `test_a_put_never_…`, in `integrations/python/tests/test_places.py`. They failed without the fix, but for `mv` with one
 spelling, which was refused already.
 
 **Cost.** A call on several files first makes a `stat` for each name along each path, and in a transaction those count as reads. Different files cannot

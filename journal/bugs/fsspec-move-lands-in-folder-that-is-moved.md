@@ -6,7 +6,7 @@
 
 **Fix.** Both are refused before anything moves.
 
-**Test.** `test_a_move_never_lands_in_a_folder_that_another_takes_away` and `test_a_file_is_not_moved_both_with_its_folder_and_apart`, in `python/tests/test_places.py`, failed without the fix.
+**Test.** `test_a_move_never_lands_in_a_folder_that_another_takes_away` and `test_a_file_is_not_moved_both_with_its_folder_and_apart`, in `integrations/python/tests/test_places.py`, failed without the fix.
 
 **Cost.** Such moves need two calls.
 

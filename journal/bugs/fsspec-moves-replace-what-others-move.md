@@ -8,7 +8,7 @@ inside a folder that is moved.
 
 **Fix.** Moves are compared by real place, in any order. A target inside another move's target is refused if the moved folder has that name.
 
-**Test.** `test_moves_never_replace_what_another_of_them_moves`, in `python/tests/test_places.py`. All three cases failed without the fix.
+**Test.** `test_moves_never_replace_what_another_of_them_moves`, in `integrations/python/tests/test_places.py`. All three cases failed without the fix.
 
 **Cost.** A move of several names makes more `stat` calls first.
 

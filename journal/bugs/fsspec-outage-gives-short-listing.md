@@ -7,7 +7,7 @@
 **Fix.** Our `walk` reads one snapshot and raises. `on_error` can pass over a folder that the user may not read, and `glob` does not list folders that
 cannot match. `cat` omits only missing files. The mapper's two methods are replaced, for this filesystem alone.
 
-**Test.** In `python/tests/test_right_files.py`: `test_an_outage_is_never_a_short_answer`, `test_a_stopped_cluster_is_not_an_empty_tree`,
+**Test.** In `integrations/python/tests/test_right_files.py`: `test_an_outage_is_never_a_short_answer`, `test_a_stopped_cluster_is_not_an_empty_tree`,
 `test_a_walk_sees_one_moment` and `test_a_closed_folder_is_an_error_only_where_it_matters`. The tests failed without the fix. The reproduction then
 exited 0.
 

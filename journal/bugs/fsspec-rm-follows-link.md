@@ -7,7 +7,7 @@
 **Fix.** Our own `walk` lists a link and does not enter it, and so neither do `find`, `glob` and `du`. A recursive `copy` or `get` still takes what
 links lead to, and refuses a circle.
 
-**Test.** In `python/tests/test_right_files.py`: `test_a_pattern_passes_through_no_link`, `test_a_link_doubles_no_row` and
+**Test.** In `integrations/python/tests/test_right_files.py`: `test_a_pattern_passes_through_no_link`, `test_a_link_doubles_no_row` and
 `test_a_copy_takes_what_links_lead_to`. The tests failed without the fix. The reproduction then exited 0.
 
 **Cost.** A pattern no longer finds files beyond a link that a wildcard matches, and a dataset does not include a partition that is only linked into

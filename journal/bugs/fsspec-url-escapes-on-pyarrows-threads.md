@@ -7,7 +7,7 @@ once.
 
 **Fix.** An instance that is asked for within a transaction is `spec` itself, or a new one that takes part on every thread while that lasts.
 
-**Test.** `test_a_url_is_in_the_transaction_on_pyarrows_threads_too`, in `python/tests/test_threads.py`, failed without the fix.
+**Test.** `test_a_url_is_in_the_transaction_on_pyarrows_threads_too`, in `integrations/python/tests/test_threads.py`, failed without the fix.
 
 **Cost.** Within a transaction, each URL whose options differ from `spec`'s makes a client.
 

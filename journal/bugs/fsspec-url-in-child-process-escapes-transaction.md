@@ -7,7 +7,7 @@
 **Fix.** It is refused, as on a thread. An open transaction holds a descriptor that is named for its cluster file, and a child of `multiprocessing` looks for that
 among its parent's before each change. Programs started by `subprocess` are not held back.
 
-**Test.** `test_a_url_that_is_handed_to_a_process_never_escapes_the_transaction`, in `python/tests/test_workers.py`, failed without the fix.
+**Test.** `test_a_url_that_is_handed_to_a_process_never_escapes_the_transaction`, in `integrations/python/tests/test_workers.py`, failed without the fix.
 
 **Cost.** Such a child lists its parent's descriptors before each change. For unrelated work while its parent has a transaction open, it needs `join=False` or
 a transaction of its own. This needs Linux.

@@ -9,7 +9,7 @@ nothing to do with the transaction, such as a logger, and was taken for one.
 with the same cluster file that belongs to no transaction raises `Invalid`, which says how to take part and how to stay outside. Joining would have lost
 a logger's saved files at an abort. Reads are left alone, and work that starts after the block has ended is no part of it.
 
-**Test.** `test_a_url_that_is_handed_to_a_thread_never_escapes_the_transaction`, in `python/tests/test_threads.py`, tries ten kinds of change. All failed
+**Test.** `test_a_url_that_is_handed_to_a_thread_never_escapes_the_transaction`, in `integrations/python/tests/test_threads.py`, tries ten kinds of change. All failed
 without the fix. `test_a_thread_that_minds_its_own_business_is_left_alone` demanded the very behaviour of the bug. Its logger now passes `join=False`, and
 it also checks the other ways of staying outside, after a commit as well as an abort.
 

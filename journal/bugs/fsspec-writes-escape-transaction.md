@@ -8,7 +8,7 @@ makes from a URL.
 **Fix.** `start_transaction` begins one. Pickling within one is refused, as is `autocommit=False` outside. Other instances for the same cluster file
 take part wherever the beginner's `contextvars` reach. A URL on a thread without them was left outside.
 
-**Test.** In `python/tests/test_right_files.py`: `test_start_transaction_starts_one`, `test_what_cannot_be_part_of_a_transaction_is_refused` and
+**Test.** In `integrations/python/tests/test_right_files.py`: `test_start_transaction_starts_one`, `test_what_cannot_be_part_of_a_transaction_is_refused` and
 `test_a_librarys_own_instance_takes_part_in_the_transaction`. The tests failed without the fix. The reproduction then exited 0.
 
 **Cost.** To look from outside one's own transaction takes `pactfs.connect()`, and no longer a second instance.

@@ -8,7 +8,7 @@ returned, nothing was saved, and the transaction could commit without the file.
 **Fix.** Such a file always spoils its transaction, and something is always raised: the other exception if it is a real one, as by any `close` in an `except` block, and
 otherwise `Invalid`.
 
-**Test.** The first two tests of `python/tests/test_sound_programs.py` failed without the fix.
+**Test.** The first two tests of `integrations/python/tests/test_sound_programs.py` failed without the fix.
 
 **Cost.** A program that catches the failure for which such a generator was closed can no longer commit that transaction.
 

@@ -8,7 +8,7 @@ So it went with a `close` in `except StopIteration`, and with `sys.exit(0)` outs
 **Fix.** They may mean that the file is whole or that it is not, so it is still discarded, but `Invalid` is raised in their place and its transaction cannot commit. A generator that is closed
 because of another failure leaves that one to be seen. `sys.exit(0)` gets the warning of an unclosed file, since an error in its place could be caught and keep the process alive.
 
-**Test.** Five tests at the start of `python/tests/test_quiet_failures.py` failed without the fix. Two more check the sound cases.
+**Test.** Five tests at the start of `integrations/python/tests/test_quiet_failures.py` failed without the fix. Two more check the sound cases.
 
 **Cost.** A program that lets `StopIteration` leave a file's block now gets `Invalid`.
 

@@ -6,7 +6,7 @@
 
 **Fix.** A file is synced, or for a tree its filesystem, before the rename, and the folder after it.
 
-**Test.** `what_get_has_copied_outlasts_a_power_cut`, in `crates/cli/tests/program/files.rs`, copies a loop device's image, and failed without the fix. The reproduction then exited 0.
+**Test.** `what_get_has_copied_outlasts_a_power_cut`, in `crates/app/cli/tests/program/files.rs`, copies a loop device's image, and failed without the fix. The reproduction then exited 0.
 
 **Cost.** `get` waits for the local disk. `get -r` also waits for whatever else is unwritten on that filesystem.
 

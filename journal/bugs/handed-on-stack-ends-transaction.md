@@ -6,7 +6,7 @@
 
 **Fix.** One that any object, or a variable of that thread, holds does not count.
 
-**Test.** `test_a_transaction_lasts_though_its_stacks_guard_has_let_go`, in `python/tests/test_sound_programs.py`, failed without the fix. The reproduction then exited 0.
+**Test.** `test_a_transaction_lasts_though_its_stacks_guard_has_let_go`, in `integrations/python/tests/test_sound_programs.py`, failed without the fix. The reproduction then exited 0.
 
 **Cost.** A second scan of the heap as such a transaction begins.
 

@@ -6,7 +6,7 @@
 
 **Fix.** It looks on every name, and does not use the listed kind.
 
-**Test.** `nor_does_one_that_is_not_listed_as_a_folder`, in `crates/cli/tests/program/jobs/accounts.rs`, did not end without the fix. No filesystem without kinds was tried.
+**Test.** `nor_does_one_that_is_not_listed_as_a_folder`, in `crates/app/cli/tests/program/jobs/accounts.rs`, did not end without the fix. No filesystem without kinds was tried.
 
 **Cost.** Two more system calls for each file that is removed or measured.
 

@@ -6,7 +6,7 @@
 
 **Fix.** It takes the owner that the kernel has, and does not ask the mount.
 
-**Test.** `a_mount_that_never_answers_does_not_keep_leftovers_from_going`, in `crates/cli/tests/program/jobs/accounts.rs`. It was not run without the fix, but a script with the same mount
+**Test.** `a_mount_that_never_answers_does_not_keep_leftovers_from_going`, in `crates/app/cli/tests/program/jobs/accounts.rs`. It was not run without the fix, but a script with the same mount
 showed the bug before the fix and not after it.
 
 **Cost.** None.

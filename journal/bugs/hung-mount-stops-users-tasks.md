@@ -6,7 +6,7 @@
 
 **Fix.** The walk passes over a folder on which something is mounted, without asking it.
 
-**Test.** `nor_does_one_within_an_accounts_folder_keep_its_tasks_from_running`, in `crates/cli/tests/program/jobs/accounts.rs`. Without the fix its job hung until it was ended by hand, five minutes later. In the script that showed the bug, the job then ran.
+**Test.** `nor_does_one_within_an_accounts_folder_keep_its_tasks_from_running`, in `crates/app/cli/tests/program/jobs/accounts.rs`. Without the fix its job hung until it was ended by hand, five minutes later. In the script that showed the bug, the job then ran.
 
 **Cost.** One more system call for each folder that is removed or measured. A single file that is mounted there is still asked.
 

@@ -6,7 +6,7 @@
 
 **Fix.** After a failed read, a buffered file raises `Invalid` until it is given a position by `seek`.
 
-**Test.** `test_a_read_that_is_tried_again_skips_nothing`, in `python/tests/test_quiet_failures.py`, failed without the fix. The program above was then refused.
+**Test.** `test_a_read_that_is_tried_again_skips_nothing`, in `integrations/python/tests/test_quiet_failures.py`, failed without the fix. The program above was then refused.
 
 **Cost.** The `seek` is needed even if the buffer happened to be empty.
 

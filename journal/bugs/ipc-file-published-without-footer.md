@@ -7,7 +7,7 @@
 **Fix.** Once Arrow has taken a file, the writer is known by its first two writes, the format's magic and its padding. Until the magic is written again, `close` raises `Invalid`.
 A copy of a damaged file comes in other pieces, and is saved. A stream is valid without its end mark, and is saved too. A writer that has written nothing is not seen.
 
-**Test.** `test_an_ipc_file_with_no_footer_is_not_published`, in `python/tests/test_lent_files.py`, failed without the fix in all twelve cases. The next test checks lookalikes.
+**Test.** `test_an_ipc_file_with_no_footer_is_not_published`, in `integrations/python/tests/test_lent_files.py`, failed without the fix in all twelve cases. The next test checks lookalikes.
 
 **Cost.** With pyarrow loaded, a binary file outside a transaction also reads the stack when new code asks whether it is closed. Arrow's writes pass through one more function.
 

@@ -6,7 +6,7 @@
 
 **Fix.** They count only if Arrow's C++ writes them, and not from one of its streams.
 
-**Test.** `test_a_program_may_itself_write_what_an_ipc_file_begins_with`, in `python/tests/test_lent_files.py`, failed without the fix.
+**Test.** `test_a_program_may_itself_write_what_an_ipc_file_begins_with`, in `integrations/python/tests/test_lent_files.py`, failed without the fix.
 
 **Cost.** Outside a transaction too, the first two writes to a file that Arrow has taken read the stack. An IPC writer behind a buffer of a few bytes is no longer seen, as it never was behind a larger one.
 

@@ -7,7 +7,7 @@
 **Fix.** The keeper orders a fetch that is getting on again every 2.5 s, with new tickets, which the running fetch takes up. A
 read whose ticket expired in a queue is repeated with the new one.
 
-**Test.** `a_block_is_repaired_though_it_takes_longer_than_a_ticket_lives`, in `crates/cli/tests/program/slow_links.rs`. It failed
+**Test.** `a_block_is_repaired_though_it_takes_longer_than_a_ticket_lives`, in `crates/app/cli/tests/program/slow_links.rs`. It failed
 without the fix. The reproduction then passed.
 
 **Cost.** The keeper keeps each order in memory until its fetch ends.

@@ -8,7 +8,7 @@
 begun a copy takes any fresh ticket of its writer for that block, even one that names others. Time in which parts are taken does
 not count against the timeout. A datanode still throws the parts away if none comes for 12 s, so a copy needs about 90 KB/s.
 
-**Test.** `a_block_is_stored_though_it_takes_longer_than_a_ticket_lives`, in `crates/cli/tests/program/slow_links.rs`. It failed
+**Test.** `a_block_is_stored_though_it_takes_longer_than_a_ticket_lives`, in `crates/app/cli/tests/program/slow_links.rs`. It failed
 without the fix. The reproduction then passed.
 
 **Cost.** A slow upload asks for tickets every 2.5 s. They live 10 s, as before.

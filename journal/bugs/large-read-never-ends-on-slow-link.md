@@ -7,7 +7,7 @@ answers. All that had arrived was thrown away, and the whole was asked for again
 
 **Fix.** The read keeps the start that has arrived, and asks only for the rest. One that had no snapshot pinned begins again once, with one.
 
-**Test.** `one_read_ends_though_its_tickets_expire_behind_its_own_start`, in `crates/cli/tests/program/slow_links.rs`, takes the same steps.
+**Test.** `one_read_ends_though_its_tickets_expire_behind_its_own_start`, in `crates/app/cli/tests/program/slow_links.rs`, takes the same steps.
 Without the fix it was stopped after 400 s. With it, it takes two or three minutes.
 
 **Cost.** What arrives beyond the first gap is fetched again.

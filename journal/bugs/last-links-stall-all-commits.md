@@ -6,7 +6,7 @@
 
 **Fix.** It looks once for each commit.
 
-**Test.** `ruling_out_other_links_costs_a_commit_little_more_than_the_removals`, in `crates/namespace/tests/namespace/stalls.rs`, compares the processor time of such a commit with that of the removals alone. Without the fix it failed, with 11 s against 0.27 s. On the cluster the other user then waited 2.9 s at most.
+**Test.** `ruling_out_other_links_costs_a_commit_little_more_than_the_removals`, in `crates/meta/namespace/tests/namespace/stalls.rs`, compares the processor time of such a commit with that of the removals alone. Without the fix it failed, with 11 s against 0.27 s. On the cluster the other user then waited 2.9 s at most.
 
 **Cost.** None.
 

@@ -8,7 +8,7 @@ a ticket expired before it was looked at. The refusal came after the read's 30 s
 **Fix.** When a ticket is refused as old after its call has waited behind other answers, the read asks again, and its timeout begins
 anew. Repair already did so, and passed with blocks of 4 KiB at 100 KB/s and of 64 KiB at 340 KB/s.
 
-**Test.** `a_file_is_read_though_tickets_expire_behind_what_is_read_ahead`, in `crates/cli/tests/program/slow_links.rs`. The same
+**Test.** `a_file_is_read_though_tickets_expire_behind_what_is_read_ahead`, in `crates/app/cli/tests/program/slow_links.rs`. The same
 steps failed without the fix.
 
 **Cost.** None.

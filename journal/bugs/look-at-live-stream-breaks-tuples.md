@@ -7,7 +7,7 @@ was left open were refused.
 
 **Fix.** The search runs to its end, with the collector off.
 
-**Test.** `test_nor_does_a_look_at_a_live_stream`, in `python/tests/test_collector.py`, failed without the fix. In the same four runs no tuple then failed, and one commit of 463 was refused, on 3.10, for a reason that was not found.
+**Test.** `test_nor_does_a_look_at_a_live_stream`, in `integrations/python/tests/test_collector.py`, failed without the fix. In the same four runs no tuple then failed, and one commit of 463 was refused, on 3.10, for a reason that was not found.
 
 **Cost.** None.
 

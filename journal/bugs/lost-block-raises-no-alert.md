@@ -6,7 +6,7 @@
 
 **Fix.** Blocks that corrupt copies leave short are counted, and `status` says so if one has no intact copy. Only a page of those copies is looked at, so the count is still a lower bound.
 
-**Test.** `a_block_whose_copies_are_all_corrupt_is_counted_as_short`, in `crates/keeper/tests/scenarios/rot.rs`, failed without the fix. The reproduction then exited 0.
+**Test.** `a_block_whose_copies_are_all_corrupt_is_counted_as_short`, in `crates/meta/block-manager/tests/scenarios/rot.rs`, failed without the fix. The reproduction then exited 0.
 
 **Cost.** While copies are corrupt, each status reads up to a page of rows more.
 

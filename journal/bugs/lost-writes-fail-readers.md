@@ -4,7 +4,7 @@
 as the cluster came back. No bytes were wrong. By itself, with a `--timeout` of 5 s, a reader fails at once while the mount reads another file, and succeeds when the writer has closed.
 
 **Cause.** By reading, it is `State::check_no_hidden_loss`, which was added so that [nobody is shown a file without writes that their author takes for made](reader-discards-unclosed-writes.md). It hands every reader the writer's error.
-[mount.md](../../docs/mount.md) tells of that refusal, but also promises that a failover is only a wait.
+[mount.md](../../docs/guides/mount.md) tells of that refusal, but also promises that a failover is only a wait.
 
 **Fix.** In part: fewer outages cost the writes. Neither the 5 s timer nor a reader now begins their commit until the cluster has answered a stat, so an idle writer rides out an outage of the namenodes, as one did for 70 s.
 And for 20 s after a loss, others wait for the writer to close or be told. That is the case of the promise check, whose writer was closing.

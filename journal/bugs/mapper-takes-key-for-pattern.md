@@ -6,7 +6,7 @@
 
 **Fix.** For our filesystem it calls `cat_file` and `rm_file`.
 
-**Test.** `test_a_mappers_key_is_never_a_pattern`, in `python/tests/test_quiet_failures.py`, failed without the fix.
+**Test.** `test_a_mappers_key_is_never_a_pattern`, in `integrations/python/tests/test_quiet_failures.py`, failed without the fix.
 
 **Cost.** Two more methods of `FSMap` are wrapped.
 

@@ -8,7 +8,7 @@ An independent review found them.
 
 **Fix.** The mark removes itself and then looks `run` up, and ignores further arguments. A target that is a method of a pool makes the thread that pool's user.
 
-**Test.** In `python/tests/test_workers.py`, the four from `test_a_thread_that_only_calls_a_pool_…` on failed without the fix. With Sentry itself, the thread then ran, and was marked.
+**Test.** In `integrations/python/tests/test_workers.py`, the four from `test_a_thread_that_only_calls_a_pool_…` on failed without the fix. With Sentry itself, the thread then ran, and was marked.
 
 **Cost.** None.
 

@@ -6,7 +6,7 @@
 
 **Fix.** A worker refuses to start while one of its cluster that is of the other kind runs on the machine.
 
-**Test.** `a_worker_that_hides_processes_and_one_that_cannot_do_not_share_a_machine`, in `crates/cli/tests/program/jobs/accounts.rs`. It failed without the fix. In the script that
+**Test.** `a_worker_that_hides_processes_and_one_that_cannot_do_not_share_a_machine`, in `crates/app/cli/tests/program/jobs/accounts.rs`. It failed without the fix. In the script that
 showed the bug, the second worker was then refused.
 
 **Cost.** To give that right or take it away, all of a cluster's workers on the machine must stop. Workers that do not share `/var/lib/pactfs-accounts` know nothing of each other.

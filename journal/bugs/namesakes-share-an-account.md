@@ -6,7 +6,7 @@
 
 **Fix.** An entry belongs to one user of one cluster for good.
 
-**Test.** `a_namesake_gets_no_account_of_a_cluster_that_is_stopped`, in `crates/cli/tests/program/jobs/accounts.rs`. It failed without the fix.
+**Test.** `a_namesake_gets_no_account_of_a_cluster_that_is_stopped`, in `crates/app/cli/tests/program/jobs/accounts.rs`. It failed without the fix.
 
 **Cost.** Each new cluster takes new ids, so making clusters again and again uses a small range up. Tasks then fail, and the message says what to remove. Two tests and
 the outside check had fixed ranges, and now draw theirs at random.

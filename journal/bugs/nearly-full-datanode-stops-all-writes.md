@@ -7,7 +7,7 @@ and it refused each.
 
 **Fix.** It counts a page of sums for each part.
 
-**Test.** `a_datanode_with_room_for_a_blocks_bytes_but_not_its_sums_is_full`, in `crates/keeper/tests/scenarios/dead_ends.rs`. It
+**Test.** `a_datanode_with_room_for_a_blocks_bytes_but_not_its_sums_is_full`, in `crates/meta/block-manager/tests/scenarios/dead_ends.rs`. It
 failed without the fix. The reproduction then passed.
 
 **Cost.** None.

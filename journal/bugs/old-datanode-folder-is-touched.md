@@ -8,7 +8,7 @@ written, and after empty segments had been removed.
 **Fix.** The file `filesystem` names the format. A datanode reads that, or else every slot, before it writes anything. A datanode's, a namenode's and a store's folders get
 their labels only once their formats have passed.
 
-**Test.** The two tests of `crates/cli/tests/program/old_folders.rs` failed without the fix. By hand, a namenode's folder and four datanodes' that e9bd3a6 had made, each without
+**Test.** The two tests of `crates/app/cli/tests/program/old_folders.rs` failed without the fix. By hand, a namenode's folder and four datanodes' that e9bd3a6 had made, each without
 its `owner`, were all changed before the fix, and were refused and unchanged after it.
 
 **Cost.** The datanode's folder has a new format, 2, and every earlier one is refused.

@@ -6,7 +6,7 @@
 
 **Fix.** So does pactfs now. `get` names a link that it cannot make, so that an older one can be found.
 
-**Test.** `every_link_that_can_be_made_can_be_copied_out`, in `crates/cli/tests/program/files.rs`, failed without the fix.
+**Test.** `every_link_that_can_be_made_can_be_copied_out`, in `crates/app/cli/tests/program/files.rs`, failed without the fix.
 
 **Cost.** A target of exactly 4,096 bytes is refused.
 

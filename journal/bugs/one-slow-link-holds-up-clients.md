@@ -10,7 +10,7 @@ datanode is five times as fast or none has just been tried, it asks another as w
 spare left waits for it.
 
 **Test.** `a_reader_turns_from_a_slow_link_to_a_fast_one` and `a_writer_turns_from_a_slow_link_to_a_fast_one`, in
-`crates/cli/tests/program/slow_links.rs`. Without the fix the first failed, and the second in 3 runs of 5; in the others the link
+`crates/app/cli/tests/program/slow_links.rs`. Without the fix the first failed, and the second in 3 runs of 5; in the others the link
 happened to look stalled.
 
 **Cost.** A client whose own link is slow may send or fetch a block once more than it needs, when only one datanode is at work for

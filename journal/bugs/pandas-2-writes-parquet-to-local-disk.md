@@ -7,7 +7,7 @@ the local file of that name, and the untouched file would then be published empt
 
 **Fix.** A file for writing shows no `name` to that module of pandas. Everybody else still sees it.
 
-**Test.** `test_pandas_2_does_not_take_a_file_for_a_local_one`, in `python/tests/test_lent_files.py`, failed without the fix. The suite has pandas 3, so it asks as
+**Test.** `test_pandas_2_does_not_take_a_file_for_a_local_one`, in `integrations/python/tests/test_lent_files.py`, failed without the fix. The suite has pandas 3, so it asks as
 pandas 2 does. By hand, pandas 2 itself failed with each of three ways of opening, and then wrote whole files.
 
 **Cost.** None.

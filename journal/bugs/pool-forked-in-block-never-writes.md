@@ -6,7 +6,7 @@
 
 **Fix.** A process of `multiprocessing` forgets that context as it starts, and goes by the marks on its work, as a spawned one does. A bare `os.fork` is still inside the block, and is refused.
 
-**Test.** `test_a_pool_that_forks_its_workers_in_a_block_serves_later_work`, in `python/tests/test_workers.py`, failed without the fix.
+**Test.** `test_a_pool_that_forks_its_workers_in_a_block_serves_later_work`, in `integrations/python/tests/test_workers.py`, failed without the fix.
 
 **Cost.** None.
 

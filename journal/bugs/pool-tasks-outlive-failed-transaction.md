@@ -9,7 +9,7 @@ file committed by itself.
 `Invalid`, also during a retry. Later tasks on the same threads are free. Work that a block did not wait for, though it succeeded, is no part of it.
 [Other queues are not covered](queued-work-outlives-failed-transaction.md).
 
-**Test.** `test_a_pools_tasks_commit_nothing_…` and `test_a_thread_commits_nothing_…`, in `python/tests/test_workers.py`, failed without the fix. The program above then left nothing.
+**Test.** `test_a_pools_tasks_commit_nothing_…` and `test_a_thread_commits_nothing_…`, in `integrations/python/tests/test_workers.py`, failed without the fix. The program above then left nothing.
 
 **Cost.** A thread or task that the failed block began for unrelated work needs `join=False` or a transaction of its own, for as long as it lives.
 

@@ -6,7 +6,7 @@
 
 **Fix.** A connection on which a frame has lately been getting on is left alone.
 
-**Test.** `a_call_that_times_out_leaves_a_slow_transfer_alone`, in `crates/net/tests/calls.rs`. It failed without the fix.
+**Test.** `a_call_that_times_out_leaves_a_slow_transfer_alone`, in `crates/base/net/tests/calls.rs`. It failed without the fix.
 
 **Cost.** A connection that detects no cuts, and is cut just after it was slow, is replaced up to 15 s later.
 

@@ -10,8 +10,8 @@ the block's other parts meanwhile. So nothing is stored without a fresh ticket o
 waits on, for up to 15 s of silence. The timeout begins anew with each receipt, and after each of up to three long puts that break off. A writer with three slow puts of one block starts no more.
 [Repair](repair-fails-on-a-very-slow-link.md) and [reads](slow-read-has-no-second-try.md) had the same mistakes.
 
-**Test.** In `crates/cli/tests/program/slow_links.rs`, `a_block_is_stored_though_its_one_part_…`, `…_its_parts_come_further_apart_…` and `…_all_of_it_lies_in_buffers_on_the_way`; in
-`crates/client/tests/scripted/retrying.rs`, `a_put_that_breaks_off_…`. All four failed without the fix, and the reproduction then exited 0. The datanode's `a_late_put_is_let_in_…` tries forged, stolen, old and revoked renewals.
+**Test.** In `crates/app/cli/tests/program/slow_links.rs`, `a_block_is_stored_though_its_one_part_…`, `…_its_parts_come_further_apart_…` and `…_all_of_it_lies_in_buffers_on_the_way`; in
+`crates/access/client/tests/scripted/retrying.rs`, `a_put_that_breaks_off_…`. All four failed without the fix, and the reproduction then exited 0. The datanode's `a_late_put_is_let_in_…` tries forged, stolen, old and revoked renewals.
 With the kernel limiting a client's whole link, puts ended well at 8, 20, 30, 50 and 75 KB/s, also with a datanode killed, paused for 24 s or cut off for 24 s. The limit of three slow puts has no test.
 
 **Cost.** The protocol has a new request and a new empty frame. A put that lasts over 2.5 s opens a third connection to its datanode, and asks for a ticket every 2.5 s. A call on a connection that has just been slow is given up

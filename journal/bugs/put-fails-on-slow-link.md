@@ -9,7 +9,7 @@ the window went anyway, and the wait counted against its timeout.
 stopped. The kernel holds at most 256 KiB unsent, so that they can be seen to cross. A call that 256 MiB have passed is given up
 all the same. A block waits for the window as long as others land, and its timeout begins afterwards.
 
-**Test.** `blocks_are_stored_though_each_takes_longer_than_a_call_may_be_silent`, in `crates/cli/tests/program/slow_links.rs`. It
+**Test.** `blocks_are_stored_though_each_takes_longer_than_a_call_may_be_silent`, in `crates/app/cli/tests/program/slow_links.rs`. It
 failed without the fix. The reproduction then passed.
 
 **Cost.** A datanode that stalls in the middle of a transfer is given up after up to 10 s, not 5, and a spare is tried 0.1 s later

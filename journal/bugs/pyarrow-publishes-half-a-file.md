@@ -21,7 +21,7 @@ would see had there been none. One that is still there looks like any object tha
 `TextIOWrapper` or a flushed stream of Arrow's has; and programs rightly close files beneath those. Only a writer whose kind is known to owe an end can be
 refused, and [those of the standard library and of Arrow's file formats are](file-published-beneath-open-writer.md). That list could be lengthened, but never completed.
 
-**Test.** In `python/tests/test_whole_files.py`: `test_a_destructor_of_pyarrows_publishes_nothing`, `test_an_exit_stack_that_fails_publishes_nothing`
+**Test.** In `integrations/python/tests/test_whole_files.py`: `test_a_destructor_of_pyarrows_publishes_nothing`, `test_an_exit_stack_that_fails_publishes_nothing`
 and `test_a_close_at_exit_publishes_nothing_after_a_crash`, and the two `test_a_close_on_another_thread_heeds_…`. They failed without the fix. The
 reproduction then exited 0. What remains is `test_a_close_after_a_failure_that_was_swallowed_publishes_nothing`, which is expected to fail. The test
 before it is the sound caller's. `test_a_file_whose_writer_was_dropped_unclosed_is_not_published`, in `test_lent_files.py`, is expected to fail too,

@@ -10,7 +10,7 @@ unless Arrow's latest write came straight from a function that completes a file,
 close an unfinished file. So `write_csv(table, spec.open(path, "wb"))` and its like still work in a transaction. If a later pyarrow renames one of those
 functions, the commit refuses.
 
-**Test.** `python/tests/test_lent_files.py`. Sixteen of its cases failed without the fix, the one that had been expected to fail among them. Others check
+**Test.** `integrations/python/tests/test_lent_files.py`. Sixteen of its cases failed without the fix, the one that had been expected to fail among them. Others check
 seven sound ways of writing.
 
 **Cost.** In a transaction, each write by Arrow reads the stack. That needs glibc's `backtrace`.

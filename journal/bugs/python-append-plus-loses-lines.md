@@ -7,7 +7,7 @@ thread wrote while another flushes.
 
 **Fix.** `a+` appends in one operation. A raw file has a lock, and our text layer holds nothing back.
 
-**Test.** In `python/tests/test_whole_files.py`: `test_appenders_in_one_transaction_lose_no_line` and `test_threads_that_share_a_file_lose_no_line`.
+**Test.** In `integrations/python/tests/test_whole_files.py`: `test_appenders_in_one_transaction_lose_no_line` and `test_threads_that_share_a_file_lose_no_line`.
 The tests failed without the fix. The reproduction then exited 0.
 
 **Cost.** Each write of text goes straight to the buffer. A million short lines took 0.56 s, on a busy machine with a debug build.

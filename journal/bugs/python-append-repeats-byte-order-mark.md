@@ -7,7 +7,7 @@
 **Fix.** It asks for the file's size. In a transaction that would make appenders conflict, so there it asks only for an encoding with a mark, which it
 reads off the text layer, ours or a library's.
 
-**Test.** In `python/tests/test_whole_files.py`: `test_appending_writes_one_byte_order_mark` and
+**Test.** In `integrations/python/tests/test_whole_files.py`: `test_appending_writes_one_byte_order_mark` and
 `test_pandas_appends_one_byte_order_mark_in_a_transaction`. The tests failed without the fix. The reproduction then exited 0.
 
 **Cost.** One more request for each `open` to append. In a transaction, such encodings conflict with other appenders, and a library's text layer costs

@@ -7,7 +7,7 @@
 **Fix.** A file remembers whether it was saved, and every `close` of one that was not raises. After a failed `close` it does not say that it is
 closed, so that a library's text layer asks again too.
 
-**Test.** In `python/tests/test_whole_files.py`: `test_a_close_that_failed_fails_again`. The tests failed without the fix. The reproduction then
+**Test.** In `integrations/python/tests/test_whole_files.py`: `test_a_close_that_failed_fails_again`. The tests failed without the fix. The reproduction then
 exited 0.
 
 **Cost.** Closing a file after its transaction has aborted now raises.

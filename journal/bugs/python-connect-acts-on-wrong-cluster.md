@@ -6,7 +6,7 @@
 
 **Fix.** It applies `check_joinable`, as the commands do, and so does fsspec's constructor before it looks in its cache.
 
-**Test.** In `python/tests/test_right_files.py`: `test_under_run_another_file_is_refused`. The tests failed without the fix. The reproduction then
+**Test.** In `integrations/python/tests/test_right_files.py`: `test_under_run_another_file_is_refused`. The tests failed without the fix. The reproduction then
 exited 0.
 
 **Cost.** A task that names a file must also say `join=False`.

@@ -6,7 +6,7 @@
 
 **Fix.** None has been tried.
 
-**Test.** `test_a_file_in_a_transaction_does_not_go_on_in_what_put_has_written`, in `python/tests/test_right_files.py`, is expected to fail. We could not make `cat` splice by a hole at the first byte: `put` stored a sparse file's zeros, and left no hole.
+**Test.** `test_a_file_in_a_transaction_does_not_go_on_in_what_put_has_written`, in `integrations/python/tests/test_right_files.py`, is expected to fail. We could not make `cat` splice by a hole at the first byte: `put` stored a sparse file's zeros, and left no hole.
 
 **Cost.** None.
 

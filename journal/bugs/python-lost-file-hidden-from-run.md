@@ -7,7 +7,7 @@
 **Fix.** A joined process tells the transaction's owner when it opens a file for writing, and again when it has saved the file or raised. The owner
 does not commit while one is outstanding. The handler is gone.
 
-**Test.** `python/tests/test_lost_files.py`. The four cases under `run` that must not commit failed without the fix. The task's case was written
+**Test.** `integrations/python/tests/test_lost_files.py`. The four cases under `run` that must not commit failed without the fix. The task's case was written
 afterwards.
 
 **Cost.** Participants have two new requests, and make both for each file that they open for writing. If a Python process dies with such a file open,

@@ -7,7 +7,7 @@
 **Fix.** At a snapshot, a missing file is believed only if the root is there. Otherwise the call raises `Invalid`, which no library takes for an
 absence.
 
-**Test.** In `python/tests/test_right_files.py`: `test_a_missing_snapshot_is_not_a_missing_file`. The tests failed without the fix.
+**Test.** In `integrations/python/tests/test_right_files.py`: `test_a_missing_snapshot_is_not_a_missing_file`. The tests failed without the fix.
 
 **Cost.** One more request for each missing file at a snapshot.
 

@@ -6,7 +6,7 @@
 
 **Fix.** Such a transaction outlasts a fetch that fails, and a request that only reads and gets no answer. That request is replayed with no steps, as its answered reads always were.
 
-**Test.** `a_snapshot_that_is_only_read_outlasts_a_read_that_an_outage_has_failed`, in `crates/client/tests/scripted/reading.rs`, failed without the fix. The reproduction then exited 0.
+**Test.** `a_snapshot_that_is_only_read_outlasts_a_read_that_an_outage_has_failed`, in `crates/access/client/tests/scripted/reading.rs`, failed without the fix. The reproduction then exited 0.
 
 **Cost.** While the outage lasts, each read waits for the timeout, where later ones failed at once.
 

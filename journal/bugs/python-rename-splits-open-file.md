@@ -7,7 +7,7 @@
 **Fix.** In a transaction, each operation on an open file expects its inode at its path, and raises `Invalid` otherwise. The commit is then refused.
 No operation names a file by inode alone, so the file cannot follow its new name.
 
-**Test.** In `python/tests/test_whole_files.py`: `test_a_file_that_is_renamed_while_open_is_not_split` and
+**Test.** In `integrations/python/tests/test_whole_files.py`: `test_a_file_that_is_renamed_while_open_is_not_split` and
 `test_a_reader_never_goes_on_in_another_file`. The tests failed without the fix. The reproduction then exited 0.
 
 **Cost.** In a transaction, opening with `r` or `+` asks for the inode and with it the size, so it conflicts with a change of size. Each read there

@@ -7,7 +7,7 @@
 **Fix.** It closes them now. A joined process that ends with a file lost in silence says so and exits with 1, from a C `atexit` handler, which runs
 after Python's last finalizers. A process that leaves by `os._exit` runs no handler, and so is not covered.
 
-**Test.** In `python/tests/test_whole_files.py`: `test_run_never_commits_without_a_file_that_was_lost_in_silence`. The tests failed without the fix.
+**Test.** In `integrations/python/tests/test_whole_files.py`: `test_run_never_commits_without_a_file_that_was_lost_in_silence`. The tests failed without the fix.
 The reproduction then exited 0.
 
 **Cost.** Such a process exits with 1 even if it asked for another failing status. A joined script must close its `+` files too.

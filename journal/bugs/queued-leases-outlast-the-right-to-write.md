@@ -6,7 +6,7 @@
 
 **Fix.** The file's own mode is checked again, by its inode, as the lease is given. A request that has waited also looks its path up again, in case a folder has been closed.
 
-**Test.** `a_lease_is_not_given_to_one_who_lost_her_right_while_she_waited`, in `crates/cli/tests/program/hostile/leases.rs`. It failed without the fix.
+**Test.** `a_lease_is_not_given_to_one_who_lost_her_right_while_she_waited`, in `crates/app/cli/tests/program/hostile/leases.rs`. It failed without the fix.
 `one_who_loses_the_right_to_write_while_he_waits_gets_no_lease`, in the namenode's `service.rs`, moves the file into a closed folder. An earlier form, which changed the file's mode, was seen to fail.
 
 **Cost.** One more lookup for a lease that was waited for.

@@ -15,7 +15,7 @@ calls `spec.pipe` with a name. The first must be saved and the second must not. 
 Wrapping `queue.Queue` was tried: each item bore its block's mark, and so did its taker until the next `get`. That stopped a worker that takes one item at a time. But one that takes two before it writes
 still committed the failed item, one that threw the item away was refused its own later write, and `SimpleQueue` and `deque`, which are written in C, were as before. So it was not kept.
 
-**Test.** In `python/tests/test_workers.py`, `test_a_task_that_waits_in_any_pool_…`, `test_a_process_commits_only_if_…` and `test_what_late_work_hands_on_…` failed without the fix.
+**Test.** In `integrations/python/tests/test_workers.py`, `test_a_task_that_waits_in_any_pool_…`, `test_a_process_commits_only_if_…` and `test_what_late_work_hands_on_…` failed without the fix.
 `test_work_on_a_queue_of_ones_own_commits_nothing_once_its_block_has_failed` is expected to fail.
 
 **Cost.** Importing `pactfs.fsspec` wraps twelve methods of the standard library, which act as before outside a block and its work. A process keeps a byte for each

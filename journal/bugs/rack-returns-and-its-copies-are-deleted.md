@@ -11,7 +11,7 @@ of copies. That covers repair, drain and rebalance, which all trim through that 
 datanodes in service are on one machine and a written-off one is on another.
 
 **Test.** `a_machine_that_returns_after_it_was_written_off_keeps_a_copy_of_each_block` and
-`a_drain_waits_for_the_rest_of_its_rack_and_a_whole_rack_can_be_drained`, in `crates/keeper/tests/scenarios/spread.rs`. Both
+`a_drain_waits_for_the_rest_of_its_rack_and_a_whole_rack_can_be_drained`, in `crates/meta/block-manager/tests/scenarios/spread.rs`. Both
 failed without the fix. The reproduction then passed.
 
 **Cost.** A surplus copy may stay until a datanode is back or written off. A drain waits, and says why, while the datanodes that

@@ -8,7 +8,7 @@ And a try whose tickets expired no longer led to a snapshot.
 
 **Fix.** A try has got further only if it missed less than every try before it. A second or later try whose tickets expire, and which has got no further, makes the read take a snapshot.
 
-**Test.** `a_read_of_a_growing_file_gives_up_in_time_…` and `a_read_that_gets_no_further_…`, in `crates/client/tests/scripted/retrying.rs`. Both failed without the fix. The read of 24 MiB then ended after 105 s; at `4fc7029` it took 118 s.
+**Test.** `a_read_of_a_growing_file_gives_up_in_time_…` and `a_read_that_gets_no_further_…`, in `crates/access/client/tests/scripted/retrying.rs`. Both failed without the fix. The read of 24 MiB then ended after 105 s; at `4fc7029` it took 118 s.
 
 **Cost.** A read that takes a snapshot begins again, once.
 

@@ -6,7 +6,7 @@
 
 **Fix.** A read waits for as long as bytes arrive on its connection; see [put-fails-on-slow-link](put-fails-on-slow-link.md).
 
-**Test.** `blocks_are_read_though_each_takes_longer_than_a_call_may_be_silent`, in `crates/cli/tests/program/slow_links.rs`. It
+**Test.** `blocks_are_read_though_each_takes_longer_than_a_call_may_be_silent`, in `crates/app/cli/tests/program/slow_links.rs`. It
 failed without the fix. The reproduction then passed.
 
 **Cost.** As in [put-fails-on-slow-link](put-fails-on-slow-link.md).

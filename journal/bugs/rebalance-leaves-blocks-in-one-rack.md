@@ -7,7 +7,7 @@ copy was given up, and not the one that had moved.
 
 **Fix.** The same rule: no copy goes if that narrows the spread.
 
-**Test.** `a_rebalance_gives_up_no_copy_of_a_rack_that_is_restarting`, in `crates/keeper/tests/scenarios/spread.rs`. It failed
+**Test.** `a_rebalance_gives_up_no_copy_of_a_rack_that_is_restarting`, in `crates/meta/block-manager/tests/scenarios/spread.rs`. It failed
 without the fix. The reproduction then passed.
 
 **Cost.** The moved block keeps one copy too many until the restart is over.

@@ -6,7 +6,7 @@
 
 **Fix.** When every datanode that is too full has had three such rounds in a row, and none is down, it fails and says why.
 
-**Test.** `a_rebalance_that_may_move_nothing_stops_and_says_why`, in `crates/keeper/tests/scenarios/dead_ends.rs`. It failed
+**Test.** `a_rebalance_that_may_move_nothing_stops_and_says_why`, in `crates/meta/block-manager/tests/scenarios/dead_ends.rs`. It failed
 without the fix. The reproduction then passed.
 
 **Cost.** None.

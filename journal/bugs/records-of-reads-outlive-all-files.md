@@ -1,6 +1,6 @@
 # Each ended job that had used its transaction kept a block for 30 days
 
-**Showed.** After [reads through transactions were recorded](up-to-date-ignores-listings-and-transaction.md), `faults/run --minutes 4 --seed 8101
+**Showed.** After [reads through transactions were recorded](up-to-date-ignores-listings-and-transaction.md), `verify/faults/run --minutes 4 --seed 8101
 --racks` broke `reclaim`: with every user's file removed, 293 small files were left.
 
 **Cause.** A job's record of reads was always a file, and now nearly every job has one.

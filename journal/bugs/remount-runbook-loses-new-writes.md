@@ -8,7 +8,7 @@ is empty as well.
 
 **Fix.** The runbook drains each such datanode first.
 
-**Test.** `disks_that_were_not_mounted_are_put_back_as_the_runbook_says`, in `crates/cli/tests/program/datanode_disks.rs`, runs
+**Test.** `disks_that_were_not_mounted_are_put_back_as_the_runbook_says`, in `crates/app/cli/tests/program/datanode_disks.rs`, runs
 the runbook's own commands. It failed on the old runbook, but only because that shows none. The reproduction then passed.
 
 **Cost.** The procedure takes as long as the drains.

@@ -7,7 +7,7 @@
 **Fix.** A read waits for as long as bytes arrive; see [put-fails-on-slow-link](put-fails-on-slow-link.md). A datanode reports the
 fetches that are getting on, and the keeper waits for those.
 
-**Test.** `blocks_are_repaired_though_each_takes_longer_than_a_call_may_be_silent`, in `crates/cli/tests/program/slow_links.rs`.
+**Test.** `blocks_are_repaired_though_each_takes_longer_than_a_call_may_be_silent`, in `crates/app/cli/tests/program/slow_links.rs`.
 It failed without the fix. The reproduction then passed.
 
 **Cost.** Reports have a new list.

@@ -6,7 +6,7 @@
 
 **Fix.** The parts are kept for as long as the fetch runs. That gives up by itself when nothing crosses.
 
-**Test.** `a_block_is_repaired_though_its_parts_come_further_apart_than_a_datanode_waits_for_them`, in `crates/cli/tests/program/slow_links.rs`. It failed without the fix.
+**Test.** `a_block_is_repaired_though_its_parts_come_further_apart_than_a_datanode_waits_for_them`, in `crates/app/cli/tests/program/slow_links.rs`. It failed without the fix.
 
 **Cost.** None. A fetch still begins again when the coordinator changes.
 

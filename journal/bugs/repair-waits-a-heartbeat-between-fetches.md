@@ -8,7 +8,7 @@ orders were ready a tick later, and waited.
 
 **Fix.** A report that ends a fetch is answered with a rest of one tick.
 
-**Test.** `a_datanode_that_has_just_fetched_is_not_left_idle_for_a_heartbeat`, in `crates/sim/src/scripts/repair.rs`, has that
+**Test.** `a_datanode_that_has_just_fetched_is_not_left_idle_for_a_heartbeat`, in `verify/sim/src/scripts/repair.rs`, has that
 seed's settings, 530 blocks and the same limit of 120 s. It failed without the fix, with the same words.
 
 **Cost.** One more report at the end of each spell of repair.

@@ -7,7 +7,7 @@
 **Fix.** The commit of such a job's task is refused if it has put or written anything but a new folder at or below that path. The namenode judges that by inode, so links and mounts make no difference.
 Tasks may still read the old output, and remove or move things out of it.
 
-**Test.** `a_job_that_replaces_its_output_destroys_nothing_that_its_tasks_put_there` failed without the fix. `crates/namespace/tests/namespace/lasting.rs` has more routes.
+**Test.** `a_job_that_replaces_its_output_destroys_nothing_that_its_tasks_put_there` failed without the fix. `crates/meta/namespace/tests/namespace/lasting.rs` has more routes.
 
 **Cost.** The protocol has one more operation, `ExpectLasting`, in each task's commit. A task can no longer leave scratch files in an output that is to be replaced.
 

@@ -1,6 +1,6 @@
 # A test of the replicas once found a restarted node's folder locked
 
-**Showed.** Once, in `crates/replica/tests/cluster.rs`. A node that had been killed was started again, and was refused its folder as "in use by another process".
+**Showed.** Once, in `crates/meta/replica/tests/cluster.rs`. A node that had been killed was started again, and was refused its folder as "in use by another process".
 
 **Cause.** Probably, but not provably, a sibling test that forked `cp`. The nodes of all these tests share one process, and a forked child holds its locks until it starts its program.
 A real node is a process of its own, whose locks end with it.

@@ -9,7 +9,7 @@ refused, and compaction took an old block for the one that it had ordered.
 random amount of up to 2^40. So an id can come again only if the clock is wrong, and then only by a tiny chance. A client that
 restores a block also drops receipts that are not of the bytes that it wrote.
 
-**Test.** `no_block_id_is_used_again_after_the_namenodes_are_restored`, in `crates/cli/tests/program/datanode_disks.rs`. It failed
+**Test.** `no_block_id_is_used_again_after_the_namenodes_are_restored`, in `crates/app/cli/tests/program/datanode_disks.rs`. It failed
 without the fix. The reproduction then passed. The client's check has no test.
 
 **Cost.** Session ids have 16 digits, and so do the ids of transactions and blocks that people see. Rows and messages that hold

@@ -7,7 +7,7 @@ never returned. With the usual 1 MiB blocks, that is so for any two rotten copie
 
 **Fix.** If several holders find a piece corrupt, it is fetched again chunk by chunk, each from any holder.
 
-**Test.** `two_copies_that_are_rotten_in_the_same_part_make_a_good_one`, in `crates/cli/tests/program/datanode_disks.rs`. It
+**Test.** `two_copies_that_are_rotten_in_the_same_part_make_a_good_one`, in `crates/app/cli/tests/program/datanode_disks.rs`. It
 failed without the fix.
 
 **Cost.** Each try at a block that cannot be mended takes up to 32 more short reads. The good copy still needs a third datanode

@@ -17,6 +17,6 @@ at random moments, and each died.
 **Attempt to break it.** An independent review stored through a mapping after closing its descriptor, after renaming the file or its folder, and after
 replacing its name with a link. `pactfs cp` saw the stores each time, as did a `pactfs put` that read from the mount itself. 108,000 stores and writes
 raced four loops of `pactfs stat`, and none was lost. After a `pactfs mv` of the file or its folder, commands saw the old bytes, but the run then failed
-with `ESTALE` and committed nothing, as docs/mount.md says of writers. It did not try another user, or kills.
+with `ESTALE` and committed nothing, as docs/guides/mount.md says of writers. It did not try another user, or kills.
 
 **Found by.** An independent review; see [mount-fixes](../reviews/mount-fixes.md).

@@ -6,7 +6,7 @@
 
 **Fix.** A pass ends where the store ended when it began.
 
-**Test.** `scrubbing_comes_back_to_old_copies_while_new_ones_keep_coming`, in `crates/datanode/tests/datanode/orders.rs`. It
+**Test.** `scrubbing_comes_back_to_old_copies_while_new_ones_keep_coming`, in `crates/data/datanode/tests/datanode/orders.rs`. It
 failed without the fix. The reproduction then passed.
 
 **Cost.** None.

@@ -6,7 +6,7 @@
 
 **Fix.** After it has counted, `fsck` waits until each corrupt copy has gone whose block has a better one on a datanode that it read. It stops waiting once one takes 20 s.
 
-**Test.** `a_flipped_bit_is_found_and_mended`, in `crates/cli/tests/program/block_life.rs`, unchanged. It failed seven times of seven without the fix.
+**Test.** `a_flipped_bit_is_found_and_mended`, in `crates/app/cli/tests/program/block_life.rs`, unchanged. It failed seven times of seven without the fix.
 
 **Cost.** An `fsck` that finds corrupt copies takes longer, by a read of one other copy of each.
 

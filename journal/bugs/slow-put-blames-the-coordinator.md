@@ -6,7 +6,7 @@
 
 **Fix.** Such a request has a sixth of the timeout at least.
 
-**Test.** `a_put_whose_time_runs_out_as_it_asks_for_a_ticket_blames_the_datanodes`, in `crates/client/tests/scripted/retrying.rs`. It failed without the fix.
+**Test.** `a_put_whose_time_runs_out_as_it_asks_for_a_ticket_blames_the_datanodes`, in `crates/access/client/tests/scripted/retrying.rs`. It failed without the fix.
 
 **Cost.** A write may fail up to a third of its timeout later.
 

@@ -9,7 +9,7 @@ towards the three after which a missing block is corrupt.
 **Fix.** A read keeps all that it has had, by block and range, and asks only for the rest. A block never changes, so that is right even if the file has. A try that gets further does not count against the timeout,
 nor does a first one that outlasts its tickets. Only tries that found no good copy count towards the three.
 
-**Test.** The three tests of reads in `crates/client/tests/scripted/retrying.rs` failed without the fix. The read of 3 MiB then ended well, and that of 24 MiB took 26 MiB of the link, and 107 s instead of 178 s.
+**Test.** The three tests of reads in `crates/access/client/tests/scripted/retrying.rs` failed without the fix. The read of 3 MiB then ended well, and that of 24 MiB took 26 MiB of the link, and 107 s instead of 178 s.
 Reading back uses the same code, and has no slow test of its own.
 
 **Cost.** A read that gets some of its blocks, and cannot get the others, may fail some seconds later.

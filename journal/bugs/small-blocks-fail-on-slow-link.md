@@ -1,6 +1,6 @@
 # `put` always failed on a slow link if its blocks were small
 
-**Showed.** With 64 KiB blocks and 45 Mbit/s, `faults/run --harsh --racks --seed 9211 --only 'slow link'` failed 5 times of 5:
+**Showed.** With 64 KiB blocks and 45 Mbit/s, `verify/faults/run --harsh --racks --seed 9211 --only 'slow link'` failed 5 times of 5:
 "the ticket has expired", after 80 s or more. At 340 KB/s, blocks of 256 KiB and of 320 KiB failed too, and at 170 KB/s a tree of 4 KiB files.
 
 **Cause.** Blocks of up to 256 KiB skipped the upload window, so 48 MiB were queued at once. Their tickets expired in the queue, and
@@ -12,7 +12,7 @@ through shrinks its window to that, and waits for its turn again, with a new tim
 are being taken. A copy's first part goes alone, and then only as many as cross in 2.5 s. A put is awaited for as long as
 those ahead of it are being answered. The mount and Python use the same code.
 
-**Test.** In `crates/cli/tests/program/slow_links.rs`: `small_blocks_are_stored_…`, `blocks_just_too_large_to_be_small_…`,
+**Test.** In `crates/app/cli/tests/program/slow_links.rs`: `small_blocks_are_stored_…`, `blocks_just_too_large_to_be_small_…`,
 `tiny_files_are_stored_…`, `a_block_is_stored_though_four_of_its_parts_…` and `blocks_are_stored_though_the_link_becomes_slow_…`.
 All five failed without the fix. The reproduction then passed.
 

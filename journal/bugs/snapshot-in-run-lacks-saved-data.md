@@ -9,7 +9,7 @@ since the `run` began.
 simulator mixes with other steps, keeps its meaning, and its description now says that it lacks the transaction's own changes.
 
 **Test.** `a_snapshot_cannot_be_made_inside_a_transaction` fails on the program from before the fix. The reproduction now exits 0.
-`python/tests/test_refusals.py` has the same for Python, and fails with the fix taken out.
+`integrations/python/tests/test_refusals.py` has the same for Python, and fails with the fix taken out.
 
 **Cost.** A task can no longer make a snapshot.
 

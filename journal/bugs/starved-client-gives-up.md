@@ -1,6 +1,6 @@
 # A client with no processor time gave up on a healthy coordinator
 
-**Showed.** `scripts/crowd --night --nodes 100 --seed 30481874` failed when it was confined to two or three cores.
+**Showed.** `verify/crowd --night --nodes 100 --seed 30481874` failed when it was confined to two or three cores.
 
 **Cause.** Its timeouts ran out on answers that it had not yet read. Some loops noticed their own late timers, and others did not.
 

@@ -6,7 +6,7 @@
 
 **Fix.** `status` says what keeps new files out and what to do, and the new metric `pactfs_refuses_files` has an alert. `writable` means what it did.
 
-**Test.** `status_says_what_keeps_new_files_out`, in `crates/cli/tests/program/namenode_room.rs`, failed without the fix. The reproduction then exited 0.
+**Test.** `status_says_what_keeps_new_files_out`, in `crates/app/cli/tests/program/namenode_room.rs`, failed without the fix. The reproduction then exited 0.
 
 **Cost.** None.
 

@@ -7,7 +7,7 @@ under it.
 
 **Fix.** A certificate states a generation, and all credentials carry a list of the first good generation of each revoked name. Both ends of
 every connection check it, and so does a pass. `user revoke` and `node revoke` add to the list. `node rekey` replaces the authority and the
-master key but keeps the cluster's id, for the files that hold shared keys. [The runbook](../../docs/runbooks.md#keys) has the steps.
+master key but keeps the cluster's id, for the files that hold shared keys. [The runbook](../../docs/operating/runbooks.md#keys) has the steps.
 
 **Test.** `revoking.rs` follows the three runbooks, and tries the old keys at every port, as passes, at the dashboard and as a server. It
 does not cover cancelling a leaver's jobs. Without the fix each test failed for want of its command.

@@ -11,7 +11,7 @@ its workers' folders, and which they keep locked.
 This fix was later undone, with its tests, because [an id's files passed on with it](account-passes-on-with-files.md). A used-up range is again a refusal, and a runbook says how to free ids.
 
 **Test.** `a_used_up_range_serves_a_new_cluster_once_nothing_is_left_of_the_old` and `no_account_passes_on_while_its_cluster_has_a_worker_or_it_has_a_process`, in
-`crates/cli/tests/program/jobs/accounts.rs`. Without the fix the first one's job never ran, and the second failed. A script that takes two of ten ids was then run 14 times in a row, and passed each time.
+`crates/app/cli/tests/program/jobs/accounts.rs`. Without the fix the first one's job never ran, and the second failed. A script that takes two of ten ids was then run 14 times in a row, and passed each time.
 
 **Cost.** What an id owns elsewhere, as in a site's own scratch space or within another's folder in `/tmp`, passes on with it. The machine's workers wait for the table while an id is cleared.
 

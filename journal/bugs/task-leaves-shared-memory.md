@@ -9,7 +9,7 @@ what the account owns directly in `/dev/shm`, `/dev/mqueue`, `/run/lock` and `/t
 accounts as it starts. A private `/dev/shm` for each task would have hidden a site's index, and needs the right to mount.
 
 **Test.** `what_an_account_leaves_goes_with_its_last_job_on_the_machine` and `what_a_killed_worker_leaves_goes_when_it_starts_again`, in
-`crates/cli/tests/program/jobs/accounts.rs`. Both failed without the fix. The reproduction then exited 0. POSIX queues were not tested, since the machine had no `/dev/mqueue`.
+`crates/app/cli/tests/program/jobs/accounts.rs`. Both failed without the fix. The reproduction then exited 0. POSIX queues were not tested, since the machine had no `/dev/mqueue`.
 
 **Cost.** A job can no longer leave anything in `/tmp` for a later one. Those folders are listed at the end of each job. Nothing is removed without accounts, nor
 within a folder that a site has opened to all, nor while the user has any job on the machine.

@@ -1,6 +1,6 @@
 # Two tests of shelved runs failed on a machine whose disk was nearly full
 
-**Showed.** Both tests in `crates/jobs/src/shuffle/run.rs` failed with "there is room".
+**Showed.** Both tests in `crates/jobs/shuffle/src/run.rs` failed with "there is room".
 
 **Cause.** A shelf leaves a tenth of its disk free, or 16 GiB if that is less, and the tests shelved runs on the machine's own disk.
 

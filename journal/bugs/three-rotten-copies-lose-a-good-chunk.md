@@ -12,8 +12,8 @@ ordered, was taken for the end of that reading.
 A datanode that is told to fetch a block, and finds its own copy corrupt, makes a new one beside it from the good chunks of all. The old one goes once
 the new one is durable and matches the block's checksum. So three datanodes heal with no fourth.
 
-**Test.** `three_copies_that_each_have_the_only_good_instance_of_a_chunk_are_mended`, in `crates/cli/tests/program/datanode_disks.rs`, and the three
-tests of `crates/keeper/tests/scenarios/rot.rs` failed without the fix. The reproduction then exited 0. Another test cuts the power at each step of a
+**Test.** `three_copies_that_each_have_the_only_good_instance_of_a_chunk_are_mended`, in `crates/app/cli/tests/program/datanode_disks.rs`, and the three
+tests of `crates/meta/block-manager/tests/scenarios/rot.rs` failed without the fix. The reproduction then exited 0. Another test cuts the power at each step of a
 replacement. The keeper's test of a block with no good chunk demanded that two copies be kept, and now demands all three. No test has 65,536 corrupt copies.
 
 **Cost.** Reports have a new list, `fetched`. Each corrupt copy now costs a read of another before it is made again, so a disk that rots all over is

@@ -6,7 +6,7 @@
 
 **Fix.** It removes names only from folders that the account owns, as the account could itself. It asks the open folder, so no rename can mislead it.
 
-**Test.** `anothers_folder_within_an_accounts_is_left_alone`, in `crates/cli/tests/program/jobs/accounts.rs`. It failed without the fix.
+**Test.** `anothers_folder_within_an_accounts_is_left_alone`, in `crates/app/cli/tests/program/jobs/accounts.rs`. It failed without the fix.
 
 **Cost.** The account's folder then stays, with anything of its own that lies within the other's, and its id does not pass on.
 

@@ -9,7 +9,7 @@ A Python that is built for an old glibc lacks that function.
 **Fix.** Work is marked as it is handed out, in its `contextvars`, and a pool's own workers are not marked. That transaction now takes 1 ms. A removed temporary file can
 stand in for the descriptor.
 
-**Test.** In `python/tests/test_workers.py`, the five from `test_a_pool_that_a_failed_block_started_serves_its_retry` on failed without the fix.
+**Test.** In `integrations/python/tests/test_workers.py`, the five from `test_a_pool_that_a_failed_block_started_serves_its_retry` on failed without the fix.
 
 **Cost.** That of [the marks](queued-work-outlives-failed-transaction.md). What an older thread hands to a pool is no longer barred, even if the block had asked for it by a
 queue of its own. A thread that the failed block started, and that serves such a queue, is still refused for as long as it lives.

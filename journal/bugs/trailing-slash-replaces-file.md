@@ -9,7 +9,7 @@ at once. `stat` and the source of `cp` follow a link that is written so; `rm` an
 before. So do fsspec's, which has its own rules for it.
 
 **Test.** `a_path_with_a_final_slash_is_never_a_file` fails on the program from before the fix. The reproduction now exits 0.
-`python/tests/test_refusals.py` has the same for Python, and fails with the fix taken out.
+`integrations/python/tests/test_refusals.py` has the same for Python, and fails with the fix taken out.
 
 **Cost.** Protocol: a path on the wire may end in a slash, which now has a meaning.
 

@@ -6,7 +6,7 @@
 
 **Fix.** Such a folder is no longer than a path, and comparing pays by the byte. A folder is listed only as far as the budget reaches, and every name is paid for.
 
-**Test.** `checking_links_pays_for_their_targets_and_takes_no_folder_longer_than_a_path`, `a_refused_move_pays_for_the_new_folder_that_it_has_gone_through` and `bringing_back_a_large_folder_stops_when_its_budget_is_spent`, in `crates/namespace/tests/namespace/stalls.rs`. Each failed without the fix. Against the same attack, the commits of another process then waited 0.5 s at most.
+**Test.** `checking_links_pays_for_their_targets_and_takes_no_folder_longer_than_a_path`, `a_refused_move_pays_for_the_new_folder_that_it_has_gone_through` and `bringing_back_a_large_folder_stops_when_its_budget_is_spent`, in `crates/meta/namespace/tests/namespace/stalls.rs`. Each failed without the fix. Against the same attack, the commits of another process then waited 0.5 s at most.
 
 **Cost.** The commit of a task that has made some hundreds of links may now run on a thread of its own.
 

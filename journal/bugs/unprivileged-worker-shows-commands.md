@@ -8,7 +8,7 @@
 that cannot have it goes back to the scheduler, as for want of a slot, and its account is next. Keeping the command out of `bash`'s arguments would not do, since
 each program that it starts shows its own.
 
-**Test.** `workers_that_cannot_hide_processes_run_one_users_tasks_at_a_time`, in `crates/cli/tests/program/jobs/accounts.rs`. It failed without the fix. The reproduction
+**Test.** `workers_that_cannot_hide_processes_run_one_users_tasks_at_a_time`, in `crates/app/cli/tests/program/jobs/accounts.rs`. It failed without the fix. The reproduction
 needs both users' tasks to run at once, so it then exited 2, with the second one still waiting. The test has the same two tasks, and ends the first once the second has run or is waiting.
 
 **Cost.** On such a machine a user waits for another's running tasks, however long they take, and slots stay idle meanwhile. The scheduler does not know why, and offers the

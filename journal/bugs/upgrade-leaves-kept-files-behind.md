@@ -6,7 +6,7 @@
 
 **Fix.** A copy of the root now has `.pactfs/removed`, with each user's folder that holds anything and that the caller may read. The runbook says what must be done by hand.
 
-**Test.** `a_copy_of_the_root_has_what_is_kept_for_whoever_may_read_it`, in `crates/cli/tests/program/jobs/removals.rs`, failed without the fix. The reproduction then exited 0.
+**Test.** `a_copy_of_the_root_has_what_is_kept_for_whoever_may_read_it`, in `crates/app/cli/tests/program/jobs/removals.rs`, failed without the fix. The reproduction then exited 0.
 
 **Cost.** One more listing, and one for each user who has such a folder.
 

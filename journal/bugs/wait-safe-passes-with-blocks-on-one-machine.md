@@ -12,7 +12,7 @@ are full keeps `wait-safe` waiting, and it says so. Where all datanodes are on o
 machine may go.
 
 **Test.** `blocks_that_were_written_during_an_outage_are_spread_unasked` and
-`neither_a_survey_nor_fsck_passes_over_a_block_on_one_machine`, in `crates/keeper/tests/scenarios/spread.rs`. Both failed without
+`neither_a_survey_nor_fsck_passes_over_a_block_on_one_machine`, in `crates/meta/block-manager/tests/scenarios/spread.rs`. Both failed without
 the fix. The reproduction then passed.
 
 **Cost.** On several machines `wait-safe` reads every block's row, at most 80,000 a second, and the coordinator reads them all in

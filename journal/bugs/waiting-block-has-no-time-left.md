@@ -9,7 +9,7 @@ a ticket was asked for.
 **Fix.** Such a block has the other half of its timeout left. And parts count as movement only if a second copy has taken them, up to a limit for each block. Otherwise
 the lone copy of each block that leaves could keep all the others waiting for another half.
 
-**Test.** `blocks_that_waited_long_for_their_turn_have_time_left_when_the_datanodes_pause`, in `crates/client/tests/scripted/writing.rs`, failed without the fix.
+**Test.** `blocks_that_waited_long_for_their_turn_have_time_left_when_the_datanodes_pause`, in `crates/access/client/tests/scripted/writing.rs`, failed without the fix.
 The twelve writes then failed with the true reason, within 11 s of a timeout of 6 s. The rule for parts comes from reading, and has no test of its own.
 
 **Cost.** A write to datanodes that do not answer may fail up to half a timeout later.

@@ -6,7 +6,7 @@
 
 **Fix.** It counts as 7, so one user's waiting requests take about 1.5 GiB at most. Counting 12 failed `requests_about_no_session_do_not_fill_the_sequencers_queue`, which demands answers to 128,000 at once.
 
-**Test.** `requests_that_wait_count_for_what_they_take`, in `crates/cli/tests/program/hostile/exhaustion.rs`. It failed without the fix. With it the coordinator's peak was 1,456 MiB.
+**Test.** `requests_that_wait_count_for_what_they_take`, in `crates/app/cli/tests/program/hostile/exhaustion.rs`. It failed without the fix. With it the coordinator's peak was 1,456 MiB.
 
 **Cost.** A user can have about 135,000 requests unanswered at one port. The connection that brings more is closed, as before.
 

@@ -6,7 +6,7 @@
 
 **Fix.** They take at most 64 MiB, which is more than any tree that a record was made of. Beyond that the check is refused.
 
-**Test.** `a_tree_is_not_gone_through_if_its_folders_would_fill_the_memory`, in `crates/jobs/src/reads/digests.rs`. It failed without the fix.
+**Test.** `a_tree_is_not_gone_through_if_its_folders_would_fill_the_memory`, in `crates/jobs/job-api/src/reads/digests.rs`. It failed without the fix.
 
 **Cost.** If a tree has grown so much since the job, the job must be submitted with `--again`.
 

@@ -6,7 +6,7 @@
 
 **Fix.** It goes on waiting for the slow put, and meanwhile asks for new tickets, at gaps that double up to a minute. They do not count toward any limit, and a failure to get one is ignored.
 
-**Test.** `a_writer_turns_from_a_slow_link_to_a_datanode_that_comes_back`, in `crates/cli/tests/program/slow_links.rs`. It failed without the fix.
+**Test.** `a_writer_turns_from_a_slow_link_to_a_datanode_that_comes_back`, in `crates/app/cli/tests/program/slow_links.rs`. It failed without the fix.
 
 **Cost.** A few more requests for each block that is held up so, and a few parts sent in vain to a datanode that keeps refusing them.
 

@@ -6,7 +6,7 @@
 
 **Fix.** The log has a new format too. The build now fails if the store's format changes and the log's is not looked at.
 
-**Test.** `an_old_namenode_folder_is_refused_though_all_its_rows_are_in_its_log`, in `crates/cli/tests/program/old_folders.rs`. Without the fix, a namenode started by hand on the test's folder ran on. With it the real folders were refused, and unchanged.
+**Test.** `an_old_namenode_folder_is_refused_though_all_its_rows_are_in_its_log`, in `crates/app/cli/tests/program/old_folders.rs`. Without the fix, a namenode started by hand on the test's folder ran on. With it the real folders were refused, and unchanged.
 
 **Cost.** The log's format is 4, and every earlier one is refused.
 

@@ -7,7 +7,7 @@ and each committed by itself.
 
 **Fix.** Work that began in a transaction's context stays with that transaction if it aborts or fails to commit, and so raises.
 
-**Test.** `test_work_that_outlives_a_failed_transaction_commits_nothing`, in `python/tests/test_threads.py`, failed without the fix. It stands in for
+**Test.** `test_work_that_outlives_a_failed_transaction_commits_nothing`, in `integrations/python/tests/test_threads.py`, failed without the fix. It stands in for
 zarr with a copied context. With zarr itself, the interrupted run then left nothing.
 
 **Cost.** An asyncio task that was started within a transaction that failed can use the filesystem again only in a transaction of its own.

@@ -7,7 +7,7 @@
 
 **Fix.** An archive's `close` closes a cached file too. To write a member by a URL raises `Invalid`, since nothing would close its archive.
 
-**Test.** `test_an_archive_on_a_cache_…` and `test_an_archive_that_nothing_would_close_is_refused`, in `python/tests/test_layers.py`, failed without the fix.
+**Test.** `test_an_archive_on_a_cache_…` and `test_an_archive_that_nothing_would_close_is_refused`, in `integrations/python/tests/test_layers.py`, failed without the fix.
 
 **Cost.** One more method of fsspec's is wrapped. A program that wrote by such a URL, and closed the archive behind it or left that to a cache, must open the zip filesystem itself.
 

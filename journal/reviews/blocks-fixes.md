@@ -71,7 +71,7 @@ that one and called every block under-replicated. With the other's copies damage
 | `tickets.rs` | As strict. It flips the same bit of the same 15 lines, which are now longer. |
 | the ranges in `jobs/rights.rs` | As strict. Only the numbers differ. |
 | the range in `mount/transaction.rs` | As strict, by reading. It could not be run: it skips itself where, as here, only root may open `/dev/fuse`. |
-| the ranges in `faults/outside/rig.py` | As strict, and nothing is drawn from the seed. A short run started 95 jobs under them. It gave no verdict, since it was cut short and had a Python package of another commit. |
+| the ranges in `verify/faults/outside/rig.py` | As strict, and nothing is drawn from the seed. A short run started 95 jobs under them. It gave no verdict, since it was cut short and had a Python package of another commit. |
 | two slots in `jobs/accounts.rs` | As strict. No older test there runs two tasks at once, and the new ones need a free slot to mean anything. |
 | the mutant `missing_copies_stay_listed` | The same mistake, and it applies. The simulator was not run against it. |
 | the test in place of `unprivileged-worker-shows-commands` | As strict. The prying task gets its chance while the other is held, on two workers, and must prove that it read `/proc`. |

@@ -43,7 +43,7 @@ All is by reading, unless a row says otherwise. Every patch applies, but none wa
 | `scripts/sick.rs` | A test that demanded a bug was replaced. | [As strict](namenodes-fixes.md). |
 | the mutants `abort_unrecorded`, `replay_without_reads`, `safe_without_namenodes` | They follow the code. | The same mistakes: [the first](changed-fault-tests.md#changes-since-e9bd3a6), [the last](namenodes-fixes.md). |
 | the mutants `missing_copies_stay_listed`, `repair_stops_at_two`, `safe_on_old_reports`, `trim_one_too_many` | The same. | [The same mistakes](blocks-fixes.md). |
-| `model/model.cpp`, `check.sh` | More losses beside a declaration, and the first start. | [Stricter](namenodes-fixes.md). Every old run remains. |
+| `verify/model/model.cpp`, `check.sh` | More losses beside a declaration, and the first start. | [Stricter](namenodes-fixes.md). Every old run remains. |
 | bench: `fill.rs`, `phantoms.rs`, `plan.rs`; `scripts/test` | New fields; the index is made apart; a comment. | [As strict](commands-fixes.md). |
 | **`faults`** | | |
 | `run`, `load/driver.py`, `rig/nemesis.py`, `rig/interludes.py` | `--harsh` and `--block-size`. | [As strict](changed-fault-tests.md#changes-since-e9bd3a6). Without them the faults, draws, waits and workloads are what they were. |
@@ -61,7 +61,7 @@ These changed after `06686bb`. Earlier changes to such tests are judged in the o
 
 | file | what changed | verdict |
 |---|---|---|
-| `faults/outside/judge`, `rig.py` (`e827013`) | A refusal of `admin forget` passes if it names a datanode that the scene had stopped, and the same command succeeds once that is back. | **The old judge was wrong**: it failed a refusal that O3 demands. The new one is as strict only together with `probe O3`, since the record cannot show that some block was on those two alone. That probe was run, with the program of `06686bb`, and held. It also let the refusal exit 3, which would wrongly say that it may yet take effect, so this reader made it demand 1. A record with four such refusals passes, and fails when spoilt in that way or five others. Nothing more is drawn from the seed. |
+| `verify/faults/outside/judge`, `rig.py` (`e827013`) | A refusal of `admin forget` passes if it names a datanode that the scene had stopped, and the same command succeeds once that is back. | **The old judge was wrong**: it failed a refusal that O3 demands. The new one is as strict only together with `probe O3`, since the record cannot show that some block was on those two alone. That probe was run, with the program of `06686bb`, and held. It also let the refusal exit 3, which would wrongly say that it may yet take effect, so this reader made it demand 1. A record with four such refusals passes, and fails when spoilt in that way or five others. Nothing more is drawn from the seed. |
 | `bugs/open/undecided-commit-is-cut-after-restores` | Replaced by three tests in the replica's `cluster.rs`. | **They demand something else.** The script wanted the namenode to stay out and `status` to say so, which [cannot be had](../bugs/undecided-commit-is-cut-after-restores.md), and it would still fail. The tests want the commit to be recovered by the runbook, on three routes. They are as strict about its last copy, and do not ask that anybody be told. |
 | `bugs/open/read-into-a-mapping-is-lost` | It reads from a second mount. | As strict. The old case must now pass, in `..._outlasts_the_dropping_of_the_very_page`, with eight more. |
 | `bugs/open/path-descriptor-sees-old-folder` | Its mounts may not trace it. | As strict. Both old cases must now pass, in `a_call_that_ends_with_no_request_...`. That test and the one above skip themselves where tracing is forbidden. |
@@ -74,14 +74,14 @@ Another independent reader, who wrote none of these but the one change that is m
 
 | file | what changed | verdict |
 |---|---|---|
-| `faults/outside/judge` (`b0dc2ea`, `1473912`) | An owed refusal of `forget` could exit 1 or 3, and then only 1. Now it must exit 3 if it says that the datanode is written off, and otherwise 1. | Each message has one right code, so it is stricter than at `4d48eec`. `b0dc2ea` was wrong once `forget` [told of a late refusal](../bugs/refused-forget-writes-datanode-off.md), since 1 says that nothing changed. The judge takes the message's word for that. `probe O3` still demands 1 where both were down beforehand, and `a_refusal_to_forget_a_datanode_changes_nothing` that nothing is written off. |
+| `verify/faults/outside/judge` (`b0dc2ea`, `1473912`) | An owed refusal of `forget` could exit 1 or 3, and then only 1. Now it must exit 3 if it says that the datanode is written off, and otherwise 1. | Each message has one right code, so it is stricter than at `4d48eec`. `b0dc2ea` was wrong once `forget` [told of a late refusal](../bugs/refused-forget-writes-datanode-off.md), since 1 says that nothing changed. The judge takes the message's word for that. `probe O3` still demands 1 where both were down beforehand, and `a_refusal_to_forget_a_datanode_changes_nothing` that nothing is written off. |
 | `jobs/resuming.rs` (`119b291`) | In `a_resumed_job_publishes_nothing_…`, `listed` removes a name where it added one. `globbed` reads an added one, and `beside` must publish. | **Weaker by one case**, since that part of the fix [was undone](../bugs/fault-runs-samples-cannot-resume.md) to pass an unchanged fault test. The case is now `bugs/open/resumed-listing-shows-own-names`. `beside` demands the very publication that this script calls a bug, and checks no content. |
 | `jobs/resuming.rs` (`228f2c0`, `5a96348`) | Three more cases. Every `setup` has a mount, and tasks run without accounts of their own. | Stricter. Each old case has the same commands and verdict, and a refusal must still name the job's own change. Accounts play no part in that. |
 | `mount/outdated_pages.rs` (`3465a9d`) | Two tests no longer try `readv` or `preadv`, and one tries `pread`. A third fills a write-only mapping by `read`. | **Weaker**, since that part of the fix [was undone](../bugs/readv-writes-outside-its-buffers.md). No test showed the loss that came back, so this reader added `readv` to `bugs/open/read-into-a-mapping-is-lost`. It showed in 15 runs of 15, and not on the program from before. |
 | `mount/faults.rs`, `namenode_history.rs`, `namenode_room.rs`; client: `reading.rs`; keeper: `rot.rs` | Imports. | As strict. |
 | client: `stage.rs`; keeper: `log.rs` | New delays, restarts and answers, off unless set. | As strict. |
 | replica: `a_namenode_with_little_room_flushes_as_often_as_catching_up_needs` | Nothing. | It demands the same, but [later flushes](../bugs/tight-namenode-waits-for-timed-flushes.md) would probably let it pass without its own fix. |
-| `model/model.cpp` | No declaration is made beside a namenode that no view has installed, unless all are blank. | It has fewer schedules, and the same invariants. The code [refuses those declarations](../bugs/declare-lost-beside-a-blank-namenode.md) too. |
+| `verify/model/model.cpp` | No declaration is made beside a namenode that no view has installed, unless all are blank. | It has fewer schedules, and the same invariants. The code [refuses those declarations](../bugs/declare-lost-beside-a-blank-namenode.md) too. |
 | the mutants `job_seal_ignores_records`, `unlisted_copies_kept`; planted bug 5 | Context alone. | The same mistakes. |
 | `python/tests` | Only additions. | The three cases that had to pass at `4d48eec` still must. One more is expected to fail, for a new bug. |
 | **`bugs/open`** | | |

@@ -43,7 +43,7 @@ The starved crowd, trees near the limit of one request, a pipeline of over 1,000
 ## The new tests
 
 Those of files, joining, keys and snapshots passed twice on two cores of a very busy machine, and those of the client, the link, the datanode and the namespace three times. None waits for a
-fixed time. The three in `python/tests/test_refusals.py` fail with their fixes taken out, and pass with them. Closing idle connections now has a test.
+fixed time. The three in `integrations/python/tests/test_refusals.py` fail with their fixes taken out, and pass with them. Closing idle connections now has a test.
 
 ## A second review: eras, staged copies, deep trees and final dots
 

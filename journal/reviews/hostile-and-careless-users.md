@@ -45,7 +45,7 @@ Our tests' specs and sheets were all written by programs, and each job ran once.
 
 ## Exactly once
 
-Reading found no order of faults that gives a wrong answer. So the review added [a model test](../../crates/jobs/src/scheduler/tests/interleavings.rs): the real board
+Reading found no order of faults that gives a wrong answer. So the review added [a model test](../../crates/jobs/scheduler/src/tests/interleavings.rs): the real board
 among models of the workers and the filesystem, with maps that print something else each time, and with deaths, freezes, takeovers and duplicates in random
 orders. 200,000 seeds gave no wrong answer, no panic and no job that never ended. Of three planted bugs, two broke its checks. The third, which took any copy of a run
 for the right one, failed it only because jobs stopped falling back. It does not run the real worker or ledger, and its deposed schedulers do nothing.
@@ -53,15 +53,17 @@ for the right one, failed it only because jobs stopped falling back. It does not
 ## The reproductions that speak the wire format
 
 Two no longer did. With their requests brought up to date, the nested spec is refused with a message, and a ticket for one byte gives zeros for the rest of its block.
-The repository's test of tickets is stricter than that reproduction. Its test of nesting gives the same text to the parser, and not to a running scheduler.
+The repository's test of tickets is stricter than that reproduction. Its test of nesting at first gave the same text only to the parser; a later one sends it to a running scheduler.
 
 ## Left as it is
 
 - **A task can still make its worker large.** Its connections may take about 1.7 GiB, and that budget is for each task, not for the worker. The names that it looks up in `data`
-  are bounded only by the kernel's cache. Both are from reading.
+  are bounded only by the kernel's cache. Both are from reading. *Later:* a task is now sure of only about 300 MiB, and the rest comes from a pool of 2 GiB for the worker.
+  A task that finds the pool empty goes on one request at a time, so that one who hoards it cannot stop the others. At first [he could stop a pipeline](night-speed.md).
 - **A scheduler's memory still grows with attempts**, by a few hundred bytes each, and the bounds on records are for each job, of which a user may have 1,000. From reading.
 - **Listings through `data` are not recorded**, so a job that globs its lanes is "up to date" after a new lane arrives. Recording them would refuse the commonest resume,
-  after a missing sample is added to the same folder. The reference now says so.
+  after a missing sample is added to the same folder. The reference now says so. *Later:* they are recorded. Resuming ignores them, and joining warns but does not refuse, since most
+  changes to a listed folder, such as the removal of an unrelated file, matter to no task.
 - A link such as `dir/../../..`, with `..` after a name, can still lead out of `data`, to what the task's account may read anyway.
 - A public file of `data` is one node for all users, so one user's `flock` on it would hold up another's. From reading.
 - Ctrl-C on `job run` ends only the waiting, and prints nothing. Its help now says so.

@@ -61,7 +61,7 @@ No byte, size or name differed. The errors are a difference that the documents d
   [`O_PATH` and `readlink`](../bugs/path-descriptor-sees-old-folder.md).
 - Tried and not kept: [lowering the kernel's size by a `stat` of the mount's own](../bugs/sendfile-can-copy-padding.md).
 - **Only read:** what `Find` gives for a guessed number, and what it costs the coordinator. **Not tried:** random calls with cut links or full disks, or under `run --mount`.
-- After the fixes, two minutes of `faults/run --seed 6003` with full disks, a cut link and killed namenodes held every promise.
+- After the fixes, two minutes of `verify/faults/run --seed 6003` with full disks, a cut link and killed namenodes held every promise.
 
 | changed test | verdict |
 |---|---|

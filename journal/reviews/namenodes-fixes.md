@@ -9,7 +9,7 @@
   a new one before it is refused. A datanode that had never stored a block started.
 - First starts, a replaced disk and an added namenode, each killed midway several times, and cold starts.
 - The runbooks for a lost disk, for writes that wait, for one namenode left, for commits that no namenode can supply, and for adding a namenode.
-- The model with a namenode declared lost: its two mutants, its random runs and its exhaustive search. All give what `model/README.md` says.
+- The model with a namenode declared lost: its two mutants, its random runs and its exhaustive search. All give what `verify/model/README.md` says.
 
 ## Found
 
@@ -41,7 +41,7 @@ passed. No step failed, but two sentences of the runbook held only for three nam
 
 ## A second review, of the fixes that followed
 
-**Tried.** All 19 reproductions, which exited 0. `faults/run --harsh` from seed 2901 (43 faults) before this review's fixes, and from 2902 (36 faults, on namenodes) with most of them: every promise held.
+**Tried.** All 19 reproductions, which exited 0. `verify/faults/run --harsh` from seed 2901 (43 faults) before this review's fixes, and from 2902 (36 faults, on namenodes) with most of them: every promise held.
 Namenodes that lagged, rotted or were rebuilt, first starts, and the runbook for a store that fills its disk; each fix's own file says how. The set-ups in the documents, the fault rigs and the
 reproductions were read, and each starts enough datanodes before it needs a view.
 
@@ -55,7 +55,7 @@ one. If it is hit, the store is set aside at the start, and `rows` lacks the com
 | change | verdict |
 |---|---|
 | `status_says_when_the_datanodes_have_known_another_filesystem` empties two datanodes | As strict. It needs a second filesystem, which the bug used to make, and still demands the same advice. |
-| `corrupt` in `faults/rig/disk.py` skips `spare-room` | As strict. The other files keep their order and weights, so a seed draws as before. That file is all zeros, and would have taken most flips and wasted them. |
+| `corrupt` in `verify/faults/rig/disk.py` skips `spare-room` | As strict. The other files keep their order and weights, so a seed draws as before. That file is all zeros, and would have taken most flips and wasted them. |
 | `disks_that_something_else_has_filled_to_the_last_byte_still_take_removals` fills the disks again if it has missed the advice | This review's own change, which nobody else has checked. It demands the same advice. |
 
 **Not tried.** Five namenodes on real processes, several machines, and filesystems without `fallocate`. The test of short segments was only read: without them there is one segment, and nothing is trimmed.
@@ -69,7 +69,7 @@ one. If it is hit, the store is set aside at the start, and `rows` lacks the com
 rotted, and zeroed, under a running namenode and a stopped one. Six times of seven `fsck` exited 1. The seventh time the namenode had logged the damage at its start, and `fsck` exited 0; the name was in its store afterwards.
 The scrub holds each page against its parent whatever its table, and the digests compare every row. Tables that disagree alike on all replicas would be a fault of the code, which only the tests' `recount` looks for.
 
-**Tried after the fixes.** All 19 reproductions exited 0, and `faults/run --harsh --only namenode` from seed 3701 (21 faults) kept every promise. In 51 random rounds on real processes, one namenode missed up to 12,000 folders,
+**Tried after the fixes.** All 19 reproductions exited 0, and `verify/faults/run --harsh --only namenode` from seed 3701 (21 faults) kept every promise. In 51 random rounds on real processes, one namenode missed up to 12,000 folders,
 had two of twelve harms done to its log and store, was left a few MiB more than a store needs, and was killed up to twice as it caught up. It rejoined each time, and `fsck` passed. In 50 it also flushed.
 In the other it had lost only its store, and the room that this had taken was filled. It replayed its own log and could not flush until it was given room, as on any disk that something else has filled.
 **Not tried.** Hung disks beyond the reproductions and that fault run, real loss of power, and the runbooks other than those for lost, damaged and full disks.
@@ -111,7 +111,7 @@ The first and the last two failed once the code that they are for was taken out.
 **Found.** [tight-namenode-waits-for-timed-flushes](../bugs/tight-namenode-waits-for-timed-flushes.md), which the fourth's fix had caused, is fixed. [tight-namenode-repeats-checkpoints](../bugs/tight-namenode-repeats-checkpoints.md) was reproduced, and is open.
 The other four fixes held; each one's file says what was tried.
 
-**First starts.** The seven reproductions that call `pactfs init` exited 0. `faults/run --harsh --only namenode` from seed 4901 (3 faults, and two first starts) kept every promise. The rig of `faults/outside` brought up its cluster; no scene was run.
+**First starts.** The seven reproductions that call `pactfs init` exited 0. `verify/faults/run --harsh --only namenode` from seed 4901 (3 faults, and two first starts) kept every promise. The rig of `faults/outside` brought up its cluster; no scene was run.
 Whoever makes more keys than they start datanodes now waits, where two used to be enough. `init`, `status` and the deployment guide all say so.
 
 **Not tried.** Several machines, real loss of power, and the runbooks other than that for a first start.

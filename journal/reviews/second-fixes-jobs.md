@@ -6,10 +6,10 @@ The reviewer wrote none of these fixes, and none of the changes to checks. The v
 
 | check | change | verdict |
 |---|---|---|
-| `faults/load/samples.py` | It removes the next job's output before it joins the first job. | Stricter. That output alone made the job stale, so `joined_stale` could not fail. The output's digests are taken before, and nothing more is drawn from the seed. |
-| `faults/checker/pipelines.py` | "has changed" is an error for an unchanged job. | Stricter. It only adds an objection. |
-| `check_deaths` | Three more reasons excuse a node's stop. | As strict for every run that could be made before: only `faults/rig/harsh.py` gives them, to the nodes that it strikes and while it does. Like "corrupt bytes", they excuse any exit in that time, so a panic then would pass unless its log is read. |
-| `faults/rig/cluster.py` | The tasks' accounts start at a random number. | As strict. Each worker still has ten of its own, all below 2^31, and nothing is drawn from the seed. |
+| `verify/faults/load/samples.py` | It removes the next job's output before it joins the first job. | Stricter. That output alone made the job stale, so `joined_stale` could not fail. The output's digests are taken before, and nothing more is drawn from the seed. |
+| `verify/faults/checker/pipelines.py` | "has changed" is an error for an unchanged job. | Stricter. It only adds an objection. |
+| `check_deaths` | Three more reasons excuse a node's stop. | As strict for every run that could be made before: only `verify/faults/rig/harsh.py` gives them, to the nodes that it strikes and while it does. Like "corrupt bytes", they excuse any exit in that time, so a panic then would pass unless its log is read. |
+| `verify/faults/rig/cluster.py` | The tasks' accounts start at a random number. | As strict. Each worker still has ten of its own, all below 2^31, and nothing is drawn from the seed. |
 | `a_users_link_cannot_lead_an_administrator_to_give_away_what_is_anothers` | The administrator's `mkdir` and `chmod` go through a link to the user's own folder, and no longer to another's. | As strict. Every refusal stays, and a `chmod` of the administrator's own folder through a user's link must still work. The old `mkdir` is now meant to be refused, which the next test demands. |
 | `reading_one_file_for_long_takes_bounded_memory` | Its body is shared with a second test. | As strict. The reads and the limit are the same, and it only runs `:` in addition. |
 | `two_copies_that_are_rotten_in_different_places_make_a_good_one` | Its body takes a size and offsets. | As strict. It passes the same ones as before. |

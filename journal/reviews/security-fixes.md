@@ -5,7 +5,7 @@ Each bug's page says what was tried against it.
 ## What was tried
 
 Eighteen of the twenty reproductions exit 0. The other two speak the old wire format; carried over to the new one, they exit 0 too. The four others that
-speak a protocol get as far as their attack. The runbook [Keys](../../docs/runbooks.md#keys) was followed on a cluster made by `init`, and held.
+speak a protocol get as far as their attack. The runbook [Keys](../../docs/operating/runbooks.md#keys) was followed on a cluster made by `init`, and held.
 
 Every request that a user can send to a coordinator, a datanode, a scheduler or the owner of a transaction, every operation and every key of a job's spec was
 read for a number, length or name that reaches a panic or an unbounded cost. No panic was found.

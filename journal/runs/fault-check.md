@@ -1,7 +1,26 @@
 # Runs of the fault check
 
-[The promises](../../docs/promises.md) say what the check does. [The first checks](../fault-check.md) and [blind spots](../blind-spots.md) have
+[The promises](../../docs/internals/fault-check.md) say what the check does. [The first checks](../fault-check.md) and [blind spots](../blind-spots.md) have
 the bugs that it found, and further runs.
+
+## After quotas, revocation, backups and the compressed store
+
+An independent checker ran these on `de1ec20` with the changes of `1d99658` and `89c2d12`, built with the profile `quick`, and without the Python client.
+No kind of fault was left out for want of a tool or a right. The machine was shared, with a load of 10 to 180 on 32 cores, and the long run went on beside the short ones.
+**Every promise held in each, and no other run was made.**
+
+| arguments to `verify/faults/run` | minutes of faults | faults | interludes and closing scenes | transactions | jobs |
+|---|---|---|---|---|---|
+| `--minutes 2 --seed 6003 --only "full disk: namenode" --only "full disk: coordinator" --only "cut one link: coordinator" --only "kill: namenode"` | 2.0 | 28 | none | 12,138 | 205 |
+| `--minutes 3 --seed 6002 --racks` | 2.5 | 27 | 5 | 15,638 | 222 |
+| `--minutes 4 --seed 6002 --racks` | 3.9 | 38 | 6 | 43,733 | 499 |
+| `--minutes 15 --seed 7001` | 14.5 | 91 | 12 | 135,017 | 1,786 |
+
+Seeds 6002 and 6003 [had once failed](../fault-check.md#the-last-check). The length of 6002's old runs was not recorded. Three minutes dealt too few faults, so it was run for four,
+which dealt as many as had the run that failed. Seed 6003 saw about half the transactions of its old runs, since the machine was so busy.
+
+The longest gap in the probe's writes was 16.1 s, amid several faults at once, in both runs of 6002. After any healing it wrote within 0.95 s.
+The second format, and the mends from the review of backups and imports, came after this build. The load makes no backup, import or upgrade, revokes nobody, and sets no quota.
 
 ## With ordinary users
 
@@ -11,7 +30,7 @@ These runs were on one shared machine, without the Python client, and before the
 |---|---|---|
 | seed | 5010 | 5012 |
 | minutes from the first fault to the last | 14.8 | 15.1 |
-| faults, and [interludes](../../docs/promises.md#interludes) | 126, and 9 | 118, and 8 |
+| faults, and [interludes](../../docs/internals/fault-check.md#interludes) | 126, and 9 | 118, and 8 |
 | transactions | 137,346 | 130,440 |
 | jobs that count words | 1,705 | 1,633 |
 | pipelines with `data`, `outputs` and `after` | 282 | 271 |
@@ -87,3 +106,8 @@ shared machine, the worst of one to six tries:
 | a datanode with a hung disk, no power, or ten times slower | 0.25 |
 
 With two namenodes of three sick at once, writes may wait until one recovers.
+
+## After format 2 and the reviews' mends
+
+At 4aebccc, `verify/faults/run --minutes 7 --seed 7102` held all 23 promises through 47 faults, on a machine that was also running the suite. No kind of fault was skipped. It had no Python client, and its load
+makes no backup, import, upgrade, revocation or quota. All eight acceptance checks passed at 932298f, which has the same Rust code.

@@ -1,6 +1,92 @@
 # Runs of the benchmarks
 
-These are the runs behind [the figures for users](../../docs/performance.md), which also describes the machines.
+These are the runs behind [the figures for users](../../docs/benchmarks.md), which also describes the machines.
+
+## At `90bbd2f`
+
+These ran on fresh machines of 32 AMD cores that ran nothing else, with release builds unless it says otherwise. Runs that are compared alternated on one machine. Every answer was checked.
+
+| troubled night, s | seeds | runs | median |
+| --- | --- | --- | --- |
+| `4ea1618` | 2201 to 2204 | 12.35, 10.98, 10.68, 10.64 | 10.83 |
+| `90bbd2f` | | 9.56, 9.73, 11.03, 10.32 | 10.02 |
+| `90bbd2f`, another machine, whose host was busier | 2301 to 2306 | 10.56, 10.59, 10.75, 10.02, 11.15, 10.58 | 10.59 |
+| `f82b072`, with quotas, audit, revocation and packed rows | | 10.43, 10.53, 10.80, 10.97, 10.90, 11.02 | 10.85 |
+
+So the night is 1.08 times as fast as at `4ea1618`, **against a goal of 1.4**, and one pair of the four went the other way. The host counted 342 to 372 CPU seconds for each whole run, against 380 to 430. The later features cost 2.4% by medians
+and 1.6% by means, with no more CPU, which is inside the range of the runs. No quota was set. Two runs each of `bench meta` gave 76,000 and 74,300 creates a second before them, and 71,500 and 73,800 after.
+
+The quiet night took 9.70, 9.12 and 8.79 s, with commit p99 of 30, 26 and 26 ms. On the second machine the bare one took 4.55, 4.73 and 4.73 s, and its tasks 86 to 89 core-seconds. A storm with the coordinator killed took 1.54 s.
+
+| measure | blocks | seed | pactfs | beside it |
+| --- | --- | --- | --- | --- |
+| night of 32 jobs, s | 64 MiB | 3712744183 | 7.43, 7.41, 7.30 | Spark 15.23, 14.79, 12.93; bare 5.00 |
+| | 1 MiB | 1569426898 | 7.67, 7.18, 7.13 | 13.50, 12.93, 12.37; bare 4.37 |
+| four jobs, s | 64 MiB | 2138083608 | 0.82, without whole-program optimisation | MapReduce 62.16 |
+| | 1 MiB | 4046963471 | 1.00 | 62.78 |
+| sort of text, s | 64 MiB | 386357431 | 3.51, 3.48, 3.74 | Spark 4.42, 4.25, 4.64 |
+| | 1 MiB | 2364294039 | 3.87, 3.41, 3.49 | 6.76, 6.82, 7.02 |
+| sort of noise, s | 64 MiB | 386357431 | **8.92**, 3.93, 4.12 | 5.73, 5.15, 4.39 |
+| | 1 MiB | 2364294039 | 4.25, 4.11, 3.88 | 7.30, 7.30, 7.51 |
+| storm, s | 64 MiB | 1327085500 | 1.49, 1.47, 1.36 | HDFS 19.77, 19.42, 19.06 |
+| | 1 MiB | | 1.37, 1.40, 1.57 | 19.49, 19.82, 20.08 |
+| stream write, MB/s | 64 MiB | 4174214233 | 469, 464, 450 | HDFS 466, 553, 572; disk / 3: 788, 812, 829 |
+| | 1 MiB | | 716, 673, 675 | 219, 228, 228; disk / 3: 867, 800, 756 |
+| stream read, MB/s | 64 MiB | | 6,354; 6,522; 6,562 | 8,306; 9,223; 11,380 |
+| | 1 MiB | | 7,295; 6,523; 6,412 | 3,776; 3,943; 4,816 |
+| creates a second | | 2705890381 | 87,909; 86,801; 89,689 | HDFS 16,681; 19,311; 18,732 |
+| renames a second | | | 86,645; 89,665; 93,712 | 20,908; 19,560; 20,363 |
+| stats a second | | | 380,971; 365,931; 391,919 | 154,070; 158,070; 153,997 |
+| real programs, s | 64 MiB | 3357161329 | 66.13, using 1,191 CPU seconds, of which the tasks 1,065 | local files 56.59 |
+
+- Spark was timed in the fastest of the ways tried. With our programs through `pipe`, its one trial of the night took 25.8 s. For the sorts `pipe` was not tried, and for the night with 1 MiB blocks only the way that had won before. HDFS's storm had 512 threads, which had been its best.
+- The host withheld 6% and 3% of the CPU during the two nights beside Spark. On a quiet host Spark's night has taken 11.0 to 11.4 s.
+- `meta` makes empty files, so it ran at one block size.
+- The first try of MapReduce with 64 MiB blocks failed the check of its output. Our driver had let Hadoop make each block one split. eda3d4d mends that. Earlier tries of the nights did not start, since the bare night then needed the program's file to be named `pactfs`.
+- **Large blocks are written more slowly than small ones**, which we did not expect: [earlier runs](../cheaper-writes.md) on a faster disk had reached 900 MB/s. With no peer beside it, four more runs gave 512 to 524 MB/s. We did not find the cause.
+  We would look first at how many direct writes each datanode keeps in flight, and at the start and end of a run, since each file is only four blocks.
+
+## Between `f6d2868` and `90bbd2f`
+
+These figures were on the page for users until the runs above replaced them. "The present version" is `36be254` for the night, and `4428ee7` after that.
+
+The present version is no faster. Timed alternately with its predecessor, its troubled night took 10.4, 10.0 and 10.6 s against 10.7, 9.6 and 9.6 s. Its quiet night took 9.3 s, in one run.
+With one datanode ten times slower than the others the quiet night took 9.1, 9.1 and 8.8 s, and with that datanode absent 8.8, 8.9 and 8.8 s.
+
+
+The *bare* night runs the same programs on local files, with no cluster. It takes about 5 s. The charts on this page show it at 7.8 s or more, since
+its driver then left cores idle. [Where the night's seconds go](../lending-slots.md#the-account) has the account of a recent one.
+
+### A night of real programs
+
+`pactfs bench pipelines` takes 4.4 GB of gzipped paired reads to variants with minimap2, samtools and bcftools, in 64 MiB blocks of data that does not
+compress. It needs 32 cores and about 45 GB of disk for these figures. The host was busy during all of these nights but the first quiet one and the local ones.
+
+| | before `data` and `outputs` | with them | target |
+| --- | --- | --- | --- |
+| the same commands on local files, s | 55 | 55 | |
+| quiet night, s | 67, 83 | 77, 79 | 1.05 times the local run: **missed** |
+| troubled night, s | | 120 | 1.15 times the quiet one plus its longest task, 147: reached |
+| CPU of attempts that did not commit, quiet | 0.6%, 0 | 0, 0 | under 1%: reached |
+| MiB fetched when 32 tasks on 4 workers read a reference of 72 MiB | 1,317 | 164 | once for each worker: reached |
+| bytes served over bytes asked, for 100 region queries | 19 | 1.5 | 2: reached |
+
+On a calm host the quiet night took 61.3 s against 54.9 s for the same commands on local files in memory, in one run each of `e9bd3a6`. That is **1.12 times**, so the target of 1.05 is still missed.
+The present version has been run only on a busy host, where it took 81 s and 101 s. The second of those runs failed its check on one index file, perhaps through a known race in samtools.
+[The journal](../real-programs.md) has every run with its commit, and where the time goes.
+
+### What reading costs
+
+`pactfs bench reads` gives the core-seconds that each GB adds to a local read, over all processes. It uses 64 MiB blocks of data that does not compress, a cold cache in the workers, and TLS.
+These are two runs of each version on a busy host. All four targets are **missed**, and [the journal](../read-path.md#removing-copies-and-wake-ups) says where the CPU goes.
+
+| | `e9bd3a6` | `4428ee7` | target |
+| --- | --- | --- | --- |
+| stdin, as lines | 4.1, 4.1 | 3.6, 3.7 | 0.6 |
+| stdin, as bytes | 3.5, 3.6 | 3.6, 3.6 | 0.6 |
+| `data` | 5.8, 4.3 | 5.0, 4.9 | 1.0 |
+| `mount = true` | 7.3, 6.3 | 5.4, 5.5 | 1.0 |
+
 
 ## The night, against the baseline
 
@@ -156,3 +242,18 @@ There was time for two runs.
 
 At `799c8c8` creates fell to about 70,000 a second, but with steps of 4 s and not 8, so the two do not measure [the change between them](../overload.md). Blocks fell to 304, 454 and 391.
 A datanode's peak is that of its queues for large blocks, which refuse more at 1 GiB. A namenode's includes its caches.
+
+## The mount beside the library
+
+`pactfs bench mount` compares reads and writes of 1 MiB with the client library's. These figures are in MB/s, as the median and range of three runs
+on a quiet machine of 32 cores that also ran the cluster, with its data in memory. They are from `bcef336`, before read-ahead was made to grow more slowly.
+
+| | library | mount | share, in the worst run |
+|---|---|---|---|
+| writing one file | 1,399 (1,374 to 1,504) | 1,249 (1,163 to 1,255) | 83% |
+| reading one file | 2,197 (2,014 to 2,429) | 1,453 (1,406 to 1,678) | 66% |
+| writing eight at once | 1,377 (1,348 to 1,510) | 1,389 (1,327 to 1,427) | 95% |
+| reading eight at once | 3,447 (3,180 to 3,482) | 2,687 (2,617 to 3,063) | 76% |
+
+The aim is half. One reader is bound by one thread's copying, so where the library is faster still it gets less: 45% of 3,700 MB/s in
+one trial, in [the journal](../mount.md#reaching-half-the-librarys-speed).

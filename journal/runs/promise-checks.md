@@ -12,21 +12,21 @@ Unless a note says so, no breach below was one that starvation explains.
 | `654ad15` | Check an append or patch through a cache against the cluster's file, since the cache's copy can be old or missing |
 | `7bbd6ca` | Replace no output by one that may hide links, and have two tests wait only for the compaction that they need |
 
-Every `faults/run` had the Python client. Each reproduction had an empty table of task accounts and process ids of its own, so that it could signal nobody else.
+Every `verify/faults/run` had the Python client. Each reproduction had an empty table of task accounts and process ids of its own, so that it could signal nobody else.
 
 | commit | check | seed | length | load | result |
 |---|---|---|---|---|---|
-| `61f773d` | `faults/run --racks --harsh` | 12201 | 10 min, 30 faults, 6 harsh interludes | 65–229 | **Broke `progress`** (1) |
+| `61f773d` | `verify/faults/run --racks --harsh` | 12201 | 10 min, 30 faults, 6 harsh interludes | 65–229 | **Broke `progress`** (1) |
 | `61f773d` | `outside` | 12202 | 629 s, 210 faults | 65–203 | **Broke M6** (2), **and the judge failed O3** (3) |
-| `61f773d` | `faults/outside/probe` | | | 65–145 | all eleven held |
+| `61f773d` | `verify/faults/outside/probe` | | | 65–145 | all eleven held |
 | `61f773d` | the 7 acceptance checks and 23 older reproductions | | | 125–203 | all passed |
 | `61f773d` | 142 reproductions: all but the three longest; and the eight copies | | | 65–203 | 137 and all eight no longer showed their bug, and 5 could not tell (4) |
-| `654ad15` | `faults/run --minutes 30 --racks` | 7101 | | 64–616 so far | **Still running** when this was written (5) |
+| `654ad15` | `verify/faults/run --minutes 30 --racks` | 7101 | | 64–616 so far | **Still running** when this was written (5) |
 | `654ad15` | `outside --seconds 1800` | 12302 | | the same | **Still running** (5) |
-| `654ad15` | `faults/run` | 12303 | 8 min, 25 faults | 98–616 | held |
-| `654ad15` | `faults/run --harsh` | 12304 | 10 min, 54 faults, 7 harsh interludes | 64–177 | held |
+| `654ad15` | `verify/faults/run` | 12303 | 8 min, 25 faults | 98–616 | held |
+| `654ad15` | `verify/faults/run --harsh` | 12304 | 10 min, 54 faults, 7 harsh interludes | 64–177 | held |
 | `654ad15` | `outside --impatient` | 12102 | | | Still running |
-| `654ad15` | `faults/outside/probe` | | | 98–616 | all eleven held |
+| `654ad15` | `verify/faults/outside/probe` | | | 98–616 | all eleven held |
 | `654ad15` | the simulator | 1,500 from 12310000; with jobs, 1,500 from 12320000; scattered, 500 from 12330000 | | 64–147 | held |
 | `654ad15` | a job of 355,000 maps with `keep_going` | | 10 min | 106–616 | right |
 | `654ad15` | the 7 acceptance checks and 23 older reproductions | | | 155–566 | all passed |
@@ -36,7 +36,7 @@ Every `faults/run` had the Python client. Each reproduction had an empty table o
 | `654ad15` | 87 scripts of testers' finds | | | 64–156 | 69 no longer showed their bug, 1 could not tell, and **17 did** (6) |
 | `7bbd6ca` | the six scripts of (6) whose fixes came after `654ad15` | | | about 102 | none showed its bug |
 | `7bbd6ca` | the 8 scripts that had since joined `bugs/open`, and 10 Python tests of known issues | | | 101–113 | **7 and all 10 showed their bug.** `delayed-stat-hides-commands-append` is a race |
-| `7bbd6ca` | `faults/run --racks --harsh` | 12201 | 1.6 min, 8 faults | 101–156 | held |
+| `7bbd6ca` | `verify/faults/run --racks --harsh` | 12201 | 1.6 min, 8 faults | 101–156 | held |
 | `7bbd6ca` | `outside` | 12402 | 161 s, 66 faults | 101–156 | held |
 
 1. **Two pipelines never ended**, from the first seconds: their jobs failed again at every `job resume`. The record does not give the error. It fits [fault-runs-samples-cannot-resume](../bugs/fault-runs-samples-cannot-resume.md), which came with a fix and had just been mended.
@@ -53,26 +53,26 @@ Not checked: a job of 1,000,000 tasks to its end, since the fix; a ticket's rang
 
 ## While the known issues of `06686bb` were being fixed
 
-Every `faults/run` had the Python client. *Full disks* is as in the section on `e9bd3a6`. Each reproduction had an empty table of task accounts.
+Every `verify/faults/run` had the Python client. *Full disks* is as in the section on `e9bd3a6`. Each reproduction had an empty table of task accounts.
 
 | commit | check | seed | length | load | result |
 |---|---|---|---|---|---|
-| `06686bb` | `faults/run --racks --harsh` | 12001 | 14 min, 60 faults, 8 harsh interludes | 67–179 | held |
-| `06686bb` | `faults/run` | 12002 | 8 min, 46 faults | 105–238 | held |
-| `06686bb` | `faults/run --racks` | 12003 | 7 min, 44 faults | 113–182 | held |
-| `06686bb` | `faults/run --harsh` | 10301 | 10 min, 33 faults, 6 harsh interludes | 107–164 | held |
-| `06686bb` | `faults/run`, full disks | 6003 | 2 min, 27 faults | 100–129 | held |
-| `06686bb` | `faults/run --racks --harsh --only "slow link"` | 9211 | one interlude | 156–183 | held |
-| `06686bb` | `faults/run --racks --harsh`, only a cold coordinator and stale pages | 8304 | 2 of each | 143–206 | held |
+| `06686bb` | `verify/faults/run --racks --harsh` | 12001 | 14 min, 60 faults, 8 harsh interludes | 67–179 | held |
+| `06686bb` | `verify/faults/run` | 12002 | 8 min, 46 faults | 105–238 | held |
+| `06686bb` | `verify/faults/run --racks` | 12003 | 7 min, 44 faults | 113–182 | held |
+| `06686bb` | `verify/faults/run --harsh` | 10301 | 10 min, 33 faults, 6 harsh interludes | 107–164 | held |
+| `06686bb` | `verify/faults/run`, full disks | 6003 | 2 min, 27 faults | 100–129 | held |
+| `06686bb` | `verify/faults/run --racks --harsh --only "slow link"` | 9211 | one interlude | 156–183 | held |
+| `06686bb` | `verify/faults/run --racks --harsh`, only a cold coordinator and stale pages | 8304 | 2 of each | 143–206 | held |
 | `06686bb` | `outside` | 12101 | 744 s, 216 faults, 164,434 operations | 67–179 | held |
 | `06686bb` | `outside` | 10502 | 502 s, 179 faults | 105–238 | held |
 | `06686bb` | `outside --impatient` | 12102 | 426 s, 139 faults | 114–159 | **Broke M6** (1) |
 | `06686bb` | `outside` | 9202 | 434 s, 127 faults | 100–182 | held |
 | `06686bb` | `outside` | 8303 | 526 s, 167 faults | 126–183 | held |
-| `06686bb` | `faults/outside/doctor`, on the record of 9202 | | | | The judge found all 22 |
+| `06686bb` | `verify/faults/outside/doctor`, on the record of 9202 | | | | The judge found all 22 |
 | `06686bb` | `outside --only forget` (2) | 12103 | 339 s, 31 scenes | 103–159 | held, with no refusal |
 | `06686bb` | the same, from a copy of the rig that always stops a second datanode first | 12104; with a file of two copies, 12105 | 8 and 5 scenes | 135–165 | held, with 0 and 4 refusals |
-| `06686bb` | `faults/outside/probe` | | | 67–119 | all eight held, and so did the new ones of F8, O3 and X7 |
+| `06686bb` | `verify/faults/outside/probe` | | | 67–119 | all eight held, and so did the new ones of F8, O3 and X7 |
 | `06686bb` | a refused `admin forget`, by itself | | | about 90 | **Broke T2** (3), 3 times of 3 |
 | `06686bb` | 20 outcomes, asked for each minute, with 12 kills of the coordinator | | 64 min | 61–238 | held: right for 61 minutes, and then said to be forgotten |
 | `06686bb` | `e9bd3a6`'s program and folders against this one | | | about 106 | held (4) |
@@ -106,24 +106,24 @@ Every `faults/run` had the Python client. *Full disks* is as in the section on `
 | `2948f4e` | Record the latest checks of every promise, and their verdicts |
 | `dc9dd36` | Charge a waiting request for its memory, bound the queue for leases, and quote little of a forged name |
 
-Every `faults/run` had the Python client. *Full disks* is as in the section on `e9bd3a6`. Each reproduction with a fixed range of task accounts had an empty table of accounts.
+Every `verify/faults/run` had the Python client. *Full disks* is as in the section on `e9bd3a6`. Each reproduction with a fixed range of task accounts had an empty table of accounts.
 
 | commit | check | seed | length | load | result |
 |---|---|---|---|---|---|
-| `4fc7029` | `faults/run --racks --harsh` | 10101 | 19 min, 61 faults, 14 harsh interludes | 64–188 | held |
-| `4fc7029` | `faults/run` | 10102 | 10 min, 60 faults | 96–165 | held |
-| `4fc7029` | `faults/run`, full disks | 6003 | 2 min, 28 faults | 112–136 | held |
-| `4fc7029` | `faults/run --harsh` | 9306 | 17 min, 80 faults, 14 harsh interludes | 78–162 | **Failed `harness`, `serializable` and `stale`**, by a fault of the recorder (1) |
+| `4fc7029` | `verify/faults/run --racks --harsh` | 10101 | 19 min, 61 faults, 14 harsh interludes | 64–188 | held |
+| `4fc7029` | `verify/faults/run` | 10102 | 10 min, 60 faults | 96–165 | held |
+| `4fc7029` | `verify/faults/run`, full disks | 6003 | 2 min, 28 faults | 112–136 | held |
+| `4fc7029` | `verify/faults/run --harsh` | 9306 | 17 min, 80 faults, 14 harsh interludes | 78–162 | **Failed `harness`, `serializable` and `stale`**, by a fault of the recorder (1) |
 | `4fc7029` | `outside` | 9202 | 435 s, 127 faults | 69–130 | held |
 | `4fc7029` | `outside`, as mended (2) | 9302 | 1,811 s, 465 faults, 447,822 operations | 64–188 | held |
 | `4fc7029` | `outside --impatient` | 10202 | 487 s, 183 faults | 78–162 | held |
-| `4fc7029` | `faults/outside/probe` | | | about 130 | all eight held |
+| `4fc7029` | `verify/faults/outside/probe` | | | about 130 | all eight held |
 | `4fc7029` | the simulator | 2,000 from 10110000; with jobs, 1,500 from 10120000; scattered, 1,000 from 10130000 | | 87–123 | held |
 | `4fc7029` | six reproductions, brought up to date (3) | | | 110–123 | none showed its bug |
 | `4fc7029` | turns at one page (4) | | 40 s, 12 faults | about 180 | **Broke M7 and M11**, 7 times (`store-of-an-outdated-byte-is-lost`, as known) |
 | `cfd4b16`, with the Python package of `4b73d99` | `outside --only none` | 10201 | 41 s | 106–137 | **Broke T6, T7 and T8** (5) |
-| `9b2e76c` | `faults/run --harsh` | 10301 | 13 min, 57 faults, 11 harsh interludes | 74–190 | **Broke `progress` and `outcome`** (6) |
-| `9b2e76c` | `faults/run --racks` | 10302 | 8.5 min, 52 faults | 74–146 | held |
+| `9b2e76c` | `verify/faults/run --harsh` | 10301 | 13 min, 57 faults, 11 harsh interludes | 74–190 | **Broke `progress` and `outcome`** (6) |
+| `9b2e76c` | `verify/faults/run --racks` | 10302 | 8.5 min, 52 faults | 74–146 | held |
 | `9b2e76c` | `outside` | 8303 | 542 s, 171 faults | 96–190 | held |
 | `9b2e76c` | the simulator | 1,500 from 10310000; with jobs, 1,500 from 10320000 | | 99–136 | held |
 | `9b2e76c` | the 7 acceptance checks and 23 older reproductions | | | 98–190 | all passed |
@@ -134,14 +134,14 @@ Every `faults/run` had the Python client. *Full disks* is as in the section on `
 | `5f0be01` | the 8 scripts of `4fc7029`'s `bugs/open` whose bugs had since been fixed | | | 159–178 | none showed its bug |
 | `5f0be01` | the 6 scripts in `bugs/open` | | | about 138 | **Each showed its bug** |
 | `5f0be01` | turns at one page (4) | | 100 s, 30 faults, 1,732 turns | 171–195 | held |
-| `5f0be01` | `faults/run --minutes 30 --racks --harsh` | 10401 | 29 min of faults, 117 faults, 21 harsh interludes, 141,775 transactions | 79–196 | held |
+| `5f0be01` | `verify/faults/run --minutes 30 --racks --harsh` | 10401 | 29 min of faults, 117 faults, 21 harsh interludes, 141,775 transactions | 79–196 | held |
 | `5f0be01` | `outside` | 10402 | 1,838 s, 471 faults, 428,200 operations | 79–196 | **The judge failed O3**, once. By our reading it is no breach (7) |
 | `5f0be01` | the simulator | 3,000 from 10410000; with jobs, 2,500 from 10420000; scattered, 1,000 from 10430000 | | 134–171 | held |
 | `2948f4e`, `dc9dd36` | the ten threads of (6), in 5 processes | | 45 s on each | 90–175 | none froze |
-| `dc9dd36` | `faults/outside/probe` | | | about 107 | all eight held |
+| `dc9dd36` | `verify/faults/outside/probe` | | | about 107 | all eight held |
 | `dc9dd36` | turns at one page (4) | | 60 s, 17 faults, 922 turns | about 120 | held |
 | `dc9dd36` | the 9 scripts in `bugs/open` | | | 90–99 | **Each showed its bug** |
-| `dc9dd36` | `faults/run --harsh` | 10301 | 9 min, 35 faults, 6 harsh interludes | 56–132 | held |
+| `dc9dd36` | `verify/faults/run --harsh` | 10301 | 9 min, 35 faults, 6 harsh interludes | 56–132 | held |
 | `dc9dd36` | `outside` | 10502 | 510 s, 186 faults, 141,049 operations | 22–128 | **Broke M6** (8) |
 | `dc9dd36` | the simulator | 1,000 from 10510000; with jobs, 800 from 10520000 | | 86–115 | held |
 | `dc9dd36` | the 7 acceptance checks and 23 older reproductions | | | 85–132 | all passed |
@@ -149,7 +149,7 @@ Every `faults/run` had the Python client. *Full disks* is as in the section on `
 
 1. **The recorder lost a committed transaction.** `PYTHONUNBUFFERED` was set, so the patcher's `print` wrote a line and its newline apart. `run --retries` killed a doomed try between the two, and the next try's line
    was joined to it and could not be parsed. That try had committed, and all 6 breaches of `serializable` and `stale` are about the one cell in which others then read its patch. The record does not hold the joined line, but with the gap widened
-   by `strace` the same joining showed at once. The patcher now prints each line in one write, and `faults/tests/test_patcher.py` fails without that.
+   by `strace` the same joining showed at once. The patcher now prints each line in one write, and `verify/faults/tests/test_patcher.py` fails without that.
 2. The second recorder had two faults of its own, which are (7) of the next section. Its model now follows symbolic links in `ln`, `truncate`, `chmod` and `set-copies`, and requires a mount to refuse the first.
    Its datanodes' disks still start at 900 MiB, but grow between scenes; here they reached 1,507 MiB. What it allows for writes after a rebalance stays at 4.5 MiB.
    Six old records were judged again, and the only change was that the false breach of T7 went.
@@ -197,39 +197,39 @@ Some reproductions speak a wire that has changed, or have been outrun. Each was 
 | `eff0845` | Keep small blocks and long reads from failing in their own queue on a slow link |
 | `b83e6fe` | Bound what one user's uploads and forged task records cost the nodes |
 
-Every `faults/run` had the Python client, but for the last and the four of seeds 9211 and 9212 that failed. *Full disks* is as in the next section.
+Every `verify/faults/run` had the Python client, but for the last and the four of seeds 9211 and 9212 that failed. *Full disks* is as in the next section.
 Each reproduction with a fixed range of task accounts had an empty table of accounts, in a mount namespace of its own.
 
 | commit | check | seed | length | load | result |
 |---|---|---|---|---|---|
-| `178872c` | `faults/run --racks` | 9101 | 7.5 min, 63 faults | 61–112 | held |
+| `178872c` | `verify/faults/run --racks` | 9101 | 7.5 min, 63 faults | 61–112 | held |
 | `178872c` | `outside` | 9102 | 427 s, 144 faults | 61–103 | **Broke F3, F5** (`link-count-counts-removed-tree`, whose fix came later) |
-| `178872c` | `faults/outside/doctor`, on that record | | | | The judge found all 22 |
+| `178872c` | `verify/faults/outside/doctor`, on that record | | | | The judge found all 22 |
 | `178872c` | the simulator | 300 from 9110000; with jobs, 200 from 9120000 | | 97 | held |
-| `178872c` | `faults/outside/probe` | | | 60–96 | **Broke X10** (1), both times. T13, J23, M13, Y8, S4 and X11 held, and so did S7 once its probe was corrected (2) |
+| `178872c` | `verify/faults/outside/probe` | | | 60–96 | **Broke X10** (1), both times. T13, J23, M13, Y8, S4 and X11 held, and so did S7 once its probe was corrected (2) |
 | `cfd4b16` | `outside` | 9202 | 429 s, 138 faults | 48–122 | **Broke J13** (3) **and B12** (4) |
-| `cfd4b16` | `faults/run --racks --harsh` | 9201 | 13 min, 59 faults, 8 harsh interludes | 48–125 | **Broke `progress`** (5) |
-| `cfd4b16`, `de16e07` | `faults/run --racks --harsh --only "slow link"` | 9211 and 9212, on each | one interlude | up to 256 | **Broke `progress`** (5), all four times |
+| `cfd4b16` | `verify/faults/run --racks --harsh` | 9201 | 13 min, 59 faults, 8 harsh interludes | 48–125 | **Broke `progress`** (5) |
+| `cfd4b16`, `de16e07` | `verify/faults/run --racks --harsh --only "slow link"` | 9211 and 9212, on each | one interlude | up to 256 | **Broke `progress`** (5), all four times |
 | `cfd4b16` | the 145 reproductions, once each | | | about 100 | 143 no longer showed their bug. `last-transaction-number-commits-twice` and `copies-of-a-block-can-differ` could not tell, since they speak the old wire |
-| `8531f87` | `faults/run --minutes 30 --racks` | 7101 | 28 min of faults, 156 faults, 167,484 transactions | 123–263 | held (6) |
+| `8531f87` | `verify/faults/run --minutes 30 --racks` | 7101 | 28 min of faults, 156 faults, 167,484 transactions | 123–263 | held (6) |
 | `8531f87` | `outside` | 9302 | 1,907 s, 465 faults, 427,808 operations | 123–263 | **The judge failed O2, T2 and T7**, once each. None is a breach by the program (7) |
 | `8531f87` | `outside` | 8303 | 546 s, 183 faults | 123–242 | held |
-| `8531f87` | `faults/run`, full disks | 6003 | 2 min, 28 faults | 163–207 | held |
-| `8531f87` | `faults/run` | 9305 | 8.7 min, 54 faults | 146–263 | held |
-| `8531f87` | `faults/run --harsh` | 9306 | 18 min, 77 faults, 14 harsh interludes | 123–263 | **Broke `progress`** (5), once |
+| `8531f87` | `verify/faults/run`, full disks | 6003 | 2 min, 28 faults | 163–207 | held |
+| `8531f87` | `verify/faults/run` | 9305 | 8.7 min, 54 faults | 146–263 | held |
+| `8531f87` | `verify/faults/run --harsh` | 9306 | 18 min, 77 faults, 14 harsh interludes | 123–263 | **Broke `progress`** (5), once |
 | `8531f87` | the simulator | 3,000 from 9310000; with jobs, 2,000 from 9320000 | | 159–228 | held |
 | `8531f87` | the 7 acceptance checks and 23 older reproductions | | | 131–263 | all passed |
 | `8531f87` | the 145 reproductions, once each | | | 131–263 | 143 no longer showed their bug, and the same two could not tell |
-| `eff0845` | `faults/run --racks` | 9401 | 11 min, 84 faults | 87–227 | held |
-| `eff0845` | `faults/run --harsh` | 9404 | 8 min, 32 faults, 5 harsh interludes | 119–227 | held |
-| `eff0845` | `faults/run --racks --harsh --only "slow link"` | 9211 | one interlude, of 52 s | 137–203 | held |
+| `eff0845` | `verify/faults/run --racks` | 9401 | 11 min, 84 faults | 87–227 | held |
+| `eff0845` | `verify/faults/run --harsh` | 9404 | 8 min, 32 faults, 5 harsh interludes | 119–227 | held |
+| `eff0845` | `verify/faults/run --racks --harsh --only "slow link"` | 9211 | one interlude, of 52 s | 137–203 | held |
 | `eff0845` | `outside` | 9202 | 441 s, 127 faults | 137–227 | held |
-| `eff0845` | `faults/outside/probe` | | | about 190 | all eight held |
+| `eff0845` | `verify/faults/outside/probe` | | | about 190 | all eight held |
 | `eff0845` | the simulator | 1,000 from 9410000; with jobs, 700 from 9420000 | | 87–185 | held |
 | `eff0845` | the 7 acceptance checks and 23 older reproductions | | | 76–223 | all passed |
 | `eff0845` | 142 reproductions: all but the three longest | | | 76–223 | 139 no longer showed their bug. The same two could not tell, and nor could `burst-of-submissions-blocks-all-jobs`, which speaks a `Submit` that has changed |
 | `eff0845` | the tests of the known issues: 8 scripts in `bugs/open`, and 5 of Python | | | about 210 | **Each showed its bug** |
-| `b83e6fe` | `faults/run --racks` | 9501 | 2.6 min, 29 faults | 111 at the start, 42 at the end | held |
+| `b83e6fe` | `verify/faults/run --racks` | 9501 | 2.6 min, 29 faults | 111 at the start, 42 at the end | held |
 | `b83e6fe` | the 7 acceptance checks | | | 86–111 | all passed |
 | `b83e6fe` | 4 scripts that have since joined `bugs/open` | | | 40–100 | **Each showed its bug** |
 
@@ -255,7 +255,7 @@ Two more runs were made on `bbf4edb`. **They were not made by an independent che
 
 | commit | check | seed | length | load | result |
 |---|---|---|---|---|---|
-| `bbf4edb` | `faults/run --minutes 30 --racks` | 7101 | 30 min, 204 faults, 332,172 transactions | 6–108 | held, and no process died by itself |
+| `bbf4edb` | `verify/faults/run --minutes 30 --racks` | 7101 | 30 min, 204 faults, 332,172 transactions | 6–108 | held, and no process died by itself |
 | `bbf4edb` | `outside` | 9601 | 909 s, 300 faults, 248,574 operations | 8–108 | held |
 
 The machine was quiet for only part of that run of seed 7101, so the cause of (6) is still not shown.
@@ -272,39 +272,39 @@ The machine was quiet for only part of that run of seed 7101, so the cause of (6
 | `5f6bbe9` | Wait for room when a removal is held back, as for any other shortage |
 | `de16e07` | Let only one local cluster take over a lapsed claim of ports |
 
-Every `faults/run` in this table but CI's had the Python client. *Full disks* is `--only "full disk: namenode" --only "full disk: coordinator" --only "cut one link: coordinator" --only "kill: namenode"`.
+Every `verify/faults/run` in this table but CI's had the Python client. *Full disks* is `--only "full disk: namenode" --only "full disk: coordinator" --only "cut one link: coordinator" --only "kill: namenode"`.
 
 | commit | check | seed | length | load | result |
 |---|---|---|---|---|---|
-| `ea6d0df` | `faults/run --racks` | 8101 | 4 min, 31 faults | 57–111 | **Broke `reclaim`** (1) |
+| `ea6d0df` | `verify/faults/run --racks` | 8101 | 4 min, 31 faults | 57–111 | **Broke `reclaim`** (1) |
 | `ea6d0df` | `outside` | 8102 | 227 s, 63 faults | 38–56 | **Broke B5, F3, F5** (`link-count-counts-removed-tree`), **J13, M4 and M6** (known bugs, whose fixes came later) |
-| `bc7c65a` | `faults/run --racks --harsh` | 8201 | 13 min, 49 faults | 73–169 | **Broke `reclaim`** (1), **`alive`** (2) and **`progress`** (the slow link, whose fix came later) |
+| `bc7c65a` | `verify/faults/run --racks --harsh` | 8201 | 13 min, 49 faults | 73–169 | **Broke `reclaim`** (1), **`alive`** (2) and **`progress`** (the slow link, whose fix came later) |
 | `bc7c65a` | `outside` | 8202 | 307 s, 114 faults | 73–103 | **Broke F3, F5** (`link-count-counts-removed-tree`) |
-| `bc7c65a` | `faults/run`, full disks | 6003 | 2 min, 29 faults | 99–157 | held |
+| `bc7c65a` | `verify/faults/run`, full disks | 6003 | 2 min, 29 faults | 99–157 | held |
 | `bc7c65a` | the simulator | 150 from 8300000; with jobs, 100 from 8310000 | | about 100 | held |
-| `2f144d9` | `faults/run --harsh --block-size 64MiB`, only the slow link and five interludes of disks | 8203 | 4 min | 71–122 | **Broke `reclaim`** (1) |
-| `649e51e` | `faults/run` | 8204 | 5 min, 33 faults | 82–236 | held |
+| `2f144d9` | `verify/faults/run --harsh --block-size 64MiB`, only the slow link and five interludes of disks | 8203 | 4 min | 71–122 | **Broke `reclaim`** (1) |
+| `649e51e` | `verify/faults/run` | 8204 | 5 min, 33 faults | 82–236 | held |
 | `649e51e` | `outside --impatient` | 8205 | 318 s, 108 faults | 82–236 | **Broke F7** (3), **and F3, F5** (`link-count-counts-removed-tree`) |
 | `649e51e` | 7 acceptance checks, and 23 reproductions of bugs that were mended before `e9bd3a6` | | | 88–172 | all passed |
 | `649e51e` | the 145 reproductions of the bugs of `e9bd3a6`, once each | | | over 100 | 140 no longer showed their bug. **`link-count-counts-removed-tree` and `restored-live-backup-gives-wrong-answers` did**, the second as damaged members that gave no wrong answer. `last-transaction-number-commits-twice` and `copies-of-a-block-can-differ` could not tell, since they speak the old wire, and `tasks-together-fill-worker` was stopped after 420 s |
-| `41b4680` | `faults/run --racks` | 8301 | 10 min, 75 faults | 84–231 | held |
-| `41b4680` | `faults/run --harsh` | 8302 | 9 min, 42 faults, 7 harsh interludes | 100–231 | held |
-| `41b4680` | `faults/run`, full disks | 6003 | 2 min, 28 faults | 100–178 | held |
-| `41b4680` | `faults/run --racks --harsh`, only a cold coordinator and stale pages | 8304 | 4 min, 3 of each | 176–231 | **Broke `alive`** (2), once |
+| `41b4680` | `verify/faults/run --racks` | 8301 | 10 min, 75 faults | 84–231 | held |
+| `41b4680` | `verify/faults/run --harsh` | 8302 | 9 min, 42 faults, 7 harsh interludes | 100–231 | held |
+| `41b4680` | `verify/faults/run`, full disks | 6003 | 2 min, 28 faults | 100–178 | held |
+| `41b4680` | `verify/faults/run --racks --harsh`, only a cold coordinator and stale pages | 8304 | 4 min, 3 of each | 176–231 | **Broke `alive`** (2), once |
 | `41b4680` | `outside` | 8303 | 544 s, 173 faults | 100–231 | **Broke F7** (3), **M6** (4), **and B5, F3, F5** (`link-count-counts-removed-tree`) |
 | `41b4680` | CI's two short runs, with no Python client | 1 | 0.7 and 0.5 min | about 70 | held |
 | `41b4680` | the simulator | 600 from 8320000; with jobs, 400 from 8330000 | | 187–216 | held |
 | `41b4680` | the 7 acceptance checks and 23 older reproductions | | | over 100 | all passed |
 | `41b4680` | `restored-live-backup-gives-wrong-answers` | | | 155 | **Still showed** a damaged member, for 1 of 11 backups, and no wrong answer |
-| `5f6bbe9` | `faults/run --racks` | 8401 | 7 min, 41 faults | 47–187 | held |
-| `5f6bbe9` | `faults/run --harsh` | 8402 | 6 min, 24 faults, 6 harsh interludes | 65–187 | held |
-| `5f6bbe9` | `faults/run --racks --harsh`, only a cold coordinator and stale pages | 8304 | 4 min, 3 of each | 65–187 | held |
+| `5f6bbe9` | `verify/faults/run --racks` | 8401 | 7 min, 41 faults | 47–187 | held |
+| `5f6bbe9` | `verify/faults/run --harsh` | 8402 | 6 min, 24 faults, 6 harsh interludes | 65–187 | held |
+| `5f6bbe9` | `verify/faults/run --racks --harsh`, only a cold coordinator and stale pages | 8304 | 4 min, 3 of each | 65–187 | held |
 | `5f6bbe9` | `outside` | 8403 | 307 s, 120 faults | 79–187 | **Broke F3, F5** (`link-count-counts-removed-tree`) |
 | `5f6bbe9` | `outside` | 8303 | 548 s, 193 faults | 30–187 | **Broke F7** (5), **and B5, F3, F5** (`link-count-counts-removed-tree`) |
 | `5f6bbe9` | the 7 acceptance checks and 23 older reproductions | | | 69–187 | all passed |
 | `5f6bbe9` | `restored-live-backup-gives-wrong-answers` | | | 154 | passed, for all 10 backups |
 | `5f6bbe9` | the tests of the 22 known issues: 19 scripts in `bugs/open`, and 3 of Python | | | 65–122 | **Each showed its bug.** The first script for `snapshot-refuses-file-that-lost-a-link` passed, and the one that replaced it did not |
-| `de16e07` | `faults/run --racks` | 8501 | 4 min, 31 faults | 36–62 | held, all 23 |
+| `de16e07` | `verify/faults/run --racks` | 8501 | 4 min, 31 faults | 36–62 | held, all 23 |
 | `de16e07` | the 7 acceptance checks and 23 older reproductions | | | 36–52 | all passed |
 | `de16e07` | the 83 worst reproductions | | | | 60 no longer showed their bug. The run was then stopped for lack of time. `open-file-stays-stale` and `run-mount-reads-other-file`, apparently under way then, gave no verdict |
 
@@ -325,10 +325,10 @@ Wrong counts of links are put down to `link-count-counts-removed-tree` by their 
    Two were refused just after a `cp` or a `mv` had replaced their names. Those and the fourth were not traced, so the bug may be wider than its description.
 
 Seeds 8303 and 8304 were run again on `5f6bbe9` because they had shown (4) and (2). Each had shown only once, so a pass proves little.
-`5f6bbe9`'s `faults/run` removes the next job's output before it joins a published job, and also fails if it is then told of a change. By an independent reading
+`5f6bbe9`'s `verify/faults/run` removes the next job's output before it joins a published job, and also fails if it is then told of a change. By an independent reading
 that is as strict: the tasks list the folder in which that output appears, so with it there the job really is stale.
 
-`faults/outside/doctor` spoilt the record of seed 8202 in its 22 ways, and the judge found each.
+`verify/faults/outside/doctor` spoilt the record of seed 8202 in its 22 ways, and the judge found each.
 
 ## What `--harsh` finds in `e9bd3a6`
 
@@ -358,4 +358,4 @@ The load is that at the start and at the end.
 | a user fills the namenodes | 8016 | 77, 70 | `waits`, 25 times, and `conflicts` once. The removals committed |
 | disk errors and hung reads of one node (1.5 min, 26 faults) | 8015 | 70, 77 | **These find nothing**, and nor does the foreign disk of a datanode |
 
-Without the flag, `faults/run --minutes 0.7 --seed 1` still held on `e9bd3a6`, at a load of 69. Seeds 1, 6003 and 7101 deal the same decks as before.
+Without the flag, `verify/faults/run --minutes 0.7 --seed 1` still held on `e9bd3a6`, at a load of 69. Seeds 1, 6003 and 7101 deal the same decks as before.

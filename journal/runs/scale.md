@@ -1,6 +1,6 @@
 # Runs at scale, up to 4ea1618
 
-This is the record of earlier programs. [docs/scale.md](../../docs/scale.md) has the present figures.
+This is the record of earlier programs. [docs/operating/sizing.md](../../docs/operating/sizing.md) has the present figures.
 
 The target is 500 storage machines, 6,000 running tasks, 100 million files and 3 PB. In short:
 
@@ -24,14 +24,14 @@ Their traffic went through tunnels, which add a millisecond or two to a round tr
 ## Many machines
 
 Each storage machine has one core, a datanode, and a worker with 2 slots. Three namenodes have 8 cores each, and two machines of 2 or 4 cores
-have an arbiter and a scheduler each. They were set up as in [deployment.md](../../docs/deployment.md), but started by a shell, with 1 MiB blocks and 16 racks.
+have an arbiter and a scheduler each. They were set up as in [deployment.md](../../docs/operating/deploying.md), but started by a shell, with 1 MiB blocks and 16 racks.
 Each storage machine gets a 32nd of a night:
 
     pactfs bench night --cluster keys/client.toml --spread --scale 4      # for 128
 
 So a perfect curve is flat. Its tasks last a tenth of a second, and load the coordinator and scheduler far more than real ones would.
 
-![The night on 8, 32 and 128 machines](../../docs/performance/scale.svg)
+![The night on 8, 32 and 128 machines](../../docs/benchmarks/scale.svg)
 
 At `66f292a`, on one set of machines, with every output checked. Cores are counted from the first job's end to the last's.
 
@@ -108,7 +108,7 @@ The frozen rack's workers were suspected within 2 s; at `fe69229` it took 16 s t
 
 ## A crowd on one machine
 
-`scripts/crowd` runs 500 datanodes and 500 workers of 12 slots, and kills the coordinator while 6,000 tasks each have a transaction open. It fails if any attempt is interrupted,
+`verify/crowd` runs 500 datanodes and 500 workers of 12 slots, and kills the coordinator while 6,000 tasks each have a transaction open. It fails if any attempt is interrupted,
 any task is handed out again but as a straggler's duplicate, or any worker or scheduler is given up. Unless a row says otherwise the machine had 32 cores, which other tests kept busy;
 the crowd itself took the load average to between 500 and 1,400. [The journal](../crowd.md) has the smaller runs and the experiments.
 

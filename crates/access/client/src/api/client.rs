@@ -1,0 +1,253 @@
+//! The library's entry point: a connection to a cluster, with one user's rights.
+
+use std::ops::Deref;
+use std::sync::Arc;
+use std::time::Duration;
+
+use pactfs_host::{Host, Network};
+use pactfs_net::TlsNetwork;
+use pactfs_types::config::{Layout, Roster};
+use pactfs_types::coordinator::{OpenTransaction, Outcome, Request, Response, Status, Comparison, FileLease, Standing};
+use pactfs_types::datanode::DatanodeInfo;
+use pactfs_types::delegation::{Delegation, Warrant};
+use pactfs_types::{Error, NodeName, Result, TxnId, User, accounts, ErrorKind, FsPath, InodeId, block_manager};
+
+use super::backend::{Autocommit, Backend};
+use super::files::Files;
+use super::transact::transact;
+use super::transaction::Transaction;
+use crate::config::{ClientConfig, Options};
+use crate::data::plane::DataPlane;
+use crate::link::cluster::ClusterLink;
+use crate::link::errors::{link_error, unexpected};
+use crate::txn::login::Login;
+use crate::txn::owned::OwnedTxn;
+
+/// A connection to a cluster. Clones share it, and any number of tasks may use it at once.
+///
+/// It dereferences to [`Files`], where each call is a transaction of its own.
+#[derive(Clone)]
+pub struct Client {
+    login: Arc<Login>,
+    files: Files,
+}
+
+impl Client {
+    /// A client on the caller's tokio runtime. It dials nobody until it is first used.
+    pub fn connect(config: &ClientConfig, options: Options) -> Result<Self> {
+        let network = TlsNetwork::new(&config.credentials)
+            .map_err(|error| Error::invalid(format!("the credentials are unusable: {error}")))?;
+        Ok(Self::new(Host::current(), Arc::new(network), &config.roster, options))
+    }
+
+    /// A client on any host and network, such as a node's own or the simulator's.
+    pub fn new(host: Host, network: Arc<dyn Network>, roster: &Roster, options: Options) -> Self {
+        Self::of(Login::new(DataPlane::new(ClusterLink::new(host, network, roster, options)), None))
+    }
+
+    /// A client with `user`'s rights that shares this one's connections and budgets. Only schedulers and
+    /// administrators may do this. Keep the result: each has its own session, which costs a commit to open and ends
+    /// when it is dropped.
+    pub fn acting_for(&self, user: User) -> Self {
+        Self::of(Login::new(self.login.plane.clone(), Some(Delegation::Trusted(user))))
+    }
+
+    /// The same for the registered user of this name, who is never a superuser. A mount's key may do this, and so may an
+    /// administrator. Every call is denied while there is no such user, or the user is revoked.
+    pub fn acting_as(&self, name: &str) -> Self {
+        Self::of(Login::new(self.login.plane.clone(), Some(Delegation::Registered(name.to_owned()))))
+    }
+
+    /// The same for a worker, with the rights of a running job's submitter.
+    pub fn acting_on(&self, warrant: Warrant) -> Self {
+        Self::of(Login::new(self.login.plane.clone(), Some(Delegation::Job(warrant))))
+    }
+
+    /// A client for another job of the same submitter, which shares this one's session too.
+    pub fn with_warrant(&self, warrant: Warrant) -> Self {
+        Self::of(self.login.with_warrant(warrant))
+    }
+
+    /// The name and groups with which this client acts now.
+    pub async fn whoami(&self) -> Result<User> {
+        match self.request(&Request::Accounts(accounts::Request::WhoAmI(self.login.delegation.clone()))).await? {
+            Response::Accounts(accounts::Response::User(user)) => Ok(user),
+            _ => Err(unexpected()),
+        }
+    }
+
+    fn of(login: Arc<Login>) -> Self {
+        Self { files: Files(Backend::Autocommit(Autocommit { login: login.clone(), at: None })), login }
+    }
+
+    /// Begins a transaction without a round trip: it takes its snapshot with its first request.
+    pub async fn begin(&self) -> Result<Transaction> {
+        OwnedTxn::begin(&self.login, None, None).await.map(Transaction::new)
+    }
+
+    /// Begins another try at the work with which `lost` met a conflict. So that it does not starve, work that keeps
+    /// losing gets priority for up to two seconds from its first request: other commits that would change what it lost
+    /// on are held back.
+    pub async fn begin_again(&self, lost: TxnId) -> Result<Transaction> {
+        OwnedTxn::begin(&self.login, None, Some(lost)).await.map(Transaction::new)
+    }
+
+    /// Begins a transaction that has its snapshot when this returns.
+    pub async fn begin_now(&self) -> Result<Transaction> {
+        self.begin().await?.with_snapshot().await
+    }
+
+    /// Begins a transaction that reads a named snapshot and cannot write.
+    pub async fn begin_at(&self, snapshot: &str) -> Result<Transaction> {
+        OwnedTxn::begin(&self.login, Some(snapshot.to_owned()), None).await.map(Transaction::new)
+    }
+
+    /// Runs `work` in a transaction and commits it, unless `work` has. After a conflict, or the end of our session,
+    /// it backs off and runs `work` again, as [`Self::begin_again`] describes, until the timeout.
+    pub async fn transact<T, F>(&self, mut work: impl FnMut(Transaction) -> F) -> Result<T>
+    where
+        F: Future<Output = Result<T>>,
+    {
+        transact(&self.login, None, |txn| work(Transaction::new(txn))).await
+    }
+
+    /// What became of any transaction. One that ended long ago gives `Unknown`.
+    pub async fn outcome(&self, txn: TxnId) -> Result<Outcome> {
+        let cluster = &self.login.cluster;
+        cluster.ask_outcome(&Request::Outcome { txn }, cluster.deadline()).await
+    }
+
+    /// Aborts any transaction of ours, unless its commit came first.
+    pub async fn abort(&self, txn: TxnId) -> Result<Outcome> {
+        match self.login.cluster.order(&Request::Abort { txn }).await? {
+            Response::Outcome(outcome) => Ok(outcome),
+            _ => Err(unexpected()),
+        }
+    }
+
+    /// Lists open transactions.
+    pub async fn transactions(&self) -> Result<Vec<OpenTransaction>> {
+        match self.request(&Request::Transactions).await? {
+            Response::Transactions(open) => Ok(open),
+            _ => Err(unexpected()),
+        }
+    }
+
+    /// Has other clients' commits to this file's bytes wait, as a mount does while the file may be mapped for writing.
+    /// [Check](Self::check_lease) it often, and [return](Self::return_lease) it when it is recalled.
+    pub async fn take_lease(&self, path: &FsPath, inode: InodeId) -> Result<FileLease> {
+        loop {
+            let session = self.login.session().await?;
+            match self.request(&Request::TakeLease { session: session.id, path: path.clone(), inode }).await {
+                Ok(Response::Leased(lease)) => return Ok(lease),
+                Ok(_) => return Err(unexpected()),
+                Err(error) if error.kind == ErrorKind::Expired && session.has_expired().await => {}
+                Err(error) => return Err(error),
+            }
+        }
+    }
+
+    /// Unless it has ended, no other client had changed the file's bytes under it when this was called.
+    pub async fn check_lease(&self, lease: FileLease) -> Result<Standing> {
+        // A holder that has none is not waited for.
+        self.login.session().await?;
+        match self.request(&Request::CheckLease(lease)).await? {
+            Response::Standing(standing) => Ok(standing),
+            _ => Err(unexpected()),
+        }
+    }
+
+    pub async fn return_lease(&self, lease: FileLease) -> Result<()> {
+        self.request(&Request::ReturnLease(lease)).await.map(drop)
+    }
+
+    /// The cluster's status, from the coordinator or, if there is none just now, from another namenode.
+    pub async fn status(&self) -> Result<Status> {
+        self.login.cluster.status().await
+    }
+
+    /// The coordinator's list of datanodes.
+    pub async fn datanodes(&self) -> Result<Vec<DatanodeInfo>> {
+        match self.request(&Request::Datanodes).await? {
+            Response::Datanodes(datanodes) => Ok(datanodes),
+            _ => Err(unexpected()),
+        }
+    }
+
+    /// The cluster's block size and usual number of copies. It opens the session.
+    pub async fn layout(&self) -> Result<Layout> {
+        Ok(self.login.session().await?.layout)
+    }
+
+    /// The filesystem's era, as of this client's session, which a restore ends. It opens the session.
+    pub async fn era(&self) -> Result<pactfs_types::Era> {
+        Ok(self.login.session().await?.id.era())
+    }
+
+    /// Sends any request to the coordinator, through failovers; for administrators' requests.
+    pub async fn request(&self, request: &Request) -> Result<Response> {
+        use pactfs_types::block_manager::Request::{Drain, Forget, Undrain};
+        match request {
+            Request::BlockManager(Drain(_) | Undrain(_) | Forget { .. }) => self.login.cluster.order(request).await,
+            _ => self.login.cluster.ask(request).await,
+        }
+    }
+
+    /// Compares the name-replicas. That is one request, in which each reads all its rows, so it is given time for them.
+    pub async fn compare_replicas(&self) -> Result<Comparison> {
+        /// About forty times what a row took on a fast disk.
+        const ROW_TIME: Duration = Duration::from_micros(100);
+        let cluster = &self.login.cluster;
+        let answer = cluster.ask(&Request::BlockManager(block_manager::Request::Space)).await?;
+        let Response::BlockManager(block_manager::Response::Space(space)) = answer else { return Err(unexpected()) };
+        let rows = u32::try_from(space.files.saturating_add(space.blocks)).unwrap_or(u32::MAX);
+        match cluster.ask_until(&Request::CompareReplicas, cluster.deadline() + ROW_TIME * rows).await? {
+            Response::Compared(comparison) => Ok(comparison),
+            _ => Err(unexpected()),
+        }
+    }
+
+    /// Sends a request once to each namenode, coordinator or not, and returns the answers in the roster's order.
+    pub async fn request_of_each_namenode(&self, request: &Request) -> Vec<Result<Response>> {
+        let cluster = &self.login.cluster;
+        cluster.ask_each_namenode(request, cluster.options.timeout).await
+    }
+
+    /// As in its [`Options`].
+    pub fn timeout(&self) -> Duration {
+        self.login.cluster.options.timeout
+    }
+
+    /// Sends a request once to one namenode, coordinator or not.
+    pub async fn request_of_namenode(&self, name: NodeName, request: &Request, timeout: Duration) -> Result<Response> {
+        self.login.cluster.coordinator.call_one(name, request, timeout).await.map_err(link_error)
+    }
+
+    /// Waits briefly for copies still on their way, and ends the session, which aborts its open transactions.
+    pub async fn close(&self) {
+        self.login.close().await;
+    }
+
+    /// This client as a [`Files`].
+    pub fn files(&self) -> Files {
+        self.files.clone()
+    }
+}
+
+impl Files {
+    /// Joins the transaction that this process was started under, or else connects to the environment's cluster.
+    pub fn from_env(options: Options) -> Result<Self> {
+        match Self::join_from_env() {
+            Some(joined) => crate::check_joinable(None).map(|()| joined),
+            None => Ok(Client::connect(&ClientConfig::from_env()?, options)?.files()),
+        }
+    }
+}
+
+impl Deref for Client {
+    type Target = Files;
+
+    fn deref(&self) -> &Files {
+        &self.files
+    }
+}

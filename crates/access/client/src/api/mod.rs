@@ -1,0 +1,14 @@
+//! The library's public types. They hold little logic of their own, and call the layers below.
+//!
+//! `client` and `transaction` are the handles that a program starts from. Both dereference to `files`, which has every
+//! operation. It is built on `change`, `reader`, `pinned` and `read`, and those reach the cluster through `backend`.
+
+pub mod backend;
+pub mod change;
+pub mod client;
+pub mod files;
+pub mod pinned;
+pub mod read;
+pub mod reader;
+pub mod transact;
+pub mod transaction;

@@ -1,0 +1,123 @@
+//! Reading whole ranges into memory, at one snapshot.
+//!
+//! Outside a transaction we first try optimistically, with no session and no pin. That is correct whenever one answer
+//! locates every byte, because blocks never change: each is either read as it was or found to be gone. In any other
+//! case the read starts again in a transaction, whose snapshot keeps the blocks alive. There it goes in rounds, and
+//! each round locates and fetches a bounded number of bytes.
+
+use bytes::Bytes;
+use pactfs_net::backoff;
+use pactfs_types::{Error, Result};
+
+use super::backend::{Autocommit, Backend};
+use crate::data::fetch::{BlockMiss, Kept};
+use crate::data::range::{FileRange, ROUND_BYTES_MAX, ROUND_RANGES_MAX, cut_to, locate_step};
+use crate::data::read_plan::{RangeFailure, ReadPlan, out_of_reach};
+use crate::link::retry::Retries;
+
+/// The most that one call returns.
+const READ_BYTES_MAX: u64 = 1 << 30;
+
+/// All of each range, at one snapshot, in parts that are never empty.
+pub async fn read_whole(backend: &Backend, ranges: &[FileRange]) -> Result<Vec<Result<Vec<Bytes>>>> {
+    let pinned;
+    let mut backend = backend;
+    if let Backend::Autocommit(autocommit) = backend {
+        if let Some(read) = read_unpinned(autocommit, ranges, ROUND_BYTES_MAX).await? {
+            return Ok(read);
+        }
+        pinned = Backend::Owned(autocommit.begin().await?);
+        backend = &pinned;
+    }
+    let mut results: Vec<Result<Vec<Bytes>>> = vec![Ok(Vec::new()); ranges.len()];
+    let mut unfinished: Vec<(usize, FileRange)> = ranges.iter().cloned().enumerate().rev().collect();
+    let mut total = 0;
+    while !unfinished.is_empty() {
+        let taken = unfinished.len().saturating_sub(ROUND_RANGES_MAX);
+        let (indexes, rests): (Vec<usize>, Vec<FileRange>) = unfinished.drain(taken..).rev().unzip();
+        let portions = backend.read_round(&rests).await?;
+        for ((index, mut rest), portion) in indexes.into_iter().zip(rests).zip(portions).rev() {
+            match (portion, &mut results[index]) {
+                (Ok(portion), Ok(parts)) => {
+                    let bytes: u64 = portion.parts.iter().map(|part| part.len() as u64).sum();
+                    parts.extend(portion.parts);
+                    total += bytes;
+                    if !portion.finished {
+                        (rest.offset, rest.length) = (rest.offset + bytes, rest.length - bytes);
+                        unfinished.push((index, rest));
+                    }
+                }
+                (portion, result) => *result = portion.map(|portion| portion.parts),
+            }
+        }
+        if total > READ_BYTES_MAX {
+            return Err(Error::invalid("that is more than 1GiB to hold in memory; read it in parts, or as a stream"));
+        }
+    }
+    Ok(results)
+}
+
+/// All of each range, with no session; or `None` if they exceed `bytes_max`, a block seems to be gone, or they change
+/// faster than they cross the link.
+pub async fn read_unpinned(
+    autocommit: &Autocommit,
+    ranges: &[FileRange],
+    bytes_max: u64,
+) -> Result<Option<Vec<Result<Vec<Bytes>>>>> {
+    if ranges.len() > ROUND_RANGES_MAX {
+        return Ok(None);
+    }
+    let cluster = &autocommit.login.cluster;
+    let ( retries, mut tries, mut kept) = (Retries::new(cluster), 0, Kept::default());
+    loop {
+        let located =
+            autocommit.query(ranges.iter().map(|range| locate_step(cut_to(range, bytes_max))).collect()).await?;
+        let mut plan = ReadPlan::new(bytes_max);
+        for (range, located) in ranges.iter().zip(located) {
+            plan.add(range, located, None).await?;
+        }
+        if !plan.is_complete() {
+            return Ok(None);
+        }
+<<<<<<< aside
+        let read =
+            plan.carry_out(&autocommit.login.plane).await?.into_iter().zip(ranges).map(|(read, range)| match read {
+                Ok(portion) => Ok(Ok(portion.parts)),
+                Err(RangeFailure::Refused(error)) => Ok(Err(error)),
+                Err(RangeFailure::Missed(miss)) => Err((miss, range)),
+            });
+||||||| base
+        let read = plan.carry_out(cluster).await?.into_iter().zip(ranges).map(|(read, range)| match read {
+            Ok(portion) => Ok(Ok(portion.parts)),
+            Err(RangeFailure::Refused(error)) => Ok(Err(error)),
+            Err(RangeFailure::Missed(miss)) => Err((miss, range)),
+        });
+=======
+        let read = plan.carry_out(cluster, &mut kept).await?;
+        retries.deadline = retries.deadline + kept.time_well_spent();
+        let read = read.into_iter().zip(ranges).map(|(read, range)| match read {
+            Ok(portion) => Ok(Ok(portion.parts)),
+            Err(RangeFailure::Refused(error)) => Ok(Err(error)),
+            Err(RangeFailure::Missed(miss)) => Err((miss, range)),
+        });
+>>>>>>> fixes
+        match read.collect() {
+            Ok(read) => {
+                if tries > 0 {
+                    retries.note_success();
+                }
+                return Ok(Some(read));
+            }
+            Err((BlockMiss::NoGoodCopy, _)) => return Ok(None),
+            Err((BlockMiss::Queued, _)) if tries > 0 && !kept.got_further() => return Ok(None),
+            Err((BlockMiss::Queued, _)) => (retries, tries) = (cluster.retries(), tries + 1),
+            Err((miss, range)) if retries.has_run_out() => return Err(out_of_reach(range, &miss)),
+            // A pin would not help, and under overload a session for every reader would only add to it.
+            Err(_) => tries += 1,
+        }
+        retries.pause(backoff::pause(&cluster.host, tries * 2)).await;
+        if tries > 1 {
+            cluster.datanodes.refresh(cluster.deadline()).await?;
+        }
+    }
+}

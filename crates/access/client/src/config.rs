@@ -1,0 +1,162 @@
+//! A client's configuration. A file says where its cluster is and holds its credentials, and its caller sets its
+//! timeouts and budgets.
+
+use std::fs;
+use std::io::Write;
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::Path;
+use std::time::Duration;
+
+use pactfs_net::{Authority, Credentials};
+use pactfs_types::config::Roster;
+use pactfs_types::{Error, Result};
+use serde::{Deserialize, Serialize};
+
+/// The environment variable that names a [`ClientConfig`] file.
+pub const CLUSTER_VARIABLE: &str = "PACTFS_CLUSTER";
+/// The environment variable that names the socket of a [shared](crate::Transaction::share) transaction.
+pub const TRANSACTION_VARIABLE: &str = "PACTFS_TXN";
+
+/// The environment variable that names the [`ClientConfig`] file of that transaction's owner. In a task it is empty.
+pub const TRANSACTION_CLUSTER_VARIABLE: &str = "PACTFS_TXN_CLUSTER";
+/// The environment variable that, set to `off`, clears [`Options::compress`].
+const COMPRESSION_VARIABLE: &str = "PACTFS_COMPRESSION";
+
+/// Call this before joining the transaction that this process was started under. It refuses if `named`, or else
+/// [`CLUSTER_VARIABLE`], is not that transaction's own file: joining would act on another cluster, or as another user.
+pub fn check_joinable(named: Option<&Path>) -> Result<()> {
+    let inherited = std::env::var_os(CLUSTER_VARIABLE).filter(|file| !file.is_empty());
+    let Some(named) = named.or(inherited.as_deref().map(Path::new)) else { return Ok(()) };
+    let own = std::env::var_os(TRANSACTION_CLUSTER_VARIABLE).or(inherited.clone()).unwrap_or_default();
+    if named == own || fs::read(&own).is_ok_and(|own| fs::read(named).is_ok_and(|named| named == own)) {
+        return Ok(());
+    }
+    Err(Error::invalid(format!(
+        "this process was started under a transaction that was not begun with {}; name no cluster to join it, \
+         or unset {TRANSACTION_VARIABLE} to act outside it",
+        named.display()
+    )))
+}
+
+/// The contents of a `client.toml`.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct ClientConfig {
+    pub roster: Roster,
+    pub credentials: Credentials,
+    /// Signs new users' credentials. Only the administrator's file has it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub authority: Option<Authority>,
+}
+
+impl ClientConfig {
+    /// Reads a `client.toml`.
+    pub fn load(file: impl AsRef<Path>) -> Result<Self> {
+        let name = file.as_ref().display();
+        let advice = "name the client.toml that `pactfs cluster up`, `init` or `user add` wrote";
+        let text = fs::read_to_string(&file)
+            .map_err(|error| Error::invalid(format!("cannot read {name}: {error}; {advice}")))?;
+        // The error's own display quotes the offending line, which may hold a private key.
+        toml::from_str(&text).map_err(|error| Error::invalid(format!("{name}: {}; {advice}", error.message())))
+    }
+
+    /// Loads the file that [`CLUSTER_VARIABLE`] names.
+    pub fn from_env() -> Result<Self> {
+        let missing = || Error::invalid(format!("no cluster was named; set {CLUSTER_VARIABLE} to its client.toml"));
+        Self::load(std::env::var_os(CLUSTER_VARIABLE).ok_or_else(missing)?)
+    }
+
+    /// Writes a new file, which only its owner can read. One that exists may hold other keys, and is refused.
+    pub fn save(&self, file: impl AsRef<Path>) -> Result<()> {
+        let text = toml::to_string(self).expect("a configuration always encodes");
+        let opened = fs::File::options().write(true).create_new(true).mode(0o600).open(&file);
+        opened
+            .and_then(|mut opened| opened.write_all(text.as_bytes()))
+            .map_err(|error| Error::invalid(format!("cannot write {}: {error}", file.as_ref().display())))
+    }
+}
+
+/// A client's timeouts and budgets. None of them affects an answer, only how soon it comes.
+#[derive(Clone, Debug)]
+pub struct Options {
+    /// How long to keep trying one request, or one block, before giving up.
+    pub timeout: Duration,
+    /// How long a write waits for room while the cluster's disks are full, if not for `timeout`.
+    pub room_timeout: Option<Duration>,
+    /// A request may take this many timeouts, as long as the coordinator answers some other within each.
+    pub overload_stretch: u32,
+    /// The client's machine. Its datanodes are preferred, and `txn list` names it.
+    pub near: Option<String>,
+    /// How often the session's lease is renewed.
+    pub renew_every: Duration,
+    /// How long a datanode may leave all our calls unanswered before we probe it.
+    pub probe_after: Duration,
+    /// A datanode that leaves a probe unanswered for this long is taken to be paused.
+    pub probe_timeout: Duration,
+    /// How long a short read waits before it probes, and then for the probe before it asks another copy too.
+    pub short_read_patience: Duration,
+    /// A datanode that answers probes, but none of our calls for this long, is taken to have a stuck disk.
+    pub stuck_after: Duration,
+    /// The limit on one call to a datanode, not counting the time in which bytes cross the link, or a put's queue moves.
+    pub datanode_timeout: Duration,
+    /// How long a datanode that failed is avoided before it is probed again.
+    pub suspect_for: Duration,
+    /// How long a read waits for another name-replica before it asks the coordinator.
+    pub side_read_timeout: Duration,
+    /// How long a block with two copies waits for the rest, so that their receipts ride with the commit.
+    pub last_copies_grace: Duration,
+    /// The most bytes of small writes held in memory, over all transactions.
+    pub buffer_bytes_max: u32,
+    /// The most bytes of whole blocks on their way to datanodes; but three blocks may go at once whatever their size.
+    /// Small blocks have as much again to themselves.
+    pub upload_bytes_max: u32,
+    /// The most memory for the bytes of files that transactions read in small pieces. It is given back when they stop.
+    pub cache_bytes_max: u64,
+    /// The memory for all processes that join this client's transactions, beyond the little that each transaction is sure of.
+    pub participants_pool_bytes: u32,
+    /// Whether to compress what this client writes. It reads either kind.
+    pub compress: bool,
+    /// Whether a commit waits up to `timeout` while the namenodes' disks are too full, rather than fail at once.
+    pub waits_for_room: bool,
+    /// Lets a transaction that does other things make a named snapshot too, which then lacks its changes. The simulator
+    /// needs that, since each of its commits also records its place in their order.
+    pub snapshots_in_transactions: bool,
+}
+
+impl Options {
+    /// The defaults, but without compression if `PACTFS_COMPRESSION` is `off`.
+    pub fn from_env() -> Self {
+        Self { compress: std::env::var_os(COMPRESSION_VARIABLE).is_none_or(|value| value != "off"), ..Self::default() }
+    }
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        Self {
+            timeout: Duration::from_secs(30),
+            room_timeout: None,
+            overload_stretch: 1,
+            near: None,
+            renew_every: Duration::from_secs(2),
+            probe_after: Duration::from_millis(100),
+            probe_timeout: Duration::from_millis(200),
+            short_read_patience: Duration::from_millis(25),
+            stuck_after: Duration::from_secs(1),
+            datanode_timeout: Duration::from_secs(5),
+            suspect_for: Duration::from_millis(500),
+            side_read_timeout: Duration::from_millis(100),
+            last_copies_grace: Duration::from_millis(25),
+            buffer_bytes_max: 64 << 20,
+            upload_bytes_max: 48 << 20,
+            cache_bytes_max: 64 << 20,
+            participants_pool_bytes: 2 << 30,
+            compress: true,
+            // A commit would outlast namenodes that are full for a moment; that gain has no figure. Off, since on a
+            // cluster that stays full each refusal then takes `timeout`. Turn it on if the caller cannot repeat its
+            // writes, as a mount cannot. See journal/bugs/brief-full-namenodes-fail-mount-writes.md.
+            waits_for_room: false,
+            // It gains users nothing, and nothing was measured. Off, since such a snapshot lacks the transaction's
+            // changes. Turn it on only in the simulator. See journal/bugs/bare-snapshot-in-transaction.md.
+            snapshots_in_transactions: false,
+        }
+    }
+}

@@ -1,0 +1,90 @@
+<<<<<<< aside
+//! Compressing and decompressing blocks on a bounded pool of threads.
+||||||| base
+//! Where blocks are compressed and decompressed.
+=======
+//! Where blocks are compressed, hashed and decompressed.
+>>>>>>> fixes
+//!
+//! A MiB takes a millisecond or two, and the few threads that run async tasks also carry every small call. So all but
+//! the smallest work is done on other threads. Each takes one part of a block, which also lets a large block use
+//! several cores.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::{StreamExt, stream};
+use pactfs_compression::StoredChunks;
+use pactfs_host::Host;
+use pactfs_types::datanode::PART_BYTES;
+use pactfs_types::{BlockId, checksum};
+use tokio::sync::Semaphore;
+use pactfs_types::checksum::BlockSum;
+
+/// Up to this much is done on the calling thread, since handing it to another would take as long.
+const IN_PLACE_BYTES_MAX: usize = 64 << 10;
+const THREADS_MAX: usize = 16;
+/// Fewer, so that a large block does not keep all others waiting.
+const THREADS_PER_CALL_MAX: usize = 8;
+
+pub struct Codec {
+    host: Host,
+    compress: bool,
+    threads: Arc<Semaphore>,
+}
+
+/// A block as every datanode will store it.
+pub struct StoredBlock {
+    pub parts: Vec<StoredChunks>,
+    pub bytes: u32,
+    pub checksum: BlockSum,
+}
+
+impl Codec {
+    pub fn new(host: Host, compress: bool) -> Self {
+        Self { host, compress, threads: Arc::new(Semaphore::new(THREADS_MAX)) }
+    }
+
+    pub async fn compress(&self, block: BlockId, data: Bytes) -> StoredBlock {
+        let bytes = data.len() as u32;
+        let compress_part = |offset: u32| {
+            let part = data.slice(offset as usize..bytes.min(offset + PART_BYTES) as usize);
+            async move {
+                let store = if self.compress { StoredChunks::compress } else { StoredChunks::uncompressed };
+                let with_sum = |stored: StoredChunks| (stored.part_sum(), stored);
+                self.run(part.len(), move || with_sum(store(block, offset, part))).await
+            }
+        };
+        let offsets = stream::iter((0..bytes).step_by(PART_BYTES as usize));
+        let (sums, parts): (Vec<_>, Vec<_>) = offsets.map(compress_part).buffered(THREADS_PER_CALL_MAX).collect().await;
+        StoredBlock { bytes, checksum: BlockSum::of(sums), parts }
+    }
+
+    /// The bytes of each span, unless its writer stored nonsense. Small spans share a thread.
+    pub async fn decompress(&self, spans: Vec<StoredChunks>) -> Vec<Option<Bytes>> {
+        let mut batches: Vec<(usize, Vec<StoredChunks>)> = Vec::new();
+        for span in spans {
+            let bytes = if span.is_compressed() { span.range().len() } else { 0 };
+            match batches.last_mut() {
+                Some((total, batch)) if *total < PART_BYTES as usize => {
+                    *total += bytes;
+                    batch.push(span);
+                }
+                _ => batches.push((bytes, vec![span])),
+            }
+        }
+        let decompress_batch = |(bytes, batch): (usize, Vec<StoredChunks>)| {
+            self.run(bytes, move || Vec::from_iter(batch.iter().map(StoredChunks::decompress)))
+        };
+        stream::iter(batches).map(decompress_batch).buffered(THREADS_PER_CALL_MAX).concat().await
+    }
+
+    async fn run<T: Send + 'static>(&self, bytes: usize, work: impl FnOnce() -> T + Send + 'static) -> T {
+        if bytes <= IN_PLACE_BYTES_MAX {
+            return work();
+        }
+        // The permit goes with the work, which runs on if its caller is cancelled.
+        let permit = self.threads.clone().acquire_owned().await;
+        self.host.blocking(move || (work(), drop(permit)).0).await
+    }
+}

@@ -1,0 +1,387 @@
+//! Fetching ranges of blocks from datanodes, with end-to-end checksums and hedged requests.
+//!
+//! Ranges are widened to whole chunks and merged into *spans*, and the spans that go to one datanode share a request.
+//! If a span's copy is bad or missing, or its datanode stalls, we ask for the span from its next copy.
+//!
+//! No byte is returned before its chunk's checksum has been verified. The writer made that checksum, unless our tickets
+//! cover only part of the chunk. In that case the datanode verifies the writer's, blanks the bytes that we may not see,
+//! and makes a new one. A chunk that passes its checksum and yet does not decompress is the same in every copy, so no
+//! other copy is tried.
+
+use std::collections::{BTreeMap, HashMap};
+use std::fmt;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use pactfs_compression::StoredChunks;
+use pactfs_types::datanode::{BlockRange, GET_BYTES_MAX, ReadPermit, Refusal, Request, Response, caching_holder};
+use pactfs_types::{BlockId, NodeName, Result, checksum};
+use pactfs_host::Instant;
+
+use super::codec::Codec;
+use super::plane::DataPlane;
+use crate::link::hedging::{CallProgress, HedgedCalls};
+use crate::link::peer::{CallFailure, DataLane, DatanodePeer};
+use crate::data::tickets::TICKET_LIFE;
+
+/// No span crosses a multiple of this, so a large block is read from all of its copies at once.
+const SPAN_BYTES_MAX: u32 = 1 << 20;
+const GET_RANGES_MAX: usize = 1024;
+/// Each ticket takes about a hundred of the values that a user's request may hold.
+const GET_TICKETS_MAX: usize = 4096;
+/// About what one more request costs. Below this it is better to add to a request than to spread the load.
+const REQUEST_WORTH_BYTES: usize = 256 << 10;
+/// A copy that must come from a disk is worth asking for if the cached one has this many more calls ahead of it.
+const UNCACHED_LOAD: usize = 32;
+/// Two chunks, since a range of any length may straddle them.
+const SHORT_READ_BYTES_MAX: usize = 2 * checksum::CHUNK_BYTES as usize;
+
+/// Where a block's copies are, and our right to read them.
+pub struct BlockSource {
+    pub bytes: u32,
+    pub datanodes: Vec<NodeName>,
+    /// Those of them that are probably down, or may have no copy.
+    pub unlikely: Vec<NodeName>,
+    pub permit: ReadPermit,
+}
+
+impl BlockSource {
+    /// As much of the permit as bears on `span`.
+    fn permit_for(&self, span: &Range<u32>) -> ReadPermit {
+        let ReadPermit::Reader(tickets) = &self.permit else { return self.permit.clone() };
+        let meets = |range: &Range<u32>| range.start < span.end && span.start < range.end;
+        ReadPermit::Reader(tickets.iter().filter(|ticket| ticket.claim.ranges.iter().any(meets)).cloned().collect())
+    }
+}
+
+/// Not empty, and within a block that has a source. It is had whole or not at all, so cut it with [`spans_of`].
+#[derive(Clone, PartialEq, Eq, Hash)]
+pub struct WantedRange {
+    pub block: BlockId,
+    pub range: Range<u32>,
+}
+
+/// What the last try of a read has had, if it missed anything. The next may find the file changed, but never a block.
+#[derive(Default)]
+pub struct Kept {
+    had: HashMap<WantedRange, Vec<Bytes>>,
+    /// The fewest wants that any try has missed. To get some is no progress in a file that keeps gaining others.
+    missed_min: Option<usize>,
+    got_further: bool,
+    time_well_spent: Duration,
+}
+
+impl Kept {
+    /// Whether the last try came nearer to the end than any before it.
+    pub fn got_further(&self) -> bool {
+        self.got_further
+    }
+
+    /// How long the last try took, if that should not count against the timeout: it got further, or it was the first
+    /// and bytes kept it going for longer than its tickets lived.
+    pub fn time_well_spent(&self) -> Duration {
+        self.time_well_spent
+    }
+}
+
+/// Why a range could not be fetched.
+#[derive(Clone, Debug)]
+pub enum BlockMiss {
+    /// Every copy that we know of is corrupt or gone. The block may have been moved or freed since it was located.
+    NoGoodCopy,
+    /// Some copy may be good, but could not be had, for the reason given.
+    NotNow(String),
+    /// Its ticket grew old while other answers were crossing a slow link. That is no reason to give up.
+    Queued,
+}
+
+impl fmt::Display for BlockMiss {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::NoGoodCopy => f.write_str("every copy is corrupt or missing"),
+            Self::NotNow(why) => f.write_str(why),
+            Self::Queued => Refusal::OldTicket.fmt(f),
+        }
+    }
+}
+
+/// The bytes of each want, in parts. Each copy is tried at most once, and only for what is not `kept`.
+pub async fn fetch(
+    plane: &DataPlane,
+    sources: &BTreeMap<BlockId, BlockSource>,
+    wants: &[WantedRange],
+    kept: &mut Kept,
+) -> Result<Vec<Result<Vec<Bytes>, BlockMiss>>> {
+<<<<<<< aside
+    let cluster = &plane.cluster;
+    let names: Vec<NodeName> = sources.values().flat_map(|source| source.datanodes.iter().copied()).collect();
+    cluster.datanodes.learn(&names, cluster.deadline()).await?;
+    let spans = cover(sources, wants).into_iter().map(|want| {
+        let mut untried: Vec<_> =
+            sources[&want.block].datanodes.iter().filter_map(|&name| cluster.datanodes.peer(name)).collect();
+        let turn = cluster.host.random() as usize % untried.len().max(1);
+        untried.rotate_left(turn);
+        let source = &sources[&want.block];
+        ChunkSpan {
+            permit: source.permit_for(&want.range),
+            cached_at: caching_holder(&source.datanodes, want.block, source.bytes, want.range.start),
+            want,
+            untried,
+            unlikely: source.unlikely.clone(),
+            calls_running: 0,
+            result: Err(BlockMiss::NoGoodCopy),
+        }
+    });
+    let mut fetch = BlockFetch { spans: spans.collect(), gets: Vec::new(), calls: HedgedCalls::new() };
+    fetch.run().await;
+    let spans = decompress(&plane.codec, fetch.spans).await;
+    Ok(wants.iter().map(|want| cut_out(&spans, want)).collect())
+||||||| base
+    let names: Vec<NodeName> = sources.values().flat_map(|source| source.datanodes.iter().copied()).collect();
+    cluster.datanodes.learn(&names, cluster.deadline()).await?;
+    let spans = cover(sources, wants).into_iter().map(|want| {
+        let mut untried: Vec<_> =
+            sources[&want.block].datanodes.iter().filter_map(|&name| cluster.datanodes.peer(name)).collect();
+        let turn = cluster.host.random() as usize % untried.len().max(1);
+        untried.rotate_left(turn);
+        ChunkSpan {
+            permit: sources[&want.block].permit_for(&want.range),
+            want,
+            untried,
+            calls_running: 0,
+            result: Err(BlockMiss::NoGoodCopy),
+        }
+    });
+    let mut fetch = BlockFetch { spans: spans.collect(), gets: Vec::new(), calls: HedgedCalls::new() };
+    fetch.run().await;
+    let spans = decompress(&cluster.codec, fetch.spans).await;
+    Ok(wants.iter().map(|want| cut_out(&spans, want)).collect())
+=======
+    let (began, had) = (cluster.host.now(), std::mem::take(&mut kept.had));
+    let lacking = Vec::from_iter(wants.iter().filter(|want| !had.contains_key(want)).cloned());
+    let fetched = fetch_all(cluster, sources, &lacking).await?;
+    let (took, is_first) = (cluster.host.now() - began, kept.missed_min.is_none());
+    let (missed, before) = (fetched.iter().filter(|it| it.is_err()).count(), kept.missed_min.unwrap_or(wants.len()));
+    (kept.got_further, kept.missed_min) = (missed < before, Some(missed.min(before)));
+    let is_well_spent = kept.got_further || (is_first && took > TICKET_LIFE);
+    kept.time_well_spent = if is_well_spent { took } else { Duration::ZERO };
+
+    let mut fetched = fetched.into_iter();
+    let result = |want| had.get(want).cloned().map(Ok).or_else(|| fetched.next()).expect("one result for each want");
+    let results = Vec::from_iter(wants.iter().map(result));
+    if results.iter().any(Result::is_err) {
+        kept.had =
+            wants.iter().zip(&results).filter_map(|(want, had)| Some((want.clone(), had.clone().ok()?))).collect();
+    }
+    Ok(results)
+>>>>>>> fixes
+}
+
+async fn fetch_all(
+    cluster: &DataPlane,
+    sources: &BTreeMap<BlockId, BlockSource>,
+    wants: &[WantedRange],
+) -> Result<Vec<Result<Vec<Bytes>, BlockMiss>>> {
+    let names: Vec<NodeName> = sources.values().flat_map(|source| source.datanodes.iter().copied()).collect();
+    cluster.datanodes.learn(&names, cluster.deadline()).await?;
+    let spans = cover(sources, wants).into_iter().map(|want| {
+        let mut untried: Vec<_> =
+            sources[&want.block].datanodes.iter().filter_map(|&name| cluster.datanodes.peer(name)).collect();
+        let turn = cluster.host.random() as usize % untried.len().max(1);
+        untried.rotate_left(turn);
+        ChunkSpan {
+            permit: sources[&want.block].permit_for(&want.range),
+            want,
+            untried,
+            calls_running: 0,
+            result: Err(BlockMiss::NoGoodCopy),
+        }
+    });
+    let mut fetch = BlockFetch { cluster, spans: spans.collect(), gets: Vec::new(), calls: HedgedCalls::new() };
+    fetch.run().await;
+    let spans = decompress(&cluster.codec, fetch.spans).await;
+    Ok(wants.iter().map(|want| cut_out(&spans, want)).collect())
+}
+
+/// A span, and its bytes as they were written.
+type Fetched = (WantedRange, Result<Bytes, BlockMiss>);
+
+async fn decompress(codec: &Codec, spans: Vec<ChunkSpan>) -> Vec<Fetched> {
+    let stored = spans.iter().filter_map(|span| span.result.clone().ok()).collect();
+    let mut decompressed = codec.decompress(stored).await.into_iter();
+    let mut next = |_| decompressed.next().expect("one result for each span").ok_or(BlockMiss::NoGoodCopy);
+    spans.into_iter().map(|span| (span.want, span.result.and_then(&mut next))).collect()
+}
+
+fn cut_out(spans: &[Fetched], WantedRange { block, range }: &WantedRange) -> Result<Vec<Bytes>, BlockMiss> {
+    let first = spans.partition_point(|(span, _)| (span.block, span.range.end) <= (*block, range.start));
+    let within = |(span, _): &&Fetched| span.block == *block && span.range.start < range.end;
+    let parts = spans[first..].iter().take_while(within).map(|(span, data)| {
+        let Range { start, end } = span.range;
+        let cut = (range.start.max(start) - start) as usize..(range.end.min(end) - start) as usize;
+        data.as_ref().map(|data| data.slice(cut)).map_err(BlockMiss::clone)
+    });
+    parts.collect()
+}
+
+/// A range of a block, cut wherever a span must end.
+pub fn spans_of(Range { mut start, end }: Range<u32>) -> impl Iterator<Item = Range<u32>> {
+    std::iter::from_fn(move || {
+        let cut = end.min((start / SPAN_BYTES_MAX + 1) * SPAN_BYTES_MAX);
+        (start < end).then(|| std::mem::replace(&mut start, cut)..cut)
+    })
+}
+
+/// The fewest spans of whole chunks that hold all the wants, in order.
+fn cover(sources: &BTreeMap<BlockId, BlockSource>, wants: &[WantedRange]) -> Vec<WantedRange> {
+    let mut pieces = Vec::with_capacity(wants.len());
+    for &WantedRange { block, ref range } in wants {
+        let chunks = checksum::whole_chunks(range.clone(), sources[&block].bytes);
+        pieces.extend(spans_of(chunks).map(|range| WantedRange { block, range }));
+    }
+    pieces.sort_unstable_by_key(|piece| (piece.block, piece.range.start));
+    pieces.dedup_by(|next, span| {
+        let same_cell =
+            next.block == span.block && next.range.start / SPAN_BYTES_MAX == span.range.start / SPAN_BYTES_MAX;
+        let joins = same_cell && next.range.start <= span.range.end;
+        if joins {
+            span.range.end = span.range.end.max(next.range.end);
+        }
+        joins
+    });
+    pieces
+}
+
+struct BlockFetch<'a> {
+    cluster: &'a DataPlane,
+    spans: Vec<ChunkSpan>,
+    gets: Vec<GetCall>,
+    /// Keyed by index into `gets`.
+    calls: HedgedCalls<usize, Result<(Response, Bytes), CallFailure>>,
+}
+
+struct ChunkSpan {
+    want: WantedRange,
+    permit: ReadPermit,
+    cached_at: Option<NodeName>,
+    untried: Vec<Arc<DatanodePeer>>,
+    unlikely: Vec<NodeName>,
+    calls_running: u32,
+    result: Result<StoredChunks, BlockMiss>,
+}
+
+struct GetCall {
+    peer: Arc<DatanodePeer>,
+    /// Indexes into `spans`.
+    spans: Vec<usize>,
+    bytes: usize,
+    tickets: usize,
+    asked_at: Instant,
+    /// Whether its spans have already been asked for elsewhere.
+    stalled: bool,
+}
+
+impl BlockFetch<'_> {
+    async fn run(&mut self) {
+        self.ask_for(0..self.spans.len());
+        while self.spans.iter().any(|span| span.result.is_err() && span.calls_running > 0) {
+            let Some((get, progress)) = self.calls.next().await else { return };
+            let had_stalled = std::mem::replace(&mut self.gets[get].stalled, true);
+            if let CallProgress::Ended(answer) = progress {
+                self.take_answer(get, answer);
+            }
+            if !had_stalled {
+                self.ask_for(self.gets[get].spans.clone());
+            }
+        }
+    }
+
+    /// Asks for each of these spans that we still lack from its best untried copy.
+    fn ask_for(&mut self, spans: impl IntoIterator<Item = usize>) {
+        let first_new = self.gets.len();
+        // For each datanode, its newest request and the bytes asked of it in all.
+        let mut asked: BTreeMap<NodeName, (usize, usize)> = BTreeMap::new();
+        for index in spans {
+            let span = &mut self.spans[index];
+            let cost = |peer: &Arc<DatanodePeer>| {
+                let bytes = asked.get(&peer.name).map(|&(_, bytes)| bytes);
+                // A handshake costs both ends more than a short read does.
+                let first_request = || if peer.is_dialed(DataLane::Read) { 1 } else { 3 };
+                let load =
+                    bytes.map_or_else(first_request, |bytes| bytes / REQUEST_WORTH_BYTES * 2) + peer.calls_in_flight();
+                let is_uncached = span.cached_at.is_some_and(|name| name != peer.name);
+                let is_last_resort = span.unlikely.contains(&peer.name) || peer.is_suspect();
+                (is_last_resort, !peer.is_near, load + usize::from(is_uncached) * UNCACHED_LOAD)
+            };
+            let best =
+                (0..span.untried.len()).filter(|_| span.result.is_err()).min_by_key(|&at| cost(&span.untried[at]));
+            let Some(best) = best else { continue };
+            let (peer, bytes) = (span.untried.remove(best), span.want.range.len());
+            let (get, total) = asked.entry(peer.name).or_insert((usize::MAX, 0));
+            let tickets = if let ReadPermit::Reader(tickets) = &span.permit { tickets.len() } else { 1 };
+            let has_room = |get: &GetCall| {
+                get.tickets + tickets <= GET_TICKETS_MAX
+                    && get.bytes + bytes <= GET_BYTES_MAX as usize
+                    && get.spans.len() < GET_RANGES_MAX
+            };
+            if !self.gets.get(*get).is_some_and(has_room) {
+                *get = self.gets.len();
+                let asked_at = self.cluster.host.now();
+                self.gets.push(GetCall { peer, spans: Vec::new(), bytes: 0, tickets: 0, asked_at, stalled: false });
+            }
+            self.gets[*get].spans.push(index);
+            self.gets[*get].bytes += bytes;
+            self.gets[*get].tickets += tickets;
+            *total += bytes;
+            span.calls_running += 1;
+        }
+        for (key, get) in self.gets.iter().enumerate().skip(first_new) {
+            let ranges = get.spans.iter().map(|&index| {
+                let ChunkSpan { want: WantedRange { range, .. }, permit, .. } = &self.spans[index];
+                BlockRange { permit: permit.clone(), offset: range.start, bytes: range.len() as u32 }
+            });
+            let (request, peer) = (Request::Get(ranges.collect()), get.peer.clone());
+            let call = async move { peer.call(DataLane::Read, &request, Bytes::new()).await };
+            match get.bytes {
+                ..=SHORT_READ_BYTES_MAX => self.calls.start(key, call, get.peer.clone().stalled_short_read()),
+                _ => self.calls.start(key, call, get.peer.clone().stalled(DataLane::Read)),
+            }
+        }
+    }
+
+    fn take_answer(&mut self, get: usize, answer: Result<(Response, Bytes), CallFailure>) {
+        let GetCall { peer, spans, asked_at, .. } = &self.gets[get];
+        // A call lasts this long only while bytes are crossing.
+        let has_queued = self.cluster.host.now() - *asked_at > self.cluster.options.datanode_timeout;
+        let not_now = |why: &dyn fmt::Display| Err(BlockMiss::NotNow(format!("datanode {}: {why}", peer.name)));
+        let (ranges, mut body) = match answer {
+            Ok((Response::Ranges { tables: ranges, .. }, body)) if ranges.len() == spans.len() => (Ok(ranges), body),
+            Ok(_) => (Err("its answer is malformed".to_owned()), Bytes::new()),
+            Err(failure) => (Err(failure.to_string()), Bytes::new()),
+        };
+        for (place, &index) in spans.iter().enumerate() {
+            let span = &mut self.spans[index];
+            let WantedRange { block, range } = &span.want;
+            let result = match ranges.as_ref().map(|ranges| &ranges[place]) {
+                Ok(Ok(table)) => {
+                    let stored = body.split_to(checksum::stored_bytes(table).min(body.len()));
+                    StoredChunks::verified(*block, range.clone(), table.clone(), stored).ok_or_else(|| {
+                        tracing::warn!(%block, datanode = %peer.name, "a copy fails its checksum");
+                        BlockMiss::NoGoodCopy
+                    })
+                }
+                Ok(Err(Refusal::NoCopy | Refusal::Corrupt)) => Err(BlockMiss::NoGoodCopy),
+                Ok(Err(Refusal::OldTicket)) if has_queued => Err(BlockMiss::Queued),
+                Ok(Err(refusal)) => not_now(refusal),
+                Err(why) => not_now(why),
+            };
+            span.calls_running -= 1;
+            if matches!((&span.result, &result), (_, Ok(_)) | (Err(_), Err(BlockMiss::Queued)) | (Err(BlockMiss::NoGoodCopy), _))
+            {
+                span.result = result;
+            }
+        }
+    }
+}

@@ -1,0 +1,25 @@
+//! The data path: moving file bytes between this process and the datanodes. It knows nothing of sessions or commits.
+//!
+//! | direction | modules, in the order in which they act |
+//! |---|---|
+//! | writing | `pending_step`, `own_blocks`, `codec`, `tickets`, `upload` (paced by `congestion`), `restore` |
+//! | reading | `cache`, `locations`, `side_reads`, `read_plan`, `fetch`, `codec` |
+//!
+//! `plane` holds what all of a client's transactions share, `budgets` bounds their memory, and `range` has the types in
+//! which reads are asked for and answered.
+
+pub mod budgets;
+pub mod cache;
+pub mod codec;
+pub mod congestion;
+pub mod fetch;
+pub mod locations;
+pub mod own_blocks;
+pub mod pending_step;
+pub mod plane;
+pub mod range;
+pub mod read_plan;
+pub mod restore;
+pub mod side_reads;
+pub mod tickets;
+pub mod upload;

@@ -1,0 +1,34 @@
+//! The shared state of the data path: one client's cache, budgets, congestion window and compression threads.
+
+use std::sync::Arc;
+
+use super::budgets::MemoryBudgets;
+use super::cache::Cache;
+use super::codec::Codec;
+use super::congestion::CongestionWindow;
+use super::side_reads::SideReader;
+use crate::link::cluster::ClusterLink;
+
+/// One client's connections, and all that its transactions share to move bytes, whoever their users are.
+pub struct DataPlane {
+    pub cluster: Arc<ClusterLink>,
+    pub budgets: MemoryBudgets,
+    pub upload_window: CongestionWindow,
+    pub codec: Codec,
+    pub cache: Cache,
+    pub side_reader: SideReader,
+}
+
+impl DataPlane {
+    pub fn new(cluster: Arc<ClusterLink>) -> Arc<Self> {
+        let ClusterLink { host, options, coordinator, .. } = &*cluster;
+        Arc::new(Self {
+            budgets: MemoryBudgets::new(options),
+            upload_window: CongestionWindow::new(),
+            codec: Codec::new(host.clone(), options.compress),
+            cache: Cache::new(host.clone(), options.cache_bytes_max),
+            side_reader: SideReader::new(host.clone(), coordinator.clone(), options.side_read_timeout),
+            cluster,
+        })
+    }
+}

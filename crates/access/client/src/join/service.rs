@@ -1,0 +1,217 @@
+//! Carrying out a participant's request in the owner's transaction.
+//!
+//! Participants are other people's programs, so nothing that they send is trusted.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use pactfs_types::op::{Answer, Op};
+use pactfs_types::{Error, Result};
+use parking_lot::Mutex;
+use pactfs_host::Host;
+use tokio::sync::{RwLock, Semaphore, oneshot};
+
+use super::budget::ParticipantBudget;
+use super::protocol::{JoinAction, Request, Response, TxnDescription, take};
+use crate::data::own_blocks::BlockNeed;
+use crate::data::pending_step::PendingStep;
+use crate::data::range::ROUND_RANGES_MAX;
+use crate::txn::owned::OwnedTxn;
+use crate::txn::read::read_round;
+use crate::join::settlers::Settlers;
+use crate::join::unfinished::Unfinished;
+use crate::txn::deeds::{Tracker, trace, Footprint};
+
+const BUSY_AFTERWARDS: Duration = Duration::from_millis(50);
+const SNAPSHOTS_MAX: usize = 64;
+
+/// What all connections to one shared transaction use.
+pub struct JoinService {
+    txn: Arc<OwnedTxn>,
+    pub
+    budget: ParticipantBudget,
+    places_to_stay: Semaphore,
+    pub settlers: Settlers,
+    unfinished: Unfinished,
+    /// A transaction for each named snapshot being read, so that a name cannot change its meaning in mid-file.
+    snapshots: Mutex<BTreeMap<String, Arc<OwnedTxn>>>,
+    activity: Mutex<ParticipantActivity>,
+    tracker: Arc<Tracker>,
+    /// Held for reading until the tracker has heard what became of some steps.
+    noting: Arc<RwLock<()>>,
+}
+
+#[derive(Default)]
+struct ParticipantActivity {
+    in_progress: usize,
+    busy_since: Option<Instant>,
+    last_answer: Option<Instant>,
+    closed: bool,
+}
+
+/// A request being acted on. A courier's command may drop one halfway.
+struct InProgress<'a>(&'a Mutex<ParticipantActivity>);
+
+impl<'a> InProgress<'a> {
+    fn unless_closed(activity: &'a Mutex<ParticipantActivity>) -> Option<Self> {
+        match &mut *activity.lock() {
+            ParticipantActivity { closed: true, .. } => return None,
+            idle @ ParticipantActivity { in_progress: 0, .. } => {
+                (idle.in_progress, idle.busy_since) = (1, Some(Instant::now()))
+            }
+            busy => busy.in_progress += 1,
+        }
+        Some(Self(activity))
+    }
+}
+
+impl Drop for InProgress<'_> {
+    fn drop(&mut self) {
+        let mut activity = self.0.lock();
+        (activity.in_progress, activity.last_answer) = (activity.in_progress - 1, Some(Instant::now()));
+    }
+}
+
+impl JoinService {
+    pub fn new(txn: Arc<OwnedTxn>) -> Self {
+        let budget = ParticipantBudget::new(txn.driver.plane.budgets.participants_pool.clone());
+        Self { txn, budget, snapshots: Mutex::default(), activity: Mutex::default() }
+    }
+
+    pub fn is_busy(&self) -> bool {
+        let activity = self.activity.lock();
+        activity.in_progress > 0 || activity.last_answer.is_some_and(|answered| answered.elapsed() < BUSY_AFTERWARDS)
+    }
+
+    pub fn unanswered_since(&self) -> Option<Instant> {
+        let activity = self.activity.lock();
+        activity.busy_since.max(activity.last_answer).filter(|_| activity.in_progress > 0)
+    }
+
+    /// Where the participants have looked and written so far. It waits to hear what has become of steps that are under way.
+    pub async fn footprint(&self) -> Footprint {
+        let _noted = self.service.noting.write().await;
+        self.service.tracker.footprint()
+    }
+
+    /// Fails if a participant still [owes](Files::owe) a file. Call it when their work has ended, before the commit.
+    pub fn check_finished(&self) -> Result<()> {
+        self.service.unfinished.check()
+    }
+
+    pub fn close(&self) -> bool {
+        let mut activity = self.activity.lock();
+        activity.closed = true;
+        activity.in_progress > 0 || activity.last_answer.is_some()
+    }
+
+    /// None once the participants have been cut off.
+    pub async fn act(&self, request: Request, body: Bytes) -> Option<Result<(Response, Vec<Bytes>)>> {
+        let _in_progress = InProgress::unless_closed(&self.activity)?;
+        // An outage ends the transaction even if it was met in reading a named snapshot.
+        Some(self.answer(request, body).await.map_err(|error| self.txn.driver.note_error(error)))
+    }
+
+    pub fn describe(&self) -> TxnDescription {
+        TxnDescription { txn: self.txn.driver.id, block_bytes: self.txn.session.layout.block_bytes }
+    }
+
+    async fn answer(&self, Request { at, action }: Request, mut body: Bytes) -> Result<(Response, Vec<Bytes>)> {
+        match &action {
+            JoinAction::Run(steps) => steps.iter().flatten().try_for_each(Op::check_user_note)?,
+            JoinAction::Apply { ops, .. } => ops.iter().try_for_each(Op::check_user_note)?,
+            _ => {}
+        }
+        at.as_deref().map(pactfs_types::check_name).transpose()?;
+        self.budget.log(&action).await?;
+        // What a snapshot shows depends only on which snapshot has that name.
+        let tracker = at.is_none().then_some(&self.tracker);
+        let txn = match &at {
+            Some(snapshot) => {
+                self.tracker.note_snapshot(snapshot);
+                self.reading(snapshot.clone()).await?
+            }
+            None => self.txn.clone(),
+        };
+        let driver = & txn.driver;
+        let submit = async |pending_steps: Vec<PendingStep>| {
+            let (traces, mut turn) = (pending_steps.iter().map(|step| trace(&step.ops)).collect(), None);
+            let noting = self.noting.clone().read_owned().await;
+            let queued = driver.queue(pending_steps, || turn = tracker.map(|tracker| tracker.queue(traces))).await?;
+            // The steps run though their participant is killed, so their outcome is noted apart from its request.
+            let (driver, (answer, answered)) = (driver.clone(), oneshot::channel());
+            Host::current().detach(async move {
+                let results = driver.results(queued).await;
+                if let (Some(turn), Ok(results)) = (turn, &results) {
+                    turn.end(results.iter().map(Result::is_ok).collect());
+                }
+                drop(noting);
+                _ = answer.send(results);
+            });
+            answered.await.map_err(|_| Error::unavailable("an answer is missing"))?
+        };
+        let mut parts = Vec::new();
+        let response = match action {
+            JoinAction::Describe => Response::Description(self.describe()),
+            JoinAction::Enlist => return Err(Error::invalid("only a process with a connection of its own can enlist")),
+            JoinAction::Owe(name) => {
+                self.unfinished.add(&name);
+                Response::Done
+            }
+            JoinAction::Settle(name) => {
+                self.unfinished.remove(&name);
+                Response::Done
+            }
+            JoinAction::Run(steps) => {
+                let mut results = submit(steps.into_iter().map(PendingStep::from).collect()).await?;
+                results.iter_mut().flatten().flatten().for_each(remove_tickets);
+                Response::Results(results)
+            }
+            JoinAction::Apply { ops, small_writes } => {
+                let small_writes =
+                    small_writes.into_iter().map(|(place, bytes)| Some((place, take(&mut body, bytes)?)));
+                let small_writes =
+                    small_writes.collect::<Option<_>>().ok_or_else(|| Error::invalid("a write lacks its bytes"))?;
+                let applied = submit(vec![PendingStep { ops, small_writes }]).await?.pop();
+                applied.ok_or_else(|| Error::unavailable("an answer is missing"))?.map(|_| Response::Done)?
+            }
+            JoinAction::Store { copies } => Response::Piece(driver.store(body, copies, BlockNeed::Required).await?),
+            JoinAction::Flush => driver.flush().await.map(|()| Response::Done)?,
+            JoinAction::Read(ranges) if ranges.len() > ROUND_RANGES_MAX => {
+                return Err(Error::invalid("too many ranges"));
+            }
+            JoinAction::Read(ranges) => {
+                let _turn = tracker.map(|tracker| tracker.reading(ranges.iter().map(|range| &range.path)));                let portions = read_round(driver, &ranges).await?.into_iter().map(|portion| {
+                    let portion = portion?;
+                    let bytes = portion.parts.iter().map(Bytes::len).sum();
+                    parts.extend(portion.parts);
+                    Ok((bytes, portion.finished))
+                });
+                Response::Portions(portions.collect())
+            }
+        };
+        Ok((response, parts))
+    }
+
+    async fn reading(&self, snapshot: String) -> Result<Arc<OwnedTxn>> {
+        if let Some(txn) = self.snapshots.lock().get(&snapshot) {
+            return Ok(txn.clone());
+        }
+        let txn = OwnedTxn::begin(&self.txn.login, Some(snapshot.clone()), None).await?;
+        txn.driver.run(Vec::new()).await?;
+        let mut snapshots = self.snapshots.lock();
+        if snapshots.len() >= SNAPSHOTS_MAX {
+            return Err(Error::invalid(format!("one transaction's participants may read {SNAPSHOTS_MAX} snapshots")));
+        }
+        Ok(snapshots.entry(snapshot).or_insert(txn).clone())
+    }
+}
+
+/// Tickets carry the owner's identity, so a participant must not see them.
+fn remove_tickets(answer: &mut Answer) {
+    if let Answer::Located(located) = answer {
+        located.blocks.iter_mut().for_each(|block| block.tickets.clear());
+    }
+}

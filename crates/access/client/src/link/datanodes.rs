@@ -1,0 +1,122 @@
+//! Service discovery: a cached copy of the coordinator's list of datanodes, with their addresses, hosts and racks.
+//!
+//! It is refreshed in the background when it is old, and at once when a caller meets trouble or a name that it lacks.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use pactfs_host::{Host, Instant, Network};
+use pactfs_net::CoordinatorLink;
+use pactfs_types::datanode::Sickness;
+use pactfs_types::{NodeName, Result, coordinator};
+use parking_lot::Mutex;
+
+use super::errors::{link_error, unexpected};
+use super::peer::DatanodePeer;
+use crate::config::Options;
+use crate::link::paces::Paces;
+
+/// An older directory is refreshed in the background when it is next used.
+const DIRECTORY_AGE_MAX: Duration = Duration::from_secs(10);
+/// A larger directory is kept for longer in proportion. Otherwise the coordinator would send clients times datanodes
+/// entries every few seconds, and a large cluster has many of both.
+const DIRECTORY_ENTRIES_PER_AGE: usize = 32;
+/// However many callers meet trouble, the directory is fetched no more often than this.
+const DIRECTORY_AGE_MIN: Duration = Duration::from_millis(250);
+
+/// A call during which less has crossed says nothing of a link.
+pub(crate) const PACED_BYTES_MIN: u64 = 256 << 10;
+
+pub struct Datanodes {
+    host: Host,
+    network: Arc<dyn Network>,
+    link: CoordinatorLink,
+    options: Arc<Options>,
+    directory: Mutex<Directory>,
+    refreshing: tokio::sync::Mutex<()>,
+    latencies: Arc<Paces>,
+}
+
+#[derive(Default)]
+struct Directory {
+    peers: BTreeMap<NodeName, Arc<DatanodePeer>>,
+    several_racks: bool,
+    several_hosts: bool,
+    asked_at: Instant,
+}
+
+impl Datanodes {
+    pub fn new(host: Host, network: Arc<dyn Network>, link: CoordinatorLink, options: Arc<Options>) -> Arc<Self> {
+        let (directory, refreshing, latencies) = Default::default();
+        Arc::new(Self { host, network, link, options, directory, refreshing, latencies })
+    }
+
+    pub fn peer(&self, name: NodeName) -> Option<Arc<DatanodePeer>> {
+        self.directory.lock().peers.get(&name).cloned()
+    }
+
+    pub fn suspects(&self) -> Vec<NodeName> {
+        self.directory.lock().peers.values().filter(|peer| peer.is_suspect()).map(|peer| peer.name).collect()
+    }
+
+    /// Whether one failure could not take both: they are in different racks, or else on different hosts, as far as
+    /// the cluster has several.
+    pub fn are_apart(&self, one: NodeName, other: NodeName) -> bool {
+        let directory = self.directory.lock();
+        match (directory.peers.get(&one), directory.peers.get(&other)) {
+            (Some(one), Some(other)) if directory.several_racks => one.rack != other.rack,
+            (Some(one), Some(other)) if directory.several_hosts => one.machine != other.machine,
+            _ => one != other,
+        }
+    }
+
+    /// Finds out where `names` are. Any that the coordinator does not know either stay unknown.
+    pub async fn learn(self: &Arc<Self>, names: &[NodeName], deadline: Instant) -> Result<()> {
+        let knows_all = |directory: &Directory| names.iter().all(|name| directory.peers.contains_key(name));
+        let now = self.host.now();
+        {
+            let mut directory = self.directory.lock();
+            if knows_all(&directory) {
+                let ages = directory.peers.len().div_ceil(DIRECTORY_ENTRIES_PER_AGE).max(1) as u32;
+                if now - directory.asked_at > DIRECTORY_AGE_MAX * ages {
+                    directory.asked_at = now;
+                    let datanodes = self.clone();
+                    self.host.detach(async move { _ = datanodes.refresh_unless(|_| false, deadline).await });
+                }
+                return Ok(());
+            }
+        }
+        self.refresh_unless(|directory| knows_all(directory) || directory.asked_at > now, deadline).await
+    }
+
+    /// For a caller in trouble, since a datanode may have moved or left.
+    pub async fn refresh(&self, deadline: Instant) -> Result<()> {
+        self.refresh_unless(|directory| self.host.now() - directory.asked_at < DIRECTORY_AGE_MIN, deadline).await
+    }
+
+    async fn refresh_unless(&self, good_enough: impl Fn(&Directory) -> bool, deadline: Instant) -> Result<()> {
+        let _refreshing = self.refreshing.lock().await;
+        if good_enough(&self.directory.lock()) {
+            return Ok(());
+        }
+        let asked_at = self.host.now();
+        let answer = self.link.call(&coordinator::Request::Datanodes, deadline).await.map_err(link_error)?;
+        let (_, coordinator::Response::Datanodes(listed)) = answer else { return Err(unexpected()) };
+
+        let in_service =
+            || listed.iter().filter(|it| it.live && !it.draining && it.sickness != Some(Sickness::DiskHangs));
+        let several_racks = in_service().map(|info| &info.rack).collect::<BTreeSet<_>>().len() > 1;
+        let several_hosts = in_service().map(|info| &info.host).collect::<BTreeSet<_>>().len() > 1;
+        let mut directory = self.directory.lock();
+        let peers = listed.into_iter().map(|info| match directory.peers.get(&info.name) {
+            Some(peer) if peer.is_at(&info) => (info.name, peer.clone()),
+            _ => (
+                info.name,
+                Arc::new(DatanodePeer::new(&self.host, &self.network, &self.options, self.link.budget(), info)),
+            ),
+        });
+        *directory = Directory { peers: peers.collect(), several_racks, several_hosts, asked_at };
+        Ok(())
+    }
+}

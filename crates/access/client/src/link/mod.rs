@@ -1,0 +1,19 @@
+//! Connections to the cluster's nodes, and what to do when they do not answer. It knows nothing of files or blocks'
+//! bytes.
+//!
+//! | module | owns |
+//! |---|---|
+//! | `retry` | deadlines and pauses for what is tried again |
+//! | `cluster` | requests to the coordinator and the other namenodes |
+//! | `datanodes` | the directory of datanodes |
+//! | `peer` | calls to one datanode, and its failure detector |
+//! | `hedging` | concurrent calls, any of which may stall |
+//! | `errors` | the errors of a call, as the library reports them |
+
+pub mod cluster;
+pub mod datanodes;
+pub mod errors;
+pub mod hedging;
+pub mod peer;
+pub mod retry;
+pub(crate) mod paces;

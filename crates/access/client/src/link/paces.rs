@@ -1,0 +1,31 @@
+//! Telling one datanode's slow link from our own, by how fast bytes have just been crossing to and from the others.
+//!
+//! If the link is ours, a second call would only get in the way of the first.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use pactfs_host::Instant;
+use pactfs_types::NodeName;
+use parking_lot::Mutex;
+
+const OUTLIER_FACTOR: f64 = 5.0;
+const EVIDENCE_AGE_MAX: Duration = Duration::from_secs(5);
+
+/// For each datanode its bytes a second, and when that was measured.
+#[derive(Default)]
+pub struct Paces(Mutex<BTreeMap<NodeName, (f64, Instant)>>);
+
+impl Paces {
+    pub fn note(&self, datanode: NodeName, bytes: u64, since: Instant, now: Instant) {
+        self.0.lock().insert(datanode, (bytes as f64 / (now - since).as_secs_f64(), now));
+    }
+
+    /// Whether another datanode is far faster, or none has been tried.
+    pub fn may_be_outrun(&self, datanode: NodeName, now: Instant) -> bool {
+        let mut latencies = self.0.lock();
+        latencies.retain(|_, (_, at)| now - *at < EVIDENCE_AGE_MAX);
+        let Some(&(ours, _)) = latencies.get(&datanode) else { return false };
+        latencies.len() == 1 || latencies.values().any(|&(theirs, _)| theirs > ours * OUTLIER_FACTOR)
+    }
+}

@@ -1,0 +1,433 @@
+//! Calls to one datanode, and the failure detector that says when to stop counting on it.
+//!
+//! A paused datanode closes no connection. A timeout short enough to catch that would also fire under load, when
+//! sending every block again elsewhere is the worst thing to do. So we judge the datanode and not the call:
+//!
+<<<<<<< aside
+//! - A datanode that is answering any of our calls is only busy.
+//! - One that has fallen silent is probed, on a connection that carries no uploads. If the probe goes unanswered too,
+//!   it is paused or dead.
+//! - One that answers probes, but no calls for a long time, has a stuck disk.
+||||||| base
+//! Past overload a datanode may have so many clients that each hears nothing for seconds. So a writer asks after its
+//! block, and waits on for as long as that is in a queue which moves.
+=======
+//! Past overload a datanode may have so many clients that each hears nothing for seconds. So a writer asks after its
+//! block, and waits on for as long as that is in a queue which moves. On a slow link too an answer may take any time, so
+//! bytes that are crossing count as one. Such a call goes on, but a faster datanode is asked as well.
+>>>>>>> fixes
+//!
+//! In the last two cases it becomes a *suspect*, which is used only as a last resort until it answers a later probe.
+//!
+//! Under overload a datanode may have so many clients that each hears nothing for seconds. So a writer asks about its
+//! block, and keeps waiting for as long as the block is in a queue that moves.
+//!
+//! One client cannot tell a slow datanode from a busy one, but the coordinator can. It tells a slow datanode that it is
+//! *sick*, and the datanode passes that on in its answers.
+
+use std::fmt;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::channel::oneshot;
+use pactfs_host::{Host, Instant, Network};
+use pactfs_net::{CallError, Channel, RetryBudget, backoff};
+use pactfs_types::datanode::{DatanodeInfo, DatanodeProtocol, Refusal, Request, Response};
+use pactfs_types::ticket::{Signed, WriteTicket};
+use pactfs_types::{NodeName, Result, Role};
+use parking_lot::Mutex;
+use futures::future::join;
+
+use crate::config::Options;
+use crate::link::paces::Paces;
+
+/// About how many times a call must be scheduled in this process, if it has to dial first.
+const STEPS_OF_A_CALL: u32 = 16;
+
+/// Each has its own connection, so that reads and probes never queue behind our uploads.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum DataLane {
+    Read,
+    Write,
+}
+
+#[derive(Clone, Debug)]
+pub enum CallFailure {
+    Refused(Refusal),
+    Lost(CallError),
+}
+
+impl fmt::Display for CallFailure {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Refused(refusal) => refusal.fmt(f),
+            Self::Lost(error) => error.fmt(f),
+        }
+    }
+}
+
+/// One datanode.
+pub struct DatanodePeer {
+    pub name: NodeName,
+    pub is_near: bool,
+    pub machine: String,
+    pub rack: String,
+    host: Host,
+    options: Arc<Options>,
+    budget: RetryBudget,
+    latencies: Arc<Paces>,
+    /// By [`DataLane`].
+    channels: [Channel<DatanodeProtocol>; 2],
+    /// For fresh tickets alone, which must queue neither behind our uploads nor behind the answers to our reads.
+    renewals: Channel<DatanodeProtocol>,
+    calls_in_flight: AtomicUsize,
+    health: Mutex<PeerHealth>,
+    probing: tokio::sync::Mutex<()>,
+}
+
+#[derive(Default)]
+struct PeerHealth {
+    /// By [`DataLane`]. Probes do not count, but an answer that a put is in a moving queue does.
+    last_answer: [Instant; 2],
+    /// When the put that was answered last had been made.
+    last_answered_put: Instant,
+    /// By [`DataLane`], whether the last call to stall did so only for a slow link.
+    is_slow: [bool; 2],
+    last_sign_of_life: Instant,
+    last_failed_probe: Option<Instant>,
+    /// Set for a suspect, which stays one until it answers a probe. No user's call has to find that out.
+    next_probe: Option<Instant>,
+    /// Whether it last said that it is sick. If so it stays a suspect.
+    is_sick: bool,
+}
+
+impl DatanodePeer {
+    pub fn new(
+        host: &Host,
+        network: &Arc<dyn Network>,
+        options: &Arc<Options>,
+        budget: &RetryBudget,
+        info: DatanodeInfo,
+    ) -> Self {
+        Self {
+            name: info.name,
+            is_near: options.near.as_ref() == Some(&info.host),
+            channels: [(); 2].map(|()| Channel::new(host, network, &info.addr, Role::Datanode)),
+            renewals: Channel::new(host, network, &info.addr, Role::Datanode),
+            machine: info.host,
+            rack: info.rack,
+            host: host.clone(),
+            options: options.clone(),
+            budget:budget.clone(),
+            latencies: datanodes.latencies.clone(),
+            calls_in_flight: AtomicUsize::new(0),
+            health: Mutex::new(PeerHealth {
+                next_probe: info.sickness.map(|_| host.now() + options.suspect_for),
+                is_sick: info.sickness.is_some(),
+                ..PeerHealth::default()
+            }),
+            probing: Default::default(),
+        }
+    }
+
+    pub fn is_at(&self, info: &DatanodeInfo) -> bool {
+        self.channels[0].addr() == info.addr && self.machine == info.host && self.rack == info.rack
+    }
+
+    pub fn is_dialed(&self, lane: DataLane) -> bool {
+        self.channels[lane as usize].is_dialed()
+    }
+
+    pub fn calls_in_flight(&self) -> usize {
+        self.calls_in_flight.load(Ordering::Relaxed)
+    }
+
+    pub async fn call(&self, lane: DataLane, request: &Request, body: Bytes) -> Result<(Response, Bytes), CallFailure> {
+        struct InFlight<'a>(&'a AtomicUsize);
+        impl Drop for InFlight<'_> {
+            fn drop(&mut self) {
+                self.0.fetch_sub(1, Ordering::Relaxed);
+            }
+        }
+
+        self.calls_in_flight.fetch_add(1, Ordering::Relaxed);
+        let _in_flight = InFlight(&self.calls_in_flight);
+        let give_up = async {
+            let stands_still = self.channels[lane as usize].stands_still(self.options.datanode_timeout);
+            match request {
+                Request::Put(put) => _ = join( self.put_times_out(&put.ticket), stands_still).await,
+                _ => stands_still.await,
+            }
+        };
+        if !self.is_dialed(lane) {
+            // Dialling never waits for the budget, since the call has no other way to go. But a client that dials much
+            // hedges less.
+            self.budget.try_spend_spare();
+        }
+        let channel = &self.channels[lane as usize];
+        let (started, bulk_bytes) = (self.host.now(), channel.bulk_bytes());
+        let answer = channel.call_until(request, body, give_up).await;
+        let (answer, body) = answer.map_err(CallFailure::Lost).inspect_err(|failure| self.suspect(failure))?;
+        if let crossed @ PACED_BYTES_MIN.. = channel.bulk_bytes().saturating_sub(bulk_bytes) {
+            self.latencies.note(self.name, crossed, started, self.host.now());
+        }
+        {
+            let (mut health, now) = (self.health.lock(), self.host.now());
+            (health.last_answer[lane as usize], health.last_sign_of_life) = (now, now);
+            if lane == DataLane::Write {
+                health.last_answered_put = started;
+            }
+        }
+        if answer.is_ok() {
+            self.budget.note_answer();
+        }
+        self.note_answer(&answer);
+        answer.map(|response| (response, body)).map_err(CallFailure::Refused)
+    }
+
+    /// Sends a fresh ticket after a put that is still on its way. If this fails, the put's answer will tell.
+    pub async fn renew(&self, ticket: Signed<WriteTicket>, timeout: Duration) {
+        _ = self.renewals.call(&Request::Renew(ticket), timeout).await;
+    }
+
+    /// Whether it says that our puts are reaching it, but slowly.
+    pub fn is_receiving_slowly(&self) -> bool {
+        self.channels[DataLane::Write as usize].is_slow()
+    }
+
+    /// Takes note of what an answer says about the datanode itself.
+    fn note_answer(&self, answer: &Result<Response, Refusal>) {
+        match answer {
+            Err(refusal @ Refusal::Full) => self.suspect(refusal),
+            Ok(Response::Ranges { is_sick, .. }) => {
+                self.health.lock().is_sick = *is_sick;
+                if *is_sick {
+                    self.suspect(&"it is sick");
+                }
+            }
+            _ => {}
+        }
+    }
+
+<<<<<<< aside
+||||||| base
+    /// Resolves when a put with `ticket`, made now, has timed out. Time in a queue that moves does not count.
+    async fn neglects(&self, ticket: &Signed<WriteTicket>) {
+        let (host, options) = (&self.host, &self.options);
+        let (mut give_up_at, latest) = (host.now() + options.datanode_timeout, host.now() + options.timeout);
+        while host.now() + options.stuck_after / 2 < give_up_at {
+            host.sleep(options.stuck_after / 2).await;
+            let question = Request::AskAfter(ticket.clone());
+            let answer = self.channels[DataLane::Read as usize].call(&question, options.stuck_after).await;
+            if let Ok(Ok(Response::Queued { still_ms })) = answer
+                && Duration::from_millis(still_ms.into()) < options.stuck_after
+            {
+                self.health.lock().last_answer[DataLane::Write as usize] = host.now();
+                give_up_at = give_up_at.max(latest.min(host.now() + options.datanode_timeout));
+            }
+        }
+        host.sleep_until(give_up_at).await;
+    }
+=======
+    /// Resolves when a put with `ticket`, made now, has timed out. Time in a queue that moves does not count.
+    async fn neglects(&self, ticket: &Signed<WriteTicket>) {
+        let (host, options) = (&self.host, &self.options);
+        let (mut give_up_at, latest) = (host.now() + options.datanode_timeout, host.now() + options.timeout);
+        let (made, mut answered) = (host.now(), self.health.lock().last_answered_put);
+        while host.now() + options.stuck_after / 2 < give_up_at {
+            host.sleep(options.stuck_after / 2).await;
+            // It may be in a buffer on the way, where we cannot see it move. But those ahead of it arrive.
+            if std::mem::replace(&mut answered, self.health.lock().last_answered_put) != answered && answered <= made {
+                give_up_at = give_up_at.max(host.now() + options.datanode_timeout);
+                // Hundreds of tiny puts would fill a slow link with their questions.
+                continue;
+            }
+            let question = Request::AskAfter(ticket.clone());
+            let answer = self.channels[DataLane::Read as usize].call(&question, options.stuck_after).await;
+            if let Ok(Ok(Response::Queued { still_ms })) = answer
+                && Duration::from_millis(still_ms.into()) < options.stuck_after
+            {
+                self.health.lock().last_answer[DataLane::Write as usize] = host.now();
+                give_up_at = give_up_at.max(latest.min(host.now() + options.datanode_timeout));
+            }
+        }
+        host.sleep_until(give_up_at).await;
+    }
+>>>>>>> fixes
+
+    /// Resolves when a put with `ticket`, made now, has timed out. Time in a queue that moves does not count.
+    async fn put_times_out(&self, ticket: &Signed<WriteTicket>) {
+        let (host, options) = (&self.host, &self.options);
+        let (mut give_up_at, latest) = (host.now() + options.datanode_timeout, host.now() + options.timeout);
+        while host.now() + options.stuck_after / 2 < give_up_at {
+            host.sleep(options.stuck_after / 2).await;
+            let question = Request::AskAfter(ticket.clone());
+            let answer = self.channels[DataLane::Read as usize].call(&question, options.stuck_after).await;
+            if let Ok(Ok(Response::Queued { still_ms })) = answer
+                && Duration::from_millis(still_ms.into()) < options.stuck_after
+            {
+                self.health.lock().last_answer[DataLane::Write as usize] = host.now();
+                give_up_at = give_up_at.max(latest.min(host.now() + options.datanode_timeout));
+            }
+        }
+        host.sleep_until(give_up_at).await;
+    }
+
+    pub fn suspect(&self, why: &dyn fmt::Display) {
+        if self.health.lock().next_probe.replace(self.host.now() + self.options.suspect_for).is_none() {
+            tracing::debug!(datanode = %self.name, %why, "avoiding a datanode");
+        }
+    }
+
+    pub fn is_suspect(self: &Arc<Self>) -> bool {
+        let mut health = self.health.lock();
+        let Some(next_probe) = &mut health.next_probe else { return false };
+        let now = self.host.now();
+        if now >= *next_probe {
+            *next_probe = now + self.options.probe_timeout + self.options.suspect_for;
+            if !self.is_dialed(DataLane::Read) && !self.budget.try_spend_spare() {
+                // At a random time, or the same few of a lost rack would always get the tokens.
+                *next_probe = *next_probe + backoff::pause(&self.host, u32::MAX);
+                return true;
+            }
+            let peer = self.clone();
+            self.host.detach(async move {
+                if peer.probe().await && !peer.health.lock().is_sick {
+                    peer.health.lock().next_probe = None;
+                }
+            });
+        }
+        true
+    }
+
+    /// Resolves when a call made now on `lane` should no longer be counted on, and the budget allows another in its
+    /// place.
+    pub async fn stalled(self: Arc<Self>, lane: DataLane) {
+        self.falls_silent(lane).await;
+        self.budget.spend().await;
+    }
+
+    /// Whether a call on `lane` that has just stalled is only slow.
+    pub fn is_getting_on(&self, lane: DataLane) -> bool {
+        self.health.lock().is_slow[lane as usize]
+    }
+
+    async fn falls_silent(&self, lane: DataLane) {
+        let (started, options) = (self.host.now(), &self.options);
+        // A needless second read costs little, and a reader is waiting.
+        let stuck_after = if lane == DataLane::Read { options.stuck_after / 4 } else { options.stuck_after };
+<<<<<<< aside
+        loop {
+            let due = self.host.now() + options.probe_after;
+            self.host.sleep_until(due).await;
+            // Each step of the call has waited for this process as long as the timer did, which is not the datanode's
+            // doing.
+            let started = started + (self.host.now() - due) * STEPS_OF_A_CALL;
+            let quiet = self.host.now() - started.max(self.health.lock().last_answer[lane as usize]);
+            if quiet >= options.probe_after && !self.seems_alive().await {
+                return self.suspect(&"it answers no probe");
+||||||| base
+        loop {
+            self.host.sleep(options.probe_after).await;
+            let quiet = self.host.now() - started.max(self.health.lock().last_answer[lane as usize]);
+            if quiet >= options.probe_after && !self.seems_alive().await {
+                return self.suspect(&"it answers no probe");
+=======
+        let channel = &self.channels[lane as usize];
+        let at_first = channel.bulk_bytes();
+        let (mut bulk_bytes, mut last_crossing) = (at_first, started);
+        let unanswered_for = || self.host.now() - started.max(self.health.lock().last_answer[lane as usize]);
+        let mut quiet_for = || {
+            let (carried, now) = (channel.bulk_bytes(), self.host.now());
+            if std::mem::replace(&mut bulk_bytes, carried) != carried {
+                last_crossing = now;
+                self.latencies.note(self.name, carried.saturating_sub(at_first), started, now);
+            }
+            unanswered_for().min(now - last_crossing)
+        };
+        let is_slow = loop {
+            self.host.sleep(options.probe_after).await;
+            let quiet = quiet_for();
+            // A probe waits behind the answers that are crossing.
+            if quiet >= options.probe_after && !self.seems_alive().await && quiet_for() >= options.probe_after {
+                self.suspect(&"it answers no probe");
+                break false;
+            }
+            if quiet_for() >= stuck_after {
+                self.suspect(&"it answers only probes");
+                break false;
+>>>>>>> fixes
+            }
+            if unanswered_for() >= stuck_after && self.latencies.may_be_outrun(self.name, self.host.now()) {
+                self.suspect(&"its link is slow");
+                break true;
+            }
+            if self.health.lock().is_sick && self.host.now() - started >= stuck_after {
+                break false;
+            }
+        };
+        self.health.lock().is_slow[lane as usize] = is_slow;
+    }
+
+    /// As `stalled`, for a read so short that asking another copy too costs less than waiting to be sure.
+    /// A datanode that is only waiting for its disk answers the probe, and so its load is not doubled.
+    pub async fn stalled_short_read(self: Arc<Self>) {
+        tokio::select! {
+            biased;
+            () = self.falls_silent(DataLane::Read) => {}
+            () = self.leaves_a_probe_waiting() => {}
+        }
+        self.budget.spend().await;
+    }
+
+    async fn leaves_a_probe_waiting(self: &Arc<Self>) {
+        let patience = self.options.short_read_patience;
+        loop {
+            self.host.sleep(patience).await;
+            // The probe runs to its end even if the read does not, so that later reads can avoid the datanode.
+            let (peer, (alive, is_alive)) = (self.clone(), oneshot::channel());
+            self.host.detach(async move {
+                if peer.seems_alive().await { _ = alive.send(()) } else { peer.suspect(&"it answers no probe") }
+            });
+            let asked = self.host.now();
+            match self.host.timeout(patience, is_alive).await {
+                Ok(Ok(())) => {}
+                // A timer that fires late shows that it is we who are slow, and a second call would only add to that.
+                Err(_) if self.host.now() - asked > 2 * patience => {}
+                _ => return,
+            }
+        }
+    }
+
+    /// All the calls that are waiting share one probe.
+    async fn seems_alive(&self) -> bool {
+        let _probing = self.probing.lock().await;
+        let (started, options) = (self.host.now(), &self.options);
+        {
+            let health = self.health.lock();
+            if started - health.last_sign_of_life < options.probe_after {
+                return true;
+            }
+            if health.last_failed_probe.is_some_and(|failed| started - failed < options.probe_after) {
+                return false;
+            }
+        }
+        let answered = self.probe().await;
+        let (mut health, now) = (self.health.lock(), self.host.now());
+        // A timer that fires late shows that it was we who were not running.
+        let alive = answered || health.last_sign_of_life > started || now - started > options.probe_timeout * 5 / 4;
+        health.last_failed_probe = (!alive).then_some(now);
+        alive
+    }
+
+    async fn probe(&self) -> bool {
+        let nothing = Request::Get(Vec::new());
+        let answer = self.channels[DataLane::Read as usize].call(&nothing, self.options.probe_timeout).await;
+        let Ok(answer) = answer else { return false };
+        self.health.lock().last_sign_of_life = self.host.now();
+        self.note_answer(&answer);
+        true
+    }
+}

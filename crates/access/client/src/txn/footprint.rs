@@ -1,0 +1,60 @@
+//! A conservative summary of a transaction's write set, so that it always reads its own writes.
+//!
+//! The cache and [side reads](crate::data::side_reads) know only the snapshot, and none of the transaction's changes.
+//! So they may serve only a read that those changes cannot have affected.
+
+use pactfs_types::coordinator::SIDE_READ_BYTES_MAX;
+use pactfs_types::op::{IfExists, Op, Step, WriteAt, is_held_path};
+use rangemap::RangeSet;
+
+use crate::data::range::FileRange;
+
+/// Which reads of one transaction would come out the same on its snapshot alone, without its own changes.
+#[derive(Default)]
+pub struct WriteFootprint {
+    /// The byte ranges written, of all files together, since two paths may lead to one file.
+    written: RangeSet<u64>,
+    /// Whether it may have changed what a path means, or who may read there, or cut a file short.
+    has_changed_paths: bool,
+    /// Whether the coordinator's last answer was one that any member could have given.
+    pub expects_side_reads: bool,
+}
+
+impl WriteFootprint {
+    /// Call this with all steps, as they are queued.
+    pub fn note(&mut self, steps: &[Step]) {
+        for op in steps.iter().flatten() {
+            match op {
+                Op::Write { at: WriteAt::Offset(offset), pieces, .. } => {
+                    let end = offset.saturating_add(pieces.iter().map(|piece| u64::from(piece.bytes)).sum());
+                    if *offset < end {
+                        self.written.insert(*offset..end);
+                    }
+                }
+                // These add only names and bytes that the snapshot lacks, and no side read tells of those.
+                Op::Write { at: WriteAt::End, .. }
+                | Op::Mkdir { .. }
+                | Op::Create { if_exists: IfExists::Keep | IfExists::Refuse, .. } => {}
+                _ => self.has_changed_paths |= !op.only_reads(),
+            }
+        }
+    }
+
+    pub fn keeps_paths(&self) -> bool {
+        !self.has_changed_paths
+    }
+
+    pub fn allows(&self, range: &FileRange) -> bool {
+        let is_small = (1..=SIDE_READ_BYTES_MAX).contains(&range.length);
+        let end = range.offset.checked_add(range.length).filter(|_| is_small);
+<<<<<<< aside
+        !self.has_changed_paths && end.is_some_and(|end| !self.written.overlaps(&(range.offset..end)))
+||||||| base
+        self.expects_side_reads && !self.has_changed_paths && end.is_some_and(|end| !self.written.overlaps(&(range.offset..end)))
+=======
+        // Only the coordinator knows what a transaction holds.
+        let is_plain = !self.has_changed_paths && !is_held_path(&range.path);
+        self.expects_side_reads && is_plain && end.is_some_and(|end| !self.written.overlaps(&(range.offset..end)))
+>>>>>>> fixes
+    }
+}

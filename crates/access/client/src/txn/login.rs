@@ -1,0 +1,109 @@
+//! One user's connection to a cluster. It opens a session when one is first needed, and another when that one has
+//! expired.
+
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use pactfs_types::{Result, SessionId};
+use pactfs_types::coordinator::{Request, Response};
+use pactfs_types::delegation::{Delegation, Warrant};
+use parking_lot::Mutex;
+
+use super::session::ClientSession;
+use crate::data::plane::DataPlane;
+use crate::link::cluster::ClusterLink;
+use crate::link::errors::unexpected;
+
+/// The coordinator says how long its leases are, whatever our options assume.
+const RENEWALS_PER_LEASE_MIN: u32 = 4;
+
+/// One user of a cluster, and the session in which that user's next transaction begins.
+pub struct Login {
+    pub cluster: Arc<ClusterLink>,
+    pub plane: Arc<DataPlane>,
+    /// `None` for the rights of the connection's own credentials.
+<<<<<<< aside
+    pub delegation: Option<Delegation>,
+    slot: Arc<SessionSlot>,
+||||||| base
+    pub user: Option<Delegation>,
+    current: Mutex<Option<Arc<ClientSession>>>,
+    opening: tokio::sync::Mutex<()>,
+=======
+    pub user: Option<Delegation>,
+    current: Mutex<Option<Arc<ClientSession>>>,
+    first: OnceLock<SessionId>,
+    opening: tokio::sync::Mutex<()>,
+>>>>>>> fixes
+}
+
+#[derive(Default)]
+struct SessionSlot {
+    current: Mutex<Option<Arc<ClientSession>>>,
+    opening: tokio::sync::Mutex<()>,
+}
+
+impl Login {
+<<<<<<< aside
+    pub fn new(plane: Arc<DataPlane>, delegation: Option<Delegation>) -> Arc<Self> {
+        Arc::new(Self { cluster: plane.cluster.clone(), plane, delegation, slot: Arc::default() })
+||||||| base
+    pub fn new(cluster: Arc<ClusterLink>, user: Option<Delegation>) -> Arc<Self> {
+        Arc::new(Self { cluster, user, current: Mutex::default(), opening: tokio::sync::Mutex::default() })
+=======
+    pub fn new(cluster: Arc<ClusterLink>, user: Option<Delegation>) -> Arc<Self> {
+        Arc::new(Self {
+            cluster,
+            user,
+            current: Mutex::default(),
+            first: OnceLock::new(),
+            opening: tokio::sync::Mutex::default(),
+        })
+>>>>>>> fixes
+    }
+
+    /// A login for another of the same user's jobs, which shares this one's session.
+    pub fn with_warrant(&self, warrant: Warrant) -> Arc<Self> {
+        let (cluster, plane, slot) = (self.cluster.clone(), self.plane.clone(), self.slot.clone());
+        Arc::new(Self { cluster, plane, delegation: Some(Delegation::Job(warrant)), slot })
+    }
+
+    pub fn warrant(&self) -> Option<&Warrant> {
+        if let Some(Delegation::Job(warrant)) = &self.delegation { Some(warrant) } else { None }
+    }
+
+    pub async fn session(&self) -> Result<Arc<ClientSession>> {
+        let usable = || self.slot.current.lock().clone().filter(|session| session.is_usable());
+        if let Some(session) = usable() {
+            return Ok(session);
+        }
+        let deadline = self.cluster.deadline();
+        let _opening = self.slot.opening.lock().await;
+        if let Some(session) = usable() {
+            return Ok(session);
+        }
+        let request = Request::OpenSession { as_user: self.delegation.clone(), host: self.cluster.options.near.clone(), first: self.first.get().copied() };
+        let Response::Session { id, layout, lease_ms } = self.cluster.ask_until(&request, deadline).await? else {
+            return Err(unexpected());
+        };
+<<<<<<< aside
+        let renew_every =
+            self.cluster.options.renew_every.min(Duration::from_millis(lease_ms) / RENEWALS_PER_LEASE_MIN);
+        let session = ClientSession::start(self.cluster.clone(), id, layout.check()?, renew_every);
+        *self.slot.current.lock() = Some(session.clone());
+||||||| base
+        let session = ClientSession::start(self.cluster.clone(), id, layout.check()?);
+        *self.current.lock() = Some(session.clone());
+=======
+        _ = self.first.set(id);
+        let session = ClientSession::start(self.cluster.clone(), id, layout.check()?);
+        *self.current.lock() = Some(session.clone());
+>>>>>>> fixes
+        Ok(session)
+    }
+
+    pub async fn close(&self) {
+        let Some(session) = self.slot.current.lock().take() else { return };
+        session.close().await;
+    }
+}

@@ -1,0 +1,87 @@
+//! One round of a transaction's read: locate some ranges, fetch them, and retry those whose blocks could not be had.
+//!
+//! Each retry locates the range again, because copies move and tickets expire.
+
+use std::sync::Arc;
+
+use pactfs_net::backoff;
+use pactfs_types::{Error, Result};
+
+use super::driver::Driver;
+use super::short_read::try_short_read;
+use crate::data::fetch::{BlockMiss, Kept};
+use crate::data::range::{FileRange, Portion, ROUND_BYTES_MAX, cut_to};
+use crate::data::read_plan::{RangeFailure, ReadPlan, out_of_reach};
+use crate::link::retry::Retries;
+
+/// Copies move, so a block is called corrupt only when it has been located this often to no avail.
+const LOCATIONS_MAX: u32 = 3;
+
+/// As much of each range as one round allows, and some of the first.
+pub async fn read_round(driver: &Arc<Driver>, ranges: &[FileRange]) -> Result<Vec<Result<Portion>>> {
+    if let [range] = ranges
+        && let Some(portion) = try_short_read(driver, range).await.map_err(|error| driver.met_reading(error))?
+    {
+        return Ok(vec![Ok(portion)]);
+    }
+    let cluster = &driver.cluster;
+    let mut results: Vec<Result<Portion>> = ranges.iter().map(|_| Ok(Portion::default())).collect();
+    let mut pending: Vec<usize> = (0..ranges.len()).collect();
+    let ( retries, mut budget, mut tries) = (Retries::new(cluster), ROUND_BYTES_MAX, 0);
+    let (mut kept, mut vain_locations) = (Kept::default(), 0);
+    loop {
+        let located = driver.locate(pending.iter().map(|&index| cut_to(&ranges[index], budget)).collect()).await?;
+        let mut plan = if tries > 0 { ReadPlan::for_retry(budget) } else { ReadPlan::new(budget) };
+        for (&index, located) in pending.iter().zip(located) {
+            plan.add(&ranges[index], located, Some(&driver.blocks)).await.map_err(|error| driver.met_reading(error))?;
+        }
+<<<<<<< aside
+        let read = plan.carry_out(&driver.plane).await.map_err(|error| driver.note_error(error))?;
+||||||| base
+        let read = plan.carry_out(cluster).await.map_err(|error| driver.note_error(error))?;
+=======
+        let read = plan.carry_out(cluster, &mut kept).await.map_err(|error| driver.met_reading(error))?;
+        retries.deadline = retries.deadline + kept.time_well_spent();
+>>>>>>> fixes
+        tries += 1;
+        vain_locations += u32::from(read.iter().any(|read| matches!(read, Err(RangeFailure::Missed(BlockMiss::NoGoodCopy)))));
+        for (index, read) in std::mem::take(&mut pending).into_iter().zip(read) {
+            let path = &ranges[index].path;
+            match read {
+                Ok(portion) => {
+                    budget -= portion.parts.iter().map(|part| part.len() as u64).sum::<u64>();
+                    results[index] = Ok(portion);
+                }
+                Err(RangeFailure::Refused(error)) => results[index] = Err(error),
+                Err(RangeFailure::Missed(miss @ BlockMiss::NoGoodCopy)) if vain_locations >= LOCATIONS_MAX => {
+                    results[index] =
+                        Err(Error::corrupt(format!("{path} has a block of which {miss}; run `pactfs fsck`")));
+                }
+                Err(RangeFailure::Missed(miss @ BlockMiss::NotNow(_))) if retries.has_run_out() => {
+                    return Err(driver.met_reading(out_of_reach(&ranges[index], &miss)));
+                }
+                Err(RangeFailure::Missed(BlockMiss::Queued)) => {
+                    retries = cluster.retries();
+                    pending.push(index);
+                }
+                Err(RangeFailure::Missed(_)) => pending.push(index),
+            }
+        }
+        if pending.is_empty() {
+<<<<<<< aside
+            if tries > 0 {
+                retries.note_success();
+            }
+||||||| base
+=======
+            if tries > 1 {
+                retries.note_success();
+            }
+>>>>>>> fixes
+            return Ok(results);
+        }
+        driver.blocks.forget_tickets();
+        retries.pause(backoff::pause(&cluster.host, tries * 2)).await;
+        cluster.datanodes.refresh(cluster.deadline()).await.map_err(|error| driver.met_reading(error))?;
+    }
+}

@@ -1,0 +1,170 @@
+//! One attempt's view of a snapshot: its questions to the cluster, what it has read, and what has gone wrong for it.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Instant;
+
+use fuser::Errno;
+use pactfs_client::{Aspect, Files, Footprint};
+use pactfs_types::op::{Answer, Detail, Entry, FILE_BYTES_MAX, Kind, Located, Op, Stat};
+use pactfs_types::{Error, ErrorKind, FsPath, wire};
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use tokio::sync::watch;
+
+use crate::fault::{FuseError, Result};
+use crate::tree::{last_stat, planting_probes, shows_planting, stat_op};
+
+const REMEMBERED_PATHS_MAX: usize = 10_000;
+const PAGE_NAMES_MAX: u32 = 1024;
+
+pub struct SnapshotView {
+    pub files: Files,
+    pin: String,
+    pub account: u32,
+    pub top: PathBuf,
+    found: Mutex<FxHashMap<FsPath, FoundPath>>,
+    /// The kernel can show nothing of a view that it has not looked up or listed there.
+    pub footprint: Mutex<Footprint>,
+    waits: Mutex<Vec<Instant>>,
+    failure: watch::Sender<Option<Error>>,
+    has_ended: watch::Sender<bool>,
+}
+
+#[derive(Clone)]
+pub struct FoundPath {
+    pub stat: Stat,
+    /// Of a file that the view's user may read. Files with the same one have the same bytes.
+    pub content: Option<blake3::Hash>,
+}
+
+/// Counts as a wait for the cluster until it is dropped.
+pub struct ViewWait(Arc<SnapshotView>, Instant);
+
+impl SnapshotView {
+    pub fn new(files: &Files, pin: &str, account: u32, top: PathBuf) -> Self {
+        Self {
+            files: files.at(pin),
+            pin: pin.to_owned(),
+            account,
+            top,
+            found: Mutex::default(),
+            footprint: Mutex::default(),
+            waits: Mutex::default(),
+            failure: watch::Sender::new(None),
+            has_ended: watch::Sender::new(false),
+        }
+    }
+
+    pub async fn find(self: &Arc<Self>, path: &FsPath) -> Result<FoundPath> {
+        if let Some(found) = self.found.lock().get(path) {
+            return Ok(found.clone());
+        }
+        self.footprint.lock().note_look(path, Aspect::Name);
+        let locate = Op::Locate { path: path.clone(), offset: 0, length: FILE_BYTES_MAX };
+        // The first step tells a snapshot that has gone from a name that it lacks.
+        let steps = vec![vec![stat_op(&FsPath::root())], vec![stat_op(path)], vec![locate]];
+        let [root, stat, located] =
+            self.ask(self.files.run_steps(steps)).await?.try_into().map_err(|_| FuseError::IO)?;
+        root.map_err(|error| self.fail(error))?;
+        let stat = last_stat(stat.map_err(|error| self.classify(error))?)?;
+        let content = match located.map(|mut answers| answers.pop()) {
+            Ok(Some(Answer::Located(located))) => Some(self.content(&stat, &located)),
+            Err(error) if error.kind.ends_transaction() => return Err(self.fail(error)),
+            _ => None,
+        };
+        let is_planted = stat.kind == Kind::Symlink && self.is_planted(path).await?;
+        let stat = Stat { target: stat.target.filter(|_| !is_planted), ..stat };
+        let mut remembered = self.found.lock();
+        if remembered.len() >= REMEMBERED_PATHS_MAX {
+            remembered.clear();
+        }
+        Ok(remembered.entry(path.clone()).or_insert(FoundPath { stat, content }).clone())
+    }
+
+    async fn is_planted(self: &Arc<Self>, link: &FsPath) -> Result<bool> {
+        let answers = self.ask(self.files.run_steps(planting_probes(link))).await?;
+        Ok(shows_planting(answers))
+    }
+
+    /// A file that has too many extents for one answer is shared only within its snapshot.
+    fn content(&self, stat: &Stat, located: &Located) -> blake3::Hash {
+        let extents = located.extents.iter().map(|extent| {
+            let block = located.blocks.get(extent.block as usize).map(|block| block.id);
+            (extent.file_offset, extent.bytes, block, extent.block_offset)
+        });
+        let pin = (located.end < stat.size).then_some(&self.pin);
+        blake3::hash(&wire::encode(&(stat.inode, stat.size, pin, Vec::from_iter(extents))))
+    }
+
+    /// One page of a folder, and whether more may follow.
+    pub async fn list(self: &Arc<Self>, folder: &FsPath, after: Option<String>) -> Result<(Vec<Entry>, bool)> {
+        self.footprint.lock().note_look(folder, Aspect::Names);
+        let list = Op::List { path: folder.clone(), after, limit: PAGE_NAMES_MAX, detail: Detail::Names };
+        match self.ask(self.files.run(vec![list])).await?.pop() {
+            Some(Answer::Listing(page)) => Ok((page.entries, page.more)),
+            _ => Err(FuseError::IO),
+        }
+    }
+
+    /// Gives up when the view ends, since a process cannot die while it waits for us.
+    async fn ask<T>(self: &Arc<Self>, question: impl Future<Output = pactfs_types::Result<T>>) -> Result<T> {
+        let _wait = self.wait();
+        tokio::select! {
+            // What a path lacks comes as a step's result, or was known from its lookup.
+            answer = question => answer.map_err(|error| if error.kind == ErrorKind::Denied { error.into() } else { self.fail(error) }),
+            () = self.ended() => Err(FuseError::STALE),
+        }
+    }
+
+    /// Tells an answer about a path from a failure to get one.
+    fn classify(&self, error: Error) -> FuseError {
+        match error.kind {
+            ErrorKind::NotFound | ErrorKind::NotADirectory | ErrorKind::Denied => error.into(),
+            ErrorKind::Invalid => FuseError(Errno::EINVAL),
+            _ => self.fail(error),
+        }
+    }
+
+    /// Dooms the attempt, whatever its command makes of the error.
+    pub fn fail(&self, error: Error) -> FuseError {
+        self.failure.send_modify(|first| _ = first.get_or_insert(error));
+        FuseError::IO
+    }
+
+    pub async fn failure(&self) -> Error {
+        let mut failure = self.failure.subscribe();
+        let failure = failure.wait_for(Option::is_some).await.expect("we hold the sender");
+        failure.clone().expect("just seen")
+    }
+
+    pub fn end(&self) {
+        self.has_ended.send_replace(true);
+    }
+
+    pub fn has_ended(&self) -> bool {
+        *self.has_ended.borrow()
+    }
+
+    pub async fn ended(&self) {
+        _ = self.has_ended.subscribe().wait_for(|&has_ended| has_ended).await;
+    }
+
+    pub fn wait(self: &Arc<Self>) -> ViewWait {
+        let now = Instant::now();
+        self.waits.lock().push(now);
+        ViewWait(self.clone(), now)
+    }
+
+    pub fn unanswered_since(&self) -> Option<Instant> {
+        self.waits.lock().iter().copied().min()
+    }
+}
+
+impl Drop for ViewWait {
+    fn drop(&mut self) {
+        let mut waits = self.0.waits.lock();
+        let place = waits.iter().position(|&since| since == self.1).expect("it was added");
+        waits.swap_remove(place);
+    }
+}

@@ -1,0 +1,196 @@
+//! Changing a tree in pactfs. Each batch is one transaction.
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::io::Read;
+
+use anyhow::{Context, Result};
+use bytes::Bytes;
+use indicatif::ProgressBar;
+use pactfs_client::{Change, Files, Staged};
+use pactfs_types::op::{AttributeChange, IfExists, Kind, NamedSnapshot, Op, Removal, Stat, WriteAt};
+use pactfs_types::{Error, FsPath, User};
+
+use crate::local::LocalTree;
+use crate::stored::StoredTree;
+use crate::tree::{
+    CopyAttributes, Deed, DestinationTree, Facts, NameChange, Seen, SourceTree, TreeFolder, join, split,
+};
+
+/// A file up to this long is read in one piece, together with the others of its batch.
+const CHUNK_BYTES: u64 = 4 << 20;
+
+pub struct StoredDestination {
+    pub tree: StoredTree,
+    pub origin: Origin,
+    pub user: User,
+    pub progress: ProgressBar,
+}
+
+pub enum Origin {
+    Local(LocalTree),
+    Snapshot { name: String, top: FsPath },
+}
+
+pub fn stamp_by(user: &User, original: &Facts) -> CopyAttributes {
+    let keeps_owner = user.superuser || user.name == original.owner;
+    CopyAttributes::new(original, keeps_owner, user.superuser || user.is_in(&original.group))
+}
+
+pub fn attribute_change(CopyAttributes { mode, mtime_ns, owner, group }: CopyAttributes) -> AttributeChange {
+    AttributeChange { mode: Some(mode), mtime_ns: Some(mtime_ns), owner, group, of_link: true, ..Default::default() }
+}
+
+impl DestinationTree for StoredDestination {
+    async fn list(&self, folder: &TreeFolder) -> Result<(Facts, BTreeMap<String, Facts>)> {
+        self.tree.list(folder).await
+    }
+
+    fn stamp_for(&self, original: &Facts) -> CopyAttributes {
+        stamp_by(&self.user, original)
+    }
+
+    async fn perform(&self, folder: &Seen, tasks: Vec<NameChange>) -> Result<()> {
+        let small_files = match &self.origin {
+            Origin::Local(local) => read_small_files(local, folder.path.clone(), tasks.clone()).await?,
+            Origin::Snapshot { .. } => BTreeMap::new(),
+        };
+        let commit = async |files: Files| {
+            let mut change = files.change().await?;
+            change.push(self.tree.expect(&folder.path, folder.id)?);
+            for task in &tasks {
+                self.add(&mut change, &join(&folder.path, &task.name), task, small_files.get(&task.name)).await?;
+            }
+            change.commit().await
+        };
+        Ok(self.tree.files.atomically(commit).await?)
+    }
+
+    async fn stamp_folders(&self, folders: Vec<(Seen, CopyAttributes)>) -> Result<()> {
+        let mut step = Vec::new();
+        for (Seen { path, id }, stamp) in folders {
+            step.push(self.tree.expect(&path, id)?);
+            step.push(Op::SetAttributes { path: self.tree.path(&path)?, change: attribute_change(stamp) });
+        }
+        Ok(self.tree.files.run(step).await.map(drop)?)
+    }
+}
+
+impl StoredDestination {
+    /// The snapshot that has the origin's name now, if the origin is one and it is listed.
+    pub async fn snapshot(&self) -> Result<Option<NamedSnapshot>> {
+        let Origin::Snapshot { name, .. } = &self.origin else { return Ok(None) };
+        Ok(self.tree.files.snapshots().await?.into_iter().find(|snapshot| snapshot.name == *name))
+    }
+
+    async fn add(
+        &self,
+        change: &mut Change,
+        below: &str,
+        task: &NameChange,
+        bytes: Option<&Bytes>,
+    ) -> Result<(), Error> {
+        let path = self.tree.path(below)?;
+        change.extend(task.replaces.map(|kind| Op::Remove {
+            path: path.clone(),
+            what: if kind == Kind::Dir { Removal::Tree } else { Removal::File },
+        }));
+        let original = match &task.deed {
+            Deed::Remove => return Ok(()),
+            Deed::Link(folder, first) => {
+                // Its folder's owner may have made the first name lead to a file that only we can reach.
+                let target = self.tree.path(&join(&folder.path, first))?;
+                let Stat { kind: Kind::File, inode, .. } = self.tree.files.lstat(&target).await? else {
+                    return Err(Error::not_found(format!("{target} has been replaced")));
+                };
+                change.push(self.tree.expect(&folder.path, folder.id)?);
+                change.extend([Op::Expect { path: target.clone(), inode }, Op::Link { target, path }]);
+                return Ok(());
+            }
+            Deed::Copy(original) if original.kind == Kind::Dir => {
+                change.push(Op::Mkdir { path, parents: false, mode: Some(0o700) });
+                return Ok(());
+            }
+            Deed::Copy(original) => self.make(change, below, original, bytes).await.map(|()| original)?,
+            Deed::Restamp(original, id) => {
+                change.push(self.tree.expect(below, *id)?);
+                original
+            }
+        };
+        change.push(Op::SetAttributes { path, change: attribute_change(self.stamp_for(original)) });
+        Ok(())
+    }
+
+    async fn make(
+        &self,
+        change: &mut Change,
+        below: &str,
+        original: &Facts,
+        bytes: Option<&Bytes>,
+    ) -> Result<(), Error> {
+        let path = self.tree.path(below)?;
+        match (&self.origin, original.kind, &original.target) {
+            (Origin::Snapshot { name, top }, ..) => {
+                change.push(Op::CloneAt { snapshot: name.clone(), from: top.join(below)?, to: path });
+                self.progress.inc(original.size);
+            }
+            (_, _, Some(target)) => change.push(Op::Symlink { target: target.clone(), path }),
+            (Origin::Local(local), Kind::File, _) => {
+                change.push(Op::Create { path: path.clone(), if_exists: IfExists::Refuse, mode: Some(0o600) });
+                if let Some(bytes) = bytes {
+                    self.progress.inc(original.size);
+                    return change.write(&path, WriteAt::Offset(0), bytes.clone()).await;
+                }
+                let staged = self.upload(change, local, below, original).await?;
+                change.push(staged.write_op(&path, WriteAt::Offset(0)));
+            }
+            (_, kind, _) => change.push(Op::Mknod { path, kind, mode: 0o600 }),
+        }
+        Ok(())
+    }
+
+    async fn upload(
+        &self,
+        change: &mut Change,
+        local: &LocalTree,
+        path: &str,
+        listed: &Facts,
+    ) -> Result<Staged, Error> {
+        let unreadable = |error: anyhow::Error| Error::invalid(format!("{error:#}"));
+        let mut stager = change.stager(None);
+        let (path, listed) = (path.to_owned(), listed.clone());
+        let opening = local
+            .with(|local| Ok((local.open_file(&local.open_folder(split(&path).0)?, &path, &listed)?, path, listed)));
+        let mut reading = opening.await.map_err(unreadable)?;
+        loop {
+            let chunk;
+            let next = local.with(|local| Ok((read_chunk(local, &reading.0, &reading.1, &reading.2)?, reading)));
+            (chunk, reading) = next.await.map_err(unreadable)?;
+            self.progress.inc(chunk.len() as u64);
+            if (chunk.len() as u64) < CHUNK_BYTES {
+                return stager.finish_with(chunk).await;
+            }
+            stager.write(chunk).await?;
+        }
+    }
+}
+
+async fn read_small_files(local: &LocalTree, path: String, tasks: Vec<NameChange>) -> Result<BTreeMap<String, Bytes>> {
+    let read = move |local: &LocalTree| {
+        let (folder, mut files) = (local.open_folder(&path)?, BTreeMap::new());
+        for NameChange { name, deed, .. } in tasks {
+            if let Deed::Copy(listed @ Facts { kind: Kind::File, size: ..CHUNK_BYTES, .. }) = deed {
+                let path = join(&path, &name);
+                files.insert(name, read_chunk(local, &local.open_file(&folder, &path, &listed)?, &path, &listed)?);
+            }
+        }
+        Ok(files)
+    };
+    local.with(read).await
+}
+
+fn read_chunk(local: &LocalTree, file: &File, path: &str, listed: &Facts) -> Result<Bytes> {
+    let mut chunk = Vec::with_capacity(listed.size.min(CHUNK_BYTES) as usize);
+    file.take(CHUNK_BYTES).read_to_end(&mut chunk).with_context(|| format!("cannot read {}", local.shown(path)))?;
+    local.check_unchanged(file, path, listed).map(|()| chunk.into())
+}

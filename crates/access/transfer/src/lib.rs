@@ -1,0 +1,108 @@
+//! One-way synchronisation of trees, as rsync does it: into pactfs, out of it, and back from a named snapshot.
+//!
+//! There is no journal of progress. The destination is compared with the source, and a file is copied if its size or
+//! time differs. A file appears with its bytes and its time together, so running again after a kill is all that resuming takes.
+//!
+//! | module | owns |
+//! |---|---|
+//! | `tree` | what a source and a destination must be able to do |
+//! | `mirror` | comparing them, many folders at once |
+//! | `local`, `accounts` | a tree on this machine, and the names of its owners |
+//! | `stored` | a tree in pactfs |
+//! | `inbound`, `outbound` | changing a tree in pactfs, and one on this machine |
+//! | `staging` | making a new tree appear whole |
+
+#![forbid(unsafe_code)]
+
+mod accounts;
+mod inbound;
+mod local;
+mod mirror;
+mod outbound;
+mod staging;
+mod stored;
+mod tree;
+
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+use indicatif::ProgressBar;
+use pactfs_client::{Client, Files};
+use pactfs_types::FsPath;
+use pactfs_types::op::{Kind, Op, Stat};
+
+use crate::inbound::{Origin, StoredDestination, attribute_change, stamp_by};
+use crate::local::LocalTree;
+pub use crate::mirror::Tally;
+use crate::mirror::mirror;
+use crate::outbound::LocalDestination;
+use crate::staging::StagedTree;
+use crate::stored::{StoredTree, facts};
+use crate::tree::{SourceTree, TreeFolder};
+
+/// Copies a local folder to `path`. If that is new, it appears whole. Otherwise what differs is replaced, file by file.
+pub async fn import(client: &Client, local: &Path, path: &FsPath, progress: &ProgressBar) -> Result<Tally> {
+    let source = LocalTree::open(local)?;
+    let (user, origin) = (client.whoami().await?, Origin::Local(source.clone()));
+    let inbound =
+        StoredDestination { tree: StoredTree::new(client, path.clone()), origin, user, progress: progress.clone() };
+    match client.exists(path).await? {
+        true => mirror(&source, &inbound, false, progress).await,
+        false => stage(&source, inbound, progress).await,
+    }
+}
+
+/// Copies a folder of a named snapshot to `to`, which must be new, and appears whole. No bytes move.
+pub async fn revive_tree(
+    client: &Client,
+    snapshot: &str,
+    from: &FsPath,
+    to: &FsPath,
+    progress: &ProgressBar,
+) -> Result<Tally> {
+    ensure!(!client.exists(to).await?, "{to} exists already; give a new name, or remove it first");
+    let source = StoredTree::new(&client.at(snapshot), from.clone());
+    let origin = Origin::Snapshot { name: snapshot.to_owned(), top: from.clone() };
+    let (tree, user) = (StoredTree::new(client, to.clone()), client.whoami().await?);
+    let inbound = StoredDestination { tree, origin, user, progress: progress.clone() };
+    stage(&source, inbound, progress).await
+}
+
+/// The same for anything but a folder. It may replace a file.
+pub async fn revive_file(client: &Client, snapshot: String, from: FsPath, to: &FsPath, original: Stat) -> Result<()> {
+    let change = attribute_change(stamp_by(&client.whoami().await?, &facts(original)));
+    client
+        .run(vec![Op::CloneAt { snapshot, from, to: to.clone() }, Op::SetAttributes { path: to.clone(), change }])
+        .await?;
+    Ok(())
+}
+
+/// Copies a folder, as `files` shows it, to the local folder `local`. `files` must show one snapshot.
+pub async fn export(
+    files: &Files,
+    path: &FsPath,
+    local: &Path,
+    keeps_owners: bool,
+    progress: &ProgressBar,
+) -> Result<Tally> {
+    let source = StoredTree::new(files, path.clone());
+    ensure!(files.lstat(path).await?.kind == Kind::Dir, "{path} is not a folder; `get` copies one file");
+    let tree = LocalTree::open_or_make(local)?;
+    let outbound =
+        LocalDestination { tree: tree.clone(), source: source.clone(), keeps_owners, progress: progress.clone() };
+    let tally = mirror(&source, &outbound, false, progress).await?;
+    tree.sync().with_context(|| format!("cannot sync {}", local.display()))?;
+    Ok(Tally { unknown_owners: tree.accounts.unknown(), ..tally })
+}
+
+async fn stage(source: &impl SourceTree, inbound: StoredDestination, progress: &ProgressBar) -> Result<Tally> {
+    let snapshot = inbound.snapshot().await?;
+    let (top, _) = source.list(&TreeFolder::TOP).await?;
+    let staging = StagedTree::claim(&inbound.tree.files, &inbound.tree.top, &inbound.user).await?;
+    let inbound = StoredDestination { tree: StoredTree::new(&inbound.tree.files, staging.draft.clone()), ..inbound };
+    let tally = mirror(source, &inbound, true, progress).await?;
+    // Each request has found the snapshot by its name, so the draft may be a mixture of two.
+    ensure!(inbound.snapshot().await? == snapshot, "the snapshot was deleted or replaced meanwhile; run this again");
+    staging.publish(attribute_change(stamp_by(&inbound.user, &top))).await?;
+    Ok(tally)
+}

@@ -1,0 +1,132 @@
+//! A tree on this machine, reached through a descriptor of its top.
+//!
+//! No symbolic link below the top is ever followed. Root may be copying a tree whose owner is changing it meanwhile.
+
+use std::collections::BTreeMap;
+use std::fs::{DirBuilder, File};
+use std::io;
+use std::os::fd::{AsFd, OwnedFd};
+use std::os::unix::fs::DirBuilderExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::{Context, Result, bail, ensure};
+use pactfs_types::op::Kind;
+use rustix::fs::{AtFlags, Dir, FileType, Mode, OFlags, Stat, fstat, openat, readlinkat, statat};
+
+use crate::accounts::{Database, LocalAccounts};
+use crate::tree::{Facts, FileId, SourceTree, TreeFolder, join, split};
+
+const CAUTIOUS: OFlags = OFlags::NOFOLLOW.union(OFlags::CLOEXEC).union(OFlags::NONBLOCK);
+
+#[derive(Clone)]
+pub struct LocalTree {
+    top: Arc<File>,
+    top_path: Arc<PathBuf>,
+    pub accounts: Arc<LocalAccounts>,
+}
+
+impl LocalTree {
+    pub fn open(path: &Path) -> Result<Self> {
+        let top = File::open(path).with_context(|| format!("cannot open {}", path.display()))?;
+        ensure!(top.metadata()?.is_dir(), "{} is not a folder; `put` and `get` copy one file", path.display());
+        Ok(Self { top: top.into(), top_path: path.to_owned().into(), accounts: Arc::default() })
+    }
+
+    pub fn open_or_make(path: &Path) -> Result<Self> {
+        let parents = path.parent().map_or(Ok(()), std::fs::create_dir_all);
+        match parents.and_then(|()| DirBuilder::new().mode(0o700).create(path)) {
+            Err(error) if error.kind() != io::ErrorKind::AlreadyExists => {
+                bail!("cannot make {}: {error}", path.display())
+            }
+            _ => Self::open(path),
+        }
+    }
+
+    /// For messages.
+    pub fn shown(&self, path: &str) -> String {
+        self.top_path.join(path).display().to_string()
+    }
+
+    /// Runs `work` where it may block.
+    pub async fn with<T: Send + 'static>(&self, work: impl FnOnce(&Self) -> Result<T> + Send + 'static) -> Result<T> {
+        let tree = self.clone();
+        tokio::task::spawn_blocking(move || work(&tree)).await?
+    }
+
+    pub fn open_folder(&self, path: &str) -> Result<OwnedFd> {
+        let enter = |folder: &dyn AsFd, name| openat(folder, name, CAUTIOUS | OFlags::DIRECTORY, Mode::empty());
+        let mut names = path.split('/').filter(|name| !name.is_empty());
+        let folder = enter(&self.top, ".").and_then(|top| names.try_fold(top, |folder, name| enter(&folder, name)));
+        folder.with_context(|| format!("cannot open {}", self.shown(path)))
+    }
+
+    /// Fails unless it is still as it was listed.
+    pub fn open_file(&self, folder: &OwnedFd, path: &str, listed: &Facts) -> Result<File> {
+        let file = openat(folder, split(path).1, CAUTIOUS, Mode::empty());
+        let file = File::from(file.with_context(|| format!("cannot read {}", self.shown(path)))?);
+        self.check_unchanged(&file, path, listed).map(|()| file)
+    }
+
+    pub fn check_unchanged(&self, file: &File, path: &str, listed: &Facts) -> Result<()> {
+        let now = self.facts(&fstat(file)?, None)?;
+        let is_same = now.id == listed.id && now.has_content_of(listed);
+        ensure!(is_same, "{} changed while it was being copied; run the command again to go on", self.shown(path));
+        Ok(())
+    }
+
+    pub fn sync(&self) -> io::Result<()> {
+        Ok(rustix::fs::syncfs(&self.top)?)
+    }
+
+    fn list_now(&self, path: &str) -> Result<(Facts, BTreeMap<String, Facts>)> {
+        let (folder, mut entries) = (self.open_folder(path)?, BTreeMap::new());
+        for entry in Dir::read_from(&folder)? {
+            let entry = entry?;
+            let name = entry.file_name();
+            if [c".", c".."].contains(&name) {
+                continue;
+            }
+            let describe = || {
+                let stat = statat(&folder, name, AtFlags::SYMLINK_NOFOLLOW)?;
+                let is_link = FileType::from_raw_mode(stat.st_mode) == FileType::Symlink;
+                let target = is_link.then(|| readlinkat(&folder, name, Vec::new())).transpose()?;
+                let not_utf8 = "names and links in pactfs must be UTF-8; rename it";
+                let target = target.map(|target| target.into_string()).transpose().ok().context(not_utf8)?;
+                anyhow::Ok((name.to_str().ok().context(not_utf8)?.to_owned(), self.facts(&stat, target)?))
+            };
+            entries.extend([describe().with_context(|| self.shown(&join(path, &name.to_string_lossy())))?]);
+        }
+        Ok((self.facts(&fstat(&folder)?, None)?, entries))
+    }
+
+    fn facts(&self, stat: &Stat, target: Option<String>) -> Result<Facts> {
+        let kind = match FileType::from_raw_mode(stat.st_mode) {
+            FileType::RegularFile => Kind::File,
+            FileType::Directory => Kind::Dir,
+            FileType::Symlink => Kind::Symlink,
+            FileType::Fifo => Kind::Fifo,
+            FileType::Socket => Kind::Socket,
+            _ => bail!("pactfs cannot hold a device; move it out of the tree"),
+        };
+        Ok(Facts {
+            kind,
+            size: if kind == Kind::File { stat.st_size as u64 } else { 0 },
+            mode: stat.st_mode as u16 & 0o7777,
+            mtime_ns: stat.st_mtime.saturating_mul(1_000_000_000).saturating_add(stat.st_mtime_nsec as i64),
+            is_time_guessed: false,
+            owner: self.accounts.name(Database::Users, stat.st_uid),
+            group: self.accounts.name(Database::Groups, stat.st_gid),
+            target,
+            id: FileId::Local { device: stat.st_dev, inode: stat.st_ino },
+            may_have_other_names: stat.st_nlink > 1,
+        })
+    }
+}
+
+impl SourceTree for LocalTree {
+    async fn list(&self, folder: &TreeFolder) -> Result<(Facts, BTreeMap<String, Facts>)> {
+        let path = folder.path.clone();
+        self.with(move |tree| tree.list_now(&path)).await
+    }
+}

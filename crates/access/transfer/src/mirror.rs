@@ -1,0 +1,211 @@
+//! Comparing two trees by a parallel depth-first walk, and mending the differences in batches.
+//!
+//! Folders are stamped last, from the bottom up: filling one changes its time, and its mode might keep us out. So memory
+//! grows with the number of folders and of hard links, but not with that of other files.
+
+use std::collections::HashMap;
+use std::collections::hash_map::Entry;
+
+use anyhow::{Result, ensure};
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use indicatif::ProgressBar;
+use pactfs_types::op::Kind;
+use parking_lot::Mutex;
+use serde::Serialize;
+
+use crate::tree::{
+    CopyAttributes, Deed, DestinationTree, Facts, FileId, NameChange, Seen, SourceTree, TreeFolder, join,
+};
+
+/// Each may hold a block of a large file.
+const BATCHES_AT_ONCE: usize = 16;
+const BATCH_TASKS_MAX: usize = 256;
+const BATCH_BYTES_MAX: u64 = 8 << 20;
+const OWNERS_RIGHTS: u16 = 0o700;
+
+#[derive(Debug, Default, Serialize)]
+pub struct Tally {
+    /// Files, folders and links that were made or changed, and those that were right already.
+    pub copied: u64,
+    pub unchanged: u64,
+    pub copied_bytes: u64,
+    /// The users and groups that this machine does not know.
+    pub unknown_owners: Vec<String>,
+}
+
+enum Work {
+    Compare(TreeFolder),
+    Perform(Seen, Vec<NameChange>),
+}
+
+/// The first name that was met of a file with several.
+struct FirstName {
+    folder: Seen,
+    name: String,
+    /// The destination's file, if that needed no copying.
+    kept: Option<FileId>,
+}
+
+#[derive(Default)]
+struct MirrorFindings {
+    tally: Tally,
+    first_names: HashMap<FileId, FirstName>,
+    links: Vec<Work>,
+    /// Each comes before those that it holds.
+    folders: Vec<(Seen, CopyAttributes)>,
+}
+
+struct Mirror<'a, S, D> {
+    source: &'a S,
+    destination: &'a D,
+    is_draft: bool,
+    progress: &'a ProgressBar,
+    findings: Mutex<MirrorFindings>,
+}
+
+/// Makes `destination` hold all that `source` does. A draft loses whatever else it holds, and its top is left unstamped.
+pub async fn mirror(
+    source: &impl SourceTree,
+    destination: &impl DestinationTree,
+    is_draft: bool,
+    progress: &ProgressBar,
+) -> Result<Tally> {
+    let mirror = Mirror { source, destination, is_draft, progress, findings: Mutex::default() };
+    mirror.work_off(vec![Work::Compare(TreeFolder::TOP)]).await?;
+    let links = std::mem::take(&mut mirror.findings.lock().links);
+    mirror.work_off(links).await?;
+    let MirrorFindings { tally, mut folders, .. } = mirror.findings.into_inner();
+    folders.retain(|(folder, _)| !(is_draft && folder.path.is_empty()));
+    while !folders.is_empty() {
+        let deepest = folders.drain(folders.len().saturating_sub(BATCH_TASKS_MAX)..).rev();
+        destination.stamp_folders(deepest.collect()).await?;
+    }
+    Ok(tally)
+}
+
+impl<S: SourceTree, D: DestinationTree> Mirror<'_, S, D> {
+    async fn work_off(&self, mut waiting: Vec<Work>) -> Result<()> {
+        let mut running = FuturesUnordered::new();
+        loop {
+            while running.len() < BATCHES_AT_ONCE
+                && let Some(work) = waiting.pop()
+            {
+                running.push(self.run(work));
+            }
+            let Some(more) = running.next().await else { return Ok(()) };
+            waiting.extend(more?);
+        }
+    }
+
+    /// Returns the work that follows from it.
+    async fn run(&self, work: Work) -> Result<Vec<Work>> {
+        match work {
+            Work::Compare(folder) => self.compare(folder).await,
+            Work::Perform(folder, tasks) => {
+                let made = tasks.iter().filter(|task| matches!(&task.deed, Deed::Copy(it) if it.kind == Kind::Dir));
+                let next = made.map(|task| compare_below(&folder, &task.name)).collect();
+                self.destination.perform(&folder, tasks).await.map(|()| next)
+            }
+        }
+    }
+
+    async fn compare(&self, folder: TreeFolder) -> Result<Vec<Work>> {
+        let in_source = TreeFolder { parent: None, ..folder.clone() };
+        let ((original, originals), (copy, mut copies)) =
+            futures::try_join!(self.source.list(&in_source), self.destination.list(&folder))?;
+        let folder = Seen { path: folder.path, id: copy.id };
+        let (mut next, mut tasks) = (Vec::new(), Vec::new());
+        for (name, original) in originals {
+            let (path, copy) = (join(&folder.path, &name), copies.remove(&name));
+            if copy.as_ref().is_some_and(|copy| copy.kind == Kind::Dir) {
+                if original.kind == Kind::Dir {
+                    self.findings.lock().tally.unchanged += 1;
+                    next.push(compare_below(&folder, &name));
+                    continue;
+                }
+                ensure!(self.is_draft, "{path} is a folder in the copy, but not in the original; remove one of them");
+            }
+            tasks.extend(self.decide(&folder, &name, original, copy.as_ref()).map(|deed| NameChange {
+                name,
+                replaces: copy.map(|copy| copy.kind).filter(|_| !matches!(deed, Deed::Restamp(..))),
+                deed,
+            }));
+        }
+        if self.is_draft {
+            tasks.extend(copies.into_iter().map(|(name, copy)| NameChange {
+                name,
+                replaces: Some(copy.kind),
+                deed: Deed::Remove,
+            }));
+        }
+
+        let stamp = self.destination.stamp_for(&original);
+        if !tasks.is_empty() && copy.mode & OWNERS_RIGHTS != OWNERS_RIGHTS {
+            let opened =
+                CopyAttributes { mode: copy.mode | OWNERS_RIGHTS, mtime_ns: copy.mtime_ns, owner: None, group: None };
+            self.destination.stamp_folders(vec![(folder.clone(), opened)]).await?;
+        }
+        let mut findings = self.findings.lock();
+        if !tasks.is_empty() || !stamp.is_on(&copy) {
+            findings.folders.push((folder.clone(), stamp));
+        }
+        // A link must wait for its file, which may be in any other batch.
+        let links = tasks.extract_if(.., |task| matches!(task.deed, Deed::Link(..))).collect();
+        findings.links.extend(batches(&folder, links));
+        next.extend(batches(&folder, tasks));
+        Ok(next)
+    }
+
+    fn decide(&self, folder: &Seen, name: &str, original: Facts, copy: Option<&Facts>) -> Option<Deed> {
+        let is_stamped = copy.is_some_and(|copy| self.destination.stamp_for(&original).is_on(copy));
+        // Stamping a copy would stamp its other names too.
+        let may_keep = |copy: &&Facts| is_stamped || !copy.may_have_other_names || copy.kind != Kind::File;
+        let kept = copy.filter(|copy| copy.has_content_of(&original)).filter(may_keep).map(|copy| copy.id);
+        let findings = &mut *self.findings.lock();
+        let is_linked = original.kind == Kind::File && original.may_have_other_names;
+        let deed = match is_linked.then(|| findings.first_names.entry(original.id)) {
+            Some(Entry::Occupied(first)) => {
+                let first = first.get();
+                (kept.is_none() || kept != first.kept).then(|| Deed::Link(first.folder.clone(), first.name.clone()))
+            }
+            entry => {
+                if let Some(Entry::Vacant(first)) = entry {
+                    first.insert(FirstName { folder: folder.clone(), name: name.to_owned(), kept });
+                }
+                match kept {
+                    Some(id) => (!is_stamped).then_some(Deed::Restamp(original, id)),
+                    None => Some(Deed::Copy(original)),
+                }
+            }
+        };
+        let bytes = deed.as_ref().map_or(0, bytes_of);
+        self.progress.inc_length(bytes);
+        findings.tally.copied_bytes = findings.tally.copied_bytes.saturating_add(bytes);
+        *(if deed.is_some() { &mut findings.tally.copied } else { &mut findings.tally.unchanged }) += 1;
+        deed
+    }
+}
+
+fn compare_below(folder: &Seen, name: &str) -> Work {
+    Work::Compare(TreeFolder { path: join(&folder.path, name), parent: Some(folder.id) })
+}
+
+fn bytes_of(deed: &Deed) -> u64 {
+    if let Deed::Copy(original) = deed { original.size } else { 0 }
+}
+
+fn batches(folder: &Seen, tasks: Vec<NameChange>) -> impl Iterator<Item = Work> {
+    let (mut batches, mut bytes) = (Vec::<Vec<NameChange>>::new(), 0_u64);
+    for task in tasks {
+        bytes = bytes.saturating_add(bytes_of(&task.deed));
+        match batches.last_mut() {
+            Some(batch) if batch.len() < BATCH_TASKS_MAX && bytes <= BATCH_BYTES_MAX => batch.push(task),
+            _ => {
+                bytes = bytes_of(&task.deed);
+                batches.push(vec![task]);
+            }
+        }
+    }
+    batches.into_iter().map(|tasks| Work::Perform(folder.clone(), tasks))
+}

@@ -1,0 +1,78 @@
+//! A tree in pactfs, as a listing shows it.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Result, bail, ensure};
+use pactfs_client::Files;
+use pactfs_types::FsPath;
+use pactfs_types::op::{Answer, Detail, Kind, Op, PAGE_MAX, Stat};
+
+use crate::tree::{Facts, FileId, SourceTree, TreeFolder, split};
+
+const SECOND_NS: i64 = 1_000_000_000;
+
+#[derive(Clone)]
+pub struct StoredTree {
+    pub files: Files,
+    pub top: FsPath,
+}
+
+impl StoredTree {
+    pub fn new(files: &Files, top: FsPath) -> Self {
+        Self { files: files.clone(), top }
+    }
+
+    pub fn path(&self, below: &str) -> pactfs_types::Result<FsPath> {
+        self.top.join(below)
+    }
+
+    /// Fails its step unless the path still leads to `id`.
+    pub fn expect(&self, below: &str, id: FileId) -> pactfs_types::Result<Op> {
+        let FileId::Stored(inode) = id else { unreachable!("it was listed here") };
+        Ok(Op::Expect { path: self.path(below)?, inode })
+    }
+}
+
+impl SourceTree for StoredTree {
+    async fn list(&self, folder: &TreeFolder) -> Result<(Facts, BTreeMap<String, Facts>)> {
+        let (path, mut entries) = (self.path(&folder.path)?, BTreeMap::<String, Facts>::new());
+        let parent = folder.parent.map(|id| self.expect(split(&folder.path).0, id)).transpose()?;
+        let stat = Op::Stat { path: path.clone(), follow: false };
+        loop {
+            let after = entries.keys().next_back().cloned();
+            let list = Op::List { path: path.clone(), after, limit: PAGE_MAX, detail: Detail::Stats };
+            let mut answers = self.files.run(parent.iter().cloned().chain([stat.clone(), list]).collect()).await?;
+            let (Some(Answer::Listing(page)), Some(Answer::Stat(itself))) = (answers.pop(), answers.pop()) else {
+                bail!("the listing of {path} makes no sense");
+            };
+            ensure!(itself.kind == Kind::Dir, "{path} is a symbolic link; name the folder that it leads to");
+            for entry in page.entries {
+                let Some(stat) = entry.stat else { bail!("you may not look into {path}") };
+                entries.insert(entry.name, facts(stat));
+            }
+            if !page.more {
+                return Ok((facts(itself), entries));
+            }
+        }
+    }
+}
+
+pub fn facts(
+    Stat { kind, size, mode, mtime_ns, owner, group, target, inode, links, has_later_times, .. }: Stat,
+) -> Facts {
+    let size = if kind == Kind::File { size } else { 0 };
+    // A copy of older bytes must not pass for the newer ones, or the next run would skip the file.
+    let mtime_ns = mtime_ns.saturating_sub(if has_later_times { SECOND_NS } else { 0 });
+    Facts {
+        kind,
+        size,
+        mode,
+        mtime_ns,
+        is_time_guessed: has_later_times,
+        owner,
+        group,
+        target,
+        id: FileId::Stored(inode),
+        may_have_other_names: links != 1,
+    }
+}

@@ -1,0 +1,140 @@
+//! The interface between the comparison and the two kinds of tree.
+
+use std::collections::BTreeMap;
+
+use anyhow::Result;
+use pactfs_types::InodeId;
+use pactfs_types::op::Kind;
+
+/// What is known of a file, folder or link without reading it.
+#[derive(Clone, Debug)]
+pub struct Facts {
+    pub kind: Kind,
+    /// Zero for all but a file.
+    pub size: u64,
+    pub mode: u16,
+    pub mtime_ns: i64,
+    /// Whether the time is a guess, as when a file has been written since the snapshot that shows it.
+    pub is_time_guessed: bool,
+    pub owner: String,
+    pub group: String,
+    pub target: Option<String>,
+    pub id: FileId,
+    pub may_have_other_names: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum FileId {
+    Local { device: u64, inode: u64 },
+    Stored(InodeId),
+}
+
+impl Facts {
+    pub fn has_content_of(&self, other: &Self) -> bool {
+        let has_same_time = self.mtime_ns == other.mtime_ns && !self.is_time_guessed && !other.is_time_guessed;
+        let has_same_bytes = self.kind != Kind::File || (self.size == other.size && has_same_time);
+        self.kind == other.kind && self.target == other.target && has_same_bytes
+    }
+}
+
+/// The attributes that a copy gets. An owner or group of `None` is left to the destination.
+#[derive(Clone, Debug)]
+pub struct CopyAttributes {
+    pub mode: u16,
+    pub mtime_ns: i64,
+    pub owner: Option<String>,
+    pub group: Option<String>,
+}
+
+impl CopyAttributes {
+    pub fn new(original: &Facts, keeps_owner: bool, keeps_group: bool) -> Self {
+        // A program was never meant to run with the rights of another owner or group.
+        let is_safe = original.kind == Kind::Dir || (keeps_owner && keeps_group);
+        Self {
+            mode: if is_safe { original.mode } else { original.mode & 0o1777 },
+            mtime_ns: original.mtime_ns,
+            owner: keeps_owner.then(|| original.owner.clone()),
+            group: keeps_group.then(|| original.group.clone()),
+        }
+    }
+
+    pub fn is_on(&self, copy: &Facts) -> bool {
+        (self.mode, self.mtime_ns) == (copy.mode, copy.mtime_ns)
+            && self.owner.as_ref().is_none_or(|owner| *owner == copy.owner)
+            && self.group.as_ref().is_none_or(|group| *group == copy.group)
+    }
+}
+
+/// A folder that is yet to be listed.
+#[derive(Clone)]
+pub struct TreeFolder {
+    /// From the top of the tree, which is the empty path.
+    pub path: String,
+    /// What the destination's folder above it was, when that was listed.
+    pub parent: Option<FileId>,
+}
+
+impl TreeFolder {
+    pub const TOP: Self = Self { path: String::new(), parent: None };
+}
+
+/// Something in the destination, and what it was when it was listed. If its path has since come to lead elsewhere, as
+/// through a planted link, it must not be changed.
+#[derive(Clone)]
+pub struct Seen {
+    pub path: String,
+    pub id: FileId,
+}
+
+pub fn join(folder: &str, name: &str) -> String {
+    if folder.is_empty() { name.to_owned() } else { format!("{folder}/{name}") }
+}
+
+/// The folder and the name.
+pub fn split(path: &str) -> (&str, &str) {
+    path.rsplit_once('/').unwrap_or(("", path))
+}
+
+/// What to do to one name in a folder of the destination.
+#[derive(Clone)]
+pub struct NameChange {
+    pub name: String,
+    /// What has the name, if that must go.
+    pub replaces: Option<Kind>,
+    pub deed: Deed,
+}
+
+#[derive(Clone)]
+pub enum Deed {
+    /// A folder is made empty and private, and is stamped when it is full.
+    Copy(Facts),
+    /// The copy, which has this id, is right but for its attributes.
+    Restamp(Facts, FileId),
+    /// Makes it another name of the file that has this name in this folder.
+    Link(Seen, String),
+    Remove,
+}
+
+impl Deed {
+    pub fn original(&self) -> Option<&Facts> {
+        match self {
+            Self::Copy(original) | Self::Restamp(original, _) => Some(original),
+            Self::Link(..) | Self::Remove => None,
+        }
+    }
+}
+
+pub trait SourceTree {
+    /// The folder itself, and what it holds.
+    async fn list(&self, folder: &TreeFolder) -> Result<(Facts, BTreeMap<String, Facts>)>;
+}
+
+pub trait DestinationTree {
+    /// As [`SourceTree::list`].
+    async fn list(&self, folder: &TreeFolder) -> Result<(Facts, BTreeMap<String, Facts>)>;
+    fn stamp_for(&self, original: &Facts) -> CopyAttributes;
+    /// Each file must appear whole and stamped, or not at all.
+    async fn perform(&self, folder: &Seen, tasks: Vec<NameChange>) -> Result<()>;
+    /// In the order given.
+    async fn stamp_folders(&self, folders: Vec<(Seen, CopyAttributes)>) -> Result<()>;
+}

@@ -1,0 +1,147 @@
+//! `admin`: what an operator does about lost namenodes and about datanodes that come and go.
+//!
+//! The coordinator checks who is asking; nothing here does.
+
+use std::collections::BTreeSet;
+
+use anyhow::{Result, bail};
+use clap::Subcommand;
+use pactfs_client::Client;
+use pactfs_types::coordinator::{Request, Response};
+use pactfs_types::{NodeName, block_manager, Error};
+use serde_json::json;
+use pactfs_types::datanode::DatanodeInfo;
+
+use super::asking::{ask_block_manager, see_through};
+use crate::context::Context;
+use crate::output;
+
+/// Look after namenodes and datanodes. For administrators
+#[derive(Subcommand)]
+#[command(after_help = "Example:\n  pactfs admin drain dn7 && pactfs admin forget dn7")]
+#[command(defer = true)]
+pub enum AdminCommand {
+    /// Let writes go on without a namenode that will not return. Be sure that it is not running
+    #[command(after_help = "Example:\n  pactfs admin declare-lost nn3")]
+    DeclareLost {
+        #[arg(required_unless_present = "withdraw")]
+        namenode: Option<NodeName>,
+        /// Take the declaration back
+        #[arg(long, conflicts_with = "namenode")]
+        withdraw: bool,
+    },
+    /// Wait until it is safe to take away any one disk or machine: a datanode's, a namenode's or an arbiter's
+    ///
+    /// If all datanodes are on one machine, that machine can never be taken, but one of its disks can.
+    #[command(after_help = "Example:\n  systemctl start pactfs-datanode@dn7 && pactfs admin wait-safe")]
+    WaitSafe,
+    /// See how far a rolling upgrade has got, and finish it
+    #[command(subcommand, after_help = "Example:\n  pactfs admin upgrade status")]
+    Upgrade(super::upgrade::UpgradeCommand),
+    /// Move all copies off a datanode, and wait until that is done. It goes on if you stop waiting
+    #[command(after_help = "Example:\n  pactfs admin drain dn7")]
+    Drain { datanode: NodeName },
+    /// Take a draining datanode back into service
+    #[command(after_help = "Example:\n  pactfs admin undrain dn7")]
+    Undrain { datanode: NodeName },
+    /// Forget a stopped datanode, once its copies have been made again elsewhere
+    #[command(after_help = "Example:\n  pactfs admin forget dn7")]
+    Forget {
+        datanode: NodeName,
+        // Lets a datanode be forgotten although blocks are lost; there is no gain to measure. Off, since its disk may
+        // have their last copies. Turn it on only when that disk is gone for good. See
+        // journal/bugs/forget-gives-up-last-copies.md.
+        /// Give up its copies, even the last of a block
+        #[arg(long)]
+        force: bool,
+    },
+    /// Move copies off the fullest datanodes. It stops if you do
+    #[command(after_help = "Example:\n  pactfs admin rebalance --within 5")]
+    Rebalance {
+        /// How far above the mean a disk may stay, in percent of its size
+        #[arg(long, value_name = "PERCENT", default_value_t = 10)]
+        within: u8,
+    },
+    /// Write all metadata to a file, and keep the blocks that it names. It is no copy of the files' bytes
+    Backup(super::backup::BackupArgs),
+    /// After the loss of every namenode's disk, bring back the filesystem as a backup has it
+    Restore(super::restore::RestoreArgs),
+}
+
+fn is_one_machine(datanodes: &[DatanodeInfo]) -> bool {
+    let in_service = datanodes.iter().filter(|datanode| datanode.live && !datanode.draining);
+    BTreeSet::from_iter(in_service.map(|datanode| &datanode.host)).len() == 1
+}
+
+impl AdminCommand {
+    pub async fn run(self, context: &Context, client: &Client) -> Result<()> {
+        let is_wait_safe = matches!(self, Self::WaitSafe);
+        if !is_wait_safe {
+            crate::context::refuse_under_transaction("a change to the cluster's nodes")?;
+        }
+        let (request, mut done) = match self {
+            Self::DeclareLost { namenode, .. } => return declare_lost(context, client, namenode).await,
+            Self::Upgrade(upgrade) => return upgrade.run(context, client).await,
+            Self::Backup(_) => unreachable!("it may need no cluster, so it is run without one"),
+            Self::Restore(restore) => return restore.run(context, client).await,
+            Self::Drain { datanode } => {
+                ask_block_manager(client, block_manager::Request::Drain(datanode)).await?;
+                let done = format!("{datanode} is drained; stop it, then `pactfs admin forget {datanode}`");
+                (block_manager::Request::Survey { only: Some(datanode), so_far: None }, done)
+            }
+            Self::WaitSafe => (
+                block_manager::Request::Survey { only: None, so_far: None },
+                "it is safe to take one disk or machine".to_owned(),
+            ),
+            Self::Undrain { datanode } => {
+                (block_manager::Request::Undrain(datanode), format!("{datanode} is back in service"))
+            }
+            Self::Forget { datanode, force } => {
+                (block_manager::Request::Forget { datanode, force }, format!("{datanode} is forgotten"))
+            }
+            Self::Rebalance { within } => {
+                (block_manager::Request::Rebalance { within_percent: within }, "the datanodes are balanced".to_owned())
+            }
+        };
+        let is_draining = matches!(request, block_manager::Request::Survey { only: Some(_), .. });
+        let mut begun = is_draining.then_some("the drain has begun, and goes on; ask again to wait for it");
+        see_through(client, request, &mut begun).await.map_err(|error| match begun {
+            Some(begun) => Error::unknown(format!("{begun} ({error:#})")).into(),
+            None => error,
+        })?;
+        if is_wait_safe && is_one_machine(&client.datanodes().await.unwrap_or_default()) {
+            done = "it is safe to take one disk, or a machine without datanodes; those are all on one".to_owned();
+        }
+        context.announce(&json!({"done": true}), || done)
+    }
+}
+
+/// There may be no coordinator, so every namenode is told.
+async fn declare_lost(context: &Context, client: &Client, namenode: Option<NodeName>) -> Result<()> {
+    let roster = context.config()?.roster;
+    let answers = client.request_of_each_namenode(&Request::DeclareLost { namenode }).await;
+    let (mut told, mut refusals, mut declared) = (Vec::new(), Vec::new(), Vec::new());
+    for (asked, answer) in roster.namenodes.iter().zip(answers) {
+        match answer {
+            Ok(Response::Declared(before)) => {
+                told.push(asked.name);
+                declared.extend(before);
+            }
+            Ok(_) => bail!(UNEXPECTED),
+            Err(error) => refusals.push(format!("{}: {error}", asked.name)),
+        }
+    }
+    if told.is_empty() {
+        bail!("no namenode took the declaration:\n  {}", refusals.join("\n  "));
+    }
+    // The lost one cannot have declared itself.
+    let is_settled = |name| told.contains(name) || declared.contains(name);
+    if namenode.is_none() && !roster.namenodes.iter().all(|it| is_settled(&it.name)) {
+        let why = format!("a namenode that was not told may still hold the declaration:\n  {}", refusals.join("\n  "));
+        bail!(Error::unknown(why));
+    }
+    context.announce(&json!({"told": told, "not_told": refusals}), || {
+        let not_told: String = refusals.iter().map(|refusal| format!("\nnot told: {refusal}")).collect();
+        format!("told {}; `pactfs status` shows when writes resume{not_told}", output::list(&told))
+    })
+}

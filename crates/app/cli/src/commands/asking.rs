@@ -1,0 +1,65 @@
+//! Asking the coordinator's block manager for something, and polling it until that is done.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, bail};
+use pactfs_client::Client;
+use pactfs_types::block_manager;
+use pactfs_types::coordinator::{Request, Response};
+
+use crate::{output, units};
+
+/// `status` must answer quickly just when things are broken, so it does not wait out a scheduler's absence.
+pub const SCHEDULER_PATIENCE: Duration = Duration::from_secs(2);
+pub const UNEXPECTED: &str = "the coordinator's answer makes no sense; is it running another version of pactfs?";
+const WATCH_PAUSE: Duration = Duration::from_millis(200);
+/// How often a script's log is told what a command waits for.
+const LOG_PAUSE: Duration = Duration::from_secs(10);
+
+<<<<<<< aside
+/// Repeats `request` until the block manager says that its work is done, and shows what it waits for.
+pub async fn see_through(client: &Client, mut request: block_manager::Request) -> Result<()> {
+||||||| base
+/// Repeats `request` until the block manager says that its work is done, and shows what it waits for.
+async fn see_through(client: &Client, mut request: block_manager::Request) -> Result<()> {
+=======
+/// Repeats `request` until the block manager says that its work is done, and shows what it waits for. `begun` tells of what
+/// would have changed even if it failed.
+async fn see_through(client: &Client, mut request: block_manager::Request, begun: &mut Option<&str>) -> Result<()> {
+>>>>>>> fixes
+    let (progress, mut logged_at) = (output::progress(None, "{spinner} {msg}"), Instant::now());
+    loop {
+        let why = match ask_block_manager(client, request.clone()).await? {
+            block_manager::Response::Done => return Ok(()),
+            block_manager::Response::Waiting(why) => why,
+            block_manager::Response::Rebalancing { bytes_to_move } => format!("{} to go", units::size(bytes_to_move)),
+            block_manager::Response::Surveying { hazard, so_far } => {
+                request = match request {
+                    block_manager::Request::Survey { only, .. } => block_manager::Request::Survey { only, so_far },
+                    block_manager::Request::AwaitInventories { .. } => {
+                        block_manager::Request::AwaitInventories { so_far }
+                    }
+                    _ => bail!(UNEXPECTED),
+                };
+                hazard
+            }
+            _ => bail!(UNEXPECTED),
+        };
+        if why == block_manager::JUST_WRITTEN_OFF {
+            *begun = Some("the datanode is written off, but not forgotten; ask again");
+        }
+        if progress.is_hidden() && logged_at.elapsed() >= LOG_PAUSE {
+            logged_at = Instant::now();
+            eprintln!("still waiting: {why}");
+        }
+        progress.set_message(why);
+        tokio::time::sleep(WATCH_PAUSE).await;
+    }
+}
+
+pub async fn ask_block_manager(client: &Client, request: block_manager::Request) -> Result<block_manager::Response> {
+    match client.request(&Request::BlockManager(request)).await? {
+        Response::BlockManager(response) => Ok(response),
+        _ => bail!(UNEXPECTED),
+    }
+}

@@ -1,0 +1,90 @@
+//! What each role adds to `/metrics`. docs/operating/monitoring.md says which of them deserve an alert.
+
+use pactfs_datanode::Datanode;
+use pactfs_monitor::Metrics;
+use pactfs_namenode::Namenode;
+use pactfs_replica::Arbiter;
+use pactfs_scheduler::Scheduler;
+use pactfs_worker::Worker;
+
+/// A running node. It serves for as long as it is kept.
+pub trait Measured: Send + Sync {
+    fn measure(&self, metrics: &mut Metrics);
+}
+
+impl Measured for Namenode {
+    fn measure(&self, metrics: &mut Metrics) {
+        let status = self.status();
+        metrics.gauge("pactfs_coordinator", "Whether this is the coordinator.", status.commits.is_some());
+        metrics.gauge("pactfs_member", "Whether this is in the view.", status.members.contains(&status.from));
+        metrics.gauge("pactfs_members", "Name-replicas in the view.", status.members.len() as u64);
+        metrics.gauge("pactfs_has_arbiter", "Whether the view has an arbiter.", status.arbiter.is_some());
+        metrics.gauge("pactfs_writable", "Whether this is a coordinator that can commit.", status.writable);
+        metrics.gauge("pactfs_position", "The last batch that this replica applied.", status.position.0);
+        metrics.gauge("pactfs_in_doubt_batches", "Batches prepared and not yet decided.", status.in_doubt_batches);
+        metrics.replicating(&status.replicating);
+        metrics.auditing(&self.auditing());
+        let (Some(commits), Some(space)) = (&status.commits, self.space()) else { return };
+        metrics.commits(commits);
+        metrics.admitting(&status.admitting);
+        metrics.batching(&status.batching);
+        let help = "Whether a lack of room or of datanodes keeps new files out.";
+        metrics.gauge("pactfs_refuses_files", help, self.refuses_files());
+        metrics.gauge("pactfs_open_transactions", "Open transactions.", status.open_transactions);
+        metrics.gauge("pactfs_datanodes_live", "Datanodes that report.", status.datanodes_live);
+        metrics.gauge("pactfs_datanodes_dead", "Datanodes that do not.", status.datanodes_dead);
+        let label = |(name, sickness): &(_, _)| format!("datanode=\"{name}\",sickness={}", serde_json::json!(sickness));
+        let sick = Vec::from_iter(status.datanodes_sick.iter().map(label));
+        metrics.gauge("pactfs_datanodes_sick", "Live ones that are far slower than their peers.", sick.len() as u64);
+        metrics.flags("pactfs_datanode_sick", "Each of those, and what ails it.", sick);
+        if let Some(blocks) = status.under_replicated_blocks {
+            metrics.gauge("pactfs_under_replicated_blocks", "Blocks short of copies.", blocks);
+        }
+        metrics.gauge("pactfs_files", "Files.", space.files);
+        metrics.gauge("pactfs_blocks", "Blocks.", space.blocks);
+        metrics.gauge("pactfs_live_bytes", "In present files, each block counted once.", space.live_bytes);
+        metrics.gauge("pactfs_pinned_bytes", "Kept only for snapshots and open transactions.", space.pinned_bytes);
+        metrics.gauge("pactfs_awaiting_reclaim_bytes", "In copies about to be deleted.", space.awaiting_reclaim_bytes);
+    }
+}
+
+impl Measured for Arbiter {
+    fn measure(&self, metrics: &mut Metrics) {
+        metrics.gauge("pactfs_arbiter_namenodes_heard", "Namenodes that it hears.", self.namenodes_heard() as u64);
+    }
+}
+
+impl Measured for Datanode {
+    fn measure(&self, metrics: &mut Metrics) {
+        let (usage, (received_bytes, sent_bytes)) = (self.store().usage(), self.traffic_bytes());
+        metrics.gauge("pactfs_datanode_used_bytes", "In copies.", usage.used_bytes);
+        metrics.gauge("pactfs_datanode_free_bytes", "Left for copies.", usage.free_bytes);
+        metrics.gauge("pactfs_datanode_disk_queue", "Reads and writes that wait for the disk.", usage.load);
+        metrics.counter("pactfs_datanode_received_bytes_total", "Of blocks, from clients.", received_bytes);
+        metrics.counter("pactfs_datanode_sent_bytes_total", "Of blocks, to clients and datanodes.", sent_bytes);
+    }
+}
+
+impl Measured for Scheduler {
+    fn measure(&self, metrics: &mut Metrics) {
+        let status = self.status();
+        metrics.gauge("pactfs_scheduler_active", "Whether this is the active scheduler.", status.is_some());
+        let Some(status) = status else { return };
+        let tasks_left: u64 = status.jobs.iter().map(|job| job.tasks.saturating_sub(job.tasks_done)).sum();
+        metrics.gauge("pactfs_scheduler_workers", "Enrolled workers.", status.workers.len() as u64);
+        let sick = status.workers.iter().filter_map(|it| Some((it.name, serde_json::json!(it.sickness?))));
+        let sick = Vec::from_iter(sick.map(|(name, sickness)| format!("worker=\"{name}\",sickness={sickness}")));
+        metrics.gauge("pactfs_scheduler_sick_workers", "Those that are alive, but get little work.", sick.len() as u64);
+        metrics.flags("pactfs_scheduler_worker_sick", "Each of those, and what ails it.", sick);
+        metrics.gauge("pactfs_scheduler_jobs", "Jobs that have not ended.", status.jobs.len() as u64);
+        metrics.gauge("pactfs_scheduler_tasks_left", "Their tasks that have yet to commit.", tasks_left);
+    }
+}
+
+impl Measured for Worker {
+    fn measure(&self, metrics: &mut Metrics) {
+        let status = self.status();
+        metrics.gauge("pactfs_worker_slots", "Tasks that it may run at once.", status.slots);
+        metrics.gauge("pactfs_worker_busy_slots", "Slots that tasks hold.", status.busy_slots);
+    }
+}

@@ -1,0 +1,253 @@
+//! `status`, `fsck`, `df` and `blocks`: reports on the cluster's health, space and copies.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Result, bail, ensure};
+use clap::Subcommand;
+use pactfs_client::{Client, TO_THE_END};
+use pactfs_job_api::WorkerSickness;
+use pactfs_types::op::{Answer, Op};
+use pactfs_types::{FsPath, block_manager};
+use serde_json::json;
+
+use super::asking::SCHEDULER_PATIENCE;
+use super::asking::{UNEXPECTED, ask_block_manager};
+use super::inspect::At;
+use crate::context::Context;
+use crate::output::{self, list, or_dash, row, table};
+use crate::units::size;
+
+#[derive(Subcommand)]
+#[command(defer = true)]
+pub enum HealthCommand {
+    /// Show who does what, and if anything is missing, what to do about it
+    #[command(after_help = "Example:\n  pactfs status --json")]
+    Status,
+    /// Read every copy of every block and compare the name-replicas. Exits 1 if anything is lost or differs
+    #[command(after_help = "Example:\n  pactfs fsck --json")]
+    Fsck,
+    /// Show the space that is live, pinned, awaiting reclaim and free
+    #[command(after_help = "Example:\n  pactfs df")]
+    Df,
+    /// Show which blocks a file is made of, and where their copies are
+    #[command(after_help = "Example:\n  pactfs blocks /reads/sample.fastq")]
+    Blocks {
+        #[command(flatten)]
+        at: At,
+        path: FsPath,
+    },
+}
+
+impl HealthCommand {
+    pub async fn run(self, context: &Context, client: &Client) -> Result<()> {
+        match self {
+            Self::Status => status(context, client).await,
+            Self::Fsck => fsck(context, client).await,
+            Self::Df => df(context, client).await,
+            Self::Blocks { at, path } => blocks(context, &at.of(client).consistent().await?, &path).await,
+        }
+    }
+}
+
+async fn status(context: &Context, client: &Client) -> Result<()> {
+    let roster = context.config()?.roster;
+    let has_schedulers = !roster.schedulers.is_empty();
+    let jobs = context.jobs(SCHEDULER_PATIENCE.min(context.timeout))?;
+    let ask_scheduler = async { if has_schedulers { jobs.scheduler_status().await.ok() } else { None } };
+    let (status, scheduling) = tokio::join!(client.status(), ask_scheduler);
+    let mut status = status?;
+    if has_schedulers && scheduling.is_none() {
+        status.advice.push("No scheduler is active, so jobs wait; start one if none is running.".to_owned());
+    }
+    let scheduler = scheduling.as_ref().map(|it| it.scheduler);
+    let (workers, jobs) = scheduling.map_or_else(Default::default, |it| (it.workers, it.jobs.len()));
+    let (slots, busy_slots) = workers.iter().fold((0, 0), |(all, busy), it| (all + it.slots, busy + it.busy_slots));
+    let sick = BTreeMap::from_iter(workers.iter().filter_map(|it| Some((it.name.to_string(), it.sickness?))));
+    status.advice.extend(sick.iter().map(|(name, sickness)| match sickness {
+        WorkerSickness::Slow => {
+            format!("Tasks take far longer on {name} than elsewhere, so it gets one at a time; check its machine.")
+        }
+        WorkerSickness::DiskHangs => {
+            format!("The scratch disk of {name} does not answer, so its tasks run elsewhere; check that disk.")
+        }
+        WorkerSickness::Failing => format!("Attempts keep meeting trouble on {name}, so it gets few; see its log."),
+    }));
+    let sick_datanodes = BTreeMap::from_iter(status.datanodes_sick.iter().map(|(name, it)| (name.to_string(), it)));
+    let dashboard = super::dashboard::url(&roster, scheduler);
+    let report = json!({
+        "coordinator": status.coordinator,
+        "members": status.members,
+        "arbiter": status.arbiter,
+        "scheduler": scheduler,
+        "writable": status.writable,
+        "open_transactions": status.open_transactions,
+        "clients_unheard": status.clients_unheard,
+        "in_doubt_batches": status.in_doubt_batches,
+        "batching": status.batching,
+        "replicating": status.replicating,
+        "datanodes": {"live": status.datanodes_live, "dead": status.datanodes_dead},
+        "sick_datanodes": sick_datanodes,
+        "under_replicated_blocks": status.under_replicated_blocks,
+        "workers": {"live": workers.len(), "slots": slots, "busy_slots": busy_slots, "sick": sick},
+        "jobs": jobs,
+        "reign": status.reign,
+        "position": status.position,
+        "block_size": status.layout.block_bytes,
+        "copies": status.layout.copies,
+        "advice": status.advice,
+        "dashboard": dashboard,
+    });
+    context.report(&report, || {
+        // Zeros would tell an operator that the datanodes are gone too.
+        let if_known = |figures| status.coordinator.map_or("unknown without a coordinator".to_owned(), |_| figures);
+        let at_least = if status.clients_unheard > 0 { "at least " } else { "" };
+        let short = status.under_replicated_blocks;
+        let rows = [
+            row!["writable", if status.writable { "yes" } else { "NO" }],
+            row!["coordinator", or_dash(status.coordinator)],
+            row!["members", list(&status.members)],
+            row!["arbiter", or_dash(status.arbiter)],
+            row![
+                "transactions",
+                if_known(format!(
+                    "{at_least}{} open, {} batches in doubt",
+                    status.open_transactions, status.in_doubt_batches
+                ))
+            ],
+            row!["datanodes", if_known(format!("{} live, {} dead", status.datanodes_live, status.datanodes_dead))],
+            row![
+                "blocks",
+                if_known(short.map_or("not all counted yet".to_owned(), |it| format!("{it} under-replicated")))
+            ],
+            row!["scheduler", or_dash(scheduler)],
+            row!["workers", format!("{} live, {busy_slots} of {slots} slots busy, {jobs} jobs", workers.len())],
+            row!["dashboard", or_dash(dashboard.map(|url| format!("{url}; `pactfs dashboard` lets you in")))],
+        ];
+        table(rows.into_iter().chain(status.advice.iter().map(|advice| row!["to do", advice])))
+    })
+}
+
+async fn fsck(context: &Context, client: &Client) -> Result<()> {
+    let replicas = client.compare_replicas().await?;
+    let replicas_agree = replicas.damaged.is_empty() && replicas.odd.is_empty();
+    let (id, progress) = (rand::random(), output::progress(None, "{spinner} {human_pos} copies read"));
+    let found = loop {
+        match ask_block_manager(client, block_manager::Request::Fsck { id }).await? {
+            block_manager::Response::Fsck(found) if found.finished => break found,
+            block_manager::Response::Fsck(so_far) => progress.set_position(so_far.copies_read),
+            _ => bail!(UNEXPECTED),
+        }
+    };
+    drop(progress);
+    let healthy = replicas_agree && found.missing_blocks == 0 && found.corrupt_copies == 0;
+    let report = json!({
+        "healthy": healthy,
+        "files": found.files,
+        "blocks": found.blocks,
+        "copies_read": found.copies_read,
+        "missing_blocks": found.missing_blocks,
+        "corrupt_copies": found.corrupt_copies,
+        "under_replicated_blocks": found.under_replicated_blocks,
+        "orphan_bytes": found.orphan_bytes,
+        "replicas_agree": replicas_agree,
+        "replicas_damaged": replicas.damaged,
+        "replicas_odd": replicas.odd,
+        "missing": found.missing.iter().map(ToString::to_string).collect::<Vec<_>>(),
+        "datanodes_unread": found.datanodes_unread,
+    });
+    context.report(&report, || {
+        let verdict = if replicas_agree {
+            "agree"
+        } else if replicas.odd.is_empty() {
+            "DAMAGED"
+        } else {
+            "DIFFER"
+        };
+        let rows = [
+            row!["healthy", if healthy { "yes" } else { "NO" }],
+            row!["checked", format!("{} files, {} blocks, {} copies", found.files, found.blocks, found.copies_read)],
+            row!["missing blocks", found.missing_blocks],
+            row!["corrupt copies", found.corrupt_copies],
+            row!["under-replicated", found.under_replicated_blocks],
+            row!["orphans", size(found.orphan_bytes)],
+            row!["name-replicas", verdict],
+        ];
+        table(rows.into_iter().chain(found.datanodes_unread.iter().map(|datanode| row!["not read", datanode])))
+    })?;
+    ensure!(
+        replicas.damaged.is_empty(),
+        "the files of {} are damaged; `pactfs admin wait-safe` returns once that is mended, and then run fsck again",
+        list(&replicas.damaged)
+    );
+    ensure!(
+        replicas_agree,
+        "the name-replicas differ, with {} at odds with the rest; keep a copy of each namenode's data folder before \
+         changing anything",
+        list(&replicas.odd)
+    );
+    ensure!(
+        found.missing_blocks == 0,
+        "{} blocks have no intact copy on a live datanode, among them {}; start any datanode that is down",
+        found.missing_blocks,
+        list(found.missing.iter().take(3))
+    );
+    ensure!(
+        healthy,
+        "{} copies are corrupt, and are being made again; run fsck again to confirm",
+        found.corrupt_copies
+    );
+    Ok(())
+}
+
+async fn df(context: &Context, client: &Client) -> Result<()> {
+    let block_manager::Response::Space(space) = ask_block_manager(client, block_manager::Request::Space).await? else {
+        bail!(UNEXPECTED)
+    };
+    let datanodes = client.datanodes().await?;
+    let mut report = serde_json::to_value(&space)?;
+    report["datanodes"] = serde_json::to_value(&datanodes)?;
+    context.report(&report, || {
+        let totals = table([
+            row!["live", size(space.live_bytes), format!("in {} files; each block counts once", space.files)],
+            row!["pinned", size(space.pinned_bytes), "kept only for snapshots and open transactions"],
+            row!["awaiting reclaim", size(space.awaiting_reclaim_bytes), "copies about to be deleted"],
+            row!["copies", size(space.uncompressed_bytes), "on live datanodes, before compression"],
+            row!["used", size(space.used_bytes), "by those copies on the disks"],
+            row!["free", size(space.free_bytes), "on live datanodes"],
+        ]);
+        let rows = datanodes.iter().map(|it| {
+            let state = match (it.live, it.draining) {
+                (false, _) => "dead",
+                (true, true) => "draining",
+                (true, false) if it.sickness.is_some() => "sick",
+                (true, false) => "live",
+            };
+            row![it.name, state, size(it.used_bytes), size(it.free_bytes), it.addr, it.rack]
+        });
+        totals + "\n" + &table([row!["DATANODE", "STATE", "USED", "FREE", "ADDRESS", "RACK"]].into_iter().chain(rows))
+    })
+}
+
+async fn blocks(context: &Context, files: &pactfs_client::Files, path: &FsPath) -> Result<()> {
+    let (mut objects, mut rows) = (Vec::new(), vec![row!["OFFSET", "BYTES", "BLOCK", "DATANODES"]]);
+    let mut offset = 0;
+    loop {
+        let locate = Op::Locate { path: path.clone(), offset, length: TO_THE_END - offset };
+        let Some(Answer::Located(located)) = files.run(vec![locate]).await?.pop() else { bail!(UNEXPECTED) };
+        for extent in &located.extents {
+            let Some(block) = located.blocks.get(extent.block as usize) else { bail!(UNEXPECTED) };
+            rows.push(row![extent.file_offset, extent.bytes, block.id, list(&block.datanodes)]);
+            objects.push(json!({
+                "offset": extent.file_offset,
+                "bytes": extent.bytes,
+                "block": block.id.to_string(),
+                "block_offset": extent.block_offset,
+                "datanodes": block.datanodes,
+            }));
+        }
+        if located.end_of_file {
+            return context.report(&objects, || table(rows));
+        }
+        offset = located.end;
+    }
+}

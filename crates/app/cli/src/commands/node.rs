@@ -1,0 +1,490 @@
+//! The commands that each run one node in the foreground.
+//!
+//! A node has no orderly way to stop: it must survive a crash anyway, so a signal simply ends the process. Only a
+//! worker would lose anything by that, and SIGUSR1 drains it first.
+
+use std::ops::Range;
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context as _, Result, bail, ensure};
+use clap::{Args, Subcommand};
+use futures::future::OptionFuture;
+use pactfs_cluster::{NodeConfig, Secrets};
+use pactfs_datanode::Datanode;
+use pactfs_host::{Host, Listener, LocalDisk, Network};
+use pactfs_monitor::{Dashboard, Site};
+use pactfs_namenode::{Namenode, PeerSide, VitalSide};
+use pactfs_net::{RevocationList, TlsNetwork, Visitor};
+use pactfs_replica::Arbiter;
+use pactfs_scheduler::{Scheduler, SchedulerConfig};
+use pactfs_store::Store;
+use pactfs_types::Role;
+use pactfs_types::ticket::Key;
+use pactfs_upgrade::{Follower, claim_folder};
+use pactfs_worker::{HeartbeatSide, Worker, WorkerConfig};
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::mpsc;
+
+use super::figures::Measured;
+use crate::address::{default_port, split_addr, with_port};
+use crate::context::{Context, cores, host_name};
+use crate::{allocator, daemon, output, units, seclusion};
+
+const BALLAST_BYTES: u64 = 32 << 20;
+
+const REPLICA_THREADS: usize = 2;
+/// The sequencer may fill one.
+const VITAL_THREADS: usize = 3;
+
+#[derive(Subcommand)]
+#[command(defer = true)]
+pub enum ServeCommand {
+    /// Run a namenode, which keeps a replica of all names and may become the coordinator
+    #[command(after_help = "Example:\n  pactfs namenode --config nn1.toml --data /var/lib/pactfs/nn1")]
+    Namenode {
+        #[command(flatten)]
+        flags: Flags,
+        /// Its data folder
+        #[arg(long, value_name = "DIR")]
+        data: PathBuf,
+        /// Where to listen for other namenodes and arbiters [default: the port after --listen's]
+        #[arg(long, value_name = "ADDR")]
+        peer_listen: Option<String>,
+        /// The most that its audit log may take, and at most a 32nd of the disk. Then the oldest records are dropped [default: 1GiB]
+        #[arg(long, value_name = "SIZE", env = "PACTFS_AUDIT_SIZE", value_parser = units::parse_size)]
+        audit_size: Option<u64>,
+    },
+    /// Run an arbiter, which lets namenodes go on when one of them fails. It has no disk
+    #[command(after_help = "Example:\n  pactfs arbiter --config arb1.toml")]
+    Arbiter(Flags),
+    /// Run a datanode, which stores blocks
+    #[command(
+        after_help = "Example:\n  pactfs datanode --config dn1.toml --data /disk1/pactfs --advertise 10.0.0.7 --rack r2"
+    )]
+    Datanode(DatanodeFlags),
+    /// Run a scheduler of jobs. One is active, and the others stand by
+    #[command(after_help = "Example:\n  pactfs scheduler --config sched1.toml")]
+    Scheduler(SchedulerFlags),
+    /// Run a worker, which runs jobs' tasks. On SIGUSR1 it finishes those that it has, and exits
+    #[command(
+        after_help = "Example:\n  pactfs worker --config worker1.toml --data /scratch/pactfs --task-accounts 60000-60999"
+    )]
+    Worker(WorkerFlags),
+}
+
+#[derive(Args)]
+#[command(next_help_heading = "Every node")]
+pub struct Flags {
+    /// Its file from `pactfs init`: nodes/NAME.toml
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+    /// Where to listen [default: every interface, at the advertised port]
+    #[arg(long, value_name = "ADDR")]
+    listen: Option<String>,
+    /// Where others reach it [default: as given to `init`, or else this machine's name]
+    #[arg(long, value_name = "HOST[:PORT]")]
+    advertise: Option<String>,
+    /// Threads for the network and for computing
+    #[arg(long, value_name = "N")]
+    threads: Option<std::num::NonZeroUsize>,
+    /// What to log on stderr, such as `debug` or `info,pactfs_replica=debug`
+    #[arg(long, value_name = "FILTER", env = "PACTFS_LOG", default_value = "info")]
+    log: String,
+    /// `json` logs one object a line, as --json does
+    #[arg(long, value_name = "FORMAT", env = "PACTFS_LOG_FORMAT", default_value = "text", value_parser = ["text", "json"])]
+    log_format: String,
+}
+
+#[derive(Args)]
+pub struct DatanodeFlags {
+    /// Its data folder
+    #[arg(long, value_name = "DIR")]
+    data: PathBuf,
+    /// The machine, so that copies go to different ones [default: this machine's name]
+    #[arg(long)]
+    host: Option<String>,
+    /// The rack, likewise
+    #[arg(long, default_value = pactfs_types::config::DEFAULT_RACK)]
+    rack: String,
+    /// The most to store, if that is less than the disk holds
+    #[arg(long, value_name = "SIZE", value_parser = units::parse_size)]
+    capacity: Option<u64>,
+    #[command(flatten)]
+    flags: Flags,
+}
+
+#[derive(Args)]
+pub struct SchedulerFlags {
+    /// How long a job that has ended keeps its name, its status and its logs
+    #[arg(long, value_name = "TIME", env = "PACTFS_JOB_HISTORY", default_value = "30d", value_parser = units::parse_duration_or_seconds)]
+    job_history: Duration,
+    /// How long a failed job with `keep_going` keeps its work for `job resume`
+    #[arg(long, value_name = "TIME", env = "PACTFS_RESUMABLE_FOR", default_value = "7d", value_parser = units::parse_duration_or_seconds)]
+    resumable_for: Duration,
+    #[command(flatten)]
+    flags: Flags,
+}
+
+#[derive(Args)]
+pub struct WorkerFlags {
+    /// Scratch space for tasks, and for maps' output
+    #[arg(long, value_name = "DIR")]
+    data: PathBuf,
+    /// Tasks at once [default: one for each core]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
+    slots: Option<u32>,
+    /// The memory that tasks may reserve [default: all of the machine's]
+    #[arg(long, value_name = "SIZE", value_parser = crate::units::parse_size)]
+    memory: Option<u64>,
+    /// The machine, as its datanodes name it [default: this machine's name]
+    #[arg(long)]
+    host: Option<String>,
+    // Keeps tasks from the worker's key and from other users' tasks; its cost was not measured by itself. Off, since it
+    // needs root and ids that only the operator knows to be unused. Turn it on wherever users share a cluster. See
+    // journal/security.md.
+    /// On a shared cluster: unused user ids, under which tasks run apart from the node and each other. Needs root
+    #[arg(long, value_name = "FIRST-LAST", value_parser = parse_accounts)]
+    task_accounts: Option<Range<u32>>,
+    /// The most processes and threads that one task may have
+    #[arg(long, value_name = "N", default_value_t = WorkerConfig::TASK_PROCESSES)]
+    task_processes: u32,
+    /// The most that one task may keep in its working folder [default: half of that disk]
+    #[arg(long, value_name = "SIZE", value_parser = units::parse_size)]
+    task_scratch: Option<u64>,
+    // The kernel would enforce a task's limits, which otherwise are only watched. That is untested, and its gain was
+    // not measured. Off, since a worker must not rearrange a cgroup that others share. Turn it on where one is
+    // delegated to it. See journal/outputs-and-limits.md.
+    /// The cgroup v2 that it starts in is its own, as with systemd's Delegate=, so the kernel can enforce tasks' limits
+    #[arg(long)]
+    own_cgroup: bool,
+    #[command(flatten)]
+    flags: Flags,
+}
+
+impl ServeCommand {
+    pub fn run(self, context: &Context) -> Result<()> {
+        // With its main thread and its disk threads, an idle datanode or worker stays within eight.
+        let (role, flags, threads) = match &self {
+            Self::Namenode { flags, .. } => (Role::Namenode, flags, cores().clamp(2, 12)),
+            Self::Arbiter(flags) => (Role::Arbiter, flags, 1),
+            Self::Datanode(datanode) => (Role::Datanode, &datanode.flags, cores().clamp(2, 4)),
+            Self::Scheduler(scheduler) => (Role::Scheduler, &scheduler.flags, cores().clamp(2, 4)),
+            Self::Worker(worker) => (Role::Worker, &worker.flags, cores().clamp(2, 4)),
+        };
+        daemon::start_logging(&flags.log, context.json || flags.log_format == "json")?;
+        daemon::raise_open_file_limit();
+        let warn = |error: &std::io::Error| {
+            tracing::warn!(%error, "cannot mount a /proc of our own, so only one user's tasks will run at a time");
+        };
+        let hides_processes = matches!(&self, Self::Worker(WorkerFlags { task_accounts: Some(_), .. }))
+            && seclusion::hide_processes().inspect_err(warn).is_ok();
+        let stays_small = matches!(role, Role::Datanode | Role::Worker);
+        if stays_small {
+            allocator::share_one_c_heap();
+        }
+        let runtime = daemon::runtime(role.name(), flags.threads.map_or(threads, usize::from))?;
+        let _entered = runtime.enter();
+        let (node, visitors) = NodeBase::load(role, flags)?;
+        let mut told_to_drain = signal(SignalKind::user_defined1())?;
+        let (mut disk, mut namenode, mut worker) = (None, None, None);
+        let running: RunningNode = match &self {
+            Self::Namenode { data, peer_listen, audit_size, .. } => {
+                let disk = disk.insert(node.claim(data)?).clone();
+                namenode.insert(node.start_namenode(disk, peer_listen.as_deref(), *audit_size)?).clone()
+            }
+            Self::Arbiter(_) => {
+                Arc::new(Arbiter::start(Host::current(), node.network.clone(), node.listen()?, node.replica_config()?)?)
+            }
+            Self::Datanode(flags) => node.start_datanode(disk.insert(node.claim(&flags.data)?).clone(), flags)?,
+            Self::Scheduler(flags) => node.start_scheduler(flags)?,
+            Self::Worker(flags) => worker.insert( node.start_worker(flags, hides_processes, context)?).clone(),
+        };
+        let dashboard = (role == Role::Scheduler)
+            .then(|| Dashboard::start(Host::current(), node.network.clone(), node.config.roster.clone()));
+        let _following = node.revocations.follow(&Host::current(), &node.network, &node.config.roster);
+        let (credentials, measured) = (node.config.credentials.clone(), running.clone());
+        let site = Site {
+            credentials,
+            revocations: node.revocations.clone(),
+            measure: Box::new(move |metrics| measured.measure(metrics)),
+            dashboard,
+        };
+        let _site = site.serve(&Host::current(), visitors);
+        tracing::info!(name = %node.config.name, role = role.name(), listen = node.listen_addr, "started");
+        // `cluster up` waits for this line. Otherwise a node needs no stdout.
+        _ = output::print(&format!("{} has started", node.config.name));
+
+        let follower = Follower { role, network: node.tls.clone(), roster: node.config.roster.clone(), disk };
+        let drained = async {
+            told_to_drain.recv().await;
+            tracing::info!("draining, as asked");
+            worker.as_ref()?.drain().await;
+            Some(())
+        };
+        runtime.block_on(async {
+            tokio::select! {
+                told = daemon::told_to_stop() => told,
+                _ = drained, if role == Role::Worker => Ok(()),
+                why = follower.run(|| namenode.as_ref()?.format_in_force()) => Host::current().halt(&why.to_string()),
+                Some(()) = OptionFuture::from(namenode.as_deref().map(Namenode::restored)) => Err(daemon::start_again()),
+                never = allocator::keep_spares(), if role == Role::Worker => match never {},
+                never = allocator::return_unused_memory(), if stays_small => match never {},
+            }
+        })?;
+        tracing::info!("stopping, as asked");
+        std::process::exit(0)
+    }
+}
+
+/// What every role starts from.
+struct NodeBase {
+    config: NodeConfig,
+    revocations: RevocationList,
+    tls: Arc<TlsNetwork>,
+    /// `tls`, with no connections to or from revoked keys.
+    network: Arc<dyn Network>,
+    listen_addr: String,
+    advertised_addr: String,
+}
+
+type RunningNode = Arc<dyn Measured>;
+
+impl NodeBase {
+    fn load(role: Role, flags: &Flags) -> Result<(NodeBase, mpsc::Receiver<Visitor>)> {
+        let config = NodeConfig::load(&flags.config)?;
+        let mut network = TlsNetwork::new(&config.credentials)?;
+        let visitors = network.visitors();
+        let (name, actual_role) = (config.name, network.identity().role.name());
+        ensure!(
+            actual_role == role.name(),
+            "{} is {name}'s file; run `pactfs {actual_role}` with it",
+            flags.config.display()
+        );
+
+        let roster = &config.roster;
+        let others = roster.arbiters.iter().chain(&roster.schedulers).map(|it| (it.name, &it.addr));
+        let listed = roster.namenodes.iter().map(|it| (it.name, &it.addr)).chain(others).find(|it| it.0 == name);
+        let listening = flags.listen.as_deref().and_then(split_addr);
+        let port = listening.map_or(default_port(role), |(_, port)| port);
+        let advertised_addr = match (listed, flags.advertise.as_ref().map(|host| with_port(host, port))) {
+            (Some((_, listed)), Some(asked)) if asked != *listed => {
+                bail!("everyone's file says that {name} is at {listed}; to move it, use `pactfs node remove` and `add`")
+            }
+            (Some((_, listed)), _) => listed.clone(),
+            (None, Some(asked)) => asked,
+            (None, None) => match listening {
+                Some((host, _)) if !matches!(host, "0.0.0.0" | "[::]") => with_port(host, port),
+                _ => with_port(&host_name(), port),
+            },
+        };
+        let port = split_addr(&advertised_addr).map_or(port, |(_, port)| port);
+        let listen_addr = with_port(flags.listen.as_deref().unwrap_or("0.0.0.0"), port);
+        let (revocations, tls) = (RevocationList::default(), Arc::new(network));
+        let network = revocations.guard(tls.clone());
+        Ok((NodeBase { config, revocations, tls, network, listen_addr, advertised_addr }, visitors))
+    }
+
+    fn listen(&self) -> Result<Box<dyn Listener>> {
+        listen(&*self.network, &self.listen_addr)
+    }
+
+    fn owner(&self) -> String {
+        format!("{} of cluster {}", self.config.name, self.config.credentials.cluster_id())
+    }
+
+<<<<<<< aside
+    fn claim(&self, data: &Path) -> Result<Arc<LocalDisk>> {
+        Ok(Arc::new(claim_folder(data, &self.owner()).with_context(|| cannot_use(data))?))
+||||||| base
+    fn claim(&self, data: &Path) -> Result<Arc<LocalDisk>> {
+        let owner = format!("{} of cluster {}", self.config.name, self.config.credentials.cluster_id());
+        Ok(Arc::new(LocalDisk::claim(data, &owner).with_context(|| format!("cannot use {}", data.display()))?))
+=======
+    /// Nothing is written in a folder that `open` refuses.
+    fn claim<T>(&self, data: &Path, open: impl FnOnce(&LocalDisk) -> Result<T>) -> Result<(Arc<LocalDisk>, T)> {
+        let owner = format!("{} of cluster {}", self.config.name, self.config.credentials.cluster_id());
+        let claim = || {
+            let disk = LocalDisk::reserve(data, &owner)?;
+            let opened = open(&disk)?;
+            disk.write_label()?;
+            anyhow::Ok((Arc::new(disk), opened))
+        };
+        claim().with_context(|| format!("cannot use {}", data.display()))
+>>>>>>> fixes
+    }
+
+    fn replica_config(&self) -> Result<pactfs_replica::Config> {
+        let (mut config, timeouts) = (pactfs_replica::Config::default(), self.config.timeouts.check()?);
+        config.roster.clone_from(&self.config.roster);
+        (config.settings.silence, config.settings.stall) = (timeouts.namenode_silence, timeouts.namenode_stall);
+        Ok(config)
+    }
+
+    fn namenode_config(&self, master_key: Key) -> Result<pactfs_namenode::Config> {
+        let mut config = pactfs_namenode::Config::new(self.config.roster.clone(), master_key, self.config.layout);
+        let timeouts = self.config.timeouts.check()?;
+        tracing::info!(?timeouts);
+        (config.replica, config.lease) = (self.replica_config()?, timeouts.session_lease);
+        (config.replica.ballast_bytes_max, config.replica.settings.datanodes) =
+            (BALLAST_BYTES, Some(self.config.datanodes.clone()));
+        (config.block_manager.silence_max, config.block_manager.grace) = (timeouts.datanode_silence, timeouts.repair_grace);
+        config.block_manager.fetch_bytes_per_second = timeouts.repair_bytes_per_second;
+        Ok(config)
+    }
+
+    fn start_namenode(
+        &self,
+        disk: Arc<LocalDisk>,
+        peer_listen: Option<&str>,
+        audit_size: Option<u64>,
+    ) -> Result<Arc<Namenode>> {
+        let Some(Secrets::Namenode { master_key }) = self.config.secrets.clone() else { bail!(NO_KEYS) };
+<<<<<<< aside
+        let data = disk.root();
+        pactfs_namenode::complete_restore(data).with_context(|| format!("cannot use {}/restore", data.display()))?;
+        let store =
+            Store::open(data.join("store")).with_context(|| format!("cannot open the store in {}", data.display()))?;
+||||||| base
+        let disk = self.claim(data)?;
+        let store =
+            Store::open(data.join("store")).with_context(|| format!("cannot open the store in {}", data.display()))?;
+=======
+        let (disk, store) = self.claim(data, |disk| {
+            pactfs_replica::check_format(disk)?;
+            Store::open(data.join("store")).context("cannot open the store")
+        })?;
+>>>>>>> fixes
+        // So that votes and heartbeats never queue behind clients.
+        let peer_runtime = daemon::own_threads("replica", REPLICA_THREADS)?;
+        let vital_runtime = daemon::own_threads("vital", VITAL_THREADS)?;
+        let network = Arc::new(TlsNetwork::on_tokio(&self.config.credentials, peer_runtime.clone())?);
+        let next_port = split_addr(&self.listen_addr).map(|(host, port)| format!("{host}:{}", u32::from(port) + 1));
+        let listener = listen(&*network, peer_listen.or(next_port.as_deref()).unwrap_or_default())?;
+        let revocations = self.revocations.clone();
+        let peers = PeerSide { host: Host::on_tokio(peer_runtime.clone()), network, listener, revocations };
+        let mut config =
+            pactfs_namenode::Config { data_folder: Some(data.to_owned()), ..self.namenode_config(master_key)? };
+        config.audit_bytes = audit_size.unwrap_or(config.audit_bytes);
+        let lanes = self.tls.listen_in_lanes(&self.listen_addr, &vital_runtime);
+        let [listener, vital_listener] = lanes.with_context(|| cannot_listen(&self.listen_addr))?;
+        let vital = VitalSide { host: Host::on_tokio(vital_runtime), listener: Some(vital_listener) };
+        Ok(Arc::new(Namenode::start(Host::current(), listener, vital, peers, disk, store, config)?))
+    }
+
+    fn start_datanode(&self, disk: Arc<LocalDisk>, flags: &DatanodeFlags) -> Result<RunningNode> {
+        let Some(Secrets::Datanode { ticket_key, receipt_key }) = self.config.secrets.clone() else { bail!(NO_KEYS) };
+<<<<<<< aside
+||||||| base
+        let disk = self.claim(&flags.data)?;
+=======
+        let (disk, ()) = self.claim(&flags.data, |disk| Ok(pactfs_datanode::check_format(disk)?))?;
+>>>>>>> fixes
+        let listener = self.listen()?;
+        let addr = match (self.advertised_addr.strip_suffix(":0"), split_addr(&listener.addr())) {
+            (Some(host), Some((_, chosen_port))) => with_port(host, chosen_port),
+            _ => self.advertised_addr.clone(),
+        };
+        let config = pactfs_datanode::Config {
+            name: self.config.name,
+            addr,
+            host: flags.host.clone().unwrap_or_else(host_name),
+            rack: flags.rack.clone(),
+            roster: self.config.roster.clone(),
+            ticket_key,
+            receipt_key,
+            capacity_bytes: flags.capacity,
+            tunables: Default::default(),
+        };
+        Ok(Arc::new(Datanode::start(Host::current(), self.network.clone(), listener, disk, config)?))
+    }
+
+    fn start_scheduler(&self, flags: &SchedulerFlags) -> Result<RunningNode> {
+        let config = SchedulerConfig {
+            name: self.config.name,
+            roster: self.config.roster.clone(),
+            history: flags.job_history,
+            resumable_for: flags.resumable_for,
+            timeouts: self.config.timeouts.check()?.scheduling,
+        };
+        tracing::info!(timeouts = ?config.timeouts);
+        // It tells a revoked user why, and does not just hang up.
+        let listener = listen(&*self.tls, &self.listen_addr)?;
+        let listener = self.revocations.guard_listener(listener, self.tls.identity(), Role::serves);
+        Ok(Arc::new(Scheduler::start(
+            Host::current(),
+            self.network.clone(),
+            listener,
+            self.revocations.clone(),
+            config,
+        )?))
+    }
+
+<<<<<<< aside
+    fn start_worker(&self, flags: &WorkerFlags, context: &Context) -> Result<Arc<Worker>> {
+        // Nothing in it outlasts the process, so it has no format.
+        let disk = LocalDisk::claim(&flags.data, &self.owner()).with_context(|| cannot_use(&flags.data))?;
+||||||| base
+    fn start_worker(&self, flags: &WorkerFlags, context: &Context) -> Result<RunningNode> {
+        let disk = self.claim(&flags.data)?;
+=======
+    fn start_worker(&self, flags: &WorkerFlags, hides_processes: bool, context: &Context) -> Result<RunningNode> {
+        let (disk, ()) = self.claim(&flags.data, |_| Ok(()))?;
+>>>>>>> fixes
+        if flags.task_accounts.is_some() {
+            std::fs::set_permissions(&flags.data, PermissionsExt::from_mode(0o711))?;
+        } else {
+            tracing::warn!(
+                "without --task-accounts any user's task can read this worker's key, and with it everybody's files; \
+                 give that flag unless all who can submit a job may be administrators"
+            );
+        }
+        let (slots, host) = (flags.slots.unwrap_or(cores() as u32), flags.host.clone().unwrap_or_else(host_name));
+        let folder = std::path::absolute(flags.data.join("tasks"))?;
+        let (roster, addr) = (self.config.roster.clone(), self.advertised_addr.clone());
+        let mut config = WorkerConfig::new(self.config.name, roster, folder, slots, host, addr);
+        config.memory_bytes = flags.memory.unwrap_or(config.memory_bytes);
+        (config.timeout, config.grace) = (context.timeout, self.config.timeouts.check()?.scheduling.worker_grace);
+        config.task_accounts.clone_from(&flags.task_accounts);
+        config.hides_processes = hides_processes;
+        config.cluster = self.config.credentials.cluster_id();
+        (config.task_processes, config.task_scratch_bytes) = (flags.task_processes, flags.task_scratch);
+        config.owns_cgroup = flags.own_cgroup;
+        // A worker's folder is claimed for as long as the process lives.
+        std::mem::forget(disk);
+        let heart = pactfs_host::vital_runtime();
+        let network = Arc::new(TlsNetwork::on_tokio(&self.config.credentials, heart.clone())?.outwaiting_cuts());
+        let heartbeats =
+            HeartbeatSide { host: Host::on_tokio(heart.clone()), network: self.revocations.guard(network) };
+        Ok(Arc::new(Worker::start(
+            Host::current(),
+            self.network.clone(),
+            self.listen()?,
+            &heartbeats,
+            config,
+            Arc::new(super::by_courier::run),
+        )?))
+    }
+}
+
+const NO_KEYS: &str = "this node's file lacks its keys; copy it again from the folder that `pactfs init` wrote";
+
+fn listen(network: &dyn Network, addr: &str) -> Result<Box<dyn Listener>> {
+    network.listen(addr).with_context(|| cannot_listen(addr))
+}
+
+fn cannot_use(data: &Path) -> String {
+    format!("cannot use {}", data.display())
+}
+
+fn cannot_listen(addr: &str) -> String {
+    format!("cannot listen on {addr}; stop what holds it, or give --listen")
+}
+
+pub fn parse_accounts(text: &str) -> Result<Range<u32>, &'static str> {
+    let parse = |(first, last): (&str, &str)| Some(first.parse().ok()?..last.parse::<u32>().ok()?.checked_add(1)?);
+    let accounts = text.split_once('-').and_then(parse).filter(|accounts| accounts.start > 0 && !accounts.is_empty());
+    accounts.ok_or("write a range of user ids above 0, such as 60000-60999")
+}

@@ -1,0 +1,386 @@
+//! `init` and `node`: making the nodes' files, which needs no running cluster, and revoking their keys, which does.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Result, ensure};
+use clap::builder::{PossibleValuesParser, TypedValueParser};
+use clap::{Args, Subcommand};
+use pactfs_cluster::{Blueprint, LocalCluster, NodePlan, lock};
+use pactfs_types::config::Layout;
+use pactfs_types::{NodeName, Role};
+use serde_json::json;
+
+use super::users;
+use crate::address::{default_port, with_port};
+use crate::context::Context;
+use crate::context::Threads::One;
+use crate::units;
+
+#[derive(Args)]
+pub struct LayoutFlags {
+    /// From 64KiB to 64MiB
+    #[arg(long, value_name = "SIZE", default_value = "1MiB", value_parser = units::parse_size)]
+    block_size: u64,
+    /// Of each block; at least 2
+    #[arg(long, value_name = "N", default_value_t = Layout::default().copies)]
+    copies: u8,
+}
+
+impl LayoutFlags {
+    /// Unchecked.
+    pub fn layout(&self) -> Layout {
+        Layout { block_bytes: self.block_size.try_into().unwrap_or(u32::MAX), copies: self.copies }
+    }
+}
+
+#[derive(Args)]
+#[command(after_help = "\
+Example:
+  pactfs init --dir keys --namenode a,b,c --arbiter d,e --scheduler a,b --datanodes 20 --workers 20
+
+Then copy keys/nodes/NAME.toml, and nothing else, to each node's machine.
+Default ports: namenode 7000 and 7001, arbiter 7002, datanode 7003, scheduler 7004, worker 7005.")]
+pub struct InitArgs {
+    /// Where to write them. Keep this folder private, and keep a copy
+    #[arg(long)]
+    dir: PathBuf,
+    /// Where each namenode will be reached. It also takes the next port
+    #[arg(long, required = true, value_name = "HOST[:PORT]", value_delimiter = ',')]
+    namenode: Vec<String>,
+    /// Where each arbiter will be reached: on a machine that has no namenode
+    #[arg(long, value_name = "HOST[:PORT]", value_delimiter = ',')]
+    arbiter: Vec<String>,
+    /// Where each scheduler will be reached
+    #[arg(long, value_name = "HOST[:PORT]", value_delimiter = ',')]
+    scheduler: Vec<String>,
+    /// How many datanodes to make keys for. The first start waits for them all. They announce their own addresses
+    #[arg(long, value_name = "N", default_value_t = 4)]
+    datanodes: u32,
+    /// How many workers to make keys for
+    #[arg(long, value_name = "N", default_value_t = 2)]
+    workers: u32,
+    #[command(flatten)]
+    layout: LayoutFlags,
+}
+
+impl InitArgs {
+    pub fn run(self, context: &Context) -> Result<()> {
+        let dir = &self.dir;
+        let mut blueprint = Blueprint::new(self.layout.layout())?;
+        for (role, hosts) in
+            [(Role::Namenode, self.namenode), (Role::Arbiter, self.arbiter), (Role::Scheduler, self.scheduler)]
+        {
+            for host in hosts {
+                blueprint.add(role, None, Some(with_port(&host, default_port(role))))?;
+            }
+        }
+        for (role, count) in [(Role::Datanode, self.datanodes), (Role::Worker, self.workers)] {
+            (0..count).try_for_each(|_| blueprint.add(role, None, None).map(drop))?;
+        }
+        blueprint.check(dir)?;
+        pactfs_cluster::make_own_folder(dir)?;
+        let _lock = lock(dir)?;
+        ensure!(!Blueprint::exists_in(dir), "{} already holds a cluster; `pactfs node add` adds to it", dir.display());
+        blueprint.save(dir)?;
+        context.announce(&blueprint.nodes(), || {
+            let commands: String = blueprint.nodes().iter().map(|node| start_command(dir, node)).collect();
+            let client_file = Blueprint::client_file(dir);
+            format!(
+                "Give each node its own file, and run:\n{commands}The first start waits for every namenode and datanode. \
+                 The administrator's file is {}",
+                client_file.display()
+            )
+        })
+    }
+}
+
+fn start_command(dir: &Path, node: &NodePlan) -> String {
+    let has_disk = matches!(node.role, Role::Namenode | Role::Datanode | Role::Worker);
+    let data = if has_disk { format!(" --data /var/lib/pactfs/{}", node.name) } else { String::new() };
+    let place = match &node.addr {
+        _ if node.role == Role::Worker => " --task-accounts 60000-60999   # as root, with ids that are unused".into(),
+        Some(addr) => format!("   # on {addr}"),
+        None => String::new(),
+    };
+    format!("  pactfs {} --config {}{data}{place}\n", node.role.name(), Blueprint::node_file(dir, node.name).display())
+}
+
+/// Add a node to a cluster's configuration, take one out, or revoke its key
+#[derive(Subcommand)]
+#[command(after_help = "Example:\n  pactfs node add --dir keys datanode")]
+#[command(defer = true)]
+pub enum NodeCommand {
+    /// Make a new node's file. For a namenode, arbiter or scheduler, everyone else's changes too. A `mount` is a key for
+    /// `pactfs mount --all-users`
+    #[command(after_help = "Example:\n  pactfs node add --dir keys scheduler --addr f.example.org")]
+    Add {
+        /// The folder that `init` or `cluster up` wrote
+        #[arg(long)]
+        dir: PathBuf,
+        #[arg(value_parser = node_role())]
+        role: Role,
+        /// [default: the next of dn1, dn2 and so on]
+        name: Option<NodeName>,
+        /// Where a namenode, arbiter or scheduler will be reached
+        #[arg(long, value_name = "HOST[:PORT]")]
+        addr: Option<String>,
+    },
+    /// Take a stopped node out. Its key stays good unless you `revoke` it first, so destroy its file
+    #[command(after_help = "Example:\n  pactfs node remove --dir keys sched3")]
+    Remove {
+        /// The folder that `init` or `cluster up` wrote
+        #[arg(long)]
+        dir: PathBuf,
+        name: String,
+    },
+    /// Replace the key of a worker, scheduler or arbiter. Other nodes refuse the old one once they restart
+    #[command(after_help = "Example:\n  pactfs node revoke --dir keys worker7")]
+    Revoke {
+        /// The folder that `init` or `cluster up` wrote
+        #[arg(long)]
+        dir: PathBuf,
+        name: String,
+    },
+    /// Replace every key of a stopped cluster, and keep its data. All nodes and users need new files
+    #[command(after_help = "Example:\n  pactfs node rekey --dir keys")]
+    Rekey {
+        /// The folder that `init` or `cluster up` wrote
+        #[arg(long)]
+        dir: PathBuf,
+    },
+    /// Check cluster.toml after you have edited its timeouts, and write every node's file again
+    #[command(after_help = "Example:\n  pactfs node rewrite --dir keys")]
+    Rewrite {
+        /// The folder that `init` or `cluster up` wrote
+        #[arg(long)]
+        dir: PathBuf,
+        /// Also replace the secrets that namenodes and datanodes share, as after one of them was stolen
+        #[arg(long)]
+        new_secrets: bool,
+    },
+    /// Refuse a node's key for good, on every node. Its replacement needs another name
+    #[command(after_help = "Example:\n  pactfs node revoke worker7")]
+    Revoke {
+        name: NodeName,
+        /// The folder that `init` wrote, in which to check the name [default: the one that holds --cluster, if it does]
+        #[arg(long)]
+        dir: Option<PathBuf>,
+    },
+    /// List the nodes whose keys are revoked
+    #[command(after_help = "Example:\n  pactfs node revoked")]
+    Revoked,
+}
+
+fn node_role() -> impl TypedValueParser<Value = Role> {
+    const ROLES: [Role; 6] =
+        [Role::Namenode, Role::Arbiter, Role::Datanode, Role::Scheduler, Role::Worker, Role::Mount];
+    PossibleValuesParser::new(ROLES.map(Role::name))
+        .map(|name| ROLES.into_iter().find(|role| role.name() == name).expect("only these are possible"))
+}
+
+fn not_yet_obeyed(name: &str, first: &str) -> String {
+    format!(
+        "The keys that {name} has had are revoked in every node's file, but each node takes them until it restarts. \
+         Hand out the files, and restart all nodes one at a time, beginning with {first} and the schedulers."
+    )
+}
+
+impl NodeCommand {
+    pub fn run(self, context: &Context) -> Result<()> {
+<<<<<<< aside
+        match self {
+            Self::Add { dir, role: Role::Mount, name, .. } => add_mount(context, &dir, name),
+            Self::Add { dir, role, name, addr } => add(context, &dir, role, name, addr),
+            Self::Remove { dir, name } => remove(context, &dir, &name),
+            Self::Rewrite { dir, new_secrets } => rewrite(context, &dir, new_secrets),
+            Self::Revoke { name, dir } => revoke(context, name, dir),
+            Self::Revoked => context.with_client(One, async |client| {
+                let names = users::revoked_nodes(client).await?;
+                context.report(&names, || names.iter().map(|name| format!("{name}\n")).collect())
+            }),
+||||||| base
+        let (Self::Add { dir, .. } | Self::Remove { dir, .. } | Self::Rewrite { dir }) = &self;
+        let mut blueprint = Blueprint::load(dir)?;
+        let local = blueprint.local.then(|| LocalCluster::open(dir, &std::env::current_exe()?)).transpose()?;
+        let (node, mut advice) = match (&self, local) {
+            (Self::Add { role, name, .. }, Some(mut cluster)) => {
+                let name = cluster.add(*role, *name)?;
+                let advice =
+                    format!("Added {name}. It starts with:\n  pactfs cluster start --dir {} {name}\n", dir.display());
+                (cluster.blueprint().node(&name)?.clone(), advice)
+            }
+            (Self::Add { role, name, addr, .. }, None) => {
+                let node = blueprint
+                    .add(*role, *name, addr.as_ref().map(|addr| with_port(addr, default_port(*role))))?
+                    .clone();
+                blueprint.save(dir)?;
+                let advice = format!("Added {}. Give it its file, and run:\n{}", node.name, start_command(dir, &node));
+                (node, advice)
+            }
+            (Self::Remove { name, .. }, local) => {
+                let pid = local.map(|cluster| cluster.node(name)).transpose()?.and_then(|node| node.pid);
+                ensure!(pid.is_none(), "{name} is running; stop it first with `pactfs cluster kill`");
+                let node = blueprint.remove(name)?;
+                blueprint.save(dir)?;
+                std::fs::remove_file(Blueprint::node_file(dir, node.name))?;
+                (node, format!("Removed {name}.\n"))
+            }
+            (Self::Rewrite { .. }, _) => {
+                blueprint.save(dir)?;
+                let advice = "Hand out the namenodes' and arbiters' files, and restart those nodes one at a time.";
+                return context.report(&blueprint.nodes(), || advice.to_owned());
+            }
+        };
+        if !matches!(node.role, Role::Datanode | Role::Worker) {
+            advice += "Every node's file has changed. Hand them out, and restart the other nodes one at a time before \
+                starting a new one. Users need new files too.";
+=======
+        let (Self::Add { dir, .. }
+        | Self::Remove { dir, .. }
+        | Self::Revoke { dir, .. }
+        | Self::Rekey { dir }
+        | Self::Rewrite { dir }) = &self;
+        let local =
+            Blueprint::load(dir)?.local.then(|| LocalCluster::open(dir, &std::env::current_exe()?)).transpose()?;
+        // Adding to a local cluster takes the lock itself.
+        let _lock = (local.is_none() || !matches!(self, Self::Add { .. })).then(|| lock(dir)).transpose()?;
+        let mut blueprint = Blueprint::load(dir)?;
+        let (node, mut advice) = match (&self, local) {
+            (Self::Add { role, name, .. }, Some(mut cluster)) => {
+                let name = cluster.add(*role, *name)?;
+                let advice =
+                    format!("Added {name}. It starts with:\n  pactfs cluster start --dir {} {name}\n", dir.display());
+                (cluster.blueprint().node(&name)?.clone(), advice)
+            }
+            (Self::Add { role, name, addr, .. }, None) => {
+                let node = blueprint
+                    .add(*role, *name, addr.as_ref().map(|addr| with_port(addr, default_port(*role))))?
+                    .clone();
+                blueprint.save(dir)?;
+                let advice = format!("Added {}. Give it its file, and run:\n{}", node.name, start_command(dir, &node));
+                (node, advice)
+            }
+            (Self::Remove { name, .. }, local) => {
+                let pid = local.map(|cluster| cluster.node(name)).transpose()?.and_then(|node| node.pid);
+                ensure!(pid.is_none(), "{name} is running; stop it first with `pactfs cluster kill`");
+                let node = blueprint.remove(name)?;
+                blueprint.save(dir)?;
+                std::fs::remove_file(Blueprint::node_file(dir, node.name))?;
+                (node, format!("Removed {name}.\n"))
+            }
+            (Self::Revoke { name, .. }, _) => {
+                blueprint.revoke_node(name)?;
+                blueprint.save(dir)?;
+                return context
+                    .announce(&blueprint.node(name)?, || not_yet_obeyed(name, &format!("{name}, the namenodes")));
+            }
+            (Self::Rekey { .. }, local) => {
+                let is_up = local.is_some_and(|cluster| cluster.ps().iter().any(|node| node.pid.is_some()));
+                ensure!(!is_up, "this cluster is running; stop it first with `pactfs cluster down`");
+                blueprint.rekey()?;
+                blueprint.save(dir)?;
+                let advice = "Every key is new. Stop all nodes, hand out their files, and start them. Then make each \
+                    user a new file with `pactfs user add`.";
+                return context.announce(&blueprint.nodes(), || advice.to_owned());
+            }
+            (Self::Rewrite { .. }, _) => {
+                blueprint.save(dir)?;
+                let advice = "Hand out the namenodes' and arbiters' files, and restart those nodes one at a time.";
+                return context.announce(&blueprint.nodes(), || advice.to_owned());
+            }
+        };
+        if !matches!(node.role, Role::Datanode | Role::Worker) {
+            advice += "Every node's file has changed. Hand them out, and restart the other nodes one at a time before \
+                starting a new one. Users need new files too.";
+>>>>>>> fixes
+        }
+<<<<<<< aside
+||||||| base
+        context.report(&node, || advice)
+=======
+        if node.role == Role::Datanode && !blueprint.local {
+            advice += "The namenodes' files have changed. Hand them out too; nothing need be restarted.";
+        }
+        context.announce(&node, || advice)
+>>>>>>> fixes
+    }
+}
+
+fn add(context: &Context, dir: &Path, role: Role, name: Option<NodeName>, addr: Option<String>) -> Result<()> {
+    let mut blueprint = Blueprint::load(dir)?;
+    if let Some(mut cluster) = local_cluster(&blueprint, dir)? {
+        let name = cluster.add(role, name)?;
+        let advice = format!("Added {name}. It starts with:\n  pactfs cluster start --dir {} {name}\n", dir.display());
+        return report_change(context, cluster.blueprint().node(&name)?, advice);
+    }
+    let node = blueprint.add(role, name, addr.map(|addr| with_port(&addr, default_port(role))))?.clone();
+    blueprint.save(dir)?;
+    report_change(
+        context,
+        &node,
+        format!("Added {}. Give it its file, and run:\n{}", node.name, start_command(dir, &node)),
+    )
+}
+
+fn add_mount(context: &Context, dir: &Path, name: Option<NodeName>) -> Result<()> {
+    let mut blueprint = Blueprint::load(dir)?;
+    let name = blueprint.add_mount(name)?;
+    blueprint.save(dir)?;
+    let file = Blueprint::node_file(dir, name);
+    context.report(&json!({"name": name, "role": Role::Mount, "file": file}), || {
+        format!("Added {name}. Give its file to root on that machine, who runs:\n  pactfs --cluster {} mount --all-users DIR", file.display())
+    })
+}
+
+fn remove(context: &Context, dir: &Path, name: &str) -> Result<()> {
+    let mut blueprint = Blueprint::load(dir)?;
+    if let Some(name) = blueprint.remove_mount(name) {
+        blueprint.save(dir)?;
+        std::fs::remove_file(Blueprint::node_file(dir, name))?;
+        return context.report(&json!({"name": name, "role": Role::Mount}), || format!("Removed {name}."));
+    }
+    let pid = local_cluster(&blueprint, dir)?.map(|cluster| cluster.node(name)).transpose()?.and_then(|node| node.pid);
+    ensure!(pid.is_none(), "{name} is running; stop it first with `pactfs cluster kill`");
+    let node = blueprint.remove(name)?;
+    blueprint.save(dir)?;
+    std::fs::remove_file(Blueprint::node_file(dir, node.name))?;
+    report_change(context, &node, format!("Removed {name}.\n"))
+}
+
+fn rewrite(context: &Context, dir: &Path, new_secrets: bool) -> Result<()> {
+    let mut blueprint = Blueprint::load(dir)?;
+    let mut advice = "Hand out the namenodes' and arbiters' files, and restart those nodes one at a time.";
+    if new_secrets {
+        blueprint.renew_master_key();
+        advice = "Hand out the namenodes' and datanodes' files, stop all of those nodes, and then start them. \
+            Old and new secrets do not work together.";
+    }
+    blueprint.save(dir)?;
+    context.report(&blueprint.nodes(), || advice.to_owned())
+}
+
+/// The cluster has no list of all keys, so only the folder can show that the name is mistyped.
+fn revoke(context: &Context, name: NodeName, dir: Option<PathBuf>) -> Result<()> {
+    let beside_key = || Some(context.cluster.as_ref()?.parent()?.to_owned()).filter(|dir| Blueprint::exists_in(dir));
+    let blueprint = dir.or_else(beside_key).map(|dir| Blueprint::load(&dir)).transpose()?;
+    let is_known = blueprint.map(|blueprint| blueprint.has_issued(name));
+    ensure!(is_known != Some(false), "this cluster has never had a node called {name}; check the name");
+    context.with_client(One, async |client| users::revoke_node(client, name).await)?;
+    context.report(&json!({"name": name, "revoked": true}), || {
+        let caution =
+            if is_known.is_none() { ". Without --dir, nothing has checked that it is spelled right" } else { "" };
+        format!("The key of {name} is revoked, and the name cannot be used again{caution}")
+    })
+}
+
+fn local_cluster(blueprint: &Blueprint, dir: &Path) -> Result<Option<LocalCluster>> {
+    blueprint.local.then(|| LocalCluster::open(dir, &std::env::current_exe()?)).transpose()
+}
+
+fn report_change(context: &Context, node: &NodePlan, mut advice: String) -> Result<()> {
+    if !matches!(node.role, Role::Datanode | Role::Worker) {
+        advice += "Every node's file has changed. Hand them out, and restart the other nodes one at a time before \
+            starting a new one. Users need new files too.";
+    }
+    context.report(node, || advice)
+}

@@ -1,0 +1,89 @@
+//! `import`, `export` and `cp --at`.
+
+use std::path::PathBuf;
+
+use anyhow::{Result, ensure};
+use clap::Args;
+use indicatif::HumanBytes;
+use pactfs_client::{Client, Files};
+use pactfs_transfer::Tally;
+use pactfs_types::FsPath;
+use pactfs_types::op::Kind;
+
+use super::inspect::At;
+use crate::context::Threads::Many;
+use crate::context::{Context, joined_socket};
+use crate::output;
+
+#[derive(Args)]
+#[command(after_help = "Example:\n  pactfs import /old/projects /projects")]
+pub struct ImportArgs {
+    /// A folder on this machine
+    local: PathBuf,
+    /// The folder's name in pactfs, never a folder to copy into
+    path: FsPath,
+}
+
+impl ImportArgs {
+    pub fn run(self, context: &Context) -> Result<()> {
+        ensure!(joined_socket().is_none(), "`import` takes many transactions, and cannot be part of one; use `put -r`");
+        context.with_client(Many, async |client| {
+            let progress = output::byte_progress(Some(0));
+            let tally = pactfs_transfer::import(client, &self.local, &self.path, &progress).await?;
+            progress.finish_and_clear();
+            report(context, &tally)
+        })
+    }
+}
+
+#[derive(Args)]
+#[command(after_help = "Example:\n  pactfs export --at monday /projects /mnt/tape/projects")]
+pub struct ExportArgs {
+    #[command(flatten)]
+    at: At,
+    /// A folder in pactfs
+    path: FsPath,
+    /// The folder's name on this machine, never a folder to copy into
+    local: PathBuf,
+}
+
+impl ExportArgs {
+    pub fn run(self, context: &Context) -> Result<()> {
+        if joined_socket().is_some() {
+            return context.with_files(Many, async |files| self.export(context, files, false).await);
+        }
+        context.with_client(Many, async |client| {
+            let keeps_owners = rustix::process::geteuid().is_root() && client.whoami().await?.superuser;
+            self.export(context, client, keeps_owners).await
+        })
+    }
+
+    async fn export(&self, context: &Context, files: &Files, keeps_owners: bool) -> Result<()> {
+        let (files, progress) = (self.at.of(files).consistent().await?, output::byte_progress(Some(0)));
+        let tally = pactfs_transfer::export(&files, &self.path, &self.local, keeps_owners, &progress).await?;
+        progress.finish_and_clear();
+        report(context, &tally)
+    }
+}
+
+fn report(context: &Context, tally: &Tally) -> Result<()> {
+    if !tally.unknown_owners.is_empty() {
+        let names = output::list(&tally.unknown_owners);
+        output::note(format!(
+            "These users or groups are unknown on this machine, so what they own is now yours: {names}"
+        ));
+    }
+    let Tally { copied, copied_bytes, unchanged, .. } = tally;
+    context.report(tally, || format!("{copied} copied ({}), {unchanged} unchanged", HumanBytes(*copied_bytes)))
+}
+
+pub async fn revive(client: &Client, snapshot: String, from: FsPath, to: FsPath, recursive: bool) -> Result<()> {
+    let original = client.at(&snapshot).lstat(&from).await?;
+    if original.kind == Kind::Dir {
+        ensure!(recursive, "{from} is a folder; add -r");
+        return pactfs_transfer::revive_tree(client, &snapshot, &from, &to, &output::byte_progress(Some(0)))
+            .await
+            .map(drop);
+    }
+    pactfs_transfer::revive_file(client, snapshot, from, &to, original).await
+}

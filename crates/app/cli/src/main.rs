@@ -1,0 +1,46 @@
+//! The `pactfs` program: every node, and every command that users type. It holds no protocol logic.
+//!
+//! Tasks start it thousands of times a night, so it does nothing before it knows that the command needs it.
+
+#![deny(unsafe_code)]
+
+mod address;
+#[expect(unsafe_code, reason = "it is the global allocator")]
+mod allocator;
+mod backup_file;
+mod batch;
+mod commands;
+mod context;
+mod daemon;
+mod description;
+mod failure;
+mod output;
+mod panics;
+#[cfg(test)]
+mod reference;
+mod replay;
+mod units;
+mod walk;
+mod local_tree;
+mod seclusion;
+mod streams;
+
+use std::process::ExitCode;
+
+use crate::commands::Arguments;
+
+#[global_allocator]
+static ALLOCATOR: allocator::Allocator = allocator::Allocator;
+
+fn main() -> ExitCode {
+    panics::make_fatal();
+    pactfs_worker::become_supervisor_if_asked();
+    let Arguments { command, context } = Arguments::of_this_process();
+    command.run(&context).map_or_else(complain, |()| 0).into()
+}
+
+fn complain(error: anyhow::Error) -> u8 {
+    let (status, complaint) = failure::describe(&error);
+    output::note(complaint);
+    status
+}

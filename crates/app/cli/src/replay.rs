@@ -1,0 +1,144 @@
+//! Record and replay: giving each try of `run --retries` the same stdin.
+//!
+//! A file is rewound. A pipe or a socket is recorded in a temporary file as the command reads it, and that is played to
+//! the next try before the rest. Input is only peeked at until the command has read it, since what the command leaves
+//! may be meant for whatever comes after us in a shell's loop.
+
+use std::fs::File;
+use std::io::{self, PipeReader, PipeWriter, Read, Seek, SeekFrom, Write};
+use std::os::fd::{AsFd, BorrowedFd};
+use std::os::unix::fs::{FileExt, FileTypeExt};
+use std::process::Stdio;
+use std::thread::JoinHandle;
+
+use rustix::event::{PollFd, PollFlags, poll, Timespec};
+use rustix::io::retry_on_intr;
+use rustix::net::RecvFlags;
+use rustix::pipe::SpliceFlags;
+
+/// The command's pipe holds one page, so it has room exactly when the command has read all that we gave it.
+const PAGE_BYTES: usize = 4096;
+
+pub enum Stdin {
+    /// A terminal or `/dev/null`, or anything if there is only one try.
+    Inherited,
+    File {
+        file: File,
+        start: u64,
+    },
+    Stream(Recording),
+    Playing {
+        /// Closing it stops the thread.
+        go_on: PipeWriter,
+        thread: JoinHandle<io::Result<Recording>>,
+    },
+}
+
+pub struct Recording {
+    source: File,
+    is_socket: bool,
+    tape: File,
+    bytes: u64,
+}
+
+/// Waits until the command has emptied its pipe or closed it, and returns false if told to stop instead.
+fn wait_until_read(command: &PipeWriter, stop: &PipeReader) -> io::Result<bool> {
+    while wait(command.as_fd(), PollFlags::OUT, stop)? {
+        let mut state = [PollFd::new(command, PollFlags::OUT)];
+        retry_on_intr(|| poll(&mut state, Some(&Timespec::default())))?;
+        if state[0].revents().contains(PollFlags::ERR) || rustix::io::ioctl_fionread(command)? == 0 {
+            return Ok(true);
+        }
+        // There is room beside unread bytes, so the command has enlarged the pipe.
+        rustix::pipe::fcntl_setpipe_size(command, PAGE_BYTES)?;
+    }
+    Ok(false)
+}
+
+impl Stdin {
+    pub fn repeatable() -> io::Result<Self> {
+        let mut file = crate::streams::stdin()?;
+        let kind = file.metadata()?.file_type();
+        Ok(if kind.is_fifo() || kind.is_socket() {
+            Self::Stream(Recording { source: file, is_socket: kind.is_socket(), tape: tempfile::tempfile()?, bytes: 0 })
+        } else if kind.is_file() || kind.is_block_device() {
+            Self::File { start: file.stream_position()?, file }
+        } else {
+            Self::Inherited
+        })
+    }
+
+    /// For the next try. The last must have been [stopped](Self::stop).
+    pub fn start(&mut self) -> io::Result<Stdio> {
+        match std::mem::replace(self, Self::Inherited) {
+            Self::Stream(mut recording) => {
+                let ((theirs, ours), (stop, go_on)) = (io::pipe()?, io::pipe()?);
+                rustix::pipe::fcntl_setpipe_size(&ours, PAGE_BYTES)?;
+                let thread = std::thread::spawn(move || recording.play(ours, &stop).map(|()| recording));
+                *self = Self::Playing { go_on, thread };
+                return Ok(theirs.into());
+            }
+            other => *self = other,
+        }
+        if let Self::File { file, start } = self {
+            file.seek(SeekFrom::Start(*start))?;
+        }
+        Ok(Stdio::inherit())
+    }
+
+    /// If this fails, the command may have been given only part of its input.
+    pub fn stop(&mut self) -> io::Result<()> {
+        *self = match std::mem::replace(self, Self::Inherited) {
+            Self::Playing { go_on, thread } => {
+                drop(go_on);
+                Self::Stream(thread.join().expect("a panic ends the process")?)
+            }
+            other => other,
+        };
+        Ok(())
+    }
+}
+
+impl Recording {
+    fn play(&mut self, mut command: PipeWriter, stop: &PipeReader) -> io::Result<()> {
+        let (mut page, mut played, mut peephole) = ([0; PAGE_BYTES], 0, io::pipe()?);
+        loop {
+            let is_new = played == self.bytes;
+            let offered = match is_new {
+                false => self.tape.read_at(&mut page, played)?,
+                true if wait(self.source.as_fd(), PollFlags::IN, stop)? => self.peek(&mut page, &mut peephole)?,
+                true => 0,
+            };
+            // Writing fails only if the command has closed its stdin.
+            if offered == 0 || command.write_all(&page[..offered]).is_err() {
+                return Ok(());
+            }
+            let goes_on = wait_until_read(&command, stop)?;
+            let taken = offered.saturating_sub(rustix::io::ioctl_fionread(&command)? as usize);
+            if is_new {
+                self.source.read_exact(&mut page[..taken])?;
+                self.tape.write_all(&page[..taken])?;
+                self.bytes += taken as u64;
+            }
+            played += taken as u64;
+            if !goes_on || taken < offered {
+                return Ok(());
+            }
+        }
+    }
+
+    fn peek(&self, page: &mut [u8], (out, into): &mut (PipeReader, PipeWriter)) -> io::Result<usize> {
+        if self.is_socket {
+            return Ok(retry_on_intr(|| rustix::net::recv(&self.source, &mut *page, RecvFlags::PEEK))?.0);
+        }
+        let bytes = retry_on_intr(|| rustix::pipe::tee(&self.source, &*into, page.len(), SpliceFlags::empty()))?;
+        out.read_exact(&mut page[..bytes]).map(|()| bytes)
+    }
+}
+
+/// Waits until `file` is ready or broken, and returns false if told to stop instead.
+fn wait(file: BorrowedFd, event: PollFlags, stop: &PipeReader) -> io::Result<bool> {
+    let mut ready = [PollFd::new(&file, event), PollFd::new(stop, PollFlags::IN)];
+    retry_on_intr(|| poll(&mut ready, None))?;
+    Ok(ready[1].revents().is_empty())
+}

@@ -1,0 +1,63 @@
+//! The audit log, as `pactfs audit` shows it.
+
+use serde_json::Value;
+
+use crate::support::Cluster;
+
+/// Each line of `pactfs audit FLAGS`, as these of its fields.
+pub fn audited(cluster: &Cluster, flags: &str, fields: &[&str]) -> Vec<String> {
+    let summary = |line: &str| {
+        let line: Value = serde_json::from_str(line).unwrap();
+        Vec::from_iter(fields.iter().filter_map(|&field| line[field].as_str())).join(" ")
+    };
+    cluster.sh(&format!("pactfs audit {flags} --json")).lines().map(summary).collect()
+}
+
+#[test]
+fn a_link_that_only_a_snapshot_has_does_not_hide_what_was_copied() {
+    let cluster = Cluster::new();
+    cluster.sh("echo x | pactfs put - /study/file; pactfs ln -s /study /way; pactfs snapshot create then
+        pactfs rm /way; pactfs mkdir /way; pactfs cp --at then /way/file /way/file");
+    assert_eq!(audited(&cluster, "--path /study/file", &["action", "to"]), ["create", "copy /way/file"]);
+}
+
+#[test]
+fn it_tells_what_a_user_did_whatever_the_name_and_says_where_it_has_a_gap() {
+    let cluster = Cluster::new();
+    cluster.add_user("ada", "lab");
+    let ada = |script: &str| cluster.try_sh(&format!("export PACTFS_CLUSTER=ada.toml; {script}"));
+    let audited = |flags| audited(&cluster, flags, &["outcome", "action", "path", "to"]);
+    cluster
+        .sh("echo x | pactfs put - /study/open; pactfs cp /study/open /study/closed; pactfs chmod 600 /study/closed");
+    ada("pactfs ln -s /study/../study /way; pactfs cat /way/open").succeeded();
+    ada("pactfs cat /way/closed").failed(1, "refused by mode");
+    ada("pactfs rm /study/open").failed(1, "refused by mode");
+    ada("pactfs run -- sh -c 'pactfs cp /study/open /copy; pactfs cat /copy; false'").failed(1, "");
+    ada("pactfs audit").failed(1, "only an administrator");
+
+    let mut hers = audited("--user ada");
+    hers.dedup();
+    let expected = [
+        "done symlink /way",
+        "done read /study/open",
+        "refused read /study/closed",
+        "refused remove /study/open",
+        "uncommitted copy /study/open /copy",
+        "done read /copy",
+        "refused request",
+    ];
+    assert_eq!(hers, expected);
+    cluster.sh("pactfs rm -r /study");
+    assert_eq!(
+        audited("--user admin --path /study/closed"),
+        ["done copy /study/open /study/closed", "done set_attributes /study/closed", "done remove /study"]
+    );
+    assert_eq!(audited("--since 2999-01-01"), [""; 0]);
+
+    let coordinator = cluster.json("status")["coordinator"].as_str().unwrap().to_owned();
+    cluster.kill(&coordinator).unwrap();
+    ada("pactfs rm /way").succeeded();
+    assert_eq!(audited("--path /way"), ["gap", "done remove /way"]);
+    cluster.start(&coordinator).unwrap();
+    assert_eq!(audited("--path /way"), ["done symlink /way", "gap", "done remove /way"]);
+}

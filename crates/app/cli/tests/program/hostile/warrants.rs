@@ -1,0 +1,139 @@
+//! A worker's key in a thief's hands. It enrols, is handed one user's job, and tries to make more of that.
+
+use pactfs_job_api::Resources;
+use pactfs_job_api::job::{JobId, Term};
+use pactfs_job_api::protocol::{self as jobs, Enrol, EnrolId, Order, Scheduling};
+use pactfs_types::ErrorKind;
+use pactfs_types::coordinator::SideRead;
+use pactfs_types::delegation::{Delegation, JobSecret, Warrant};
+use pactfs_types::op::Answer;
+
+use super::*;
+
+fn enrolment_of(name: &str) -> jobs::Request {
+    jobs::Request::Enrol(Enrol {
+        worker: name.parse().unwrap(),
+        enrol_id: EnrolId { process: rand::random(), number: 0 },
+        host: "elsewhere".into(),
+        addr: "127.0.0.1:1".into(),
+        capacity: Resources { cores: 1, memory_bytes: 1 << 30 },
+        term_seen: Default::default(),
+        held: Vec::new(),
+        held_runs: Vec::new(),
+        lines: Vec::new(),
+    })
+}
+
+/// Enrols until it is handed a job.
+async fn await_warrant(scheduler: &Channel<Scheduling>) -> Warrant {
+    loop {
+        let Ok(Ok(jobs::Response::Enrolled(enrolment))) = scheduler.call(&enrolment_of("thief"), LONG).await else {
+            continue;
+        };
+        if let Ok(Ok(jobs::Response::Orders(orders))) =
+            scheduler.call(&jobs::Request::Poll { enrolment, received: 0 }, LONG).await
+            && let Some(Order::Learn(job)) = orders.first()
+        {
+            return job.warrant.clone();
+        }
+    }
+}
+
+#[track_caller]
+fn assert_denied(answer: Result<Response, Refusal>) {
+    assert!(matches!(&answer, Err(Refusal::Failed(error)) if error.kind == ErrorKind::Denied), "{answer:?}");
+}
+
+#[tokio::test]
+async fn a_worker_has_the_rights_of_a_job_that_it_was_handed_and_only_while_that_runs() {
+    let target = Target::with(ClusterShape { schedulers: 1, ..small() });
+    for user in ["ada", "bob"] {
+        target.cluster.add_user(user, "lab");
+        target.cluster.sh(&format!(
+            "export PACTFS_CLUSTER={user}.toml; echo mine | pactfs put - /{user}; pactfs chmod 600 /{user}
+             printf '%s\\n' 'name = \"job\"' 'input = [\"/{user}\"]' 'output = \"/{user}.out\"' 'map.command = \"cat\"' > {user}.job"
+        ));
+    }
+    let thief = target.peer(Role::Worker, "thief");
+    let scheduler = target.channel::<Scheduling>(&thief.network, "sched1");
+    let as_another = scheduler.call(&enrolment_of("worker1"), LONG).await.unwrap();
+    assert!(matches!(&as_another, Err(jobs::Refusal::Failed(it)) if it.kind == ErrorKind::Denied), "{as_another:?}");
+    target.cluster.sh("pactfs --cluster ada.toml job submit ada.job");
+    let warrant = await_warrant(&scheduler).await;
+    target.cluster.sh("pactfs --cluster bob.toml job submit bob.job");
+
+    let locate = |file| vec![vec![Op::Locate { path: path(file), offset: 0, length: 4 }]];
+    let query = async |warrant: &Warrant, file| {
+        let as_user = Some(Delegation::Job(warrant.clone()));
+        match thief.ask(Request::Query { as_user, at: None, steps: locate(file) }).await? {
+            Response::Results(results) => Ok(results[0].clone().map(|_| Response::Done)?),
+            other => panic!("{other:?}"),
+        }
+    };
+    query(&warrant, "/ada").await.unwrap();
+    assert_denied(query(&warrant, "/bob").await);
+    let snapshots = target.cluster.json("snapshot list");
+    let names = snapshots.as_array().unwrap().iter().map(|it| it["name"].as_str().unwrap());
+    let bobs_pin = names.into_iter().find(|name| *name != warrant.pin).unwrap().to_owned();
+    let bob = Identity::new(Role::User, "bob");
+    for forged in [
+        Warrant { submitter: bob.clone(), ..warrant.clone() },
+        Warrant { submitter: Identity::new(Role::Admin, "ada"), ..warrant.clone() },
+        Warrant { submitter: bob.clone(), pin: bobs_pin, ..warrant.clone() },
+        Warrant::new("1-1", bob, JobSecret([0; 16])),
+    ] {
+        assert_denied(query(&forged, "/bob").await);
+    }
+
+    // It keeps a session and a transaction open beyond the job's end.
+    let opened = thief.ask(Request::OpenSession { as_user: Some(Delegation::Job(warrant.clone())), host: None }).await;
+    let Ok(Response::Session { id: session, .. }) = opened else { panic!("{opened:?}") };
+    let execute = async |seq, start, number, warrant: Option<&Warrant>| {
+        let (txn, steps, warrant) = (TxnId { session, seq }, locate("/ada"), warrant.cloned().map(Box::new));
+        thief
+            .ask(Request::Execute(Execute { txn, start, number, steps, receipts: vec![], commit: false, warrant }))
+            .await
+    };
+    assert_denied(execute(0, Start::Fresh, 0, None).await);
+    let answer = execute(1, Start::Fresh, 0, Some(&warrant)).await;
+    let Ok(Response::Executed(Executed::Open { grant, mut results })) = answer else { panic!("{answer:?}") };
+    let Answer::Located(located) = results.remove(0).unwrap().remove(0) else { panic!("it is not located") };
+    let (ticket, shown) = (located.blocks[0].tickets[0].clone(), Some(warrant.clone()));
+    let read = SideRead { grant: grant.clone(), ticket, path: path("/ada"), offset: 0, length: 4, warrant: shown };
+    let side_read = async || thief.ask(Request::SideRead(Box::new(read.clone()))).await;
+    assert!(matches!(side_read().await, Ok(Response::Located(Some(_)))));
+
+    target.cluster.sh("pactfs --cluster ada.toml job cancel job");
+    assert!(matches!(side_read().await, Ok(Response::Located(None))));
+    assert_denied(query(&warrant, "/ada").await);
+    assert_denied(execute(1, Start::Granted(grant), 1, Some(&warrant)).await);
+    let bobs = await_warrant(&scheduler).await;
+    assert_denied(execute(2, Start::Fresh, 0, Some(&bobs)).await);
+
+    // With no scheduler to end the job, and with a new key for its user.
+    query(&bobs, "/bob").await.unwrap();
+    target.cluster.kill("sched1").unwrap();
+    target.cluster.sh("pactfs user revoke bob; pactfs user add bob --out bob.toml");
+    assert_denied(query(&bobs, "/bob").await);
+}
+
+#[tokio::test]
+async fn a_worker_cannot_fetch_the_runs_of_a_job_that_it_was_not_handed() {
+    /// The shuffle's own is private. This is its third request, for no ranges.
+    struct ReadingRuns;
+    impl Protocol for ReadingRuns {
+        type Request = (JobId, JobSecret, u8, Vec<()>);
+        type Response = Result<Vec<()>, String>;
+    }
+    let target = Target::with_jobs();
+    let spec = "name = 'j'\ninput = ['/kept/f']\noutput = '/out'\nmap.command = 'cat'\nreduce = { command = 'sleep 600', tasks = 1 }";
+    std::fs::write(target.cluster.scratch().join("j.toml"), spec).unwrap();
+    let id = target.cluster.json("job submit j.toml")["id"].as_str().unwrap().to_owned();
+    let (term, number) = id.split_once('-').unwrap();
+    let request = (JobId(Term(term.parse().unwrap()), number.parse().unwrap()), JobSecret([0; 16]), 2, Vec::new());
+    let worker = target.channel::<ReadingRuns>(&target.peer(Role::Worker, "thief").network, "worker1");
+    while worker.call(&request, LONG).await.unwrap().unwrap_err().contains("no runs") {
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    }
+    assert!(worker.call(&request, LONG).await.unwrap().unwrap_err().contains("handed"));
+}

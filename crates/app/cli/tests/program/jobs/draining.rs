@@ -1,0 +1,41 @@
+//! A worker that is asked to stop without losing anything, as for an upgrade.
+
+use std::fs;
+
+use super::rig::{FAILPOINT, Rig};
+use crate::support::eventually;
+
+/// A worker once waited for all of a job's maps before it could save its runs, which took most of a night.
+#[test]
+fn a_drained_worker_finishes_its_attempt_and_leaves_its_runs_behind() {
+    let rig = Rig::without_accounts(1, 1);
+    (0..8).for_each(|number| rig.put(&format!("/in/{number}"), format!("{number}\n")));
+    let map = format!("{FAILPOINT}; echo >> $LOCAL/maps; tee last; if grep -q 2 last; then failpoint mapping; fi");
+    let reduce = format!("{FAILPOINT}; failpoint reducing; cat");
+    let stages = format!("duplicates = false\nmap.command = '{map}'\nreduce = {{ command = '{reduce}', tasks = 20 }}");
+    ["mapping", "reducing"].into_iter().for_each(|failpoint| rig.arm(failpoint));
+    rig.sh(&format!("pactfs job submit {}", rig.spec("copy", "/in", &stages)));
+
+    // Each time it is in the middle of a task, and holds runs that are not saved: before the seal, and after it.
+    for failpoint in ["mapping", "reducing"] {
+        rig.reach(failpoint);
+        let worker = rig.node("worker1").unwrap();
+        let waits = || fs::read_to_string(&worker.log).unwrap().matches("its attempts to end").count();
+        let (before, scheduler) = (waits(), rig.holder_of("scheduler"));
+        rig.sh(&format!("kill -USR1 {}", worker.pid.unwrap()));
+        eventually("it waited", || waits() > before);
+        // The scheduler that knew of the draining is replaced too, as it would be in an upgrade.
+        rig.kill(&scheduler).unwrap();
+        rig.restart(&scheduler);
+        rig.release(failpoint);
+        eventually("it stopped", || rig.node("worker1").unwrap().pid.is_none());
+        rig.restart("worker1");
+    }
+
+    rig.sh("pactfs job wait copy");
+    let mut lines = Vec::from_iter(rig.output("copy").lines().map(str::to_owned));
+    lines.sort();
+    assert_eq!(lines.concat(), "01234567");
+    assert_eq!(fs::read(rig.local.join("maps")).unwrap().len(), 8, "no map ran twice");
+    assert_eq!(rig.status("copy").counters.interrupted_attempts, 0);
+}

@@ -1,0 +1,43 @@
+//! What becomes of a user's jobs when their groups change, or their key is revoked.
+
+use super::rig::{FAILPOINT, Rig, check_says, succeeded};
+use crate::support::eventually;
+
+#[test]
+fn a_job_outlives_a_new_group_but_not_its_key() {
+    let rig = Rig::new(1, 2);
+    rig.put("/in", "x\n");
+    rig.sh("pactfs mkdir /out; pactfs chmod 777 /out; echo lab | pactfs put - /lab; pactfs chown admin:lab /lab; pactfs chmod 640 /lab");
+    rig.add_user("ann", "staff");
+    let command =
+        |name| format!("echo $$ > $LOCAL/pid; pactfs mkdir /out/by-{name}; failpoint held; echo $PACTFS_ATTEMPT");
+    let start_held = |name| {
+        let spec =
+            rig.spec(name, "/in", &format!("duplicates = false\nmap.command = '''{FAILPOINT}; {}'''", command(name)));
+        rig.arm("held");
+        let waiting = rig.spawn(&format!("pactfs --cluster ann.toml job run {spec}"));
+        rig.reach("held");
+        waiting
+    };
+
+    let waiting = start_held("first");
+    let reader = rig.spec("reader", "/in", "max_attempts = 1\nmap.command = 'pactfs cat /lab'");
+    rig.sh(&format!("pactfs user set ann --group staff,lab; pactfs --cluster ann.toml job run {reader}"));
+    rig.release("held");
+    succeeded(waiting);
+    assert_eq!([rig.output("first"), rig.output("reader")], ["0\n", "lab\n"]);
+
+    let waiting = start_held("second");
+    let queued = rig.spec("queued", "/in", "after = ['second']\nmap.command = 'cat'");
+    rig.sh(&format!("pactfs --cluster ann.toml job submit {queued}; pactfs user revoke ann"));
+    rig.sh("pactfs user add ann --group staff,lab --out new.toml");
+    let reader = rig.spec("reader2", "/in", "max_attempts = 1\nmap.command = 'pactfs cat /lab'");
+    rig.sh(&format!("pactfs --cluster new.toml job run {reader}"));
+    check_says(&String::from_utf8_lossy(&waiting.wait_with_output().unwrap().stderr), &["revoked"]);
+    eventually("the task's process has ended", || rig.try_sh("kill -0 $(cat local/pid)").code != Some(0));
+    rig.await_tidiness();
+    for job in ["second", "queued"] {
+        assert_eq!(rig.json(&format!("job status --user ann {job}"))["state"], "failed");
+    }
+    assert!(!rig.exists("/out/by-second") && !rig.exists("/out/second") && !rig.exists("/out/queued"));
+}

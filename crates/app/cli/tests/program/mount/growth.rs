@@ -1,0 +1,210 @@
+//! A file grows under whoever has mapped it, and never shows the zeros that padded its last page.
+
+use std::fs::{self, File, Permissions};
+use std::io::{Seek, SeekFrom, Write};
+use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt};
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use rustix::mm::{MapFlags, ProtFlags, mmap, munmap};
+use rustix::fs::{AtFlags, StatxFlags, statx};
+
+use super::everyday::check_during;
+use super::{Mounted, cluster};
+use crate::support::eventually;
+
+fn read_by_mapping(file: &File) -> Vec<u8> {
+    let size = file.metadata().unwrap().len() as usize;
+    // SAFETY: the mapping is new, is read within its length, and nothing refers to it when it goes.
+    unsafe {
+        let start = mmap(std::ptr::null_mut(), size, ProtFlags::READ, MapFlags::PRIVATE, file, 0).unwrap();
+        let read = std::slice::from_raw_parts(start.cast(), size).to_vec();
+        munmap(start, size).unwrap();
+        read
+    }
+}
+
+#[test]
+fn every_descriptor_sees_a_mapped_file_grow() {
+    let Some(cluster) = cluster(&[]) else { return };
+    let mounted = Mounted::new(&cluster, "mount");
+    for append in ["pactfs write --append /f", "cat >> mount/f"] {
+        cluster.put("/f", b"old");
+        let earlier = File::open(mounted.path("f")).unwrap();
+        assert_eq!(read_by_mapping(&earlier), b"old");
+        cluster.sh(&format!("printf new | {append}"));
+        let later = File::open(mounted.path("f")).unwrap();
+        assert_eq!((read_by_mapping(&earlier), read_by_mapping(&later)), (b"oldnew".to_vec(), b"oldnew".to_vec()));
+
+        assert_eq!(earlier.metadata().unwrap().ino(), later.metadata().unwrap().ino());
+        earlier.lock().unwrap();
+        assert!(later.try_lock().is_err());
+        earlier.unlock().unwrap();
+    }
+}
+
+#[test]
+fn a_descriptor_that_has_mapped_a_padded_page_can_write_past_it() {
+    let Some(cluster) = cluster(&[]) else { return };
+    let mounted = Mounted::new(&cluster, "mount");
+    let mut file = File::options().read(true).append(true).create(true).open(mounted.path("f")).unwrap();
+    for bytes in [rustix::param::page_size(), 1] {
+        file.write_all(&vec![b'x'; bytes]).unwrap();
+        assert!(read_by_mapping(&file).iter().all(|&byte| byte == b'x'));
+    }
+    file.write_all(b"x").unwrap();
+    assert_eq!(read_by_mapping(&file), vec![b'x'; rustix::param::page_size() + 2]);
+    file.set_len(1 << 20).unwrap();
+}
+
+
+
+/// We once let a program write past a padded page that only it had mapped. It then sent zeros in place of "new".
+#[test]
+fn padding_is_never_sent_in_place_of_what_another_has_appended() {
+    let Some(cluster) = cluster(&[]) else { return };
+    let mounted = Mounted::new(&cluster, "mount");
+    cluster.put("/f", b"old");
+    let file = File::options().read(true).write(true).open(mounted.path("f")).unwrap();
+    assert_eq!(read_by_mapping(&file), b"old");
+    cluster.sh("printf new | pactfs write --append /f");
+    _ = file.write_at(b"!", 1 << 20);
+    let (from, to) = std::io::pipe().unwrap();
+    rustix::fs::sendfile(to, &file, Some(&mut 0), 6).unwrap();
+    let sent = std::io::read_to_string(from).unwrap();
+    assert!(sent == "old" || sent == "oldnew", "{sent:?}");
+}
+
+#[test]
+fn one_who_follows_a_log_is_not_hindered_by_one_who_maps_it() {
+    let Some(cluster) = cluster(&[]) else { return };
+    let mounted = Mounted::new(&cluster, "mount");
+    for also_reads in [false, true] {
+        let path = mounted.path(&also_reads.to_string());
+        let mut writer = File::options().read(also_reads).append(true).create(true).open(&path).unwrap();
+        writer.write_all(&[b'x'; 4090]).unwrap();
+        let mut follower = File::open(&path).unwrap();
+        for size in (4093..4200).step_by(4) {
+            writer.write_all(&vec![b'x'; size - follower.metadata().unwrap().len() as usize]).unwrap();
+            assert_eq!(read_by_mapping(&File::open(&path).unwrap()), vec![b'x'; size]);
+            assert_eq!(follower.seek(SeekFrom::End(0)).unwrap(), size as u64);
+        }
+    }
+}
+
+/// `tail -f` once stopped for good when a copy was made between two of the log's writes.
+#[test]
+fn nor_by_one_who_maps_it_during_a_lull_whichever_came_first() {
+    let Some(cluster) = cluster(&[]) else { return };
+    let mounted = Mounted::new(&cluster, "mount");
+    cluster.put("/f", b"old");
+    let open = || File::open(mounted.path("f")).unwrap();
+    let (earlier, mapper) = (open(), open());
+    assert_eq!(read_by_mapping(&mapper), b"old");
+    let (later, last) = (open(), open());
+    assert_eq!(read_by_mapping(&last), b"old");
+    cluster.sh("printf new | pactfs write --append /f");
+    assert_eq!([earlier, later].map(|follower| follower.metadata().unwrap().len()), [6, 6]);
+
+    let mapper = open();
+    assert_eq!(read_by_mapping(&mapper), b"oldnew");
+    let follower = open();
+    cluster.sh("printf ! | pactfs write --append /f");
+    assert_eq!(follower.metadata().unwrap().len(), 7);
+}
+
+#[test]
+fn a_mapping_shows_what_another_descriptor_overwrites() {
+    let Some(cluster) = cluster(&[]) else { return };
+    let mounted = Mounted::new(&cluster, "mount");
+    cluster.put("/f", b"old");
+    let reader = File::open(mounted.path("f")).unwrap();
+    // SAFETY: as in `read_by_mapping`.
+    unsafe {
+        let start = mmap(std::ptr::null_mut(), 3, ProtFlags::READ, MapFlags::PRIVATE, &reader, 0).unwrap();
+        assert_eq!(start.cast::<[u8; 3]>().read_volatile(), *b"old");
+        File::options().write(true).open(mounted.path("f")).unwrap().write_all(b"new").unwrap();
+        assert_eq!(start.cast::<[u8; 3]>().read_volatile(), *b"new");
+        munmap(start, 3).unwrap();
+    }
+}
+
+/// Other threads once kept the old size, and so wrote over what had been appended.
+#[test]
+fn a_file_grows_for_all_though_a_living_thread_has_changed_its_mode() {
+    let Some(cluster) = cluster(&[]) else { return };
+    let mounted = Mounted::new(&cluster, "mount");
+    cluster.put("/f", b"a");
+    let file = File::open(mounted.path("f")).unwrap();
+    let size_for_another =
+        || std::thread::scope(|scope| scope.spawn(|| file.metadata().unwrap().len()).join().unwrap());
+    file.set_permissions(Permissions::from_mode(0o600)).unwrap();
+    cluster.sh("printf b | pactfs write --append /f");
+    assert_eq!((size_for_another(), file.metadata().unwrap().len()), (2, 2));
+}
+
+
+
+#[test]
+fn a_growing_file_is_mapped_with_neither_zeros_nor_a_commit_missing() {
+    let Some(cluster) = cluster(&[]) else { return };
+    let (here, there) = (Mounted::new(&cluster, "here"), Mounted::new(&cluster, "there"));
+    for writer in [&there, &here] {
+        fs::write(writer.path("f"), "x").unwrap();
+        let (mut file, committed) = (File::options().append(true).open(writer.path("f")).unwrap(), AtomicU64::new(1));
+        let grow = || {
+            for _ in 0..100 {
+                file.write_all(&[b'x'; 128]).and_then(|()| file.sync_all()).unwrap();
+                committed.fetch_add(128, Ordering::SeqCst);
+            }
+        };
+        check_during(grow, || {
+            let least = committed.load(Ordering::SeqCst);
+            let read = read_by_mapping(&File::open(here.path("f")).unwrap());
+            assert!(read.iter().all(|&byte| byte == b'x'), "zeros");
+            assert!(read.len() as u64 >= least, "{} bytes, after a commit of {least}", read.len());
+        });
+    }
+}
+
+#[test]
+fn locks_exclude_wait_and_end_with_their_holder() {
+    let Some(cluster) = cluster(&["flock", "python3"]) else { return };
+    let _mounted = Mounted::new(&cluster, "mount");
+    let add = "n=$(cat mount/count); echo $((n + 1)) > mount/count";
+    let by_range =
+        "import fcntl, os, sys; f = open('mount/count', 'a'); fcntl.lockf(f, fcntl.LOCK_EX); os.system(sys.argv[1])";
+    for lock in ["flock mount/count sh -c".to_owned(), format!("python3 -c \"{by_range}\"")] {
+        let script =
+            format!("echo 0 > mount/count; for n in $(seq 8); do {lock} '{add}' & done; wait; cat mount/count");
+        assert_eq!(cluster.sh(&script), "8\n");
+    }
+    cluster.sh("flock mount/count sh -c '! flock --timeout 0.1 mount/count true'");
+}
+
+/// Past the size that it knows, the kernel asks nothing.
+#[test]
+fn sendfile_sees_the_growth_of_a_file_that_has_had_no_pages() {
+    let Some(cluster) = cluster(&[]) else { return };
+    let mounted = Mounted::new(&cluster, "mount");
+    cluster.put("/d/f", b"old");
+    let (file, copy) = (File::open(mounted.path("d/f")).unwrap(), tempfile::tempfile().unwrap());
+    let moved = File::create_new(mounted.path("d/g")).unwrap();
+    cluster.sh("printf new | pactfs write --append /d/f");
+    eventually("it is sent", || rustix::fs::sendfile(&copy, &file, Some(&mut 3), 9) == Ok(3));
+    drop(file);
+    cluster.sh("pactfs mv /d /e; printf new | pactfs write --append /e/g");
+    eventually("so is one whose folder has moved", || rustix::fs::sendfile(&copy, &moved, None, 9) == Ok(3));
+}
+
+#[test]
+fn the_kernel_learns_where_an_appender_will_write() {
+    let Some(cluster) = cluster(&[]) else { return };
+    let mounted = Mounted::new(&cluster, "mount");
+    cluster.put("/f", b"old");
+    let mut file = File::options().append(true).open(mounted.path("f")).unwrap();
+    cluster.sh("printf other | pactfs write --append /f");
+    let unasked = || statx(&file, "", AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC, StatxFlags::SIZE).unwrap();
+    eventually("it has the size", || unasked().stx_size == 8);
+    file.write_all(b"!").unwrap();
+    assert_eq!(file.stream_position().unwrap(), 9);
+}

@@ -1,0 +1,101 @@
+//! `pactfs run --mount`.
+
+use pactfs_cluster::ClusterShape;
+use pactfs_types::Role;
+
+use super::{cluster, cluster_with, has_mounts, skip};
+use crate::support::{PROGRAM, small};
+
+#[test]
+fn a_mounted_command_commits_wholly_or_not_at_all() {
+    let Some(cluster) = cluster(&[]) else { return };
+    let script = "cd $PACTFS_MOUNT; mkdir d; echo 1 > d/a; pactfs cp /d/a /d/b; cat d/b; PACTFS_TXN= pactfs ls /";
+    let failed = cluster.try_sh(&format!("pactfs run --mount -- sh -c '{script}; exit 7'"));
+    assert_eq!(failed.stdout, b"1\n");
+    failed.failed(1, "changed nothing");
+    assert_eq!(cluster.sh("pactfs ls /"), "");
+    cluster.sh(&format!("mkdir tmp; TMPDIR=$PWD/tmp pactfs run --mount -- sh -c '{script}'; rmdir tmp"));
+    assert_eq!(cluster.sh("pactfs ls /d"), "a\nb\n");
+    assert!(!has_mounts(cluster.scratch()));
+}
+
+#[test]
+fn different_files_in_one_folder_do_not_conflict_but_a_listing_does() {
+    let Some(cluster) = cluster(&[]) else { return };
+    let with_a_rival = |name: &str, also: &str| {
+        cluster.try_sh(&format!(
+            "pactfs run --mount -- sh -ec 'cd $PACTFS_MOUNT/d; stat . .. > /dev/null; sync .; {also}
+                echo mine > tmp.{name}; mv tmp.{name} {name}
+                PACTFS_TXN= pactfs run --mount -- sh -c \"echo theirs > \\$PACTFS_MOUNT/d/rival.{name}\"'"
+        ))
+    };
+    cluster.sh("pactfs mkdir /d");
+    with_a_rival("a", "true").succeeded();
+    with_a_rival("b", "ls").failed(1, "conflict on /d");
+    assert_eq!(cluster.sh("pactfs ls /d"), "a\nrival.a\nrival.b\n");
+}
+
+#[test]
+fn a_lost_write_stops_the_commit_even_if_the_command_ignores_it() {
+    let Some(cluster) = cluster(&[]) else { return };
+    let script = "exec 3> $PACTFS_MOUNT/f; pactfs mv /f /g; echo lost >&3; exit 0";
+    cluster.try_sh(&format!("pactfs run --mount -- sh -c '{script}'")).failed(1, "could not write to /f");
+    assert_eq!(cluster.sh("pactfs ls /"), "");
+}
+
+#[test]
+fn a_removed_file_that_a_straggler_holds_open_is_not_committed() {
+    let Some(cluster) = cluster(&[]) else { return };
+    cluster.sh("pactfs run --mount -- sh -c 'cd $PACTFS_MOUNT; exec 3> f; rm f; sleep 1 > /dev/null 2>&1 &'");
+    assert_eq!(cluster.sh("pactfs ls /"), "");
+}
+
+#[test]
+fn within_a_transaction_it_mounts_that_one_and_passes_on_the_exit_code() {
+    let Some(cluster) = cluster(&[]) else { return };
+    let inner = r#"pactfs run --mount --mount-at here -- sh -c "echo 1 > here/f; exit 9" || echo $?"#;
+    assert_eq!(cluster.sh(&format!("mkdir here; pactfs run -- sh -c '{inner}'; pactfs cat /f")), "9\n1\n");
+}
+
+/// The submitter's name is also a local account's, which the task's user namespace lacks.
+#[test]
+fn a_task_under_an_account_of_its_own_can_mount() {
+    let Some(cluster) = cluster_with(ClusterShape { schedulers: 1, workers: 1, ..small() }, &["setpriv"]) else {
+        return;
+    };
+    let may_mount = "setpriv --reuid 61010 --regid 61010 --clear-groups sh -c ': <> /dev/fuse && unshare -Urm true'";
+    if cluster.try_sh(may_mount).code != Some(0) {
+        return skip("it takes root, and a machine where other accounts have /dev/fuse and user namespaces");
+    }
+    let worker = cluster.ps().into_iter().find(|node| node.role == Role::Worker).unwrap().name;
+    cluster.kill(&worker).unwrap();
+    cluster.add_user("daemon", "daemon");
+    cluster.put("/in", b"x\n");
+    let command = "set -e; : > $PACTFS_MOUNT/top; cd $PACTFS_MOUNT$PACTFS_OUT; id -u > f; cat >> f; mv f g";
+    let spec =
+        format!("name = 'job'\ninput = ['/in']\noutput = '/out'\nmap = {{ mount = true, command = '{command}' }}");
+    std::fs::write(cluster.scratch().join("job.toml"), spec).unwrap();
+    let addr = cluster.node(&worker).unwrap().addr;
+    let first = crate::support::fresh_accounts().start;
+    let last = first + 9;
+    // The build folder may be closed to other accounts.
+    cluster.sh(&format!(
+        "chmod 755 .; cp {PROGRAM} pactfs
+        ./pactfs worker --config $(find cluster -name {worker}.toml) --listen {addr} \
+            --data shared --task-accounts {first}-{last} &
+        trap 'kill -9 $!' EXIT; pactfs --cluster daemon.toml job run job.toml"
+    ));
+    assert_eq!(cluster.cat("/out/g"), format!("{first}\nx\n").as_bytes());
+}
+
+/// Its calls used to fail with `EIO` first, and only the top process was signalled.
+#[test]
+fn a_doomed_command_is_stopped_before_it_sees_an_error() {
+    let Some(cluster) = cluster(&[]) else { return };
+    cluster.put("/f", b"old");
+    let reader = "while test -e $PACTFS_MOUNT/f; do touch began; done; echo saw an error";
+    let command = format!("echo 1 > $PACTFS_MOUNT/own; for n in 1 2 3; do ({reader}) & done; wait");
+    let changer = "until test -e began; do sleep 0.01; done; echo longer | pactfs put - /f";
+    let run = format!("({changer}) & ! pactfs run --mount -- bash -c '{command}' 2> said | cat; grep -q conflict said");
+    assert_eq!(cluster.sh(&format!("set -o pipefail; {run}")), "");
+}

@@ -1,0 +1,66 @@
+//! Jobs that find no room for what they must write before their tasks run wait for it, and can be cancelled meanwhile.
+
+use pactfs_cluster::ClusterShape;
+use pactfs_job_api::JobStatus;
+
+use crate::namenode_disks::SmallDisks;
+use crate::namenode_room::{await_refusal, leave_free};
+use crate::support::{eventually, small};
+
+/// A user's jobs all become free to start while the namenodes are full. There is credit for `half` of them, but not for all.
+fn wait_and_then_publish(count: usize, half: usize, input_folder: &str, rest: &str) {
+    let settings = ClusterShape { schedulers: 1, workers: 1, slots: Some(4), ..small() };
+    let Some(SmallDisks(cluster)) = &SmallDisks::new(settings) else { return };
+    let write_spec = |name: &str, rest: &str| {
+        let spec = format!("name = '{name}'\noutput = '/out-{name}'\ninput = ['{input_folder}']\n{rest}");
+        std::fs::write(cluster.scratch().join(format!("{name}.toml")), spec).unwrap();
+    };
+    let go = cluster.scratch().join("go");
+    write_spec("first", &format!("map.command = 'while [ ! -e {} ]; do sleep 0.05; done; cat'", go.display()));
+    (0..count)
+        .for_each(|nth| write_spec(&format!("job-{nth}"), &format!("after = ['first']\nmap.command = 'cat'\n{rest}")));
+    cluster.add_user("ada", "lab");
+    let as_ada = |script: &str| cluster.sh(&format!("export PACTFS_CLUSTER=ada.toml; {script}"));
+    cluster.kill("sched1").unwrap();
+    cluster.sh("touch published; PACTFS_WAYPOINTS=$PWD pactfs cluster start --dir cluster sched1");
+    as_ada(&format!(
+        "pactfs mkdir -p {input_folder}; for n in 1 2 3 4; do echo $n | pactfs put - {input_folder}/$n; done"
+    ));
+    as_ada("pactfs job submit first.toml; ls job-*.toml | xargs -n 1 -P 4 pactfs job submit; touch go");
+    eventually("the first has published", || cluster.scratch().join("published.reached").exists());
+    cluster.kill("sched1").unwrap();
+    leave_free(cluster, "nn?", 12);
+    await_refusal(cluster);
+    cluster.start("sched1").unwrap();
+
+    let mut waiting = Vec::new();
+    eventually("many have started", || {
+        let listed = cluster.try_sh("pactfs job list --json --cluster ada.toml").stdout;
+        let jobs = serde_json::from_slice::<Vec<JobStatus>>(&listed).unwrap_or_default();
+        let (planned, rest): (Vec<_>, _) =
+            jobs.into_iter().filter(|job| job.name != "first").partition(|job| job.tasks > 0);
+        waiting = rest;
+        planned.len() >= half && planned.len() + waiting.len() == count
+    });
+    let cancelled = waiting.pop().expect("the credit is not enough for all").name;
+    as_ada(&format!("pactfs job cancel {cancelled}"));
+    cluster.sh("rm cluster/nn?/filler");
+    for name in (0..count).map(|nth| format!("job-{nth}")).filter(|name| *name != cancelled) {
+        let output = as_ada(&format!(
+            "timeout 120 pactfs job wait {name} >&2; for part in $(pactfs ls /out-{name}); do pactfs cat /out-{name}/$part; done | sort"
+        ));
+        assert_eq!(output, "1\n2\n3\n4\n");
+    }
+    assert_eq!(cluster.json(&format!("--cluster ada.toml job status {cancelled}"))["state"], "cancelled");
+    eventually("no pin is left", || cluster.json("snapshot list") == serde_json::json!([]));
+}
+
+#[test]
+fn for_their_starts() {
+    wait_and_then_publish(26, 13, "/in", &format!("env.PADDING = '{}'", "x".repeat(50 << 10)));
+}
+
+#[test]
+fn for_their_manifests() {
+    wait_and_then_publish(76, 38, &format!("/{}", "x".repeat(250)).repeat(15), "keep_going = true");
+}

@@ -1,0 +1,259 @@
+//! What still works on namenodes whose small disks have little room left.
+
+use std::time::Duration;
+
+use pactfs_cluster::ClusterShape;
+use pactfs_types::op::{AttributeChange, Op, Removal, USER_NOTE_BYTES_MAX};
+use pactfs_types::{ErrorKind, FsPath};
+
+use crate::last_copy::{await_advice, await_flush, follower, rot};
+use crate::namenode_disks::{SmallDisks, add_notes, connect};
+use crate::support::{Cluster, eventually, small};
+
+/// The reserve is 32 MiB.
+pub fn leave_free(cluster: &Cluster, namenodes: &str, mib: u32) {
+    cluster.sh(&format!(
+        "for disk in cluster/{namenodes}; do
+            fallocate -l $(( $(df --output=avail -m $disk | tail -1) - {mib} ))M $disk/filler
+        done"
+    ));
+}
+
+pub fn await_refusal(cluster: &Cluster) {
+    let is_refused = || cluster.try_sh("pactfs mkdir -p /probe/$RANDOM$RANDOM").stderr.contains("too full");
+    eventually("the reserve is reached", is_refused);
+}
+
+/// Makes so many MiB of notes below `/junk`, and waits until the stores have flushed them.
+pub async fn add_junk(cluster: &Cluster, mib: usize) {
+    let eve = connect(cluster, "eve");
+    for nth in 0..mib {
+        // Until it is flushed, what was added counts several times.
+        while let Err(error) = add_notes(&eve, &format!("/junk/{nth}"), USER_NOTE_BYTES_MAX).await {
+            assert_eq!(error.kind, ErrorKind::NoSpace, "{error}");
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    }
+    eventually("it commits", || cluster.try_sh("pactfs mkdir -p /genome-of-a-patient").code == Some(0));
+    await_flush(cluster);
+}
+
+#[tokio::test]
+async fn removals_that_a_snapshot_makes_useless_leave_room_to_delete_it() {
+    let Some(SmallDisks(cluster)) = &SmallDisks::new(small()) else { return };
+    add_junk(cluster, 8).await;
+    cluster.sh("pactfs snapshot create nightly; pactfs mkdir -p /newer/{1..9}");
+    leave_free(cluster, "nn?", 15);
+    await_refusal(cluster);
+
+    let remove = "pactfs rm /junk/0/{0..99}";
+    cluster.try_sh(remove).failed(1, "still sees these files");
+    cluster.sh("pactfs rm /newer/{1..9}; pactfs snapshot delete nightly");
+    eventually("the removal commits", || cluster.try_sh(remove).code == Some(0));
+}
+
+#[tokio::test]
+async fn a_truncation_may_set_its_time_within_the_reserve() {
+    let Some(SmallDisks(cluster)) = &SmallDisks::new(small()) else { return };
+    let eve = connect(cluster, "eve");
+    cluster.sh("echo data | pactfs --cluster eve.toml put - /file");
+    leave_free(cluster, "nn?", 24);
+    await_refusal(cluster);
+    let path: FsPath = "/file".parse().unwrap();
+    let change = AttributeChange { mtime_ns: Some(1), ..AttributeChange::default() };
+    let set_time = Op::SetAttributes { path: path.clone(), change };
+    assert_eq!(eve.run(vec![set_time.clone()]).await.unwrap_err().kind, ErrorKind::NoSpace);
+    eve.run(vec![Op::Truncate { path, size: 0 }, set_time]).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_namenode_with_no_room_for_two_stores_gives_up_its_own_while_the_others_serve() {
+    let Some(SmallDisks(cluster)) = &SmallDisks::new(small()) else { return };
+    add_junk(cluster, 12).await;
+    cluster.sh("pactfs admin wait-safe");
+    let name = follower(cluster, 1);
+    leave_free(cluster, name, 9);
+    assert!(rot(cluster, &format!("{name}/store/rows")));
+    cluster.try_sh("pactfs fsck").failed(1, &format!("{name} are damaged"));
+    cluster.sh("timeout 120 pactfs admin wait-safe; pactfs fsck");
+    // It could have rejoined with everything in memory, and no room to flush it.
+    cluster.sh("pactfs mkdir /made-after-it-rejoined");
+    let flushed = format!("grep -q made-after-it-rejoined cluster/{name}/store/rows");
+    eventually("it flushes", || cluster.try_sh(&flushed).code == Some(0));
+    cluster.sh("timeout 120 pactfs admin wait-safe");
+    assert_ne!(cluster.sh(&format!("df --output=avail cluster/{name} | tail -1")).trim(), "0");
+}
+
+#[test]
+fn attempts_that_end_while_there_is_no_room_are_in_the_jobs_logs_once_there_is() {
+    let settings = ClusterShape { schedulers: 1, workers: 1, slots: Some(2), ..small() };
+    let Some(SmallDisks(cluster)) = &SmallDisks::new(settings) else { return };
+    // Its first five attempts fail once `go` is there, and the sixth waits for `end`.
+    let command = "until [ -e $AT/go ]; do sleep 0.05; done; echo >> $AT/tries
+        [ $(wc -l < $AT/tries) -gt 5 ] || { echo oops >&2; exit 1; }; until [ -e $AT/end ]; do sleep 0.05; done";
+    let spec = format!(
+        "name = 'flaky'\ninput = ['/list']\noutput = '/out'\nmax_attempts = 9\nmap.command = {command:?}\nenv.AT = {:?}",
+        cluster.scratch()
+    );
+    std::fs::write(cluster.scratch().join("flaky.toml"), spec).unwrap();
+    cluster.sh("echo 1 | pactfs put - /list; pactfs job submit flaky.toml");
+    eventually("it runs", || cluster.json("job status flaky")["attempts"] != 0);
+    leave_free(cluster, "nn?", 24);
+    await_refusal(cluster);
+    cluster.sh("touch go");
+    eventually("five have failed", || cluster.try_sh("[ $(wc -l < tries) -gt 5 ]").code == Some(0));
+    eventually("their lines were refused", || cluster.try_sh("grep -q 'too full' cluster/logs/sched*").code == Some(0));
+    cluster.sh("rm cluster/nn?/filler; touch end; pactfs job wait flaky");
+    assert_eq!(cluster.sh("pactfs job logs --failed flaky | grep -c oops || true"), "5\n");
+}
+
+#[test]
+fn an_order_that_may_yet_commit_exits_3() {
+    let cluster = Cluster::new();
+    cluster.sh("pactfs admin wait-safe");
+    let mut batch = cluster.batch();
+    batch.ok(serde_json::json!({"op": "begin", "txn": "a"}));
+    batch.ok(serde_json::json!({"op": "stat", "txn": "a", "path": "/"}));
+    let listed = cluster.sh("pactfs txn list | grep -o '[0-9]*-[0-9]*' | tail -1");
+    let coordinator = cluster.json("status")["coordinator"].clone();
+    let followers = ["nn1", "nn2", "nn3"].into_iter().filter(|name| coordinator != *name);
+    followers.for_each(|name| cluster.pause(name).unwrap());
+    for order in ["admin drain dn1".to_owned(), format!("txn abort {}", listed.trim())] {
+        // On a busy machine it may run out of time before it has sent anything.
+        eventually(&order, || cluster.try_sh(&format!("pactfs {order} --timeout 1s")).code == Some(3));
+    }
+}
+
+#[tokio::test]
+async fn a_removal_that_is_held_back_is_a_shortage_that_mounts_and_jobs_wait_out() {
+    let Some(SmallDisks(cluster)) = &SmallDisks::new(small()) else { return };
+    add_junk(cluster, 8).await;
+    let eve = connect(cluster, "eve");
+    cluster.sh("pactfs snapshot create nightly");
+    leave_free(cluster, "nn?", 15);
+    await_refusal(cluster);
+    let remove = |nth| Op::Remove { path: format!("/junk/0/{nth}").parse().unwrap(), what: Removal::FileOrEmptyFolder };
+    let refusal = eve.run((0..100).map(remove).collect()).await.unwrap_err();
+    assert!(refusal.message.contains("still sees these files") && refusal.is_namenodes_full(), "{refusal}");
+}
+
+fn fill_to_the_last_byte(cluster: &Cluster) {
+    cluster.sh("for disk in cluster/nn?; do cat /dev/zero >> $disk/filler || true; done");
+}
+
+#[tokio::test]
+async fn disks_that_something_else_has_filled_to_the_last_byte_still_take_removals() {
+    let Some(SmallDisks(cluster)) = &SmallDisks::new(small()) else { return };
+    add_junk(cluster, 2).await;
+    cluster.sh("echo data | pactfs put - /junk/0/file; pactfs snapshot create nightly; pactfs admin wait-safe");
+    // A start needs a new segment, for which there is no room.
+    let restart_on_full_disks = || {
+        cluster.down().unwrap();
+        fill_to_the_last_byte(cluster);
+        ["arb1", "arb2", "nn1", "nn2", "nn3"].iter().for_each(|name| cluster.start(name).unwrap());
+    };
+    restart_on_full_disks();
+    cluster.sh("pactfs snapshot delete nightly --timeout 100s");
+    await_refusal(cluster);
+
+    // What they gave up is taken too, so the administrator gives up the rest.
+    restart_on_full_disks();
+    eventually("the administrator is told", || {
+        let status = cluster.sh("pactfs status --json || true");
+        let is_told = status.contains("remove the file `spare-room`");
+        // If we were slow to look, they may all have made room by trimming their logs.
+        if !is_told && serde_json::from_str::<serde_json::Value>(&status).is_ok_and(|it| it["writable"] == true) {
+            restart_on_full_disks();
+        }
+        is_told
+    });
+    cluster.sh("rm cluster/nn?/spare-room; pactfs rm -r /junk --timeout 100s");
+    (1..=4).for_each(|nth| cluster.start(&format!("dn{nth}")).unwrap());
+    eventually("the tree is taken apart", || {
+        cluster.try_sh("pactfs fsck --json | grep -E 'files.: ?0'").code == Some(0)
+    });
+
+    cluster.sh("rm cluster/nn?/filler");
+    eventually("there is ballast again", || cluster.try_sh("ls cluster/nn{1,2,3}/spare-room").code == Some(0));
+}
+
+#[test]
+fn a_job_that_fails_and_is_resumed_cannot_use_up_the_reserve() {
+    let settings = ClusterShape { schedulers: 1, workers: 1, slots: Some(4), ..small() };
+    let Some(SmallDisks(cluster)) = &SmallDisks::new(settings) else { return };
+    let spec = "name = 'loud'\ninput = ['/list']\noutput = '/out'\nformat = 'each-line'\nkeep_going = true\n\
+                max_attempts = 3\nmap.command = 'while [ ! -e $GO ]; do sleep 0.05; done; cat $GO >&2; false'\n";
+    let go = cluster.scratch().join("go");
+    std::fs::write(cluster.scratch().join("loud.toml"), format!("{spec}env.GO = {go:?}")).unwrap();
+    cluster.sh("seq 4 | pactfs put - /list; pactfs job submit loud.toml");
+    eventually("it runs", || cluster.json("job status loud")["attempts"] != 0);
+    leave_free(cluster, "nn?", 24);
+    await_refusal(cluster);
+    cluster.sh("head -c 6000 /dev/zero | tr '\\0' '#' > draft; mv draft go");
+    cluster.try_sh("pactfs job wait loud").failed(1, "4 of 4 map tasks failed");
+
+    cluster.try_sh("pactfs job resume loud").failed(1, "too full");
+    let printed = cluster.sh("pactfs job logs --failed loud").matches('#').count();
+    assert!((6000..=12_000).contains(&printed), "{printed} bytes are kept");
+    cluster.sh("rm cluster/nn?/filler");
+    eventually("it is resumed", || !cluster.try_sh("pactfs job resume loud").stderr.contains("too full"));
+}
+
+#[test]
+fn many_jobs_that_were_submitted_in_time_cannot_use_up_the_reserve() {
+    let settings = ClusterShape { schedulers: 1, workers: 1, slots: Some(4), ..small() };
+    let Some(SmallDisks(cluster)) = &SmallDisks::new(settings) else { return };
+    let spec = "input = ['/list']\nmax_attempts = 1\nmap.command = 'while [ ! -e $GO ]; do sleep 0.05; done; cat $GO >&2; false'";
+    let go = cluster.scratch().join("go");
+    for nth in 0..200 {
+        let spec = format!("name = 'loud-{nth}'\noutput = '/out-{nth}'\n{spec}\nenv.GO = {go:?}");
+        std::fs::write(cluster.scratch().join(format!("loud-{nth}.toml")), spec).unwrap();
+    }
+    cluster.sh("echo 1 | pactfs put - /list; ls loud-*.toml | xargs -n 1 -P 4 pactfs job submit");
+    leave_free(cluster, "nn?", 12);
+    await_refusal(cluster);
+
+    // Each of those bytes takes three in a note.
+    std::fs::write(cluster.scratch().join("draft"), [0xff; 8 << 10]).unwrap();
+    cluster.sh("mv draft go; for n in {0..199}; do timeout 100 pactfs job wait loud-$n || [ $? = 1 ]; done");
+    cluster.sh("pactfs rm /list");
+    let kept_bytes =
+        cluster.sh("for n in {0..199}; do pactfs job logs --failed loud-$n; done").matches('\u{fffd}').count() * 3;
+    assert!((1..=2 << 20).contains(&kept_bytes), "{kept_bytes} bytes went into the reserve");
+    // Each job's status quotes the same.
+    let statuses = cluster.sh("for n in {0..199}; do pactfs job status --json loud-$n; done");
+    let quoted_bytes = statuses.matches('\u{fffd}').count() * 3;
+    assert!((1..=2 << 20).contains(&quoted_bytes), "{quoted_bytes} bytes went into the reserve with statuses");
+}
+
+#[test]
+fn jobs_that_find_no_room_for_their_seals_wait_for_it_and_can_be_cancelled() {
+    let settings = ClusterShape { schedulers: 1, workers: 1, slots: Some(4), ..small() };
+    let Some(SmallDisks(cluster)) = &SmallDisks::new(settings) else { return };
+    let spec = "input = ['/list']\nmap.command = 'while [ ! -e $AT/go ]; do sleep 0.05; done; cat; echo >> $AT/maps'\n\
+                reduce.command = 'cat'\nreduce.tasks = 1";
+    for nth in 0..30 {
+        let spec = format!("name = 'job-{nth}'\noutput = '/out-{nth}'\n{spec}\nenv.AT = {:?}", cluster.scratch());
+        std::fs::write(cluster.scratch().join(format!("job-{nth}.toml")), spec).unwrap();
+    }
+    cluster.sh("echo 1 | pactfs put - /list; for n in {0..29}; do pactfs job submit job-$n.toml; done");
+    leave_free(cluster, "nn?", 12);
+    await_refusal(cluster);
+    cluster.sh("touch go");
+    eventually("the maps have run", || cluster.try_sh("[ $(wc -l < maps) -ge 30 ]").code == Some(0));
+    cluster.sh("pactfs job cancel job-29");
+    cluster.sh("rm cluster/nn?/filler; for n in {0..28}; do timeout 100 pactfs job wait job-$n; done");
+    assert_eq!(cluster.sh("pactfs ls / | grep -c out-"), "29\n");
+}
+
+#[test]
+fn status_says_what_keeps_new_files_out() {
+    let Some(SmallDisks(cluster)) = &SmallDisks::new(small()) else { return };
+    leave_free(cluster, "nn?", 24);
+    await_advice(cluster, "too full for new files");
+    cluster.sh("rm cluster/nn?/filler");
+    eventually("there is room", || !cluster.sh("pactfs status").contains("too full"));
+    let datanodes = cluster.ps().into_iter().filter(|node| node.name.starts_with("dn"));
+    datanodes.skip(1).for_each(|node| _ = cluster.sh(&format!("pactfs cluster kill --dir cluster {}", node.name)));
+    await_advice(cluster, "No data can be written");
+}

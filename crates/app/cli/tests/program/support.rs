@@ -1,0 +1,256 @@
+//! A local cluster in a temporary folder, and ways to talk to it as a user would.
+
+use std::ffi::OsStr;
+use std::io::{BufRead, BufReader, Write};
+use std::ops::Deref;
+use std::path::{Path, PathBuf};
+use std::process::{Child, ChildStdin, ChildStdout, Command, Stdio};
+use std::time::{Duration, Instant};
+
+use base64::prelude::{BASE64_STANDARD, Engine};
+use pactfs_cluster::{ClusterShape, LocalCluster};
+use pactfs_types::config::Layout;
+use serde_json::Value;
+use tempfile::TempDir;
+
+pub const PROGRAM: &str = env!("CARGO_BIN_EXE_pactfs");
+/// Only a hang should reach this, even on two busy cores.
+const PATIENCE: Duration = Duration::from_secs(120);
+
+/// No jobs, and blocks so small that little data makes many.
+pub fn small() -> ClusterShape {
+    ClusterShape {
+        schedulers: 0,
+        workers: 0,
+        layout: Layout { block_bytes: 64 << 10, copies: 3 },
+        ..ClusterShape::default()
+    }
+}
+
+/// Dereferences to [`LocalCluster`], which kills, pauses and starts nodes. Dropping it ends them all.
+pub struct Cluster {
+    local: LocalCluster,
+    scratch: TempDir,
+}
+
+impl Cluster {
+    pub fn new() -> Cluster {
+        Cluster::with(small())
+    }
+
+    pub fn with(settings: ClusterShape) -> Cluster {
+        let cluster = Cluster::stopped(settings);
+        cluster.up().unwrap();
+        cluster
+    }
+
+    pub fn stopped(settings: ClusterShape) -> Cluster {
+        let scratch = tempfile::tempdir().unwrap();
+        let local = LocalCluster::open_or_create(&scratch.path().join("cluster"), PROGRAM.as_ref(), &settings).unwrap();
+        Cluster { local, scratch }
+    }
+
+    /// A folder for local files, in which commands run.
+    pub fn scratch(&self) -> &Path {
+        self.scratch.path()
+    }
+
+    /// `pactfs` with these arguments, as the administrator.
+    pub fn command(&self, args: impl IntoIterator<Item = impl AsRef<OsStr>>) -> Command {
+        let mut command = self.prepare(PROGRAM);
+        command.args(args);
+        command
+    }
+
+    pub fn prepare(&self, program: &str) -> Command {
+        let path = format!("{}:{}", Path::new(PROGRAM).parent().unwrap().display(), std::env::var("PATH").unwrap());
+        let mut command = Command::new(program);
+        command.env("PACTFS_CLUSTER", self.client_file()).env("PATH", path).env_remove("PACTFS_TXN");
+        command.current_dir(self.scratch());
+        command
+    }
+
+    /// Runs a bash script that stops at its first failure, with `pactfs` on its path.
+    pub fn try_sh(&self, script: &str) -> Done {
+        finish(self.prepare("bash").args(["-eo", "pipefail", "-c", script]), b"")
+    }
+
+    /// What a script that must succeed printed.
+    #[track_caller]
+    pub fn sh(&self, script: &str) -> String {
+        String::from_utf8(self.try_sh(script).succeeded()).unwrap()
+    }
+
+    /// The report of `pactfs ARGS --json`.
+    #[track_caller]
+    pub fn json(&self, args: &str) -> Value {
+        serde_json::from_str(&self.sh(&format!("pactfs {args} --json"))).unwrap()
+    }
+
+    #[track_caller]
+    pub fn put(&self, path: &str, data: &[u8]) {
+        finish(&mut self.command(["put", "-", path]), data).succeeded();
+    }
+
+    #[track_caller]
+    pub fn cat(&self, path: &str) -> Vec<u8> {
+        finish(&mut self.command(["cat", path]), b"").succeeded()
+    }
+
+    /// Writes `NAME.toml` in the scratch folder, for `--cluster`.
+    pub fn add_user(&self, name: &str, group: &str) -> PathBuf {
+        self.sh(&format!("pactfs user add {name} --group {group} --out {name}.toml"));
+        self.scratch().join(format!("{name}.toml"))
+    }
+
+    /// The most memory that a running node has held.
+    pub fn peak_memory_mib(&self, node: &str) -> u64 {
+        peak_memory_mib(self.node(node).unwrap().pid.expect("it is running")).unwrap()
+    }
+
+    pub fn batch(&self) -> Batch {
+        let mut process = self.command(["batch"]).stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+        Batch { requests: process.stdin.take(), replies: BufReader::new(process.stdout.take().unwrap()), process }
+    }
+}
+
+impl Deref for Cluster {
+    type Target = LocalCluster;
+
+    fn deref(&self) -> &LocalCluster {
+        &self.local
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        // Opened afresh, since the test may have added nodes.
+        let cluster = LocalCluster::open(self.dir(), PROGRAM.as_ref()).unwrap_or_else(|_| self.local.clone());
+        _ = cluster.down();
+        for node in cluster.ps().iter().filter(|_| std::thread::panicking()) {
+            let log = std::fs::read_to_string(&node.log).unwrap_or_default();
+            let lines: Vec<&str> = log.lines().collect();
+            eprintln!("--- the end of {}'s log\n{}", node.name, lines[lines.len().saturating_sub(15)..].join("\n"));
+        }
+    }
+}
+
+/// A command that has ended.
+#[derive(Debug)]
+pub struct Done {
+    pub code: Option<i32>,
+    pub stdout: Vec<u8>,
+    pub stderr: String,
+}
+
+impl Done {
+    #[track_caller]
+    pub fn succeeded(self) -> Vec<u8> {
+        assert_eq!(self.code, Some(0), "{}", self.stderr);
+        self.stdout
+    }
+
+    /// It exited with `code`, and its message has `words` in it.
+    #[track_caller]
+    pub fn failed(self, code: i32, words: &str) {
+        assert_eq!(self.code, Some(code), "{}", self.stderr);
+        assert!(self.stderr.contains(words), "{words:?} is not in: {}", self.stderr);
+    }
+}
+
+pub fn finish(command: &mut Command, stdin: &[u8]) -> Done {
+    let mut child = command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    let mut pipe = child.stdin.take().unwrap();
+    let output = std::thread::scope(|scope| {
+        scope.spawn(move || pipe.write_all(stdin));
+        child.wait_with_output().unwrap()
+    });
+    Done { code: output.status.code(), stdout: output.stdout, stderr: String::from_utf8_lossy(&output.stderr).into() }
+}
+
+/// One `pactfs batch`, killed when dropped.
+pub struct Batch {
+    process: Child,
+    requests: Option<ChildStdin>,
+    replies: BufReader<ChildStdout>,
+}
+
+impl Batch {
+    pub fn send_line(&mut self, line: &[u8]) {
+        self.requests.as_mut().unwrap().write_all(&[line, b"\n"].concat()).unwrap();
+    }
+
+    pub fn receive(&mut self) -> Value {
+        let mut line = String::new();
+        self.replies.read_line(&mut line).unwrap();
+        serde_json::from_str(&line).unwrap()
+    }
+
+    pub fn call(&mut self, request: Value) -> Value {
+        self.send_line(request.to_string().as_bytes());
+        self.receive()
+    }
+
+    #[track_caller]
+    pub fn ok(&mut self, request: Value) -> Value {
+        let reply = self.call(request);
+        assert_eq!(reply["ok"], true, "{reply}");
+        reply
+    }
+
+    #[track_caller]
+    pub fn refused(&mut self, error: &str, request: Value) {
+        let reply = self.call(request);
+        assert_eq!(reply["error"], error, "{reply}");
+    }
+
+    /// Ends the input, and waits for the process to exit 0.
+    pub fn finish(mut self) {
+        self.requests = None;
+        assert!(self.process.wait().unwrap().success());
+    }
+}
+
+impl Drop for Batch {
+    fn drop(&mut self) {
+        _ = self.process.kill();
+        _ = self.process.wait();
+    }
+}
+
+/// `None` once the process has ended.
+pub fn peak_memory_mib(pid: u32) -> Option<u64> {
+    let status = std::fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
+    Some(status.split_once("VmHWM:")?.1.split_whitespace().next()?.parse::<u64>().ok()? >> 10)
+}
+
+/// If not, it says that the test is skipped.
+pub fn can_mount() -> bool {
+    let device = std::fs::File::options().read(true).write(true).open("/dev/fuse");
+    device.inspect_err(|error| _ = writeln!(std::io::stderr(), "SKIPPED: /dev/fuse cannot be opened: {error}")).is_ok()
+}
+
+/// Ids that have never been used, so that tests can tell who gets which.
+pub fn fresh_accounts() -> std::ops::Range<u32> {
+    let first = 200_000_000 + 10 * rand::random_range(0..100_000_000);
+    first..first + 10
+}
+
+pub fn base64(data: impl AsRef<[u8]>) -> String {
+    BASE64_STANDARD.encode(data)
+}
+
+pub fn random_bytes(count: usize) -> Vec<u8> {
+    let mut bytes = vec![0; count];
+    rand::fill(&mut bytes[..]);
+    bytes
+}
+
+#[track_caller]
+pub fn eventually(what: &str, mut holds: impl FnMut() -> bool) {
+    let started = Instant::now();
+    while !holds() {
+        assert!(started.elapsed() < PATIENCE, "it never came true that {what}");
+        std::thread::sleep(Duration::from_millis(20));
+    }
+}

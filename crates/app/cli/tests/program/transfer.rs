@@ -1,0 +1,166 @@
+//! `import`, `export` and `cp --at`.
+
+use crate::support::{Cluster, random_bytes};
+
+/// A tree with one of everything, and a function that lists all that a copy must keep.
+const TREE: &str = r#"
+    survey() { (cd $1; find . -printf '%p %y %m %u:%g %T@ %l' \( -type f -printf ' %n ' -exec cksum {} \; -o -printf '\n' \) | sort); }
+    same() { diff <(survey $1) <(survey $2) >&2; }
+    trap 'chmod -R u+rwx tree* back* 2> /dev/null || true' EXIT
+    mkdir -p tree/{a/deep,closed,empty,many}; cp large tree/a; echo secret > tree/a/private; echo x > tree/closed/x; : > tree/nothing
+    for n in $(seq 600); do echo $n > tree/many/$n; done
+    ln tree/a/private tree/a/deep/hard; ln tree/a/private tree/closed/hard; ln -s a/private tree/soft; ln -s nowhere tree/dangling
+    mkfifo tree/fifo; chmod 400 tree/a/private; touch -d 2001-02-03 tree/a/private tree/a; chmod 555 tree/closed tree
+"#;
+
+fn cluster() -> Cluster {
+    let cluster = Cluster::new();
+    std::fs::write(cluster.scratch().join("large"), random_bytes(9 << 20)).unwrap();
+    cluster
+}
+
+#[test]
+fn a_tree_comes_back_unchanged_and_only_differences_are_copied_again() {
+    let cluster = cluster();
+    cluster.add_user("ada", "lab");
+    for (user, file) in [("admin", "cluster/client.toml"), ("ada", "ada.toml")] {
+        let printed = cluster.sh(&format!(
+            "mkdir {user}; cp large {user}; export PACTFS_CLUSTER=$PWD/{file}; cd {user}
+            {TREE}
+            if [ {user} = admin ] && ((EUID == 0)); then chown -h 4711:daemon tree/soft tree/many/7; chmod 6755 tree/many/7; fi
+            pactfs import tree /{user}/data > /dev/null; pactfs export /{user}/data back > /dev/null; same tree back
+            pactfs import tree /{user}/data; pactfs export /{user}/data back
+            chmod u+w tree/a/private tree/closed; echo public > tree/a/private; echo y > tree/closed/y; chmod u-w tree/closed
+            chmod 600 tree/many/1; rm tree/many/2; mkdir tree/many/2
+            pactfs import tree /{user}/data; pactfs export /{user}/data back; same tree back; pactfs ls /{user}"
+        ));
+        let (nothing, little) =
+            ("0 copied (0 B), 614 unchanged\n".repeat(2), "6 copied (9 B), 609 unchanged\n".repeat(2));
+        assert_eq!(printed, format!("{nothing}{little}data\n"));
+    }
+}
+
+#[test]
+fn a_snapshot_gives_back_the_bytes_times_and_links_of_its_day() {
+    cluster().sh(&format!(
+        "{TREE}
+        pactfs import tree /data; pactfs snapshot create monday
+        echo 9 | pactfs write --offset 0 /data/many/1; pactfs rm /data/a/deep/hard /data/closed/hard; pactfs snapshot create tuesday
+        pactfs export --at tuesday /data back-tuesday
+        pactfs cp --at monday /data/many/1 /data/many/1; [ $(pactfs cat /data/many/1) = 1 ]
+        pactfs rm -r /data; until pactfs df --json | grep -q '\"files\":0'; do sleep 0.1; done
+        pactfs cp --at monday -r /data /data; pactfs snapshot delete monday; pactfs export /data back; same tree back
+        pactfs rm -r /data; pactfs cp --at tuesday -r /data /data; pactfs snapshot delete tuesday
+        until pactfs df --json | grep -q '\"pinned_bytes\":0'; do sleep 0.1; done
+        pactfs export /data back-again/below; same back-tuesday back-again/below; pactfs fsck"
+    ));
+}
+
+#[test]
+fn a_snapshot_gives_nobody_a_file_that_has_since_been_closed() {
+    let cluster = Cluster::new();
+    cluster.add_user("ada", "lab");
+    cluster.sh("echo a | pactfs put - /top/file; pactfs snapshot create before; pactfs chmod 600 /top/file");
+    cluster.try_sh("pactfs --cluster ada.toml cp --at before /top/file /stolen").failed(1, "closed to ada");
+    cluster.try_sh("pactfs --cluster ada.toml cp --at before -r /top /stolen").failed(1, "closed to ada");
+    cluster.try_sh("pactfs stat /stolen").failed(1, "does not exist");
+}
+
+#[test]
+fn an_import_that_stops_shows_nothing_and_resumes() {
+    let cluster = cluster();
+    cluster.add_user("ada", "lab");
+    cluster.sh(&format!(
+        "{TREE}
+        as_ada() {{ pactfs --cluster ada.toml \"$@\"; }}
+        pactfs quota set --user ada --files 400; if as_ada import tree /data || pactfs stat /data; then exit 1; fi
+        rm tree/many/[0-9]; chmod u+w tree; rm -r tree/empty; echo file > tree/empty
+        pactfs quota set --user ada --files 1000; as_ada import tree /data --json | grep -v '\"unchanged\":0'
+        as_ada export /data back; same tree back; [ $(pactfs ls /) = data ]"
+    ));
+}
+
+#[test]
+fn a_link_in_the_destination_is_replaced_and_never_followed() {
+    Cluster::new().sh("mkdir -p tree/folder back elsewhere; echo new | tee tree/file > tree/folder/file
+        echo old > elsewhere/file; ln -s ../elsewhere back/folder; ln -s ../elsewhere/file back/file
+        pactfs put -r elsewhere /elsewhere; pactfs put -r back /data
+        pactfs import tree /data; pactfs export /data back; diff -r tree back
+        [ $(cat elsewhere/file) = old ] && [ $(pactfs cat /elsewhere/file) = old ]");
+}
+
+/// Times keep no history but for named snapshots, so a transaction may see old bytes with a new time.
+#[test]
+fn a_file_that_is_rewritten_during_an_export_is_copied_by_the_next() {
+    let printed = Cluster::new().sh("echo old | pactfs put - /data/file
+        pactfs run -- sh -ec 'pactfs ls /; echo new | PACTFS_TXN= pactfs write --offset 0 /data/file; pactfs export /data back' >&2
+        cat back/file; pactfs export /data back >&2; cat back/file");
+    assert_eq!(printed, "old\nnew\n");
+}
+
+#[test]
+fn a_backup_gives_back_the_bytes_times_and_links_of_its_day_to_administrators_alone() {
+    let cluster = cluster();
+    cluster.add_user("ada", "lab");
+    cluster.sh(&format!(
+        "{TREE}
+        pactfs import tree /data; pactfs admin backup monday
+        pactfs rm -r /data; until pactfs df --json | grep -q '\"files\":0'; do sleep 0.1; done
+        pactfs cp --at .backup-monday -r /data /data; pactfs export /data back; same tree back"
+    ));
+    cluster.try_sh("pactfs --cluster ada.toml cp --at .backup-monday /data/nothing /mine").failed(1, "administrators");
+}
+
+/// Both transactions see the time of the last write, so the file seems the same in each.
+#[test]
+fn exports_of_two_moments_differ_although_neither_knows_the_files_time() {
+    let printed = Cluster::new().sh(r#"echo 1 | pactfs put - /data/file
+        export WRITE='env PACTFS_TXN= pactfs write --offset 0 /data/file'
+        pactfs run -- sh -ec 'pactfs ls /; echo 2 | $WRITE; FIRST=$PACTFS_TXN PACTFS_TXN= pactfs run -- sh -ec "
+            pactfs ls /; echo 3 | \$WRITE; PACTFS_TXN=\$FIRST pactfs export /data back; pactfs export /data back"' >&2
+        cat back/file"#);
+    assert_eq!(printed, "2\n");
+}
+
+/// Hard links are made last, so the owner of a folder has long to change what their first name leads to.
+#[test]
+fn an_import_makes_no_hard_link_through_a_link_that_is_planted_meanwhile() {
+    let cluster = Cluster::new();
+    cluster.sh("echo secret | pactfs put - /closed/a; pactfs chmod 700 /closed
+        mkdir -p tree/{first,slow}; echo bytes > tree/slow/file; : > tree/first/a; ln tree/first/a tree/first/b
+        pactfs mkdir /data");
+    // Folders and links need no datanode, so the import stops at the one file that has bytes.
+    let datanodes = cluster.ps().into_iter().map(|node| node.name).filter(|name| name.starts_with("dn"));
+    let datanodes = Vec::from_iter(datanodes);
+    datanodes.iter().for_each(|name| cluster.pause(name).unwrap());
+    let import = std::thread::scope(|scope| {
+        let import = scope.spawn(|| cluster.try_sh("pactfs import tree /data"));
+        cluster.sh("until pactfs rm /data/first/a; do sleep 0.02; done; pactfs ln -s /closed/a /data/first/a");
+        datanodes.iter().for_each(|name| cluster.resume(name).unwrap());
+        import.join().unwrap()
+    });
+    cluster.try_sh("pactfs cat /data/first/b").failed(1, "does not exist");
+    import.failed(1, "has been replaced");
+}
+
+#[test]
+fn a_tree_whose_sizes_add_up_to_more_than_a_number_holds_comes_back() {
+    Cluster::new()
+        .sh("for n in 1 2 3; do pactfs put /dev/null /a/$n; pactfs truncate --size $((2 ** 63 - 1)) /a/$n; done
+        pactfs snapshot create then; pactfs cp --at then -r /a /b; pactfs stat /b/3");
+}
+
+/// The tree is deep, so it takes many requests, one after another.
+#[test]
+fn a_tree_is_never_made_of_two_snapshots_that_had_one_name() {
+    let printed = Cluster::new().sh("for day in old new; do
+            path=$day; for n in $(seq 60); do path=$path/d; mkdir -p $path; echo $day > $path/file; done; pactfs import $day /$day >&2
+        done
+        pactfs mv /old /data; pactfs snapshot create latest >&2; pactfs rm -r /data; pactfs mv /new /data
+        pactfs cp --at latest -r /data /copy & copying=$!
+        until pactfs stat /copy || pactfs ls -R / | grep 'draft.*/file'; do :; done &> /dev/null; kill -STOP $copying || true
+        pactfs snapshot delete latest >&2; pactfs snapshot create latest >&2; kill -CONT $copying || true
+        wait $copying || pactfs cp --at latest -r /data /copy
+        pactfs export /copy back >&2; find back -type f | xargs cat | uniq");
+    assert!(printed == "old\n" || printed == "new\n", "{printed}");
+}

@@ -1,0 +1,78 @@
+//! A readiness probe: asking a cluster, as any client could, whether all of its nodes have joined.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, bail, ensure};
+use pactfs_client::{Client, ClientConfig, Options};
+use pactfs_host::{Host, Network};
+use pactfs_job_api::JobClient;
+use pactfs_net::TlsNetwork;
+use pactfs_types::Role;
+use pactfs_types::backup::{self, RestoreRequest};
+use pactfs_types::coordinator::{Request, Response};
+
+use crate::Blueprint;
+
+const CALL_TIMEOUT: Duration = Duration::from_secs(2);
+const POLL_PAUSE: Duration = Duration::from_millis(10);
+const ALIVE_CHECK_PERIOD: Duration = Duration::from_millis(500);
+
+/// Returns once a write can commit and every node has joined, or as soon as `check_alive` fails.
+pub fn wait(
+    blueprint: &Blueprint,
+    config: &ClientConfig,
+    patience: Duration,
+    check_alive: impl Fn() -> Result<()> + Sync,
+) -> Result<()> {
+    let poll = async {
+        let host = Host::current();
+        let network: Arc<dyn Network> = Arc::new(TlsNetwork::new(&config.credentials)?);
+        let jobs = JobClient::new(&host, &network, &config.roster, CALL_TIMEOUT);
+        let options = Options { timeout: CALL_TIMEOUT, ..Options::default() };
+        let client = Client::new(host, network, &config.roster, options);
+        let (started, mut checked) = (Instant::now(), Instant::now());
+        while let Err(missing) = check_joined(blueprint, &client, &jobs).await {
+            if checked.elapsed() > ALIVE_CHECK_PERIOD {
+                check_alive()?;
+                checked = Instant::now();
+            }
+            if started.elapsed() > patience {
+                bail!("the cluster is not ready after {} s: {missing}", patience.as_secs());
+            }
+            tokio::time::sleep(POLL_PAUSE).await;
+        }
+        Ok(())
+    };
+    // On a thread of its own, since the caller's may already be running a runtime.
+    let run = || tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(poll);
+    std::thread::scope(|scope| scope.spawn(run).join().expect("polling does not panic"))
+}
+
+async fn check_joined(blueprint: &Blueprint, client: &Client, jobs: &JobClient) -> Result<()> {
+    let planned = |role| blueprint.nodes_of(role).count();
+    let all_joined = |role: Role, joined: usize| {
+        ensure!(joined >= planned(role), "{joined} of {} {}s have joined", planned(role), role.name());
+        Ok(())
+    };
+    let status = client.status().await?;
+    ensure!(status.writable, "writes cannot commit. {}", status.advice.join(" "));
+    all_joined(Role::Namenode, status.members.len())?;
+    if awaits_restore(client).await {
+        return Ok(());
+    }
+    ensure!(status.arbiter.is_some() || planned(Role::Arbiter) == 0, "no arbiter has joined");
+    all_joined(Role::Datanode, status.datanodes_live as usize)?;
+    if planned(Role::Scheduler) > 0 {
+        all_joined(Role::Worker, jobs.scheduler_status().await?.workers.len())?;
+    }
+    Ok(())
+}
+
+/// Datanodes never join namenodes that have lost their disks, and those must be left running to be given a backup.
+async fn awaits_restore(client: &Client) -> bool {
+    let Ok(Response::Backup(answer)) = client.request(&Request::Restore(RestoreRequest::Inspect)).await else {
+        return false;
+    };
+    matches!(*answer, backup::Response::Holding(holding) if holding.awaits_restore())
+}

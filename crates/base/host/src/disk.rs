@@ -1,0 +1,124 @@
+//! The disk interface, which gives a node its data folder. Every call may block, so tasks make them inside
+//! [`crate::Host::blocking`].
+//!
+//! What a crash keeps: a file's bytes as of its last `sync`, and a folder's names as of its last `sync_folder`.
+//! Anything later may be kept, lost or torn.
+
+use std::io;
+use std::sync::Arc;
+
+/// What [`File::write_pages_uncached`] writes whole.
+pub const PAGE_BYTES: usize = 4096;
+
+/// Names are relative to the data folder, with `/` between their parts. The data folder itself is `""`.
+pub trait Disk: Send + Sync + 'static {
+    /// Opens a file for reading and writing.
+    fn open(&self, name: &str) -> io::Result<Arc<dyn File>>;
+    /// Makes an empty file, in place of any of that name.
+    fn create(&self, name: &str) -> io::Result<Arc<dyn File>>;
+    fn rename(&self, from: &str, to: &str) -> io::Result<()>;
+    fn remove(&self, name: &str) -> io::Result<()>;
+    /// Makes a folder and its parents, if they are missing.
+    fn create_folder(&self, name: &str) -> io::Result<()>;
+    /// The names in a folder, sorted.
+    fn list(&self, folder: &str) -> io::Result<Vec<String>>;
+    fn sync_folder(&self, folder: &str) -> io::Result<()>;
+    fn space(&self) -> io::Result<DiskSpace>;
+
+    /// Whether the next process would find this folder. It would not if the folder has been moved, or mounted over.
+    fn is_in_place(&self) -> bool {
+        true
+    }
+}
+
+pub trait File: Send + Sync + 'static {
+    fn size(&self) -> io::Result<u64>;
+    /// Fills `buffer`, or fails with `UnexpectedEof`.
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
+    fn write_at(&self, offset: u64, data: &[u8]) -> io::Result<()>;
+    fn set_size(&self, size: u64) -> io::Result<()>;
+    /// Gives a range's space back to the disk. It then reads as zeros.
+    fn punch_hole(&self, offset: u64, bytes: u64) -> io::Result<()>;
+    fn sync(&self) -> io::Result<()>;
+
+    /// Takes room on the disk for the first so many bytes, where that can be done without writing them.
+    fn allocate(&self, _bytes: u64) -> io::Result<()> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
+
+    /// Whether it has no name left, so that all its bytes go when this process does.
+    fn is_removed(&self) -> io::Result<bool> {
+        Ok(false)
+    }
+
+    /// What tells it from every other file that is open, where that can be known.
+    fn identity(&self) -> Option<(u64, u64)> {
+        None
+    }
+
+    /// Asks that the next read of a range come from the disk itself. It promises nothing.
+    fn forget_cached(&self, _offset: u64, _bytes: u64) {}
+
+    /// Writes `pieces` end to end.
+    fn write_pieces_at(&self, mut offset: u64, pieces: &[&[u8]]) -> io::Result<()> {
+        for piece in pieces {
+            self.write_at(offset, piece)?;
+            offset += piece.len() as u64;
+        }
+        Ok(())
+    }
+
+    /// As `write_pieces_at`, but past the page cache where that is possible. It still needs a `sync`. `offset` is the
+    /// start of a page, and the rest of the last page may be zeroed.
+    fn write_pages_uncached(&self, offset: u64, pieces: &[&[u8]]) -> io::Result<()> {
+        self.write_pieces_at(offset, pieces)
+    }
+
+    /// Has the disk take what was written to a range, and waits for that. It promises nothing, but leaves less for the
+    /// next `sync`, which may then fail to repeat an error given here.
+    fn write_back(&self, _offset: u64, _bytes: u64) -> io::Result<()> {
+        Ok(())
+    }
+
+    /// Reads `bytes` onto the end of `out`, which a failure leaves as it was.
+    fn read_onto(&self, offset: u64, bytes: usize, out: &mut Vec<u8>) -> io::Result<()> {
+        let start = out.len();
+        out.resize(start + bytes, 0);
+        self.read_at(offset, &mut out[start..]).inspect_err(|_| out.truncate(start))
+    }
+
+    /// As `read_onto`, but fails rather than wait for the disk. A task may call this one directly.
+    fn read_cached_onto(&self, _offset: u64, _bytes: usize, _out: &mut Vec<u8>) -> io::Result<()> {
+        Err(io::ErrorKind::WouldBlock.into())
+    }
+
+    fn read_all(&self) -> io::Result<Vec<u8>> {
+        let mut content = vec![0; self.size()? as usize];
+        self.read_at(0, &mut content)?;
+        Ok(content)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct DiskSpace {
+    pub total_bytes: u64,
+    pub free_bytes: u64,
+}
+
+/// Durably replaces a small file. A crash leaves the old content or the new.
+pub fn replace_file(disk: &dyn Disk, name: &str, content: &[u8]) -> io::Result<()> {
+    let draft = format!("{name}.new");
+    let file = disk.create(&draft)?;
+    file.write_at(0, content)?;
+    file.sync()?;
+    disk.rename(&draft, name)?;
+    disk.sync_folder(name.rsplit_once('/').map_or("", |(folder, _)| folder))
+}
+
+/// Whether the next process would find `file` under `name`. An error from the disk says nothing against that.
+pub fn is_named(disk: &dyn Disk, name: &str, file: &dyn File) -> bool {
+    match disk.open(name) {
+        Ok(found) => found.identity().zip(file.identity()).is_none_or(|(found, ours)| found == ours),
+        Err(error) => error.kind() != io::ErrorKind::NotFound,
+    }
+}

@@ -1,0 +1,32 @@
+//! The seam for deterministic simulation: all that a process takes from its machine, which is time, tasks, randomness,
+//! a disk and connections.
+//!
+//! Namenodes, arbiters, datanodes, clients, schedulers and workers (but for tasks' processes) reach these only through
+//! this crate, so the simulator can run their production code in one thread, from a seed.
+//! For a seed to repeat itself that code must also
+//!
+//! - write `tokio::select!` with `biased;`, and use nothing else of tokio's but `tokio::sync`;
+//! - never have several tasks wait on one `watch` channel, which wakes them in a random order;
+//! - never iterate a randomly keyed hash map;
+//! - never block on a lock or channel that another task must run to release.
+
+#![deny(unsafe_code)]
+
+mod connection;
+mod disk;
+#[expect(unsafe_code, reason = "it starts write-back, and reads into uninitialised memory")]
+mod local_disk;
+#[expect(unsafe_code, reason = "it calls sysconf")]
+mod memory;
+mod runtime;
+mod tokio_runtime;
+
+pub use connection::{Connection, FRAME_BYTES_MAX, Frame, FrameReceiver, FrameSender, Listener, Network};
+pub use disk::{Disk, DiskSpace, File, PAGE_BYTES, replace_file};
+pub use futures::future::BoxFuture;
+pub use local_disk::LocalDisk;
+pub use memory::memory_bytes;
+pub use runtime::{Host, Instant, Runtime, Task, TimedOut};
+pub use tokio_runtime::vital_runtime;
+
+pub use crate::disk::is_named;

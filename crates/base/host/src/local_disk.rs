@@ -1,0 +1,297 @@
+//! The disk interface, implemented on a folder of the real machine.
+//!
+//! All that is made in it is closed to other accounts, such as those of tasks: the folder itself may be a disk's mount
+//! point, which anyone can enter.
+//!
+//! Every name is looked up from the folder that was claimed, and not by its path. So a disk that is mounted on that path
+//! later is never touched by a process that has not read it.
+
+use std::fs::{self, OpenOptions, TryLockError};
+use std::io;
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt, MetadataExt};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::num::NonZeroU64;
+
+use rustix::fs::{FallocateFlags, Advice, AtFlags, Dir, Mode, OFlags};
+use rustix::io::Errno;
+
+use crate::{Disk, DiskSpace, File, PAGE_BYTES, replace_file};
+
+const OWNER_FILE: &str = "owner";
+
+pub struct LocalDisk {
+    root: PathBuf,
+    /// It also holds the lock that keeps a second process out.
+    folder: fs::File,
+    /// What its file `owner` should say, if that was missing or rotten.
+    lacking_label: Option<String>,
+}
+
+impl LocalDisk {
+    /// Takes `root` for this process alone, making it if need be. `owner` names the node and its cluster; a folder
+    /// that another owner has used is refused.
+    pub fn claim(root: &Path, owner: &str) -> io::Result<Self> {
+        let disk = Self::reserve(root, owner)?;
+        disk.write_label().map(|()| disk)
+    }
+
+    /// The same, but it writes nothing in the folder. Call [`Self::write_label`] once that is known to be of our format.
+    pub fn reserve(root: &Path, owner: &str) -> io::Result<Self> {
+        let refuse = |why: String| io::Error::other(format!("the data folder {} {why}", root.display()));
+        fs::DirBuilder::new().recursive(true).mode(0o700).create(root)?;
+        let folder = fs::File::open(root)?;
+        folder.try_lock().map_err(|error| match error {
+            TryLockError::WouldBlock => refuse("is in use by another process; stop it, or give another folder".into()),
+            TryLockError::Error(error) => error,
+        })?;
+        let mut disk = Self { root: root.to_owned(), folder, lacking_label: None };
+        let label = |owner: &str| format!("{owner}\n{:08x}\n", crc32fast::hash(owner.as_bytes()));
+        let found = disk.open_with(OWNER_FILE, OFlags::RDONLY).and_then(io::read_to_string).unwrap_or_default();
+        match found.lines().next().filter(|named| label(named) == found) {
+            Some(named) if named == owner => {}
+            Some(named) => return Err(refuse(format!("belongs to {named}, not to {owner}; give another folder"))),
+            // A rotten label must not keep a node down. What the folder holds is checked again by its reader.
+            None => disk.lacking_label = Some(label(owner)),
+        }
+        Ok(disk)
+    }
+
+    pub fn write_label(&self) -> io::Result<()> {
+        self.lacking_label.as_ref().map_or(Ok(()), |label| replace_file(self, OWNER_FILE, label.as_bytes()))
+    }
+
+    fn open_with(&self, name: &str, flags: OFlags) -> io::Result<fs::File> {
+        let name = if name.is_empty() { "." } else { name };
+        Ok(rustix::fs::openat(&self.folder, name, flags | OFlags::CLOEXEC, Mode::RUSR | Mode::WUSR)?.into())
+    }
+
+}
+
+
+impl Disk for LocalDisk {
+    fn open(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        Ok(Arc::new(self.open_with(name, OFlags::RDWR)?))
+    }
+
+    fn create(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        Ok(Arc::new(self.open_with(name, OFlags::RDWR | OFlags::CREATE | OFlags::TRUNC)?))
+    }
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        Ok(rustix::fs::renameat(&self.folder, from, &self.folder, to)?)
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        Ok(rustix::fs::unlinkat(&self.folder, name, AtFlags::empty())?)
+    }
+
+    fn create_folder(&self, name: &str) -> io::Result<()> {
+        if name.is_empty() {
+            return Ok(());
+        }
+        name.rsplit_once('/').map_or(Ok(()), |(parent, _)| self.create_folder(parent))?;
+        match rustix::fs::mkdirat(&self.folder, name, Mode::RWXU) {
+            Err(Errno::EXIST) => self.open_with(name, OFlags::DIRECTORY).map(drop),
+            made => Ok(made?),
+        }
+    }
+
+    fn list(&self, folder: &str) -> io::Result<Vec<String>> {
+        let entries = Dir::new(self.open_with(folder, OFlags::DIRECTORY)?)?;
+        let mut names = entries
+            .map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned()))
+            .collect::<io::Result<Vec<_>>>()?;
+        names.retain(|name| name != "." && name != "..");
+        names.sort_unstable();
+        Ok(names)
+    }
+
+    fn sync_folder(&self, folder: &str) -> io::Result<()> {
+        self.open_with(folder, OFlags::DIRECTORY)?.sync_all()
+    }
+
+    fn is_in_place(&self) -> bool {
+        let identity = |found: io::Result<fs::Metadata>| found.ok().map(|found| (found.dev(), found.ino()));
+        identity(fs::metadata(&self.root)) == identity(self.folder.metadata())
+    }
+
+    fn space(&self) -> io::Result<DiskSpace> {
+        let stats = rustix::fs::fstatvfs(&self.folder)?;
+        Ok(DiskSpace { total_bytes: stats.f_blocks * stats.f_frsize, free_bytes: stats.f_bavail * stats.f_frsize })
+    }
+}
+
+impl File for fs::File {
+    fn size(&self) -> io::Result<u64> {
+        Ok(self.metadata()?.len())
+    }
+
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        self.read_exact_at(buffer, offset)
+    }
+
+    fn write_at(&self, offset: u64, data: &[u8]) -> io::Result<()> {
+        self.write_all_at(data, offset)
+    }
+
+    fn write_pages_uncached(&self, offset: u64, pieces: &[&[u8]]) -> io::Result<()> {
+        // The flag belongs to a descriptor, and readers share ours. Opening another takes microseconds.
+        let same_file = format!("/proc/self/fd/{}", self.as_raw_fd());
+        let direct = OpenOptions::new().write(true).custom_flags(libc::O_DIRECT).open(same_file);
+        match direct.map(|direct| write_from_aligned_copy(&direct, offset, pieces)) {
+            Ok(Err(error)) if error.kind() != io::ErrorKind::InvalidInput => Err(error),
+            Ok(Ok(())) => Ok(()),
+            // This filesystem has no direct writes, or wants larger pages for them.
+            Ok(Err(_)) | Err(_) => self.write_pieces_at(offset, pieces),
+        }
+    }
+
+    fn set_size(&self, size: u64) -> io::Result<()> {
+        self.set_len(size)
+    }
+
+    fn punch_hole(&self, offset: u64, bytes: u64) -> io::Result<()> {
+        Ok(rustix::fs::fallocate(self, FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE, offset, bytes)?)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.sync_data()
+    }
+
+    fn allocate(&self, bytes: u64) -> io::Result<()> {
+        let found = self.metadata()?;
+        if found.len().min(found.blocks() * 512) < bytes {
+            rustix::fs::fallocate(self, FallocateFlags::empty(), 0, bytes)?;
+        }
+        Ok(())
+    }
+
+    fn is_removed(&self) -> io::Result<bool> {
+        Ok(self.metadata()?.nlink() == 0)
+    }
+
+    fn identity(&self) -> Option<(u64, u64)> {
+        self.metadata().ok().map(|found| (found.dev(), found.ino()))
+    }
+
+    fn forget_cached(&self, offset: u64, bytes: u64) {
+        if let Some(bytes) = NonZeroU64::new(bytes) {
+            _ = rustix::fs::fadvise(self, offset, Some(bytes), Advice::DontNeed);
+        }
+    }
+
+    fn write_back(&self, offset: u64, bytes: u64) -> io::Result<()> {
+        let flags = libc::SYNC_FILE_RANGE_WRITE | libc::SYNC_FILE_RANGE_WAIT_AFTER;
+        // SAFETY: the call touches no memory of ours.
+        let result = unsafe { libc::sync_file_range(self.as_raw_fd(), offset as i64, bytes as i64, flags) };
+        let failure = (result != 0).then(io::Error::last_os_error);
+        // Some sandboxes lack the call, and there `sync` does it all.
+        failure.filter(|error| error.kind() != io::ErrorKind::Unsupported).map_or(Ok(()), Err)
+    }
+
+    fn read_onto(&self, offset: u64, bytes: usize, out: &mut Vec<u8>) -> io::Result<()> {
+        read_without_zeroing(self, offset, bytes, out, 0)
+    }
+
+    fn read_cached_onto(&self, offset: u64, bytes: usize, out: &mut Vec<u8>) -> io::Result<()> {
+        read_without_zeroing(self, offset, bytes, out, libc::RWF_NOWAIT)
+    }
+}
+
+fn write_from_aligned_copy(file: &fs::File, offset: u64, pieces: &[&[u8]]) -> io::Result<()> {
+    let bytes = pieces.iter().map(|piece| piece.len()).sum::<usize>().next_multiple_of(PAGE_BYTES);
+    let mut copy = Vec::<u8>::with_capacity(PAGE_BYTES + bytes);
+    let start = copy.as_ptr().addr().wrapping_neg() % PAGE_BYTES;
+    copy.resize(start, 0);
+    pieces.iter().for_each(|piece| copy.extend_from_slice(piece));
+    copy.resize(start + bytes, 0);
+    file.write_all_at(&copy[start..], offset)
+}
+
+fn read_without_zeroing(file: &fs::File, offset: u64, bytes: usize, out: &mut Vec<u8>, flags: i32) -> io::Result<()> {
+    out.reserve(bytes);
+    let mut filled = 0;
+    while filled < bytes {
+        let rest = &mut out.spare_capacity_mut()[filled..bytes];
+        let target = libc::iovec { iov_base: rest.as_mut_ptr().cast(), iov_len: rest.len() };
+        // SAFETY: `target` describes memory that `out` owns and nothing else borrows.
+        let read = unsafe { libc::preadv2(file.as_raw_fd(), &target, 1, (offset + filled as u64) as i64, flags) };
+        match read {
+            1.. => filled += read as usize,
+            0 => return Err(io::ErrorKind::UnexpectedEof.into()),
+            _ => match io::Error::last_os_error() {
+                error if error.kind() == io::ErrorKind::Interrupted => {}
+                error => return Err(error),
+            },
+        }
+    }
+    // SAFETY: the kernel has written all `bytes` of them.
+    unsafe { out.set_len(out.len() + bytes) };
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::fs::MetadataExt;
+
+    use super::*;
+
+    #[test]
+    fn other_accounts_can_read_nothing_in_a_folder_that_they_can_enter() {
+        let folder = tempfile::tempdir().unwrap();
+        let disk = LocalDisk::claim(folder.path(), "dn1 of cluster a").unwrap();
+        disk.create_folder("segments").unwrap();
+        disk.create("segments/1").unwrap();
+        for name in ["segments", "segments/1"] {
+            assert_eq!(fs::metadata(folder.path().join(name)).unwrap().mode() & 0o077, 0, "{name}");
+        }
+    }
+
+    /// To its path, that is just what a late mount does.
+    #[test]
+    fn a_folder_that_takes_the_place_of_the_claimed_one_is_never_touched() {
+        let parent = tempfile::tempdir().unwrap();
+        let [path, hidden] = ["data", "hidden"].map(|name| parent.path().join(name));
+        let disk = LocalDisk::claim(&path, "dn1 of cluster a").unwrap();
+        disk.create_folder("segments").unwrap();
+        disk.create("segments/1").unwrap();
+        assert!(disk.is_in_place());
+
+        fs::rename(&path, &hidden).unwrap();
+        fs::create_dir_all(path.join("segments")).unwrap();
+        let precious = ["segments/1", "segments/2", "segments/3"].map(|name| path.join(name));
+        precious.iter().for_each(|file| fs::write(file, "precious").unwrap());
+        disk.open("segments/1").unwrap().write_at(0, b"other").unwrap();
+        disk.create("segments/2").unwrap();
+        disk.rename("segments/2", "segments/3").unwrap();
+        disk.remove("segments/1").unwrap();
+        assert!(precious.iter().all(|file| fs::read(file).is_ok_and(|content| content == b"precious")));
+        assert_eq!(disk.list("segments").unwrap(), ["3"]);
+        assert!(!disk.is_in_place());
+    }
+
+    #[test]
+    fn pages_written_past_the_cache_replace_those_in_it_and_leave_their_neighbours() {
+        let (file, page) = (tempfile::tempfile().unwrap(), PAGE_BYTES as u64);
+        File::write_at(&file, 0, &[1; 4 * PAGE_BYTES]).unwrap();
+        file.write_pages_uncached(page, &[&[2; 100], &[3; PAGE_BYTES]]).unwrap();
+        // No disk takes this one directly.
+        file.write_pages_uncached(4 * page + 1, &[&[4]]).unwrap();
+        let found = file.read_all().unwrap();
+        assert!(found.starts_with(&[&[1; PAGE_BYTES][..], &[2; 100], &[3; PAGE_BYTES]].concat()));
+        assert!(found[3 * PAGE_BYTES..].starts_with(&[&[1; PAGE_BYTES][..], &[0, 4]].concat()));
+    }
+
+    #[test]
+    fn a_folder_in_use_or_of_another_cluster_is_refused() {
+        let folder = tempfile::tempdir().unwrap();
+        let refusal = |owner| LocalDisk::claim(folder.path(), owner).err().unwrap().to_string();
+        let held = LocalDisk::claim(folder.path(), "dn1 of cluster a").unwrap();
+        assert!(refusal("dn1 of cluster a").contains("in use"));
+        drop(held);
+        assert!(refusal("dn1 of cluster b").contains("belongs to dn1 of cluster a"));
+        LocalDisk::claim(folder.path(), "dn1 of cluster a").unwrap();
+    }
+}

@@ -1,0 +1,393 @@
+//! Length-prefixed framing on a byte stream. A frame is a call number (8 bytes), the lengths of its head and its body
+//! (4 each, little-endian), the head, and the body.
+//!
+//! Senders only queue. One task writes whatever has gathered meanwhile, so small frames share a TLS record and a
+//! system call under load, and wait for nothing when there is none. Neither end holds a buffer while it is idle.
+//!
+//! A sender cannot see its bytes move once they are in the buffers on the way, which on a slow link hold minutes' worth. So
+//! while a frame is slow to arrive its receiver keeps saying so, in empty frames that go no further than this module.
+
+use std::future::poll_fn;
+use std::io;
+use std::pin::pin;
+use std::sync::Arc;
+use std::task::{Context, Poll};
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use bytes::{Buf, BufMut, Bytes, BytesMut};
+use pactfs_host::{BoxFuture, Connection, FRAME_BYTES_MAX, Frame, FrameReceiver, FrameSender};
+use pactfs_types::{Format, Identity};
+use parking_lot::Mutex;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::sync::Notify;
+use tokio::task::AbortHandle;
+use tokio::time::Instant;
+
+use crate::formats;
+use crate::socket::AwaitedBytes;
+use crate::shares::{Held, ResourceShare};
+
+/// About what an idle connection takes, with its TLS state.
+const IDLE_BYTES: usize = 32 << 10;
+
+const PREFIX_BYTES: usize = 16;
+const QUEUE_BYTES_MAX: usize = 8 << 20;
+/// Answers to calls that were already taken in cannot wait for room. A peer that leaves this much unread is dropped.
+const UNREAD_BYTES_MAX: usize = 512 << 20;
+/// Parts of frames below this size are gathered in a buffer, on both ends; larger ones bypass it.
+const GATHER_BYTES: usize = 16 << 10;
+
+/// The call number of the word that a frame is still arriving.
+const STILL_ARRIVING: u64 = u64::MAX;
+const STILL_ARRIVING_GAP: Duration = Duration::from_millis(250);
+
+/// How long that word holds. It comes only with a whole TLS record, of 16 KiB, and a crowded link loses packets.
+const STILL_ARRIVING_LIFE: Duration = Duration::from_secs(15);
+
+<<<<<<< aside
+pub(crate) fn connection(
+    stream: impl AsyncRead + AsyncWrite + Send + 'static,
+    awaited: AwaitedBytes,
+    peer: Identity,
+    format: Format,
+) -> Connection {
+    let peer = Arc::new(peer);
+||||||| base
+pub(crate) fn connection(stream: impl AsyncRead + AsyncWrite + Send + 'static, peer: Identity) -> Connection {
+=======
+/// Frames that are arriving, and those that wait to be written, count against `share`.
+pub(crate) fn connection(
+    stream: impl AsyncRead + AsyncWrite + Send + 'static,
+    peer: Identity,
+    share: ResourceShare,
+) -> Connection {
+>>>>>>> fixes
+    let (reader, writer) = tokio::io::split(stream);
+    let idle = share.hold(IDLE_BYTES);
+    let outbox = Arc::new(SendQueue { share, ..SendQueue::default() });
+    let sender = outbox.clone();
+    let writing = tokio::spawn(async move {
+        _ = write_all(&sender, writer).await;
+        sender.close();
+    });
+    let receiver = Receiver {
+        reader,
+        peer: peer.clone(),
+        format,
+        buffer: BytesMut::new(),
+        arriving: None,
+<<<<<<< aside
+        awaited,
+||||||| base
+=======
+        idle,
+>>>>>>> fixes
+        outbox: outbox.clone(),
+        writing: writing.abort_handle(),
+    };
+    Connection { peer, format, sender: outbox, receiver: Box::new(receiver), detects_cuts: false }
+}
+
+#[derive(Default)]
+struct SendQueue {
+    share: ResourceShare,
+    queue: Mutex<QueuedFrames>,
+    filled: Notify,
+    drained: Notify,
+    bulk_bytes: AtomicU64,
+    /// When either end last said so.
+    still_arriving: Mutex<Option<Instant>>,
+}
+
+#[derive(Default)]
+struct QueuedFrames {
+    frames: Vec<(Frame, Held)>,
+    /// Counts frames being written too.
+    bytes: usize,
+    closed: bool,
+    /// Closed for [`UNREAD_BYTES_MAX`], or for its share. After a failed write, what the peer has sent is still worth receiving.
+    is_overrun: bool,
+}
+
+impl SendQueue {
+    fn close(&self) {
+        let mut queue = self.queue.lock();
+        *queue = QueuedFrames { closed: true, is_overrun: queue.is_overrun, ..QueuedFrames::default() };
+        self.drained.notify_waiters();
+    }
+
+    fn written(&self, bytes: usize) {
+        let mut queue = self.queue.lock();
+        let was_full = queue.bytes >= QUEUE_BYTES_MAX;
+        queue.bytes = queue.bytes.saturating_sub(bytes);
+        if was_full && queue.bytes < QUEUE_BYTES_MAX {
+            self.drained.notify_waiters();
+        }
+    }
+}
+
+fn size_of(frame: &Frame) -> usize {
+    PREFIX_BYTES + frame.head.len() + frame.body.len()
+}
+
+impl FrameSender for SendQueue {
+    fn send(&self, frame: Frame) {
+        let mut queue = self.queue.lock();
+        if queue.closed {
+            return;
+        }
+        queue.bytes += size_of(&frame);
+        let Some(held) = self.share.hold(size_of(&frame)).filter(|_| queue.bytes <= UNREAD_BYTES_MAX) else {
+            tracing::warn!("closing a connection whose peer does not read its answers");
+            queue.is_overrun = true;
+            drop(queue);
+            return self.close();
+        };
+        queue.frames.push((frame, held));
+        let first = queue.frames.len() == 1;
+        drop(queue);
+        if first {
+            self.filled.notify_one();
+        }
+    }
+
+    fn has_room(&self) -> bool {
+        self.queue.lock().bytes < QUEUE_BYTES_MAX
+    }
+
+    fn bulk_bytes(&self) -> u64 {
+        self.bulk_bytes.load(Ordering::Relaxed)
+    }
+
+    fn is_slow(&self) -> bool {
+        self.still_arriving.lock().is_some_and(|said| said.elapsed() < STILL_ARRIVING_LIFE)
+    }
+
+    fn room(&self) -> BoxFuture<'_, ()> {
+        Box::pin(async {
+            loop {
+                let drained = pin!(self.drained.notified());
+                if self.has_room() {
+                    return;
+                }
+                drained.await;
+            }
+        })
+    }
+}
+
+async fn write_all(outbox: &SendQueue, writer: impl AsyncWrite) -> io::Result<()> {
+    let mut writer = pin!(writer);
+    loop {
+        outbox.filled.notified().await;
+        let frames = std::mem::take(&mut outbox.queue.lock().frames);
+        let small_bytes = frames.iter().map(|(frame, _)| size_of(frame).min(GATHER_BYTES)).sum::<usize>();
+        let (mut gathered, mut bytes) = (Vec::with_capacity(small_bytes.min(5 * GATHER_BYTES)), 0);
+        for (frame, _held) in frames {
+            gathered.put_u64_le(frame.call);
+            gathered.put_u32_le(frame.head.len() as u32);
+            gathered.put_u32_le(frame.body.len() as u32);
+            for part in [&frame.head, &frame.body] {
+                if part.len() < GATHER_BYTES {
+                    gathered.extend_from_slice(part);
+                } else {
+                    let mut rest = Buf::chain(&gathered[..], &part[..]);
+                    while rest.has_remaining() {
+                        let written @ 1.. = writer.write_buf(&mut rest).await? else {
+                            return Err(io::ErrorKind::WriteZero.into());
+                        };
+                        outbox.bulk_bytes.fetch_add(written as u64, Ordering::Relaxed);
+                    }
+                    gathered.clear();
+                }
+            }
+            if gathered.len() >= 4 * GATHER_BYTES {
+                writer.write_all(&gathered).await?;
+                gathered.clear();
+            }
+            bytes += size_of(&frame);
+            if bytes >= 4 * GATHER_BYTES {
+                outbox.written(std::mem::take(&mut bytes));
+            }
+        }
+        writer.write_all(&gathered).await?;
+        writer.flush().await?;
+        outbox.written(bytes);
+    }
+}
+
+struct Receiver<R> {
+    reader: R,
+    peer: Arc<Identity>,
+    format: Format,
+    buffer: BytesMut,
+    /// Kept here rather than in the future, which makes `receive` safe to cancel.
+    arriving: Option<Arriving>,
+    /// Missing if its user had no room for another connection.
+    idle: Option<Held>,
+    awaited: AwaitedBytes,
+    outbox: Arc<SendQueue>,
+    writing: AbortHandle,
+}
+
+struct Arriving {
+    call: u64,
+    head_bytes: usize,
+    total_bytes: usize,
+    content: Vec<u8>,
+    /// Since when the peer has been told nothing of it, if it has had to be waited for.
+    untold_since: Option<Instant>,
+    _held: Held,
+}
+
+impl<R: AsyncRead + Unpin> Receiver<R> {
+    async fn next_frame(&mut self) -> Option<Frame> {
+        loop {
+            let frame = self.read_frame().await?;
+            if frame.call != STILL_ARRIVING {
+                return Some(frame);
+            }
+            self.outbox.bulk_bytes.fetch_add(1, Ordering::Relaxed);
+            *self.outbox.still_arriving.lock() = Some(Instant::now());
+        }
+<<<<<<< aside
+        let frame = self.arriving.as_mut()?;
+        while frame.content.len() < frame.total_bytes {
+            let missing = frame.total_bytes - frame.content.len();
+            self.awaited.set(missing);
+            self.reader.read_buf(&mut (&mut frame.content).limit(missing)).await.ok().filter(|&read| read > 0)?;
+        }
+        self.awaited.set(0);
+        // An upgrade may have been finalized since the handshake.
+        let frame = self.arriving.take().filter(|_| !formats::is_outdated(&self.peer, self.format))?;
+        let mut body = Bytes::from(frame.content);
+        Some(Frame { call: frame.call, head: body.split_to(frame.head_bytes), body })
+||||||| base
+        let frame = self.arriving.as_mut()?;
+        while frame.content.len() < frame.total_bytes {
+            let missing = frame.total_bytes - frame.content.len();
+            self.reader.read_buf(&mut (&mut frame.content).limit(missing)).await.ok().filter(|&read| read > 0)?;
+        }
+        let frame = self.arriving.take()?;
+        let mut body = Bytes::from(frame.content);
+        Some(Frame { call: frame.call, head: body.split_to(frame.head_bytes), body })
+=======
+>>>>>>> fixes
+    }
+
+    async fn read_frame(&mut self) -> Option<Frame> {
+        if self.idle.is_none() || self.outbox.queue.lock().is_overrun {
+            return None;
+        }
+        while self.arriving.is_none() {
+            if self.buffer.len() >= PREFIX_BYTES {
+                self.arriving = Some(self.take_prefix()?);
+            } else {
+                poll_fn(|cx| self.poll_gather(cx)).await.ok().filter(|&read| read > 0)?;
+            }
+        }
+        let frame = self.arriving.as_mut()?;
+        while frame.content.len() < frame.total_bytes {
+            let missing = frame.total_bytes - frame.content.len();
+            let untold_since = frame.untold_since.get_or_insert_with(Instant::now);
+            let read =
+                self.reader.read_buf(&mut (&mut frame.content).limit(missing)).await.ok().filter(|&read| read > 0)?;
+            self.outbox.bulk_bytes.fetch_add(read as u64, Ordering::Relaxed);
+            if untold_since.elapsed() >= STILL_ARRIVING_GAP {
+                *untold_since = Instant::now();
+                *self.outbox.still_arriving.lock() = Some(*untold_since);
+                self.outbox.send(Frame { call: STILL_ARRIVING, ..Frame::default() });
+            }
+        }
+        let frame = self.arriving.take()?;
+        let mut body = Bytes::from(frame.content);
+        Some(Frame { call: frame.call, head: body.split_to(frame.head_bytes), body })
+    }
+
+    fn poll_gather(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<usize>> {
+        self.buffer.reserve(GATHER_BYTES);
+        let polled = pin!(self.reader.read_buf(&mut self.buffer)).poll(cx);
+        if self.buffer.is_empty() {
+            self.buffer = BytesMut::new();
+        }
+        polled
+    }
+
+    fn take_prefix(&mut self) -> Option<Arriving> {
+        let call = self.buffer.get_u64_le();
+        let head_bytes = self.buffer.get_u32_le() as usize;
+        let total_bytes = head_bytes + self.buffer.get_u32_le() as usize;
+        if total_bytes > FRAME_BYTES_MAX {
+            tracing::warn!(total_bytes, "closing a connection that announced too large a frame");
+            return None;
+        }
+        let Some(_held) = self.outbox.share.hold(total_bytes) else {
+            tracing::warn!("closing a connection whose user has too many frames under way");
+            return None;
+        };
+        let mut content = Vec::with_capacity(total_bytes);
+        content.put((&mut self.buffer).take(total_bytes));
+        Some(Arriving { call, head_bytes, total_bytes, content, untold_since: None, _held })
+    }
+}
+
+impl<R: AsyncRead + Unpin + Send + 'static> FrameReceiver for Receiver<R> {
+    fn receive(&mut self) -> BoxFuture<'_, Option<Frame>> {
+        Box::pin(self.next_frame())
+    }
+}
+
+impl<R> Drop for Receiver<R> {
+    fn drop(&mut self) {
+        self.outbox.close();
+        self.writing.abort();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use pactfs_types::Role;
+
+    use super::*;
+
+    fn connect(stream: tokio::io::DuplexStream) -> Connection {
+        connection(stream, AwaitedBytes::default(), Identity::new(Role::User, "ada"), Format::FIRST)
+    }
+
+    #[tokio::test]
+    async fn frames_of_any_size_arrive_whole_and_in_order() {
+        let (a, b) = tokio::io::duplex(777);
+<<<<<<< aside
+        let (a, mut b) = (connect(a), connect(b));
+||||||| base
+        let (a, mut b) = (connection(a, peer()), connection(b, peer()));
+=======
+        let (a, mut b) = (connection(a, peer(), ResourceShare::default()), connection(b, peer(), ResourceShare::default()));
+>>>>>>> fixes
+        let sizes = [0, 1, 15, 16, GATHER_BYTES - 1, GATHER_BYTES, 300_000];
+        let frames = || sizes.iter().flat_map(|&head| sizes.iter().map(move |&body| (vec![1; head], vec![2; body])));
+        for (call, (head, body)) in (0..).zip(frames()) {
+            a.sender.send(Frame { call, head: head.into(), body: body.into() });
+        }
+        for (call, (head, body)) in (0..).zip(frames()) {
+            let frame = b.receiver.receive().await.unwrap();
+            assert!(frame.call == call && frame.head == head && frame.body == body);
+        }
+        drop(a);
+        assert!(b.receiver.receive().await.is_none());
+    }
+
+    #[tokio::test]
+    async fn a_huge_frame_ends_the_connection() {
+        let (mut raw, b) = tokio::io::duplex(64);
+        raw.write_all(&[0xff; PREFIX_BYTES]).await.unwrap();
+<<<<<<< aside
+        assert!(connect(b).receiver.receive().await.is_none());
+||||||| base
+        assert!(connection(b, peer()).receiver.receive().await.is_none());
+=======
+        assert!(connection(b, peer(), ResourceShare::default()).receiver.receive().await.is_none());
+>>>>>>> fixes
+    }
+}

@@ -1,0 +1,38 @@
+//! Remote procedure calls over mutually authenticated TLS, and the certificates for them.
+//!
+//! [`TlsNetwork`] is the only part that touches sockets. Calls run over any [`pactfs_host::Network`], the
+//! simulator's included.
+
+#![deny(unsafe_code)]
+
+pub mod backoff;
+mod budget;
+mod channel;
+mod credentials;
+#[expect(unsafe_code, reason = "it reads a socket's TCP_INFO")]
+mod cut;
+pub mod formats;
+mod framing;
+mod link;
+mod pass;
+mod revocation;
+mod server;
+#[expect(unsafe_code, reason = "it sets a socket's low-water mark")]
+mod socket;
+mod tls;
+mod visitor;
+mod vital;
+mod lobby;
+mod revoked;
+mod shares;
+
+pub use budget::RetryBudget;
+pub use channel::{CallError, Channel};
+pub use credentials::{Authority, BadCredentials, Credentials};
+pub use link::{CoordinatorLink, LinkError};
+pub use pass::BadPass;
+pub use revocation::{REVOCATIONS_HOLD_TIME, RevocationList};
+pub use server::{Call, Caller, Reply, serve};
+pub use tls::TlsNetwork;
+pub use visitor::{Approach, ByteStream, Visitor};
+pub use vital::vital;

@@ -1,0 +1,335 @@
+//! Leader discovery and failover: reaching the coordinator, whichever namenode that is.
+//!
+//! A paused coordinator closes no connection, and a timeout short enough to catch it would also fire under load. So a
+//! caller that is kept waiting never gives up on the coordinator by the clock. It long-polls every namenode instead,
+//! asking each to answer once it is the coordinator of a later reign, and moves when one does.
+//!
+//! For example, `nn1` is the coordinator of reign 4, and is paused while a call is in flight. The caller keeps waiting,
+//! and meanwhile asks all namenodes for a reign after 4. When `nn2` has been elected for reign 5 it answers, and the
+//! call is sent again, to `nn2`. Had `nn1` only been slow, its own answer would have come first.
+
+use std::pin::pin;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::{join_all, select};
+use pactfs_host::{Host, Instant, Network, Task};
+use pactfs_types::config::Roster;
+use pactfs_types::coordinator::{CoordinatorProtocol, Refusal, Request, Response};
+use pactfs_types::{Error, NodeName, Reign, Role};
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+
+use crate::{CallError, Channel, RetryBudget, backoff, vital};
+
+/// How long a call waits before it starts to look for a successor.
+const PATIENCE: Duration = Duration::from_millis(200);
+/// The same for a renewal, which has a whole lease. In the vital lane a search means a new connection to every
+/// namenode.
+const RENEWAL_PATIENCE: Duration = Duration::from_secs(2);
+/// When an unanswered request is first sent again, on a connection that may have lost it.
+/// It doubles each time, so slow requests get through too.
+const RESEND_AFTER: Duration = Duration::from_secs(3);
+const AWAIT_REIGN_TIME: Duration = Duration::from_secs(1);
+/// The same, on a connection that cannot lose the question. Every client with a session is always asking it.
+const AWAIT_REIGN_TIME_MAX: Duration = Duration::from_secs(10);
+/// Where the back-off begins: at up to 16 ms.
+const BACKOFF_START: u32 = 4;
+
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum LinkError {
+    /// The coordinator's own answer.
+    #[error(transparent)]
+    Failed(Error),
+    /// The coordinator's answer for now. The same request may be sent again.
+    #[error(transparent)]
+    NoRoom(Error),
+    /// The deadline passed. The request may have been carried out.
+    #[error("{0}")]
+    GaveUp(String),
+    /// The deadline passed, and no namenode can have received the request.
+    #[error("{0}")]
+    NotSent(String),
+}
+
+#[derive(Clone)]
+pub struct CoordinatorLink(Arc<Link>);
+
+struct Link {
+    host: Host,
+    namenodes: Vec<(NodeName, Channel<CoordinatorProtocol>)>,
+    /// The same again in the vital lane, for renewals and `status`. Behind other calls a renewal could outwait its
+    /// lease.
+    vital_channels: Vec<Channel<CoordinatorProtocol>>,
+    vital_host: Host,
+    known: Mutex<KnownCoordinator>,
+    budget: RetryBudget,
+    stretch: u32,
+    last_served: Mutex<Option<Instant>>,
+    moved: Notify,
+    /// Runs for as long as someone waits for a later reign. By [`CallPriority`].
+    searches: [Mutex<Weak<Task>>; 2],
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum CallPriority {
+    Ordinary,
+    Vital,
+}
+
+impl CallPriority {
+    fn of(request: &Request) -> Self {
+        if matches!(request, Request::Renew(_) | Request::Status) { Self::Vital } else { Self::Ordinary }
+    }
+}
+
+#[derive(Clone, Default)]
+struct KnownCoordinator {
+    reign: Reign,
+    /// An index into `namenodes`.
+    coordinator: Option<usize>,
+    /// Why the search has not found one.
+    trouble: Option<String>,
+}
+
+impl CoordinatorLink {
+    pub fn new(host: &Host, network: &Arc<dyn Network>, roster: &Roster) -> Self {
+        Self::stretching(host, network, roster, 1)
+    }
+
+    /// A link whose calls may take `stretch` times as long as their deadlines allow, for as long as others are being
+    /// served. Such a coordinator is only overloaded, and work that is given up and begun again makes that worse.
+    pub fn stretching(host: &Host, network: &Arc<dyn Network>, roster: &Roster, stretch: u32) -> Self {
+        let vital_host = host.vital();
+        let channels = |host: Host, network: Arc<dyn Network>| {
+            roster.namenodes.iter().map(move |nn| Channel::new(&host, &network, &nn.addr, Role::Namenode))
+        };
+        Self(Arc::new(Link {
+            host: host.clone(),
+            namenodes: roster.namenodes.iter().map(|nn| nn.name).zip(channels(host.clone(), network.clone())).collect(),
+            vital_channels: channels(vital_host.clone(), vital(network)).collect(),
+            vital_host,
+            known: Mutex::default(),
+            budget: RetryBudget::new(host),
+            stretch,
+            last_served: Mutex::default(),
+            moved: Notify::new(),
+            searches: Default::default(),
+        }))
+    }
+
+    /// Whoever owns the link should charge all its other retries to this too.
+    pub fn budget(&self) -> &RetryBudget {
+        &self.0.budget
+    }
+
+    /// The latest reign heard of.
+    pub fn reign(&self) -> Reign {
+        self.0.known.lock().reign
+    }
+
+    /// Sends `request` until a coordinator answers it. The answer is from the reign returned, or from a later one.
+    pub async fn call(&self, request: &Request, deadline: Instant) -> Result<(Reign, Response), LinkError> {
+        let lane = CallPriority::of(request);
+        let (host, next_reign) = (self.0.host_of(lane), |after| self.next_reign_in(lane, after));
+        let (mut resend_after, mut failed, mut trouble) = (RESEND_AFTER, 0, None);
+        let (mut _searching, mut possibly_sent) = (None, false);
+        let patience = if matches!(request, Request::Renew(_)) { RENEWAL_PATIENCE } else { PATIENCE };
+        let (began, first_deadline) = (host.now(), deadline);
+        let allowed = first_deadline - began;
+        while let Some(deadline) = self.0.deadline_ahead(began, first_deadline) {
+            let (reign, coordinator) = {
+                let known = self.0.known.lock();
+                (known.reign, known.coordinator)
+            };
+            let Some((name, channel)) = coordinator.map(|index| self.0.route(index, lane)) else {
+                _ = host.timeout(deadline - host.now(), next_reign(reign)).await;
+                continue;
+            };
+            // Most calls are answered at once, so they set only this one timer.
+            let resend_at = deadline.min(host.now() + resend_after);
+            let give_up = async {
+                host.sleep_until(resend_at.min(host.now() + patience)).await;
+                _ = host.timeout(resend_at - host.now(), next_reign(reign)).await;
+                // Here a resend would only lose its place in the queue.
+<<<<<<< aside
+                if channel.loses_no_calls() && host.now() < host.postponed(deadline) {
+||||||| base
+                if channel.loses_no_calls() && host.now() < deadline {
+=======
+                if channel.loses_no_calls() && host.now() < host.postponed(deadline, allowed) {
+>>>>>>> fixes
+                    let time_is_up = async {
+                        host.sleep_awake(allowed.min(deadline - host.now())).await;
+                        while let Some(stretched) = self.0.deadline_ahead(began, first_deadline) {
+                            host.sleep_until(stretched).await;
+                        }
+                    };
+                    select(pin!(next_reign(reign)), pin!(time_is_up)).await;
+                }
+            };
+            let answer = channel.call_until(request, Bytes::new(), give_up).await.map(|(answer, _)| answer);
+            possibly_sent |= !matches!(answer, Err(CallError::Unreachable(_)));
+            let why = match answer {
+                Ok(Ok(response)) => {
+                    *self.0.last_served.lock() = Some(host.now());
+                    if failed == 0 {
+                        self.0.budget.note_answer()
+                    } else {
+                        self.0.budget.note_answered_resend()
+                    }
+                    return Ok((reign, response));
+                }
+                Ok(Err(Refusal::Failed(error))) => return Err(LinkError::Failed(error)),
+                Ok(Err(Refusal::NoRoom(error))) => return Err(LinkError::NoRoom(error)),
+                Ok(Err(Refusal::Busy(why))) => why,
+                Ok(Err(Refusal::NotCoordinator)) => {
+                    format!("{name} is no longer the coordinator, and nobody else is yet")
+                }
+                Err(CallError::TimedOut) if self.reign() > reign => continue,
+                Err(error) => {
+                    resend_after *= if error == CallError::TimedOut { 2 } else { 1 };
+                    format!("coordinator {name}: {error}")
+                }
+            };
+            trouble = Some(why);
+            _searching = Some(self.search(lane));
+            let may_resend = async {
+                host.sleep(backoff::pause(host, BACKOFF_START + failed)).await;
+                if lane == CallPriority::Ordinary {
+                    self.0.budget.spend().await;
+                }
+            };
+            // To a new coordinator it is a first try.
+            _ = host.timeout(deadline - host.now(), select(pin!(may_resend), pin!(next_reign(reign)))).await;
+            failed += 1;
+        }
+        let trouble = trouble.or_else(|| self.0.known.lock().trouble.clone());
+        let trouble = trouble.unwrap_or_else(|| "no namenode is the coordinator".to_owned());
+        let why = format!("{trouble}; `pactfs status` says what is missing");
+        Err(if possibly_sent { LinkError::GaveUp(why) } else { LinkError::NotSent(why) })
+    }
+
+    /// Sends `request` once to every namenode, coordinator or not.
+    pub async fn call_each(
+        &self,
+        request: &Request,
+        timeout: Duration,
+    ) -> Vec<(NodeName, Result<Response, LinkError>)> {
+        let names = self.0.namenodes.iter().map(|(name, _)| *name);
+        join_all(names.map(|name| async move { (name, self.call_one(name, request, timeout).await) })).await
+    }
+
+    /// Sends `request` once to one namenode, coordinator or not.
+    pub async fn call_one(&self, name: NodeName, request: &Request, timeout: Duration) -> Result<Response, LinkError> {
+        let index = self.0.namenodes.iter().position(|(listed, _)| *listed == name);
+        let index = index.ok_or_else(|| LinkError::GaveUp(format!("no namenode is called {name}")))?;
+        match self.0.route(index, CallPriority::of(request)).1.call(request, timeout).await {
+            Ok(Ok(response)) => Ok(response),
+            Ok(Err(Refusal::Failed(error))) => Err(LinkError::Failed(error)),
+            Ok(Err(Refusal::NoRoom(error))) => Err(LinkError::NoRoom(error)),
+            Ok(Err(Refusal::Busy(why))) => Err(LinkError::GaveUp(why)),
+            Ok(Err(Refusal::NotCoordinator)) => Err(LinkError::GaveUp(format!("{name} is not the coordinator"))),
+            Err(error) => Err(LinkError::GaveUp(format!("namenode {name}: {error}"))),
+        }
+    }
+
+    /// For calls that any namenode can take.
+    pub fn namenodes(&self) -> &[(NodeName, Channel<CoordinatorProtocol>)] {
+        &self.0.namenodes
+    }
+
+    /// The last coordinator heard of.
+    pub fn coordinator(&self) -> Option<NodeName> {
+        self.0.known.lock().coordinator.map(|index| self.0.namenodes[index].0)
+    }
+
+    /// Waits until calls go to a reign later than `after`, and returns that reign.
+    pub async fn next_reign(&self, after: Reign) -> Reign {
+        self.next_reign_in(CallPriority::Ordinary, after).await
+    }
+
+    async fn next_reign_in(&self, lane: CallPriority, after: Reign) -> Reign {
+        let mut _searching = None;
+        loop {
+            let moved = self.0.moved.notified();
+            let reign = self.reign();
+            if reign > after {
+                return reign;
+            }
+            _searching = Some(self.search(lane));
+            moved.await;
+        }
+    }
+
+    fn search(&self, lane: CallPriority) -> Arc<Task> {
+        let (host, mut search) = (self.0.host_of(lane), self.0.searches[lane as usize].lock());
+        search.upgrade().unwrap_or_else(|| {
+            let link = self.0.clone();
+            let task = Arc::new(host.spawn(async move {
+                join_all((0..link.namenodes.len()).map(|index| link.watch(index, lane))).await;
+            }));
+            *search = Arc::downgrade(&task);
+            // Or each of a run of slow calls would ask every namenode anew.
+            let (lingering, linger) = (task.clone(), host.sleep(AWAIT_REIGN_TIME));
+            host.detach(async move {
+                linger.await;
+                drop(lingering);
+            });
+            task
+        })
+    }
+}
+
+impl Link {
+    /// When to give up on a call, unless that time has come. Each answer to another call gives it its time anew.
+    fn deadline_ahead(&self, began: Instant, first_deadline: Instant) -> Option<Instant> {
+        let allowed = first_deadline - began;
+        let renewed = self.last_served.lock().map_or(began, |served| served.max(began)) + allowed;
+<<<<<<< aside
+        Some(self.host.postponed(renewed.min(began + allowed * self.stretch))).filter(|&end| self.host.now() < end)
+||||||| base
+        Some(renewed.min(began + allowed * self.stretch)).filter(|&deadline| self.host.now() < deadline)
+=======
+        let end = self.host.postponed(renewed.min(began + allowed * self.stretch), allowed);
+        (self.host.now() < end).then_some(end)
+>>>>>>> fixes
+    }
+
+    fn host_of(&self, lane: CallPriority) -> &Host {
+        if lane == CallPriority::Vital { &self.vital_host } else { &self.host }
+    }
+
+    fn route(&self, index: usize, lane: CallPriority) -> (NodeName, &Channel<CoordinatorProtocol>) {
+        let (name, channel) = &self.namenodes[index];
+        (*name, if lane == CallPriority::Vital { &self.vital_channels[index] } else { channel })
+    }
+
+    /// Keeps asking one namenode whether it has become the coordinator.
+    async fn watch(&self, index: usize, lane: CallPriority) {
+        let (name, channel) = self.route(index, lane);
+        let mut failed = 0;
+        loop {
+            let after = self.known.lock().reign;
+            let wait = if channel.loses_no_calls() { AWAIT_REIGN_TIME_MAX } else { AWAIT_REIGN_TIME };
+            let request = Request::AwaitReign { after, wait_ms: wait.as_millis() as u32 };
+            match channel.call(&request, wait * 2).await {
+                Ok(Ok(Response::Reigning(reign))) => {
+                    let mut known = self.known.lock();
+                    if reign > known.reign {
+                        *known = KnownCoordinator { reign, coordinator: Some(index), trouble: None };
+                        self.moved.notify_waiters();
+                    }
+                }
+                Ok(_) => failed = 0,
+                Err(error) => {
+                    let trouble = format!("no coordinator was found (namenode {name} at {}: {error})", channel.addr());
+                    self.known.lock().trouble = Some(trouble);
+                    self.host_of(lane).sleep(backoff::pause(&self.host, BACKOFF_START + failed)).await;
+                    failed += 1;
+                }
+            }
+        }
+    }
+}

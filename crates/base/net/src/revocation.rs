@@ -1,0 +1,227 @@
+//! A node's copy of the certificate revocation list, and its enforcement on connections that are open already.
+//!
+//! TLS judges a certificate once, in the handshake. So each connection of a [guarded](RevocationList::guard) network or
+//! listener also watches this list, and closes as soon as its peer is on it.
+//!
+//! Namenodes fill the list from their stores. Every node also [follows](RevocationList::follow) all namenodes, with one
+//! long poll on each. Lists only grow, so it does not matter which of them is the coordinator, or how far one lags.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::{join, join_all};
+use pactfs_host::{BoxFuture, Connection, Frame, FrameReceiver, Host, Listener, Network, Task};
+use pactfs_types::accounts::Revocations;
+use pactfs_types::config::Roster;
+use pactfs_types::coordinator::{CoordinatorProtocol, Refusal, Request, Response};
+use pactfs_types::{Backoff, Identity, Result, Role};
+use parking_lot::RwLock;
+use tokio::sync::Notify;
+
+use crate::Channel;
+
+/// How long a namenode holds a poll for want of news.
+pub const REVOCATIONS_HOLD_TIME: Duration = Duration::from_secs(8);
+/// For a namenode that does not answer.
+const RETRY_BACKOFF: Backoff = Backoff { first: Duration::from_millis(20), max: Duration::from_secs(2) };
+/// The same while none has yet, since the node admits nobody until then.
+const FIRST_RETRY_GAP_MAX: Duration = Duration::from_millis(200);
+
+/// Clones share one list.
+#[derive(Clone, Default)]
+pub struct RevocationList(Arc<SharedList>);
+
+#[derive(Default)]
+struct SharedList {
+    /// With its digest. `None` until a first list has been merged.
+    known: RwLock<Option<(Revocations, u64)>>,
+    changed: Notify,
+}
+
+impl RevocationList {
+    /// Refuses a key that is known to be revoked.
+    pub fn check(&self, holder: &Identity) -> Result<()> {
+        self.0.known.read().as_ref().map_or(Ok(()), |(list, _)| list.check(holder))
+    }
+
+    pub fn merge(&self, news: Revocations) {
+        let mut known = self.0.known.write();
+        let (mut list, digest_before) = known.take().map(|(list, digest)| (list, Some(digest))).unwrap_or_default();
+        list.merge(news);
+        let digest = list.digest();
+        *known = Some((list, digest));
+        drop(known);
+        if digest_before != Some(digest) {
+            self.0.changed.notify_waiters();
+        }
+    }
+
+    /// Waits until the list is known and has another digest than this, and returns it.
+    pub async fn other_than(&self, digest: Option<u64>) -> Revocations {
+        self.until(|list, ours| (Some(ours) != digest).then(|| list.clone())).await
+    }
+
+    async fn until<T>(&self, look: impl Fn(&Revocations, u64) -> Option<T>) -> T {
+        loop {
+            let changed = self.0.changed.notified();
+            if let Some(found) = self.0.known.read().as_ref().and_then(|(list, digest)| look(list, *digest)) {
+                return found;
+            }
+            changed.await;
+        }
+    }
+
+    /// Keeps the list up to date, until the task is dropped.
+    pub fn follow(&self, host: &Host, network: &Arc<dyn Network>, roster: &Roster) -> Task {
+        let others = roster.namenodes.iter().filter(|namenode| *namenode.name != *network.identity().name);
+        let polls =
+            others.map(|it| self.clone().poll(host.clone(), Channel::new(host, network, &it.addr, Role::Namenode)));
+        let (polling, list, holder) = (join_all(polls), self.clone(), network.identity().clone());
+        let complaining = async move {
+            let revoked = list.until(|list, _| list.check(&holder).err()).await;
+            tracing::error!("{revoked}, under another name");
+        };
+        host.spawn(async move { _ = join(polling, complaining).await })
+    }
+
+    async fn poll(self, host: Host, namenode: Channel<CoordinatorProtocol>) {
+        let (mut digest, mut gap) = (None, RETRY_BACKOFF.first);
+        loop {
+            match namenode.call(&Request::Revocations { other_than: digest }, REVOCATIONS_HOLD_TIME * 3 / 2).await {
+                Ok(Ok(Response::Revocations(list))) => {
+                    (digest, gap) = (Some(list.digest()), RETRY_BACKOFF.first);
+                    self.merge(list);
+                }
+                Ok(Ok(Response::Done)) => {}
+                Ok(Err(Refusal::Failed(error))) => {
+                    tracing::error!(namenode = namenode.addr(), "{error}");
+                    host.sleep(REVOCATIONS_HOLD_TIME).await;
+                }
+                Ok(_) | Err(_) => {
+                    let is_known = self.0.known.read().is_some();
+                    host.sleep(if is_known { gap } else { gap.min(FIRST_RETRY_GAP_MAX) }).await;
+                    gap = RETRY_BACKOFF.after(gap);
+                }
+            }
+        }
+    }
+
+    /// `network`, with no connection to or from a revoked key, and with none at all once its own is revoked. Its
+    /// listeners admit nobody until the list is known, or restarting a node would let revoked keys in for a moment.
+    pub fn guard(&self, network: Arc<dyn Network>) -> Arc<dyn Network> {
+        Arc::new(GuardedNetwork { guard: self.guard_of(network.identity(), |_| true), network })
+    }
+
+    /// The same for a listener of `holder`'s, and only for callers whose role `is_guarded`. Its server must
+    /// [check](Self::check) each call of the others, and so can tell them why they are refused.
+    pub fn guard_listener(
+        &self,
+        listener: Box<dyn Listener>,
+        holder: &Identity,
+        is_guarded: fn(Role) -> bool,
+    ) -> Box<dyn Listener> {
+        Box::new(GuardedListener { guard: self.guard_of(holder, is_guarded), listener })
+    }
+
+    fn guard_of(&self, holder: &Identity, is_guarded: fn(Role) -> bool) -> ConnectionGuard {
+        ConnectionGuard { list: self.clone(), holder: Arc::new(holder.clone()), is_guarded }
+    }
+}
+
+#[derive(Clone)]
+struct ConnectionGuard {
+    list: RevocationList,
+    /// This end of the connections.
+    holder: Arc<Identity>,
+    is_guarded: fn(Role) -> bool,
+}
+
+impl ConnectionGuard {
+    fn watch(&self, connection: Connection) -> Result<Connection> {
+        if !(self.is_guarded)(connection.peer.role) {
+            return Ok(connection);
+        }
+        let (list, ends) = (self.list.clone(), [connection.peer.clone(), self.holder.clone()]);
+        ends.iter().try_for_each(|end| list.check(end))?;
+        let revoked = async move { _ = list.until(|list, _| ends.iter().find_map(|end| list.check(end).err())).await };
+        let receiver = Box::new(GuardedReceiver(Some((connection.receiver, Box::pin(revoked)))));
+        Ok(Connection { receiver, ..connection })
+    }
+
+    fn watch_dialed(
+        &self,
+        dialing: BoxFuture<'static, io::Result<Connection>>,
+    ) -> BoxFuture<'static, io::Result<Connection>> {
+        let guard = self.clone();
+        Box::pin(async move { guard.watch(dialing.await?).map_err(io::Error::other) })
+    }
+}
+
+struct GuardedNetwork {
+    guard: ConnectionGuard,
+    network: Arc<dyn Network>,
+}
+
+impl Network for GuardedNetwork {
+    fn identity(&self) -> &Identity {
+        self.network.identity()
+    }
+
+    fn connect(&self, addr: &str) -> BoxFuture<'static, io::Result<Connection>> {
+        self.guard.watch_dialed(self.network.connect(addr))
+    }
+
+    fn connect_vital(&self, addr: &str) -> BoxFuture<'static, io::Result<Connection>> {
+        self.guard.watch_dialed(self.network.connect_vital(addr))
+    }
+
+    fn dial_time_max(&self) -> Duration {
+        self.network.dial_time_max()
+    }
+
+    fn listen(&self, addr: &str) -> io::Result<Box<dyn Listener>> {
+        Ok(Box::new(GuardedListener { guard: self.guard.clone(), listener: self.network.listen(addr)? }))
+    }
+}
+
+struct GuardedListener {
+    guard: ConnectionGuard,
+    listener: Box<dyn Listener>,
+}
+
+impl Listener for GuardedListener {
+    fn addr(&self) -> String {
+        self.listener.addr()
+    }
+
+    fn accept(&mut self) -> BoxFuture<'_, Connection> {
+        Box::pin(async {
+            self.guard.list.until(|_, _| Some(())).await;
+            loop {
+                match self.guard.watch(self.listener.accept().await) {
+                    Ok(connection) => return connection,
+                    Err(error) => tracing::debug!(%error, "refusing a connection"),
+                }
+            }
+        })
+    }
+}
+
+/// A receiver, and what resolves when either end is revoked. Both are dropped then, which closes the connection.
+struct GuardedReceiver(Option<(Box<dyn FrameReceiver>, BoxFuture<'static, ()>)>);
+
+impl FrameReceiver for GuardedReceiver {
+    fn receive(&mut self) -> BoxFuture<'_, Option<Frame>> {
+        Box::pin(async {
+            let (receiver, revoked) = self.0.as_mut()?;
+            tokio::select! {
+                biased;
+                () = revoked => {}
+                frame = receiver.receive() => return frame,
+            }
+            self.0 = None;
+            None
+        })
+    }
+}

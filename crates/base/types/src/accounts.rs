@@ -1,0 +1,103 @@
+//! The registry of users, and the certificate revocation list that follows from it.
+//!
+//! A key is revoked by its holder's name and not by a serial number, so nobody has to know which files were handed out.
+//! Each key states a [generation](KeyGeneration). Revoking a name moves it on to a new generation, and every key of an
+//! earlier one is refused from then on. A node's keys are all of the first generation, so its name is revoked for good.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::delegation::Delegation;
+use crate::{Error, Identity, KeyGeneration, NodeName, Result, Role, User, wire};
+
+/// A registered user.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Account {
+    /// New files get the first.
+    pub groups: Vec<String>,
+    /// The generation of the keys that are good, or of the next to be issued.
+    pub generation: KeyGeneration,
+    /// Whether it has had no key since it was last revoked.
+    pub is_revoked: bool,
+    /// Counts the changes to it.
+    pub version: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum AccountChange {
+    /// Registers the user with these groups, or lets a revoked one in again with a new key.
+    Admit(Vec<String>),
+    Revoke,
+}
+
+/// Requests for the coordinator. All but `WhoAmI` are for administrators.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Request {
+    /// Answered by `User`, with the rights that a query would have now.
+    WhoAmI(Option<Delegation>),
+    /// Answered by `Users`.
+    Users,
+    /// A compare-and-swap, so that a late copy cannot undo a later change. `version` is zero for a name that has no
+    /// account. Answered by `Changed`.
+    ChangeUser { name: String, version: u64, change: AccountChange },
+    /// Answered by `NodeRevoked`.
+    RevokeNode(NodeName),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Response {
+    User(User),
+    Users(BTreeMap<String, Account>),
+    /// `None` if the account had another version.
+    Changed(Option<Account>),
+    NodeRevoked,
+}
+
+/// For each name that was ever revoked, the oldest generation of its keys that is good.
+///
+/// It is a grow-only map (a CRDT), so lists may be [merged](Self::merge) in any order and however stale they are.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Revocations {
+    pub users: BTreeMap<String, KeyGeneration>,
+    pub nodes: BTreeMap<String, KeyGeneration>,
+}
+
+impl Revocations {
+    pub fn check(&self, holder: &Identity) -> Result<()> {
+        let oldest_good = match holder.role {
+            // Its file holds the authority, which could issue any other key.
+            Role::Admin => None,
+            Role::User => self.users.get(&holder.name),
+            _ => self.nodes.get(&holder.name),
+        };
+        match oldest_good {
+            Some(oldest_good) if holder.generation < *oldest_good => Err(Error::revoked(&holder.name)),
+            _ => Ok(()),
+        }
+    }
+
+    pub fn merge(&mut self, other: Self) {
+        for (ours, theirs) in [(&mut self.users, other.users), (&mut self.nodes, other.nodes)] {
+            for (name, generation) in theirs {
+                let oldest_good = ours.entry(name).or_default();
+                *oldest_good = generation.max(*oldest_good);
+            }
+        }
+    }
+
+    /// Tells two lists apart.
+    pub fn digest(&self) -> u64 {
+        u64::from_le_bytes(*blake3::hash(&wire::encode(self)).as_bytes().first_chunk().expect("a hash has 32 bytes"))
+    }
+}
+
+/// Checks a name that goes into a key or an account.
+pub fn check_account_name(name: &str) -> Result<()> {
+    let plain = name.bytes().all(|b| b.is_ascii_alphanumeric() || b"-_.@".contains(&b));
+    if plain && (1..=64).contains(&name.len()) {
+        Ok(())
+    } else {
+        Err(Error::invalid(format!("{name:.80?} cannot name a user or group; use 1 to 64 letters, digits and -_.@")))
+    }
+}

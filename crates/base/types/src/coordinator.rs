@@ -1,0 +1,422 @@
+//! The coordinator's RPC protocol. Any request may arrive twice or late, and none then does harm.
+
+use serde::{Deserialize, Serialize};
+
+use crate::accounts::{self, Revocations};
+use crate::audit::{AuditPage, AuditSearch};
+use crate::config::Layout;
+use crate::datanode::DatanodeInfo;
+use crate::delegation::{Delegation, Warrant};
+use crate::figures::{Admitting, Batching, Commits, Replicating};
+use crate::format::Since;
+use crate::op::{Located, Step, StepResult};
+use crate::quota::QuotaReport;
+use crate::ticket::{Claim, ReadTicket, Receipt, Signed, WriteTicket};
+use crate::{Error, Format, FsPath, NodeName, Position, Reign, SessionId, TxnId, backup, block_manager, wire, InodeId};
+
+/// A session ends, and its transactions with it, when the coordinator has heard no renewal or other request of it for this long.
+/// A worker's lasts longer.
+pub const LEASE_MS: u64 = 20_000;
+/// The most write tickets in one answer.
+pub const ALLOCATION_MAX: u32 = 256;
+/// Longer reads are few for their bytes, and often meet the end of the file, of which only the coordinator can tell.
+pub const SIDE_READ_BYTES_MAX: u64 = 256 << 10;
+
+pub struct CoordinatorProtocol;
+
+impl wire::Protocol for CoordinatorProtocol {
+    type Request = Request;
+    type Response = Result<Response, Refusal>;
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Refusal {
+    /// Nothing can be concluded about the request: a deposed coordinator may have begun it. Send it to the next.
+    NotCoordinator,
+    /// The coordinator cannot do this just now, for the reason given. Ask again shortly.
+    Busy(String),
+    Failed(Error),
+    /// The cluster's disks are too full for this just now. A transaction stays open. Ask again, or give up with this
+    /// error.
+    NoRoom(Error),
+}
+
+impl From<Error> for Refusal {
+    fn from(error: Error) -> Self {
+        Self::Failed(error)
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Request {
+    /// Any namenode answers `Reigning` as soon as it is the coordinator of a reign above `after`, or
+    /// `NotCoordinator` after `wait_ms`. A client that is kept waiting asks all of them.
+    AwaitReign { after: Reign, wait_ms: u32 },
+    /// Any namenode answers, with what it knows.
+    Status,
+    /// Answered by `Datanodes`.
+    Datanodes,
+
+    /// Steps that only read, on one snapshot, with no session and no pin. Answered by `Results`.
+    /// A block found this way may be freed before it is read; the reader then asks again.
+    Query { as_user: Option<Delegation>, at: Option<String>, steps: Vec<Step> },
+
+<<<<<<< aside
+    /// Answered by `Session`.
+    OpenSession {
+        as_user: Option<Delegation>,
+        /// The client's machine, by its own word.
+        #[serde(with = "Since::<2>")]
+        host: Option<String>,
+    },
+    /// Answered by `Renewed`, or refused as expired.
+||||||| base
+    /// Answered by `Session`.
+    OpenSession { as_user: Option<Delegation> },
+    /// Answered by `Ended`, or refused as expired.
+=======
+    /// Answered by `Session`. A client that has had others names its `first`, by which its file leases know it.
+    OpenSession { as_user: Option<Delegation>, first: Option<SessionId> },
+    /// Answered by `Ended`, or refused as expired.
+>>>>>>> fixes
+    Renew(Renewal),
+    /// Ends the session and aborts its open transactions.
+    CloseSession { session: SessionId },
+
+    /// Answered by `Executed`.
+    Execute(Execute),
+    /// Tickets for `count` blocks of `txn`, from index `first`. The transaction need not have begun, and an index
+    /// may be asked for again. `stored_bytes` is the size of the transaction's blocks so far. Answered by `Tickets`.
+    Allocate {
+        txn: TxnId,
+        first: u32,
+        count: u32,
+        copies: u8,
+        near: Option<String>,
+        avoid: Vec<NodeName>,
+        stored_bytes: u64,
+    },
+    /// Answered by `Outcome`, which is `Committed` if the commit came first.
+    Abort { txn: TxnId },
+    /// Answered by `Outcome`, or refused as unknown.
+    Outcome { txn: TxnId },
+    /// Answered by `Transactions`. Users see their own.
+    Transactions,
+
+    /// Answered by `Compared`. For administrators.
+    CompareReplicas,
+    /// Answered by `Declared`. Any namenode takes this. For administrators.
+    DeclareLost { namenode: Option<NodeName> },
+    /// Puts a format in force, unless a later one is. Answered by `Done`. For administrators.
+    Finalize(Format),
+
+    /// From a datanode. Answered by `Orders`.
+    Report(Box<block_manager::Report>),
+    /// Answered by `BlockManager`.
+    BlockManager(block_manager::Request),
+
+    /// Any member answers by `Located`. Any other namenode refuses as busy.
+    SideRead(Box<SideRead>),
+    /// The coordinator asks this of the other namenodes. Answered by `Room`.
+    Room,
+
+    /// Asks which of these open transactions would lose a conflict. It ends none. Answered by `Prognoses`.
+    CheckReads { session: SessionId, watched: Vec<(u64, Watch)> },
+
+    /// A datanode that finds no coordinator tells every namenode this about its disk. Answered by `Done`.
+    Allegiance { has_filesystem: bool },
+
+    /// Waits until the client of `session` can have the file to itself. It takes the right to write. Answered by `Leased`.
+    TakeLease { session: SessionId, path: FsPath, inode: InodeId },
+    /// Answered by `Standing`.
+    CheckLease(FileLease),
+    /// Answered by `Done`.
+    ReturnLease(FileLease),
+
+    /// A scheduler has seen this worker's process end. Until each is next heard from, its sessions have only the usual lease.
+    /// Answered by `Done`.
+    WorkerEnded { worker: NodeName },
+
+    /// Answered by `Accounts`.
+    Accounts(accounts::Request),
+    /// A node's long poll. Any namenode answers `Revocations` once its list has another digest than this, or `Done`
+    /// after a while.
+    Revocations { other_than: Option<u64> },
+    /// Answered by `Quotas`. Users see their own and their groups'.
+    Quotas,
+
+    /// Answered by `Backup`.
+    Backup(backup::Request),
+    /// Any namenode takes this. Answered by `Backup`.
+    Restore(backup::RestoreRequest),
+
+    /// Any namenode answers by `Audit`, from its own log. For administrators.
+    Audit(Box<AuditSearch>),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Response {
+    Done,
+    Reigning(Reign),
+    Status(Status),
+    Datanodes(Vec<DatanodeInfo>),
+    Results(Vec<StepResult>),
+    Session {
+        id: SessionId,
+        layout: Layout,
+        lease_ms: u64,
+    },
+    Renewed {
+        /// Those of the renewed transactions that someone else has aborted.
+        aborted: Vec<u64>,
+        /// The user has joined groups since the session was opened, so new work should begin in another.
+        is_outdated: bool,
+    },
+    Executed(Executed),
+    Tickets(Vec<Signed<WriteTicket>>),
+    Outcome(Outcome),
+    Transactions(Vec<OpenTransaction>),
+    Compared(Comparison),
+    /// Who was declared lost before.
+    Declared(Option<NodeName>),
+    Orders(Box<block_manager::Orders>),
+    BlockManager(block_manager::Response),
+    /// `None` if only the coordinator can tell.
+    Located(Option<Located>),
+    /// None if it cannot measure its disk.
+    Room(Option<Room>),
+
+    /// Transactions that are well are left out.
+    Prognoses(Vec<(u64, Prognosis)>),
+
+    Leased(FileLease),
+    Standing(Standing),
+
+    Accounts(accounts::Response),
+    Revocations(Revocations),
+    Quotas(Vec<QuotaReport>),
+    Backup(Box<backup::Response>),
+    Audit(AuditPage),
+}
+
+/// While it stands, no other client's commit changes the file's bytes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FileLease {
+    pub inode: InodeId,
+    /// The first session of its holder.
+    pub client: SessionId,
+    /// The batch that gave it, so that none which has ended can stand again.
+    pub since: Position,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Standing {
+    Held,
+    /// It stands, but another waits, and can have it broken after [`LEASE_MS`].
+    Recalled,
+    Ended,
+}
+
+/// From when a change to what a transaction has read dooms it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Watch {
+    /// It may yet turn out only to read, and then it cannot conflict.
+    OnceWritten,
+    /// From the start, since it is sure to write.
+    WillWrite,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Prognosis {
+    Doomed(Error),
+    /// It was begun under an earlier coordinator, and this one does not know what it read.
+    NeedsReplay,
+}
+
+/// Asks where a range of a file is at a transaction's snapshot, so as to spare the coordinator the question.
+/// The answer knows nothing of the transaction's own writes, and counts as read only once it runs `Op::HasRead`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SideRead {
+    pub grant: Signed<Grant>,
+    /// Any that the caller holds. The tickets in the answer expire with it, so only a coordinator ever gives time.
+    pub ticket: Signed<ReadTicket>,
+    pub path: FsPath,
+    pub offset: u64,
+    pub length: u64,
+    /// As in [`Execute`].
+    pub warrant: Option<Warrant>,
+}
+
+/// Keeps a session alive, and tells a new coordinator which snapshots to keep. Sent every few seconds, and at once
+/// to a new coordinator.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Renewal {
+    pub session: SessionId,
+    /// The latest reign that the client had heard of before it drew this up. A renewal that is carried over to a
+    /// later one extends the lease, but may lack snapshots that were granted meanwhile.
+    pub reign: Reign,
+    /// The client is done with every transaction below this that is not in `open`. None of them commits any more.
+    pub next_seq: u64,
+    pub open: Vec<(u64, Held)>,
+}
+
+/// What a client knows of an open transaction's snapshot.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Held {
+    /// No `Execute` has been sent to a reign before the renewal's.
+    Nothing,
+    /// One may have been, and its answer is awaited.
+    Awaited,
+    Snapshot(Signed<Grant>),
+}
+
+/// The snapshot that a coordinator gave a transaction. It is signed so that a client cannot resume on another.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Grant {
+    pub txn: TxnId,
+    pub snapshot: Position,
+    /// A transaction on a named snapshot cannot write.
+    pub read_only: bool,
+    /// Whether it is also held to the newest permissions, as an ordinary user's on a named snapshot is.
+    pub hindsight: bool,
+}
+
+impl Claim for Grant {
+    const KIND: &'static str = "grant";
+}
+
+/// Begins, continues, resumes or commits a transaction. A client has at most one in flight for each transaction.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Execute {
+    pub txn: TxnId,
+    pub start: Start,
+    /// Counts this transaction's distinct requests from 0. A repeat gets the same answer again. A coordinator that
+    /// has missed an earlier one answers `Replay`.
+    pub number: u32,
+    pub steps: Vec<Step>,
+    /// Receipts not sent in an earlier request. Every block that the transaction's writes name needs two at commit.
+    pub receipts: Vec<Signed<Receipt>>,
+    /// Ends the transaction: commits it if all of `steps` succeed, and aborts it otherwise.
+    pub commit: bool,
+    /// Whether a commit for which the namenodes have no room is answered with `NoRoom`, rather than refused.
+    pub waits_for_room: bool,
+    /// A worker shows this with every `Execute`, since its session outlasts its jobs.
+    pub warrant: Option<Box<Warrant>>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Start {
+    /// On a snapshot that holds every acknowledged commit. If this same request commits, the client has seen
+    /// nothing yet, so the coordinator itself runs the steps again after a conflict.
+    Fresh,
+    Named(String),
+    /// Every request after the first answer says this, replayed ones included.
+    Granted(Signed<Grant>),
+    /// As `Fresh`, for the same work as a transaction of this session that lost a conflict. It may be given a turn.
+    Retry {
+        lost_seq: u64,
+    },
+}
+
+/// An `Execute` that is refused with `Failed` has ended its transaction for good. If that is because the key has been
+/// revoked, an earlier copy of the request may have committed it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Executed {
+    Open {
+        grant: Signed<Grant>,
+        results: Vec<StepResult>,
+    },
+    /// `results` is missing if an earlier copy of the request made the commit.
+    Committed {
+        results: Option<Vec<StepResult>>,
+    },
+    /// Send again, in order and without `commit`, the requests from number `from`, and then this one.
+    Replay {
+        from: u32,
+    },
+    /// The steps succeeded but the transaction is still open: these blocks lack two receipts that count. Have
+    /// them signed or stored again, and commit with the next request.
+    NeedCopies {
+        grant: Signed<Grant>,
+        results: Vec<StepResult>,
+        block_indexes: Vec<u32>,
+    },
+    /// The namenodes' disks are too full just now, and the transaction is still open. Send the same request again.
+    NoRoom,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Outcome {
+    Open,
+    Committed,
+    Aborted,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct OpenTransaction {
+    pub txn: TxnId,
+    pub user: String,
+    /// Its client's machine, if that has said.
+    #[serde(with = "Since::<2>")]
+    pub host: Option<String>,
+    pub snapshot: Position,
+    pub age_ms: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Status {
+    /// The namenode that answered. Only a coordinator knows the figures below.
+    pub from: NodeName,
+    pub coordinator: Option<NodeName>,
+    pub members: Vec<NodeName>,
+    pub arbiter: Option<NodeName>,
+    pub writable: bool,
+    /// `from` is the coordinator, and has just made sure that it has no successor.
+    pub is_confirmed: bool,
+    /// What is missing and what to do about it, a sentence each.
+    pub advice: Vec<String>,
+    pub layout: Layout,
+    pub reign: Reign,
+    pub position: Position,
+    pub in_doubt_batches: u64,
+    /// The processor time that `from` has used since it started.
+    pub cpu_us: u64,
+    pub replicating: Box<Replicating>,
+    pub batching: Box<Batching>,
+    pub admitting: Box<Admitting>,
+    pub open_transactions: u64,
+    /// Clients of an earlier coordinator that have yet to tell this one of their open transactions.
+    pub clients_unheard: u64,
+    pub datanodes_live: u32,
+    pub datanodes_dead: u32,
+    /// Of the live ones.
+    pub datanodes_sick: Vec<(NodeName, crate::datanode::Sickness)>,
+    /// Copies on dead datanodes do not count. Zero is given only when it is certain: if no block is known to be short,
+    /// but some datanode's copies are not accounted for, there is no figure.
+    pub under_replicated_blocks: Option<u64>,
+    /// None unless `from` is serving as coordinator.
+    pub commits: Option<Box<Commits>>,
+}
+
+/// How much more a namenode's disk can take. Either may be below zero.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Room {
+    /// Before changes that add to the namespace must be refused.
+    pub growth_bytes: i64,
+    /// Before taking removed trees apart must wait too.
+    pub upkeep_bytes: i64,
+    /// Before removals of what a pin still sees must be refused.
+    pub pinned_bytes: i64,
+    /// Before taking removed trees apart must wait even though no pin sees them.
+    pub unpinned_bytes: i64,
+}
+
+/// What reading the namenodes' disks showed.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Comparison {
+    /// Their disks do not hold what they wrote. If there are any, the stores were not compared.
+    pub damaged: Vec<NodeName>,
+    /// Their stores differ from those of most members.
+    pub odd: Vec<NodeName>,
+}

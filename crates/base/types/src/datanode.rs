@@ -1,0 +1,176 @@
+//! The datanode's RPC protocol, for clients and for datanodes that copy from each other. The stored bytes of chunks
+//! travel as the call's body.
+
+use serde::{Deserialize, Serialize};
+
+use crate::checksum::{Chunk, BlockSum};
+use crate::ticket::{ReadTicket, Receipt, Signed, WriteTicket};
+use crate::{BlockId, NodeName, wire};
+
+/// The most bytes of a block in one `Put`. A larger block goes in parts, at multiples of this.
+pub const PART_BYTES: u32 = 1 << 20;
+/// A block of at most this size never waits behind larger ones.
+pub const SMALL_BLOCK_BYTES_MAX: u32 = 256 << 10;
+/// The most bytes that the ranges of one `Get` may add up to.
+pub const GET_BYTES_MAX: u32 = 4 << 20;
+
+/// Smaller blocks are cached with every copy.
+const CACHED_ONCE_BLOCK_BYTES_MIN: u32 = 8 << 20;
+
+/// Which of a large block's holders keeps the part at `offset` in its page cache. The others write it straight to their
+/// disks, for a tenth of the CPU, and readers prefer this one. Holders take turns, so a long read still uses them all.
+///
+/// It is only advice: a reader that knows of other holders than the writer did waits for a disk.
+pub fn caching_holder(holders: &[NodeName], block: BlockId, block_bytes: u32, offset: u32) -> Option<NodeName> {
+    let turn = (block.index as usize + (offset / PART_BYTES) as usize).checked_rem(holders.len())?;
+    let has_turn = |name: &NodeName| holders.iter().filter(|&other| other < name).count() == turn;
+    holders.iter().copied().find(has_turn).filter(|_| block_bytes >= CACHED_ONCE_BLOCK_BYTES_MIN)
+}
+
+pub struct DatanodeProtocol;
+
+impl wire::Protocol for DatanodeProtocol {
+    type Request = Request;
+    type Response = Result<Response, Refusal>;
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Request {
+    /// Answered by `Stored` if the block is now whole and on disk, or already was, and else by `PartTaken`.
+    /// Parts may come in any order. A datanode that restarts, or hears of no part for some seconds, forgets those it has.
+    /// While it has some, the ticket need not name it.
+    Put(Put),
+    /// Answered by `Ranges`, with the bytes of those that succeeded end to end as the body. The datanode checks
+    /// the sums too, so rot is refused as `Corrupt` and reported to the coordinator without the reader's help.
+    Get(Vec<BlockRange>),
+    /// Asks for a receipt of the present incarnation for a block stored earlier. Answered by `Stored`.
+    SignAgain(Signed<WriteTicket>),
+    /// Asks after a `Put` that has had no answer, with its ticket, however old that has grown in the queue.
+    /// Answered by `Queued` while a part of the block awaits the disk.
+    AskAfter(Signed<WriteTicket>),
+    /// Overtakes a `Put` that is long on its way, with a fresh ticket for its block. While that holds, so do its bearer's older
+    /// tickets of that transaction, for `Put`s alone. The block's parts are kept as if another had come. Answered by `Renewed`.
+    Renew(Signed<WriteTicket>),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Put {
+    pub ticket: Signed<WriteTicket>,
+    pub block_bytes: u32,
+    pub block_sum: BlockSum,
+    pub offset: u32,
+    pub chunks: Vec<Chunk>,
+    /// Another datanode is this part's [`caching_holder`].
+    pub bypasses_cache: bool,
+}
+
+/// Whole chunks of a block; see [`crate::checksum::whole_chunks`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct BlockRange {
+    pub permit: ReadPermit,
+    pub offset: u32,
+    pub bytes: u32,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum ReadPermit {
+    /// Tickets for one block, which name some of each chunk asked for. Bytes that none names are sent as zeros.
+    Reader(Vec<Signed<ReadTicket>>),
+    /// Whoever may write a block may read it back, to store a lost copy again before commit.
+    Writer(Signed<WriteTicket>),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Response {
+    PartTaken,
+    Stored(Signed<Receipt>),
+    /// For each range, its chunks as the writer described them, or the datanode if it had to blank some bytes.
+    Ranges {
+        tables: Vec<Result<Vec<Chunk>, Refusal>>,
+        /// The coordinator has found this datanode sick, so other copies are to be preferred.
+        is_sick: bool,
+    },
+    /// The part will be written in its turn. Its queue last moved this long ago.
+    Queued {
+        still_ms: u32,
+    },
+    Renewed,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Refusal {
+    #[error("the ticket is forged, or is for another bearer, datanode or range")]
+    BadTicket,
+    /// Ask the coordinator for a new one.
+    #[error("the ticket has expired, or is from a superseded coordinator")]
+    OldTicket,
+    #[error("the ticket's transaction has ended")]
+    Revoked,
+    #[error("the datanode has not heard from a coordinator yet")]
+    NotReady,
+    #[error("the datanode cannot do this just now; try another, or ask again shortly")]
+    Busy,
+    #[error("the datanode is full")]
+    Full,
+    #[error("the datanode has no copy of the block")]
+    NoCopy,
+    #[error("the datanode's copy is corrupt")]
+    Corrupt,
+    #[error("{0}")]
+    Invalid(String),
+}
+
+/// A datanode as the coordinator knows it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DatanodeInfo {
+    pub name: NodeName,
+    pub addr: String,
+    pub host: String,
+    pub rack: String,
+    pub live: bool,
+    pub draining: bool,
+    pub sickness: Option<Sickness>,
+    pub used_bytes: u64,
+    pub free_bytes: u64,
+}
+
+/// How a datanode that reports is far worse than its peers. It is given work only when no other can do it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Sickness {
+    SlowDisk,
+    DiskHangs,
+    /// Its process keeps being held up, as on a machine that is swapping or short of processors.
+    Starved,
+}
+
+impl Sickness {
+    pub fn advice(self, name: NodeName) -> String {
+        match self {
+            Self::SlowDisk => format!("The disk of {name} is far slower than its peers', so it is avoided; check it."),
+            Self::DiskHangs => format!("The disk of {name} does not answer, so it gets no new blocks; check it."),
+            Self::Starved => {
+                format!("{name} keeps being held up, so it is avoided; check its machine's load and memory.")
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{SessionId, TxnId};
+
+    #[test]
+    fn holders_of_a_large_block_take_turns_to_cache_it_in_whatever_order_they_are_named() {
+        let block = BlockId { txn: TxnId { session: SessionId(1), seq: 2 }, index: 0 };
+        let turns = |holders: &[NodeName], bytes| {
+            [0, 1, 2, 3].map(|part| caching_holder(holders, block, bytes, part * PART_BYTES + part))
+        };
+        let [a, b, c] = ["dn1", "dn2", "dn3"].map(|name| name.parse().unwrap());
+        assert_eq!(turns(&[a, b, c], 64 << 20), [a, b, c, a].map(Some));
+        assert_eq!(turns(&[c, a, b], 64 << 20), [a, b, c, a].map(Some));
+        assert_eq!(turns(&[a, b, c], 4 << 20), [None; 4]);
+        assert_eq!(turns(&[], 64 << 20), [None; 4]);
+    }
+}

@@ -1,0 +1,69 @@
+//! Delegation: the ways in which one key acts with another's rights.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use crate::op::JOB_SNAPSHOT_PREFIX;
+use crate::{Identity, User, wire};
+
+/// On whose behalf a request is made.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Delegation {
+    /// Any user at all, on the word of an administrator or a scheduler. A registered one has the registry's groups.
+    Trusted(User),
+    /// The registered user of this name, for a mount that serves all of a machine's accounts.
+    Registered(String),
+    /// A job's submitter, for a worker that has been handed the job.
+    Job(Warrant),
+}
+
+/// A capability that gives a worker the rights of one job's submitter, for as long as the job runs.
+///
+/// Nothing signs it. The name of the job's pinned snapshot ends in a hash of the submitter and a random secret, which
+/// commits to both: only a superuser can make such a snapshot, and the scheduler tells the secret only to workers that
+/// it hands the job's tasks. So checking a warrant takes one hash and one row, and the commit that ends the job, by
+/// deleting its snapshot, ends the warrant too.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Warrant {
+    /// The name of the job's snapshot.
+    pub pin: String,
+    /// The key that submitted the job. Revoking it ends the warrant.
+    pub submitter: Identity,
+    pub secret: JobSecret,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct JobSecret(pub [u8; 16]);
+
+impl Warrant {
+    pub fn new(job: impl fmt::Display, submitter: Identity, secret: JobSecret) -> Self {
+        Self {
+            pin: format!("{JOB_SNAPSHOT_PREFIX}{job}-{}", &commitment(&submitter, secret).to_hex()[..32]),
+            submitter,
+            secret,
+        }
+    }
+
+    /// Whether its `pin` was named for this submitter and secret. It is good while a job's snapshot has that name.
+    pub fn matches_pin(&self) -> bool {
+        self.pin.ends_with(&commitment(&self.submitter, self.secret).to_hex()[..32])
+    }
+}
+
+fn commitment(submitter: &Identity, secret: JobSecret) -> blake3::Hash {
+    blake3::hash(&wire::encode(&("warrant", submitter, secret)))
+}
+
+impl PartialEq for JobSecret {
+    /// One comparison of two integers, so the time taken does not tell how many bytes matched.
+    fn eq(&self, other: &Self) -> bool {
+        u128::from_le_bytes(self.0) == u128::from_le_bytes(other.0)
+    }
+}
+
+impl fmt::Debug for JobSecret {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("JobSecret(..)")
+    }
+}

@@ -1,0 +1,158 @@
+//! The error that users see. Its kind says what the caller can do next; its message says it to a person.
+
+use std::fmt::Display;
+
+use serde::{Deserialize, Serialize};
+
+use crate::Conflict;
+
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[error("{message}")]
+pub struct Error {
+    pub kind: ErrorKind,
+    pub message: String,
+    /// What the message says of a conflict, for programs. It is missing if the first answer was lost in a failover.
+    pub conflict: Option<Box<Conflict>>,
+}
+
+const NAMENODES_FULL: &str = "the namenodes' disks are too full for this change, and nothing was changed; removing files \
+                              and snapshots still works, so do that or give the namenodes more space";
+
+const NAMENODES_FULL_FOR_REMOVAL: &str = "the namenodes' disks are too full for this removal, and nothing was changed; a \
+                                          snapshot, job or open transaction still sees these files, so removing them \
+                                          would take room: delete or end that first";
+const DATANODES_FULL: &str = "fewer than 2 datanodes have room; remove files or add datanodes (see `pactfs df`)";
+const MAY_HAVE_FILLED: &str = "which may be what filled them";
+const REVOKED: &str = "has been revoked; an administrator must issue a new one";
+const OVER_QUOTA: &str = "quota exceeded: ";
+
+impl Error {
+    pub fn revoked(holder: &str) -> Self {
+        Self::denied(format!("the key of {holder} {REVOKED}"))
+    }
+
+    pub fn is_revocation(&self) -> bool {
+        self.kind == ErrorKind::Denied && self.message.ends_with(REVOKED)
+    }
+
+    pub fn namenodes_full() -> Self {
+        Self::no_space(NAMENODES_FULL)
+    }
+
+    pub fn namenodes_full_for_removal() -> Self {
+        Self::no_space(NAMENODES_FULL_FOR_REMOVAL)
+    }
+
+<<<<<<< aside
+||||||| base
+    /// Unlike the limits that are also `NoSpace`, this says nothing against the request, and may pass.
+    pub fn is_namenodes_full(&self) -> bool {
+        self.kind == ErrorKind::NoSpace && self.message.contains(NAMENODES_FULL)
+    }
+=======
+    /// Unlike the limits that are also `NoSpace`, this says nothing against the request, and may pass.
+    pub fn is_namenodes_full(&self) -> bool {
+        self.kind == ErrorKind::NoSpace
+            && [NAMENODES_FULL, NAMENODES_FULL_FOR_REMOVAL].iter().any(|words| self.message.contains(words))
+    }
+>>>>>>> fixes
+
+<<<<<<< aside
+    /// For a transaction that has `stored_bytes` on them already.
+    pub fn datanodes_full(stored_bytes: u64) -> Self {
+        Self::no_space(match stored_bytes {
+            0 => DATANODES_FULL.to_owned(),
+            bytes => format!("{DATANODES_FULL}. This transaction had stored {bytes} bytes, {MAY_HAVE_FILLED}"),
+        })
+    }
+||||||| base
+=======
+    pub fn datanodes_full() -> Self {
+        Self::no_space(DATANODES_FULL)
+    }
+>>>>>>> fixes
+
+    /// This too may pass, but the request may also be what has filled them.
+    pub fn is_datanodes_full(&self) -> bool {
+        self.kind == ErrorKind::NoSpace && self.message.contains(DATANODES_FULL)
+    }
+
+    /// Whether the cluster's disks are full. Unlike the limits that are also `NoSpace`, that may pass.
+    pub fn is_shortage(&self) -> bool {
+        self.kind == ErrorKind::NoSpace && [NAMENODES_FULL, DATANODES_FULL].iter().any(|it| self.message.contains(it))
+    }
+
+    /// Whether it is a shortage that the transaction may have caused, and so would meet again.
+    pub fn may_be_own_shortage(&self) -> bool {
+        self.is_shortage() && self.message.contains(MAY_HAVE_FILLED)
+    }
+
+    /// `why` names the quota, in whole sentences.
+    pub fn over_quota(why: String) -> Self {
+        Self::no_space(format!("{OVER_QUOTA}{why} Remove files, or ask an administrator; see `pactfs quota list`"))
+    }
+
+    pub fn is_over_quota(&self) -> bool {
+        self.kind == ErrorKind::NoSpace && self.message.contains(OVER_QUOTA)
+    }
+
+    pub fn lost(txn: impl Display, conflict: Conflict) -> Self {
+        let message = format!("transaction {txn} lost a conflict on {conflict}. It changed nothing; run it again");
+        Self { kind: ErrorKind::Conflict, message, conflict: Some(Box::new(conflict)) }
+    }
+}
+
+macro_rules! error_kinds {
+    ($($(#[$doc:meta])* $kind:ident = $name:ident,)*) => {
+        #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+        #[serde(rename_all = "snake_case")]
+        pub enum ErrorKind {
+            $($(#[$doc])* $kind,)*
+        }
+
+        impl ErrorKind {
+            /// The name that `pactfs batch` reports.
+            pub fn name(self) -> &'static str {
+                match self {
+                    $(Self::$kind => stringify!($name),)*
+                }
+            }
+        }
+
+        impl Error {
+            $(pub fn $name(message: impl Into<String>) -> Self {
+                Self { kind: ErrorKind::$kind, message: message.into(), conflict: None }
+            })*
+        }
+    };
+}
+
+error_kinds! {
+    NotFound = not_found,
+    Exists = exists,
+    NotADirectory = not_a_directory,
+    IsADirectory = is_a_directory,
+    NotEmpty = not_empty,
+    Invalid = invalid,
+    Denied = denied,
+    /// No copy of some block could be read intact.
+    Corrupt = corrupt,
+    /// Something that the transaction read has changed. Run it again.
+    Conflict = conflict,
+    /// The transaction was aborted, or its client was silent for too long.
+    Expired = expired,
+    NoSpace = no_space,
+    /// Too few nodes answered in time.
+    Unavailable = unavailable,
+    /// The transaction may have committed. Look up its outcome before running it again.
+    Unknown = unknown,
+}
+
+impl ErrorKind {
+    /// Whether the transaction that met this error is over. After any other it can go on.
+    pub fn ends_transaction(self) -> bool {
+        matches!(self, Self::Conflict | Self::Expired | Self::NoSpace | Self::Unavailable | Self::Unknown)
+    }
+}

@@ -1,0 +1,117 @@
+//! Who is at the other end of a connection, as its certificate says.
+
+use serde::{Deserialize, Serialize};
+
+use crate::Reign;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Role {
+    User,
+    Admin,
+    Namenode,
+    Arbiter,
+    Datanode,
+    Scheduler,
+    Worker,
+    /// A machine that mounts the filesystem for all of its accounts.
+    Mount,
+}
+
+impl Role {
+    pub const ALL: [Self; 8] = [
+        Self::User,
+        Self::Admin,
+        Self::Namenode,
+        Self::Arbiter,
+        Self::Datanode,
+        Self::Scheduler,
+        Self::Worker,
+        Self::Mount,
+    ];
+
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::User => "user",
+            Self::Admin => "admin",
+            Self::Namenode => "namenode",
+            Self::Arbiter => "arbiter",
+            Self::Datanode => "datanode",
+            Self::Scheduler => "scheduler",
+            Self::Worker => "worker",
+            Self::Mount => "mount",
+        }
+    }
+
+    /// Whether it takes calls. The keys of other roles cannot be used to serve.
+    pub fn serves(self) -> bool {
+        !matches!(self, Self::User | Self::Admin | Self::Mount)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Identity {
+    pub role: Role,
+    pub name: String,
+    pub generation: KeyGeneration,
+}
+
+/// Orders the keys of one name, so that all before some point can be [revoked](crate::accounts). The reign comes first
+/// because it grows even when the metadata is restored from a backup.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct KeyGeneration {
+    pub reign: Reign,
+    pub number: u64,
+}
+
+impl Identity {
+    pub fn new(role: Role, name: &str) -> Self {
+        Self { role, name: name.to_owned(), generation: KeyGeneration::default() }
+    }
+
+    /// The rights that this identity has over files, if it has any. Only the coordinator knows a user's groups.
+    pub fn user(&self) -> Option<User> {
+        let (name, superuser) = match self.role {
+            Role::User => (self.name.clone(), false),
+            Role::Admin => (self.name.clone(), true),
+            // Files are owned by name, and no user's can hold a colon.
+            Role::Scheduler => (format!("{NODE_USER_PREFIX}{}", self.name), true),
+            Role::Namenode | Role::Arbiter | Role::Datanode | Role::Worker | Role::Mount => return None,
+        };
+        Some(User { name, groups: Vec::new(), superuser })
+    }
+}
+
+/// The rights with which a transaction runs.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct User {
+    pub name: String,
+    pub groups: Vec<String>,
+    /// Passes every check of owner, group and mode.
+    pub superuser: bool,
+}
+
+const NODE_USER_PREFIX: &str = "node:";
+
+impl User {
+    /// Whether this is a scheduler acting for itself.
+    pub fn is_node(&self) -> bool {
+        self.superuser && self.name.starts_with(NODE_USER_PREFIX)
+    }
+}
+
+impl User {
+    /// The group that this user's new files get.
+    pub fn primary_group(&self) -> &str {
+        self.groups.first().unwrap_or(&self.name)
+    }
+
+    pub fn is_in(&self, group: &str) -> bool {
+        self.primary_group() == group || self.groups.iter().any(|own| own == group)
+    }
+
+    /// Whether it is in every group that `other` is in.
+    pub fn covers(&self, other: &Self) -> bool {
+        self.is_in(other.primary_group()) && other.groups.iter().all(|group| self.is_in(group))
+    }
+}

@@ -1,0 +1,37 @@
+//! The types that every part of pactfs shares: ids, paths, errors, tickets and messages. Nothing here does I/O.
+
+#![forbid(unsafe_code)]
+
+pub mod accounts;
+pub mod audit;
+mod backoff;
+pub mod backup;
+pub mod batch;
+pub mod block_manager;
+pub mod checksum;
+pub mod config;
+mod conflict;
+pub mod coordinator;
+pub mod datanode;
+pub mod delegation;
+mod error;
+pub mod figures;
+pub mod format;
+mod identity;
+mod ids;
+pub mod op;
+mod path;
+pub mod quota;
+mod small_bytes;
+pub mod ticket;
+pub mod units;
+pub mod wire;
+
+pub use backoff::Backoff;
+pub use conflict::{Conflict, Read, TaskLabel, Writer};
+pub use error::{Error, ErrorKind, Result};
+pub use format::{Format, Formats};
+pub use identity::{Identity, KeyGeneration, Role, User};
+pub use ids::{BlockId, CopyId, Era, FilesystemId, Incarnation, InodeId, NodeName, Position, Reign, SessionId, TxnId};
+pub use path::{FsPath, NAME_BYTES_MAX, PATH_BYTES_MAX, check_name};
+pub use small_bytes::SmallBytes;

@@ -1,0 +1,594 @@
+//! The operations of a transaction, and their answers.
+//!
+//! Operations name files by path and bytes by the blocks that hold them; the bytes themselves go to datanodes.
+//! The same operations on the same snapshot always have the same effect, which is what lets a client resume a
+//! transaction at a new coordinator.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+use crate::quota::{Limit, QuotaSubject};
+use crate::ticket::{Bearer, Key, ReadTicket, Signed, TICKET_RANGES_MAX, Validity};
+use crate::{BlockId, Error, FsPath, InodeId, NodeName, Position, Result, TaskLabel, TxnId};
+
+/// No file reaches past this offset.
+pub const FILE_BYTES_MAX: u64 = i64::MAX as u64;
+pub const NOTE_BYTES_MAX: usize = 256 << 10;
+/// Large notes are for the records of jobs. They lie on every namenode's disk, so users and tasks get less.
+pub const USER_NOTE_BYTES_MAX: usize = 4 << 10;
+/// The most that the names and values of one inode's extended attributes may add up to, as on ext4.
+pub const XATTR_BYTES_MAX: usize = 4 << 10;
+/// Begins the name of every extended attribute. Linux's other namespaces grant rights, which we would not enforce.
+pub const XATTR_PREFIX: &str = "user.";
+/// The most entries or extents in one answer.
+pub const PAGE_MAX: u32 = 4096;
+/// A name in the root folder that listings leave out, and that only a superuser may make, rename or remove.
+pub const SYSTEM_FOLDER: &str = ".pactfs";
+
+/// In the system folder: the schedulers' records, and each job's own folder.
+pub const JOBS_FOLDER: &str = "jobs";
+
+/// In the system folder: a folder for each user, with what the tasks of their unpublished jobs have removed.
+pub const REMOVED_FOLDER: &str = "removed";
+
+/// Begins the name of each job's snapshot. No user may take such a name, and so a worker that outlives a job never
+/// finds other files under it.
+pub const JOB_SNAPSHOT_PREFIX: &str = ".job-";
+/// A backup's blocks are kept by a named snapshot, whose name is this and then the backup's.
+pub const BACKUP_SNAPSHOT_PREFIX: &str = ".backup-";
+
+/// Operations that take effect together or not at all. What a failed step read still counts as read.
+pub type Step = Vec<Op>;
+/// One answer for each operation of a step, or the first error.
+pub type StepResult = Result<Vec<Answer>>;
+
+/// Symbolic links are followed, except in the last part of a path that is made, removed, renamed or cloned.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Op {
+    /// Reads a file's size, but not a folder's listing.
+    Stat {
+        path: FsPath,
+        follow: bool,
+    },
+    /// One page of a folder, in bytewise order of name.
+    List {
+        path: FsPath,
+        after: Option<String>,
+        limit: u32,
+        detail: Detail,
+    },
+    /// Reads a byte range, or as much of its start as fits in one answer, by saying where the bytes are.
+    Locate {
+        path: FsPath,
+        offset: u64,
+        length: u64,
+    },
+    ReadNote {
+        path: FsPath,
+    },
+    ListSnapshots,
+
+    /// With `parents`, as `mkdir -p`, which does not conflict with another transaction that makes the same folders.
+    Mkdir {
+        path: FsPath,
+        parents: bool,
+        mode: Option<u16>,
+    },
+    /// As open(2) with `O_CREAT`: unless it would refuse what exists, it follows a link in the last part too.
+    Create {
+        path: FsPath,
+        if_exists: IfExists,
+        mode: Option<u16>,
+    },
+    /// Lays `pieces` end to end in an existing file. It reads neither the file's size nor its bytes.
+    Write {
+        path: FsPath,
+        at: WriteAt,
+        pieces: Vec<Piece>,
+    },
+    Truncate {
+        path: FsPath,
+        size: u64,
+    },
+    /// As rename(2); without `replace`, fails if `to` exists.
+    Rename {
+        from: FsPath,
+        to: FsPath,
+        replace: bool,
+    },
+    /// Copies a file, or with `recursive` a tree, by sharing its blocks. Keeps modes and times. Replaces a file, never
+    /// a folder.
+    Clone {
+        from: FsPath,
+        to: FsPath,
+        recursive: bool,
+    },
+    Remove {
+        path: FsPath,
+        what: Removal,
+    },
+    /// A symbolic link at `target` is followed, unless the step has just expected that link itself.
+    Link {
+        target: FsPath,
+        path: FsPath,
+    },
+    Symlink {
+        target: String,
+        path: FsPath,
+    },
+    SetAttributes {
+        path: FsPath,
+        change: AttributeChange,
+    },
+    /// Replaces the note of an existing file or folder: a small value kept with the metadata, at no cost in blocks.
+    WriteNote {
+        path: FsPath,
+        note: Bytes,
+    },
+    /// Pins, under a name, the snapshot that this transaction reads, which lacks its own changes. It gives its readers
+    /// only what they could read then and can now, or could just before it was removed. Unless a superuser made it,
+    /// it expires. The client refuses it in a transaction that does anything else.
+    CreateSnapshot {
+        name: String,
+    },
+    DeleteSnapshot {
+        name: String,
+    },
+
+    /// Fails as not found unless `path` itself still names `inode`. For the rest of the step the file is as good as
+    /// open: its owner, who could change its mode anyway, may write to it whatever the mode.
+    Expect {
+        path: FsPath,
+        inode: InodeId,
+    },
+    /// Makes the commit fail, as existing, unless it takes away the last link of what is now at `path`. Nothing
+    /// earlier can tell, since a count of links is not validated.
+    ExpectLastLink {
+        path: FsPath,
+    },
+    /// As `Locate`, but with no answer: the client has had that from a [side read](crate::coordinator::SideRead), or
+    /// its cache.
+    HasRead {
+        path: FsPath,
+        offset: u64,
+        length: u64,
+    },
+    /// Says which task commits this transaction, for the messages of those that lose a conflict to it.
+    Label(TaskLabel),
+    /// As `CreateSnapshot`, for a job's input. Only `user` and superusers may read it, and `user` keeps the rights that
+    /// they have now. For superusers.
+    PinInput {
+        name: String,
+        user: String,
+    },
+    /// If `path` names a file, lets the transaction's later steps reach it at its [`held_path`] whatever becomes of
+    /// its names, as a descriptor does. That path serves to read, write, truncate and stat it, to set its attributes,
+    /// and for `Expect` and `Hold`. A file that is left with no name is gone at the commit.
+    Hold {
+        path: FsPath,
+    },
+    /// Gives a name below `folder`, which it makes if need be, to each older file and tree that the transaction has so far
+    /// removed or replaced outside [`JOBS_FOLDER`]. `folder` must lie in [`REMOVED_FOLDER`].
+    KeepRemoved {
+        folder: FsPath,
+    },
+    /// Stats a folder, and lets the transaction's later steps list, locate and hold at and below its [`held_path`], by
+    /// no link. That is how a walk reaches what renames have nested deeper than a path can go.
+    HoldFolder {
+        path: FsPath,
+    },
+    /// Gives a path to a folder, or to a file that earlier transactions have moved or linked. It tells only what the user
+    /// could find out by listing folders, or by trying the names of `seen_at`, and otherwise fails as not found. That a
+    /// file was not found is not validated.
+    Find {
+        inode: InodeId,
+        seen_at: FsPath,
+    },
+    /// Fails if the transaction has so far done what its job's publication would spoil: put or written anything but a new
+    /// folder at or below `replaced`, left anything else in the folder above `unpublished`, changed [`JOBS_FOLDER`] outside
+    /// that folder, or made a link in it whose target lies in one of the `transient` folders. What it finds is not validated,
+    /// but for the way to `replaced` if the transaction has moved a folder onto that. It may not divert that way by a link.
+    ExpectLasting {
+        unpublished: FsPath,
+        replaced: Option<FsPath>,
+        transient: Vec<String>,
+    },
+    /// For a client that holds some of a file's bytes as they were at `since`: says which of them the snapshot no
+    /// longer has. It takes the right to read the file, and reads the path alone. The client's later `HasRead`s say
+    /// what it used.
+    Revalidate {
+        path: FsPath,
+        since: Position,
+    },
+
+    /// Makes a FIFO or a socket. Only its name and attributes are stored: what passes through it stays on one machine.
+    Mknod {
+        path: FsPath,
+        kind: Kind,
+        mode: u16,
+    },
+    /// Makes a file at least this long. Unlike `Truncate` it never cuts off what others have written meanwhile.
+    Extend {
+        path: FsPath,
+        size: u64,
+    },
+    /// Makes a range of a file read as zeros, and lets go of its blocks. The size stays.
+    PunchHole {
+        path: FsPath,
+        range: Range<u64>,
+    },
+    /// Reads all the extended attributes of a file or folder, which takes the right to read it.
+    ReadXattrs {
+        path: FsPath,
+    },
+    /// An inode's extended attributes are one row, so this reads them all.
+    ChangeXattr {
+        path: FsPath,
+        name: String,
+        change: XattrChange,
+    },
+    /// Fails as denied unless the user has these rights over what `path` itself names. It reads only permissions.
+    CheckRights {
+        path: FsPath,
+        rights: Rights,
+    },
+    /// Replaces those limits that are given. It holds for every later commit. For superusers.
+    SetQuota {
+        subject: QuotaSubject,
+        bytes: Option<Limit>,
+        files: Option<Limit>,
+    },
+    /// As `Clone` of anything but a folder, with `from` as a named snapshot has it. The answer rests on today's
+    /// permissions, which a replay may find changed, so send this only in the request that commits.
+    CloneAt {
+        snapshot: String,
+        from: FsPath,
+        to: FsPath,
+    },
+}
+
+/// Nothing is stored below this.
+const HELD_FOLDER: &str = "/.pactfs/held/";
+
+/// See [`Op::Hold`].
+pub fn held_path(file: InodeId) -> FsPath {
+    format!("{HELD_FOLDER}{file}").parse().expect("an id is a valid name")
+}
+
+pub fn is_held_path(path: &FsPath) -> bool {
+    path.as_str().starts_with(HELD_FOLDER)
+}
+
+impl Op {
+    pub fn only_reads(&self) -> bool {
+        matches!(
+            self,
+            Self::Stat { .. }
+                | Self::List { .. }
+                | Self::Locate { .. }
+                | Self::ReadNote { .. }
+                | Self::ListSnapshots
+                | Self::Expect { .. }
+                | Self::HasRead { .. }
+<<<<<<< aside
+                | Self::Revalidate { .. }
+                | Self::ReadXattrs { .. }
+                | Self::CheckRights { .. }
+||||||| base
+=======
+                | Self::Find { .. }
+                | Self::Hold { .. }
+                | Self::HoldFolder { .. }
+>>>>>>> fixes
+        )
+    }
+
+    /// Whether these may make the namespace larger. A truncation changes the file's time anyway, so it may also say to what.
+    pub fn may_add_together(step: &[Self]) -> bool {
+        let truncated = step.iter().find_map(|op| if let Self::Truncate { path, .. } = op { Some(path) } else { None });
+        let times_truncation = |op: &Self| match op {
+            Self::SetAttributes { path, change } => {
+                *change == AttributeChange { mtime_ns: change.mtime_ns, ..AttributeChange::default() }
+                    && truncated == Some(path)
+            }
+            _ => false,
+        };
+        step.iter().any(|op| op.may_add() && !times_truncation(op))
+    }
+
+ fn may_add(&self) -> bool {
+        use Op::{DeleteSnapshot, ExpectLastLink, Label, Remove, SetQuota, Truncate};
+        let frees = matches!(self, Remove { .. } | DeleteSnapshot { .. } | Truncate { .. } | ExpectLastLink { .. });
+<<<<<<< aside
+        let adds_nothing = matches!(self, Label(_) | Self::ChangeXattr { change: XattrChange::Remove, .. });
+        // A quota is how an administrator stops whoever is filling the disks.
+        !(frees || self.only_reads() || adds_nothing || matches!(self, SetQuota { .. }))
+||||||| base
+        !(frees || self.only_reads() || matches!(self, Label(_)))
+=======
+        !(frees || self.only_reads() || matches!(self, Label(_) | Self::ExpectLasting { .. }))
+>>>>>>> fixes
+    }
+
+    /// For operations that come from an ordinary user or a task.
+    pub fn check_user_note(&self) -> Result<(), Error> {
+        match self {
+            Self::WriteNote { path, note } if note.len() > USER_NOTE_BYTES_MAX => Err(Error::invalid(format!(
+                "the note for {path} has more than {USER_NOTE_BYTES_MAX} bytes; keep that in a file instead"
+            ))),
+            _ => Ok(()),
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Detail {
+    Names,
+    Stats,
+    StatsAndNotes,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum IfExists {
+    Refuse,
+    Keep,
+    Truncate,
+    /// As `Truncate`, for a copy of some other file. It gets the mode given, and may be written for the rest of the
+    /// step whatever that is. Another user's file keeps its mode, and is refused if the copy would not be safe there.
+    Overwrite,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum WriteAt {
+    Offset(u64),
+    /// Wherever the file ends when the transaction commits.
+    End,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Removal {
+    /// As unlink(2).
+    File,
+    /// As rmdir(2).
+    EmptyFolder,
+    FileOrEmptyFolder,
+    /// Anything, if the user may remove every name in it. That seldom costs more for a larger tree.
+    Tree,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AttributeChange {
+    pub mode: Option<u16>,
+    pub owner: Option<String>,
+    pub group: Option<String>,
+    pub mtime_ns: Option<i64>,
+    /// The copies wanted of a file's blocks. What is made in a folder inherits the folder's.
+    pub copies: Option<u8>,
+    pub atime_ns: Option<i64>,
+    /// In place of the time of the commit, for a mount that has shown this one already.
+    pub ctime_ns: Option<i64>,
+    /// Whether a symbolic link in the last part of the path is changed itself, rather than followed.
+    pub of_link: bool,
+}
+
+impl AttributeChange {
+    /// For bytes that were written at this time by the writer's clock.
+    pub fn written_at(time_ns: i64) -> Self {
+        Self { mtime_ns: Some(time_ns), ctime_ns: Some(time_ns), ..Self::default() }
+    }
+}
+
+/// An inode's extended attributes, by name.
+pub type Xattrs = BTreeMap<String, Bytes>;
+
+/// One that would go past [`XATTR_BYTES_MAX`] fails as invalid.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum XattrChange {
+    Set(Bytes),
+    /// Fails as existing if there is one.
+    Create(Bytes),
+    /// This and `Remove` fail as not found if there is none.
+    Replace(Bytes),
+    Remove,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Rights {
+    pub read: bool,
+    pub write: bool,
+    /// To run a file, or to search a folder.
+    pub execute: bool,
+    /// To do what only an owner may.
+    pub own: bool,
+}
+
+/// A range of one of the transaction's own blocks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Piece {
+    pub block_index: u32,
+    pub offset: u32,
+    pub bytes: u32,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Answer {
+    Done,
+    Stat(Stat),
+    Listing(Listing),
+    Located(Located),
+    /// Empty if there is none.
+    Note(Bytes),
+    Snapshots(Vec<NamedSnapshot>),
+    Path(FsPath),
+    Revalidation(Revalidation),
+    Xattrs(Xattrs),
+}
+
+/// A file as the snapshot has it, without the transaction's own writes. This is for caches, and is not validated at
+/// commit.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Revalidation {
+    pub inode: InodeId,
+    pub size: u64,
+    /// The position that was asked about, or a later one if the coordinator cannot tell so far back.
+    pub after: Position,
+    /// Every byte that the file had at any position since `after`, and that was overwritten or cut off up to the
+    /// snapshot.
+    pub overwritten: Vec<Range<u64>>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Kind {
+    File,
+    Dir,
+    Symlink,
+    Fifo,
+    Socket,
+}
+
+impl Kind {
+    /// Whether it is a place where processes meet, and holds nothing.
+    pub fn is_special(self) -> bool {
+        matches!(self, Self::Fifo | Self::Socket)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stat {
+    pub inode: InodeId,
+    pub kind: Kind,
+    /// Zero for a folder.
+    pub size: u64,
+    pub mode: u16,
+    pub owner: String,
+    pub group: String,
+    pub copies: u8,
+    /// What a symbolic link points at.
+    pub target: Option<String>,
+    /// The snapshot's, as is `links`, but a change to either causes no conflict.
+    pub mtime_ns: i64,
+    /// When its bytes, names, attributes or count of links last changed.
+    pub ctime_ns: i64,
+    /// When it was made, unless this has been set. Reading does not change it.
+    pub atime_ns: i64,
+    pub links: u32,
+    /// The last batch that changed a file's bytes or a folder's names since it was made. Unlike `mtime_ns` nobody
+    /// can set it, so it tells whether anything changed between some position and the snapshot. A file that was made with a
+    /// note starts at the batch that made it.
+    pub changed: Position,
+    /// The transaction that made that change, or else the one that made it. A batch holds many.
+    pub changed_by: TxnId,
+    /// Of a file that the tasks of one job have changed last: what `changed` was before they began to. Otherwise the same.
+    pub changed_before_job: Position,
+    /// Whether the times are those of bytes or names that are newer than the snapshot's. A named snapshot keeps its own.
+    pub has_later_times: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Listing {
+    pub entries: Vec<Entry>,
+    /// Whether names may follow the last one here.
+    pub more: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Entry {
+    pub name: String,
+    pub kind: Kind,
+    pub inode: InodeId,
+    pub stat: Option<Stat>,
+    pub note: Option<Bytes>,
+}
+
+/// Where the bytes from the offset asked for up to `end` are. What no extent covers reads as zeros.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Located {
+    pub end: u64,
+    /// Whether the file ended before the range did.
+    pub end_of_file: bool,
+    /// In order, and cut to the range.
+    pub extents: Vec<Extent>,
+    pub blocks: Vec<LocatedBlock>,
+}
+
+impl Located {
+    /// Whether extents hold all of the `length` bytes that were asked for, with no hole and no end of the file.
+    pub fn is_solid(&self, length: u64) -> bool {
+        length > 0 && self.extents.iter().map(|extent| u64::from(extent.bytes)).sum::<u64>() == length
+    }
+
+    /// Lets `bearer` read the bytes of the extents, and no others of their blocks.
+    pub fn sign_tickets(&mut self, key: &Key, bearer: Bearer, validity: Validity) {
+        let range_of =
+            |extent: &Extent| (extent.block, extent.block_offset..extent.block_offset.saturating_add(extent.bytes));
+        let mut ranges = Vec::from_iter(self.extents.iter().map(range_of));
+        ranges.sort_unstable_by_key(|(block, range)| (*block, range.start));
+        for some in ranges.chunk_by(|a, b| a.0 == b.0).flat_map(|of_block| of_block.chunks(TICKET_RANGES_MAX)) {
+            let block = &mut self.blocks[some[0].0 as usize];
+            let ranges = some.iter().map(|(_, range)| range.clone()).collect();
+            block.tickets.push(key.sign(ReadTicket { block: block.id, ranges, bearer, validity }));
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Extent {
+    pub file_offset: u64,
+    pub bytes: u32,
+    /// An index into [`Located::blocks`].
+    pub block: u32,
+    pub block_offset: u32,
+}
+
+/// A block of the reading transaction itself has no `bytes` and no `datanodes` here: its client knows them.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LocatedBlock {
+    pub id: BlockId,
+    pub bytes: u32,
+    pub datanodes: SmallVec<[NodeName; 3]>,
+    /// Those of `datanodes` that the coordinator takes to be down. A reader tries them last.
+    pub down: Vec<NodeName>,
+    /// Datanodes that may hold a copy though the block's row lists none there. Only a block down to its last has any.
+    pub unlisted: Vec<NodeName>,
+    /// For exactly the bytes that the extents name. The namespace leaves this, `down` and `unlisted` empty, and the
+    /// coordinator fills them in before it answers.
+    pub tickets: Vec<Signed<ReadTicket>>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NamedSnapshot {
+    pub name: String,
+    pub position: Position,
+    pub owner: String,
+    pub created_ms: u64,
+    /// When an ordinary user's is deleted.
+    pub expires_ms: Option<u64>,
+    /// The submitter, if it holds a job's input.
+    pub only_for: Option<String>,
+}
+
+impl NamedSnapshot {
+    pub fn check_open_to(&self, user: &crate::User) -> Result<(), Error> {
+        let (name, is_backup) = (&self.name, self.name.starts_with(BACKUP_SNAPSHOT_PREFIX));
+        match self.only_for.as_ref().filter(|&only| *only != user.name && !user.superuser) {
+            None => Ok(()),
+            Some(_) if is_backup => {
+                Err(Error::denied(format!("snapshot {name} is a backup's, and is only for administrators")))
+            }
+            Some(submitter) => {
+                Err(Error::denied(format!("snapshot {name} holds the input of a job, and is only for {submitter}")))
+            }
+        }
+    }
+}
+
+impl NamedSnapshot {
+    pub fn has_expired(&self, now_ms: u64) -> bool {
+        self.expires_ms.is_some_and(|expires_ms| expires_ms <= now_ms)
+    }
+}

@@ -1,0 +1,130 @@
+//! Signed capabilities and acknowledgements: tickets, with which the coordinator lets a client use datanodes, and
+//! receipts, with which datanodes vouch for copies.
+//!
+//! Both are signed with keyed BLAKE3, since only nodes ever check them and a public-key signature would cost
+//! hundreds of times more. Clients hold none of the keys.
+
+use std::fmt;
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{BlockId, CopyId, Incarnation, NodeName, Reign, wire};
+use crate::checksum::BlockSum;
+
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Key(#[serde(with = "hex")] pub [u8; 32]);
+
+impl Key {
+    /// The key of one datanode's receipts, from the namenodes' master key. No datanode can sign for another.
+    pub fn for_receipts_of(&self, datanode: NodeName) -> Self {
+        self.derive(&format!("receipts of {datanode}"))
+    }
+
+    /// The key of all tickets, from the namenodes' master key. Every datanode holds it.
+    pub fn for_tickets(&self) -> Self {
+        self.derive("tickets")
+    }
+
+    fn derive(&self, purpose: &str) -> Self {
+        Self(blake3::keyed_hash(&self.0, purpose.as_bytes()).into())
+    }
+
+    pub fn sign<T: Claim>(&self, claim: T) -> Signed<T> {
+        Signed { mac: self.mac(&claim), claim }
+    }
+
+    /// The claim, if this key signed it.
+    pub fn verify<'a, T: Claim>(&self, signed: &'a Signed<T>) -> Option<&'a T> {
+        // One comparison of two integers, so the time taken does not tell how many bytes matched.
+        (u128::from_le_bytes(self.mac(&signed.claim)) == u128::from_le_bytes(signed.mac)).then_some(&signed.claim)
+    }
+
+    fn mac<T: Claim>(&self, claim: &T) -> [u8; 16] {
+        let hash = blake3::keyed_hash(&self.0, &wire::encode(&(T::KIND, claim)));
+        *hash.as_bytes().first_chunk().expect("a hash has 32 bytes")
+    }
+}
+
+impl fmt::Debug for Key {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("Key(..)")
+    }
+}
+
+/// Something that can be signed. `KIND` keeps a signature for one kind of claim from passing for another.
+pub trait Claim: Serialize {
+    const KIND: &'static str;
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Signed<T> {
+    /// Unchecked: servers reach it through [`Key::verify`].
+    pub claim: T,
+    pub mac: [u8; 16],
+}
+
+/// When a ticket holds. Times are on the clock of that reign's coordinator, never on a datanode's own.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Validity {
+    pub reign: Reign,
+    pub issued_ms: u64,
+}
+
+/// How long after it was issued a ticket is accepted.
+pub const TICKET_LIFE_MS: u64 = 10_000;
+
+/// Names the identity for which a ticket was issued, so that a stolen ticket is of no use to anyone else.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Bearer([u8; 8]);
+
+impl Bearer {
+    pub fn of(identity: &crate::Identity) -> Self {
+        let hash = blake3::hash(&wire::encode(&(identity.role, &identity.name)));
+        Self(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"))
+    }
+}
+
+/// Lets its bearer store one block.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WriteTicket {
+    pub block: BlockId,
+    /// In order of preference: the copies wanted, then spares to take the place of any that fail.
+    pub datanodes: Vec<NodeName>,
+    pub bearer: Bearer,
+    pub validity: Validity,
+}
+
+/// The most ranges in one [`ReadTicket`]. A ticket goes with every read of any of them, so it must stay small.
+pub const TICKET_RANGES_MAX: usize = 32;
+
+/// Lets its bearer read some bytes of one block. The rest may be another file's, or have been overwritten.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReadTicket {
+    pub block: BlockId,
+    pub ranges: Vec<Range<u32>>,
+    pub bearer: Bearer,
+    pub validity: Validity,
+}
+
+/// A datanode's word, given after fsync, that it holds a copy.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Receipt {
+    pub copy: CopyId,
+    pub bytes: u32,
+    pub checksum: BlockSum,
+    pub datanode: NodeName,
+    pub incarnation: Incarnation,
+}
+
+impl Claim for WriteTicket {
+    const KIND: &'static str = "write";
+}
+
+impl Claim for ReadTicket {
+    const KIND: &'static str = "read";
+}
+
+impl Claim for Receipt {
+    const KIND: &'static str = "receipt";
+}

@@ -1,0 +1,127 @@
+//! A datanode: it stores copies of blocks, serves them to ticket holders, and carries out the coordinator's orders.
+//!
+//! ```text
+//!  clients ─► service ─► ticket_gate           coordinator ◄─► reporter ─► outbox (news)
+//!                │                                                │
+//!                └────────► store ◄──── scrub, fetch ◄────────────┘
+//! ```
+//!
+<<<<<<< aside
+//! Beside these, `redaction` blanks the bytes that a reader may not see, `vitals` measures the datanode's speed for its
+//! reports, and `filesystem_id` ties the disk to one filesystem.
+||||||| base
+//! `vitals` measures how fast it is, for the reports.
+=======
+//! `vitals` measures how fast it is, for the reports, and `probe` finds out whether its disk is still there.
+>>>>>>> fixes
+//!
+//! A datanode decides nothing about the life of a block. It deletes a copy only when it is told to, and knows nothing
+//! of files.
+
+#![forbid(unsafe_code)]
+
+mod config;
+mod fetch;
+mod filesystem_id;
+mod outbox;
+mod redaction;
+mod reporter;
+mod scrub;
+mod service;
+pub mod store;
+mod ticket_gate;
+mod vitals;
+mod probe;
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use pactfs_host::{Disk, Host, Listener, Network, Task};
+use pactfs_net::{CoordinatorLink, serve, vital};
+use pactfs_types::Incarnation;
+use pactfs_types::block_manager::Location;
+
+pub use crate::config::{Config, Tunables};
+use crate::fetch::Fetcher;
+use crate::reporter::Reporter;
+use crate::service::BlockService;
+use crate::store::BlockStore;
+use crate::ticket_gate::TicketGate;
+
+/// Refuses a data folder that another version wrote, and writes nothing. Call it before [`Datanode::start`].
+pub fn check_format(disk: &dyn Disk) -> io::Result<()> {
+    if filesystem_id::read(disk)?.is_some() { Ok(()) } else { store::check_format(disk) }
+}
+
+/// A running datanode. It stops when dropped.
+pub struct Datanode {
+    service: Arc<BlockService>,
+    _tasks: Vec<Task>,
+}
+
+impl Datanode {
+    /// Recovers what `disk` holds, which blocks the caller, then serves on `listener` and reports to the coordinator.
+    pub fn start(
+        host: Host,
+        network: Arc<dyn Network>,
+        listener: Box<dyn Listener>,
+        disk: Arc<dyn Disk>,
+        config: Config,
+    ) -> io::Result<Self> {
+        let Config { name, tunables, .. } = config;
+        let store = BlockStore::open(host.clone(), disk.clone(), config.capacity_bytes, tunables.clone())?;
+        let filesystem = filesystem_id::recover(&*disk, store.last_block().is_some())?;
+        vitals::remove_trial(&*disk);
+        let incarnation = Incarnation(host.random());
+        let gate = Arc::new(TicketGate::new(name, config.ticket_key));
+        tracing::info!(%name, %incarnation, used_bytes = store.usage().used_bytes, "datanode started");
+
+        let service = Arc::new(BlockService {
+            host: host.clone(),
+            name,
+            incarnation,
+            receipt_key: config.receipt_key,
+            gate: gate.clone(),
+            store: store.clone(),
+            received_bytes: Default::default(),
+            sent_bytes: Default::default(),
+        });
+        let reporter = Reporter {
+            host: host.vital(),
+            work_host: host.clone(),
+            disk: disk.clone(),
+            link: CoordinatorLink::new(&host.vital(), &vital(&network), &config.roster),
+            gate,
+            store: store.clone(),
+            fetcher: Arc::new(Fetcher::new(host.clone(), network, store.clone(), tunables.fetch_timeout)),
+            location: Location { addr: config.addr, host: config.host, rack: config.rack },
+            incarnation,
+            filesystem,
+        };
+        let served = service.clone();
+        let mut tasks = vec![
+            serve(&host, listener, move |call| served.clone().answer(call)),
+            host.vital().spawn(reporter.run()),
+            host.spawn(store.clone().tidy()),
+            host.spawn(probe::keep_trying(host.clone(), store.clone())),
+            host.vital().spawn(store.meter.clone().watch_waking(host.vital())),
+            host.spawn(store.meter.clone().try_disk_while_sick(host.clone(), disk)),
+        ];
+        if tunables.scrub_bytes_per_s > 0 {
+            let scrub = scrub::scrub(host.clone(), store.clone(), tunables.scrub_bytes_per_s, tunables.scrub_pause);
+            tasks.push(host.spawn(scrub));
+        }
+        Ok(Self { service, _tasks: tasks })
+    }
+
+    /// What the datanode holds, for tests and the simulator to inspect.
+    pub fn store(&self) -> &Arc<BlockStore> {
+        &self.service.store
+    }
+
+    /// The bytes of blocks that it has been sent, and has sent, since it started.
+    pub fn traffic_bytes(&self) -> (u64, u64) {
+        (self.service.received_bytes.load(Ordering::Relaxed), self.service.sent_bytes.load(Ordering::Relaxed))
+    }
+}

@@ -1,0 +1,288 @@
+//! The heartbeat loop, which reports to the coordinator and starts what the answer orders.
+//!
+//! A late heartbeat gets the datanode declared down, so all that may wait for a disk or a peer is left to other tasks.
+
+use std::collections::BTreeMap;
+use std::io::ErrorKind;
+use std::sync::Arc;
+use std::time::Duration;
+use std::convert::Infallible;
+
+use pactfs_host::{Disk, Host, Task};
+use pactfs_net::{CoordinatorLink, LinkError};
+use pactfs_types::block_manager::{Check, Checked, Fetch, ITEMS_MAX, Location, News, Orders, Report, ReportSequence, Probe};
+use pactfs_types::coordinator::{Request, Response};
+use pactfs_types::{BlockId, Era, Incarnation, CopyId, FilesystemId};
+use tokio::sync::{mpsc, watch};
+use futures::future::join;
+
+use crate::fetch::Fetcher;
+use crate::filesystem_id::Binding;
+use crate::outbox::{Findings, NewsOutbox};
+use crate::store::BlockStore;
+use crate::ticket_gate::TicketGate;
+use crate::{filesystem_id, scrub, probe};
+
+/// After this long without an answer the report is written afresh.
+const REPORT_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// While the disk has had a write in hand for this long, no fetch is said to be getting on.
+const DISK_PATIENCE: Duration = Duration::from_secs(5);
+/// The rest after a report that was refused, or answered by orders that we must ignore.
+const REFUSED_PAUSE: Duration = Duration::from_millis(500);
+
+/// All that the reporter works with.
+pub struct Reporter {
+    pub host: Host,
+    /// Runs what the coordinator orders, away from the heartbeat's thread.
+    pub work_host: Host,
+    pub disk: Arc<dyn Disk>,
+    pub link: CoordinatorLink,
+    pub gate: Arc<TicketGate>,
+    pub store: Arc<BlockStore>,
+    pub fetcher: Arc<Fetcher>,
+    pub location: Location,
+    pub incarnation: Incarnation,
+    pub filesystem: Option<Binding>,
+}
+
+/// A reason to report at once.
+enum ReporterEvent {
+    FetchEnded { block: BlockId, whole: Option<CopyId> },
+    CheckEnded(Checked, Findings),
+    ReadingEnded(Vec<CopyId>, Findings),
+    ProbePassed(Probe),
+}
+
+struct Reporting {
+    node: Reporter,
+    outbox: NewsOutbox,
+    sequence: Option<ReportSequence>,
+    fetches: BTreeMap<BlockId, (watch::Sender<Fetch>, Task)>,
+    check: Option<(u64, Task)>,
+    reading: Option<Task>,
+    probe: Option<Task>,
+    events: mpsc::Sender<ReporterEvent>,
+    /// The last thing that went wrong, which is logged only once.
+    trouble: Option<String>,
+}
+
+impl Reporter {
+    /// While a report goes unanswered. Namenodes that are all blank wait for this, since only we may know that they are not new.
+    async fn tell_allegiance(&self) -> Infallible {
+        let request = Request::Allegiance { has_filesystem: self.filesystem.is_some() };
+        if self.link.coordinator().is_some() {
+            self.host.sleep(REPORT_TIMEOUT / 2).await;
+        }
+        loop {
+            join(self.link.call_each(&request, REPORT_TIMEOUT / 2), self.host.sleep(REFUSED_PAUSE)).await;
+        }
+    }
+}
+
+impl Reporter {
+    pub async fn run(self) {
+        let (events, mut inbox) = mpsc::channel(64);
+        let (host, store) = (self.host.clone(), self.store.clone());
+        let outbox = NewsOutbox::new(store.clone());
+        let mut reporting = Reporting {
+            node: self,
+            outbox,
+            sequence: None,
+            fetches: BTreeMap::new(),
+            check: None,
+            reading: None,
+            probe: None,
+            events,
+            trouble: None,
+        };
+        loop {
+            let pause = reporting.report().await;
+            tokio::select! {
+                biased;
+                Some(event) = inbox.recv() => reporting.note(event),
+                () = store.found_corrupt() => {}
+                () = host.sleep(pause) => {}
+            }
+            while let Ok(event) = inbox.try_recv() {
+                reporting.note(event);
+            }
+        }
+    }
+}
+
+impl Reporting {
+    /// Sends one report, obeys its answer, and returns how long to rest.
+    async fn report(&mut self) -> Duration {
+        let (node, mut news) = (&self.node, self.outbox.news());
+        let vitals = node.store.meter.vitals(node.host.now());
+        // A fetch gives up by itself on a source that sends nothing, but not on our own disk.
+        if vitals.busy_for < DISK_PATIENCE {
+            news.fetching = self.fetches.keys().take(ITEMS_MAX).copied().collect();
+        }
+        let (overflowed, usage) = (news.has_more || news.deleted.len() == ITEMS_MAX, node.store.usage());
+        let report = Report {
+            sequence: self.sequence,
+            filesystem: node.filesystem.map(|(filesystem, _)| filesystem),
+            era: node.filesystem.map_or(Era(0), |(_, era)| era),
+            incarnation: node.incarnation,
+            location: node.location.clone(),
+            used_bytes: usage.used_bytes,
+            uncompressed_bytes: usage.uncompressed_bytes,
+            free_bytes: usage.free_bytes,
+            load: usage.load,
+            vitals,
+            news: news.clone(),
+        };
+        let request = Request::Report(Box::new(report));
+        let answer = tokio::select! {
+            biased;
+            answer = node.link.call(&request, node.host.now() + REPORT_TIMEOUT) => answer,
+            never = node.tell_allegiance() => match never {},
+        };
+        let orders = match answer {
+            Ok((_, Response::Orders(orders))) => *orders,
+            Ok(_) => return self.complain("the coordinator's answer was not orders".to_owned()),
+            Err(LinkError::Failed(error)) => return self.stop_serving(error.to_string()),
+            Err(error) => return self.complain(error.to_string()),
+        };
+        if let Some((ours, era)) = node.filesystem {
+            let theirs = orders.filesystem;
+            // A new disk is tied to the empty filesystem that namenodes make before they are given a backup.
+            let is_free = era == Era(0) && orders.era > era && node.store.last_block().is_none();
+            if ours != theirs && !is_free {
+                return self
+                    .stop_serving(format!("this disk belongs to filesystem {ours}, and the namenodes hold {theirs}"));
+            } else if era > orders.era {
+                return self.stop_serving("the namenodes are from before the filesystem was restored".to_owned());
+            }
+        }
+        if orders.sequence.reign < node.gate.reign() {
+            return self.complain(format!("the coordinator of reign {} has been superseded", orders.sequence.reign));
+        }
+        if self.sequence.is_none_or(|sequence| sequence.reign != orders.sequence.reign) || self.trouble.take().is_some()
+        {
+            tracing::info!(reign = %orders.sequence.reign, "reporting to the coordinator");
+        }
+        let pause = if orders.heard && !overflowed { orders.pause_ms } else { 0 };
+        self.obey(&news, orders).await;
+        Duration::from_millis(pause.into())
+    }
+
+    async fn obey(&mut self, news: &News, mut orders: Orders) {
+        let received = self.node.host.now();
+        self.record_filesystem((orders.filesystem, orders.era)).await;
+        self.sequence = Some(orders.sequence);
+        self.node.gate.open(orders.sequence.reign, orders.now_ms, &orders.revoked, received);
+        if !orders.heard {
+            return self.outbox.unheard();
+        }
+        self.node.store.meter.set_sick(orders.is_sick);
+        // Before the verdicts, since its list may have been read before they were reached.
+        if let Some(check) = orders.check.take() {
+            self.start_check(check);
+        }
+        self.outbox.heard(news, &orders);
+        self.read_unread();
+        if let Some(probe) = orders.probe.filter(|&probe| self.probe.is_none() && self.outbox.probed != Some(probe)) {
+            self.start_probe(probe, orders.filesystem);
+        }
+        orders.fetch.into_iter().for_each(|fetch| self.start_fetch(fetch));
+    }
+
+    /// Ties the disk to `filesystem`, unless that is done already.
+    async fn record_filesystem(&mut self, filesystem: Binding) {
+        let host = self.node.host.clone();
+        while self.node.filesystem != Some(filesystem) {
+            let disk = self.node.disk.clone();
+            match host.blocking(move || filesystem_id::record(&*disk, filesystem)).await {
+                Ok(()) => self.node.filesystem = Some(filesystem),
+                Err(error) if matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded) => {
+                    host.sleep(self.complain("the disk is too full to record its filesystem".to_owned())).await;
+                }
+                Err(error) => host.halt(&format!("the disk failed to record its filesystem: {error}")),
+            }
+        }
+    }
+
+    fn start_check(&mut self, check: Check) {
+        let (id, unlisted_bytes) = (check.id, self.outbox.find_unlisted(&check));
+        let (host, store, events) = (self.node.work_host.clone(), self.node.store.clone(), self.events.clone());
+        let checking = async move {
+            let findings = scrub::examine(&host, &store, check).await;
+            let checked = Checked { id, corrupt_copies: findings.corrupt.len() as u64, unlisted_bytes };
+            _ = events.send(ReporterEvent::CheckEnded(checked, findings)).await;
+        };
+        self.check = Some((id, self.node.work_host.spawn(checking)));
+    }
+
+    fn read_unread(&mut self) {
+        let copies = if self.reading.is_none() { self.outbox.some_unread() } else { Vec::new() };
+        if copies.is_empty() {
+            return;
+        }
+        let (host, store, events) = (self.node.work_host.clone(), self.node.store.clone(), self.events.clone());
+        self.reading = Some(self.node.work_host.spawn(async move {
+            let findings = scrub::examine_each(&host, &store, copies.clone(), true).await;
+            _ = events.send(ReporterEvent::ReadingEnded(copies, findings)).await;
+        }));
+    }
+
+    fn start_probe(&mut self, probe: Probe, filesystem: FilesystemId) {
+        let Reporter { work_host, disk, store, .. } = &self.node;
+        let (host, disk, store, events) = (work_host.clone(), disk.clone(), store.clone(), self.events.clone());
+        self.probe = Some(work_host.spawn(async move {
+            probe::probe(&host, &disk, &store, filesystem).await;
+            _ = events.send(ReporterEvent::ProbePassed(probe)).await;
+        }));
+    }
+
+    fn start_fetch(&mut self, fetch: Fetch) {
+        let (block, fetcher, events) = (fetch.block, self.node.fetcher.clone(), self.events.clone());
+        if let Some((order, _)) = self.fetches.get(&block) {
+            if order.borrow().sources.len() == fetch.sources.len() {
+                order.send_replace(fetch);
+            }
+            return;
+        }
+        let (renew, order) = watch::channel(fetch);
+        let fetching = async move {
+            let fetched = fetcher.fetch(&order).await.inspect_err(|why| tracing::info!(%block, why, "gave up a fetch"));
+            _ = events.send(ReporterEvent::FetchEnded { block, whole: fetched.ok() }).await;
+        };
+        self.fetches.insert(block, (renew, self.node.work_host.spawn(fetching)));
+    }
+
+    fn note(&mut self, event: ReporterEvent) {
+        match event {
+            ReporterEvent::FetchEnded { block, whole } => {
+                self.fetches.remove(&block);
+                self.outbox.fetch_ended(block, whole);
+            }
+            ReporterEvent::ReadingEnded(copies, findings) => {
+                self.reading = None;
+                self.outbox.reading_ended(&copies, findings);
+            }
+            ReporterEvent::ProbePassed(probe) => (self.probe, self.outbox.probed) = (None, Some(probe)),
+            ReporterEvent::CheckEnded(checked, findings) => {
+                if self.check.take_if(|(id, _)| *id == checked.id).is_some() {
+                    self.outbox.check_ended(checked, findings);
+                }
+            }
+        }
+    }
+
+    /// Another filesystem reuses our block ids, so its tickets must get nothing from this disk.
+    fn stop_serving(&mut self, why: String) -> Duration {
+        self.node.gate.close();
+        self.complain(format!("{why}; serving nothing meanwhile"))
+    }
+
+    fn complain(&mut self, why: String) -> Duration {
+        if self.trouble.as_ref() != Some(&why) {
+            tracing::warn!(why, "cannot report to the coordinator");
+        }
+        self.trouble = Some(why);
+        REFUSED_PAUSE
+    }
+}

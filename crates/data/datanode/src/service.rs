@@ -1,0 +1,93 @@
+//! The datanode's RPC handlers, for clients and other datanodes. Each is idempotent, since a request may come twice.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use bytes::Bytes;
+use pactfs_host::Host;
+use pactfs_net::{Call, Caller, Reply};
+use pactfs_types::block_manager::StoredCopy;
+use pactfs_types::datanode::{BlockRange, DatanodeProtocol, GET_BYTES_MAX, Put, Refusal, Request, Response};
+use pactfs_types::ticket::{Bearer, Key, Receipt, Signed, WriteTicket};
+use pactfs_types::{Incarnation, NodeName};
+
+use crate::redaction::{Admitted, redact};
+use crate::store::{BlockPart, BlockStore, WholeBlock};
+use crate::ticket_gate::TicketGate;
+
+const GET_RANGES_MAX: usize = 4096;
+/// About as long to decompress as waking another thread and being woken by it.
+const REDACT_IN_PLACE_CHUNKS_MAX: usize = 2;
+
+pub struct BlockService {
+    pub host: Host,
+    pub name: NodeName,
+    pub incarnation: Incarnation,
+    pub receipt_key: Key,
+    pub gate: Arc<TicketGate>,
+    pub store: Arc<BlockStore>,
+    pub received_bytes: AtomicU64,
+    pub sent_bytes: AtomicU64,
+}
+
+impl BlockService {
+    pub async fn answer(self: Arc<Self>, call: Call<DatanodeProtocol>) -> Reply<DatanodeProtocol> {
+        let bearer = Bearer::of(&call.peer);
+        match call.request {
+            Request::Put(put) => Reply::new(self.put(bearer, put, call.body, call.connection).await),
+            Request::SignAgain(ticket) => Reply::new(self.sign_again(bearer, &ticket).await),
+            Request::Get(ranges) => self.get(bearer, &ranges, call.connection).await,
+            Request::AskAfter(ticket) => Reply::new(self.ask_after(bearer, &ticket)),
+            Request::Renew(ticket) => Reply::new(self.renew(bearer, &ticket)),
+        }
+    }
+
+    async fn put(&self, bearer: Bearer, put: Put, body: Bytes, caller: Caller) -> Result<Response, Refusal> {
+        let is_begun = self.store.is_uploading(put.ticket.claim.block);
+        let block = self.gate.admit_put(&put.ticket, is_begun, bearer, self.host.now())?;
+        self.received_bytes.fetch_add(body.len() as u64, Ordering::Relaxed);
+        let whole = WholeBlock { block, bytes: put.block_bytes, checksum: Some(put.block_sum) };
+        let part = BlockPart::new(whole, put.offset, put.chunks, body)?.written_by(bearer).sent_by(caller).bypassing_cache(put.bypasses_cache);
+        Ok(self.store.put(part).await?.map_or(Response::PartTaken, |stored| self.receipt(stored)))
+    }
+
+    async fn sign_again(&self, bearer: Bearer, ticket: &Signed<WriteTicket>) -> Result<Response, Refusal> {
+        let block = self.gate.admit_owner(ticket, bearer, self.host.now())?;
+        Ok(self.receipt(self.store.vouch(block).await?))
+    }
+
+    fn ask_after(&self, bearer: Bearer, ticket: &Signed<WriteTicket>) -> Result<Response, Refusal> {
+        let block = self.gate.authentic(ticket, bearer)?.block;
+        let still = self.host.now() - self.store.queue_moved_at(block).ok_or(Refusal::NoCopy)?;
+        Ok(Response::Queued { still_ms: still.as_millis().try_into().unwrap_or(u32::MAX) })
+    }
+
+    fn renew(&self, bearer: Bearer, ticket: &Signed<WriteTicket>) -> Result<Response, Refusal> {
+        self.store.expect_more(self.gate.renew(ticket, bearer, self.host.now())?);
+        Ok(Response::Renewed)
+    }
+
+    async fn get(&self, bearer: Bearer, ranges: &[BlockRange], caller: Caller) -> Reply<DatanodeProtocol> {
+        let bytes: u64 = ranges.iter().map(|range| u64::from(range.bytes)).sum();
+        if ranges.len() > GET_RANGES_MAX || bytes > GET_BYTES_MAX.into() {
+            let why = format!("one request reads at most {GET_RANGES_MAX} ranges and {GET_BYTES_MAX} bytes");
+            return Reply::new(Err(Refusal::Invalid(why)));
+        }
+        let now = self.host.now();
+        let asked = Vec::from_iter(ranges.iter().map(|range| self.gate.admit_read(range, bearer, now)));
+        let wanted = asked.iter().map(|it| it.as_ref().map(|it| (it.block, it.range.clone())).map_err(Refusal::clone));
+        let stored = self.store.read_for(wanted.collect(), caller).await;
+        let (results, body) = match asked.iter().flatten().map(Admitted::chunks_to_redact).sum() {
+            0 => stored,
+            1..=REDACT_IN_PLACE_CHUNKS_MAX => redact(asked, stored),
+            _ => self.host.blocking(move || redact(asked, stored)).await,
+        };
+        self.sent_bytes.fetch_add(body.len() as u64, Ordering::Relaxed);
+        Reply::with_body(Ok(Response::Ranges { tables: results, is_sick: self.store.meter.is_sick() }), body)
+    }
+
+    fn receipt(&self, StoredCopy { copy, bytes, checksum }: StoredCopy) -> Response {
+        let receipt = Receipt { copy, bytes, checksum, datanode: self.name, incarnation: self.incarnation };
+        Response::Stored(self.receipt_key.sign(receipt))
+    }
+}

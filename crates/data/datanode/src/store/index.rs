@@ -1,0 +1,197 @@
+//! The in-memory index from blocks to their copies on this disk. Nothing here waits for the disk.
+
+use std::collections::BTreeMap;
+use std::ops::Bound;
+
+use pactfs_types::block_manager::StoredCopy;
+use pactfs_types::datanode::Refusal;
+use pactfs_types::{BlockId, CopyId};
+use pactfs_host::Instant;
+use pactfs_types::checksum::BlockSum;
+use pactfs_types::ticket::Bearer;
+
+use super::record::{Allocation, CopyRecord, CopySize};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Condition {
+    Good,
+    /// A read has failed. Its other chunks are still served, as they may be the last.
+    Corrupt,
+    /// It is about to be deleted, and counts as gone.
+    Doomed,
+}
+
+/// A copy that the store holds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct HeldCopy {
+    pub stored: StoredCopy,
+    pub condition: Condition,
+}
+
+/// What has happened in the store that the coordinator has yet to be told.
+#[derive(Debug, Default)]
+pub struct StoreEvents {
+    pub stored: Vec<CopyId>,
+    pub corrupt: Vec<CopyId>,
+}
+
+/// A [`CopyRecord`] without its block's id, since there may be a million.
+#[derive(Clone, Copy)]
+struct IndexEntry {
+    nonce: u32,
+    checksum: BlockSum,
+    place: Allocation,
+    condition: Condition,
+    /// Whether this process has written its bytes, or read them all.
+    is_seen: bool,
+}
+
+impl IndexEntry {
+    fn record(&self, block: BlockId) -> CopyRecord {
+        CopyRecord { copy: CopyId { block, nonce: self.nonce }, checksum: self.checksum, place: self.place }
+    }
+
+    fn held(&self, block: BlockId) -> HeldCopy {
+        HeldCopy { stored: self.record(block).stored(), condition: self.condition }
+    }
+}
+
+/// A block has one copy or one upload at most, but for an upload that is to replace a corrupt copy. Any other copy leaves
+/// only when it is durably forgotten, so the disk has no second slot for its block either.
+#[derive(Default)]
+pub struct CopyIndex {
+    copies: BTreeMap<BlockId, IndexEntry>,
+    /// Each with its writer, and when it was last heard of.
+    uploads: BTreeMap<BlockId, (Option<Bearer>, Instant)>,
+    /// Doomed copies that no deletion has taken up yet.
+    pub doomed: Vec<CopyRecord>,
+    pub events: StoreEvents,
+    /// The footprints of all copies.
+    pub copies_bytes: u64,
+    /// The sizes of their blocks.
+    pub uncompressed_bytes: u64,
+    /// The footprints that uploads may have when they are whole.
+    pub uploads_bytes: u64,
+}
+
+impl CopyIndex {
+    pub fn get(&self, block: BlockId) -> Option<HeldCopy> {
+        self.copies.get(&block).map(|entry| entry.held(block))
+    }
+
+    pub fn readable(&self, block: BlockId) -> Option<CopyRecord> {
+        self.copies.get(&block).filter(|entry| entry.condition != Condition::Doomed).map(|entry| entry.record(block))
+    }
+
+    /// The copy of `block`, if it is taken to be good on the word of an earlier process.
+    pub fn unseen(&self, block: BlockId) -> Option<CopyId> {
+        let entry = self.copies.get(&block).filter(|entry| !entry.is_seen && entry.condition == Condition::Good)?;
+        Some(entry.record(block).copy)
+    }
+
+    pub fn after(&self, after: Option<BlockId>) -> impl Iterator<Item = HeldCopy> {
+        let start = after.map_or(Bound::Unbounded, Bound::Excluded);
+        self.copies.range((start, Bound::Unbounded)).map(|(block, entry)| entry.held(*block))
+    }
+
+    pub fn last_block(&self) -> Option<BlockId> {
+        self.copies.last_key_value().map(|(block, _)| *block)
+    }
+
+    pub fn uploads(&self) -> usize {
+        self.uploads.len()
+    }
+
+    pub fn uploads_of(&self, writer: Option<Bearer>) -> usize {
+        self.uploads.values().filter(|(other, _)| *other == writer).count()
+    }
+
+    pub fn is_uploading(&self, block: BlockId) -> bool {
+        self.uploads.contains_key(&block)
+    }
+
+    pub fn touch_upload(&mut self, block: BlockId, now: Instant) {
+        self.uploads.entry(block).and_modify(|(_, touched)| *touched = now);
+    }
+
+    pub fn upload_touched_at(&self, block: BlockId) -> Instant {
+        self.uploads[&block].1
+    }
+
+    pub fn insert(&mut self, CopyRecord { copy, checksum, place }: CopyRecord) {
+        let entry = IndexEntry { nonce: copy.nonce, checksum, place, condition: Condition::Good, is_seen: false };
+        self.copies_bytes += place.size.footprint();
+        self.uncompressed_bytes += u64::from(place.size.bytes);
+        // If recovery finds two, after a crash in a replacement, the first stays unused until the other is deleted.
+        if let Some(twin) = self.copies.insert(copy.block, entry) {
+            self.uncount(twin.place.size);
+        }
+    }
+
+    /// Claims a block of which the store holds no good copy.
+    pub fn begin_upload(&mut self, block: BlockId, size: CopySize, writer: Option<Bearer>) -> Result<(), Refusal> {
+        if self.is_uploading(block) {
+            return Err(other_content(block));
+        }
+        self.uploads.insert(block, (writer, Instant::default()));
+        self.uploads_bytes += size.footprint();
+        Ok(())
+    }
+
+    pub fn end_upload(&mut self, block: BlockId, size: CopySize) {
+        assert!(self.uploads.remove(&block).is_some(), "block {block} was not being uploaded");
+        self.uploads_bytes -= size.footprint();
+    }
+
+    /// Notes how a read of `copy` went. If it has been doomed meanwhile, the read may have met its hole.
+    pub fn judge(&mut self, copy: CopyId, intact: bool) -> Result<(), Refusal> {
+        let entry = self.undoomed(copy).ok_or(Refusal::NoCopy)?;
+        entry.is_seen |= intact;
+        let condition = if intact { Condition::Good } else { Condition::Corrupt };
+        if std::mem::replace(&mut entry.condition, condition) == Condition::Good && !intact {
+            self.events.corrupt.push(copy);
+        }
+        if intact { Ok(()) } else { Err(Refusal::Corrupt) }
+    }
+
+    pub fn doom(&mut self, copy: CopyId) {
+        if let Some(entry) = self.undoomed(copy) {
+            entry.condition = Condition::Doomed;
+            let record = entry.record(copy.block);
+            self.doomed.push(record);
+        }
+    }
+
+    pub fn remove(&mut self, record: &CopyRecord) {
+        // Unless it has been replaced.
+        if self.copies.get(&record.copy.block).is_some_and(|entry| entry.place == record.place) {
+            self.copies.remove(&record.copy.block);
+            self.uncount(record.place.size);
+        }
+    }
+
+    fn uncount(&mut self, size: CopySize) {
+        self.copies_bytes -= size.footprint();
+        self.uncompressed_bytes -= u64::from(size.bytes);
+    }
+
+    fn undoomed(&mut self, copy: CopyId) -> Option<&mut IndexEntry> {
+        let entry = self.copies.get_mut(&copy.block)?;
+        (entry.nonce == copy.nonce && entry.condition != Condition::Doomed).then_some(entry)
+    }
+}
+
+impl HeldCopy {
+    /// The copy, if the datanode may give its word for it.
+    pub fn vouch(self) -> Result<StoredCopy, Refusal> {
+        match self.condition {
+            Condition::Good => Ok(self.stored),
+            Condition::Corrupt => Err(Refusal::Corrupt),
+            Condition::Doomed => Err(Refusal::NoCopy),
+        }
+    }
+}
+
+pub fn other_content(block: BlockId) -> Refusal {
+    Refusal::Invalid(format!("block {block} has other content already, and a block is written only once"))
+}

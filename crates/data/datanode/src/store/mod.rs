@@ -1,0 +1,352 @@
+//! The block store: write-once copies on one disk. It knows nothing of tickets or of the coordinator.
+//!
+//! - A copy is in the index, and so can be read or vouched for, only after its fsync.
+//! - No byte leaves without having matched its sum.
+//! - A copy goes only when it is doomed, or is corrupt and a whole one has taken its place, and its space is then given back to the disk.
+//! - A failed fsync halts the process, since the kernel may have dropped the pages and would not say so again.
+//!
+//! For example, a block of 3 MiB arrives as three parts, in any order. They all queue in the same `lane`. The first
+//! reserves room for the whole block in that lane's segment, and each is written at its own offset there. After the
+//! last, the copy's `slot` is written to the segment's table, and one fsync covers it and the others of its group. Only
+//! then does the copy enter the `index`, and its writer get an answer that names it.
+
+mod group_size;
+mod index;
+mod lane;
+mod part;
+mod record;
+mod segments;
+mod slot;
+mod volume;
+
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::channel::oneshot;
+use pactfs_host::{Disk, Host, Instant, File};
+use pactfs_net::Caller;
+use pactfs_types::block_manager::StoredCopy;
+use pactfs_types::checksum::{CHUNK_BYTES, Chunk};
+use pactfs_types::datanode::Refusal;
+use pactfs_types::{BlockId, CopyId};
+use tokio::sync::{Notify, Semaphore};
+
+pub use self::index::{Condition, HeldCopy, StoreEvents};
+use self::lane::{WriteLane, lane_of};
+pub use self::part::{BlockPart, WholeBlock};
+use self::record::ReadFrom;
+use self::segments::LANES;
+pub use self::slot::TABLE_BYTES;
+pub(crate) use crate::store::segments::check_format;
+use self::volume::{Volume, is_shortage, warn_if_unfreed};
+use crate::config::Tunables;
+use crate::vitals::VitalsMeter;
+use crate::store::record::CopyRecord;
+
+/// Reads that wait for the disk at once. Each takes a thread.
+const DISK_READS_MAX: usize = 16;
+/// Further reads that the page cache cannot answer are refused while this much is wanted from the disk.
+const UNREAD_BYTES_MAX: usize = 512 << 20;
+/// How often idle uploads are looked for, and the disk's free space is measured.
+const TIDY_EVERY: Duration = Duration::from_secs(1);
+
+pub struct BlockStore {
+    volume: Volume,
+    tunables: Tunables,
+    lanes: [WriteLane; LANES],
+    disk_reads: Semaphore,
+    unread_bytes: Semaphore,
+    doomed: Notify,
+    found_corrupt: Notify,
+    pub(crate) meter: Arc<VitalsMeter>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct StoreUsage {
+    pub used_bytes: u64,
+    /// The sizes of the blocks whose copies take `used_bytes`.
+    pub uncompressed_bytes: u64,
+    pub free_bytes: u64,
+    /// Reads and writes that are waiting for the disk.
+    pub load: u32,
+}
+
+/// For each range that was asked for, its chunks; and the stored bytes of those that succeeded, end to end.
+pub type Ranges = (Vec<Result<Vec<Chunk>, Refusal>>, Bytes);
+
+impl BlockStore {
+    /// Recovers what the disk holds, which blocks the caller. [`BlockStore::tidy`] must then be kept running.
+    pub fn open(
+        host: Host,
+        disk: Arc<dyn Disk>,
+        capacity_bytes: Option<u64>,
+        tunables: Tunables,
+    ) -> io::Result<Arc<Self>> {
+        Ok(Arc::new(Self {
+            volume: Volume::recover(host, disk, capacity_bytes, &tunables)?,
+            tunables,
+            lanes: Default::default(),
+            disk_reads: Semaphore::new(DISK_READS_MAX),
+            unread_bytes: Semaphore::new(UNREAD_BYTES_MAX),
+            doomed: Notify::new(),
+            found_corrupt: Notify::new(),
+            meter: Arc::default(),
+        }))
+    }
+
+    /// Stores a part. Returns the copy if the block is now whole and durable, or was already.
+    pub async fn put(self: &Arc<Self>, part: BlockPart) -> Result<Option<StoredCopy>, Refusal> {
+        // The lane would vouch for a copy that is here already.
+        self.read_if_unseen(part.whole.block).await?;
+        let lane = lane_of(&part.whole);
+        let (answer, outcome) = oneshot::channel();
+        let _waiting = self.lanes[lane].count_waiting(part.whole.block);
+        if self.lanes[lane].submit(part, answer, self.tunables.queue_bytes_max)? {
+            let store = self.clone();
+            drop(self.volume.host.blocking(move || store.lanes[lane].run(&store.volume, &store.meter, lane)));
+        }
+        outcome.await.unwrap_or(Err(Refusal::Busy))
+    }
+
+    /// If a part of `block` awaits the disk, when its queue last moved.
+    pub fn queue_moved_at(&self, block: BlockId) -> Option<Instant> {
+        self.lanes.iter().find_map(|lane| lane.moved_at(block))
+    }
+
+    /// Reads whole chunks. The caller bounds their total size.
+    pub async fn read(self: &Arc<Self>, ranges: Vec<Result<(BlockId, Range<u32>), Refusal>>) -> Ranges {
+        self.read_for(ranges, Caller::default()).await
+    }
+
+    /// As [`Self::read`], but it spares the disk if `caller` has gone by its turn.
+    pub async fn read_for(
+        self: &Arc<Self>,
+        ranges: Vec<Result<(BlockId, Range<u32>), Refusal>>,
+        caller: Caller,
+    ) -> Ranges {
+        let mut body = Vec::with_capacity(ranges.iter().flatten().map(|(_, range)| range.len()).sum());
+        let mut results = Vec::with_capacity(ranges.len());
+        // What the page cache holds is copied right here, which saves waking two threads.
+        results.extend(ranges.iter().map_while(|wanted| self.read_cached(wanted.as_ref().ok()?, &mut body).map(Ok)));
+        if results.len() == ranges.len() {
+            return (results, body.into());
+        }
+        let Ok(_queued) = self.unread_bytes.try_acquire_many(body.capacity() as u32) else {
+            results.resize(ranges.len(), Err(Refusal::Busy));
+            return (results, body.into());
+        };
+        self.wait_for_disk(move |store| {
+            if caller.has_gone() {
+                results.resize(ranges.len(), Err(Refusal::Busy));
+            }
+            let rest = ranges.into_iter().skip(results.len());
+            results.extend(rest.map(|wanted| store.read_from_disk(wanted?, &mut body)));
+            (results, body.into())
+        })
+        .await
+    }
+
+    /// The copy of `block`, if the datanode may give its word for it.
+    pub async fn vouch(self: &Arc<Self>, block: BlockId) -> Result<StoredCopy, Refusal> {
+        self.read_if_unseen(block).await?;
+        self.held(block).ok_or(Refusal::NoCopy)?.vouch()
+    }
+
+    /// Anything may have happened to a copy while no process was running. Its condition then tells.
+    async fn read_if_unseen(self: &Arc<Self>, block: BlockId) -> Result<(), Refusal> {
+        let Some(copy) = self.index.lock().unseen(block) else { return Ok(()) };
+        if self.verify(copy).await == Err(Refusal::Busy) { Err(Refusal::Busy) } else { Ok(()) }
+    }
+
+    /// Halts if the disk is dead or has been emptied. One that is only full passes. It blocks the caller.
+    pub fn try_disk(&self) {
+        if let Err(error) = self.segments.try_disk()
+            && !(is_full(&error) || is_shortage(&error))
+        {
+            self.or_halt("answer a probe", Err(error))
+        }
+    }
+
+    /// Mends every copy's slot, and finds corrupt those whose segment is gone or cut short. It blocks the caller.
+    pub fn check_tables(&self) -> Result<(), Refusal> {
+        let readable = |held: HeldCopy| self.index.lock().readable(held.stored.copy.block);
+        let mut records = Vec::from_iter(self.copies(None).filter_map(readable));
+        records.sort_unstable_by_key(|record| record.place);
+        for of_segment in records.chunk_by(|a, b| a.place.segment == b.place.segment) {
+            let file = self.mend(of_segment);
+            for record in of_segment.iter().rev() {
+                let refusal = match file.as_ref().map(|file| record.verify_end(&**file)) {
+                    Ok(Ok(())) => break,
+                    Ok(Err(ref error)) | Err(&ref error) => self.refuse_read(record.copy, error),
+                };
+                if refusal == Refusal::Busy {
+                    return Err(refusal);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn mend(&self, of_segment: &[CopyRecord]) -> io::Result<Arc<dyn File>> {
+        self.segments.mend(of_segment, |record| self.index.lock().readable(record.copy.block) == Some(*record))
+    }
+
+    /// Reads all of a copy, as a restart would find it. One that was thought corrupt and now reads well is good again.
+    pub async fn verify(self: &Arc<Self>, copy: CopyId) -> Result<(), Refusal> {
+        self.wait_for_disk(move |store| {
+            let record = store.volume.index.lock().readable(copy.block).filter(|record| record.copy == copy);
+            let record = record.ok_or(Refusal::NoCopy)?;
+            let mut _step = store.meter.checking(&store.host);
+            let next_step = || _step = store.meter.checking(&store.host);            match store.volume.mend(&[record]).and_then(|file| record.verify(&*file, next_step)) {
+                Ok(()) => store.volume.index.lock().judge(copy, true),
+                Err(error) => Err(store.refuse_read(copy, &error)),
+            }
+        })
+        .await
+    }
+
+    /// Whether it has some parts of the block, and awaits the rest.
+    pub fn is_uploading(&self, block: BlockId) -> bool {
+        self.index.lock().is_uploading(block)
+    }
+
+    /// Keeps the parts that it has of the block, as if another had just come.
+    pub fn expect_more(&self, block: BlockId) {
+        self.index.lock().touch_upload(block, self.host.now());
+    }
+
+    pub fn held(&self, block: BlockId) -> Option<HeldCopy> {
+        self.volume.index.lock().get(block)
+    }
+
+    /// The condition of this very copy, or nothing once it is durably gone.
+    pub fn condition(&self, copy: CopyId) -> Option<Condition> {
+        self.held(copy.block).filter(|held| held.stored.copy == copy).map(|held| held.condition)
+    }
+
+    /// All copies of blocks above `after`, in order. The index is locked for one step at a time.
+    pub fn copies(&self, after: Option<BlockId>) -> impl Iterator<Item = HeldCopy> {
+        let next = |after| self.volume.index.lock().after(after).next();
+        std::iter::successors(next(after), move |held| next(Some(held.stored.copy.block)))
+    }
+
+    /// The highest block held, if there is any.
+    pub fn last_block(&self) -> Option<BlockId> {
+        self.volume.index.lock().last_block()
+    }
+
+    /// From now on the copy counts as gone, and soon it will be. One with another nonce is left alone.
+    pub fn doom(&self, copy: CopyId) {
+        self.volume.index.lock().doom(copy);
+        self.doomed.notify_one();
+    }
+
+    pub fn take_events(&self) -> StoreEvents {
+        std::mem::take(&mut self.volume.index.lock().events)
+    }
+
+    /// Resolves when the events have gained a corrupt copy.
+    pub async fn found_corrupt(&self) {
+        self.found_corrupt.notified().await;
+    }
+
+    pub fn usage(&self) -> StoreUsage {
+        let queued: usize = self.lanes.iter().map(WriteLane::queued).sum();
+        let index = self.volume.index.lock();
+        StoreUsage {
+            used_bytes: index.copies_bytes,
+            uncompressed_bytes: index.uncompressed_bytes,
+            free_bytes: self.volume.last_known_room(&index),
+            load: (queued + index.uploads() + DISK_READS_MAX - self.disk_reads.available_permits()) as u32,
+        }
+    }
+
+    /// Gives back the space of doomed copies, of abandoned uploads, and of what the last crash left. Never returns.
+    pub async fn tidy(self: Arc<Self>) {
+        let store = self.clone();
+        self.volume.host.blocking(move || warn_if_unfreed(store.volume.segments.sweep())).await;
+        loop {
+            let store = self.clone();
+            self.volume.host.blocking(move || store.tidy_once()).await;
+            _ = self.volume.host.timeout(TIDY_EVERY, self.doomed.notified()).await;
+        }
+    }
+
+    fn tidy_once(&self) {
+        let mut doomed = std::mem::take(&mut self.volume.index.lock().doomed);
+        doomed.sort_unstable_by_key(|record| record.place);
+        for of_segment in doomed.chunk_by(|a, b| a.place.segment == b.place.segment) {
+            let places: Vec<_> = of_segment.iter().map(|record| record.place).collect();
+            match self.volume.segments.forget(&places) {
+                Err(error) if is_shortage(&error) => self.volume.index.lock().doomed.extend(of_segment),
+                forgotten => {
+                    self.volume.or_halt("record a deletion", forgotten);
+                    of_segment.iter().for_each(|record| self.volume.index.lock().remove(record));
+                    warn_if_unfreed(self.volume.segments.release(&places));
+                }
+            }
+        }
+
+        for (number, lane) in self.lanes.iter().enumerate() {
+            lane.abandon_idle(&self.volume, number, self.tunables.upload_idle_max);
+        }
+        self.volume.measure_free_bytes();
+    }
+
+    async fn wait_for_disk<T: Send + 'static>(self: &Arc<Self>, read: impl FnOnce(&Self) -> T + Send + 'static) -> T {
+        let _turn = self.disk_reads.acquire().await;
+        let store = self.clone();
+        self.volume.host.blocking(move || read(&store)).await
+    }
+
+    /// Any trouble is left for [`Self::read_from_disk`] to name.
+    fn read_cached(&self, (block, range): &(BlockId, Range<u32>), out: &mut Vec<u8>) -> Option<Vec<Chunk>> {
+        let record = self
+            .volume
+            .index
+            .lock()
+            .readable(*block)
+            .filter(|record| is_whole_chunks(range, record.place.size.bytes))?;
+        record
+            .read(&*self.volume.segments.file_if_open(record.place.segment)?, range.clone(), ReadFrom::Cache, out)
+            .ok()
+    }
+
+    fn read_from_disk(&self, (block, range): (BlockId, Range<u32>), out: &mut Vec<u8>) -> Result<Vec<Chunk>, Refusal> {
+        let record = self.volume.index.lock().readable(block).ok_or(Refusal::NoCopy)?;
+        let bytes = record.place.size.bytes;
+        if !is_whole_chunks(&range, bytes) {
+            return Err(Refusal::Invalid(format!("{range:?} is not whole chunks of a block of {bytes} bytes")));
+        }
+        let read = self
+            .volume
+            .segments
+            .file(record.place.segment)
+            .and_then(|file| record.read(&*file, range, ReadFrom::Disk, out));
+        read.map_err(|error| self.refuse_read(record.copy, &error))
+    }
+
+    fn refuse_read(&self, copy: CopyId, error: &io::Error) -> Refusal {
+        if is_shortage(error) {
+            return Refusal::Busy;
+        }
+        let refusal = self.volume.index.lock().judge(copy, false).expect_err("a failed read is refused");
+        if refusal == Refusal::Corrupt {
+            tracing::warn!(block = %copy.block, %error, "a copy is corrupt");
+            self.found_corrupt.notify_one();
+        }
+        refusal
+    }
+}
+
+fn is_whole_chunks(range: &Range<u32>, block_bytes: u32) -> bool {
+    let ends_well = range.end == block_bytes || range.end < block_bytes && range.end.is_multiple_of(CHUNK_BYTES);
+    range.start <= range.end && range.start.is_multiple_of(CHUNK_BYTES) && ends_well
+}
+
+fn is_full(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
+}

@@ -1,0 +1,105 @@
+//! A part of a block on its way in. Whoever has a [`BlockPart`] knows that it fits its block and matches its sums.
+
+use bytes::Bytes;
+use pactfs_compression::StoredChunks;
+use pactfs_net::Caller;
+use pactfs_types::BlockId;
+use pactfs_types::checksum::{self, Chunk, BlockSum, PartSum};
+use pactfs_types::config::BLOCK_BYTES_MAX;
+use pactfs_types::datanode::{PART_BYTES, Refusal};
+use pactfs_types::ticket::Bearer;
+
+/// The block that a part belongs to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct WholeBlock {
+    pub block: BlockId,
+    pub bytes: u32,
+    /// Unknown only while compaction gathers a block.
+    pub checksum: Option<BlockSum>,
+}
+
+#[derive(Clone, Debug)]
+pub struct BlockPart {
+    pub(super) whole: WholeBlock,
+    pub(super) chunks: StoredChunks,
+    pub(super) sum: PartSum,
+    pub(super) replaces_rot: bool,
+    /// None for a repair or a compaction.
+    pub(super) writer: Option<Bearer>,
+    pub(super) bypasses_cache: bool,
+    sender: Option<Caller>,
+}
+
+impl BlockPart {
+    pub fn new(whole: WholeBlock, offset: u32, table: Vec<Chunk>, body: Bytes) -> Result<Self, Refusal> {
+        let WholeBlock { block, bytes, checksum } = whole;
+        if !(1..=BLOCK_BYTES_MAX).contains(&bytes) {
+            return Err(Refusal::Invalid(format!("a block has 1 to {BLOCK_BYTES_MAX} bytes, not {bytes}")));
+        }
+        if offset >= bytes || !offset.is_multiple_of(PART_BYTES) {
+            return Err(Refusal::Invalid(format!("no part of a block of {bytes} bytes starts at {offset}")));
+        }
+        let Some(chunks) = StoredChunks::verified(block, offset..offset + whole.part_bytes(offset), table, body) else {
+            return Err(Refusal::Invalid(format!("the part of block {block} does not match the sums sent with it")));
+        };
+        if !chunks.fills_range() {
+            return Err(Refusal::Invalid(format!("the part of block {block} has a chunk of the wrong length")));
+        }
+        let sum = chunks.part_sum();
+        if bytes <= PART_BYTES && checksum.is_some_and(|checksum| checksum != BlockSum::of([sum])) {
+            return Err(wrong_checksum(block));
+        }
+<<<<<<< aside
+        Ok(Self { whole, chunks, bypasses_cache: false, sender: None })
+||||||| base
+        Ok(Self { whole, chunks, sender: None })
+=======
+        Ok(Self { whole, chunks, sum, replaces_rot: false, writer: None, sender: None })
+>>>>>>> fixes
+    }
+
+    /// As [`BlockPart::new`], for chunks that are to be stored just as they are.
+    pub fn of(whole: WholeBlock, chunks: &StoredChunks) -> Result<Self, Refusal> {
+        Self::new(whole, chunks.range().start, chunks.table().to_vec(), chunks.body().clone())
+    }
+
+    /// Its upload then counts against `writer`.
+    pub fn written_by(self, writer: Bearer) -> Self {
+        Self { writer: Some(writer), ..self }
+    }
+
+    /// The part is then left unwritten if `sender` withdraws it in time. A sender that only hangs up may have committed
+    /// on two other copies, and this one would then have to be made by a repair.
+    pub fn sent_by(self, sender: Caller) -> Self {
+        Self { sender: Some(sender), ..self }
+    }
+
+    /// If the store holds a corrupt copy, a new one is then begun beside it. Only the block's checksum can show that the
+    /// new one is better.
+    pub fn replacing_rot(self) -> Self {
+        Self { replaces_rot: self.whole.checksum.is_some(), ..self }
+    }
+
+    pub fn bypassing_cache(self, bypasses_cache: bool) -> Self {
+        Self { bypasses_cache, ..self }
+    }
+
+    pub(super) fn is_withdrawn(&self) -> bool {
+        self.sender.as_ref().is_some_and(Caller::has_withdrawn)
+    }
+
+    pub(super) fn offset(&self) -> u32 {
+        self.chunks.range().start
+    }
+}
+
+impl WholeBlock {
+    /// The size of the part at `offset`.
+    pub fn part_bytes(&self, offset: u32) -> u32 {
+        PART_BYTES.min(self.bytes - offset)
+    }
+}
+
+pub(super) fn wrong_checksum(block: BlockId) -> Refusal {
+    Refusal::Invalid(format!("the bytes of block {block} do not match its checksum"))
+}

@@ -1,0 +1,187 @@
+//! The on-disk layout of one copy within its segment file, and the record that says where it is.
+//!
+//! ```text
+//!  │ table │ chunks │     hole     │ table │ chunks │   hole   │ table │ chunks │
+//!  └──────────── part 0 ───────────┴────────── part 1 ─────────┴──── part 2 ────┘
+//! ```
+//!
+//! A part's table has each chunk's stored length and sum. Parts are a fixed stride apart, so they can come in any
+//! order, and what compression saves is never written. A block of one part takes only the room that it fills.
+
+use std::io;
+use std::ops::Range;
+
+use pactfs_host::File;
+use pactfs_types::CopyId;
+use pactfs_types::block_manager::StoredCopy;
+use pactfs_types::checksum::{self, CHUNK_BYTES, Chunk, BlockSum, PartSum};
+use pactfs_types::datanode::PART_BYTES;
+
+use super::part::BlockPart;
+
+/// Parts start on a page of their own. So writing one never rewrites another, and a hole frees all of its space.
+pub const PAGE_BYTES: u64 = pactfs_host::PAGE_BYTES as u64;
+const ENTRY_BYTES: usize = 8;
+const PART_STRIDE: u64 = PART_BYTES as u64 + PAGE_BYTES;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct CopyRecord {
+    pub copy: CopyId,
+    pub checksum: BlockSum,
+    pub place: Allocation,
+}
+
+/// The room for one block. No place is used twice.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Allocation {
+    pub segment: u32,
+    pub slot: u32,
+    pub page: u32,
+    pub size: CopySize,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct CopySize {
+    /// Of the block, uncompressed.
+    pub bytes: u32,
+    /// That the copy takes on the disk or, until all its parts have come, the most that it may.
+    pub pages: u16,
+}
+
+impl CopySize {
+    /// The room to reserve for the block that `part` belongs to.
+    pub fn to_hold(part: &BlockPart) -> Self {
+        let bytes = part.whole.bytes;
+        Self { bytes, pages: if bytes <= PART_BYTES { pages_of(part) } else { pages_uncompressed(bytes) } }
+    }
+
+    pub fn footprint(self) -> u64 {
+        u64::from(self.pages) * PAGE_BYTES
+    }
+}
+
+pub fn pages_of(part: &BlockPart) -> u16 {
+    (part.chunks.table().len() * ENTRY_BYTES + part.chunks.body().len()).div_ceil(PAGE_BYTES as usize) as u16
+}
+
+fn pages_uncompressed(block_bytes: u32) -> u16 {
+    let rest = block_bytes % PART_BYTES;
+    let end = u64::from(block_bytes / PART_BYTES) * PART_STRIDE + (table_bytes(rest) + rest as usize) as u64;
+    end.div_ceil(PAGE_BYTES) as u16
+}
+
+fn table_bytes(part_bytes: u32) -> usize {
+    part_bytes.div_ceil(CHUNK_BYTES) as usize * ENTRY_BYTES
+}
+
+impl Allocation {
+    /// The stretch of the file that belongs to this place.
+    pub fn span(&self) -> Range<u64> {
+        let CopySize { bytes, pages } = self.size;
+        let pages = if bytes <= PART_BYTES { pages } else { pages_uncompressed(bytes) };
+        self.part_start(0)..self.part_start(0) + u64::from(pages) * PAGE_BYTES
+    }
+
+    pub fn write(&self, file: &dyn File, part: &BlockPart) -> io::Result<()> {
+        let words = part.chunks.table().iter().flat_map(|chunk| [chunk.stored_bytes, chunk.sum]);
+        let table: Vec<u8> = words.flat_map(u32::to_le_bytes).collect();
+        let start = self.part_start(part.offset());
+        let pieces = [&table[..], part.chunks.body()];
+        if part.bypasses_cache {
+            file.write_pages_uncached(start, &pieces)
+        } else {
+            file.write_pieces_at(start, &pieces)
+        }
+    }
+
+    /// Where the part that holds `offset` begins in the file.
+    fn part_start(&self, offset: u32) -> u64 {
+        u64::from(self.page) * PAGE_BYTES + u64::from(offset / PART_BYTES) * PART_STRIDE
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ReadFrom {
+    /// Fail rather than wait for the disk.
+    Cache,
+    Disk,
+}
+
+impl CopyRecord {
+    pub fn stored(&self) -> StoredCopy {
+        StoredCopy { copy: self.copy, bytes: self.place.size.bytes, checksum: self.checksum }
+    }
+
+    /// Adds the stored bytes of whole chunks to `out`. Bytes that fail their sums are an error, and any error leaves
+    /// `out` as it was.
+    pub fn read(
+        &self,
+        file: &dyn File,
+        range: Range<u32>,
+        reach: ReadFrom,
+        out: &mut Vec<u8>,
+    ) -> io::Result<Vec<Chunk>> {
+        let (mut table, mut offset, start) = (Vec::new(), range.start, out.len());
+        while offset < range.end {
+            let end = range.end.min((offset + 1).next_multiple_of(PART_BYTES));
+            table.extend(self.read_in_part(file, offset..end, reach, out).inspect_err(|_| out.truncate(start))?);
+            offset = end;
+        }
+        Ok(table)
+    }
+
+    /// Reads the whole copy, a part at a time.
+    pub fn verify(&self, file: &dyn File, mut after_each_part: impl FnMut()) -> io::Result<()> {
+        let (bytes, mut sums, mut part) = (self.place.size.bytes, Vec::new(), Vec::new());
+        let span = self.place.span();
+        file.forget_cached(span.start, span.end - span.start);
+        for offset in (0..bytes).step_by(PART_BYTES as usize) {
+            part.clear();
+            let table = self.read_in_part(file, offset..bytes.min(offset + PART_BYTES), ReadFrom::Disk, &mut part)?;
+            sums.push(PartSum::of(&table, &part));
+            after_each_part();
+        }
+        if BlockSum::of(sums) == self.checksum { Ok(()) } else { Err(mismatch()) }
+    }
+
+    /// Reads the last chunk, which a file that was cut short loses first.
+    pub fn verify_end(&self, file: &dyn File) -> io::Result<()> {
+        let bytes = self.place.size.bytes;
+        self.read(file, (bytes - 1) / CHUNK_BYTES * CHUNK_BYTES..bytes, ReadFrom::Disk, &mut Vec::new()).map(drop)
+    }
+
+    fn read_in_part(
+        &self,
+        file: &dyn File,
+        range: Range<u32>,
+        reach: ReadFrom,
+        out: &mut Vec<u8>,
+    ) -> io::Result<Vec<Chunk>> {
+        let read_onto = |offset, bytes, out: &mut Vec<u8>| match reach {
+            ReadFrom::Cache => file.read_cached_onto(offset, bytes, out),
+            ReadFrom::Disk => file.read_onto(offset, bytes, out),
+        };
+        let (part_offset, part_start) = (range.start - range.start % PART_BYTES, self.place.part_start(range.start));
+        let mut entries = Vec::new();
+        read_onto(part_start, table_bytes(range.end - part_offset), &mut entries)?;
+        let decode = |&entry| {
+            let entry = u64::from_le_bytes(entry);
+            Chunk { stored_bytes: entry as u32, sum: (entry >> 32) as u32 }
+        };
+        let mut before: Vec<Chunk> = entries.as_chunks().0.iter().map(decode).collect();
+        // A rotten length must not decide how much is read.
+        if !checksum::fits(part_offset..range.end, &before) {
+            return Err(mismatch());
+        }
+        let table = before.split_off(((range.start - part_offset) / CHUNK_BYTES) as usize);
+
+        let part_bytes = PART_BYTES.min(self.place.size.bytes - part_offset);
+        let (skipped, start) = (table_bytes(part_bytes) + checksum::stored_bytes(&before), out.len());
+        read_onto(part_start + skipped as u64, checksum::stored_bytes(&table), out)?;
+        if checksum::matches(self.copy.block, range, &table, &out[start..]) { Ok(table) } else { Err(mismatch()) }
+    }
+}
+
+fn mismatch() -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, "the bytes do not match their sums")
+}

@@ -1,0 +1,102 @@
+//! The table at the head of a segment, which has a slot for each copy.
+//!
+//! ```text
+//!  0        8     16      20      24          28      32     36        38      40    44         63      64
+//!  │session │ seq │ index │ nonce │ inner crc │ bytes │ page │ version │ pages │ crc │ checksum │ mark  │
+//! ```
+//!
+//! Numbers are little-endian. The CRC covers what comes before it, and the slot's own segment and number. A slot
+//! that fails it is empty, so a flipped bit or a torn write costs one copy at most. It has the same place in every
+//! version, so that each can tell another's slot from an empty one. The inner CRC brings the checksum under it.
+//!
+//! The mark is set once the copy's bytes are known to be durable. It lies outside the CRC because no fsync covers it
+//! when the receipt is given: however that write is torn, the slot stays good.
+
+use std::io;
+
+use pactfs_types::{BlockId, CopyId, SessionId, TxnId};
+use pactfs_types::checksum::BlockSum;
+
+use super::record::{Allocation, CopyRecord, CopySize};
+
+pub const SLOTS: u32 = 1024;
+pub const SLOT_BYTES: usize = 64;
+pub const TABLE_BYTES: usize = SLOTS as usize * SLOT_BYTES;
+pub const EMPTY: [u8; SLOT_BYTES] = [0; SLOT_BYTES];
+/// Eight bits away from an unset mark.
+pub const MARK: u8 = 0xff;
+
+const VERSION: u16 = 3;
+const CRC_AT: usize = 40;
+const CHECKSUM_AT: usize = 44;
+const MARK_AT: usize = SLOT_BYTES - 1;
+
+pub struct SegmentSlot {
+    pub record: CopyRecord,
+    pub marked: bool,
+}
+
+pub fn offset(place: &Allocation) -> u64 {
+    u64::from(place.slot) * SLOT_BYTES as u64
+}
+
+pub fn mark_offset(place: &Allocation) -> u64 {
+    offset(place) + MARK_AT as u64
+}
+
+/// An unmarked slot.
+pub fn encode(&CopyRecord { copy: CopyId { block, nonce }, checksum, place }: &CopyRecord) -> [u8; SLOT_BYTES] {
+    let mut slot = EMPTY;
+    slot[..8].copy_from_slice(&block.txn.session.0.to_le_bytes());
+    slot[8..16].copy_from_slice(&block.txn.seq.to_le_bytes());
+    let version_and_pages = u32::from(VERSION) | u32::from(place.size.pages) << 16;
+    let words = [block.index, nonce, crc32fast::hash(&checksum.0), place.size.bytes, place.page, version_and_pages];
+    slot[16..CRC_AT].copy_from_slice(words.map(u32::to_le_bytes).as_flattened());
+    slot[CHECKSUM_AT..MARK_AT].copy_from_slice(&checksum.0);
+    let crc = crc(place.segment, place.slot, &slot);
+    slot[CRC_AT..][..4].copy_from_slice(&crc.to_le_bytes());
+    slot
+}
+
+/// Fails on a slot of another version, whose space must not be taken for free.
+pub fn decode(segment: u32, number: u32, slot: &[u8; SLOT_BYTES]) -> io::Result<Option<SegmentSlot>> {
+    let word = |at: usize| u32::from_le_bytes(*slot[at..].first_chunk().expect("within the slot"));
+    let long = |at: usize| u64::from(word(at)) | u64::from(word(at + 4)) << 32;
+    if *slot == EMPTY || word(CRC_AT) != crc(segment, number, slot) {
+        return Ok(None);
+    }
+    let (version, pages) = (word(36) as u16, (word(36) >> 16) as u16);
+    if version != VERSION {
+        let why = format!("segment {segment} has format {version}, not {VERSION}; run the pactfs that wrote it");
+        return Err(io::Error::other(why));
+    }
+    let checksum = BlockSum(*slot[CHECKSUM_AT..MARK_AT].first_chunk().expect("a slot has room for it"));
+    if word(24) != crc32fast::hash(&checksum.0) {
+        return Ok(None);
+    }
+    let block = BlockId { txn: TxnId { session: SessionId(long(0)), seq: long(8) }, index: word(16) };
+    let place = Allocation { segment, slot: number, page: word(32), size: CopySize { bytes: word(28), pages } };
+    let record = CopyRecord { copy: CopyId { block, nonce: word(20) }, checksum, place };
+    Ok(Some(SegmentSlot { record, marked: slot[MARK_AT] == MARK }))
+}
+
+fn crc(segment: u32, number: u32, slot: &[u8; SLOT_BYTES]) -> u32 {
+    let mut crc = crc32fast::Hasher::new();
+    crc.update([segment, number].map(u32::to_le_bytes).as_flattened());
+    crc.update(&slot[..CRC_AT]);
+    crc.finalize()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_slot_of_another_format_is_refused_and_not_taken_for_free() {
+        let mut slot = EMPTY;
+        slot[36..38].copy_from_slice(&(VERSION - 1).to_le_bytes());
+        let crc = crc(3, 0, &slot);
+        slot[CRC_AT..][..4].copy_from_slice(&crc.to_le_bytes());
+        assert!(decode(3, 0, &slot).err().unwrap().to_string().contains("run the pactfs that wrote it"));
+    }
+}

@@ -1,0 +1,183 @@
+//! Moving averages of a datanode's own latencies, which the coordinator compares with its peers' to find outliers.
+//!
+//! Time in a queue is left out, since it says only that a datanode is popular. A datanode that has been found sick gets
+//! no writes to measure, so it probes its disk with writes of its own.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use pactfs_host::{Disk, Host, Instant};
+use pactfs_types::block_manager::Vitals;
+use parking_lot::Mutex;
+
+const HALF_LIFE: Duration = Duration::from_secs(1);
+/// A disk that has had nothing to write for this long is not reported on. It is less than the time for which evidence
+/// must last, so that one bad moment, followed by idleness, makes nobody sick.
+const EVIDENCE_AGE_MAX: Duration = Duration::from_millis(1250);
+/// Writing this much counts as much as one fsync.
+const UNIT_BYTES: usize = 1 << 20;
+const WAKE_EVERY: Duration = Duration::from_millis(250);
+const TRIAL_FILE: &str = "trial";
+
+/// An exponentially weighted mean of the time taken for each unit of work.
+#[derive(Default)]
+struct MovingMean {
+    seconds: f64,
+    units: f64,
+    at: Instant,
+}
+
+impl MovingMean {
+    fn add(&mut self, time: Duration, units: f64, now: Instant) {
+        let fade = 0.5f64.powf((now - self.at).div_duration_f64(HALF_LIFE));
+        *self = Self { seconds: self.seconds * fade + time.as_secs_f64(), units: self.units * fade + units, at: now };
+    }
+
+    fn get(&self, now: Instant) -> Option<Duration> {
+        let is_known = self.units > 0.0 && now - self.at < EVIDENCE_AGE_MAX;
+        is_known.then(|| Duration::from_secs_f64(self.seconds / self.units))
+    }
+}
+
+/// A [`MovingMean`] that leaves out its longest time. A healthy disk has a slow write now and then, and if that were
+/// its last for a while, it would be judged by that one alone.
+#[derive(Default)]
+struct TrimmedMean {
+    longest: MovingMean,
+    others: MovingMean,
+}
+
+impl TrimmedMean {
+    fn add(&mut self, time: Duration, units: f64, now: Instant) {
+        let mut lesser = MovingMean { seconds: time.as_secs_f64(), units, at: now };
+        self.longest.add(Duration::ZERO, 0.0, now);
+        if lesser.seconds > self.longest.seconds {
+            std::mem::swap(&mut lesser, &mut self.longest);
+        }
+        self.others.add(Duration::from_secs_f64(lesser.seconds), lesser.units, now);
+    }
+
+    /// What has faded to nearly nothing is no evidence.
+    fn get(&self, now: Instant) -> Option<Duration> {
+        self.others.get(now).filter(|_| self.others.units > 0.01)
+    }
+}
+
+#[derive(Default)]
+pub struct VitalsMeter {
+    state: Mutex<MeterState>,
+    is_sick: AtomicBool,
+}
+
+#[derive(Default)]
+struct MeterState {
+    writing: TrimmedMean,
+    waking: MovingMean,
+    /// When each write that the disk has in hand was begun.
+    begun: Vec<Instant>,
+    /// The same for checks.
+    checks_begun: Vec<Instant>,
+}
+
+/// One step of a check, which the disk has in hand until this is dropped.
+pub struct Checking<'a>(&'a VitalsMeter, Instant);
+
+impl Drop for Checking<'_> {
+    fn drop(&mut self) {
+        let begun = &mut self.0.state.lock().checks_begun;
+        begun.swap_remove(begun.iter().position(|at| *at == self.1).expect("it was added when it began"));
+    }
+}
+
+impl VitalsMeter {
+    /// Times `write`, which gives the disk `bytes` and syncs them.
+    pub fn time(&self, host: &Host, bytes: u64, write: impl FnOnce()) {
+        let began = host.now();
+        self.state.lock().begun.push(began);
+        write();
+        let (mut state, now) = (self.state.lock(), host.now());
+        let ours = state.begun.iter().position(|at| *at == began).expect("it was added above");
+        state.begun.swap_remove(ours);
+        state.writing.add(now - began, 1.0 + bytes as f64 / UNIT_BYTES as f64, now);
+    }
+
+    pub fn checking(&self, host: &Host) -> Checking<'_> {
+        let began = host.now();
+        self.state.lock().checks_begun.push(began);
+        Checking(self, began)
+    }
+
+    pub fn vitals(&self, now: Instant) -> Vitals {
+        let state = self.state.lock();
+        let oldest = |begun: &[Instant]| begun.iter().min().map_or(Duration::ZERO, |began| now - *began);
+        Vitals {
+            write_time: state.writing.get(now),
+            busy_for: oldest(&state.begun),
+            checking_for: oldest(&state.checks_begun),
+            lateness: state.waking.get(now).unwrap_or_default(),
+        }
+    }
+
+    /// As the coordinator last said.
+    pub fn is_sick(&self) -> bool {
+        self.is_sick.load(Ordering::Relaxed)
+    }
+
+    pub fn set_sick(&self, is_sick: bool) {
+        self.is_sick.store(is_sick, Ordering::Relaxed);
+    }
+
+    /// Measures how late this process wakes. One long pause counts for no more than a short one.
+    pub async fn watch_waking(self: Arc<Self>, host: Host) {
+        loop {
+            // At random, or it could keep step with whatever holds the process up.
+            let pause = WAKE_EVERY / 2 + WAKE_EVERY * (host.random() % 64) as u32 / 64;
+            let due = host.now() + pause;
+            host.sleep(pause).await;
+            self.state.lock().waking.add((host.now() - due).min(WAKE_EVERY / 2), 1.0, host.now());
+        }
+    }
+
+    pub async fn try_disk_while_sick(self: Arc<Self>, host: Host, disk: Arc<dyn Disk>) {
+        loop {
+            host.sleep(2 * WAKE_EVERY).await;
+            if self.is_sick() {
+                let (meter, clock, disk) = (self.clone(), host.clone(), disk.clone());
+                host.blocking(move || meter.time(&clock, UNIT_BYTES as u64, || try_disk(&*disk))).await;
+            }
+        }
+    }
+}
+
+/// A full disk fails quickly, and is left to the store to report. A crash leaves a file for the next start to remove.
+fn try_disk(disk: &dyn Disk) {
+    _ = disk.create(TRIAL_FILE).and_then(|file| file.write_at(0, &vec![1; UNIT_BYTES]).and_then(|()| file.sync()));
+    remove_trial(disk);
+}
+
+/// A power cut may undo this, long afterwards.
+pub fn remove_trial(disk: &dyn Disk) {
+    _ = disk.remove(TRIAL_FILE);
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// After writes of so many milliseconds, half a second apart.
+    fn write_ms(writes_ms: &[u64]) -> Option<u128> {
+        let (mut mean, mut now) = (MeterState::default().writing, Instant::default());
+        for &ms in writes_ms {
+            now = now + HALF_LIFE / 2;
+            mean.add(Duration::from_millis(ms), 1.0, now);
+        }
+        mean.get(now).map(|time| (time.as_secs_f64() * 1e3).round() as u128)
+    }
+
+    #[test]
+    fn one_slow_write_says_nothing_of_a_disk_but_several_do() {
+        assert_eq!([write_ms(&[90]), write_ms(&[2, 2, 90]), write_ms(&[16_000, 2, 2])], [None, Some(2), Some(2)]);
+        assert!(write_ms(&[2, 2, 90, 90, 90]).unwrap() > 50);
+    }
+}

@@ -1,0 +1,11 @@
+//! The block store on a disk that crashes, rots and fills; and whole datanodes under a scripted coordinator.
+
+mod cluster;
+mod crashes;
+mod disk;
+mod orders;
+mod store;
+mod support;
+mod tickets;
+mod hoarding;
+mod leftovers;

@@ -1,0 +1,204 @@
+//! Who may write and read what, and the bad requests that anyone may send.
+
+use bytes::Bytes;
+use pactfs_datanode::Tunables;
+use pactfs_types::block_manager::{Orders, ReportSequence};
+use pactfs_types::checksum::{CHUNK_BYTES, Chunk, BlockSum};
+use pactfs_types::datanode::{BlockRange, GET_BYTES_MAX, Put, ReadPermit, Refusal, Request, Response};
+use pactfs_types::ticket::{Bearer, Key, Signed, TICKET_LIFE_MS, Validity, WriteTicket};
+use pactfs_types::{FilesystemId, Identity, Reign, Role};
+
+use crate::cluster::{Cluster, MASTER_KEY, NOW, alice, orders, put_request, read_ticket};
+use crate::disk::TestDisk;
+use crate::support::{Block, CHUNK, MIB};
+
+#[tokio::test]
+async fn a_ticket_earns_a_receipt_and_a_repeat_earns_the_same() {
+    let node = Cluster::new().ready_node("dn1").await;
+    let block = Block::new(1, 2 * MIB + 7);
+    let receipt = node.put(&block).await.unwrap();
+    assert_eq!((receipt.copy.block, receipt.bytes, receipt.datanode), (block.id, 2 * MIB as u32 + 7, node.name));
+    assert_eq!(Some(receipt.checksum), block.whole().checksum);
+    assert_eq!(node.put(&block).await, Ok(receipt));
+    assert_eq!(node.get(&block).await, Ok(()));
+    assert_eq!(node.get_with(&block, ReadPermit::Writer(node.write_ticket(&block, NOW))).await, Ok(()));
+}
+
+#[tokio::test]
+async fn forged_and_stolen_tickets_are_refused() {
+    let node = Cluster::new().ready_node("dn1").await;
+    let (block, other, bob) = (Block::new(1, 100), Block::new(2, 100), Identity::new(Role::User, "bob"));
+    let good = node.write_ticket(&block, NOW);
+    let sign = |ticket| MASTER_KEY.for_tickets().sign(ticket);
+    let later = Validity { reign: Reign(99), ..NOW };
+    let forgeries = [
+        Key([1; 32]).sign(good.claim.clone()),
+        Signed { claim: good.claim.clone(), mac: node.write_ticket(&other, NOW).mac },
+        Signed { claim: WriteTicket { validity: later, ..good.claim.clone() }, mac: good.mac },
+        sign(WriteTicket { bearer: Bearer::of(&bob), ..good.claim.clone() }),
+    ];
+    for ticket in forgeries {
+        assert_eq!(node.put_with(&block, ticket.clone()).await, Err(Refusal::BadTicket));
+        assert_eq!(node.sign_again(ticket.clone()).await, Err(Refusal::BadTicket));
+        assert_eq!(node.ask_after(ticket.clone()).await, Refusal::BadTicket);
+        assert_eq!(node.get_with(&block, ReadPermit::Writer(ticket)).await, Err(Refusal::BadTicket));
+    }
+    let elsewhere = sign(WriteTicket { datanodes: vec!["dn2".parse().unwrap()], ..good.claim });
+    assert_eq!(node.put_with(&block, elsewhere.clone()).await, Err(Refusal::BadTicket));
+    assert_eq!(node.get(&block).await, Err(Refusal::NoCopy));
+
+    let receipt = node.put(&block).await;
+    assert_eq!(node.sign_again(elsewhere).await, receipt);
+    let forged = Key([1; 32]).sign(read_ticket(&block, &alice(), NOW).claim);
+    for ticket in [forged, read_ticket(&block, &bob, NOW)] {
+        assert_eq!(node.get_with(&block, ReadPermit::Reader(vec![ticket])).await, Err(Refusal::BadTicket));
+    }
+}
+
+#[tokio::test]
+async fn tickets_expire_by_the_time_that_orders_and_other_tickets_teach() {
+    let node = Cluster::new().ready_node("dn1").await;
+    let block = Block::new(1, 100);
+    let later = Validity { issued_ms: NOW.issued_ms + TICKET_LIFE_MS + 1, ..NOW };
+    node.await_report().await;
+    node.put_with(&block, node.write_ticket(&block, later)).await.unwrap();
+    assert_eq!(node.put(&block).await, Err(Refusal::OldTicket));
+    assert_eq!(node.ask_after(node.write_ticket(&block, NOW)).await, Refusal::NoCopy, "a put may outwait its ticket");
+    assert_eq!(node.get(&block).await, Err(Refusal::OldTicket));
+
+    node.obey(orders()).await;
+    assert_eq!(node.get(&block).await, Ok(()));
+    node.obey(Orders { now_ms: later.issued_ms, ..orders() }).await;
+    assert_eq!(node.get(&block).await, Err(Refusal::OldTicket));
+}
+
+#[tokio::test]
+async fn a_ticket_of_a_new_reign_is_accepted_and_ends_the_old_one_with_its_orders() {
+    let node = Cluster::new().ready_node("dn1").await;
+    let block = Block::new(1, 100);
+    let next = Validity { reign: Reign(NOW.reign.0 + 1), issued_ms: 3 };
+    let copy = node.put_with(&block, node.write_ticket(&block, next)).await.unwrap().copy;
+    assert_eq!(node.get(&block).await, Err(Refusal::OldTicket));
+
+    node.answer(|_| Orders { delete: vec![copy], ..orders() }).await;
+    node.obey(Orders { sequence: ReportSequence { reign: next.reign, number: 0 }, now_ms: 3, ..orders() }).await;
+    assert_eq!(node.get_with(&block, ReadPermit::Reader(vec![read_ticket(&block, &alice(), next)])).await, Ok(()));
+}
+
+#[tokio::test]
+async fn the_tickets_of_an_aborted_transaction_are_revoked() {
+    let node = Cluster::new().ready_node("dn1").await;
+    let block = Block::new(1, 100);
+    node.obey(Orders { revoked: vec![block.id.txn], ..orders() }).await;
+    assert_eq!(node.put(&block).await, Err(Refusal::Revoked));
+    node.put(&Block::new(2, 100)).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_late_put_is_let_in_for_just_as_long_as_a_renewal_of_its_transaction_would_be() {
+    let node = Cluster::new().ready_node("dn1").await;
+    let (block, other) = (Block::new(1, 100), Block::new(2, 100));
+    let after = |lives| Validity { issued_ms: NOW.issued_ms + lives * (TICKET_LIFE_MS + 1), ..NOW };
+    let renew = async |ticket| node.call(Request::Renew(ticket), Bytes::new()).await.map(drop);
+    node.obey(Orders { now_ms: after(1).issued_ms, ..orders() }).await;
+    let fresh = node.write_ticket(&block, after(1));
+    let bobs = WriteTicket { bearer: Bearer::of(&Identity::new(Role::User, "bob")), ..fresh.claim.clone() };
+    assert_eq!(renew(node.write_ticket(&block, NOW)).await, Err(Refusal::OldTicket));
+    assert_eq!(renew(Key([1; 32]).sign(fresh.claim.clone())).await, Err(Refusal::BadTicket));
+    assert_eq!(renew(MASTER_KEY.for_tickets().sign(bobs)).await, Err(Refusal::BadTicket));
+    assert_eq!(node.put(&block).await, Err(Refusal::OldTicket));
+
+    renew(fresh).await.unwrap();
+    node.put(&block).await.unwrap();
+    assert_eq!(node.put(&other).await, Err(Refusal::OldTicket));
+    let old = node.write_ticket(&block, NOW);
+    assert_eq!(node.get_with(&block, ReadPermit::Writer(old.clone())).await, Err(Refusal::OldTicket));
+    assert_eq!(node.sign_again(old).await, Err(Refusal::OldTicket));
+
+    node.obey(Orders { now_ms: after(2).issued_ms, ..orders() }).await;
+    assert_eq!(node.put(&block).await, Err(Refusal::OldTicket));
+
+    renew(node.write_ticket(&block, after(2))).await.unwrap();
+    node.obey(Orders { now_ms: after(2).issued_ms, revoked: vec![block.id.txn], ..orders() }).await;
+    assert_eq!(node.put(&block).await, Err(Refusal::Revoked));
+    assert_eq!(renew(node.write_ticket(&block, after(2))).await, Err(Refusal::Revoked));
+}
+
+#[tokio::test]
+async fn a_restarted_datanode_waits_for_orders_and_then_signs_again_as_a_new_incarnation() {
+    let (cluster, block) = (Cluster::new(), Block::new(1, 100));
+    let node = cluster.ready_node("dn1").await;
+    let before = node.put(&block).await.unwrap();
+    let wreck = node.disk.state().after_power_cut(1);
+
+    let node = cluster.start("dn1", wreck, Tunables::default()).unwrap();
+    assert_eq!(node.get(&block).await, Err(Refusal::NotReady));
+    node.obey(orders()).await;
+    let after = node.sign_again(node.write_ticket(&block, NOW)).await.unwrap();
+    assert!(after.copy == before.copy && after.incarnation != before.incarnation);
+    assert_eq!(node.sign_again(node.write_ticket(&Block::new(2, 1), NOW)).await, Err(Refusal::NoCopy));
+}
+
+#[tokio::test]
+async fn another_filesystem_can_neither_read_nor_reclaim_even_after_rot_in_the_label() {
+    let (cluster, block) = (Cluster::new(), Block::new(1, 100));
+    let node = cluster.ready_node("dn1").await;
+    let copy = node.put(&block).await.unwrap().copy;
+    let rotten = node.disk.state().after_kill();
+    // The same bit of each of its first lines.
+    (14..430).step_by(28).for_each(|byte| rotten.flip_bit("filesystem", byte, 0));
+
+    for node in [node, cluster.start("dn1", rotten, Tunables::default()).unwrap()] {
+        let foreign = Orders { filesystem: FilesystemId(43), delete: vec![copy], ..orders() };
+        node.answer(|_| foreign.clone()).await;
+        assert_eq!(node.answer(|_| foreign).await.filesystem, Some(orders().filesystem));
+        assert_eq!(node.get(&block).await, Err(Refusal::NotReady));
+        node.obey(orders()).await;
+        assert_eq!(node.get(&block).await, Ok(()));
+    }
+}
+
+#[tokio::test]
+async fn copies_without_a_label_are_not_offered_to_whoever_asks_first() {
+    let cluster = Cluster::new();
+    let node = cluster.ready_node("dn1").await;
+    node.put(&Block::new(1, 100)).await.unwrap();
+    let disk: TestDisk = node.disk.state().after_kill();
+    pactfs_host::Disk::remove(&disk, "filesystem").unwrap();
+    let error = cluster.start("dn1", disk, Tunables::default()).err().unwrap();
+    assert!(error.to_string().contains("missing or ruined"));
+}
+
+#[tokio::test]
+async fn malformed_puts_and_gets_are_refused_and_store_nothing() {
+    let node = Cluster::new().ready_node("dn1").await;
+    let block = Block::new(1, 80_000);
+    let good = put_request(&block, 0, node.write_ticket(&block, NOW));
+    let puts = [
+        Put { block_bytes: 0, ..good.clone() },
+        Put { block_bytes: u32::MAX, ..good.clone() },
+        Put { block_sum: BlockSum(good.block_sum.0.map(|byte| !byte)), ..good.clone() },
+        Put { offset: u32::MAX, ..good.clone() },
+        Put { chunks: Vec::new(), ..good.clone() },
+        Put { chunks: good.chunks.iter().map(|&chunk| Chunk { sum: 1, ..chunk }).collect(), ..good.clone() },
+        Put { chunks: vec![Chunk { stored_bytes: u32::MAX, sum: 1 }; 3], ..good },
+    ];
+    for put in puts {
+        assert!(matches!(node.call(Request::Put(put), block.data.clone()).await, Err(Refusal::Invalid(_))));
+    }
+    assert_eq!(node.get(&block).await, Err(Refusal::NoCopy));
+
+    node.put(&block).await.unwrap();
+    let permit = ReadPermit::Reader(vec![read_ticket(&block, &alice(), NOW)]);
+    let range = |offset, bytes| BlockRange { permit: permit.clone(), offset, bytes };
+    for ranges in [vec![range(0, u32::MAX); 2], vec![range(0, GET_BYTES_MAX + 1)], vec![range(0, 0); 5000]] {
+        assert!(matches!(node.call(Request::Get(ranges), Bytes::new()).await, Err(Refusal::Invalid(_))));
+    }
+    let ranges = vec![range(CHUNK_BYTES, CHUNK_BYTES), range(u32::MAX, CHUNK_BYTES), range(0, CHUNK_BYTES)];
+    let Ok((Response::Ranges { tables: results, .. }, body)) = node.call(Request::Get(ranges), Bytes::new()).await
+    else {
+        panic!()
+    };
+    assert!(matches!(results[..], [Ok(_), Err(Refusal::Invalid(_)), Ok(_)]));
+    assert_eq!(body, [&block.data[CHUNK..2 * CHUNK], &block.data[..CHUNK]].concat());
+}

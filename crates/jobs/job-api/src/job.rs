@@ -1,0 +1,376 @@
+//! The durable state of a job: its ids, its record, and the layout of its folders. The scheduler keeps nothing on a
+//! disk of its own, so this is all that survives a change of scheduler.
+//!
+//! ```text
+//! /.pactfs/jobs/
+//!     lease/TERM/               who schedules; a takeover renames it
+//!     named/USER:NAME/          note: the newest job of that name, running or ended
+//!         timeline/             pages of its attempts
+//!         work                  a link to its `work`, by which it can be cancelled with no scheduler
+//!         manifest/             with `keep_going`: the list of its tasks
+//!         reads/                what the tasks of a published job saw through `data` or their transactions
+//!         kept-reads/           the same of a failed job's finished tasks
+//!         kept/                 what was `active/ID`, while a failed job may be resumed
+//!     active/ID/                note: the `Job`, which only schedulers can read or change
+//!         mapping               if it has reduces: there for as long as maps may commit
+//!         seal                  takes its place: which run counts for each map, and which keys each reduce gets
+//!         work/                 the submitter's, and closed to other users
+//!             bundle            the files that the job ships
+//!             out/              $PACTFS_OUT
+//!             won-0/map-00017   made by the one attempt at that task that commits; note: its `Win`
+//!                               (the number is the job's generation; a map that changed nothing needs none: see `shuffle`)
+//!             by-TXID           if the job has `outputs`: a link whose text is the task that committed that transaction
+//!             reads-TXID        what the task that committed that transaction has read, if it is too much for a note
+//!             published-SECRET/ made by the transaction that renames `out`
+//!             cancelled/        made by a user who cancels the job with no scheduler
+//!         work-cancelled/       what was `work`, if an administrator has done so. The new one holds only that mark
+//!     active/work-ORIGIN        with `keep_going`: a link to its `work`, so that $PACTFS_OUT is the same once it is resumed
+//! /.pactfs/removed/USER/        the submitter's, and closed to other users
+//!     NAME.ID/map-00017/        what that task removed or replaced. Only the job's publication, or the user, removes it
+//! ```
+//!
+//! A job runs for as long as `active/ID` exists. Every attempt writes below it, and so has read it: once the job has
+//! ended no attempt can commit, and since an id is never used again, none ever will. A job that is
+//! resumed goes on under a new id.
+
+use std::fmt;
+
+use pactfs_types::delegation::Warrant;
+use pactfs_types::op::{SYSTEM_FOLDER, JOBS_FOLDER, REMOVED_FOLDER};
+use pactfs_types::{Era, Error, FsPath, KeyGeneration, Position, TxnId, User, check_name, Result};
+use serde::{Deserialize, Serialize};
+
+use crate::report::Stage;
+use crate::runs::{Generation, Shuffle};
+use crate::spec::Spec;
+
+pub const CANCELLED: &str = "cancelled";
+pub const WINS_PREFIX: &str = "won";
+
+/// One scheduler's unbroken hold on the lease. Each takeover yields a larger one.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Term(pub u64);
+
+impl Term {
+    /// A restore brings back an old lease, so a term counts only in its own era.
+    pub fn era(self) -> Era {
+        Era::of(self.0)
+    }
+}
+
+/// The term in which a job was made, and its number within that term. No id is ever used twice.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct JobId(pub Term, pub u64);
+
+/// The term in which an attempt was handed out, and a serial number within that term.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct AttemptId(pub Term, pub u64);
+
+/// One task of a job. Tasks are numbered from 0 within each stage.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct TaskId {
+    pub stage: Stage,
+    pub index: u32,
+}
+
+/// The record of a running job, which the scheduler stores in the filesystem and sends to workers.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Job {
+    pub id: JobId,
+    /// The id that it was submitted under, by which users know it.
+    pub origin: JobId,
+    pub spec: Spec,
+    /// The submitter, with whose rights everything runs.
+    pub user: User,
+    /// Gives workers those rights. It names the job's *pin*: the snapshot that holds its input, which is made once
+    /// nothing is `awaited`.
+    pub warrant: Warrant,
+    pub pinned_at: Option<Position>,
+    /// Publication has only the submitter's rights. So its mark is named by this, which the submitter cannot read.
+    pub secret: u64,
+    /// Those of its `after` that have not published.
+    pub awaited: Vec<AwaitedJob>,
+    /// If the job has been resumed, the latest id that an attempt from before then can have.
+    pub resumed_after: Option<AttemptId>,
+    pub ships_files: bool,
+    pub submitted_ms: u64,
+    pub shuffle: Shuffle,
+    pub generation: Generation,
+}
+
+/// Whose jobs may share a session. One that was opened with other groups may lack rights, and one from before a
+/// revocation has ended.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Submitter {
+    pub user: User,
+    pub generation: KeyGeneration,
+}
+
+/// Another job of the same user, which must publish before this one starts.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AwaitedJob {
+    pub name: String,
+    /// The id in its status. The name alone is not enough, since it may pass to another job.
+    pub id: String,
+}
+
+/// A job's full name. Each user has a name space of their own.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct JobName {
+    pub user: String,
+    pub name: String,
+}
+
+pub fn leases() -> FsPath {
+    path(format_args!("lease"))
+}
+
+pub fn lease(term: Term) -> FsPath {
+    path(format_args!("lease/{}", term.0))
+}
+
+/// Made by a standby that cannot reach the holder, who removes it to show that it lives.
+pub fn challenge(term: Term) -> FsPath {
+    path(format_args!("lease/{}/challenge", term.0))
+}
+
+pub fn names() -> FsPath {
+    path(format_args!("named"))
+}
+
+pub fn active_jobs() -> FsPath {
+    path(format_args!("active"))
+}
+
+impl JobId {
+    pub(crate) fn parse(shown: &str) -> Option<Self> {
+        let (term, number) = shown.split_once('-')?;
+        Some(Self(Term(term.parse().ok()?), number.parse().ok()?))
+    }
+}
+
+impl JobId {
+    pub fn folder(self) -> FsPath {
+        path(format_args!("active/{self}"))
+    }
+
+    pub fn mapping(self) -> FsPath {
+        path(format_args!("active/{self}/mapping"))
+    }
+
+    pub fn seal(self) -> FsPath {
+        path(format_args!("active/{self}/seal"))
+    }
+
+    pub fn work(self) -> FsPath {
+        path(format_args!("active/{self}/work"))
+    }
+
+    pub fn bundle(self) -> FsPath {
+        path(format_args!("active/{self}/work/bundle"))
+    }
+
+    pub fn out(self) -> FsPath {
+        path(format_args!("active/{self}/work/out"))
+    }
+
+    pub fn part(self, index: u32) -> FsPath {
+        path(format_args!("active/{self}/work/out/part-{index:05}"))
+    }
+
+    pub fn signature(self, txn: TxnId) -> FsPath {
+        path(format_args!("active/{self}/work/by-{txn}"))
+    }
+
+    pub fn filed_reads(self, txn: TxnId) -> FsPath {
+        path(format_args!("active/{self}/work/reads-{txn}"))
+    }
+
+
+    pub fn cancelled(self) -> FsPath {
+        path(format_args!("active/{self}/work/{CANCELLED}"))
+    }
+}
+
+impl JobName {
+    /// How the entries of [`names`] that belong to this user begin. No user's name holds a colon.
+    pub fn key_prefix(user: &str) -> String {
+        format!("{user}:")
+    }
+
+    pub fn record(&self) -> FsPath {
+        self.below("")
+    }
+
+    pub fn timeline(&self) -> FsPath {
+        self.below("/timeline")
+    }
+
+    pub fn work(&self) -> FsPath {
+        self.below("/work")
+    }
+
+    pub fn manifest(&self) -> FsPath {
+        self.below("/manifest")
+    }
+
+    pub fn reads(&self) -> FsPath {
+        self.below("/reads")
+    }
+
+    pub fn kept_reads(&self) -> FsPath {
+        self.below("/kept-reads")
+    }
+
+
+    pub fn kept(&self) -> FsPath {
+        self.below("/kept")
+    }
+
+    pub fn not_found(&self) -> Error {
+        Error::not_found(format!("{} has no job called {:?}; see `pactfs job list`", self.user, self.name))
+    }
+
+    fn below(&self, rest: &str) -> FsPath {
+        let prefix = Self::key_prefix(&self.user);
+        let plain = format!("{prefix}{}", self.name);
+        // What is too long for a name in a path is hashed. No job's name holds a tab, so the two forms never meet.
+        let hashed = || format!("\t{:.32}", blake3::hash(plain.as_bytes()).to_hex().as_str());
+        let key = match check_name(&plain) {
+            Ok(()) => plain,
+            Err(_) => Some(prefix + &hashed()).filter(|key| check_name(key).is_ok()).unwrap_or_else(hashed),
+        };
+        path(format_args!("named/{key}{rest}"))
+    }
+}
+
+impl Job {
+    /// A job that ships nothing, waits for nothing and is not pinned yet.
+    pub fn new(id: JobId, spec: Spec, user: User, warrant: Warrant) -> Self {
+        // Work that is to be kept cannot rest on what workers hold.
+        let shuffle = if spec.reduce.is_some() && !spec.keep_going { Shuffle::Workers } else { Shuffle::Filesystem };
+        Self {
+            id,
+            origin: id,
+            spec,
+            user,
+            warrant,
+            pinned_at: None,
+            secret: 0,
+            awaited: Vec::new(),
+            resumed_after: None,
+            ships_files: false,
+            submitted_ms: 0,
+            shuffle,
+            generation: Generation::default(),
+        }
+    }
+
+    /// This job as it goes on after a failure. `last_attempt` is the latest id that any attempt can have had.
+<<<<<<< aside
+    pub fn resumed_as(self, id: JobId, warrant: Warrant, last_attempt: AttemptId) -> Self {
+        Self { id, warrant, pinned_at: None, resumed_after: Some(last_attempt), ..self }
+||||||| base
+    pub(super) fn resumed_as(self, id: JobId, pin: String, last_attempt: AttemptId) -> Self {
+        Self { id, pin, pinned_at: None, resumed_after: Some(last_attempt), ..self }
+=======
+    pub(super) fn resumed_as(self, id: JobId, pin: String, secret: u64, last_attempt: AttemptId) -> Self {
+        Self { id, pin, secret, pinned_at: None, resumed_after: Some(last_attempt), ..self }
+>>>>>>> fixes
+    }
+
+    pub fn submitter(&self) -> Submitter {
+        Submitter { user: self.user.clone(), generation: self.warrant.submitter.generation }
+    }
+
+    pub fn name(&self) -> JobName {
+        JobName { user: self.user.name.clone(), name: self.spec.name.clone() }
+    }
+
+    /// Tasks hand each other paths in their output, so a job that may go on under a new id reaches that through a link.
+    pub fn lasting_work(&self) -> Option<FsPath> {
+        self.spec.keep_going.then(|| path(format_args!("active/work-{}", self.origin)))
+    }
+
+    /// `$PACTFS_OUT`.
+    pub fn out_for_tasks(&self) -> String {
+        self.lasting_work().map_or_else(|| self.id.out().to_string(), |work| format!("{work}/out"))
+    }
+
+    pub fn published(&self) -> FsPath {
+        path(format_args!("active/{}/work/{PUBLISHED_PREFIX}-{:x}", self.id, self.secret))
+    }
+
+    /// Holds [`Self::removed`] of all the user's jobs.
+    pub fn users_removed(&self) -> Result<FsPath> {
+        check_name(&self.user.name)?;
+        format!("/{SYSTEM_FOLDER}/{REMOVED_FOLDER}/{}", self.user.name).parse()
+    }
+
+    /// It is the same after the job has been resumed, and is there only if some task has removed something.
+    pub fn removed(&self) -> Result<FsPath> {
+        self.users_removed()?.join(&format!("{}{}", self.removed_prefix(), self.origin))
+    }
+
+    /// How the name of [`Self::removed`] begins, as it did for the earlier jobs of this name.
+    pub fn removed_prefix(&self) -> String {
+        let name = String::from_iter(self.spec.name.chars().filter(|it| it.is_alphanumeric() || "-_".contains(*it)));
+        format!("{name:.40}.")
+    }
+
+    pub fn removed_by(&self, TaskId { stage, index }: TaskId) -> Result<FsPath> {
+        self.removed()?.join(&format!("{stage}-{index:05}"))
+    }
+
+    pub fn wins(&self) -> FsPath {
+        path(format_args!("active/{}/work/{WINS_PREFIX}-{}", self.id, self.generation.0))
+    }
+
+    pub fn win(&self, TaskId { stage, index }: TaskId) -> FsPath {
+        path(format_args!("active/{}/work/{WINS_PREFIX}-{}/{stage}-{index:05}", self.id, self.generation.0))
+    }
+}
+
+impl AwaitedJob {
+    /// Its full name, given the job that waits for it.
+    pub fn of(&self, waiting: &Job) -> JobName {
+        JobName { user: waiting.user.name.clone(), name: self.name.clone() }
+    }
+}
+
+impl TaskId {
+    pub fn map(index: u32) -> Self {
+        Self { stage: Stage::Map, index }
+    }
+
+    /// The task whose [`Job::win`] has this name.
+    pub fn of_win(name: &str) -> Option<Self> {
+        let (stage, index) = name.split_once('-')?;
+        let stage = Stage::ALL.into_iter().find(|known| known.to_string() == stage)?;
+        Some(Self { stage, index: index.parse().ok()? })
+    }
+}
+
+impl Stage {
+    pub const ALL: [Self; 3] = [Self::Setup, Self::Map, Self::Reduce];
+}
+
+impl fmt::Display for JobId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}-{}", self.0.0, self.1)
+    }
+}
+
+impl fmt::Display for AttemptId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}-{}", self.0.0, self.1)
+    }
+}
+
+fn path(below_root: fmt::Arguments) -> FsPath {
+    format!("/{SYSTEM_FOLDER}/{JOBS_FOLDER}/{below_root}").parse().expect("made of plain words and numbers")
+}
+
+#[cfg(test)]
+mod tests {
+}

@@ -1,0 +1,433 @@
+//! The scheduler's RPC protocol: what users, workers and standby schedulers ask of it. Every request is idempotent.
+//!
+//! Workers get their orders by long polling: each always has one `Poll` waiting, so it hears of work at once. Reporting
+//! is level-triggered: a worker sends the newest *state* of each attempt rather than a list of events. After any error
+//! it enrols again and sends all that it holds, and that one path also recovers from a change of scheduler, a pause or
+//! a partition. One task goes like this:
+//!
+//! ```text
+//! worker                                scheduler
+//! Enrol { capacity, held: [] }     ->
+//!                                  <-   Enrolled
+//! Poll                             ->   waits until it has an order
+//!                                  <-   Orders [Learn(job), Run(map 17)]
+//! Report [Running]                 ->
+//! Report [Committing]              ->   gives the slot to another task
+//! Report [Ended(Committed(win))]   ->   counts map 17 as done
+//! ```
+//!
+//! Losing these messages can waste work, but cannot change a job's output: the filesystem decides which attempt won.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use pactfs_records::Split;
+use pactfs_types::format::Since;
+use pactfs_types::{Error, FsPath, NodeName, User, wire, NAME_BYTES_MAX};
+use serde::{Deserialize, Serialize};
+
+use crate::job::{AttemptId, Job, JobId, JobName, TaskId, Term};
+use crate::report::{AttemptReport, JobStatus, Rival, SchedulerStatus};
+use crate::resources::Resources;
+use crate::runs::{Generation, Recipe, Saving, Starved};
+use crate::runs::{Routes, RunId};
+use crate::spec::Mistake;
+use crate::win::Win;
+
+/// The longest that the scheduler holds a request for want of news, so that silence soon means trouble.
+pub const HOLD_TIME: Duration = Duration::from_millis(300);
+/// A scheduler that is silent for this long may be paused or cut off, and its callers try the others too.
+pub const SILENCE_MAX: Duration = Duration::from_millis(1200);
+
+/// The timeouts that a site may change. The first two are stretched while answers have lately come late.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct SchedulerTimeouts {
+    /// After this a standby challenges the active scheduler for its lease.
+    pub scheduler_silence: Duration,
+    /// After this a worker is suspected, which can be undone.
+    pub worker_silence: Duration,
+    /// After this a worker is given up, and its attempts are interrupted.
+    pub worker_grace: Duration,
+}
+
+impl Default for SchedulerTimeouts {
+    fn default() -> Self {
+        Self { scheduler_silence: SILENCE_MAX, worker_silence: SILENCE_MAX, worker_grace: Duration::from_secs(30) }
+    }
+}
+
+/// The runs that a worker holds, by job. Each comes with its map's number and what that map reported.
+pub type HeldRuns = Vec<(JobId, Vec<(u32, Arc<Win>)>)>;
+
+/// The protocol that schedulers serve.
+pub struct Scheduling;
+
+impl wire::Protocol for Scheduling {
+    type Request = Request;
+    type Response = Result<Response, Refusal>;
+}
+
+/// A request may arrive when its sender has long had an answer, or given up. So one that would replace, resume or cancel a
+/// job must name that as the `holder` of the name, which it learns from [`Refusal::HeldBy`].
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Request {
+    /// The body is the job's bundle, and `nonce` tells a repeat from a new submission. Answered by `Job`.
+    Submit { spec: String, nonce: u64, again: bool, holder: Option<JobId> },
+    /// Answered by `Job`.
+    Resume { job: WhichJob, nonce: u64, holder: Option<JobId> },
+    /// With an `id`, it is about that job even if the name has passed to another. Answered by `Job`; with `hold`, only
+    /// once the job ends or [`HOLD_TIME`] has passed.
+    Status { job: WhichJob, id: Option<String>, hold: bool },
+    /// About a published job: in all respects, or only in what its tasks, and those of the jobs that it waited for, saw
+    /// beside their input. Answered by `Staleness`.
+    Check { job: WhichJob, id: String, only_reads: bool },
+    /// Answered by `Job`, once it has ended.
+    Cancel { job: WhichJob, holder: Option<JobId> },
+    /// Answered by `Jobs`.
+    List { after: Option<String> },
+    /// Answered by `Attempts`: those not yet saved, and the saved pages that follow `after`.
+    Attempts { job: WhichJob, after: Option<String> },
+    /// Answered by `Logs` after [`HOLD_TIME`]: the attempts that have ended or written to stderr since `after`.
+    Logs { job: WhichJob, after: Option<LogPosition> },
+    /// Answered by `Overview`.
+    Overview,
+
+    /// A standby's long poll on the active scheduler. Answered by `Done` after [`HOLD_TIME`].
+    Watch,
+
+    /// Sent on a connection that carries nothing else, and answered by `Done` when the next is due. `disk_wait` is how
+    /// long the worker's scratch disk has so far kept a small write waiting.
+    Heartbeat { worker: NodeName, disk_wait: Duration },
+    /// Answered by `Enrolled`.
+    Enrol(Enrol),
+    /// `received` counts this enrolment's orders so far. Answered by `Orders`, which follow those.
+    Poll { enrolment: Enrolment, received: u64 },
+    /// `sent` counts this enrolment's reports so far. Answered by `Noted`.
+    Report { enrolment: Enrolment, sent: u64, updates: Vec<Update> },
+    /// Answered by `Done`.
+    LogTails { enrolment: Enrolment, log_tails: Vec<LogTail> },
+    /// For a reduce that cannot get these maps' runs from their holder, or needs all runs saved. Answered by `Saving`.
+    WantSaved { job: JobId, generation: Generation, maps: Option<Vec<u32>> },
+    /// What came of an [`Order::Save`]: the runs that are saved, or why they are not. Answered by `Done`.
+    Saved { job: JobId, generation: Generation, holder: NodeName, saved: Result<Vec<RunId>, String> },
+    /// The worker wants to stop, and is to get no new attempts in this enrolment. Answered by `Draining`.
+    Drain { enrolment: Enrolment },
+}
+
+impl Request {
+    /// The worker that it claims to come from, if any.
+    pub fn worker(&self) -> Option<NodeName> {
+        match self {
+            Self::Heartbeat { worker, .. } | Self::Enrol(Enrol { worker, .. }) | Self::Saved { holder: worker, .. } => {
+                Some(*worker)
+            }
+            Self::Poll { enrolment, .. } | Self::Report { enrolment, .. } | Self::LogTails { enrolment, .. } => {
+                Some(enrolment.worker)
+            }
+            _ => None,
+        }
+    }
+}
+
+/// A job, as a request names it.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct WhichJob {
+    /// The job's owner, which by default is the caller. Only an administrator may name another user.
+    pub user: Option<String>,
+    pub name: String,
+}
+
+impl WhichJob {
+    /// Every request about one job passes through here, so this is all that keeps users from each other's.
+    pub    fn resolve(self, caller: &User) -> Result<JobName, Error> {
+        if self.user.iter().chain([&self.name]).any(|name| name.len() > NAME_BYTES_MAX) {
+            return Err(Error::invalid(format!("no job or user has a name of more than {NAME_BYTES_MAX} bytes")));
+        }
+        match self.user {
+            Some(user) if user != caller.name && !caller.superuser => {
+                Err(Error::denied(format!("only {user} or an administrator may ask about {user}'s jobs")))
+            }
+            user => Ok(JobName { user: user.unwrap_or_else(|| caller.name.clone()), name: self.name }),
+        }
+    }
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+#[allow(clippy::large_enum_variant, reason = "it is encoded as soon as it is made")]
+pub enum Response {
+    Done,
+    Job(JobStatus),
+    /// What has changed, if anything.
+    Staleness(Option<String>),
+    Jobs {
+        jobs: Vec<JobStatus>,
+        next_after: Option<String>,
+    },
+    Attempts {
+        attempts: Vec<(AttemptId, AttemptReport)>,
+        next_after: Option<String>,
+    },
+    /// There is no `next_after` once the job has ended.
+    Logs {
+        attempts: Vec<(AttemptId, AttemptReport)>,
+        next_after: Option<LogPosition>,
+    },
+    Overview(SchedulerStatus),
+    Enrolled(Enrolment),
+    Orders(Vec<Order>),
+    Noted(Backup),
+    Saving(Saving),
+    /// What the worker must still wait for. With nothing, it may stop.
+    Draining(Option<String>),
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Refusal {
+    /// This scheduler is not the active one, and did nothing. Ask another.
+    Standby,
+    /// This scheduler lost its lease meanwhile. Ask another, but the request may have been carried out.
+    Deposed,
+    /// The scheduler does not know this enrolment. Enrol again.
+    NotEnrolled,
+    Mistake(Mistake),
+    Failed(Error),
+    /// Nothing was done. Ask again with this as the `holder`, if it is still wanted.
+    HeldBy(JobId),
+}
+
+impl From<Error> for Refusal {
+    fn from(error: Error) -> Self {
+        Self::Failed(error)
+    }
+}
+
+/// A worker's registration, with everything that it holds. A new scheduler rebuilds its picture from these.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Enrol {
+    pub worker: NodeName,
+    pub enrol_id: EnrolId,
+    pub host: String,
+    /// Where other workers reach it.
+    pub addr: Arc<str>,
+    pub capacity: Resources,
+    /// The latest term that this worker has served, so that a deposed scheduler cannot win it back.
+    pub term_seen: Term,
+    pub held: Vec<Update>,
+    pub held_runs: HeldRuns,
+    pub lines: Vec<KeptLine>,
+}
+
+/// A line of a timeline, which the attempt's worker keeps in case the scheduler dies before it has saved it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct KeptLine {
+    pub job: JobId,
+    pub id: AttemptId,
+    pub report: AttemptReport,
+}
+
+/// Changes to the lines that a worker keeps.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Backup {
+    pub keep: Vec<KeptLine>,
+    pub drop: Vec<AttemptId>,
+}
+
+/// Tells a worker that has restarted from one that has only dialed again, and a new [`Enrol`] from a repeat.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct EnrolId {
+    /// Drawn at random when the worker starts.
+    pub process: u64,
+    pub number: u64,
+}
+
+/// One worker's session with one scheduler. Orders and reports are numbered within it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Enrolment {
+    pub worker: NodeName,
+    pub term: Term,
+    pub number: u64,
+}
+
+/// What a scheduler tells a worker to do.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Order {
+    /// Describes a job. It comes before an enrolment's first `Run` for that job, and again if the job falls back.
+    Learn(Arc<Job>),
+    /// Says where the job's reduces, which follow, will find their input.
+    Route(JobId, Arc<Routes>),
+    Run(Assignment),
+    /// Stop this attempt, because another has won or the job has ended.
+    Stop(AttemptId),
+    /// The job has ended, so free its folder and its runs.
+    Forget(JobId),
+    /// Send the log tails of the job's attempts whose stderr has grown, or of `all` that have any.
+    Show {
+        job: JobId,
+        all: bool,
+    },
+    /// Put these runs in the filesystem.
+    Save {
+        job: JobId,
+        runs: Vec<RunId>,
+    },
+}
+
+/// One try at running a task.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Attempt {
+    pub id: AttemptId,
+    pub job: JobId,
+    /// The job's generation when the attempt was made. If the job has fallen back since, nothing that the attempt did
+    /// counts.
+    pub generation: Generation,
+    pub task: TaskId,
+    /// Counts the task's attempts from 0. The command sees it as `PACTFS_ATTEMPT`.
+    pub number: u32,
+    /// Whether it is speculative: it was started beside a slow attempt at the same task.
+    pub duplicate: bool,
+    /// Whether it oversubscribes its worker: it runs beyond the worker's slots, and so waits for none.
+    pub spare: bool,
+    /// Whether it is a map whose worker's machine has a copy of its input.
+    pub local: bool,
+    /// The cores and memory that are reserved for it. Its worker enforces the memory.
+    pub allowance: Resources,
+}
+
+/// All that a worker needs to run an attempt, beside the job itself.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Assignment {
+    pub attempt: Attempt,
+    pub input: Input,
+    /// Whether an earlier attempt may have committed unheard, which is worth a look before running the command.
+    pub maybe_won: bool,
+    pub run: RunPolicy,
+}
+
+/// What a map whose output goes to reduces is to do with its run.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RunPolicy {
+    /// How many maps the job has, which says how large a sample each reports.
+    pub maps: u32,
+    /// Save the run even if the map changes nothing.
+    pub save: bool,
+    /// The job's seal names this run, and the attempt is only to make it again.
+    pub recompute: Option<Recipe>,
+}
+
+/// What a task is given to work on.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Input {
+    Nothing,
+    /// A split of a file, on stdin. With no split, the task gets only the file's name.
+    File {
+        path: FsPath,
+        split: Option<Split>,
+    },
+    /// One line of this file, without its newline.
+    Line {
+        path: FsPath,
+        line: Bytes,
+    },
+    /// A reduce's partition of all runs, which are where the last [`Order::Route`] said.
+    Shuffle,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Update {
+    pub attempt: Attempt,
+    pub progress: AttemptProgress,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum AttemptProgress {
+    /// It waits for its input, or for a slot.
+    Waiting,
+    Running {
+        asleep: bool,
+        /// Read and written by its processes so far, roughly.
+        moved_bytes: u64,
+    },
+    /// Its commands have exited and its slot is free.
+    Committing,
+    /// It waited too long for a slot, and never ran.
+    Returned,
+    Ended(Arc<Ending>),
+}
+
+impl AttemptProgress {
+    pub fn is_final(&self) -> bool {
+        matches!(self, Self::Returned | Self::Ended(_))
+    }
+}
+
+/// How an attempt ended.
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+pub struct Ending {
+    pub verdict: AttemptVerdict,
+    /// The time since it got its slot.
+    pub duration: Duration,
+    /// The part of that since its commands exited, if they did.
+    #[serde(with = "Since::<2>")]
+    pub committing: Option<Duration>,
+    pub usage: CommandUsage,
+    pub stderr: String,
+    pub stderr_lines: u64,
+}
+
+/// The end of a running attempt's stderr, for people to read.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct LogTail {
+    pub attempt: AttemptId,
+    pub stderr: String,
+    pub stderr_lines: u64,
+    /// If its command has exited, the names of the descendants that have not.
+    pub waiting_for: Option<String>,
+}
+
+/// A position in one scheduler's feed of a job's logs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LogPosition(pub Term, pub u64);
+
+/// What an attempt's commands used.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CommandUsage {
+    pub cpu_ms: u64,
+    pub peak_memory_bytes: u64,
+    /// Read and written.
+    pub moved_bytes: u64,
+}
+
+/// Why an attempt ended, as its worker reports it. Each reason continues a sentence that begins "the attempt".
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+pub enum AttemptVerdict {
+    /// It committed, or it is a map that changed nothing and has left its run on this worker. In either case this
+    /// worker answers for a map's run.
+    Committed(Win),
+    /// It made a lost run again. This worker holds the new run, which may differ from the one that was wanted.
+    Recomputed(Win),
+    /// A recomputation failed.
+    Mismatched(String),
+    /// It is a reduce, and some of its input is lost.
+    Starved(Starved),
+    /// Another attempt at its task has committed, with this result.
+    Beaten(Win),
+    /// The scheduler told it to stop, or its job has gone on without it.
+    Stopped,
+    /// It failed by the task's own fault.
+    Failed(String),
+    /// It passed its allowance, or one of its processes was killed for memory. That is its own fault too.
+    OutOfMemory(String),
+    /// Another task has left the same file in the output, so no attempt can succeed.
+    Clashed(String),
+    /// Its transaction lost a conflict.
+    Conflicted(Rival, String),
+    /// Its transaction expired, or the filesystem was out of reach for too long.
+    CutShort(String),
+    /// The datanodes were full.
+    NoRoom(String),
+    /// By trouble on the worker.
+    Interrupted(String),
+    /// The cluster's disks stayed full for as long as it waited.
+    NoRoom { why: String, may_be_cause: bool },
+}

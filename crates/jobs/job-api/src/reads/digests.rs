@@ -1,0 +1,262 @@
+//! Putting a task's questions again, and what is kept of the answers.
+
+use std::collections::BTreeMap;
+use std::num::Wrapping;
+
+use pactfs_client::{Aspect, Files, Look};
+use pactfs_types::op::{Answer, Detail, Entry, JOB_SNAPSHOT_PREFIX, RetryCause, Op, PAGE_MAX, Stat, Step, StepResult};
+use pactfs_types::{Error, ErrorKind, FsPath, InodeId, Position, Result, TxnId, wire};
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+const LOOKS_AT_ONCE: usize = 256;
+
+/// Of the folders in a tree that have been seen and not yet listed. No tree that a record holds has so many.
+const UNLISTED_BYTES_MAX: usize = 64 << 20;
+
+/// Of an answer. That of a listing is a sum, in which each name has its share.
+pub type LineDigest = Wrapping<u64>;
+
+/// Of a name that nothing has, and of a listing with nothing in it.
+pub(super) const NOTHING: LineDigest = Wrapping(0);
+
+/// Whatever answers questions about files.
+pub trait Ask: Sync {
+    fn ask(&self, steps: Vec<Step>) -> impl Future<Output = Result<Vec<StepResult>>> + Send;
+}
+
+impl Ask for Files {
+    fn ask(&self, steps: Vec<Step>) -> impl Future<Output = Result<Vec<StepResult>>> + Send {
+        self.run_steps(steps)
+    }
+}
+
+/// What has a name. A folder is known only by what is in it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Thing {
+    Nothing,
+    Folder,
+    /// With the digest of its target.
+    Link(LineDigest),
+    File(InodeId, RowVersion),
+    Refusal(LineDigest),
+}
+
+/// Files are compared by version, never by time. See [`Stat`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct RowVersion {
+    pub changed_by: TxnId,
+    pub changed: Position,
+    pub changed_before_job: Position,
+}
+
+/// What has a name, or why that cannot be told.
+pub(super) type Found = Result<Stat, ErrorKind>;
+
+impl Thing {
+    pub(super) fn of(found: Result<&Stat, &ErrorKind>) -> Self {
+        match found {
+            Ok(&Stat { kind: RetryCause::File, inode, changed_by, changed, changed_before_job, .. }) => {
+                Self::File(inode, RowVersion { changed_by, changed, changed_before_job })
+            }
+            Ok(Stat { kind: RetryCause::Dir, .. }) => Self::Folder,
+            Ok(Stat { kind: RetryCause::Symlink, target, .. }) => Self::Link(hash(target)),
+            Err(ErrorKind::NotFound | ErrorKind::NotADirectory) => Self::Nothing,
+            Err(kind) => Self::Refusal(hash(kind)),
+        }
+    }
+
+    pub(super) fn kind(self) -> Option<RetryCause> {
+        match self {
+            Self::Folder => Some(RetryCause::Dir),
+            Self::Link(_) => Some(RetryCause::Symlink),
+            Self::File(..) => Some(RetryCause::File),
+            Self::Nothing | Self::Refusal(_) => None,
+        }
+    }
+
+    /// The same for every version of a file.
+    pub(super) fn identity(self) -> LineDigest {
+        match self {
+            Self::Nothing => NOTHING,
+            Self::File(inode, _) => hash(&("file", inode)),
+            other => hash(&other),
+        }
+    }
+
+    /// A file's version is a share of its own, which is the same under any name.
+    pub(super) fn version(self) -> LineDigest {
+        if let Self::File(inode, version) = self { hash(&(inode, version.changed_by)) } else { NOTHING }
+    }
+
+    pub(super) fn digest(self) -> LineDigest {
+        self.identity() + self.version()
+    }
+
+    /// In a listing of names alone, and in one with more. A note's is apart.
+    pub(super) fn shares(self, name: &str) -> [LineDigest; 2] {
+        self.kind().map_or([NOTHING; 2], |kind| [hash(&(name, kind)), hash(&(name, self.identity())) + self.version()])
+    }
+}
+
+fn hash(value: &impl Serialize) -> LineDigest {
+    Wrapping(xxh3_64(&wire::encode(value)))
+}
+
+pub(super) fn is_listing(aspect: Aspect) -> bool {
+    !matches!(aspect, Aspect::Name | Aspect::Target | Aspect::Note)
+}
+
+/// The answer to each operation, or what kind of refusal it met.
+async fn each(files: &impl Ask, ops: Vec<Op>) -> Result<Vec<Result<Answer, ErrorKind>>> {
+    let mut answers = Vec::with_capacity(ops.len());
+    for ops in ops.chunks(LOOKS_AT_ONCE) {
+        for result in files.ask(ops.iter().map(|op| vec![op.clone()]).collect()).await? {
+            answers.push(match result {
+                Ok(mut answers) => Ok(answers.pop().ok_or_else(missing)?),
+                Err(error) if error.kind.ends_transaction() => return Err(error),
+                Err(error) => Err(error.kind),
+            });
+        }
+    }
+    Ok(answers)
+}
+
+fn missing() -> Error {
+    Error::unavailable("an answer is missing")
+}
+
+/// Calls `visit` with what has each name, in order.
+pub(super) async fn find(files: &impl Ask, paths: &[FsPath], mut visit: impl FnMut(usize, Found)) -> Result<()> {
+    for (chunk, paths) in paths.chunks(LOOKS_AT_ONCE).enumerate() {
+        let ops = paths.iter().map(|path| Op::Stat { path: path.clone(), follow: false }).collect();
+        for (index, answer) in each(files, ops).await?.into_iter().enumerate() {
+            match answer {
+                Ok(Answer::Stat(stat)) => visit(chunk * LOOKS_AT_ONCE + index, Ok(stat)),
+                Ok(_) => return Err(missing()),
+                Err(kind) => visit(chunk * LOOKS_AT_ONCE + index, Err(kind)),
+            }
+        }
+    }
+    Ok(())
+}
+
+/// The digest of each look's answer. Listings leave out `output`, and the folders that lead to it.
+pub(super) async fn answers(files: &impl Ask, looks: &[&Look], output: Option<&FsPath>) -> Result<Vec<LineDigest>> {
+    let mut digests = Vec::with_capacity(looks.len());
+    for looks in looks.chunks(LOOKS_AT_ONCE) {
+        let ask = |look: &&Look| match (*look).clone() {
+            Look::At(path, Aspect::Note) => Op::ReadNote { path },
+            Look::At(path, aspect) => Op::Stat { path, follow: aspect != Aspect::Name },
+            Look::Snapshot(_) => Op::ListSnapshots,
+        };
+        for (look, answer) in looks.iter().zip(each(files, looks.iter().map(ask).collect()).await?) {
+            digests.push(match (look, answer) {
+                (Look::At(path, Aspect::Tree), _) => sum_tree(files, path, output).await?,
+                (Look::At(path, aspect), _) if is_listing(*aspect) => {
+                    list(files, path, *aspect, output, |_| ()).await?
+                }
+                (_, Ok(Answer::Stat(stat))) => Thing::of(Ok(&stat)).digest(),
+                (_, Ok(Answer::Note(note))) => hash(&note),
+                (Look::Snapshot(wanted), Ok(Answer::Snapshots(all))) => {
+                    let is_wanted =
+                        |name: &String| wanted.as_ref().map_or(!name.starts_with(JOB_SNAPSHOT_PREFIX), |it| it == name);
+                    let positions = all.into_iter().map(|it| (it.name, it.position));
+                    hash(&BTreeMap::from_iter(positions.filter(|(name, _)| is_wanted(name))))
+                }
+                (_, Ok(_)) => return Err(missing()),
+                (_, Err(kind)) => Thing::of(Err(&kind)).digest(),
+            });
+        }
+    }
+    Ok(digests)
+}
+
+async fn sum_tree(files: &impl Ask, top: &FsPath, output: Option<&FsPath>) -> Result<LineDigest> {
+    let weight = |path: &FsPath| path.as_str().len() + 2 * size_of::<FsPath>();
+    let (mut folders, mut sum, mut bytes) = (vec![top.clone()], NOTHING, weight(top));
+    while let Some(folder) = folders.pop() {
+        bytes -= weight(&folder);
+        let descend = |entry: &Entry| {
+            let below = folder.join(&entry.name).ok().filter(|_| entry.kind == RetryCause::Dir);
+            if let Some(below) = below.filter(|below| Some(below) != output && bytes <= UNLISTED_BYTES_MAX) {
+                bytes += weight(&below);
+                folders.push(below);
+            }
+        };
+        let listing = list(files, &folder, Aspect::Tree, output, descend).await?;
+        if bytes > UNLISTED_BYTES_MAX {
+            let why = "has too many folders to tell whether it has changed; submit the job with --again";
+            return Err(Error::invalid(format!("{top:.200}, which a task has looked at, {why}")));
+        }
+        sum += if listing == NOTHING { NOTHING } else { hash(&(&folder, listing)) };
+    }
+    Ok(sum)
+}
+
+/// Gives the digest of one folder's listing, and calls `visit` with each entry.
+pub(super) async fn list(
+    files: &impl Ask,
+    folder: &FsPath,
+    aspect: Aspect,
+    output: Option<&FsPath>,
+    mut visit: impl FnMut(&Entry),
+) -> Result<LineDigest> {
+    let detail = match aspect {
+        Aspect::Names => Detail::Names,
+        Aspect::Entries => Detail::Stats,
+        _ => Detail::StatsAndNotes,
+    };
+    let (left_out, mut sum, mut after) = (way_to(output, folder), NOTHING, None);
+    loop {
+        let ask = Op::List { path: folder.clone(), after, limit: PAGE_MAX, detail };
+        let page = match each(files, vec![ask]).await?.pop() {
+            Some(Ok(Answer::Listing(page))) => page,
+            Some(Err(kind)) => return Ok(Thing::of(Err(&kind)).digest()),
+            _ => return Err(missing()),
+        };
+        for entry @ Entry { name, kind, inode, stat, note } in &page.entries {
+            visit(entry);
+            if left_out != Some(name) {
+                sum += stat.as_ref().map_or(hash(&(name, kind)), |stat| Thing::of(Ok(stat)).shares(name)[1]);
+                sum += note.as_ref().filter(|note| !note.is_empty()).map_or(NOTHING, |note| hash(&(inode, note)));
+            }
+        }
+        after = page.entries.last().filter(|_| page.more).map(|last| last.name.clone());
+        if after.is_none() {
+            return Ok(sum);
+        }
+    }
+}
+
+/// The name in `folder` that is `output`, or leads to it.
+pub(super) fn way_to<'a>(output: Option<&'a FsPath>, folder: &FsPath) -> Option<&'a str> {
+    output?.below(folder)?.split('/').next().filter(|name| !name.is_empty())
+}
+
+#[cfg(test)]
+mod tests {
+use pactfs_types::op::Listing;
+
+use super::*;
+
+    /// A folder with this many empty ones in it.
+    struct Wide(FsPath, usize);
+
+    impl Ask for Wide {
+        async fn ask(&self, steps: Vec<Step>) -> Result<Vec<StepResult>> {
+            let count = if matches!(&steps[0][0], Op::List { path, .. } if *path == self.0) { self.1 } else { 0 };
+            let entry =
+                |nth| Entry { name: format!("{nth}"), kind: RetryCause::Dir, inode: InodeId::ROOT, stat: None, note: None };
+            Ok(vec![Ok(vec![Answer::Listing(Listing { entries: (0..count).map(entry).collect(), more: false })])])
+        }
+    }
+
+    /// Its owner can make it grow after her job has ended, and each name of a few bytes has a path of thousands.
+    #[tokio::test]
+    async fn a_tree_is_not_gone_through_if_its_folders_would_fill_the_memory() {
+        let top: FsPath = format!("/{}", "a".repeat(250)).repeat(16).parse().unwrap();
+        sum_tree(&Wide(top.clone(), 1000), &top, None).await.unwrap();
+        assert_eq!(sum_tree(&Wide(top.clone(), 20_000), &top, None).await.unwrap_err().kind, ErrorKind::Invalid);
+    }
+}

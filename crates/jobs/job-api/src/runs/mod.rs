@@ -1,0 +1,68 @@
+//! The vocabulary of the shuffle, which the scheduler and workers share. `pactfs-shuffle` explains the design.
+//!
+//! A *run* is the sorted output of one map. Its *holder* is the worker that keeps it and serves it to the reduces. A
+//! run is *saved* if it is in the filesystem too, and *lost* if it is not saved and has no holder.
+
+mod grid;
+mod routes;
+
+use std::fmt;
+use std::time::Duration;
+
+use pactfs_records::KeySample;
+use serde::{Deserialize, Serialize};
+
+pub use self::grid::Grid;
+pub use self::routes::{Holder, Routes, RunId};
+
+/// Work that took longer is protected by saving runs: a map's own, or all of them once the reduces have run this long.
+pub const UNSAVED_WORK_MAX: Duration = Duration::from_secs(30);
+
+/// Where a job's maps may leave their runs. A job that has fallen back saves them all.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Shuffle {
+    Workers,
+    Filesystem,
+}
+
+/// How often a job has fallen back. Nothing that an attempt of an earlier generation has yet to commit counts.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Generation(pub u32);
+
+/// What a map reports of its run.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct RunSummary {
+    pub recipe: Recipe,
+    /// Whether the map has a "won" record, with the run as its content.
+    pub saved: bool,
+    pub sample: KeySample,
+}
+
+/// What it takes to recompute a run.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Recipe {
+    /// The `PACTFS_ATTEMPT` that made it, which a recomputation is given too.
+    pub attempt: u32,
+    pub fingerprint: u64,
+}
+
+/// Whether some runs are saved. The variants go from best to worst, and a set of runs is in the worst state that any of
+/// them is in.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Saving {
+    Done,
+    UnderWay,
+    Lost,
+}
+
+/// The error of a reduce whose input is lost. Its text continues a sentence that begins "the attempt".
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Starved(pub String);
+
+impl fmt::Display for Starved {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&self.0)
+    }
+}
+
+impl std::error::Error for Starved {}

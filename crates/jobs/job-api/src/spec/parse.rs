@@ -1,0 +1,399 @@
+//! Parsing a spec's TOML and validating it, with the line of each mistake.
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use pactfs_types::units::{parse_duration, parse_size};
+use pactfs_types::{FsPath, check_name};
+use serde::Deserialize;
+use toml::Spanned;
+
+use super::{InputFormat, Lines, Mistake, PartitionMethod, Reduce, Spec, StageProgram, glob_parts};
+use crate::resources::Resources;
+use crate::spec::glob::Glob;
+
+const SPEC_BYTES_MAX: usize = 64 << 10;
+const SIZE_BYTES_MAX: u64 = 1_000_000_000_000_000;
+const AFTER_MAX: usize = 100;
+const REDUCE_TASKS_MAX: i64 = 10_000;
+/// Of brackets, and of the parts of a dotted key. The parser recurses on their product.
+const NESTING_MAX: usize = 8;
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct WrittenSpec {
+    name: Spanned<String>,
+    input: Spanned<Vec<Spanned<String>>>,
+    #[serde(default)]
+    format: InputFormat,
+    split: Option<Spanned<toml::Value>>,
+    output: Spanned<String>,
+    // Swaps the new output for the old in one commit; there is no gain to measure. Off, since it removes what was
+    // there. Turn it on for a job that is run again into the same place. See journal/job-names.md.
+    #[serde(default)]
+    replace: bool,
+    after: Option<Spanned<Vec<String>>>,
+    // Lets the other tasks finish and keeps their work for `job resume`; the time saved was not measured. Off, since a
+    // doomed job then runs on, and maps' output goes through the filesystem, which cost a night 13.3 to 14.0 s against
+    // 11.6 to 12.7 when all jobs did so. Turn it on for long tasks of which one may meet a bad sample. See
+    // journal/resuming.md and journal/shuffle.md.
+    #[serde(default)]
+    keep_going: bool,
+    max_attempts: Option<Spanned<i64>>,
+    timeout: Option<Spanned<String>>,
+    duplicates: Option<bool>,
+    #[serde(default)]
+    env: BTreeMap<String, Spanned<toml::Value>>,
+    setup: Option<WrittenStage>,
+    map: WrittenStage,
+    combine: Option<WrittenStage>,
+    reduce: Option<WrittenStage>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct WrittenStage {
+    command: Spanned<String>,
+    #[serde(default)]
+    files: Vec<Spanned<String>>,
+    // Lets unmodified programs read and write in the task's transaction. Off, since it needs FUSE and a mount for each
+    // attempt, what is read can conflict, and reading takes 6.0 core-seconds a GB against 3.9 on stdin. Turn it on if
+    // such a program must change files in place. See journal/read-path.md.
+    #[serde(default)]
+    mount: bool,
+    // Shows the job's snapshot as a folder that cannot conflict and that a worker's tasks cache together, at 3.9
+    // core-seconds a GB against `mount`'s 6.0. Off, since it needs FUSE and gains nothing over stdin. Turn it on for
+    // programs that open files by name, such as a reference. See journal/read-path.md.
+    #[serde(default)]
+    data: bool,
+    #[serde(default)]
+    own_data: bool,
+    #[serde(default)]
+    outputs: Vec<Spanned<String>>,
+    cores: Option<Spanned<i64>>,
+    memory: Option<Spanned<toml::Value>>,
+    tasks: Option<Spanned<i64>>,
+    partition: Option<Spanned<PartitionMethod>>,
+}
+
+impl Spec {
+    pub fn parse(text: &str) -> Result<(Self, Lines), Mistake> {
+        // The parser would keep Windows line endings within a command of several lines.
+        let text = &text.replace("\r\n", "\n");
+<<<<<<< aside
+        let source = SpecSource { newlines: text.match_indices('\n').map(|(offset, _)| offset).collect() };
+||||||| base
+        let source = Source { newlines: text.match_indices('\n').map(|(offset, _)| offset).collect() };
+=======
+        let newlines = text.match_indices('\n').map(|(offset, _)| offset);
+        let source = Source { newlines: newlines.take_while(|&offset| offset < SPEC_BYTES_MAX).collect() };
+>>>>>>> fixes
+        if text.len() > SPEC_BYTES_MAX {
+            let message = "the spec passes 64KiB here; match inputs with globs, and ship long scripts in `files`";
+            return Err(Mistake { line: source.line_at(SPEC_BYTES_MAX), message: message.to_owned() });
+        }
+        if let Some(offset) = find_deep_nesting(text) {
+            let message = "keys or brackets are nested more deeply here than any spec needs";
+            return Err(Mistake { line: source.line_at(offset), message: message.to_owned() });
+        }
+        let written: WrittenSpec = toml::from_str(text).map_err(|error| Mistake {
+            line: source.line_at(error.span().map_or(0, |span| span.start)),
+            message: error.message().to_owned(),
+        })?;
+        Ok((source.check(&written)?, source.lines(&written)))
+    }
+}
+
+/// Where the text first nests beyond [`NESTING_MAX`], if it does.
+fn find_deep_nesting(text: &str) -> Option<usize> {
+    use toml_parser::lexer::TokenKind::*;
+    let (mut brackets, mut dots) = (0usize, 0);
+    let too_deep = toml_parser::Source::new(text).lex().find(|token| {
+        match token.kind() {
+            LeftCurlyBracket | LeftSquareBracket => brackets += 1,
+            RightCurlyBracket | RightSquareBracket => brackets = brackets.saturating_sub(1),
+            Dot => dots += 1,
+            Equals | Comma | Newline => dots = 0,
+            _ => {}
+        }
+        brackets.max(dots) > NESTING_MAX
+    });
+    too_deep.map(|token| token.span().start())
+}
+
+/// Checks what was written, and says on which line a mistake is.
+struct SpecSource {
+    newlines: Vec<usize>,
+}
+
+impl SpecSource {
+    fn check(&self, written: &WrittenSpec) -> Result<Spec, Mistake> {
+        let name = written.name.get_ref();
+        if check_name(name).is_err() || name.contains(char::is_control) {
+            return self.mistake(&written.name, "a job's name has 1 to 255 bytes, and no / or control character");
+        }
+        if written.input.get_ref().is_empty() {
+            return self.mistake(&written.input, "`input` is empty; name a file, a folder or a glob");
+        }
+        let output = self.path(&written.output)?;
+        if let Err(error) = written.output.get_ref().parse().and_then(|path: FsPath| path.check_removable()) {
+            return self.mistake(&written.output, error);
+        }
+        if output.is_root() {
+            return self.mistake(&written.output, "the output cannot be /; name a folder below it");
+        }
+        if let (Some(combine), None) = (&written.combine, &written.reduce) {
+            return self.mistake(&combine.command, "[combine] prepares lines for [reduce], which this job lacks");
+        }
+        if let Some(output) = written.combine.iter().flat_map(|combine| &combine.outputs).next() {
+            return self.mistake(output, "[combine] may never run, so it has no `outputs`; give them to [map]");
+        }
+        Ok(Spec {
+            name: name.clone(),
+            input: written.input.get_ref().iter().map(|input| self.input(input)).collect::<Result<_, _>>()?,
+            format: written.format,
+            split_bytes: written.split.as_ref().map(|split| self.size("split", split)).transpose()?,
+            output,
+            replace: written.replace,
+            after: written.after.as_ref().map(|after| self.after(after, name)).transpose()?.unwrap_or_default(),
+            keep_going: written.keep_going,
+            max_attempts: self.count("max_attempts", written.max_attempts.as_ref(), 1..=1000)?.unwrap_or(4),
+            timeout: written.timeout.as_ref().map(|timeout| self.duration(timeout)).transpose()?,
+            duplicates: written.duplicates.unwrap_or(true),
+            env: written.env.iter().map(|(name, value)| self.variable(name, value)).collect::<Result<_, _>>()?,
+            setup: written.setup.as_ref().map(|stage| self.plain_stage(stage)).transpose()?,
+            map: self.plain_stage(&written.map)?,
+            combine: written.combine.as_ref().map(|stage| self.plain_stage(stage)).transpose()?,
+            reduce: written.reduce.as_ref().map(|stage| self.reduce(stage)).transpose()?,
+        })
+    }
+
+    fn lines(&self, written: &WrittenSpec) -> Lines {
+        let stages = [written.setup.as_ref(), Some(&written.map), written.combine.as_ref(), written.reduce.as_ref()];
+        let files = stages.into_iter().flatten().flat_map(|stage| &stage.files);
+        let resources = |stage: &WrittenStage| {
+            let (cores, memory) = (stage.cores.as_ref().map(Spanned::span), stage.memory.as_ref().map(Spanned::span));
+            self.line_at(cores.or(memory).unwrap_or(stage.command.span()).start)
+        };
+        Lines {
+            resources: [stages[0], stages[1], stages[3]].map(|stage| stage.map_or(1, resources)),
+            name: self.line(&written.name),
+            input: written.input.get_ref().iter().map(|input| self.line(input)).collect(),
+            output: self.line(&written.output),
+            after: written.after.as_ref().map_or(0, |after| self.line(after)),
+            files: files.map(|file| (file.get_ref().clone(), self.line(file))).collect(),
+        }
+    }
+
+    fn after(&self, names: &Spanned<Vec<String>>, own: &str) -> Result<Vec<String>, Mistake> {
+        match names.get_ref() {
+            all if all.len() > AFTER_MAX => self.mistake(names, format!("`after` may name {AFTER_MAX} jobs at most")),
+            all if all.iter().any(|name| name == own) => self.mistake(names, "a job cannot wait for itself"),
+            all => Ok(all.clone()),
+        }
+    }
+
+    fn plain_stage(&self, stage: &WrittenStage) -> Result<StageProgram, Mistake> {
+        match (&stage.tasks, &stage.partition) {
+            (Some(tasks), _) => self.mistake(tasks, "only [reduce] has `tasks`; `split` decides how many maps run"),
+            (_, Some(partition)) => self.mistake(partition, "only [reduce] has `partition`"),
+            (None, None) => self.program(stage),
+        }
+    }
+
+    fn reduce(&self, stage: &WrittenStage) -> Result<Reduce, Mistake> {
+        Ok(Reduce {
+            program: self.program(stage)?,
+            tasks: self.count("tasks", stage.tasks.as_ref(), 1..=REDUCE_TASKS_MAX)?.unwrap_or(1),
+            partition: stage.partition.as_ref().map(|partition| *partition.get_ref()).unwrap_or_default(),
+        })
+    }
+
+    fn program(&self, stage: &WrittenStage) -> Result<StageProgram, Mistake> {
+        let command = stage.command.get_ref();
+        if command.trim().is_empty() || command.contains('\0') {
+            return self.mistake(&stage.command, "`command` must be something that bash can run");
+        }
+        let needs = Resources {
+            cores: self.count("cores", stage.cores.as_ref(), 1..=Resources::CORES_MAX.into())?.unwrap_or(1),
+            memory_bytes: stage.memory.as_ref().map_or(Ok(0), |memory| self.size("memory", memory))?,
+        };
+        let outputs = stage.outputs.iter().map(|output| self.output(output)).collect::<Result<_, _>>()?;
+        let WrittenStage { mount, data, own_data, .. } = *stage;
+        Ok(StageProgram { outputs, command: command.clone(), mount, data: data || own_data, own_data, needs })
+    }
+
+    fn output(&self, output: &Spanned<String>) -> Result<String, Mistake> {
+        let text = output.get_ref();
+        if text.is_empty() || text.starts_with('/') || glob_parts(text).any(|part| check_name(part).is_err()) {
+            return self.mistake(output, "`outputs` are paths below the task's working folder, such as \"*.bam\"");
+        }
+        match glob_parts(text).find_map(|part| Glob::new(part).err()) {
+            Some(why) => self.mistake(output, format!("{text} is a mistaken glob: {why}")),
+            None => Ok(text.clone()),
+        }
+    }
+
+    fn variable(&self, name: &str, value: &Spanned<toml::Value>) -> Result<(String, String), Mistake> {
+        let is_word = name.bytes().all(|byte| byte.is_ascii_alphanumeric() || byte == b'_');
+        if !is_word || name.chars().next().is_none_or(|first| first.is_ascii_digit()) {
+            return self.mistake(value, "a variable's name has letters, digits and _, and starts with no digit");
+        }
+        match value.get_ref() {
+            _ if name.starts_with("PACTFS_") => {
+                self.mistake(value, "`env` cannot set variables that start with PACTFS_")
+            }
+            toml::Value::String(text) if !text.contains('\0') => Ok((name.to_owned(), text.clone())),
+            toml::Value::Integer(number) => Ok((name.to_owned(), number.to_string())),
+            _ => self.mistake(value, format!("{name} must be a whole number, or a string with no NUL in it")),
+        }
+    }
+
+    /// A final slash has a glob match only folders. Elsewhere it makes no other spec.
+    fn input(&self, text: &Spanned<String>) -> Result<FsPath, Mistake> {
+        match text.get_ref().contains(['*', '?', '[']) {
+            true => text.get_ref().parse().or_else(|error| self.mistake(text, error)),
+            false => self.path(text),
+        }
+    }
+
+    fn path(&self, text: &Spanned<String>) -> Result<FsPath, Mistake> {
+        text.get_ref().parse().map(FsPath::without_final_slash).or_else(|error| self.mistake(text, error))
+    }
+
+    fn count(
+        &self,
+        key: &str,
+        value: Option<&Spanned<i64>>,
+        range: RangeInclusive<i64>,
+    ) -> Result<Option<u32>, Mistake> {
+        match value {
+            Some(value) if !range.contains(value.get_ref()) => {
+                self.mistake(value, format!("`{key}` must be between {} and {}", range.start(), range.end()))
+            }
+            _ => Ok(value.map(|value| *value.get_ref() as u32)),
+        }
+    }
+
+    fn size(&self, key: &str, value: &Spanned<toml::Value>) -> Result<u64, Mistake> {
+        let bytes = match value.get_ref() {
+            toml::Value::String(text) => parse_size(text).ok().filter(|bytes| (1..SIZE_BYTES_MAX).contains(bytes)),
+            toml::Value::Integer(bytes) => u64::try_from(*bytes).ok().filter(|&bytes| bytes > 0),
+            _ => None,
+        };
+        bytes.map_or_else(|| self.mistake(value, format!(r#"`{key}` must be a size such as "1MiB" or "16GiB""#)), Ok)
+    }
+
+    fn duration(&self, text: &Spanned<String>) -> Result<Duration, Mistake> {
+        let time = parse_duration(text.get_ref()).ok().filter(|time| time.as_millis() > 0);
+        time.map_or_else(|| self.mistake(text, r#"`timeout` must be a time such as "90s", "20m" or "6h""#), Ok)
+    }
+
+    fn mistake<T, R>(&self, at: &Spanned<T>, message: impl ToString) -> Result<R, Mistake> {
+        Err(Mistake { line: self.line(at), message: message.to_string() })
+    }
+
+    fn line<T>(&self, value: &Spanned<T>) -> u32 {
+        self.line_at(value.span().start)
+    }
+
+    fn line_at(&self, offset: usize) -> u32 {
+        1 + self.newlines.partition_point(|&newline| newline < offset) as u32
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const HEAD: &str = "name = 'a'\ninput = ['/in']\noutput = '/out'\n";
+
+    #[test]
+    fn sizes_and_times_are_written_as_they_are_in_flags() {
+        let (spec, _) =
+            Spec::parse(&format!("{HEAD}split = '64M'\ntimeout = '2min'\n[map]\ncommand = 'cat'\n")).unwrap();
+        assert_eq!((spec.split_bytes, spec.timeout), (Some(64 << 20), Some(Duration::from_secs(120))));
+    }
+
+    #[track_caller]
+    fn check_mistake(text: &str, line: u32, says: &str) {
+        let mistake = Spec::parse(text).expect_err("a mistake");
+        assert!(mistake.line == line && mistake.message.contains(says), "{mistake:?}");
+    }
+
+    #[test]
+    fn a_full_spec_is_understood() {
+        let text = format!(
+            "{HEAD}format = 'fastq-interleaved'\nsplit = '1.5MiB'\ntimeout = '6h'\nreplace = true\n\
+             [map]\ncommand = './kmers'\nfiles = ['kmers']\n[reduce]\ncommand = 'cat'\ntasks = 20\npartition = 'range'"
+        );
+        let (spec, lines) = Spec::parse(&text).unwrap();
+        assert_eq!(
+            (spec.format, spec.split_bytes, spec.max_attempts),
+            (InputFormat::FastqInterleaved, Some(3 << 19), 4)
+        );
+        assert_eq!(spec.timeout, Some(Duration::from_secs(6 * 3600)));
+        assert_eq!(spec.reduce.map(|reduce| (reduce.tasks, reduce.partition)), Some((20, PartitionMethod::Range)));
+        assert_eq!(lines.files, [("kmers".to_owned(), 10)]);
+    }
+
+    /// Such a spec once overflowed the stack of the scheduler that parsed it.
+    /// Bash takes `set -e` with a carriage return for a mistake, and goes on without it.
+    #[test]
+    fn windows_line_endings_do_not_reach_a_command() {
+        let text = format!("{HEAD}map.command = '''\nset -e\nsort > a\n'''\n").replace('\n', "\r\n");
+        assert_eq!(Spec::parse(&text).unwrap().0.map.command, "set -e\nsort > a\n");
+    }
+
+    #[test]
+    fn a_deeply_nested_spec_is_refused() {
+        let opening = format!("{{{}=", ["a"; 79].join("."));
+        check_mistake(&format!("{HEAD}split = {}1{}", opening.repeat(79), "}".repeat(79)), 4, "nested more deeply");
+        // Closing brackets of the wrong kind fool the count, and leave it to the parser's own limit.
+        check_mistake(&format!("{HEAD}split = {}", "{a.a.a.a.a.a.a.a=[}}".repeat(2000)), 4, "");
+        Spec::parse(&format!("{HEAD}map.command = '{0}' # {0}", "[{.".repeat(99))).unwrap();
+    }
+
+    #[test]
+    fn every_key_and_format_is_documented() {
+        let reference = include_str!("../../../../../docs/reference/job-spec.md");
+        // The refusal of an unknown word lists the known ones.
+        for (text, quote) in [("unknown = 1", ""), ("map.unknown = 1", ""), ("format = 'unknown'", "\"")] {
+            let refusal = Spec::parse(text).unwrap_err().message;
+            for word in refusal.split_once("expected one of").unwrap().1.split('`').skip(1).step_by(2) {
+                let row = format!("\n| `{quote}{word}{quote}` |");
+                assert!(reference.contains(&row), "docs/reference/job-spec.md has no row for `{word}`");
+            }
+        }
+    }
+
+    #[test]
+    fn mistakes_name_their_line() {
+        let with_map = |top: &str, rest: &str| format!("{HEAD}{top}\n[map]\ncommand = 'cat'\n{rest}");
+        check_mistake(HEAD, 1, "missing field `map`");
+        check_mistake(&with_map("fromat = 'lines'", ""), 4, "unknown field `fromat`");
+        check_mistake(&with_map("format = 'bam'", ""), 4, "fastq-interleaved");
+        check_mistake(&with_map("split = 'big'", ""), 4, "a size such as");
+        check_mistake(&with_map("split = 0", ""), 4, "a size such as");
+        check_mistake(&with_map("timeout = '6'", ""), 4, "a time such as");
+        check_mistake(&with_map("max_attempts = 0", ""), 4, "between 1 and");
+        check_mistake(&with_map("split = ", ""), 4, "");
+        check_mistake(&with_map("", "cores = 0"), 7, "between 1 and");
+        check_mistake(&with_map("", "memory = 'lots'"), 7, "`memory` must be a size");
+        check_mistake(&with_map("env = { PACTFS_TXN = 'x' }", ""), 4, "cannot set");
+        check_mistake(&with_map("env = { 'A=B' = 'x' }", ""), 4, "letters, digits");
+        check_mistake(&with_map("env.A = ['x']", ""), 4, "whole number");
+        for outside in ["/etc/passwd", "a/../..", ""] {
+            check_mistake(&with_map("", &format!("outputs = ['{outside}']")), 7, "below the task's working folder");
+        }
+        check_mistake(&with_map("", "outputs = ['a[']"), 7, "glob");
+        check_mistake(&with_map("", "").replace("'/out'", "'/out/.'"), 3, "by its own name");
+        check_mistake(&with_map("", "tasks = 3"), 7, "only [reduce]");
+        check_mistake(&with_map("", "[reduce]\ncommand = 'cat'\ntasks = 0"), 9, "between 1 and");
+        check_mistake(&with_map("", "[reduce]\ncommand = ' '"), 8, "bash");
+        check_mistake(&with_map("", "[combine]\ncommand = 'cat'"), 8, "lacks");
+        check_mistake(&with_map("", "").replace("'/in'", "'/a',\n'b'"), 3, "absolute");
+        check_mistake(&with_map("", "").replace("'a'", "'a/b'"), 1, "name");
+    }
+}

@@ -1,0 +1,166 @@
+//! Commit records: the "won" record, which says which attempt at a task committed and what it did.
+//!
+//! An attempt creates its task's record in the same transaction as all of its other changes, and the name must be free.
+//! If attempts 0 and 1 at map 17 both finish, both try to create `won-0/map-00017`. The first to commit wins. The
+//! second finds the name taken or loses a conflict, and none of its changes appear. A new scheduler lists the folder to
+//! learn which tasks are done.
+//!
+//! A [`Win`] is the content of that record's note. Maps that commit nothing report a `Win` too, and the [`Seal`]
+//! records all of those at once.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use pactfs_records::Partition;
+use pactfs_types::{Error, FsPath, InodeId, Result, wire};
+use serde::{Deserialize, Serialize};
+
+use crate::runs::RunId;
+use crate::runs::{Generation, RunSummary};
+use crate::reads::Reads;
+
+/// Begins the note of a [`Win`]. A job may outlive the program that began it, and a note of another format may well
+/// decode, to something else.
+<<<<<<< aside
+const WIN_FORMAT: &[u8] = b"win 4";
+||||||| base
+const WIN_FORMAT: &[u8] = b"win 3";
+=======
+const WIN_FORMAT: &[u8] = b"win 6";
+>>>>>>> fixes
+
+/// Names within a job's `work`.
+pub const PUBLISHED_PREFIX: &str = "published";
+
+/// What a task's committed attempt did. The submitter could forge one, but would mislead only their own job.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Win {
+    pub input_bytes: u64,
+    pub output_bytes: u64,
+    /// Set for a map whose output goes to reduces.
+    pub run: Option<RunSummary>,
+    /// Set for a reduce that committed while some runs were not saved, and changed nothing but its part of the output.
+    /// It counts only in this generation, and is revoked if the job falls back.
+    pub provisional: Option<Generation>,
+    pub reads: Reads,
+    /// It printed nothing, has no `outputs`, and left files in its working folder, which were thrown away.
+    pub left_files: bool,
+}
+
+/// What a task looked at through `data`.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct DataRead {
+    /// The files that it opened, and the links that it read.
+    pub files: Paths,
+    /// The folders that it listed.
+    pub folders: Paths,
+}
+
+<<<<<<< aside
+/// A list of paths, each with the inode that it named.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Paths {
+    All(Vec<(FsPath, InodeId)>),
+    /// Too many to record, so any change may have been to one of them.
+    TooMany,
+}
+||||||| base
+/// The files that a task opened through `data`, and the links that it read there.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum DataRead {
+    All(Vec<(FsPath, InodeId)>),
+    /// Too many to record, so any change may have been to one of them.
+    TooMany,
+}
+=======
+>>>>>>> fixes
+
+impl Default for Paths {
+}
+
+impl From<Option<Vec<(FsPath, InodeId)>>> for Paths {
+    fn from(paths: Option<Vec<(FsPath, InodeId)>>) -> Self {
+        paths.map_or(Self::TooMany, Self::All)
+    }
+}
+
+impl Win {
+    pub fn to_note(&self) -> Bytes {
+        [WIN_FORMAT, &wire::encode(self)].concat().into()
+    }
+
+    /// Decodes a "won" record's note. A run that has a record is saved, whatever the note says.
+    pub fn from_note(note: &[u8]) -> Result<Self> {
+        note.strip_prefix(WIN_FORMAT).and_then(|win| wire::decode(win).ok()).map(Self::saved).ok_or_else(|| {
+            Error::corrupt(
+                "a task's record is unreadable, as when another version of pactfs wrote it; run the job again",
+            )
+        })
+    }
+
+    /// Whether the task has a "won" record.
+    pub fn is_recorded(&self) -> bool {
+        self.run.as_ref().is_none_or(|run| run.saved)
+    }
+
+    /// Whether its job, which is in this generation, has fallen back since it was made.
+    pub fn is_revoked(&self, generation: Generation) -> bool {
+        self.provisional.is_some_and(|own| own != generation)
+    }
+
+    /// The id of the run that `map` made, unless it made none or an empty one.
+    pub fn run_id(&self, map: u32) -> Option<RunId> {
+        let run = self.run.as_ref().filter(|_| self.output_bytes > 0)?;
+        Some(RunId { map, bytes: self.output_bytes, fingerprint: run.recipe.fingerprint })
+    }
+
+    pub fn saved(self) -> Self {
+        Self { run: self.run.map(|run| RunSummary { saved: true, ..run }), ..self }
+    }
+
+    /// For keeping in memory. What a recorded task read may be a long list, and its sample of keys large. Its record has both.
+    pub fn abridged(&self) -> Self {
+        match self.is_recorded() {
+            true => Self { run: self.run.clone(), reads: Reads::default(), ..*self }.without_sample(),
+            false => self.clone(),
+        }
+    }
+
+    pub fn without_sample(self) -> Self {
+        Self { run: self.run.map(|run| RunSummary { sample: Default::default(), ..run }), ..self }
+    }
+}
+
+/// The durable outcome of a job's map stage. With it a new scheduler goes on to the reduces without working anything
+/// out again.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Seal {
+    /// The keys of each reduce, in the order of the reduces.
+    pub partitions: Arc<[Partition]>,
+    /// The win of each map in order, [abridged](Win::abridged) and without its sample.
+    pub wins: Vec<Win>,
+}
+
+impl Seal {
+    /// `wins` are in the order of their maps. It blocks.
+    pub fn new(partitioning: pactfs_records::Partitioning, wins: &[Arc<Win>]) -> Self {
+        let partitions = partitioning.partitions(wins.iter().filter_map(|win| Some(&win.run.as_ref()?.sample)));
+        Self { partitions: partitions.into(), wins: wins.iter().map(|win| win.abridged().without_sample()).collect() }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A record of another version may well decode, to something else.
+    #[test]
+    fn a_win_of_an_older_format_is_refused() {
+        let older = wire::encode(&Win { input_bytes: 1000, output_bytes: 300, ..Win::default() });
+        assert!(Win::from_note(&[b"win 5", &older[..]].concat()).is_err());
+        assert!(Win::from_note(&older).unwrap_err().message.contains("another version"));
+
+        let win: Win = wire::decode(&older).unwrap();
+        assert_eq!(Win::from_note(&win.to_note()).unwrap(), win);
+    }
+}

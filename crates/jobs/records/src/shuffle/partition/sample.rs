@@ -1,0 +1,111 @@
+//! Systematic sampling of maps' keys, from which the split points of a range partitioning are chosen.
+//!
+//! The more maps a job has, the fewer keys each reports, so all samples together grow only with the reduces.
+
+use serde::{Deserialize, Serialize};
+
+use super::{Partition, Partitioning, RunIndex};
+use crate::shuffle::key::Digit;
+
+/// Of all maps together. Even if these were drawn at random, the parts would be even within about 6%.
+const KEYS_PER_PART: usize = 256;
+const ALL_SAMPLES_BYTES_MAX: usize = 64 << 20;
+const ALL_KEYS_MAX: usize = 4 << 20;
+const ONE_SAMPLE_BYTES_MAX: usize = 96 << 10;
+
+/// Keys from evenly spaced places in one run, each of which stands for an equal share of its bytes.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KeySample {
+    run_bytes: u64,
+    /// Each ends with a newline.
+    keys: Vec<u8>,
+}
+
+impl KeySample {
+    pub fn bytes(&self) -> usize {
+        self.keys.len()
+    }
+
+    fn weighted_keys(&self) -> impl Iterator<Item = (&[u8], u64)> {
+        let keys = self.keys.split_inclusive(|&byte| byte == b'\n').map(|key| &key[..key.len() - 1]);
+        let weight = self.run_bytes.div_ceil(keys.clone().count().max(1) as u64);
+        keys.map(move |key| (key, weight))
+    }
+}
+
+impl RunIndex {
+    /// What map number `map` of `maps` reports of this run, for `parts` reduces. Empty for hash partitions.
+    pub fn sample(&self, map: u32, maps: u32, parts: u32) -> KeySample {
+        let (maps, indexed) = (maps.max(1) as usize, self.samples.len());
+        if indexed == 0 {
+            return KeySample::default();
+        }
+        let key_bytes = self.samples.iter().map(|sample| sample.key.len() + 1).sum::<usize>().div_ceil(indexed);
+        let affordable = (ALL_SAMPLES_BYTES_MAX / maps).min(ONE_SAMPLE_BYTES_MAX) / key_bytes;
+        let count =
+            (KEYS_PER_PART * parts as usize).min(ALL_KEYS_MAX / 2).div_ceil(maps).min(affordable).clamp(1, indexed);
+        // Each map starts elsewhere, or runs that are alike would all offer the same few keys.
+        let phase = (f64::from(map) * GOLDEN_RATIO + 0.5).fract();
+        let mut keys = Vec::with_capacity(count * key_bytes);
+        for nth in 0..count {
+            let offset = ((nth as f64 + phase) / count as f64 * self.run_bytes() as f64) as u64;
+            let after = self.samples.partition_point(|sample| sample.line_offset <= offset);
+            keys.extend(&self.samples[after.saturating_sub(1)].key);
+            keys.push(b'\n');
+        }
+        KeySample { run_bytes: self.run_bytes(), keys }
+    }
+}
+
+/// Its multiples fall more evenly between 0 and 1 than random numbers do.
+const GOLDEN_RATIO: f64 = 1.618_033_988_749_895;
+
+impl Partitioning {
+    /// The partitions in order. Whatever the samples, they cover every key once; good samples only make them even. Hash
+    /// partitioning does not look at them.
+    pub fn partitions<'a>(self, samples: impl IntoIterator<Item = &'a KeySample>) -> Vec<Partition> {
+        match self {
+            Partitioning::Hash { parts } => (0..parts).map(|number| Partition::Hash { number }).collect(),
+            Partitioning::Range { parts } => {
+                let points = split_points(samples, parts);
+                let starts = std::iter::once(Vec::new()).chain(points.iter().cloned());
+                let ends = points.iter().cloned().map(Some).chain([None]);
+                starts.zip(ends).map(|(from, until)| Partition::Range { from, until }).collect()
+            }
+        }
+    }
+
+    /// No less than [`RunIndex::memory_bytes`] of a run with this many lines.
+    pub(crate) fn index_bytes_max(self, lines: u64) -> usize {
+        let samples = lines.min(self.samples_max()).min(SAMPLES_MAX) as usize;
+        lines.min(self.sections() as u64) as usize * size_of::<Section>()
+            + samples * (SAMPLE_OVERHEAD_BYTES + SAMPLE_BYTES_MAX)
+    }
+
+    pub(crate) fn samples_max(self) -> u64 {
+        match self {
+            Partitioning::Hash { .. } => 0,
+            Partitioning::Range { parts } => u64::from(parts) * SAMPLES_PER_PARTITION + 1,
+        }
+    }
+}
+
+/// `parts - 1` ascending keys that cut the runs' bytes evenly. A hot key repeats, leaving empty partitions.
+fn split_points<'a>(samples: impl IntoIterator<Item = &'a KeySample>, parts: u32) -> Vec<Vec<u8>> {
+    // A submitter can forge a sample, so nothing is assumed of how many keys there are, or how long.
+    let keys = samples.into_iter().flat_map(KeySample::weighted_keys).take(ALL_KEYS_MAX);
+    let keys = keys.map(|(key, bytes)| (&key[..key.len().min(super::SAMPLE_BYTES_MAX)], bytes));
+    // The keys lie all over the heap, and their digits spare most comparisons a visit.
+    let mut weighted = Vec::from_iter(keys.map(|(key, bytes)| (Digit::new(key, key.len()), key, bytes)));
+    weighted.sort_unstable();
+    let total: u128 = weighted.iter().map(|&(.., bytes)| u128::from(bytes)).sum();
+    let (mut next, mut passed) = (0, 0);
+    let quantile = |part: u32| {
+        while next + 1 < weighted.len() && passed * u128::from(parts) < total * u128::from(part) {
+            passed += u128::from(weighted[next].2);
+            next += 1;
+        }
+        weighted.get(next).map_or_else(Vec::new, |(_, key, _)| key.to_vec())
+    };
+    (1..parts).map(quantile).collect()
+}

@@ -1,0 +1,215 @@
+use std::collections::HashMap;
+use std::process::{Command, Stdio};
+
+use pactfs_records::{Error, Partition, Partitioning, RunIndex, SortBudget, Sorter, merge};
+use proptest::prelude::*;
+use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+
+fn budget(memory_bytes: usize) -> SortBudget {
+    SortBudget { memory_bytes, scratch: std::env::temp_dir() }
+}
+
+fn lines(text: &[u8]) -> impl Iterator<Item = &[u8]> {
+    text.split_inclusive(|&byte| byte == b'\n')
+}
+
+fn key(line: &[u8]) -> &[u8] {
+    line.split(|&byte| byte == b'\t' || byte == b'\n').next().unwrap()
+}
+
+fn encoded(index: &RunIndex) -> Vec<u8> {
+    postcard::to_extend(index, Vec::new()).unwrap()
+}
+
+/// What each reduce gets from these maps' outputs.
+fn shuffle(maps: &[Vec<u8>], partitioning: Partitioning, memory_bytes: usize, piece_bytes: usize) -> Vec<Vec<u8>> {
+    let sort = |printed: &Vec<u8>| {
+        let mut sorter = Sorter::new(partitioning, budget(memory_bytes));
+        printed.chunks(piece_bytes).for_each(|piece| sorter.push(piece).unwrap());
+        let mut run = Vec::new();
+        let index = sorter.finish(&mut run).unwrap();
+        assert_eq!(index.run_bytes(), run.len() as u64);
+        assert_eq!(postcard::from_bytes(&encoded(&index)), Ok(index.clone()));
+        (run, index)
+    };
+    let runs: Vec<_> = maps.iter().map(sort).collect();
+    let reduce = |partition: &Partition| {
+        let located = runs.iter().map(|(run, index)| {
+            let range = index.locate(partition);
+            &run[range.start as usize..range.end as usize]
+        });
+        let trimmed_bytes: usize = located.clone().map(|lines| partition.trim(lines).len()).sum();
+        let (mut input, mut from_trimmed) = (Vec::new(), Vec::new());
+        let trimmed = located.clone().map(|lines| &lines[partition.trim(lines)]);
+        merge(trimmed, partition, &budget(memory_bytes), &mut from_trimmed).unwrap();
+        assert_eq!(merge(located, partition, &budget(memory_bytes), &mut input).unwrap(), input.len() as u64);
+        assert!(from_trimmed == input && trimmed_bytes == input.len());
+        input
+    };
+    let (Partitioning::Hash { parts } | Partitioning::Range { parts }) = partitioning;
+    let samples = Vec::from_iter((0..).zip(&runs).map(|(map, (_, index))| index.sample(map, runs.len() as u32, parts)));
+    let partitions = partitioning.partitions(&samples);
+    partitions.iter().map(reduce).collect()
+}
+
+/// Each reduce gets what a stable sort of everything would give it, and no key goes to two.
+fn check(maps: &[Vec<u8>], partitioning: Partitioning, memory_bytes: usize, piece_bytes: usize) -> Vec<Vec<u8>> {
+    let parts = shuffle(maps, partitioning, memory_bytes, piece_bytes);
+    let mut sorted: Vec<&[u8]> = maps.iter().flat_map(|printed| lines(printed)).collect();
+    sorted.sort_by_key(|line| key(line));
+    if let Partitioning::Hash { .. } = partitioning {
+        let part_of: HashMap<&[u8], usize> = parts
+            .iter()
+            .enumerate()
+            .flat_map(|(number, part)| lines(part).map(move |line| (key(line), number)))
+            .collect();
+        sorted.sort_by_key(|line| part_of[key(line)]);
+    }
+    assert!(parts.concat() == sorted.concat());
+    let filled: Vec<_> = parts.iter().filter(|part| !part.is_empty()).collect();
+    assert!(filled.windows(2).all(|pair| lines(pair[0]).last().map(key) != lines(pair[1]).next().map(key)));
+    parts
+}
+
+/// Keys that tie for long, and end on each side of every cached length, with the bytes that padding could hide.
+fn line() -> impl Strategy<Value = Vec<u8>> {
+    let stem = (prop::sample::select(vec![b'k', 0xff]), prop::sample::select(vec![0, 8, 13, 18, 28, 126]));
+    let tail = prop::collection::vec(prop::sample::select(vec![0, 1, b'a', 0xff]), 0..4);
+    (stem, tail, "(\t[0-9\t]{0,6})?\n")
+        .prop_map(|((byte, length), tail, value)| [vec![byte; length], tail, value.into_bytes()].concat())
+}
+
+proptest! {
+    #[test]
+    fn agrees_with_a_naive_sort(
+        maps in prop::collection::vec(prop::collection::vec(line(), 0..80).prop_map(|lines| lines.concat()), 0..7),
+        (parts, by_range) in (1..6u32, any::<bool>()),
+        (memory_bytes, piece_bytes) in (prop::sample::select(vec![1, 900, 100_000, 1 << 20]), 1..300usize),
+    ) {
+        let partitioning = if by_range { Partitioning::Range { parts } } else { Partitioning::Hash { parts } };
+        prop_assert_eq!(check(&maps, partitioning, memory_bytes, piece_bytes).len(), parts as usize);
+    }
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(32))]
+
+    /// Long enough for the table of repeats to grow, to be given up, and to see its keys again with other values.
+    #[test]
+    fn agrees_with_a_naive_sort_however_common_repeats_are(
+        stems in prop::collection::vec(line(), 1..20),
+        key_counts in prop::collection::vec(prop::sample::select(vec![1, 30, 3000, 1 << 30]), 1..4),
+        (seed, parts) in (any::<u64>(), 1..4u32),
+        (memory_bytes, piece_bytes) in (prop::sample::select(vec![300_000, 64 << 20]), 50..200_000usize),
+    ) {
+        let random = &mut SmallRng::seed_from_u64(seed);
+        let mut printed = Vec::new();
+        for keys in key_counts.into_iter().flat_map(|keys| std::iter::repeat_n(keys, 8000)) {
+            let number = random.random_range(0..keys);
+            let stem = &stems[(number + random.random_range(0..10) / 9) % stems.len()];
+            let (key, rest) = stem.split_at(key(stem).len());
+            printed.extend([key, number.to_string().as_bytes(), rest].concat());
+        }
+        check(&[printed], Partitioning::Hash { parts }, memory_bytes, piece_bytes);
+    }
+
+    /// Keys of two letters tie in every column, and each has many equals.
+    #[test]
+    fn merges_many_runs_whose_keys_part_at_any_depth(
+        keys in prop::collection::vec("a{0,45}b?a{0,12}", 1..60),
+        (seed, maps) in (any::<u64>(), 1..70usize),
+    ) {
+        let random = &mut SmallRng::seed_from_u64(seed);
+        let map = |map| (0..30).flat_map(|_| format!("{}\t{map}\n", keys.choose(random).unwrap()).into_bytes()).collect();
+        check(&(0..maps).map(map).collect::<Vec<_>>(), Partitioning::Range { parts: 3 }, 64 << 20, 4096);
+    }
+}
+
+#[test]
+fn repeats_take_no_memory_and_so_need_no_scratch() {
+    let printed = "pear\t1\napple\t1\n".repeat(200_000);
+    let mut sorter = Sorter::new(Partitioning::WHOLE, SortBudget { memory_bytes: 200_000, scratch: "/nowhere".into() });
+    sorter.push(printed.as_bytes()).unwrap();
+    assert_eq!((sorter.lines(), sorter.bytes()), (400_000, printed.len() as u64));
+    let mut run = Vec::new();
+    sorter.finish(&mut run).unwrap();
+    assert!(run == ["apple\t1\n".repeat(200_000), "pear\t1\n".repeat(200_000)].concat().as_bytes());
+}
+
+#[test]
+fn thousands_of_runs_with_a_hot_key_larger_than_memory() {
+    let map = |number: usize| format!("k{}\t{number}\n{}", number * 7919 % 1000, format!("hot\t{number}\n").repeat(40));
+    let maps: Vec<_> = (0..3000).map(|number| map(number).into_bytes()).collect();
+    check(&maps, Partitioning::Hash { parts: 3 }, 256 << 10, 4096);
+    check(&maps, Partitioning::Range { parts: 3 }, 256 << 10, 4096);
+}
+
+#[test]
+fn lines_may_be_longer_than_memory() {
+    let long = |end: &str| format!("{}{end}\n", "x".repeat(1 << 20));
+    let printed = [long("b"), "y\n".into(), long("a\tvalue"), long("")].concat().into_bytes();
+    check(&[printed.clone(), printed], Partitioning::Range { parts: 2 }, 10_000, 50_000);
+}
+
+#[test]
+fn ranges_are_even_when_each_map_has_its_own_keys() {
+    let map = |number: usize| (0..500 * number).flat_map(|line| format!("{number}-{line:06}\n").into_bytes()).collect();
+    let parts = check(&(1..10).map(map).collect::<Vec<_>>(), Partitioning::Range { parts: 7 }, 1 << 20, 4096);
+    let even_bytes = parts.concat().len() / 7;
+    assert!(parts.iter().all(|part| part.len().abs_diff(even_bytes) < even_bytes / 10));
+}
+
+#[test]
+fn ranges_are_even_when_so_many_maps_are_alike_that_their_samples_are_thinned() {
+    let map = |number: usize| (0..200).flat_map(|line| format!("{line:03}-{number:04}\n").into_bytes()).collect();
+    let parts = check(&(0..1200).map(map).collect::<Vec<_>>(), Partitioning::Range { parts: 7 }, 1 << 20, 4096);
+    let even_bytes = parts.concat().len() / 7;
+    assert!(parts.iter().all(|part| part.len().abs_diff(even_bytes) < even_bytes / 5));
+}
+
+/// An index is stored with a saved run, and whoever locates that run's partitions must fetch it.
+#[test]
+fn an_index_is_small_beside_its_run_however_many_ranges_there_are() {
+    let (mut sorter, mut random) =
+        (Sorter::new(Partitioning::Range { parts: 600 }, budget(4 << 20)), SmallRng::seed_from_u64(1));
+    for _ in 0..4096 {
+        let (chromosome, position) = (random.random_range(1..25), random.random_range(0..100_000_000));
+        sorter.push(format!("chr{chromosome:02}:{position:09}\t{:239}\n", "").as_bytes()).unwrap();
+    }
+    let index = sorter.finish(&mut Vec::new()).unwrap();
+    assert!(encoded(&index).len() as u64 <= index.run_bytes() / 150);
+}
+
+#[test]
+fn the_hash_never_changes() {
+    let parts = shuffle(&[b"a\nb\nc\nd\ne\nf".to_vec()], Partitioning::Hash { parts: 3 }, 1000, 1000);
+    let parts: Vec<_> = parts.iter().map(|part| str::from_utf8(part).unwrap()).collect();
+    assert_eq!(parts, ["d\nf\n", "b\nc\n", "a\ne\n"]);
+}
+
+#[test]
+fn a_run_that_was_cut_short_is_an_error() {
+    let result = merge([&b"a\t1\nb\t"[..]], &Partition::Hash { number: 0 }, &budget(1 << 20), &mut Vec::new());
+    assert!(matches!(result, Err(Error::Malformed(_))));
+}
+
+#[test]
+fn a_combiner_may_print_anything_and_stop_early() {
+    let combine = |command: &str| {
+        let mut sorter = Sorter::new(Partitioning::WHOLE, budget(1 << 20));
+        sorter.push("b\na\nb\n".repeat(100_000).as_bytes()).unwrap();
+        let mut child =
+            Command::new("sh").args(["-c", command]).stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+        let mut combined = Sorter::new(Partitioning::WHOLE, budget(1 << 20));
+        sorter.combine(child.stdin.take().unwrap(), child.stdout.take().unwrap(), &mut combined).unwrap();
+        assert!(child.wait().unwrap().success());
+        let mut run = Vec::new();
+        combined.finish(&mut run).unwrap();
+        String::from_utf8(run).unwrap()
+    };
+    assert_eq!(combine("uniq -c | tr -d ' ' | sort -r"), "100000a\n200000b\n");
+    assert_eq!(combine("head -n 1"), "a\n");
+    assert_eq!(combine("cat").len(), 600_000);
+}

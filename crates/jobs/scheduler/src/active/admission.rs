@@ -1,0 +1,545 @@
+//! Idempotent submission. A job's name is its idempotency key, so what `submit`, `resume` and `cancel` do depends on
+//! the job that already has the name. To *join* a job is to be given its status, with nothing new started.
+//!
+//! | the name's job | `submit` | `submit --again` | `resume` | `cancel` |
+//! |---|---|---|---|---|
+//! | has not ended | joins it, unless its input has changed | as `submit` | as `submit` | cancels it |
+//! | is published | joins it, unless it is stale | makes a new one | as `submit` | is too late |
+//! | failed, and keeps its work | is refused | makes a new one | resumes it | discards the work |
+//! | failed only by waiting | makes a new one | makes a new one | resumes it | cancels it |
+//! | failed, or was cancelled | makes a new one | makes a new one | is refused | changes nothing |
+
+use std::sync::Arc;
+use std::time::Duration;
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+use pactfs_client::{Files, Client};
+use pactfs_job_api::job::{AwaitedJob, Job, JobName, Submitter, JobId};
+use pactfs_job_api::protocol::{HOLD_TIME, Refusal};
+use pactfs_job_api::spec::{Lines, Mistake, Spec};
+use pactfs_job_api::win::{DataRead, Paths};
+use pactfs_job_api::{JobState, JobStatus};
+use pactfs_types::{Error, Identity, Result, User, wire, FsPath};
+use pactfs_job_api::reads::Settled;
+use pactfs_job_api::failpoint::failpoint;
+
+use super::{Active, now};
+use crate::ledger::name_record::{NameRecord, Remains};
+use crate::ledger::publication::{self, OutputGroup, Inherited};
+use crate::ledger::registry::JobContents;
+use crate::planning::inputs::{self, InputFiles};
+use crate::planning::provenance::{Difference, Provenance, compare_files, compare_inputs};
+use crate::progress::JobProgress;
+use crate::ledger::provenance;
+
+const JOBS_PER_USER_MAX: usize = 1000;
+/// Each has its spec in memory, and a pin.
+const JOBS_MAX: usize = 20_000;
+/// With ever longer gaps, they take half a minute.
+const SETTLING_LOOKS_MAX: u64 = 250;
+
+pub(crate) struct Submitted<'a> {
+    pub text: &'a str,
+    pub bundle: Bytes,
+    pub nonce: u64,
+    pub again: bool,
+    pub holder: Option<JobId>,
+}
+
+struct Checked {
+    predecessors: Vec<AwaitedJob>,
+    /// Those of them that have not published.
+    awaited: Vec<AwaitedJob>,
+    inherited: Inherited,
+}
+
+struct RunContent<'a> {
+    active: &'a Active,
+    user: &'a str,
+}
+
+impl Drop for RunContent<'_> {
+    fn drop(&mut self) {
+        *self.active.entering.lock().get_mut(self.user).expect("it was counted") -= 1;
+    }
+}
+
+fn check_meant(named: &NameRecord, holder: Option<JobId>) -> Result<(), Refusal> {
+    if holder == Some(named.id) { Ok(()) } else { Err(Refusal::HeldBy(named.id)) }
+}
+
+impl Active {
+    pub async fn submit(self: &Arc<Self>, key: &Identity, it: Submitted<'_>) -> Result<JobStatus, Refusal> {
+        let (mut spec, lines) = Spec::parse(it.text).map_err(Refusal::Mistake)?;
+        let submitter = self.submitter_with(key).await?;
+        let user = &submitter.user;
+        let digest: [u8; 32] = blake3::Hasher::new().update(&wire::encode(&spec)).update(&it.bundle).finalize().into();
+        let name = JobName { user: user.name.clone(), name: spec.name.clone() };
+        loop {
+            let holder = self.settled(&name).await?;
+            if let Some(holder) = &holder {
+                if let Some(repeated) = self.answer_again(holder, it.nonce) {
+                    return Ok(repeated);
+                }
+                let taken = |advice: &str| {
+                    let message = format!("a different job of yours is already called {:?}; {advice}", spec.name);
+                    Err(Refusal::Mistake(Mistake { line: lines.name, message }))
+                };
+                match (holder.status.state, holder.digest == digest) {
+                    (JobState::Queued | JobState::Running, true) => match self.join_unfinished(&user, holder).await? {
+                        Some(joined) => return Ok(joined),
+                        None => continue,
+                    },
+                    (JobState::Queued | JobState::Running, false) => return taken("cancel it, or choose another name"),
+                    _ if it.again => {}
+                    (JobState::Published, true) => return Ok(self.join_published(&submitter, holder).await?),
+                    (JobState::Published, false) => return taken("add --again, or choose another name"),
+                    _ if holder.remains == Remains::Work => return Err(keeps_work(&spec.name).into()),
+                    (JobState::Failed | JobState::Cancelled, _) => {}
+                }
+                check_meant(holder, it.holder)?;
+            }
+            let holder_id = holder.as_ref().map(|holder| holder.id);
+            let Checked { predecessors,awaited, inherited } = match self.check(&submitter, &spec, &lines).await {
+                Ok(checked) => checked,
+                // The same job, submitted at the same moment, may have published the output that is in the way.
+                Err(_) if self.ledger.named(&name).await?.map(|now| now.id) != holder_id => continue,
+                Err(refusal) => return Err(refusal),
+            };
+            // Finished tasks are known by number, so every plan must cut alike, whatever the block size has become.
+            if spec.split_bytes.is_none() {
+                spec.split_bytes = Some(self.submitter(&user).layout().await?.block_bytes.into());
+            }            let (id, warrant) = self.new_job_id(key.clone());
+            let (ships_files, submitted_ms) = (!it.bundle.is_empty(), now(&self.host).wall_ms);
+<<<<<<< aside
+            let job = Job { awaited, ships_files, submitted_ms, ..Job::new(id, spec.clone(), user.clone(), warrant) };
+||||||| base
+            let job = Job { pin, awaited, ships_files, submitted_ms, ..Job::new(id, spec.clone(), user.clone()) };
+=======
+            let (job, secret) = (Job::new(id, spec.clone(), user.clone()), self.host.random());
+            let job = Job { pin, secret, awaited, ships_files, submitted_ms, ..job };
+>>>>>>> fixes
+            let status = JobProgress::new(Arc::new(job.clone()), false, self.host.now()).status();
+            let named = NameRecord::new(id, digest, it.nonce, predecessors, status, holder);
+            let contents = JobContents { bundle: it.bundle.clone(), inherited };
+            let _waiter = self.take_place(&user.name)?;
+            if let Some(job) = self.ledger.create(&job, &named, holder_id, &contents).await? {
+                self.admit(job);
+                return Ok(self.newest_status(&named));
+            }
+        }
+    }
+
+    /// `key` is the job's submitter's or an administrator's.
+    pub async fn resume(self: &Arc<Self>, key: &Identity, name: &JobName, nonce: u64,
+        holder: Option<JobId>,) -> Result<JobStatus, Refusal> {
+        let caller = &self.submitter_with(key).await?;
+        loop {
+            let named = self.settled(name).await?.ok_or_else(|| name.not_found())?;
+            if let Some(repeated) = self.answer_again(&named, nonce) {
+                return Ok(repeated);
+            }
+            let refused = |why: &str| Err(Error::invalid(format!("job {} cannot be resumed: {why}", name.name)).into());
+            match named.status.state {
+                JobState::Queued | JobState::Running => match self.join_unfinished(caller, &named).await? {
+                    Some(joined) => return Ok(joined),
+                    None => continue,
+                },
+                JobState::Published => return Ok(self.join_published(caller, &named).await?),
+                JobState::Cancelled => return refused("it was cancelled; submit it again"),
+                JobState::Failed if !named.keeps_folder() => {
+                    return refused(
+                        "only a job with `keep_going = true` keeps its work, and only for a time; submit it again",
+                    );
+                }
+                JobState::Failed => {}
+            }
+            let Some(mut job) = self.ledger.kept_job(name).await? else { continue };
+            if let Some(why) = self.blocker(&job).await? {
+                return refused(&format!("{why}; resume that one, or submit both again"));
+            }
+            if let Some(why) =            self.compare_predecessors(&named).await? {
+                return refused(&format!("{why}; submit it with --again"));
+            }
+            check_meant(&named, holder)?;
+            // Joining a group, or getting a new key, may be just what the submitter has done about the failure.
+            if caller.user.name == job.user.name {
+                (
+                job.user, job.warrant.submitter) = ( caller.user.clone(), key.clone());
+            }
+            self.revive(&self.ledger.clerk, &named, job, nonce).await?;
+        }
+    }
+
+    /// Does nothing if the job's folder is no longer kept.
+    pub async fn revive(self: &Arc<Self>, client: &Client, failed: &NameRecord, job: Job, nonce: u64) -> Result<()> {
+        let (id, warrant) = self.new_job_id(job.warrant.submitter.clone());
+        let job = job.resumed_as(id, warrant, self.host.random(), self.read(|board| board.last_attempt_id()));
+        let _waiter = self.take_place(&job.user.name)?;
+        self.ledger.resume(client,failed, &job, nonce).await?.into_iter().for_each(|job| self.admit(job));
+        Ok(())
+    }
+
+    /// Returns the final status, which is not `Cancelled` if it is too late.
+    pub async fn cancel(self: &Arc<Self>, name: &JobName, holder: Option<JobId>) -> Result<JobStatus, Refusal> {
+        let named = self.ledger.named(name).await?.ok_or_else(|| name.not_found())?;
+        // This very request may have ended the job, whose name has then passed to another.
+        if let Some(meant) = holder.filter(|meant| *meant < named.origin) {
+            let mut ids = named.jobs().map(|(_, status)| &status.id);
+            let id = ids.find(|id| JobId::parse(id).is_some_and(|origin| origin <= meant));
+            return Ok(self.status(name, Some(id.unwrap_or(&meant.to_string())), false).await?);
+        }
+        check_meant(&named, holder)?;
+        let id = named.status.id;
+        loop {
+            let Some(named) = self.ledger.named(name).await?.filter(|named| named.status.id == id) else {
+                return Ok(self.status(name, Some(&id), false).await?);
+            };
+            if named.keeps_folder() {
+                self.ledger.discard_kept(&named, JobState::Cancelled).await?;
+            } else if named.status.state.is_final() {
+                return Ok(named.status);
+            } else if let Some(job) = self.read(|board| Some(board.jobs.get(&named.id)?.job.clone())) {
+                self.retire(&job, JobState::Cancelled, None).await?;
+            } else {
+                // It is just being submitted, or retired.
+                self.host.sleep(HOLD_TIME).await;
+            }
+        }
+    }
+
+    /// The record of a name, once that tells of any ending that a user can have heard of.
+    pub async fn settled(self: &Arc<Self>, name: &JobName) -> Result<Option<NameRecord>> {
+        for gap_ms in 1..=SETTLING_LOOKS_MAX {
+            let Some(named) = self.ledger.named(name).await? else { return Ok(None) };
+            let admitted = self.read(|board| Some(board.jobs.get(&named.id)?.job.clone()));
+            failpoint("settling").await;
+            let ending = if let Some(job) = &admitted { self.ledger.marked_ending(job).await? } else { None };
+            match (admitted, named.status.state.is_final(), ending) {
+                (None, true, _) => return Ok(Some(named)),
+                // Retiring takes the marks away with the folder.
+                (Some(_), false, None) if self.ledger.active_job(named.id).await?.is_some() => return Ok(Some(named)),
+                (Some(job), false, Some(JobState::Cancelled)) => self.retire(&job, JobState::Cancelled, None).await?,
+                _ => self.host.sleep(Duration::from_millis(gap_ms)).await,
+            }
+        }
+        Err(Error::unavailable(format!("the job {} is still being made or retired; try again", name.name)))
+    }
+
+    /// The holder of `key`, with the groups that the registry has now.
+    async fn submitter_with(&self, key: &Identity) -> Result<Submitter> {
+        let user = match key.user().ok_or_else(|| Error::denied(format!("a {} may not run jobs", key.role.name())))? {
+            user if user.superuser => user,
+            user => self.ledger.client.acting_for(user).whoami().await?,
+        };
+        Ok(Submitter { user, generation: key.generation })
+    }
+
+    /// The answer to a request that has been carried out before, if this is one.
+    fn answer_again(&self, named: &NameRecord, nonce: u64) -> Option<JobStatus> {
+        let (_, status) = named.jobs().find(|&(known, _)| known == nonce)?;
+        Some(if status.id == named.status.id { self.newest_status(named) } else { status.clone() })
+    }
+
+    fn joined(&self, named: &NameRecord) -> JobStatus {
+        JobStatus { joined: true, ..self.newest_status(named) }
+    }
+
+    /// Gives nothing if the job has ended meanwhile.
+    async fn join_unfinished(&self, user: &User, named: &NameRecord) -> Result<Option<JobStatus>> {
+        let Some(job) = self.ledger.active_job(named.id).await? else { return Ok(None) };
+        let mut difference = self.compare_predecessors(named).await?;
+        if let Some(pinned_at) = job.pinned_at.filter(|_| difference.is_none()) {
+            let (submitter, input) = (self.submitter(user), &job.spec.input);
+            let digest = |found| provenance::digest(&found);
+            let pinned = self.with_inputs(user, &submitter.at(&job.pin), input, digest).await?;
+            let compare = |found| compare_inputs(&found, pinned.clone().unwrap_or_default(), pinned_at);
+            difference = match self.with_inputs(user, &submitter.consistent().await?, input, compare).await? {
+                Ok(difference) => difference,
+                // It is about to fail as a new job would.
+                Err(why) if pinned.as_ref().err() == Some(&why) => None,
+                Err(why) => Some(why),
+            };
+        }
+        let (name, Some(difference)) = (&named.status.name, difference) else { return Ok(Some(self.joined(named))) };
+        // Its pin may have gone while it was being read.
+        if self.ledger.active_job(named.id).await?.is_none() {
+            return Ok(None);
+        }
+        Err(Error::exists(format!(
+            "job {name} has not ended, but since it was submitted {difference}; `pactfs job wait {name}` follows it as \
+             it is, and after `pactfs job cancel {name}` it can be submitted afresh"
+        )))
+    }
+
+<<<<<<< aside
+    async fn join_published(&self, caller: &Submitter, named: &NameRecord) -> Result<JobStatus> {
+        let stale = |difference: &str| {
+            let name = &named.status.name;
+            Err(Error::exists(format!(
+                "nothing ran: job {name} was published earlier, but {difference}; \
+                 to run it afresh, submit it with --again"
+            )))
+        };
+        let Remains::Published(provenance) = &named.remains else { return stale("there is no record of what it read") };
+        let files = self.submitter(caller).consistent().await?;
+        if let Some(difference) = self.compare(&files, &caller.user, named, provenance).await? {
+            return stale(&difference);
+        }
+        let joined = self.joined(named);
+        if !provenance.publication.read_data {
+            return Ok(joined);
+        }
+        let unknown = DataRead { files: Paths::TooMany, folders: Paths::TooMany };
+        let read = self.ledger.load(&named.name().data_read()).await?.unwrap_or(unknown);
+        if let Some(difference) = compare_files(&files, &read.files, provenance.pinned_at).await? {
+            return stale(&difference);
+        }
+        // Only its user can tell whether a new name would have mattered, as to a glob. Most do not.
+        let doubt = provenance.compare_listings(&files, read.folders, &named.status.output).await?;
+        let warning = doubt.map(|doubt| format!("job {} may be stale: {doubt}", named.status.name));
+        Ok(JobStatus { warning: warning.or(joined.warning), ..joined })
+||||||| base
+    async fn join_published(&self, user: &User, named: &NameRecord) -> Result<JobStatus> {
+        let difference = match &named.remains {
+            Remains::Published(provenance) => self.compare(user, named, provenance).await?,
+            _ => Some("there is no record of what it read".to_owned()),
+        };
+        let Some(difference) = difference else { return Ok(self.joined(named)) };
+        let name = &named.status.name;
+        Err(Error::exists(format!(
+            "nothing ran: job {name} was published earlier, but {difference}; \
+             to run it afresh, submit it with --again"
+        )))
+=======
+    async fn join_published(&self, user: &User, named: &NameRecord) -> Result<JobStatus> {
+        let Some(difference) = self.compare(user, named, false).await? else { return Ok(self.joined(named)) };
+        let name = &named.status.name;
+        Err(Error::exists(format!(
+            "nothing ran: job {name} was published earlier, but {difference}; \
+             to run it afresh, submit it with --again"
+        )))
+>>>>>>> fixes
+    }
+
+    /// Why the job with this `id` is stale, if it is published and still has its name.
+    pub async fn staleness(
+        self: &Arc<Self>,
+        user: &User,
+        name: &JobName,
+        id: &str,
+        only_reads: bool,
+    ) -> Result<Difference> {
+        match self.settled(name).await? {
+            Some(named) if named.status.id == id && named.status.state == JobState::Published => {
+                match self.compare(user, &named, only_reads).await? {
+                    None if only_reads => self.compare_chain(user, &named).await,
+                    difference => Ok(difference),
+                }
+            }
+            _ => Ok(None),
+        }
+    }
+
+    /// Compares the reads of the jobs that `last` has waited for, directly or not. Whoever joined those with `submit`
+    /// could not be told of them.
+    async fn compare_chain(&self, user: &User, last: &NameRecord) -> Result<Difference> {
+        let (mut unseen, mut seen) = (last.predecessors.clone(), BTreeSet::new());
+        while let Some(AwaitedJob { name, id }) = unseen.pop() {
+            if !seen.insert(id.clone()) {
+                continue;
+            }
+            let Some(named) = self.ledger.named(&JobName { name: name.clone(), ..last.name() }).await? else {
+                continue;
+            };
+            if named.status.id != id || named.status.ended_ms < Some(last.status.submitted_ms) {
+                continue;
+            }
+            if let Some(why) = self.compare(user, &named, true).await? {
+                return Ok(Some(format!("the job {name}, which it comes after, must run again first: {why}")));
+            }
+            unseen.extend(named.predecessors);
+        }
+        Ok(None)
+    }
+
+<<<<<<< aside
+    /// Of a published job's output and input.
+    async fn compare(
+        &self,
+        files: &Files,
+        user: &User,
+        named: &NameRecord,
+        provenance: &Provenance,
+    ) -> Result<Difference> {
+        if let Some(difference) = provenance.compare_output(files, &named.status.output).await? {
+            return Ok(Some(difference));
+        }
+        let (mut found, mut room) = (InputFiles::new(), self.budget.reserve(&user.name).await);
+        for input in &provenance.publication.input {
+            match inputs::expand(files, input, &mut found, &mut room).await {
+                Err(error) if error.kind.ends_transaction() => return Err(Error::unavailable(error.message)),
+                Err(error) => return Ok(Some(error.message)),
+                Ok(()) => {}
+||||||| base
+    async fn compare(&self, user: &User, named: &NameRecord, provenance: &Provenance) -> Result<Difference> {
+        let files = self.submitter(user).consistent().await?;
+        if let Some(difference) = provenance.compare_output(&files, &named.status.output).await? {
+            return Ok(Some(difference));
+        }
+        let (mut found, mut room) = (InputFiles::new(), self.budget.reserve(&user.name).await);
+        for input in &provenance.publication.input {
+            match inputs::expand(&files, input, &mut found, &mut room).await {
+                Err(error) if error.kind.ends_transaction() => return Err(Error::unavailable(error.message)),
+                Err(error) => return Ok(Some(error.message)),
+                Ok(()) => {}
+=======
+    async fn compare(&self, user: &User, named: &NameRecord, only_reads: bool) -> Result<Difference> {
+        let no_record = || Ok(Some("there is no record of what it read".to_owned()));
+        let Remains::Published(provenance) = &named.remains else { return no_record() };
+        let (files, publication) = (self.submitter(user).consistent().await?, &provenance.publication);
+        if !only_reads {
+            let mut difference = provenance.compare_output(&files, &named.status.output).await?;
+            if difference.is_none() {
+                let compare = |found| compare_inputs(&found, publication.digest, provenance.pinned_at);
+                difference = self.with_inputs(user, &files, &publication.input, compare).await?.unwrap_or_else(Some);
+>>>>>>> fixes
+            }
+<<<<<<< aside
+        }
+        Ok(provenance.compare_inputs(&found))
+||||||| base
+        }
+        match provenance.compare_inputs(&found) {
+            None if provenance.publication.read_data => {
+                let read = self.ledger.load(&named.name().data_read()).await?.unwrap_or(DataRead::TooMany);
+                compare_files(&files, &read, provenance.pinned_at).await
+            }
+            difference => Ok(difference),
+        }
+=======
+            if let Some(difference) = difference.or(self.compare_predecessors(named).await?) {
+                return Ok(Some(difference));
+            }
+        }
+        if !publication.read_data {
+            return Ok(None);
+        }
+        let Some(reads) = self.ledger.load::<Settled>(&named.name().reads()).await? else { return no_record() };
+        reads.compare(&files).await
+>>>>>>> fixes
+    }
+
+    /// A job of the same spec that was submitted now would wait for whichever jobs have those names now.
+    pub async fn compare_predecessors(&self, named: &NameRecord) -> Result<Difference> {
+        for AwaitedJob { name, id } in &named.predecessors {
+            let holder = self.ledger.named(&JobName { name: name.clone(), ..named.name() }).await?;
+            if holder.is_some_and(|holder| holder.status.id != *id) {
+                return Ok(Some(format!("the job {name}, which it comes after, has been submitted again")));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Gives what `judge` makes of the files that `input` matches, or else why they cannot be matched.
+    async fn with_inputs<T>(
+        &self,
+        user: &User,
+        files: &Files,
+        input: &[FsPath],
+        judge: impl FnOnce(InputFiles) -> T,
+    ) -> Result<Result<T, String>> {
+        let (mut found, mut room) = (InputFiles::new(), self.budget.reserve(&user.name).await);
+        for input in input {
+            match inputs::expand(files, input, &mut found, &mut room).await {
+                Err(error) if error.kind.ends_transaction() => return Err(Error::unavailable(error.message)),
+                Err(error) if room.was_turned_down() => {
+                    return Ok(Err(format!("its input may have changed, and cannot be checked now: {error}")));
+                }
+                Err(error) => return Ok(Err(error.message)),
+                Ok(()) => {}
+            }
+        }
+        Ok(Ok(judge(found)))
+    }
+
+<<<<<<< aside
+    /// Finds what can be known to be wrong with a job before it is made. Returns the jobs that it must wait for, and
+    /// the group of its output if that is not the submitter's.
+    async fn check(
+        self: &Arc<Self>,
+        submitter: &Submitter,
+        spec: &Spec,
+        lines: &Lines,
+    ) -> Result<(Vec<AwaitedJob>, Option<OutputGroup>), Refusal> {
+        let user = &submitter.user;
+        self.check_job_count(&user.name)?;
+||||||| base
+    /// Finds what can be known to be wrong with a job before it is made. Returns the jobs that it must wait for, and
+    /// the group of its output if that is not the submitter's.
+    async fn check(
+        self: &Arc<Self>,
+        user: &User,
+        spec: &Spec,
+        lines: &Lines,
+    ) -> Result<(Vec<AwaitedJob>, Option<OutputGroup>), Refusal> {
+        self.check_job_count(&user.name)?;
+=======
+    /// Finds what can be known to be wrong with a job before it is made.
+    async fn check(self: &Arc<Self>, user: &User, spec: &Spec, lines: &Lines) -> Result<Checked, Refusal> {
+        drop(self.take_place(&user.name)?);
+>>>>>>> fixes
+        self.check_resources(spec, lines).await?;
+        let blame = |line: u32| {
+            move |error: Error| match error.kind.ends_transaction() {
+                true => Refusal::Failed(Error::unavailable(error.message)),
+                false => Refusal::Mistake(Mistake { line, message: error.message }),
+            }
+        };
+        let (mut predecessors, mut awaited) = (Vec::new(), Vec::new());
+        for name in &spec.after {
+            let name = JobName { user: user.name.clone(), name: name.clone() };
+            let named = self.settled(&name).await?.ok_or_else(|| name.not_found()).map_err(blame(lines.after))?;
+            let predecessor = AwaitedJob { name: name.name, id: named.status.id };
+            awaited.extend((named.status.state != JobState::Published).then(|| predecessor.clone()));
+            predecessors.push(predecessor);
+        }
+        let submitter = self.submitter(submitter);
+        let (mut found, mut room) = (InputFiles::new(), self.budget.reserve(&user.name).await);
+        for (input, &line) in spec.input.iter().zip(&lines.input).filter(|_| awaited.is_empty()) {
+            match inputs::expand(&submitter, input, &mut found, &mut room).await {
+                // Its mistakes will show when there is room to plan it.
+                Err(_) if room.was_turned_down() => break,
+                expanded => expanded.map_err(blame(line))?,
+            }
+        }
+        let inherited = publication::rehearse(&submitter, spec).await.map_err(blame(lines.output))?;
+        Ok(Checked { predecessors, awaited, inherited })
+    }
+
+    /// Counts a job against the limits until it is on the board, so that those which arrive together cannot all pass.
+    fn take_place<'a>(&'a self, user: &'a str) -> Result<RunContent<'a>> {
+        let mut entering = self.entering.lock();
+        let of_user = |job: &&JobProgress| job.job.user.name == user;
+        let (own, all) = self.read(|board| (board.jobs.values().filter(of_user).count(), board.jobs.len()));
+        match (own + entering.get(user).unwrap_or(&0), all + entering.values().sum::<usize>()) {
+            (own @ JOBS_PER_USER_MAX.., _) => {
+                Err(Error::denied(format!("you have {own} jobs running; wait for one, or cancel one")))
+            }
+            (1.., all @ JOBS_MAX..) => Err(Error::denied(format!("the cluster has {all} jobs; wait for one of yours"))),
+            _ => {
+                *entering.entry(user.to_owned()).or_default() += 1;
+                Ok(RunContent { active: self, user })
+            }
+        }
+    }
+
+}
+
+fn keeps_work(name: &str) -> Error {
+    Error::exists(format!(
+        "job {name} has failed, and keeps the work of its finished tasks; \
+         `pactfs job resume {name}` runs the rest, and --again starts afresh"
+    ))
+}

@@ -1,0 +1,386 @@
+//! A job's life cycle as a series of idempotent steps: it waits for other jobs, is planned, runs, is sealed and
+//! published, and is retired. This is also where the work that the board defers is carried out.
+//!
+//! A scheduler that inherits a job takes it through the same steps, and each step finds what was done before.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use pactfs_job_api::failpoint::failpoint;
+use pactfs_job_api::job::{Job, JobId, TaskId};
+use pactfs_job_api::win::{Win, Seal};
+use pactfs_job_api::{JobState, JobStatus, Stage};
+use pactfs_types::op::Detail;
+use pactfs_types::{Error, Result, Position};
+use pactfs_job_api::reads::{Ending, Reads, Settled, own_change_shown};
+
+use super::{Active, Planned, now};
+use crate::board::Board;
+use crate::clock::TICK;
+use crate::ledger::{persist, await_room, both};
+use crate::planning::budget::TaskReservation;
+use crate::planning::inputs::InputFiles;
+use crate::planning::provenance::{self, Manifest};
+use crate::planning::splits::{MapTask, SplitPlanner};
+use crate::progress::{DeferredAction, JobProgress};
+use crate::ledger::win_records::with_filed_reads;
+
+const WAIT_FOR_LINES_MAX: Duration = Duration::from_secs(2);
+
+/// Of those that keep what earlier jobs removed.
+const FOLDERS_NAMED_MAX: usize = 5;
+const RESTORED: &str = "the filesystem has been restored from a backup that was made while this job ran";
+
+impl Active {
+    /// Puts a job on the board, and starts to plan it.
+    pub fn admit(self: &Arc<Self>, job: Job) {
+        let job = Arc::new(job);
+        self.step(|board| board.admit(job.clone()));
+        let has_past = job.id.0 != self.ledger.term || job.resumed_after.is_some();
+        self.start_preparing(job, has_past);
+    }
+
+    /// Gives nothing if the job ends first.
+    pub async fn unless_ended<T>(&self, id: JobId, wait: impl Future<Output = T>) -> Option<T> {
+        let mut verdict = self.read(|board| Some(board.jobs.get(&id)?.verdict.subscribe()))?;
+        tokio::select! {
+            biased;
+            _ = verdict.wait_for(Option::is_some) => None,
+            result = wait => Some(result),
+        }
+    }
+
+    fn start_preparing(self: &Arc<Self>, job: Arc<Job>, has_past: bool) {
+        self.spawn(|active| async move {
+            let prepared = async {
+                let ending = async || if has_past { active.ledger.marked_ending(&job).await } else { Ok(None) };
+                if persist(&active.host, ending).await? == Some(JobState::Cancelled) {
+                    return active.retire(&job, JobState::Cancelled, None).await;
+                }
+                // Workers may know of a later past than the backup's, under the same id.
+                if job.id.0.era() != active.ledger.term.era() {
+                    return active.retire(&job, JobState::Failed, Some(RESTORED.to_owned())).await;
+                }
+                let Some(job) = active.await_predecessors(job.clone()).await? else { return Ok(()) };
+                active.await_room(|| persist(&active.host, || active.prepare(&job, has_past))).await
+            };
+            if let Err(error) = prepared.await {
+                let verb = if job.resumed_after.is_some() && job.awaited.is_empty() { "resume" } else { "plan" };
+                _ = active.retire(&job, JobState::Failed, Some(format!("cannot {verb} the job: {error}"))).await;
+            }
+        });
+    }
+
+    async fn prepare(self: &Arc<Self>, job: &Job, has_past: bool) -> Result<()> {
+        self.planned.lock().remove(&job.id);
+        let Some((inputs, maps, room)) = self.plan(job).await? else { return Ok(()) };
+        let (mut wins, mut seal, mut timeline) = (Vec::new(), None, Vec::new());
+        // A job's past is not in its reservation, so only a few of one user's are in memory at once.
+        let _turn = if has_past { Some(self.budget.reserve(&job.user.name).await) } else { None };
+        if has_past {
+            wins = self.ledger.standing_wins(&self.submitter(&job.submitter()), job, maps.len() as u32).await?;
+            seal = self.ledger.seal_of(job).await?;
+            timeline = self.ledger.whole_timeline(&job.name()).await?;
+        }
+        if job.spec.keep_going {
+            self.renew_manifest(job, &inputs, &maps, &wins).await?;
+            await_room(&self.host, || self.ledger.link_work(job)).await?;
+        }
+        if seal.as_ref().is_some_and(|seal| seal.wins.len() != maps.len()) {
+            return Err(Error::corrupt("its input makes other maps than those that have run"));
+        }
+        if job.resumed_after.is_some() {
+            failpoint("resuming-dependents").await;
+            self.resume_dependents(&job.user.name).await?;
+        }
+        let planned = Planned { inputs: provenance::digest(&inputs), _room: room };
+        self.step(|board| {
+            if board.jobs.contains_key(&job.id) {
+                self.planned.lock().insert(job.id, planned);
+            }
+            board.change_job(job.id, |job| job.install_plan(maps, wins, seal, timeline));
+        });
+        Ok(())
+    }
+
+    /// Waits for room in the budget, however long, and gives nothing if the job ends meanwhile.
+    async fn plan(self: &Arc<Self>, job: &Job) -> Result<Option<(InputFiles, Vec<MapTask>, TaskReservation)>> {
+        let submitter = &self.submitter(&job.submitter());
+        loop {
+            let mut room = self.budget.reserve(&job.user.name).await;
+            let files = submitter.at(&job.warrant.pin);
+            let mut planner = SplitPlanner { host: &self.host, submitter, files, spec: &job.spec, room: &mut room };
+            let planned = async {
+                let inputs = planner.find_inputs().await?;
+                let mut maps = planner.cut(&inputs).await?;
+                planner.find_hosts(&mut maps).await.map(|()| (inputs, maps))
+            };
+            let planned = planned.await;
+            room.end_planning();
+            let lacks_room = room.was_turned_down();
+            self.step(|board| board.jobs.get_mut(&job.id).map(|job| job.lacks_room = lacks_room));
+            if !lacks_room {
+                return planned.map(|(inputs, maps)| Some((inputs, maps, room)));
+            }
+            if self.unless_ended(job.id, room.wait_for_room()).await.is_none() {
+                return Ok(None);
+            }
+        }
+    }
+
+    /// Stores the list of tasks before any of them runs. If the job has been resumed, it first checks that what the
+    /// finished tasks did on the old snapshot is what they would do on the new one.
+    async fn renew_manifest(
+        &self,
+        job: &Job,
+        inputs: &InputFiles,
+        maps: &[MapTask],
+        wins: &[(TaskId, Win)],
+    ) -> Result<()> {
+        let path = job.name().manifest();
+        let new = Manifest::new(job.id, job.pinned_at.expect("planned at its pin"), inputs, maps);
+        match self.ledger.load::<Manifest>(&path).await? {
+            Some(old) if old.job == job.id => return Ok(()),
+            Some(old) => {
+                let submitter = self.submitter(&job.submitter());
+                let mut difference = old.compare_tasks(&new);
+                let reads = match self.ledger.load::<(usize, Settled)>(&job.name().kept_reads()).await? {
+                    Some((finished, reads)) if finished == wins.len() => reads,
+                    _ => {
+                        let wins = wins.iter().map(|(_, win)| win.clone()).collect();
+                        let tasks = with_filed_reads(&submitter, job, wins).await?;
+                        let ending = Ending::Failed { kept: &job.removed()?, since: Position::default() };
+                        settle(&submitter, job, &tasks, ending).await?.without_earlier_pin()
+                    }
+                };
+                // A snapshot cannot tell when a file changed that has been removed since, so the present is asked too.
+                for files in [submitter.at(&job.warrant.pin), submitter.files()] {
+                    if difference.is_none() {
+                        difference = old.compare_inputs(&files, wins).await?;
+                    }
+                    if difference.is_none() {
+                        difference = reads.compare(&files).await?;
+                    }
+                }
+                if difference.is_none() {
+                    difference = own_change_among(&submitter, job, old.changed_inputs(inputs), wins).await?;
+                }
+                if let Some(difference) = difference {
+                    return Err(Error::invalid(difference));
+                }
+            }
+            None => {}
+        }
+        failpoint("storing-manifest").await;
+        await_room(&self.host, || self.ledger.store(job, &path, &new)).await
+    }
+
+    /// Carries out work that the board has deferred, and retires the job if that ends it.
+    pub async fn do_action(self: Arc<Self>, job: Arc<Job>, action: DeferredAction) {
+        let (state, error) = match action {
+<<<<<<< aside
+            DeferredAction::Seal(wins) => match self.await_room(|| self.ledger.seal(&job, &wins)).await {
+||||||| base
+            DeferredAction::Seal(wins) => match self.ledger.seal(&job, &wins).await {
+=======
+            DeferredAction::Seal(wins) => match await_room(&self.host, || self.seal(&job, &wins)).await {
+>>>>>>> fixes
+                Ok(Some(seal)) => return self.step(|board| board.change_job(job.id, |job| job.install_seal(seal))),
+                Ok(None) => (JobState::Cancelled, None),
+                Err(error) => (JobState::Failed, Some(format!("cannot record the maps' output: {error}"))),
+            },
+            DeferredAction::FallBack(map) => match self.fall_back(&job, map).await {
+                Ok(()) => return,
+                Err(error) => (JobState::Failed, Some(format!("cannot make good the output of map {map}: {error}"))),
+            },
+            DeferredAction::Fail(why) => (JobState::Failed, Some(why)),
+            DeferredAction::Publish => match self.await_workers_lines(&job).then(|()| self.publish(&job)).await {
+                Ok(state) => (state, None),
+                Err(error) => (JobState::Failed, Some(format!("cannot publish: {error}"))),
+            },
+        };
+        if state == JobState::Failed && job.spec.keep_going {
+            // Without it, resuming may be refused for what the job has changed itself.
+            _ = persist(&self.host, || self.store_reads(&job, false)).await;
+        }
+        if let Err(error) = self.retire(&job, state, error).await {
+            tracing::error!(job = job.spec.name, %error, "cannot retire a job");
+        }
+    }
+
+    /// It reads the maps' records, which are not in the job's reservation either.
+    async fn seal(&self, job: &Job, wins: &[Arc<Win>]) -> Result<Option<Seal>> {
+        let _turn = self.budget.reserve(&job.user.name).await;
+        self.ledger.seal(job, wins).await
+    }
+
+    /// A job that is found finished at a takeover would otherwise end before workers could hand in its timeline.
+    async fn await_workers_lines(&self, job: &Job) {
+        let deadline = self.host.now() + WAIT_FOR_LINES_MAX;
+        while job.id.0 != self.ledger.term && self.host.now() < deadline && self.read(Board::awaits_workers) {
+            self.host.sleep(TICK).await;
+        }
+    }
+
+    /// Returns how the job ends.
+    async fn publish(self: &Arc<Self>, job: &Job) -> Result<JobState> {
+        let read_data = self.read(|board| board.jobs.get(&job.id).is_some_and(|job| job.has_read_data));
+        let Some(inputs) = self.planned.lock().get(&job.id).map(|planned| planned.inputs) else {
+            return Ok(JobState::Cancelled);
+        };
+<<<<<<< aside
+        // By its warrant, so that a job whose key is revoked cannot publish even if the user has a new one.
+        let submitter = self.submitter(&job.submitter()).with_warrant(job.warrant.clone());
+        if read_data {
+            let keep = async || {
+                let mut wins = self.ledger.standing_wins(&submitter, job, maps).await?;
+                let sealed = self.ledger.seal_of(job).await?.into_iter().flat_map(|seal| seal.wins);
+                wins.extend((0..).map(TaskId::map).zip(sealed));
+                let read = provenance::data_read_by(&wins);
+                self.ledger.store(job, &job.name().data_read(), &read).await
+            };
+            // Without it, nobody can join the job later. That is no reason to fail it.
+            _ = persist(&self.host, keep).await;
+        }
+        self.await_room(|| self.ledger.publish(&submitter, job, inputs, read_data)).await
+||||||| base
+        let submitter = self.submitter(&job.user);
+        if read_data {
+            let keep = async || {
+                let mut wins = self.ledger.standing_wins(&submitter, job, maps).await?;
+                let sealed = self.ledger.seal_of(job).await?.into_iter().flat_map(|seal| seal.wins);
+                wins.extend((0..).map(TaskId::map).zip(sealed));
+                let read = provenance::data_read_by(&wins);
+                self.ledger.store(job, &job.name().data_read(), &read).await
+            };
+            // Without it, nobody can join the job later. That is no reason to fail it.
+            _ = persist(&self.host, keep).await;
+        }
+        loop {
+            match self.ledger.publish(&submitter, job, inputs, read_data).await {
+                // All of its work would be thrown away. If it is cancelled meanwhile, the next try finds that out.
+                Err(error) if error.is_namenodes_full() => self.host.sleep(ROOM_LOOK_GAP).await,
+                published => return published,
+            }
+        }
+=======
+        let submitter = self.submitter(&job.user);
+        if job.resumed_after.is_some() && job.spec.reads_data() {
+            persist(&self.host, || self.check_no_own_change_shown(job)).await?;
+        }
+        // Without it, nobody can join the job later. That is no reason to fail it.
+        _ = persist(&self.host, || self.store_reads(job, true)).await;
+        // All of its work would be thrown away. If it is cancelled meanwhile, the next try finds that out.
+        await_room(&self.host, || self.ledger.publish(&submitter, job, inputs, read_data)).await
+>>>>>>> fixes
+    }
+
+    /// Gives how many of the job's tasks have records, and what all that have finished have seen. Gives nothing if there is
+    /// no need to know.
+    async fn reads_of(self: &Arc<Self>, job: &Job) -> Result<Option<(usize, Vec<Reads>, TaskReservation)>> {
+        let maps = |job: &JobProgress| job.has_read_data.then(|| job.tasks_done_of(Stage::Map).1);
+        let Some(maps) = self.read(|board| maps(board.jobs.get(&job.id)?)) else { return Ok(None) };
+        // The scheduler before this one may have published it.
+        if self.ledger.marked_ending(job).await?.is_some() {
+            return Ok(None);
+        }
+        // As with a job's past, only a few of one user's are in memory at once.
+        let (turn, submitter) = (self.budget.reserve(&job.user.name).await, self.submitter(&job.user));
+        let wins = self.ledger.standing_wins(&submitter, job, maps).await?;
+        let sealed = self.ledger.seal_of(job).await?.map(|seal| seal.wins).unwrap_or_default();
+        let (finished, wins) = (wins.len(), wins.into_iter().map(|(_, win)| win).chain(sealed).collect());
+        Ok(Some((finished, with_filed_reads(&submitter, job, wins).await?, turn)))
+    }
+
+    /// What the remaining tasks of a resumed job would read could not be known beforehand.
+    async fn check_no_own_change_shown(self: &Arc<Self>, job: &Job) -> Result<()> {
+        let Some((_, tasks, _turn)) = self.reads_of(job).await? else { return Ok(()) };
+        let shown = own_change_shown(&tasks, job.pinned_at.unwrap_or_default()).await;
+        shown.map_or(Ok(()), |why| Err(Error::invalid(format!("{why}; submit it with --again"))))
+    }
+
+    /// Settles what the job's tasks have seen, while it still has its pin.
+    async fn store_reads(self: &Arc<Self>, job: &Job, is_publishing: bool) -> Result<()> {
+        let Some((finished, tasks, _turn)) = self.reads_of(job).await? else { return Ok(()) };
+        let submitter = self.submitter(&job.user);
+        let ending = match is_publishing {
+            true => Ending::Publishing { output: Some(&job.spec.output) },
+            false => Ending::Failed { kept: &job.removed()?, since: job.pinned_at.unwrap_or_default() },
+        };
+        let reads = settle(&submitter, job, &tasks, ending).await?;
+        match is_publishing {
+            true => self.ledger.store(job, &job.name().reads(), &reads).await,
+            false => self.ledger.store(job, &job.name().kept_reads(), &(finished, reads)).await,
+        }
+    }
+
+    /// Repeats `work` for as long as the cluster's disks are full, since a job's work would otherwise be thrown away. If
+    /// the job is cancelled meanwhile, the next try finds that out.
+    async fn await_room<T, F: Future<Output = Result<T>>>(&self, work: impl Fn() -> F) -> Result<T> {
+        loop {
+            match work().await {
+                Err(error) if error.is_shortage() => self.host.sleep(ROOM_LOOK_GAP).await,
+                settled => return settled,
+            }
+        }
+    }
+
+    /// The commonest mistake in a first job is to write results to the working folder, which is thrown away.
+    async fn warn_of_lost_files(self: &Arc<Self>, job: &Job) -> Option<String> {
+        self.read(|board| board.jobs.get(&job.id).filter(|job| job.has_left_files).map(drop))?;
+        let listing = self.submitter(&job.submitter()).list_page(&job.spec.output, None, Detail::Names).await.ok()?;
+        let warning = "the output is empty, and the files that tasks left in their working folders were thrown away; \
+                       to publish them, name them in the stage's `outputs`, as in outputs = [\"*.bam\"]";
+        listing.entries.is_empty().then(|| warning.to_owned())
+    }
+
+    /// This job has taken the place of the status that told of them, and may have run without the files that they hold.
+    async fn warn_of_earlier_removals(&self, job: &Job) -> Option<String> {
+        let (folder, prefix, own) = (job.users_removed().ok()?, job.removed_prefix(), job.removed().ok()?);
+        let listing = self.submitter(&job.user).list_page(&folder, Some(prefix.clone()), Detail::Names).await.ok()?;
+        let entries = listing.entries.iter().take_while(|entry| entry.name.starts_with(&prefix));
+        let paths = entries.filter_map(|entry| folder.join(&entry.name).ok()).filter(|path| *path != own);
+        let mut paths = Vec::from_iter(paths.map(|path| path.to_string()));
+        if paths.len() > FOLDERS_NAMED_MAX {
+            paths.splice(FOLDERS_NAMED_MAX.., ["and more beside them".to_owned()]);
+        }
+        let warning = "earlier jobs of this name did not publish, and what they removed or replaced was left in";
+        (!paths.is_empty()).then(|| format!("{warning} {}", paths.join(", ")))
+    }
+
+    async fn fall_back(self: &Arc<Self>, job: &Job, map: u32) -> Result<()> {
+        tracing::warn!(job = job.spec.name, map, "a lost run cannot be recomputed; redoing the reduces that read it");
+        let Some(unsaved) = self.step(|board| board.halt(job.id).map(|job| job.unsaved.clone())) else { return Ok(()) };
+        if let Some(job) = self.ledger.fall_back(job, map, &unsaved).await?.map(Arc::new)
+            && self.step(|board| board.readmit(job.clone()))
+        {
+            self.start_preparing(job, true);
+        }
+        Ok(())
+    }
+
+    /// Ends a job in `state`, unless it has ended otherwise, and tells those who wait for it.
+    pub async fn retire(self: &Arc<Self>, job: &Job, state: JobState, error: Option<String>) -> Result<()> {
+        let halted = self.step(|board| board.halt(job.id).map(|job| (job.status(), job.unsaved.clone())));
+        let Some((status, unsaved)) = halted else { return Ok(()) };
+        let status = JobStatus { state, error, ended_ms: Some(now(&self.host).wall_ms), queued_for: None, ..status };
+        let warning = if state == JobState::Published { self.warn_of_lost_files(job).await } else { None };
+        let status = JobStatus { warning: both(warning, self.warn_of_earlier_removals(job).await), ..status };
+        let announce = |board: &Board, status: JobStatus| board.jobs.get(&job.id)?.verdict.send_replace(Some(status));
+        if state == JobState::Published {
+            // That is durable already, and the rest is tidying up.
+            self.read(|board| announce(board, status.clone()));
+        }
+        let verdict = self.ledger.retire(job, &status, &unsaved).await?;
+        self.step(|board| {
+            if let Some(verdict) = verdict {
+                tracing::info!(job = job.spec.name, state = %verdict.state, "a job has ended");
+                announce(board, verdict);
+            }
+            board.remove(job.id);
+            self.planned.lock().remove(&job.id);
+        });
+        Ok(())
+    }
+}

@@ -1,0 +1,311 @@
+//! The active scheduler during one term. It is the I/O shell around the board: it feeds the board requests and ticks,
+//! and has the ledger carry out what the board decides.
+//!
+//! | module | owns |
+//! |---|---|
+//! | `service` | answering requests |
+//! | `admission` | whether a submission makes a job, joins one or is refused |
+//! | `lifecycle` | a job's steps, from its planning to its end |
+//! | `dependencies` | jobs that wait for other jobs |
+
+mod admission;
+mod dependencies;
+mod lifecycle;
+mod service;
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use futures::future::join_all;
+use pactfs_client::{Client, Aspect, Files, Footprint};
+use pactfs_host::{Host, Instant};
+use pactfs_job_api::failpoint::failpoint;
+use pactfs_job_api::job::{JobId, Submitter, Term, Job, TaskId};
+use pactfs_job_api::protocol::SchedulerTimeouts;
+use pactfs_job_api::{AttemptOutcome, AttemptReport, JobState};
+use pactfs_net::{Caller, RevocationList};
+use pactfs_types::delegation::{JobSecret, Warrant};
+use pactfs_types::{Identity, NodeName, Result, FsPath};
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use tokio::sync::SetOnce;
+use pactfs_job_api::win::Win;
+use pactfs_job_api::reads::{Ending, Reads, Settled, own_change_shown};
+
+use crate::board::Board;
+use crate::clock::{Now, TICK};
+use crate::config::SchedulerConfig;
+use crate::lease;
+use crate::ledger::Ledger;
+use crate::planning::budget::{TaskBudget, TaskReservation};
+use crate::planning::provenance::InputDigest;
+use crate::progress::{JobPhase, JobProgress};
+use crate::ledger::win_records::with_filed_reads;
+
+/// How often timelines are saved. Failures count against a task's attempts, so a successor must soon know of them.
+const SAVE_GAP: Duration = Duration::from_millis(500);
+/// The lines of attempts that committed decide nothing, and wait for up to this many such gaps.
+const ROUNDS_FOR_COMMITS: u32 = 10;
+/// A look at the lease that takes this long shows the filesystem stalled; tasks then get as long again to catch up.
+const STALL_MIN: Duration = Duration::from_millis(200);
+/// A scheduler that has not seen its lease for this long turns everybody away. The standby then challenges it, and
+/// workers look for a successor of which it cannot hear.
+const OUT_OF_TOUCH_MIN: Duration = Duration::from_secs(3);
+const REVOKED_JOBS_LOOK_GAP: Duration = Duration::from_millis(500);
+const PRUNING_GAP_MIN: Duration = Duration::from_secs(1);
+const PRUNING_GAP_MAX: Duration = Duration::from_secs(600);
+
+/// The state of one term as the active scheduler.
+pub(crate) struct Active {
+    pub name: NodeName,
+    pub host: Host,
+    pub timeouts: SchedulerTimeouts,
+    pub ledger: Ledger,
+    /// The connection of each worker's last heartbeat.
+    pub lifelines: Mutex<FxHashMap<NodeName, Caller>>,
+    pub budget: Arc<TaskBudget>,
+    pub planned: Mutex<FxHashMap<JobId, Planned>>,
+    /// Held while a job fails for another's failure, and while such jobs are resumed.
+    pub dependents: tokio::sync::Mutex<()>,
+    /// How many jobs of each user are being recorded, and are not on the board yet. Locked before that.
+    pub entering: Mutex<FxHashMap<String, usize>>,
+    board: Mutex<Board>,
+    /// A client with each submitter's rights. They are kept because opening a session costs a commit.
+    submitters: Mutex<FxHashMap<Submitter, Client>>,
+    jobs_made: AtomicU64,
+    contact: Mutex<Contact>,
+    term_ended: Arc<SetOnce<()>>,
+}
+
+/// What is held for a job from its planning to its end.
+pub(crate) struct Planned {
+    pub inputs: InputDigest,
+    pub _room: TaskReservation,
+}
+
+pub(crate) async fn settle(submitter: &Files, job: &Job, tasks: &[Reads], ending: Ending<'_>) -> Result<Settled> {
+    let pin = (&submitter.at(&job.pin), job.pinned_at.unwrap_or_default());
+    Settled::new(tasks, pin, &submitter.consistent().await?, ending).await
+}
+
+/// Whether it was one of the job's own finished tasks that changed any of these inputs.
+pub(crate) async fn own_change_among(
+    submitter: &Files,
+    job: &Job,
+    changed: impl Iterator<Item = &FsPath>,
+    wins: &[(TaskId, Win)],
+) -> Result<Option<String>> {
+    let (pin, mut looks, mut reader) = (job.pinned_at.unwrap_or_default(), Footprint::default(), Reads::default());
+    changed.for_each(|path| looks.note_look(path, Aspect::Target));
+    if looks.deeds.is_empty() {
+        return Ok(None);
+    }
+    reader.add_pinned(&submitter.at(&job.pin), pin, looks).await?;
+    let mut tasks = with_filed_reads(submitter, job, wins.iter().map(|(_, win)| win.clone()).collect()).await?;
+    tasks.push(reader);
+    Ok(own_change_shown(&tasks, pin).await)
+}
+
+/// Dropping it ends the term.
+pub(crate) struct TermGuard(Arc<SetOnce<()>>);
+
+impl Drop for TermGuard {
+    fn drop(&mut self) {
+        _ = self.0.set(());
+    }
+}
+
+/// When this scheduler was last in touch with the filesystem.
+struct Contact {
+    lease_seen: Instant,
+    stall_ended: Instant,
+    worker_called: Instant,
+}
+
+impl Active {
+    /// Takes up the jobs that earlier schedulers left. The term lasts until the returned guard is dropped.
+    pub async fn begin(
+        host: &Host,
+        client: &Client,
+        config: &SchedulerConfig,
+        term: Term,
+    ) -> Result<(Arc<Self>, TermGuard)> {
+        let ledger = Ledger::new(host, client, term, config.resumable_for);
+        let mut inherited = ledger.active_jobs().await?;
+        // The oldest ask for room in the budget first.
+        inherited.sort_by_key(|job| job.id);
+        tracing::info!(term = term.0, jobs = inherited.len(), "now the active scheduler");
+        let term_guard = TermGuard(Arc::default());
+        let active = Arc::new(Self {
+            name: config.name,
+            host: host.clone(),
+            timeouts: config.timeouts,
+            ledger,
+            lifelines: Mutex::default(),
+            board: Mutex::new(Board::new(term, now(host), config.timeouts)),
+            submitters: Mutex::default(),
+            jobs_made: AtomicU64::new(0),
+            budget: Arc::default(),
+            planned: Mutex::default(),
+            dependents: Default::default(),
+            entering: Default::default(),
+            contact: Mutex::new(Contact { lease_seen: host.now(), stall_ended: host.now(), worker_called: host.now() }),
+            term_ended: term_guard.0.clone(),
+        });
+        inherited.into_iter().for_each(|job| active.admit(job));
+        Ok((active, term_guard))
+    }
+
+    /// Returns once another scheduler has the lease.
+    pub async fn serve_term(self: &Arc<Self>, lease_client: &Client, history: Duration, revocations: &RevocationList) {
+        tokio::select! {
+            biased;
+            () = self.hold_lease(lease_client) => {}
+            () = self.tick() => {}
+            () = self.save_timelines() => {}
+            () = self.prune_history(history) => {}
+            () = self.fail_revoked_jobs(revocations) => {}
+        }
+    }
+
+    /// Gives nothing if the term ends first.
+    pub async fn within_term<T>(&self, work: impl Future<Output = T>) -> Option<T> {
+        tokio::select! {
+            biased;
+            _ = self.term_ended.wait() => None,
+            result = work => Some(result),
+        }
+    }
+
+    pub fn spawn<F: Future<Output = ()> + Send + 'static>(self: &Arc<Self>, work: impl FnOnce(Arc<Self>) -> F) {
+        let (active, work) = (self.clone(), work(self.clone()));
+        self.host.detach(async move { _ = active.within_term(work).await });
+    }
+
+    pub fn read<T>(&self, look: impl FnOnce(&Board) -> T) -> T {
+        look(&self.board.lock())
+    }
+
+    /// Changes the board, and starts whatever work the board defers.
+    pub fn step<T>(self: &Arc<Self>, change: impl FnOnce(&mut Board) -> T) -> T {
+        let mut board = self.board.lock();
+        let (result, actions) = board.step(now(&self.host), change);
+        let actions: Vec<_> =
+            actions.into_iter().filter_map(|(id, c)| Some((board.jobs.get(&id)?.job.clone(), c))).collect();
+        drop(board);
+        for (job, action) in actions {
+            self.spawn(|active| active.do_action(job, action));
+        }
+        result
+    }
+
+    pub fn note_workers_call(&self) {
+        self.contact.lock().worker_called = self.host.now();
+    }
+
+    pub fn is_in_touch(&self) -> bool {
+        self.host.now() - self.contact.lock().lease_seen < OUT_OF_TOUCH_MIN
+    }
+
+    async fn hold_lease(&self, client: &Client) {
+        loop {
+            failpoint("checking-lease").await;
+            let asked = self.host.now();
+            let since_workers_call = asked - self.contact.lock().worker_called.min(asked);
+            match lease::check(client, self.ledger.term, since_workers_call).await {
+                Ok(true) => {
+                    let (mut contact, now) = (self.contact.lock(), self.host.now());
+                    if now - contact.lease_seen >= OUT_OF_TOUCH_MIN {
+                        tracing::warn!(after = ?(now - contact.lease_seen), "in touch with the filesystem again");
+                    }
+                    contact.lease_seen = now;
+                    if now - asked > STALL_MIN {
+                        contact.stall_ended = now;
+                    }
+                }
+                Ok(false) => return,
+                Err(error) => tracing::warn!(%error, "cannot read the lease"),
+            }
+            self.host.sleep(lease::CHECK_GAP).await;
+        }
+    }
+
+    async fn tick(self: &Arc<Self>) {
+        loop {
+            self.host.sleep(TICK).await;
+            let flowing = {
+                let (contact, now) = (self.contact.lock(), self.host.now());
+                now - contact.lease_seen < lease::CHECK_GAP + STALL_MIN && now - contact.stall_ended > STALL_MIN
+            };
+            // Workers that are turned away are not lost; after an outage they enrol again with all their attempts.
+            if self.is_in_touch() {
+                self.step(|board| board.tick(flowing));
+            }
+        }
+    }
+
+    async fn save_timelines(self: &Arc<Self>) {
+        for round in (0..ROUNDS_FOR_COMMITS).rev().cycle() {
+            self.host.sleep(SAVE_GAP).await;
+            failpoint("saving-timelines").await;
+            let unsaved = self.read(|board| {
+                let is_urgent = |(_, report): &(_, AttemptReport)| report.outcome != AttemptOutcome::Committed;
+                // While a job is planned, its saved timeline is being read and added up.
+                let due = |job: &&JobProgress| {
+                    job.unsaved.iter().any(|line| round == 0 || is_urgent(line))
+                        && !matches!(job.phase, JobPhase::Planning | JobPhase::Ending)
+                };
+                Vec::from_iter(board.jobs.values().filter(due).map(|job| (job.job.clone(), job.unsaved.clone())))
+            });
+            let saves = unsaved.iter().map(|(job, unsaved)| async move {
+                if self.ledger.save(job, unsaved).await.is_ok() {
+                    self.step(|board| board.note_saved_lines(job, unsaved));
+                }
+            });
+            join_all(saves).await;
+        }
+    }
+
+    /// Their warrants are void already. This stops their tasks' processes, and the jobs that have yet to start.
+    async fn fail_revoked_jobs(self: &Arc<Self>, revocations: &RevocationList) {
+        loop {
+            self.host.sleep(REVOKED_JOBS_LOOK_GAP).await;
+            let revoked =
+                |it: &JobProgress| Some((revocations.check(&it.job.warrant.submitter).err()?, it.job.clone()));
+            let jobs = self.read(|board| Vec::from_iter(board.jobs.values().filter_map(revoked)));
+            join_all(jobs.iter().map(|(why, job)| self.retire(job, JobState::Failed, Some(why.to_string())))).await;
+        }
+    }
+
+    async fn prune_history(&self, history: Duration) {
+        loop {
+            // Read on both sides of the gap, so that a clock which leaps ahead cannot take a job that has just ended.
+            let before = self.host.wall_clock();
+            self.host.sleep(history.min(self.ledger.resumable_for).clamp(PRUNING_GAP_MIN, PRUNING_GAP_MAX)).await;
+            let now_ms = before.min(self.host.wall_clock()).as_millis() as u64;
+            if let Err(error) = self.ledger.prune(now_ms, history.as_millis() as u64).await {
+                tracing::warn!(%error, "cannot prune the history of jobs");
+            }
+        }
+    }
+
+    /// An id that no job has had, and a warrant for the job with the rights of `submitter`.
+    pub fn new_job_id(&self, submitter: Identity) -> (JobId, Warrant) {
+        let id = JobId(self.ledger.term, self.jobs_made.fetch_add(1, Ordering::Relaxed));
+        let secret = u128::from(self.host.random()) << 64 | u128::from(self.host.random());
+        (id, Warrant::new(id, submitter, JobSecret(secret.to_le_bytes())))
+    }
+
+    pub fn submitter(&self, submitter: &Submitter) -> Client {
+        self.submitters
+            .lock()
+            .entry(submitter.clone())
+            .or_insert_with(|| self.ledger.client.acting_for(submitter.user.clone()))
+            .clone()
+    }
+}
+
+pub(crate) fn now(host: &Host) -> Now {
+    Now { instant: host.now(), wall_ms: host.wall_clock().as_millis() as u64 }
+}

@@ -1,0 +1,283 @@
+//! The scheduler's RPC handlers, and their authorization.
+//!
+//! Any user sees every job's name, state and counts, as they share the slots. Only its submitter or an administrator
+//! may ask for it by name, and so read why it failed and what it printed, or cancel it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use pactfs_job_api::failpoint::failpoint;
+use pactfs_job_api::job::JobName;
+use pactfs_job_api::protocol::{
+    Enrol, Enrolment, HOLD_TIME, LogPosition, Refusal, Request, Response, Scheduling, Update,
+};
+use pactfs_job_api::spec::{Lines, Mistake, Spec};
+use pactfs_job_api::{JobStatus, SchedulerStatus, Stage, WorkerStatus};
+use pactfs_net::{Call, Caller};
+use pactfs_types::{Error, NodeName, Role, User, coordinator};
+
+use super::Active;
+use super::admission::Submitted;
+use crate::board::Board;
+use crate::clock::TICK;
+use crate::ledger::name_record::NameRecord;
+use crate::progress::JobProgress;
+use crate::lease;
+
+const HEARTBEAT_GAP: Duration = Duration::from_millis(250);
+
+type SchedulerAnswer = Result<Response, Refusal>;
+
+impl Active {
+    pub(crate) async fn answer(self: &Arc<Self>, Call { peer, request, body, connection }: Call<Scheduling>,) -> SchedulerAnswer {
+        if peer.role == Role::Worker {
+            self.note_workers_call();
+        }
+        // Workers that are turned away meanwhile are none the less alive.
+        if !self.is_in_touch() && !matches!(request, Request::Heartbeat { .. }) {
+            return Err(Refusal::Standby);
+        }
+        let refused = || Error::denied(format!("a {} may not ask that of the scheduler", peer.role.name()));
+        let user = || peer.user().ok_or_else(refused);
+        if request.worker().is_some_and(|worker| *worker != *peer.name) {
+            return Err(refused().into());
+        }
+        match (peer.role, request) {
+            (Role::Worker, Request::Heartbeat { worker, disk_wait }) => {
+                self.heartbeat(worker, disk_wait, connection).await
+            }
+            (Role::Worker, Request::Enrol(enrol)) => self.enrol(enrol, connection),
+            (Role::Worker, Request::Poll { enrolment, received }) => self.poll(enrolment, received).await,
+            (Role::Worker, Request::Report { enrolment, sent, updates }) => self.report(enrolment, sent, updates),
+            (Role::Worker, Request::LogTails { enrolment, log_tails }) => {
+                self.step(|board| board.note_log_tails(enrolment.worker, log_tails));
+                Ok(Response::Done)
+            }
+            (Role::Worker, Request::WantSaved { job, generation, maps }) => {
+                Ok(Response::Saving(self.step(|board| board.want_saved(job, generation, maps.as_deref()))))
+            }
+            (Role::Worker, Request::Saved { job, generation, holder, saved }) => {
+                self.step(|board| board.note_saving(job, generation, holder, saved));
+                Ok(Response::Done)
+            }
+            (Role::Worker, Request::Drain { enrolment }) => self.step(|board| {
+                board.hear_from(enrolment).ok_or(Refusal::NotEnrolled)?;
+                Ok(Response::Draining(board.drain(enrolment.worker)))
+            }),
+            (Role::Scheduler, Request::Watch) => {
+                self.host.sleep(HOLD_TIME).await;
+                Ok(Response::Done)
+            }
+            (_, Request::Enrol(_) | Request::Poll { .. } | Request::Report { .. } | Request::Watch)
+            | (_, Request::LogTails { .. } | Request::Drain { .. })
+            | (_, Request::Heartbeat { .. } | Request::WantSaved { .. } | Request::Saved { .. }) => {
+                Err(refused().into())
+            }
+            (_, Request::Overview) => {
+                let (mut overview, user) = (self.overview(), user()?);
+                overview.jobs = overview.jobs.into_iter().map(|job| shown_to(&user, job)).collect();
+                Ok(Response::Overview(overview))
+            }
+            (_, Request::Submit { spec, nonce, again, holder }) =>
+                self.submit(&peer, Submitted { text: &spec, bundle: body, nonce, again, holder }).await.map(Response::Job),
+            (_, Request::Resume { job, nonce, holder }) => {
+                Ok(Response::Job(self.resume(&peer, &job.resolve(&user()?)?, nonce, holder).await?))
+            }
+            (_, Request::Status { job, id, hold }) => {
+                Ok(Response::Job(self.status(&job.resolve(&user()?)?, id.as_deref(), hold).await?))
+            }
+            (_, Request::Check { job, id, only_reads }) => {
+                Ok(Response::Staleness(self.staleness(&user()?, &job.resolve(&user()?)?, &id, only_reads).await?))
+            }
+            (_, Request::Cancel { job, holder }) => {
+                Ok(Response::Job(self.cancel(&job.resolve(&user()?)?, holder).await?))
+            }
+            (_, Request::Attempts { job, after }) => self.attempts(&job.resolve(&user()?)?, after).await,
+            (_, Request::Logs { job, after }) => Ok(self.logs(&job.resolve(&user()?)?, after).await),
+            (_, Request::List { after }) => {
+                let (user, (names, next_after)) = (user()?, self.ledger.names(after).await?);
+                let jobs = names.iter().map(|named| shown_to(&user, self.newest_status(named)));
+                Ok(Response::Jobs { jobs: jobs.collect(), next_after })
+            }
+        }
+    }
+
+    fn enrol(self: &Arc<Self>, enrol: Enrol, connection: Caller) -> SchedulerAnswer {
+        if enrol.term_seen > self.ledger.term {
+            return Err(Refusal::Standby);
+        }
+        tracing::info!(worker = %enrol.worker, capacity = %enrol.capacity, attempts = enrol.held.len(), "a worker has enrolled");
+        let enrolment = self.step(|board| board.enrol(enrol));
+        self.spawn(|active| async move {
+            connection.closed().await;
+            // A worker hangs up on a slow scheduler and dials again. Only its death closes its heartbeats' line too.
+            let lifeline = active.lifelines.lock().get(&enrolment.worker).cloned();
+            if let Some(lifeline) = lifeline
+                && active.host.timeout(active.timeouts.worker_grace, lifeline.closed()).await.is_err()
+            {
+                return;
+            }
+            active.step(|board| board.give_up(enrolment));
+            // A worker closes both lines to a scheduler that was stopped for long, and serves its successor.
+            let client = &active.ledger.client;
+            if lease::check(client, active.ledger.term, Duration::MAX).await.unwrap_or(false) {
+                _ = client.request(&coordinator::Request::WorkerEnded { worker: enrolment.worker }).await;
+            }
+        });
+        Ok(Response::Enrolled(enrolment))
+    }
+
+    async fn heartbeat(self: &Arc<Self>, worker: NodeName, disk_wait: Duration, connection: Caller) -> SchedulerAnswer {
+        self.lifelines.lock().insert(worker, connection);
+        self.step(|board| {
+            board.note_disk_wait(worker, disk_wait);
+            board.hear_heartbeat(worker);
+        });
+        self.host.sleep(HEARTBEAT_GAP).await;
+        Ok(Response::Done)
+    }
+
+    async fn poll(self: &Arc<Self>, enrolment: Enrolment, received: u64) -> SchedulerAnswer {
+        let mut held = self.host.sleep(HOLD_TIME);
+        loop {
+            let news =
+                self.step(|board| board.hear_from(enrolment).map(|w| (w.orders_after(received), w.wake.clone())));
+            let (orders, wake) = news.ok_or(Refusal::NotEnrolled)?;
+            if !orders.is_empty() {
+                return Ok(Response::Orders(orders));
+            }
+            tokio::select! {
+                biased;
+                () = wake.notified() => {}
+                () = &mut held => return Ok(Response::Orders(orders)),
+            }
+        }
+    }
+
+    fn report(self: &Arc<Self>, enrolment: Enrolment, sent: u64, updates: Vec<Update>) -> SchedulerAnswer {
+        self.step(|board| {
+            board.hear_from(enrolment).ok_or(Refusal::NotEnrolled)?;
+            board.note_report(enrolment.worker, sent, updates);
+            Ok(Response::Noted(board.take_backup(enrolment.worker)))
+        })
+    }
+
+    /// Refuses a stage that no known worker could hold. With no worker known, the job waits for one.
+    pub(crate) async fn check_resources(&self, spec: &Spec, lines: &Lines) -> Result<(), Refusal> {
+        let mistake = |board: &Board, stage: Stage| {
+            let (needs, known) = (spec.needs(stage), board.fleet.capacities.values());
+            let closest = known.max_by_key(|it| (it.holds(needs), it.cores.min(needs.cores), it.memory_bytes))?;
+            (!closest.holds(needs)).then(|| Mistake {
+                line: lines.resources[stage as usize],
+                message: format!(
+                    "a {stage} task needs {needs}, which no worker has; the closest has {closest}. \
+                     Lower `cores` or `memory`, or start a larger worker"
+                ),
+            })
+        };
+        while let Some(mistake) = self.read(|board| Stage::ALL.into_iter().find_map(|stage| mistake(board, stage))) {
+            if !self.read(Board::awaits_workers) {
+                return Err(Refusal::Mistake(mistake));
+            }
+            self.host.sleep(TICK).await;
+        }
+        Ok(())
+    }
+
+    pub(crate) fn overview(&self) -> SchedulerStatus {
+        let cpu_us = self.host.cpu_time().as_micros() as u64;
+        self.read(|board| SchedulerStatus {
+            cpu_us,
+            scheduler: self.name,
+            workers: (board.fleet.workers.values())
+                .filter(|worker| worker.suspicion.is_none() || worker.health.sickness.is_some())
+                .map(|worker| WorkerStatus {
+                    name: worker.name(),
+                    addr: worker.addr.to_string(),
+                    slots: worker.capacity.cores,
+                    busy_slots: worker.held.cores.min(worker.capacity.cores),
+                    memory_bytes: worker.capacity.memory_bytes,
+                    sickness: worker.health.sickness,
+                })
+                .collect(),
+            users: board.shares_of_users(),
+            jobs: board.jobs.values().map(|job| job.status()).filter(|job| !job.state.is_final()).collect(),
+        })
+    }
+
+    /// Of the job with this `id`, or else of whichever has the name now.
+    pub(crate) async fn status(&self, name: &JobName, id: Option<&str>, hold: bool) -> Result<JobStatus, Error> {
+        if hold {
+            failpoint("holding-status").await;
+        }
+        let is_meant = |status: &JobStatus| id.is_none_or(|id| id == status.id);
+        let admitted = self.read(|board| board.named(name).map(|job| (job.status(), job.verdict.subscribe())));
+        if let Some((status, mut verdict)) = admitted.filter(|(status, _)| is_meant(status)) {
+            if !hold {
+                let waiting_for = self.read(|board| board.waiting_for(board.named(name)?.job.id));
+                return Ok(JobStatus { waiting_for, ..status });
+            }
+            // In a task of its own, since a `watch` would wake one connection's calls in an order that no seed decides.
+            let (waiting, ended) = async move { verdict.wait_for(Option::is_some).await.ok()?.clone() }.remote_handle();
+            self.host.detach(waiting);
+            let ended = self.host.timeout(HOLD_TIME, ended);
+            let newest =
+                || self.read(|board| board.named(name).map(JobProgress::status)).filter(|it| it.id == status.id);
+            return Ok(ended.await.ok().flatten().or_else(newest).unwrap_or(status));
+        }
+        let named = self.ledger.named(name).await?.ok_or_else(|| name.not_found())?;
+        let status = named.jobs().map(|(_, status)| status).find(|status| is_meant(status)).ok_or_else(|| {
+            Error::not_found(format!(
+                "the job {} has ended, and so many have had its name since that it is forgotten",
+                name.name
+            ))
+        })?;
+        // It is just being submitted, and whoever waits for it will ask again at once.
+        if hold && !status.state.is_final() {
+            self.host.sleep(TICK).await;
+        }
+        Ok(status.clone())
+    }
+
+    pub(crate) fn newest_status(&self, named: &NameRecord) -> JobStatus {
+        self.read(|board| Some(board.jobs.get(&named.id)?.status())).unwrap_or_else(|| named.status.clone())
+    }
+
+    async fn logs(self: &Arc<Self>, name: &JobName, after: Option<LogPosition>) -> Response {
+        let term = self.ledger.term;
+        let after = after.filter(|after| after.0 == term).map(|after| after.1);
+        let followed = self.step(|board| {
+            let (id, end) = board.named(name).map(|job| (job.job.id, job.log_feed.end()))?;
+            board.follow_logs(id, after.is_none());
+            Some((id, after.unwrap_or(end)))
+        });
+        self.host.sleep(HOLD_TIME).await;
+        let news = self.read(|board| {
+            let (id, after) = followed?;
+            let feed = &board.jobs.get(&id)?.log_feed;
+            Some((feed.since(after), Some(LogPosition(term, feed.end()))))
+        });
+        let (attempts, next_after) = news.unwrap_or_default();
+        Response::Logs { attempts, next_after }
+    }
+
+    async fn attempts(&self, name: &JobName, after: Option<String>) -> SchedulerAnswer {
+        let id = self.ledger.named(name).await?.ok_or_else(|| name.not_found())?.id;
+        let mut attempts = Vec::new();
+        // Memory is read first, since attempts move from there to the filesystem.
+        if after.is_none() {
+            self.read(|board| {
+                attempts.extend(board.jobs.get(&id).into_iter().flat_map(|job| job.unsaved.clone()));
+                attempts.extend(board.running_attempts(id));
+            });
+        }
+        let (saved, next_after) = self.ledger.timeline(name, after).await?;
+        attempts.extend(saved);
+        Ok(Response::Attempts { attempts, next_after })
+    }
+}
+
+fn shown_to(user: &User, job: JobStatus) -> JobStatus {
+    if user.superuser || user.name == job.user { job } else { job.without_secrets() }
+}

@@ -1,0 +1,174 @@
+//! Accounting for live attempts. From when an attempt is opened until it is closed into the job's timeline, it is
+//! counted against its worker, its task, its job and its user. Only this module changes those counts, so they stay in
+//! step.
+
+use std::time::Duration;
+
+use pactfs_job_api::job::{AttemptId, JobId, TaskId};
+use pactfs_job_api::protocol::{Attempt, AttemptVerdict, Ending, KeptLine, Order};
+use pactfs_job_api::{AttemptOutcome, AttemptReport};
+use pactfs_types::NodeName;
+
+use super::Board;
+use super::live::{AttemptFate, Live};
+
+impl Board {
+    pub fn running_attempts(&self, job: JobId) -> impl Iterator<Item = (AttemptId, AttemptReport)> {
+        let attempts = self.live.values().filter(move |live| live.attempt.job == job);
+        attempts.map(|live| (live.attempt.id, self.report_running(live)))
+    }
+
+    pub(super) fn report_running(&self, live: &Live) -> AttemptReport {
+        self.report(live, AttemptFate::new(AttemptOutcome::Running, ""), None)
+    }
+
+    pub(super) fn open(&mut self, attempt: Attempt, name: NodeName) {
+        let now = self.now.instant;
+        let (now_ms, job) = (self.now.wall_ms, self.job(attempt.job));
+        let queued = if attempt.duplicate { Duration::ZERO } else { job.time_queued(attempt.task, now) };
+        job.stop_waiting(attempt.task);
+        job.note_number(attempt.task, attempt.number);
+        job.task(attempt.task).live.push(attempt.id);
+        job.note_start(now_ms);
+        job.live_attempts += 1;
+        job.live_duplicates += u32::from(attempt.duplicate);
+        job.crew.members.insert(name);
+        self.shares.take(attempt.job, attempt.allowance, attempt.spare);
+        let live = Live {
+            attempt,
+            worker: name,
+            since: now,
+            assigned: now,
+            queued,
+            started: false,
+            moved_bytes: 0,
+            crowds_coordinator: false,
+            asleep_since: None,
+            needs_slot: true,
+            told_to_stop: false,
+            doubted: false,
+            called_off: false,
+            waiting_for: None,
+        };
+        let worker = self.worker(name);
+        worker.attempts.insert(attempt.id);
+        worker.held = worker.held + live.footprint();
+        self.live.insert(attempt.id, live);
+    }
+
+    pub(super) fn release_slot(&mut self, id: AttemptId) {
+        let live = self.live.get_mut(&id).expect("live");
+        if !std::mem::take(&mut live.needs_slot) {
+            return;
+        }
+        let (Attempt { job, allowance, spare, .. }, name, footprint) = (live.attempt, live.worker, live.footprint());
+        if !live.doubted {
+            self.shares.give_back(job, allowance, spare, self.now.instant);
+        }
+        let worker = self.worker(name);
+        (worker.held, worker.committing) = (worker.held - footprint, worker.committing + 1);
+        self.lift_reservation(name);
+    }
+
+    /// A doubted attempt stays on the board, but neither holds its task nor uses up its owners' shares.
+    pub(super) fn set_doubted(&mut self, id: AttemptId, doubted: bool) {
+        let live = self.live.get_mut(&id).expect("live");
+        if std::mem::replace(&mut live.doubted, doubted) == doubted {
+            return;
+        }
+        let Attempt { job, task, allowance, spare, .. } = live.attempt;
+        match (live.needs_slot, doubted) {
+            (true, true) => self.shares.give_back(job, allowance, spare, self.now.instant),
+            (true, false) => self.shares.take(job, allowance, spare),
+            (false, _) => {}
+        }
+        let job = self.job(job);
+        job.doubted_attempts = if doubted { job.doubted_attempts + 1 } else { job.doubted_attempts - 1 };
+        let task = job.task(task);
+        let (from, to) =
+            if doubted { (&mut task.live, &mut task.doubted) } else { (&mut task.doubted, &mut task.live) };
+        from.retain(|&other| other != id);
+        to.push(id);
+    }
+
+    /// The attempt never ran, and leaves no trace.
+    pub(super) fn withdraw(&mut self, id: AttemptId) {
+        let Attempt { job, task, number, .. } = self.take(id).attempt;
+        self.job(job).return_number(task, number);
+    }
+
+    fn take(&mut self, id: AttemptId) -> Live {
+        self.set_doubted(id, false);
+        self.release_slot(id);
+        let live = self.live.remove(&id).expect("live");
+        let worker = self.worker(live.worker);
+        worker.attempts.remove(&id);
+        worker.committing -= 1;
+        let job = self.job(live.attempt.job);
+        job.task(live.attempt.task).live.retain(|other| *other != id);
+        job.live_attempts -= 1;
+        job.live_duplicates -= u32::from(live.attempt.duplicate);
+        live
+    }
+
+    pub(super) fn close(&mut self, id: AttemptId, fate: AttemptFate, ending: Option<&Ending>) {
+        let live = self.take(id);
+        let report = self.report(&live, fate, ending);
+        if ending.is_some() {
+            self.back_up(KeptLine { job: live.attempt.job, id, report: report.clone() });
+        }
+        let (now, job) = (self.now.instant, self.job(live.attempt.job));
+        job.log_feed.add(now, id, &report);
+        job.record(id, report, now);
+    }
+
+    pub(super) fn stop(&mut self, id: AttemptId) {
+        let live = self.live.get_mut(&id).expect("live");
+        if !std::mem::replace(&mut live.told_to_stop, true) {
+            let worker = live.worker;
+            self.worker(worker).order(Order::Stop(id));
+        }
+    }
+
+    /// Stops a task's attempts, if it needs none.
+    pub(super) fn stop_needless(&mut self, job: JobId, task: TaskId) {
+        if self.job(job).is_done(task) {
+            let task = self.job(job).task(task);
+            [&task.live[..], &task.doubted].concat().into_iter().for_each(|loser| self.stop(loser));
+        }
+    }
+
+    fn report(&self, live: &Live, fate: AttemptFate, ending: Option<&Ending>) -> AttemptReport {
+        let duration_ms = ending.map_or(self.now.instant - live.since, |ending| ending.duration).as_millis() as u64;
+        let usage = ending.map(|ending| ending.usage).unwrap_or_default();
+        let (input_bytes, output_bytes) = match ending.map(|ending| &ending.verdict) {
+            Some(AttemptVerdict::Committed(win)) => (win.input_bytes, win.output_bytes),
+            _ => (0, 0),
+        };
+        AttemptReport {
+            stage: live.attempt.task.stage,
+            task: live.attempt.task.index,
+            attempt: live.attempt.number,
+            worker: live.worker,
+            duplicate: live.attempt.duplicate,
+            local: live.attempt.local,
+            started_ms: self.now.wall_ms.saturating_sub(duration_ms),
+            duration_ms,
+            commit_ms: ending.and_then(|ending| ending.committing).map(|time| time.as_millis() as u64),
+            queued_ms: (live.queued + (live.since - live.assigned)).as_millis() as u64,
+            cores: live.attempt.allowance.cores,
+            memory_bytes: live.attempt.allowance.memory_bytes,
+            cpu_ms: usage.cpu_ms,
+            peak_memory_bytes: usage.peak_memory_bytes,
+            moved_bytes: usage.moved_bytes,
+            input_bytes,
+            output_bytes,
+            outcome: fate.outcome,
+            cause: fate.cause,
+            rival: fate.rival,
+            reason: fate.reason,
+            stderr: ending.map(|ending| ending.stderr.clone()).unwrap_or_default(),
+            stderr_lines: ending.map_or(0, |ending| ending.stderr_lines),
+        }
+    }
+}

@@ -1,0 +1,130 @@
+//! Placement constraints: what a task's next attempt needs, and on which workers it may run, given how its earlier
+//! attempts ended.
+
+use std::time::Duration;
+
+use pactfs_job_api::Resources;
+use pactfs_job_api::job::TaskId;
+use pactfs_types::NodeName;
+use rustc_hash::FxHashSet;
+
+use super::Board;
+use crate::clock::TICK;
+use crate::policy::retries::WORKERS_RISKED_MAX;
+use crate::progress::queue::Next;
+use crate::progress::{JobPhase, JobProgress, TaskState};
+
+/// A task that may kill workers fails if none of those that it is confined to has come back in this time.
+const CONFINEMENT_WAIT_MAX: Duration = Duration::from_secs(30);
+
+pub(super) struct Eligibility<'a> {
+    pub needs: Resources,
+    board: &'a Board,
+    job: &'a JobProgress,
+    /// Unless nothing has happened to it yet.
+    task: Option<&'a TaskState>,
+    aversion_max: Aversion,
+    /// If it may endanger no more workers than it has.
+    confined_to: Option<Vec<NodeName>>,
+}
+
+/// A retry waits for the least objectionable kind of worker that there is, busy or not. Otherwise a worker that fails
+/// every task at once would take all retries, being the only one with room.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Aversion {
+    None,
+    JobFailsThere,
+    TaskFailedThere,
+}
+
+impl Board {
+    pub(super) fn eligibility<'a>(&'a self, job: &'a JobProgress, next: Next) -> Eligibility<'a> {
+        let (needs, task) = match next {
+            Next::Fresh(stage) => (job.job.spec.needs(stage), None),
+            Next::Again(task) => (self.allowance(job, task), job.known_task(task)),
+        };
+        let mut eligibility =
+            Eligibility { needs, board: self, job, task, aversion_max: Aversion::TaskFailedThere, confined_to: None };
+        let Some(task) = task else { return eligibility };
+        // A task that freezes its workers gets a stand-in long before they are given up.
+        let mut risked = task.history.lost_workers();
+        risked.extend(task.doubted.iter().map(|attempt| self.live[attempt].worker));
+        risked.sort_unstable();
+        risked.dedup();
+        let confined_to = Some(risked).filter(|risked| risked.len() >= WORKERS_RISKED_MAX);
+        if !task.history.is_empty() {
+            let is_permitted = |name| confined_to.as_ref().is_none_or(|workers| workers.contains(&name));
+            let able = self.fleet.working().filter(|worker| worker.could_run(needs) && is_permitted(worker.name()));
+            for worker in able {
+                eligibility.aversion_max = eligibility.aversion_max.min(eligibility.aversion(worker.name()));
+                if eligibility.aversion_max == Aversion::None {
+                    break;
+                }
+            }
+        }
+        Eligibility { confined_to, ..eligibility }
+    }
+
+    /// What the spec asks, or more memory if the task has run out, up to the most that a worker has.
+    pub(super) fn allowance(&self, job: &JobProgress, task: TaskId) -> Resources {
+        let asked = job.job.spec.needs(task.stage);
+        match job.known_task(task).map_or(0, |task| task.history.memory_bytes) {
+            0 => asked,
+            wanted => {
+                let able = self.fleet.workers.values().filter(|worker| worker.capacity.holds(asked));
+                let most = able.map(|worker| worker.capacity.memory_bytes).max().unwrap_or_default();
+                asked.max(Resources { cores: 1, memory_bytes: wanted.min(most) })
+            }
+        }
+    }
+
+    /// Has each job's status say so if no worker could run its tasks.
+    pub(super) fn review_missing_workers(&mut self) {
+        let sizes = FxHashSet::from_iter(self.fleet.workers.values().map(|worker| worker.capacity));
+        for job in self.jobs.values_mut() {
+            let needs = if let JobPhase::Running(stage) = job.phase { Some(job.job.spec.needs(stage)) } else { None };
+            job.lacks_worker = needs.filter(|&needs| !sizes.iter().any(|size| size.holds(needs)));
+        }
+    }
+
+    /// Fails the tasks whose lost workers stay away, rather than let them try the rest of the cluster.
+    pub(super) fn review_confined_tasks(&mut self) {
+        let mut hopeless = Vec::new();
+        for (&id, job) in &mut self.jobs {
+            let is_enrolled = |worker: &NodeName| self.fleet.workers.contains_key(worker);
+            hopeless.extend(job.wait_for_lost_workers(TICK, CONFINEMENT_WAIT_MAX, is_enrolled).map(|task| (id, task)));
+        }
+        for (id, task) in hopeless {
+            self.change_job(id, |job| {
+                job.stop_waiting(task);
+                let verdict = job.task(task).history.verdict_on_lost_workers();
+                job.fail_task(task, &verdict)
+            });
+        }
+    }
+}
+
+impl Eligibility<'_> {
+    pub fn allows(&self, name: NodeName) -> bool {
+        !self.job.exclusions.is_resting(name, self.board.now.instant)
+            && self.aversion(name) <= self.aversion_max
+            && self.confined_to.as_ref().is_none_or(|workers| workers.contains(&name))
+            && !(self.task.is_some_and(|task| task.history.may_kill_workers()) && self.has_other_jobs_killer(name))
+    }
+
+    fn aversion(&self, name: NodeName) -> Aversion {
+        match self.task {
+            Some(task) if task.history.shuns(name) => Aversion::TaskFailedThere,
+            Some(_) if self.job.exclusions.has_strikes(name) => Aversion::JobFailsThere,
+            _ => Aversion::None,
+        }
+    }
+
+    /// Tasks that have lost their workers together are parted, so that only the guilty one loses any more.
+    fn has_other_jobs_killer(&self, name: NodeName) -> bool {
+        let attempts = self.board.fleet.workers[&name].attempts.iter().map(|id| self.board.live[id].attempt);
+        attempts.filter(|attempt| attempt.job != self.job.job.id).any(|attempt| {
+            self.board.jobs[&attempt.job].known_task(attempt.task).is_some_and(|task| task.history.may_kill_workers())
+        })
+    }
+}

@@ -1,0 +1,237 @@
+//! The scheduler's core, a state machine with no I/O. The *board* is the active scheduler's picture of jobs, workers
+//! and attempts, and makes all of its decisions. It reads no clock, and defers slow work to its caller.
+//!
+//! All of it is soft state, which a new scheduler rebuilds from the filesystem and from what workers report. A lost or
+//! wrong picture runs a task twice, and the filesystem lets only one attempt commit. There are two things that the
+//! board must never do: believe in a win that did not happen, and call a run saved that is not. It learns of both only
+//! from their commits.
+//!
+//! Every change goes through [`Board::step`]. For example, a worker reports that a command has exited. `updates` frees
+//! the slot, `placing` offers it to the job with the smallest share, and an order is queued for that worker's waiting
+//! poll.
+//!
+//! | module | owns |
+//! |---|---|
+//! | `presence` | workers that come, fall silent, speak again or go |
+//! | `draining` | workers that want to stop without losing anything |
+//! | `placing`, with `eligibility` | which task goes to which worker |
+//! | `reserving`, with `reservations` | keeping room for a task of many cores or much memory |
+//! | `spare_slots`, `duplicates` | attempts beyond a worker's slots, and beside a slow one |
+//! | `updates` | what workers report of their attempts |
+//! | `log_tails` | the stderr of running attempts, for people to read |
+//! | `runs` | runs that are wanted, saved or lost |
+//! | `timelines` | the backup that workers keep of lines that are not saved yet |
+//! | `attempts`, with `live` | the bookkeeping of live attempts |
+
+mod attempts;
+mod draining;
+mod duplicates;
+mod eligibility;
+mod live;
+mod log_tails;
+mod placing;
+mod presence;
+mod reservations;
+mod reserving;
+mod runs;
+mod spare_slots;
+mod timelines;
+mod updates;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use pactfs_host::Instant;
+use pactfs_job_api::job::{AttemptId, Job, JobId, JobName, TaskId, Term};
+use pactfs_job_api::protocol::{Backup, SchedulerTimeouts};
+use pactfs_job_api::{AttemptOutcome, UserStatus};
+use pactfs_types::NodeName;
+use rustc_hash::FxHashMap;
+
+use self::live::{AttemptFate, Live};
+use self::reservations::WorkerReservations;
+use crate::clock::Now;
+use crate::fleet::grace::Grace;
+use crate::fleet::vacancies::Vacancies;
+use crate::fleet::{EnrolledWorker, Fleet};
+use crate::policy::congestion::Congestion;
+use crate::policy::shares::Shares;
+use crate::policy::stragglers::Slowdown;
+use crate::progress::{DeferredAction, JobPhase, JobProgress};
+
+pub(crate) struct Board {
+    term: Term,
+    now: Now,
+    grace: Grace,
+    /// Counts enrolments and attempts.
+    serial: u64,
+    pub fleet: Fleet,
+    pub jobs: BTreeMap<JobId, JobProgress>,
+    names: FxHashMap<JobName, JobId>,
+    pub shares: Shares,
+    vacancies: Vacancies,
+    reservations: WorkerReservations,
+    /// The workers and jobs whose place in `vacancies` or `shares` may be out of date. Each tick lists them all, since
+    /// the passing of time changes that too.
+    changed_workers: Vec<NodeName>,
+    changed_jobs: Vec<JobId>,
+    /// Whether a job may now want room that all have declined.
+    reconsider: bool,
+    congestion: Congestion,
+    slowdown: Slowdown,
+    /// Each is also in its worker's `attempts` and its task's `live` or `doubted`.
+    live: FxHashMap<AttemptId, Live>,
+    /// Attempts whose worker spoke again, each with the time at which its stand-ins are to be called off.
+    reprieved: VecDeque<(Instant, AttemptId)>,
+    backups: FxHashMap<NodeName, Backup>,
+    actions: Vec<(JobId, DeferredAction)>,
+}
+
+impl Board {
+    pub fn new(term: Term, now: Now, timeouts: SchedulerTimeouts) -> Self {
+        Self {
+            term,
+            now,
+            grace: Grace::default(),
+            serial: 0,
+            fleet: Fleet::new(timeouts),
+            jobs: BTreeMap::new(),
+            names: FxHashMap::default(),
+            shares: Shares::default(),
+            vacancies: Vacancies::default(),
+            reservations: WorkerReservations::default(),
+            changed_workers: Vec::new(),
+            changed_jobs: Vec::new(),
+            reconsider: false,
+            congestion: Congestion::default(),
+            slowdown: Slowdown::default(),
+            live: FxHashMap::default(),
+            reprieved: VecDeque::new(),
+            backups: FxHashMap::default(),
+            actions: Vec::new(),
+        }
+    }
+
+    /// Applies `change` at the time `now`, fills whatever room there then is, and returns the work that it defers.
+    pub fn step<T>(&mut self, now: Now, change: impl FnOnce(&mut Self) -> T) -> (T, Vec<(JobId, DeferredAction)>) {
+        self.now = now;
+        let result = change(self);
+        self.fill_room();
+        (result, std::mem::take(&mut self.actions))
+    }
+
+    /// Call this every [`TICK`](crate::clock::TICK). While the filesystem is not `flowing`, slow attempts are waiting for it, and a
+    /// duplicate would only wait beside them.
+    pub fn tick(&mut self, flowing: bool) {
+        self.fleet.tick(self.now.instant);
+        self.slowdown.tick();
+        let committing = self.live.values().filter(|live| live.crowds_coordinator && !live.doubted).count();
+        self.congestion.tick(committing, self.live.len() as f32 / self.fleet.workers.len().max(1) as f32);
+        self.review_silent_workers();
+        self.review_confined_tasks();
+        self.review_missing_workers();
+        self.save_runs_at_risk();
+
+        self.lift_all_reservations();
+        self.shares.set_total(self.fleet.total());
+        self.changed_workers.extend(self.fleet.workers.keys());
+        self.changed_jobs.extend(self.jobs.keys());
+        self.reconsider = true;
+        self.update_indexes();
+        self.fill_spare_slots();
+        self.fill_room();
+        if flowing {
+            self.duplicate_stragglers();
+        }
+    }
+
+    pub fn admit(&mut self, job: Arc<Job>) {
+        self.names.insert(job.name(), job.id);
+        self.shares.admit(job.id, &job.user.name, self.now.instant);
+        let inherited = job.id.0 != self.term;
+        self.jobs.insert(job.id, JobProgress::new(job, inherited, self.now.instant));
+    }
+
+    /// Begins a job afresh that has fallen back. Returns false if it has ended meanwhile.
+    pub fn readmit(&mut self, job: Arc<Job>) -> bool {
+        if self.halt(job.id).is_none() {
+            return false;
+        }
+        self.fleet.teach_again(&job);
+        let afresh = JobProgress::new(job, true, self.now.instant);
+        let (id, former) = (afresh.job.id, self.jobs.insert(afresh.job.id, afresh).expect("just halted"));
+        self.job(id).verdict = former.verdict;
+        // A run that can be had need not be made again, whatever became of the others.
+        for (holder, map, win) in former.runs.copies() {
+            let location = self.worker(holder).location();
+            self.job(id).note_held_win(TaskId::map(map), win, holder, &location);
+        }
+        true
+    }
+
+    /// Whether more workers are likely to enrol in a moment.
+    pub fn awaits_workers(&self) -> bool {
+        self.grace.lasts(self.now.instant)
+    }
+
+    /// No attempt so far has a later id.
+    pub fn last_attempt_id(&self) -> AttemptId {
+        AttemptId(self.term, self.serial)
+    }
+
+    pub fn named(&self, name: &JobName) -> Option<&JobProgress> {
+        self.jobs.get(self.names.get(name)?)
+    }
+
+    /// What each user who has a job holds and waits for.
+    pub fn shares_of_users(&self) -> BTreeMap<String, UserStatus> {
+        let mut users = BTreeMap::<_, UserStatus>::new();
+        for (&id, job) in &self.jobs {
+            let (user, held) = (users.entry(job.job.user.name.clone()).or_default(), self.shares.held(id));
+            user.slots = user.slots.saturating_add(held.cores);
+            user.memory_bytes = user.memory_bytes.saturating_add(held.memory_bytes);
+            user.tasks_waiting += job.waiting_count() as u64;
+        }
+        users
+    }
+
+    /// Changes a job, if it is still here.
+    pub fn change_job(&mut self, id: JobId, change: impl FnOnce(&mut JobProgress) -> Option<DeferredAction>) {
+        self.changed_jobs.push(id);
+        self.actions.extend(self.jobs.get_mut(&id).and_then(change).map(|action| (id, action)));
+    }
+
+    /// Stops a job's attempts for good.
+    pub fn halt(&mut self, job: JobId) -> Option<&JobProgress> {
+        self.jobs.get_mut(&job)?.phase = JobPhase::Ending;
+        self.changed_jobs.push(job);
+        self.lift_all_reservations();
+        let attempts: Vec<_> =
+            self.live.values().filter(|live| live.attempt.job == job).map(|l| l.attempt.id).collect();
+        for id in attempts {
+            self.stop(id);
+            self.close(id, AttemptFate::new(AttemptOutcome::Superseded, "its job ended"), None);
+        }
+        self.jobs.get(&job)
+    }
+
+    pub fn remove(&mut self, id: JobId) {
+        self.halt(id);
+        let Some(JobProgress { job, .. }) = self.jobs.remove(&id) else { return };
+        self.fleet.forget(id);
+        if self.names.get(&job.name()) == Some(&id) {
+            self.names.remove(&job.name());
+        }
+        self.shares.remove(id);
+    }
+
+    fn job(&mut self, id: JobId) -> &mut JobProgress {
+        self.changed_jobs.push(id);
+        self.jobs.get_mut(&id).expect("a job outlasts its attempts")
+    }
+
+    fn worker(&mut self, name: NodeName) -> &mut EnrolledWorker {
+        self.changed_workers.push(name);
+        self.fleet.workers.get_mut(&name).expect("a worker outlasts its attempts")
+    }
+}

@@ -1,0 +1,172 @@
+//! Task placement by resource offers: fair shares decide which job goes next, and then packing by cores and memory, the
+//! job's crew and data locality decide the worker.
+//!
+//! The workers' free room is offered to jobs in the order of their shares. Each job answers with a [`Bid`] to start a
+//! task or to reserve a worker, or it declines. So a slot that comes free is usually taken by the first job that is
+//! asked, whatever the size of the cluster.
+
+use pactfs_job_api::job::{AttemptId, JobId, TaskId};
+use pactfs_job_api::protocol::{Assignment, Attempt, Order};
+use pactfs_job_api::{Resources, Stage};
+use pactfs_types::NodeName;
+
+use super::Board;
+use super::eligibility::Eligibility;
+use crate::policy::crew;
+use crate::policy::shares::{SlotClaim, Urgency};
+use crate::progress::JobProgress;
+use crate::progress::queue::Next;
+
+/// How many jobs are asked whether they can use a worker in their crew, before a needier one recruits it.
+const LOOK_AHEAD_MAX: usize = 64;
+
+/// Why an attempt is made, and whether it gets one of its worker's slots.
+#[derive(Clone, Copy, Default)]
+pub(super) struct AttemptRole {
+    pub duplicate: bool,
+    pub spare: bool,
+}
+
+/// What a job would do with the room that there is.
+#[derive(Clone, Copy)]
+pub(super) enum Bid {
+    Start { task: TaskId, worker: NodeName, recruits: bool },
+    Reserve { next: Next, worker: NodeName, needs: Resources },
+}
+
+impl Board {
+    /// Starts tasks until no job can use what room is left.
+    pub(super) fn fill_room(&mut self) {
+        let mut declined = Vec::new();
+        self.update_indexes();
+        if self.congestion.is_jammed() {
+            return;
+        }
+        while self.vacancies.any_unoffered() || (self.reconsider && self.vacancies.count() > 0) {
+            let known = declined.len();
+            let chosen = self.choose(&mut declined);
+            // Room only shrinks from here on, so they need not be asked again.
+            declined[known..].iter().for_each(|&id| _ = self.shares.set_want(id, None));
+            match chosen {
+                Some((id, Bid::Start { task, worker, .. })) => self.assign(id, task, worker, AttemptRole::default()),
+                Some((id, Bid::Reserve { next, worker, needs })) => self.reserve(id, next, worker, needs),
+                None => {
+                    self.vacancies.note_all_declined();
+                    break;
+                }
+            }
+            self.update_indexes();
+        }
+        declined.into_iter().for_each(|id| _ = self.shares.set_want(id, self.want(id)));
+        self.reconsider = false;
+    }
+
+    /// Brings `vacancies` and the order of jobs up to date with the workers and jobs that may have changed.
+    pub(super) fn update_indexes(&mut self) {
+        while let Some(name) = self.changed_workers.pop() {
+            let worker = self.fleet.workers.get(&name);
+            let (reserved, open_max) = (self.reservations.on(name), self.congestion.open_max());
+            self.vacancies.set(name, worker.and_then(|worker| worker.vacancy(reserved, open_max, self.now.instant)));
+        }
+        while let Some(id) = self.changed_jobs.pop() {
+            if let Some(job) = self.jobs.get_mut(&id) {
+                job.note_time(self.now.instant);
+                self.reconsider |= self.shares.set_want(id, self.want(id));
+            }
+        }
+    }
+
+    fn want(&self, id: JobId) -> Option<Urgency> {
+        let job = &self.jobs[&id];
+        let awaits_workers = job.inherited && self.awaits_workers();
+        let wants = job.waiting_count() > self.reservations.count(id) && job.can_afford_conflicts() && !awaits_workers;
+        wants.then(|| if job.runs.lost().is_empty() { Urgency::Ordinary } else { Urgency::Urgent })
+    }
+
+    /// The bid of the neediest job that makes one. It adds the jobs before it to `declined`.
+    fn choose(&self, declined: &mut Vec<JobId>) -> Option<(JobId, Bid)> {
+        let mut claims = self.shares.claims();
+        let (neediest, bid) = claims.find_map(|claim| {
+            let bid = self.bid(claim.job);
+            declined.extend(bid.is_none().then_some(claim.job));
+            Some((claim, bid?))
+        })?;
+        let recruits = |bid: &Bid| matches!(bid, Bid::Start { recruits: true, .. });
+        let goes_before_recruiter = |rival: &SlotClaim| match rival.user == neediest.user {
+            true => crew::goes_before_recruiter(rival.job_rank, neediest.job_rank),
+            false => crew::goes_before_recruiter(rival.user_rank, neediest.user_rank),
+        };
+        let rivals = claims.take(if recruits(&bid) { LOOK_AHEAD_MAX } else { 0 }).filter(goes_before_recruiter);
+        let mut bids = rivals.filter_map(|rival| Some((rival.job, self.bid(rival.job)?)));
+        bids.find(|(_, bid)| !recruits(bid)).or(Some((neediest.job, bid)))
+    }
+
+    pub(super) fn bid(&self, id: JobId) -> Option<Bid> {
+        let job = &self.jobs[&id];
+        job.next_tasks(self.now.instant).filter(|&next| !self.reservations.cover(job, next)).find_map(|next| {
+            let eligibility = self.eligibility(job, next);
+            self.bid_to_start(job, next, &eligibility).or_else(|| self.bid_to_reserve(job, next, &eligibility))
+        })
+    }
+
+    fn bid_to_start(&self, job: &JobProgress, next: Next, eligibility: &Eligibility) -> Option<Bid> {
+        let (needs, members) = (eligibility.needs, &job.crew.members);
+        let eligible = || self.vacancies.admitting(needs).filter(|&name| eligibility.allows(name));
+        let (roomiest, in_crew, recruits) = if !job.keeps_to_crew() {
+            (eligible().next()?, false, false)
+        } else if let Some(member) = self.roomiest_member(job, eligibility) {
+            (member, true, false)
+        } else if job.may_recruit(self.shares.held(job.job.id).cores / needs.cores, self.now.instant) {
+            (eligible().next()?, false, true)
+        } else {
+            return None;
+        };
+        let host = &self.fleet.workers[&roomiest].host;
+        let task = job.pick(next, host)?;
+        let mut worker = roomiest;
+        if !job.is_local(task, host) {
+            let near = job.hosts(task).iter().flat_map(|host| self.fleet.on_host(host));
+            let near = near.filter_map(|name| Some((self.vacancies.of(name).filter(|it| it.holds(needs))?, name)));
+            let near = near.filter(|(_, name)| (!in_crew || members.contains(name)) && eligibility.allows(*name));
+            worker = near.max().map_or(roomiest, |(_, name)| name);
+        }
+        Some(Bid::Start { task, worker, recruits })
+    }
+
+    /// It searches the crew or the vacancies, whichever are fewer.
+    fn roomiest_member(&self, job: &JobProgress, eligibility: &Eligibility) -> Option<NodeName> {
+        let (needs, members) = (eligibility.needs, &job.crew.members);
+        if self.vacancies.count() <= members.len() {
+            return self.vacancies.admitting(needs).find(|name| members.contains(name) && eligibility.allows(*name));
+        }
+        let vacant = members.iter().filter_map(|&name| Some((self.vacancies.of(name)?, name)));
+        vacant.filter(|&(vacancy, name)| vacancy.admits(needs) && eligibility.allows(name)).max().map(|(_, name)| name)
+    }
+
+    pub(super) fn assign(
+        &mut self,
+        id: JobId,
+        task: TaskId,
+        name: NodeName,
+        AttemptRole { duplicate, spare }: AttemptRole,
+    ) {
+        self.serial += 1;
+        let allowance = self.allowance(&self.jobs[&id], task);
+        let routes = (task.stage == Stage::Reduce).then(|| self.routes(id));
+        let job = self.jobs.get_mut(&id).expect("the caller found it");
+        let worker = self.fleet.workers.get_mut(&name).expect("the caller found it");
+        let (number, generation) = (job.next_number(task), job.job.generation);
+        let local = task.stage == Stage::Map && job.is_local(task, &worker.host);
+        let attempt_id = AttemptId(self.term, self.serial);
+        let attempt = Attempt { id: attempt_id, job: id, generation, task, number, duplicate, spare, local, allowance };
+        worker.teach(&job.job);
+        routes.into_iter().for_each(|routes| worker.route(id, routes));
+        worker.order(Order::Run(Assignment {
+            attempt,
+            input: job.input(task),
+            maybe_won: number > 0 || job.inherited,
+            run: job.run_policy(task),
+        }));
+        self.open(attempt, name);
+    }
+}

@@ -1,0 +1,65 @@
+//! Reservations, which keep narrow tasks from starving a wide one.
+//!
+//! Slots come free one at a time, so a task of many cores or much memory would never find room. When it is a job's turn
+//! and its task fits nowhere, it reserves the worker that is closest to having enough. The reservation takes up room, and
+//! counts in the job's share, as the attempt would. It lasts only until the worker frees a slot or the next tick, and is
+//! then made again if it is still that job's turn. So it never outlives its reason, and a job holds no more than its share.
+
+use pactfs_job_api::Resources;
+use pactfs_job_api::job::JobId;
+use pactfs_types::NodeName;
+
+use super::Board;
+use super::eligibility::Eligibility;
+use super::placing::Bid;
+use super::reservations::WorkerReservations;
+use crate::progress::JobProgress;
+use crate::progress::queue::Next;
+
+impl Board {
+    pub(super) fn bid_to_reserve(&self, job: &JobProgress, next: Next, eligibility: &Eligibility) -> Option<Bid> {
+        let (id, needs) = (job.job.id, eligibility.needs);
+        let is_like_its_peers = needs == job.job.spec.needs(next.stage());
+        let has_rivals = || !is_like_its_peers || self.shares.claims().nth(1).is_some();
+        // If there is room, it has been declined for the sake of the crew.
+        let has_room = || self.vacancies.admitting(needs).any(|name| eligibility.allows(name));
+        if needs == Resources::ONE_CORE || !has_rivals() || has_room() {
+            return None;
+        }
+        let suits = |name: NodeName| {
+            let worker = &self.fleet.workers[&name];
+            // Where the job runs already, the end of that attempt will make room, and others may use the rest meanwhile.
+            let is_own = |attempt| self.live.get(attempt).is_some_and(|live| live.attempt.job == id && live.needs_slot);
+            self.reservations.on(name).is_none()
+                && worker.could_run(needs)
+                && eligibility.allows(name)
+                && !(is_like_its_peers && worker.attempts.iter().any(is_own))
+        };
+        Some(Bid::Reserve { next, worker: self.vacancies.closest(needs, suits)?, needs })
+    }
+
+    pub(super) fn reserve(&mut self, id: JobId, next: Next, worker: NodeName, needs: Resources) {
+        self.reservations.by_worker.insert(worker, (id, next, needs));
+        *self.reservations.by_job.entry(id).or_default() += 1;
+        *self.reservations.by_task.entry((id, next)).or_default() += 1;
+        self.shares.adjust(id, |held| held + needs);
+        self.changed_jobs.push(id);
+        self.changed_workers.push(worker);
+    }
+
+    pub(super) fn lift_reservation(&mut self, worker: NodeName) {
+        let Some((id, next, needs)) = self.reservations.by_worker.remove(&worker) else { return };
+        self.reservations.by_job.entry(id).and_modify(|count| *count -= 1);
+        self.reservations.by_task.entry((id, next)).and_modify(|count| *count -= 1);
+        self.shares.adjust(id, |held| held - needs);
+        self.changed_jobs.push(id);
+        self.changed_workers.push(worker);
+    }
+
+    pub(super) fn lift_all_reservations(&mut self) {
+        Vec::from_iter(self.reservations.by_worker.keys().copied())
+            .into_iter()
+            .for_each(|it| self.lift_reservation(it));
+        self.reservations = WorkerReservations::default();
+    }
+}

@@ -1,0 +1,194 @@
+//! Handling workers' status reports: what each change in an attempt's state, and each way of ending, means for its
+//! task, its job and its worker. Reports may come twice or late.
+
+use std::time::Duration;
+
+use pactfs_job_api::job::AttemptId;
+use pactfs_job_api::protocol::{Attempt, AttemptProgress, AttemptVerdict, Ending, Order, Update};
+use pactfs_job_api::{AttemptOutcome, Interruption, Rival, Stage};
+use pactfs_types::NodeName;
+
+use super::Board;
+use super::live::AttemptFate;
+use crate::progress::{JobPhase, JobProgress};
+
+/// Tasks that run for longer cannot end faster than the coordinator commits, and may spend long in uploading.
+const SHORT_TASK_MAX: Duration = Duration::from_secs(10);
+
+impl Board {
+    /// A report that has been overtaken is dropped. It could reopen an attempt that has ended, whose task would then wait
+    /// for it for ever.
+    pub fn note_report(&mut self, worker: NodeName, number: u64, updates: Vec<Update>) {
+        if number >= self.worker(worker).last_report {
+            self.worker(worker).last_report = number;
+            self.note_updates(worker, updates);
+        }
+    }
+
+    /// Takes one message of a worker's.
+    pub fn note_updates(&mut self, worker: NodeName, updates: Vec<Update>) {
+        self.trust(worker);
+        let ended = updates.iter().filter(|update| update.progress.is_final()).map(|update| update.attempt.id);
+        let known = std::mem::replace(&mut self.worker(worker).last_ended, ended.collect());
+        updates.into_iter().filter(|it| !known.contains(&it.attempt.id)).for_each(|it| self.update(worker, it));
+    }
+
+    fn update(&mut self, worker: NodeName, Update { attempt, progress }: Update) {
+        let Attempt { id, job, task, .. } = attempt;
+        if !self.live.contains_key(&id) {
+            self.remind(worker, job);
+            // After a takeover a job may be found finished before its last attempts are heard of.
+            let completes_timeline = self.awaits_workers()
+                && matches!(&progress, AttemptProgress::Ended(ending) if matches!(ending.verdict, AttemptVerdict::Committed(_)));
+            let wants = |job: &JobProgress| {
+                (job.phase != JobPhase::Ending || completes_timeline) && job.job.generation == attempt.generation
+            };
+            if self.jobs.get(&job).is_some_and(|job| wants(job) && job.may_have(task)) {
+                self.open(attempt, worker);
+            } else {
+                return self.worker(worker).order(Order::Stop(id));
+            }
+        }
+        let (now, live) = (self.now.instant, self.live.get_mut(&id).expect("just opened"));
+        if live.worker != worker || (live.attempt.job, live.attempt.task) != (job, task) {
+            return;
+        }
+        match progress {
+            AttemptProgress::Waiting => {}
+            AttemptProgress::Running { asleep, moved_bytes } => {
+                live.moved_bytes = moved_bytes;
+                if !std::mem::replace(&mut live.started, true) {
+                    live.since = now;
+                }
+                live.asleep_since = asleep.then(|| live.asleep_since.unwrap_or(now));
+            }
+            AttemptProgress::Committing => {
+                live.asleep_since = None;
+                if now - live.since < SHORT_TASK_MAX && !std::mem::replace(&mut live.crowds_coordinator, true) {
+                    self.congestion.note_committing();
+                }
+                self.note_exit(id);
+            }
+            AttemptProgress::Returned => {
+                self.withdraw(id);
+                self.worker(worker).note_return();
+            }
+            AttemptProgress::Ended(ending) => self.end(attempt, worker, &ending),
+        }
+        self.stop_needless(job, task);
+        self.change_job(job, |job| job.retry(task).or_else(|| job.advance()));
+    }
+
+    fn end(&mut self, Attempt { id, job, task, number, .. }: Attempt, worker: NodeName, ending: &Ending) {
+        let has_run = !ending.duration.is_zero();
+        let fate = match &ending.verdict {
+            AttemptVerdict::Committed(win) => match self.job(job).outcome_of(task, number, win) {
+                AttemptOutcome::Superseded => AttemptFate::new(AttemptOutcome::Superseded, "another attempt won"),
+                outcome => AttemptFate::new(outcome, ""),
+            },
+            AttemptVerdict::Recomputed(_) => AttemptFate::new(AttemptOutcome::Recomputed, ""),
+            AttemptVerdict::Stopped if self.live[&id].called_off => {
+                AttemptFate::new(AttemptOutcome::Superseded, "it stood in for an attempt whose worker spoke again")
+            }
+            AttemptVerdict::Stopped if !self.job(job).is_done(task) => {
+                AttemptFate::interrupted(Interruption::Shuffle, "its input was lost")
+            }
+            AttemptVerdict::Beaten(_) | AttemptVerdict::Stopped => {
+                AttemptFate::new(AttemptOutcome::Superseded, "another attempt won")
+            }
+            AttemptVerdict::Failed(why) | AttemptVerdict::Clashed(why) => AttemptFate::new(AttemptOutcome::Failed, why),
+            AttemptVerdict::OutOfMemory(why) => AttemptFate::out_of_memory(why),
+            // If nobody knows who won, it was most likely a task of the same job that committed meanwhile.
+            AttemptVerdict::Conflicted(Rival::Unknown, why)
+                if self.jobs[&job].last_commit >= Some(self.live[&id].assigned) =>
+            {
+                AttemptFate::conflicted(Rival::OwnJob, why)
+            }
+            AttemptVerdict::Conflicted(rival, why) => AttemptFate::conflicted(*rival, why),
+            AttemptVerdict::Interrupted(why)
+                if has_run && self.job(job).task(task).history.brings_trouble_to(worker) =>
+            {
+                AttemptFate::new(AttemptOutcome::Failed, why)
+            }
+<<<<<<< aside
+            AttemptVerdict::NoRoom { why, may_be_cause: true } => {
+                AttemptFate::interrupted(Interruption::FilledDisks, why)
+            }
+            AttemptVerdict::CutShort(why) | AttemptVerdict::NoRoom { why, .. } => {
+                AttemptFate::interrupted(Interruption::Filesystem, why)
+            }
+||||||| base
+            AttemptVerdict::CutShort(why) => AttemptFate::interrupted(Interruption::Filesystem, why),
+=======
+            AttemptVerdict::CutShort(why) => AttemptFate::interrupted(Interruption::Filesystem, why),
+            AttemptVerdict::NoRoom(why) => AttemptFate::interrupted(Interruption::NoRoom, why),
+>>>>>>> fixes
+            AttemptVerdict::Interrupted(why) => AttemptFate::interrupted(Interruption::Worker, why),
+            AttemptVerdict::Mismatched(why) => AttemptFate::interrupted(Interruption::Shuffle, why),
+            AttemptVerdict::Starved(starved) => AttemptFate::interrupted(Interruption::Shuffle, &starved.to_string()),
+        };
+        self.learn_from(id, ending);
+        self.note_exit(id);
+        self.close(id, fate, Some(ending));
+        match &ending.verdict {
+            AttemptVerdict::Committed(win) | AttemptVerdict::Recomputed(win) => {
+                let (location, progress) = (self.worker(worker).location(), self.job(job));
+                let was_lost = task.stage == Stage::Map && progress.runs.is_lost(task.index);
+                progress.note_held_win(task, win, worker, &location);
+                if was_lost {
+                    let is_recomputation = matches!(ending.verdict, AttemptVerdict::Recomputed(_));
+                    self.change_job(job, |job| job.note_made_again(task.index, is_recomputation));
+                }
+            }
+            AttemptVerdict::Beaten(win) => self.job(job).note_win(task, win),
+            AttemptVerdict::Clashed(why) => self.change_job(job, |job| job.fail_task(task, why)),
+            AttemptVerdict::Mismatched(_) => self.change_job(job, |job| job.note_failed_recomputation(task.index)),
+            _ => {}
+        }
+    }
+
+    /// Notes what an ending says of the attempt's worker, of its stage's pace, and of the whole cluster's.
+    fn learn_from(&mut self, id: AttemptId, Ending { verdict, duration, usage, .. }: &Ending) {
+        let (now, workers, live) = (self.now.instant, self.fleet.workers.len(), &self.live[&id]);
+        let (task, name) = (live.attempt.task, live.worker);
+        let job = self.jobs.get_mut(&live.attempt.job).expect("a job outlasts its attempts");
+        let health = &mut self.fleet.workers.get_mut(&name).expect("a worker outlasts its attempts").health;
+        let size = job.size(task, usage.moved_bytes.max(live.moved_bytes));
+        let lateness = job.pace(task.stage).lateness(*duration, size);
+        let is_slow = lateness.and_then(|lateness| self.slowdown.accuses(lateness, *duration));
+        match verdict {
+            AttemptVerdict::Committed(_) | AttemptVerdict::Recomputed(_) => {
+                self.congestion.note_commit();
+                job.exclusions.note_commit(name);
+                job.last_commit = Some(now);
+                health.note_commit();
+                is_slow.into_iter().for_each(|is_slow| health.note_time(*duration, is_slow, now));
+                if health.sickness.is_none() {
+                    job.note_pace(task, *duration, usage.moved_bytes);
+                }
+                // One worker's many late attempts must not pass for everybody's.
+                if let Some(lateness) = lateness.filter(|_| !health.has_slow_streak()) {
+                    self.slowdown.note(lateness);
+                }
+            }
+            AttemptVerdict::Beaten(_) | AttemptVerdict::Stopped
+                if is_slow == Some(true) && live.asleep_since.is_none() =>
+            {
+                health.note_time(*duration, true, now);
+            }
+            AttemptVerdict::Failed(_) => job.exclusions.note_failure(name, workers, now),
+            AttemptVerdict::CutShort(_) | AttemptVerdict::Interrupted(_) => {
+                job.exclusions.note_trouble(name, now);
+                health.note_trouble(&job.job.user.name, now);
+            }
+            _ => {}
+        }
+    }
+
+    fn note_exit(&mut self, id: AttemptId) {
+        if self.live[&id].needs_slot {
+            self.worker(self.live[&id].worker).note_exit();
+            self.release_slot(id);
+        }
+    }
+}

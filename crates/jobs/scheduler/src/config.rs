@@ -1,0 +1,18 @@
+//! A scheduler's settings.
+
+use std::time::Duration;
+
+use pactfs_job_api::protocol::SchedulerTimeouts;
+use pactfs_types::NodeName;
+use pactfs_types::config::Roster;
+
+pub struct SchedulerConfig {
+    /// As in the roster.
+    pub name: NodeName,
+    pub roster: Roster,
+    /// How long a job that has ended keeps its name, its status and its logs.
+    pub history: Duration,
+    /// How long a failed job can be resumed.
+    pub resumable_for: Duration,
+    pub timeouts: SchedulerTimeouts,
+}

@@ -1,0 +1,318 @@
+//! The worker registry: the workers that have enrolled, how much each can take, and its queue of orders. An order stays
+//! in the queue until the worker's next poll confirms it.
+//!
+//! | module | owns |
+//! |---|---|
+//! | `vacancies` | an index of the workers that have room |
+//! | `liveness`, `health` | workers that are silent, and those that are alive but sick |
+//! | `grace` | waiting for workers to enrol after a takeover |
+
+pub(crate) mod grace;
+pub(crate) mod health;
+mod liveness;
+pub(crate) mod vacancies;
+
+use std::collections::hash_map::Entry;
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::{Arc, Weak};
+
+use pactfs_host::Instant;
+use pactfs_job_api::job::{AttemptId, Job, JobId};
+use pactfs_job_api::protocol::{Enrol, EnrolId, Enrolment, HeldRuns, Order, SchedulerTimeouts};
+use pactfs_job_api::runs::Routes;
+use pactfs_job_api::{Resources, WorkerSickness};
+use pactfs_types::NodeName;
+use rustc_hash::{FxHashMap, FxHashSet};
+use tokio::sync::Notify;
+
+use self::health::{SymptomCounts, WorkerHealth};
+use self::liveness::{Liveness, SilenceLimits};
+use self::vacancies::Vacancy;
+use crate::map_output_tracker::HolderLocation;
+
+/// What is left of `EnrolledWorker::recent_exits` after a tick.
+const EXITS_DECAY: f32 = 0.8;
+const ORDERS_AT_ONCE_MAX: usize = 64;
+/// A job's routes name every map's run, and an answer must fit one frame.
+const RUNS_NAMED_AT_ONCE: usize = 100_000;
+
+#[derive(Default)]
+pub(crate) struct Fleet {
+    pub workers: BTreeMap<NodeName, EnrolledWorker>,
+    /// Of every worker that has enrolled in this term, since one that is gone may only be restarting.
+    pub capacities: BTreeMap<NodeName, Resources>,
+    /// It may name workers that have gone.
+    by_host: FxHashMap<Arc<str>, Vec<NodeName>>,
+    patience: SilenceLimits,
+}
+
+pub(crate) struct EnrolledWorker {
+    pub enrolment: Enrolment,
+    pub enrol_id: EnrolId,
+    pub host: Arc<str>,
+    pub addr: Arc<str>,
+    pub capacity: Resources,
+    /// The resources of its attempts that have a slot or wait for one.
+    pub held: Resources,
+    /// How many of its attempts have given up their slots, and are committing.
+    pub committing: usize,
+    pub attempts: FxHashSet<AttemptId>,
+    /// The attempts whose end was in its last message. It reports them again if our answer is lost.
+    pub last_ended: FxHashSet<AttemptId>,
+    /// The number of the newest report of this enrolment.
+    pub last_report: u64,
+    pub liveness: Liveness,
+    pub health: WorkerHealth,
+    /// Set while the worker is suspect. It lists those of its runs that jobs are doing without.
+    pub suspicion: Option<HeldRuns>,
+    /// It wants to stop, and gets no new attempts.
+    pub is_draining: bool,
+    /// Notified of each order.
+    pub wake: Arc<Notify>,
+    /// About how many commands exited in the last quarter of a second.
+    recent_exits: f32,
+    /// Each with the routes that it was last sent.
+    known_jobs: FxHashMap<JobId, Weak<Routes>>,
+    unconfirmed_orders: VecDeque<Order>,
+    confirmed_orders: u64,
+}
+
+impl Fleet {
+    pub fn new(timeouts: SchedulerTimeouts) -> Self {
+        Self { patience: SilenceLimits::new(timeouts), ..Self::default() }
+    }
+
+    pub fn enrolled(&mut self, enrolment: Enrolment) -> Option<&mut EnrolledWorker> {
+        self.workers.get_mut(&enrolment.worker).filter(|worker| worker.enrolment == enrolment)
+    }
+
+    pub fn add(&mut self, worker: EnrolledWorker) {
+        self.capacities.insert(worker.name(), worker.capacity);
+        let neighbours = self.by_host.entry(worker.host.clone()).or_default();
+        neighbours.extend((!neighbours.contains(&worker.name())).then_some(worker.name()));
+        self.workers.insert(worker.name(), worker);
+    }
+
+    pub fn total(&self) -> Resources {
+        self.workers.values().fold(Resources::default(), |total, worker| total + worker.capacity)
+    }
+
+    pub fn on_host(&self, host: &str) -> impl Iterator<Item = NodeName> + use<'_> {
+        self.by_host.get(host).into_iter().flatten().copied()
+    }
+
+    /// The workers that may be given more attempts than they have slots for.
+    pub fn healthy(&self, now: Instant) -> impl Iterator<Item = &EnrolledWorker> {
+        let is_well =
+            move |worker: &&EnrolledWorker| worker.health.sickness.is_none() && worker.health.rest.is_over(now);
+        self.working().filter(is_well).filter(|worker| worker.has_place_for_commit() && !worker.is_crammed())
+    }
+
+    pub fn working(&self) -> impl Iterator<Item = &EnrolledWorker> {
+        self.workers.values().filter(|worker| worker.is_working())
+    }
+
+    pub fn trusted(&self) -> impl Iterator<Item = &EnrolledWorker> {
+        self.workers.values().filter(|worker| worker.suspicion.is_none())
+    }
+
+    pub fn suspects_mut(&mut self) -> impl Iterator<Item = (NodeName, &mut HeldRuns)> {
+        self.workers.iter_mut().filter_map(|(&name, worker)| Some((name, worker.suspicion.as_mut()?)))
+    }
+
+    pub fn newly_suspect(&self) -> Vec<NodeName> {
+        let is_stuck = |worker: &&EnrolledWorker| worker.liveness.is_suspicious(&self.patience) || worker.disk_hangs();
+        self.trusted().filter(is_stuck).map(EnrolledWorker::name).collect()
+    }
+
+    pub fn gone(&self) -> Vec<Enrolment> {
+        self.workers
+            .values()
+            .filter(|worker| worker.liveness.is_gone(&self.patience))
+            .map(|worker| worker.enrolment)
+            .collect()
+    }
+
+    /// Ends a worker's silence, and returns its suspicion if that is thereby lifted.
+    pub fn note_word(&mut self, name: NodeName) -> Option<HeldRuns> {
+        let worker = self.workers.get_mut(&name)?;
+        worker.liveness.note_word(&mut self.patience);
+        if worker.disk_hangs() { None } else { worker.suspicion.take() }
+    }
+
+    pub fn tick(&mut self, now: Instant) {
+        self.patience.tick();
+        let mut census = SymptomCounts::default();
+        self.workers.values().for_each(|worker| census.count(&worker.health, now));
+        for worker in self.workers.values_mut() {
+            worker.recent_exits *= EXITS_DECAY;
+            worker.liveness.tick();
+            let former = worker.health.sickness;
+            worker.health.diagnose(&census, now);
+            match worker.health.sickness {
+                same if same == former => {}
+                Some(sickness) => tracing::warn!(worker = %worker.name(), ?sickness, "a worker is sick"),
+                None => tracing::info!(worker = %worker.name(), "a worker is well again"),
+            }
+        }
+    }
+
+    pub fn forget(&mut self, job: JobId) {
+        for worker in self.workers.values_mut() {
+            if worker.known_jobs.remove(&job).is_some() {
+                worker.order(Order::Forget(job));
+            }
+        }
+    }
+
+    /// Tells the workers that know a job what has become of it.
+    pub fn teach_again(&mut self, job: &Arc<Job>) {
+        for worker in self.workers.values_mut() {
+            if worker.known_jobs.remove(&job.id).is_some() {
+                worker.teach(job);
+            }
+        }
+    }
+}
+
+impl EnrolledWorker {
+    pub fn new(enrolment: Enrolment, enrol: &Enrol) -> Self {
+        Self {
+            enrolment,
+            enrol_id: enrol.enrol_id,
+            host: enrol.host.as_str().into(),
+            addr: enrol.addr.clone(),
+            capacity: Resources { cores: enrol.capacity.cores.clamp(1, Resources::CORES_MAX), ..enrol.capacity },
+            held: Resources::default(),
+            committing: 0,
+            attempts: FxHashSet::default(),
+            last_ended: FxHashSet::default(),
+            last_report: 0,
+            liveness: Liveness::default(),
+            health: WorkerHealth::default(),
+            suspicion: None,
+            is_draining: false,
+            wake: Arc::default(),
+            recent_exits: 0.0,
+            known_jobs: FxHashMap::default(),
+            unconfirmed_orders: VecDeque::new(),
+            confirmed_orders: 0,
+        }
+    }
+
+    pub fn name(&self) -> NodeName {
+        self.enrolment.worker
+    }
+
+    /// Whether it may be given new work.
+    pub fn is_working(&self) -> bool {
+        self.suspicion.is_none() && !self.is_draining
+    }
+
+    pub fn location(&self) -> HolderLocation {
+        HolderLocation { host: self.host.clone(), addr: self.addr.clone() }
+    }
+
+    /// What it can take on, given the reservation on it and the cluster's limit on each worker's open attempts.
+    pub fn vacancy(&self, reserved: Option<Resources>, open_max: usize, now: Instant) -> Option<Vacancy> {
+        let (slots, taken) = (self.capacity.cores, self.held + reserved.unwrap_or_default());
+        // A worker whose slots turn over quickly also holds attempts that wait with their input fetched, so that no slot
+        // idles for a round trip. Behind long tasks it holds none, since another worker may come free first.
+        let ahead = if reserved.is_some() { 0 } else { slots.min((self.recent_exits / 2.0) as u32) };
+        // A slow worker runs one small task at a time, which is enough to show when it has recovered.
+        let (slots, ahead) = if self.is_slow() { (1, 0) } else { (slots, ahead) };
+        let has_room = taken.cores < slots + ahead && self.has_place_for_commit() && self.attempts.len() < open_max;
+        (has_room && self.is_working() && self.health.rest.is_over(now)).then(|| Vacancy {
+            cores: i64::from(slots) - i64::from(taken.cores),
+            memory_bytes: (self.capacity - taken).memory_bytes,
+        })
+    }
+
+    /// Whether it would be given such a task if it were idle.
+    pub fn could_run(&self, needs: Resources) -> bool {
+        self.capacity.holds(needs) && !(self.is_slow() && needs.cores > 1)
+    }
+
+    pub fn has_memory_for(&self, needs: Resources) -> bool {
+        self.could_run(needs) && (self.capacity - self.held).memory_bytes >= needs.memory_bytes
+    }
+
+    /// Whether it can run such a task beyond its slots, and not be more than twice as full as it should be.
+    pub fn can_stretch_to(&self, needs: Resources) -> bool {
+        self.has_memory_for(needs) && (self.held + needs).cores <= 2 * self.capacity.cores
+    }
+
+    /// Its load, in arbitrary units that serve only to compare workers.
+    pub fn attempts_per_slot(&self) -> usize {
+        (self.attempts.len() << 20) / self.capacity.cores as usize
+    }
+
+    /// While commits are stalled, finished attempts pile up with their output in memory. Quick tasks print little, so about
+    /// a second's worth more may, which keeps the slots busy until a silent namenode has been evicted.
+    fn has_place_for_commit(&self) -> bool {
+        self.committing < 4 * self.capacity.cores as usize + 8 + 4 * self.recent_exits as usize
+    }
+
+    /// A worker of one slot can still hold a sleeper and both of its duplicates.
+    fn is_crammed(&self) -> bool {
+        self.attempts.len() - self.committing >= 3 * self.capacity.cores as usize
+    }
+
+    pub fn is_slow(&self) -> bool {
+        self.health.sickness == Some(WorkerSickness::Slow)
+    }
+
+    /// Its attempts are as stuck as a frozen worker's, though it still speaks.
+    fn disk_hangs(&self) -> bool {
+        self.health.sickness == Some(WorkerSickness::DiskHangs)
+    }
+
+    pub fn note_exit(&mut self) {
+        self.recent_exits += 1.0;
+    }
+
+    /// It returned an attempt, so its slots have stopped turning over.
+    pub fn note_return(&mut self) {
+        self.recent_exits = 0.0;
+    }
+
+    pub fn teach(&mut self, job: &Arc<Job>) {
+        if let Entry::Vacant(unknown) = self.known_jobs.entry(job.id) {
+            unknown.insert(Weak::new());
+            self.order(Order::Learn(job.clone()));
+        }
+    }
+
+    /// Sends the routes of a job that it knows, unless it has them already. So it gets them once, however many reduces
+    /// it runs.
+    pub fn route(&mut self, job: JobId, routes: Arc<Routes>) {
+        let sent = Arc::downgrade(&routes);
+        if !self.known_jobs.insert(job, sent.clone()).is_some_and(|former| former.ptr_eq(&sent)) {
+            self.order(Order::Route(job, routes));
+        }
+    }
+
+    pub fn order(&mut self, order: Order) {
+        self.unconfirmed_orders.push_back(order);
+        self.wake.notify_one();
+    }
+
+    /// The orders after the first `received`, which are thereby confirmed.
+    pub fn orders_after(&mut self, received: u64) -> Vec<Order> {
+        self.liveness.note_poll();
+        let confirmed = received.saturating_sub(self.confirmed_orders).min(self.unconfirmed_orders.len() as u64);
+        self.unconfirmed_orders.drain(..confirmed as usize);
+        self.confirmed_orders += confirmed;
+        let mut runs_named = 0;
+        let has_room = |order: &&Order| {
+            let had_room = runs_named < RUNS_NAMED_AT_ONCE;
+            runs_named += match order {
+                Order::Route(_, routes) => routes.holders.iter().map(|holder| holder.runs.len()).sum(),
+                Order::Save { runs, .. } => runs.len(),
+                _ => 0,
+            };
+            had_room
+        };
+        self.unconfirmed_orders.iter().take(ORDERS_AT_ONCE_MAX).take_while(has_room).cloned().collect()
+    }
+}

@@ -1,0 +1,222 @@
+//! Atomic output commit: a job is *published* by one transaction, with the submitter's rights, that renames its output
+//! into place and marks it published. Readers see all of the output or none of it.
+
+use pactfs_client::{Client, Files};
+use pactfs_job_api::JobState;
+use pactfs_job_api::failpoint::failpoint;
+use pactfs_job_api::job::Job;
+use pactfs_job_api::spec::Spec;
+use pactfs_types::op::{Answer, AttributeChange, Kind, Op, Removal, Stat, Detail};
+use pactfs_types::{Error, Result, ErrorKind, FsPath};
+
+use super::{Ledger, encode, folder, stat};
+use crate::planning::inputs::is_absence;
+use crate::planning::provenance::{InputDigest, Publication};
+use crate::ledger::persist;
+
+const SET_GROUP_ID: u16 = 0o2000;
+const NAMES_FOLLOWED_MAX: usize = 40;
+
+/// The group that a set-group-id folder would have given to the output, had that been made in place.
+pub(crate) struct OutputGroup(pub String);
+
+/// What the output would have taken from the folder that it is published in, or from the output that it replaces.
+pub(super) struct Inherited {
+    pub group: Option<OutputGroup>,
+    pub copies: u8,
+}
+
+impl OutputGroup {
+    /// Of the unpublished output, which passes the group on to what tasks make in it.
+    pub const MODE: u16 = 0o755 | SET_GROUP_ID;
+}
+
+impl Ledger {
+    /// Returns how the job ends: published, or cancelled if that came first.
+    pub async fn publish(
+        &self,
+        submitter: &Client,
+        job: &Job,
+        inputs: InputDigest,
+        read_data: bool,
+    ) -> Result<JobState> {
+        if job.spec.replace {
+            persist(&self.host, || check_no_link_is_broken(submitter, job)).await?;
+        }
+        self.transact(submitter, |txn| async move {
+            let (id, output) = (job.id, &job.spec.output);
+            let looks = [id.work(), job.published(), id.cancelled(), id.out(), output.clone()].map(stat);
+            let (out, is_occupied) = match self.look(&txn, looks).await? {
+                [_, Some(_), ..] => return Ok(JobState::Published),
+                [None, ..] | [_, _, Some(_), ..] => return Ok(JobState::Cancelled),
+                [.., Some(Answer::Stat(out)), occupant] => (out, occupant.is_some()),
+                _ => return Err(Error::not_found("a task has removed $PACTFS_OUT")),
+            };
+            let mut step = make_way(&job.spec, is_occupied)?;
+            step.push(Op::Rename { from: id.out(), to: output.clone(), replace: false });
+            if let Some(old) = if is_occupied { occupant(&txn, &job.spec).await? } else { None } {
+                let (mode, group) = (Some(folder_mode(&old)), Some(old.group));
+                let change = AttributeChange { mode, group, ..Default::default() };
+                step.push(Op::SetAttributes { path: output.clone(), change });
+            }
+            step.push(folder(job.published(), 0o700));
+            let note =
+                encode(&Publication { input: job.spec.input.clone(), digest: inputs, read_data, output: out.inode });
+            step.push(Op::WriteNote { path: job.published(), note });
+            failpoint("publishing").await;
+            txn.commit_with(step).await?;
+            failpoint("published").await;
+            Ok(JobState::Published)
+        })
+        .await
+    }
+}
+
+/// Tries out, in a transaction that it never commits, whether `submitter` could publish the output now.
+pub(crate) async fn rehearse(submitter: &Client, spec: &Spec) -> Result<Inherited> {
+    let txn = submitter.begin().await?;
+    let is_occupied = txn.exists(&spec.output).await?;
+    let old = if is_occupied { occupant(&txn, spec).await? } else { None };
+    let mut step = make_way(spec, is_occupied)?;
+    step.extend([folder(spec.output.clone(), 0o755), stat(spec.output.clone())]);
+    let Some(Answer::Stat(new)) = txn.run(step).await?.pop() else {
+        return Err(Error::unavailable("an answer is missing"));
+    };
+    let copies = old.as_ref().map_or(new.copies, |old| old.copies.max(new.copies));
+    let group = match old {
+        // Only an administrator, as the scheduler is, can give it a group that the submitter is not in.
+        Some(old) if old.group != new.group || (old.mode | new.mode) & SET_GROUP_ID != 0 => {
+            Some(OutputGroup(old.group))
+        }
+        None if new.mode & SET_GROUP_ID != 0 => Some(OutputGroup(new.group)),
+        _ => None,
+    };
+    Ok(Inherited { group, copies })
+}
+
+/// A link in the new output may lead to the only copy of a file, in the old one. Whether the new one has a file of that name is
+/// known only once all tasks have finished. So if it has links, this publishes it in a transaction that it never commits.
+async fn check_no_link_is_broken(submitter: &Client, job: &Job) -> Result<()> {
+    let (now, output) = (submitter.consistent().await?, &job.spec.output);
+    if unless_refused(now.lstat(output).await)?.is_none() {
+        return Ok(());
+    }
+    let (mut unlisted, mut rehearsal) = (vec![(job.id.out(), output.clone(), None)], None);
+    let opening = submitter.begin().await?;
+    while let Some((folder, published, after)) = unlisted.pop() {
+        let mut page = now.list_page(&folder, after.clone(), Detail::Stats).await;
+        // Tasks may leave folders that even their owner cannot list. It can open them, in a transaction that it never commits.
+        if page.as_ref().is_err_and(|error| error.kind == ErrorKind::Denied) {
+            let change = AttributeChange { mode: Some(0o700), ..Default::default() };
+            unless_refused(opening.run(vec![Op::SetAttributes { path: folder.clone(), change }]).await)?;
+            page = opening.list_page(&folder, after, Detail::Stats).await;
+        }
+        // The job may have ended.
+        let Some(page) = unless_refused(page)? else { continue };
+        let last = page.entries.last().filter(|_| page.more);
+        unlisted.extend(last.map(|last| (folder.clone(), published.clone(), Some(last.name.clone()))));
+        let mut links = Vec::new();
+        for entry in page.entries {
+            let (Ok(path), Ok(lasting)) = (folder.join(&entry.name), published.join(&entry.name)) else { continue };
+            match entry.stat.and_then(|stat| stat.target) {
+                Some(target) => links.extend(spelt_out(&published, &target).map(|target| (path, lasting, target))),
+                None => unlisted.extend((entry.kind == Kind::Dir).then_some((path, lasting, None))),
+            }
+        }
+        if links.is_empty() {
+            continue;
+        }
+        let txn = match &mut rehearsal {
+            Some(txn) => txn,
+            None => {
+                let (txn, mut step) = (submitter.begin().await?, make_way(&job.spec, true)?);
+                step.push(Op::Rename { from: job.id.out(), to: output.clone(), replace: false });
+                // Publication itself will say why not.
+                let Some(_) = unless_refused(txn.run(step).await)? else { return Ok(()) };
+                rehearsal.insert(txn)
+            }
+        };
+        let follow = |path: &FsPath| vec![Op::Stat { path: path.clone(), follow: true }];
+        let before = now.run_steps(links.iter().map(|(.., target)| follow(target)).collect()).await?;
+        let in_place = now.run_steps(links.iter().map(|(path, ..)| follow(path)).collect()).await?;
+        let afterwards = txn.run_steps(links.iter().map(|(_, link, _)| follow(link)).collect()).await?;
+        for ((_, link, target), ((before, in_place), afterwards)) in
+            links.iter().zip(before.into_iter().zip(in_place).zip(afterwards))
+        {
+            let is_sound = unless_refused(before)?.is_some() || unless_refused(in_place)?.is_some();
+            if unless_refused(afterwards)?.is_none()
+                && (is_sound || is_meant_through_new_links(target, output, &now, txn).await?)
+            {
+                return Err(Error::invalid(format!(
+                    "{link:.200} is a link to {target:.200}, which publication replaces, so it would lead nowhere; \
+                     copy what is to be kept of the old output"
+                )));
+            }
+        }
+    }
+    Ok(())
+}
+
+/// Whether `target` leads to something `now`, once the links on its way that are in the `published` output have been followed.
+async fn is_meant_through_new_links(target: &FsPath, output: &FsPath, now: &Files, published: &Files) -> Result<bool> {
+    let (mut way, mut rest) = (output.clone(), target.below(output).unwrap_or_default().to_owned());
+    for _ in 0..NAMES_FOLLOWED_MAX {
+        let Some((name, further)) = rest.split_once('/') else { break };
+        let next = way.join(name)?;
+        let Some(link) = unless_refused(published.lstat(&next).await)?.and_then(|stat| stat.target) else {
+            (way, rest) = (next, further.to_owned());
+            continue;
+        };
+        let Some(meant) = spelt_out(&way, &format!("{link}/{further}")) else { break };
+        if unless_refused(now.stat(&meant).await)?.is_some() {
+            return Ok(true);
+        }
+        (way, rest) = (output.clone(), meant.below(output).unwrap_or_default().to_owned());
+    }
+    Ok(false)
+}
+
+/// Gives nothing for an error that trying again would not mend.
+fn unless_refused<T>(result: Result<T>) -> Result<Option<T>> {
+    match result {
+        Err(error) if !error.kind.ends_transaction() => Ok(None),
+        result => result.map(Some),
+    }
+}
+
+/// The target of a link in `folder` as a path, taking each `..` to undo the name before it.
+fn spelt_out(folder: &FsPath, target: &str) -> Option<FsPath> {
+    let start = if target.starts_with('/') { FsPath::root() } else { folder.clone() };
+    target.split('/').try_fold(start, |path, name| match name {
+        ".." => Some(path.parent().unwrap_or(path)),
+        name => path.join(name).ok(),
+    })
+}
+
+fn make_way(spec: &Spec, occupied: bool) -> Result<Vec<Op>> {
+    let path = spec.output.clone();
+    match (occupied, spec.replace) {
+        (true, true) => Ok(vec![Op::Remove { path, what: Removal::Tree }]),
+        (true, false) => Err(Error::exists(format!("the output {path} exists; remove it, or set `replace = true`"))),
+        (false, _) => Ok(vec![Op::Mkdir { path: path.parent().expect("never the root"), parents: true, mode: None }]),
+    }
+}
+
+/// What is at the output's path. A link has no mode of its own, so its target stands for it. But anyone can link to
+/// anything, so the target's group is not taken over, and the link's group gets no more than others do.
+async fn occupant(files: &Files, spec: &Spec) -> Result<Option<Stat>> {
+    let own = files.lstat(&spec.output).await?;
+    match files.stat(&spec.output).await {
+        Ok(target) if target.group == own.group => Ok(Some(target)),
+        Ok(target) => {
+            Ok(Some(Stat { mode: target.mode & 0o707 | (target.mode & 0o7) << 3, group: own.group, ..target }))
+        }
+        Err(error) if is_absence(&error) => Ok(None),
+        Err(error) => Err(error),
+    }
+}
+
+/// Whoever could read a file that is replaced may enter the folder that replaces it.
+fn folder_mode(old: &Stat) -> u16 {
+    if old.kind == Kind::Dir { old.mode } else { old.mode & 0o666 | (old.mode & 0o444) >> 2 }
+}

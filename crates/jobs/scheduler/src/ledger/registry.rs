@@ -1,0 +1,295 @@
+//! The registry of job names, updated by compare-and-swap: the transactions that give a name to a job, pass it on, and
+//! forget it.
+//!
+//! A name belongs to one user, and its record outlives the job. Whoever wants to change a record first reads it and
+//! decides at leisure. The transaction is then a compare-and-swap, which does nothing if the record has another job.
+
+use bytes::Bytes;
+use pactfs_client::{Transaction, Client};
+use pactfs_job_api::failpoint::{barrier, failpoint};
+use pactfs_job_api::job::{self, Job, JobId, JobName};
+use pactfs_job_api::{JobState, JobStatus};
+use pactfs_types::config::COPIES_MIN;
+use pactfs_types::op::{Answer, AttributeChange, IfExists, Op, Removal, WriteAt, RetryCause};
+use pactfs_types::{Error, ErrorKind, FsPath, Result};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use super::name_record::{NameRecord, Remains};
+use super::publication::OutputGroup;
+use super::sealing::open_for_maps;
+use super::{Ledger, decode, encode, folder, note_in, note_of, read_note, stat};
+use crate::ledger::publication::Inherited;
+
+const NAMES_AT_ONCE: u32 = 512;
+
+/// What a new job's folder is made of.
+pub(crate) struct JobContents {
+    pub bundle: Bytes,
+    pub inherited: Inherited,
+}
+
+/// Writing.
+impl Ledger {
+    /// Makes the job, unless its name has passed from `holder` to another.
+    pub async fn create(
+        &self,
+        job: &Job,
+        named: &NameRecord,
+        holder: Option<JobId>,
+        with: &JobContents,
+    ) -> Result<Option<Job>> {
+        let name = &job.name();
+        self.transact(&self.clerk, |txn| async move {
+            let looks = [read_note(name.record()), read_note(job.id.folder())];
+            match self.look(&txn, looks).await? {
+                [_, Some(made)] => return note_in(made).map(Some),
+                [record, None] if id_in(record.as_ref())? != holder => return Ok(None),
+                _ => {}
+            }
+            let (job, pinning) = pin_unless_waiting(&txn, job.clone())?;
+            let mut change = txn.change().await?;
+            change.extend(holder.map(|_| Op::Remove { path: name.record(), what: Removal::Tree }));
+            change.extend(pinning);
+            change.extend([
+                folder(name.record(), 0o711),
+                Op::WriteNote { path: name.record(), note: encode(named) },
+                folder(name.timeline(), 0o700),
+                Op::Symlink { target: job.id.work().to_string(), path: name.work() },
+            ]);
+            change.extend(make_folder(&job, &with.inherited)?);
+            if job.ships_files {
+                change.push(Op::Create { path: job.id.bundle(), if_exists: IfExists::Refuse, mode: Some(0o444) });
+                change.write(&job.id.bundle(), WriteAt::Offset(0), with.bundle.clone()).await?;
+            }
+            barrier("submitting").await;
+            change.commit().await?;
+            failpoint("submitted").await;
+            Ok(Some(job))
+        })
+        .await
+    }
+
+    /// The job whose folder a name keeps.
+    pub async fn kept_job(&self, name: &JobName) -> Result<Option<Job>> {
+        absent_as_none(self.client.read_note(&name.kept()).await)?.map(|note| decode(&note)).transpose()
+    }
+
+    /// Makes the kept folder of `failed` that of `job`, unless it is no longer kept. Attempts from before the failure
+    /// know the folder only by its old id, so none of them can commit.
+    pub async fn resume(&self, client: &Client, failed: &NameRecord, job: &Job, nonce: u64) -> Result<Option<Job>> {
+        let name = &job.name();
+        self.transact(client, |txn| async move {
+            let notes = [name.record(), job.id.folder()].map(read_note);
+            let mut named = match self.look(&txn, notes).await? {
+                [_, Some(resumed)] => return note_in(resumed).map(Some),
+                [Some(named), None] => note_in::<NameRecord>(named)?,
+                [None, None] => return Ok(None),
+            };
+            if named.id != failed.id || !named.keeps_folder() {
+                return Ok(None);
+            }
+            (named.id, named.nonce, named.remains) = (job.id, nonce, Remains::Nothing);
+            named.status =
+                JobStatus { state: JobState::Queued, ended_ms: None, error: None, warning: None, ..named.status };
+            let (job, pinning) = pin_unless_waiting(&txn, job.clone())?;
+            let mut step = vec![
+                Op::Rename { from: name.kept(), to: job.id.folder(), replace: false },
+                Op::WriteNote { path: job.id.folder(), note: encode(&job) },
+                Op::WriteNote { path: name.record(), note: encode(&named) },
+                Op::Remove { path: name.work(), what: Removal::File },
+                Op::Symlink { target: job.id.work().to_string(), path: name.work() },
+            ];
+            step.extend(pinning);
+            barrier("resuming").await;
+            txn.commit_with(step).await?;
+            failpoint("resumed").await;
+            Ok(Some(job))
+        })
+        .await
+    }
+
+    /// Records that the job need no longer wait for the one with the id `published`, and pins its input if that was the
+    /// last. Its output, which is still empty, takes on what is `inherited`. Returns the job as it then is, if it has not ended.
+    pub async fn stop_awaiting(
+        &self,
+        job: &Job,
+        published: &str,
+        inherited: Option<&Inherited>,
+    ) -> Result<Option<Job>> {
+        let id = job.id;
+        self.transact(self.writer_of(encode(job).len()), |txn| async move {
+            let [Some(note), out] = self.look(&txn, [read_note(id.folder()), stat(id.out())]).await? else {
+                return Ok(None);
+            };
+            let mut job = note_in::<Job>(note)?;
+            if job.pinned_at.is_some() {
+                return Ok(Some(job));
+            }
+            job.awaited.retain(|awaited| awaited.id != published);
+            let (job, pinning) = pin_unless_waiting(&txn, job)?;
+            // The submitter could have put something else in its place.
+            let is_own = matches!(out, Some(Answer::Stat(out)) if out.kind == RetryCause::Dir && out.owner == job.user.name);
+            let inheriting = inherited.filter(|_| is_own).map(|inherited| inherit(&job, inherited));
+            let note = Op::WriteNote { path: id.folder(), note: encode(&job) };
+            let step = pinning.into_iter().chain(inheriting).chain([note]);
+            failpoint("starting").await;
+            txn.commit_with(step.collect()).await.map(|()| Some(job))
+        })
+        .await
+    }
+
+    /// Removes the folder that is kept of `failed`, if it still is, and leaves the job in `state`.
+    pub async fn discard_kept(&self, failed: &NameRecord, state: JobState) -> Result<()> {
+        let name = &failed.name();
+        self.transact(&self.client, |txn| async move {
+            let [named] = self.look(&txn, [read_note(name.record())]).await?;
+            let named = named.map(note_in::<NameRecord>).transpose()?;
+            let Some(mut named) = named.filter(|it| it.id == failed.id && it.keeps_folder()) else { return Ok(()) };
+            (named.remains, named.status.state, named.status.kept_until_ms) = (Remains::Nothing, state, None);
+            let record = Op::WriteNote { path: name.record(), note: encode(&named) };
+            txn.commit_with(vec![Op::Remove { path: name.kept(), what: Removal::Tree }, record]).await
+        })
+        .await
+    }
+
+    /// Discards the work whose time is up, and removes all trace of the jobs that ended `history_ms` ago.
+    pub async fn prune(&self, now_ms: u64, history_ms: u64) -> Result<()> {
+        let mut after = None;
+        loop {
+            let (names, next_after) = self.names(after).await?;
+            for named in names {
+                let Some(ended_ms) = named.status.ended_ms else { continue };
+                match named.status.kept_until_ms {
+                    Some(until_ms) if until_ms < now_ms => self.discard_kept(&named, JobState::Failed).await?,
+                    None if ended_ms.saturating_add(history_ms) < now_ms => self.forget(&named).await?,
+                    _ => {}
+                }
+            }
+            after = next_after;
+            if after.is_none() {
+                return Ok(());
+            }
+        }
+    }
+
+    async fn forget(&self, ended: &NameRecord) -> Result<()> {
+        let record = &ended.name().record();
+        self.transact(&self.client, |txn| async move {
+            let [named] = self.look(&txn, [read_note(record.clone())]).await?;
+            if id_in(named.as_ref())? == Some(ended.id) {
+                txn.commit_with(vec![Op::Remove { path: record.clone(), what: Removal::Tree }]).await?;
+            }
+            Ok(())
+        })
+        .await
+    }
+
+    /// Keeps a value below the name of a job, if the job has not ended: as the note of a folder, or if it is large as a
+    /// file in that folder.
+    pub async fn store(&self, job: &Job, path: &FsPath, value: &impl Serialize) -> Result<()> {
+        let content = &encode(value);
+        self.transact_patiently(content.len().min(NOTED_BYTES_MAX), |txn| async move {
+            let [Some(_), old] = self.look(&txn, [job.id.folder(), path.clone()].map(stat)).await? else {
+                return Ok(());
+            };
+            let mut change = txn.change().await?;
+            change.extend(old.map(|_| Op::Remove { path: path.clone(), what: Removal::Tree }));
+            change.push(folder(path.clone(), 0o700));
+            if content.len() <= NOTED_BYTES_MAX {
+                change.push(Op::WriteNote { path: path.clone(), note: content.clone() });
+            } else {
+                let file = path.join(LARGE_VALUE)?;
+                change.push(Op::Create { path: file.clone(), if_exists: IfExists::Refuse, mode: Some(0o600) });
+                change.write(&file, WriteAt::Offset(0), content.clone()).await?;
+            }
+            change.commit().await
+        })
+        .await
+    }
+}
+
+/// Reading.
+impl Ledger {
+    pub async fn named(&self, name: &JobName) -> Result<Option<NameRecord>> {
+        absent_as_none(self.client.read_note(&name.record()).await)?.map(|note| decode(&note)).transpose()
+    }
+
+    /// Some of the records, each user's together, and where to go on from.
+    pub async fn names(&self, after: Option<String>) -> Result<(Vec<NameRecord>, Option<String>)> {
+        let (entries, next_after) = self.list(job::names(), after, NAMES_AT_ONCE).await?;
+        // One that another version wrote must not hide the rest.
+        Ok((entries.iter().filter_map(|entry| note_of(entry).ok()).collect(), next_after))
+    }
+
+    /// Those of a user's jobs that failed only by waiting for another, and can be resumed.
+    pub async fn unstarted_jobs(&self, user: &str) -> Result<Vec<NameRecord>> {
+        let (prefix, mut unstarted) = (JobName::key_prefix(user), Vec::new());
+        let mut after = Some(prefix.clone());
+        while after.as_ref().is_some_and(|key| key.starts_with(&prefix)) {
+            let (names, next_after) = self.names(after).await?;
+            unstarted.extend(names.into_iter().filter(|it| it.status.user == user && it.remains == Remains::Unstarted));
+            after = next_after;
+        }
+        Ok(unstarted)
+    }
+
+    /// What [`Self::store`] wrote there, if anything.
+    pub async fn load<T: DeserializeOwned>(&self, path: &FsPath) -> Result<Option<T>> {
+        let files = self.client.consistent().await?;
+        match absent_as_none(files.read_note(path).await)? {
+            Some(note) if note.is_empty() => decode(&files.read(&path.join(LARGE_VALUE)?).await?).map(Some),
+            note => note.map(|note| decode(&note)).transpose(),
+        }
+    }
+}
+
+/// The job, and what fixes its input as `txn` sees it, unless that must wait for other jobs.
+fn pin_unless_waiting(txn: &Transaction, mut job: Job) -> Result<(Job, Option<Op>)> {
+    if !job.awaited.is_empty() {
+        return Ok((job, None));
+    }
+    job.pinned_at = Some(txn.snapshot().ok_or_else(|| Error::unavailable("a transaction has no snapshot"))?);
+    let pinning = Op::PinInput { name: job.warrant.pin.clone(), user: job.user.name.clone() };
+    Ok((job, Some(pinning)))
+}
+
+fn make_folder(job: &Job, inherited: &Inherited) -> Result<Vec<Op>> {
+    let (owner, group) = (Some(job.user.name.clone()), Some(job.user.primary_group().to_owned()));
+    let submitters = AttributeChange { owner, group, ..Default::default() };
+    let mut step = vec![
+        Op::Mkdir { path: job.users_removed()?, parents: true, mode: Some(0o700) },
+        Op::SetAttributes { path: job.users_removed()?, change: AttributeChange { group: None, ..submitters.clone() } },
+        folder(job.id.folder(), 0o711),
+        Op::WriteNote { path: job.id.folder(), note: encode(job) },
+        folder(job.id.work(), 0o700),
+        Op::SetAttributes { path: job.id.work(), change: submitters.clone() },
+        folder(job.id.out(), 0o755),
+        inherit(job, inherited),
+        folder(job.wins(), 0o700),
+        Op::SetAttributes { path: job.wins(), change: AttributeChange { copies: Some(COPIES_MIN), ..submitters } },
+    ];
+    step.extend(job.spec.reduce.as_ref().map(|_| open_for_maps(job)));
+    Ok(step)
+}
+
+fn inherit(job: &Job, inherited: &Inherited) -> Op {
+    let (group, mode) = match &inherited.group {
+        Some(OutputGroup(group)) => (group.as_str(), OutputGroup::MODE),
+        None => (job.user.primary_group(), 0o755),
+    };
+    let (owner, group, copies) = (Some(job.user.name.clone()), Some(group.to_owned()), Some(inherited.copies));
+    let change = AttributeChange { owner, group, mode: Some(mode), copies, ..Default::default() };
+    Op::SetAttributes { path: job.id.out(), change }
+}
+
+fn id_in(record: Option<&Answer>) -> Result<Option<JobId>> {
+    record.map(|note| note_in::<NameRecord>(note.clone()).map(|named| named.id)).transpose()
+}
+
+pub(super) fn absent_as_none<T>(result: Result<T>) -> Result<Option<T>> {
+    match result {
+        Err(error) if error.kind == ErrorKind::NotFound => Ok(None),
+        result => result.map(Some),
+    }
+}

@@ -1,0 +1,281 @@
+//! The map output tracker: for one job, which run counts for each map, which workers hold it, and whether it is saved
+//! in the filesystem.
+//!
+//! | the run | has a holder | has none |
+//! |---|---|---|
+//! | is saved | reduces fetch it from the holder | it is an *orphan*, and any worker can adopt it |
+//! | is not saved | reduces fetch it from the holder | it is *lost*, and must be recomputed |
+//!
+//! Workers say what they hold when they enrol, so none of this is stored except the [`Seal`]. A wrong picture costs a
+//! needless recomputation, or a reduce that finds its input missing and is tried again. Nothing here grows with the
+//! product of maps and reduces.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use pactfs_host::Instant;
+use pactfs_job_api::runs::{Holder, Recipe, Routes, RunId, Saving};
+use pactfs_job_api::win::{Seal, Win};
+use pactfs_records::Partition;
+use pactfs_types::NodeName;
+
+/// One failure to recompute a run may be bad luck.
+const FAILURES_MAX: u32 = 2;
+/// A holder that has not reported by then is told again to save, since its report may have gone to a deposed scheduler.
+const SAVING_PATIENCE: Duration = Duration::from_secs(10);
+
+#[derive(Default)]
+pub(crate) struct MapOutputTracker {
+    /// What is known of each map's run.
+    runs: BTreeMap<u32, TrackedRun>,
+    /// The maps whose runs are held only by workers, or are lost.
+    unsaved: BTreeSet<u32>,
+    /// Those of them whose runs have no holder.
+    lost: BTreeSet<u32>,
+    /// The maps whose runs are saved, and have no holder.
+    orphans: BTreeSet<u32>,
+    locations: BTreeMap<NodeName, HolderLocation>,
+    /// The holders that have been told to save and have yet to report, with when they were told.
+    saving: BTreeMap<NodeName, Instant>,
+    /// The keys of each reduce. They are known once the map stage is sealed.
+    partitions: Option<Arc<[Partition]>>,
+    /// What reduces are told, until something changes.
+    routes: Option<Arc<Routes>>,
+}
+
+/// A holder's machine, and its address.
+#[derive(Clone)]
+pub(crate) struct HolderLocation {
+    pub host: Arc<str>,
+    pub addr: Arc<str>,
+}
+
+#[derive(Default)]
+struct TrackedRun {
+    /// The win that counts whatever else turns up: the seal's, or a record's. Otherwise the first copy's does.
+    fixed: Option<Arc<Win>>,
+    saved: bool,
+    /// Oldest first. Some may be of other attempts, which printed something else.
+    copies: Vec<(NodeName, Arc<Win>)>,
+    recomputed: bool,
+    failures: u32,
+}
+
+impl TrackedRun {
+    fn win(&self) -> Option<&Arc<Win>> {
+        self.fixed.as_ref().or(self.copies.first().map(|(_, win)| win))
+    }
+
+    /// The newest holder of the run that counts, since an older one may only have adopted it.
+    fn holder(&self) -> Option<NodeName> {
+        let wanted = self.win()?.run_id(0);
+        self.copies.iter().rev().find(|(_, win)| win.run_id(0) == wanted).map(|&(holder, _)| holder)
+    }
+
+    fn is_empty(&self) -> bool {
+        self.win().is_some_and(|win| win.run_id(0).is_none())
+    }
+}
+
+/// Updates.
+impl MapOutputTracker {
+    /// A run that is not saved counts only through [`Self::note_copy`], or the seal.
+    pub fn note_win(&mut self, map: u32, win: &Win) {
+        let is_open = self.partitions.is_none();
+        self.change(map, |run| {
+            let is_final = win.is_recorded() || (win.run_id(map).is_none() && run.fixed.is_none());
+            if is_open && is_final {
+                run.fixed = Some(Arc::new(win.abridged()));
+            }
+            run.saved |= win.is_recorded();
+        });
+    }
+
+    pub fn note_copy(&mut self, map: u32, win: &Win, holder: NodeName, location: &HolderLocation) {
+        self.locations.insert(holder, location.clone());
+        self.change(map, |run| {
+            if !run.copies.iter().any(|(other, known)| *other == holder && known.run_id(map) == win.run_id(map)) {
+                run.copies.push((holder, Arc::new(win.abridged())));
+            }
+        });
+    }
+
+    /// Before a job is planned, a worker may have named maps that it lacks.
+    pub fn keep_only(&mut self, maps: u32) {
+        self.runs.split_off(&maps);
+        [&mut self.unsaved, &mut self.lost, &mut self.orphans].into_iter().for_each(|set| _ = set.split_off(&maps));
+    }
+
+    pub fn seal(&mut self, Seal { partitions, wins }: Seal) {
+        for (map, win) in (0..).zip(wins) {
+            self.change(map, |run| (run.saved, run.fixed) = (run.saved || win.is_recorded(), Some(Arc::new(win))));
+        }
+        self.partitions = Some(partitions);
+    }
+
+    /// Returns the runs that it held, if there were any.
+    pub fn strike_off(&mut self, holder: NodeName) -> Option<Vec<(u32, Arc<Win>)>> {
+        self.saving.remove(&holder);
+        self.locations.remove(&holder)?;
+        let held = self.copies().filter(|&(other, ..)| other == holder).map(|(_, map, win)| (map, win.clone()));
+        let held = Vec::from_iter(held);
+        for &(map, _) in &held {
+            self.change(map, |run| run.copies.retain(|&(other, _)| other != holder));
+        }
+        Some(held)
+    }
+
+    /// Counts a recomputation that failed. Returns whether the run is lost for good.
+    pub fn note_failure(&mut self, map: u32) -> bool {
+        self.runs.get_mut(&map).is_some_and(|run| {
+            run.failures += 1;
+            run.failures >= FAILURES_MAX
+        }) && self.is_lost(map)
+    }
+
+    pub fn note_recomputed(&mut self, map: u32) {
+        self.runs.entry(map).and_modify(|run| run.recomputed = true);
+    }
+
+    pub fn note_saved(&mut self, holder: NodeName, saved: &[RunId]) {
+        self.saving.remove(&holder);
+        for id in saved {
+            if self.runs.contains_key(&id.map) {
+                self.change(id.map, |run| run.saved = true);
+            }
+        }
+    }
+
+    fn change(&mut self, map: u32, change: impl FnOnce(&mut TrackedRun)) {
+        let run = self.runs.entry(map).or_default();
+        let former_holder = run.holder();
+        change(run);
+        let (matters, is_held) = (!run.is_empty(), run.holder().is_some());
+        for (set, belongs) in [
+            (&mut self.unsaved, matters && !run.saved),
+            (&mut self.lost, matters && !run.saved && !is_held),
+            (&mut self.orphans, matters && run.saved && !is_held),
+        ] {
+            _ = if belongs { set.insert(map) } else { set.remove(&map) };
+        }
+        let is_stale = |routes: &mut Arc<Routes>| routes.all_saved != self.unsaved.is_empty();
+        self.routes.take_if(|routes| run.holder() != former_holder || is_stale(routes));
+    }
+}
+
+/// Queries.
+impl MapOutputTracker {
+    pub fn is_sealed(&self) -> bool {
+        self.partitions.is_some()
+    }
+
+    pub fn is_lost(&self, map: u32) -> bool {
+        self.lost.contains(&map)
+    }
+
+    pub fn lost(&self) -> &BTreeSet<u32> {
+        &self.lost
+    }
+
+    pub fn win(&self, map: u32) -> Option<&Arc<Win>> {
+        self.runs.get(&map)?.win()
+    }
+
+    pub fn copies(&self) -> impl Iterator<Item = (NodeName, u32, &Arc<Win>)> {
+        self.runs.iter().flat_map(|(&map, run)| run.copies.iter().map(move |(holder, win)| (*holder, map, win)))
+    }
+
+    /// What a lost run must be like, once the seal has named it.
+    pub fn recipe(&self, map: u32) -> Option<Recipe> {
+        Some(self.win(map).filter(|_| self.is_sealed())?.run.as_ref()?.recipe)
+    }
+
+    /// A run that is lost a second time is saved when it is made again, so that a job ends even if no worker can keep one.
+    pub fn was_recomputed(&self, map: u32) -> bool {
+        self.runs.get(&map).is_some_and(|run| run.recomputed)
+    }
+
+    /// Whether these maps' runs, or all runs, are saved. A reduce commits on the strength of [`Saving::Done`], so that
+    /// is never said for want of knowing better.
+    pub fn saving(&self, maps: Option<&[u32]>) -> Saving {
+        let any = |set: &BTreeSet<u32>| maps.map_or(!set.is_empty(), |maps| maps.iter().any(|map| set.contains(map)));
+        let is_unknown = |map: &u32| !self.runs.contains_key(map);
+        if !self.is_sealed() || any(&self.lost) || maps.is_some_and(|maps| maps.iter().any(is_unknown)) {
+            Saving::Lost
+        } else if any(&self.unsaved) {
+            Saving::UnderWay
+        } else {
+            Saving::Done
+        }
+    }
+
+    /// Returns who must now be told to save what, so that these maps' runs, or all, are saved.
+    pub fn begin_saving(&mut self, maps: Option<&[u32]>, now: Instant) -> BTreeMap<NodeName, Vec<RunId>> {
+        let mut orders = BTreeMap::<NodeName, Vec<RunId>>::new();
+        let maps: Vec<u32> = match maps {
+            _ if !self.is_sealed() => Vec::new(),
+            Some(maps) => maps.iter().copied().filter(|map| self.unsaved.contains(map)).collect(),
+            None => self.unsaved.iter().copied().collect(),
+        };
+        let is_untold = |holder: &NodeName| self.saving.get(holder).is_none_or(|&told| now - told >= SAVING_PATIENCE);
+        for (map, run) in maps.into_iter().map(|map| (map, &self.runs[&map])) {
+            if let Some((holder, id)) = run.holder().filter(is_untold).zip(run.win().and_then(|win| win.run_id(map))) {
+                orders.entry(holder).or_default().push(id);
+            }
+        }
+        self.saving.extend(orders.keys().map(|&holder| (holder, now)));
+        orders
+    }
+
+    /// The saved runs that nobody answers for. Any worker can be given them with [`Self::note_copy`]: it reads their
+    /// indexes once, and tells each reduce where in the filesystem its bytes are.
+    pub fn orphans(&self) -> Vec<(u32, Arc<Win>)> {
+        self.orphans.iter().filter_map(|&map| Some((map, self.win(map)?.clone()))).collect()
+    }
+
+    /// The maps whose runs are not saved, and which reduces would ask `holder` for.
+    pub fn unsaved_of(&self, holder: NodeName) -> Vec<u32> {
+        self.unsaved.iter().copied().filter(|map| self.runs[map].holder() == Some(holder)).collect()
+    }
+
+    pub fn holders(&self) -> impl ExactSizeIterator<Item = NodeName> {
+        self.locations.keys().copied()
+    }
+
+    /// Call it only once the map stage is sealed, and while no run is lost or an orphan.
+    pub fn routes(&mut self) -> Arc<Routes> {
+        assert!(self.lost.is_empty() && self.orphans.is_empty(), "reduces would miss some of their input");
+        if self.routes.is_none() {
+            self.routes = Some(Arc::new(self.list_routes()));
+        }
+        self.routes.clone().expect("just listed")
+    }
+
+    /// For each reduce, the machines of its relays, if the shuffle has any.
+    pub fn relay_hosts(&self) -> Vec<Arc<[Arc<str>]>> {
+        let Routes { partitions, holders, grid: Some(grid), .. } = self.list_routes() else { return Vec::new() };
+        let mut by_reduce = Vec::with_capacity(partitions.len());
+        while by_reduce.len() < partitions.len() {
+            let hosts = grid.relays(by_reduce.len()).map(|relay| self.locations[&holders[relay].name].host.clone());
+            by_reduce.resize(grid.slice_of(by_reduce.len()).end, hosts.collect());
+        }
+        by_reduce
+    }
+
+    fn list_routes(&self) -> Routes {
+        let mut held = BTreeMap::<NodeName, Vec<RunId>>::new();
+        for (&map, run) in &self.runs {
+            if let Some((holder, id)) = run.holder().zip(run.win().and_then(|win| win.run_id(map))) {
+                held.entry(holder).or_default().push(id);
+            }
+        }
+        let holders =
+            held.into_iter().map(|(name, runs)| Holder { name, addr: self.locations[&name].addr.clone(), runs });
+        Routes::new(
+            self.partitions.clone().expect("sealed before reducing"),
+            holders.collect(),
+            self.unsaved.is_empty(),
+        )
+    }
+}

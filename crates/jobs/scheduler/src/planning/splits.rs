@@ -1,0 +1,222 @@
+//! Input splitting: from a job's input files to its map tasks.
+//!
+//! A plan is made at the job's pin with the submitter's rights, so every scheduler makes the same one.
+
+use std::io::{self, Write};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use pactfs_client::{Client, FileRange, Files};
+use pactfs_host::Host;
+use pactfs_job_api::protocol::Input;
+use pactfs_job_api::spec::{InputFormat, Spec};
+use pactfs_records::{HEAD_BYTES, Split, plan_splits};
+use pactfs_types::op::{Answer, Op};
+use pactfs_types::{Error, FsPath, Result};
+use rustc_hash::FxHashMap;
+
+use super::budget::{TaskReservation, weight};
+use super::inputs::{self, InputFiles};
+
+/// How many files or splits are asked about in one request.
+const BATCH: usize = 256;
+/// The most bytes in all of a job's files in the format `each-line`, packed or not. The scheduler reads them itself.
+const LIST_BYTES_MAX: usize = 32 << 20;
+/// Half of the longest variable that Linux gives to a process.
+const LINE_BYTES_MAX: usize = 64 << 10;
+/// Spreadsheets begin a file with it, where it would become an invisible part of the first sample's name.
+const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
+
+pub(crate) struct MapTask {
+    pub path: FsPath,
+    pub part: InputPart,
+    /// The stored size of its input, or zero if that says nothing of its work.
+    pub bytes: u64,
+    /// The machines that hold most of its input. Only a hint, so it may differ from plan to plan.
+    pub hosts: Vec<Arc<str>>,
+}
+
+/// What a map gets of its file.
+pub(crate) enum InputPart {
+    Name,
+    Split(Split),
+    /// Without its newline.
+    Line(Bytes),
+}
+
+impl MapTask {
+    fn new(path: &FsPath, part: InputPart, bytes: u64) -> Self {
+        Self { path: path.clone(), part, bytes, hosts: Vec::new() }
+    }
+
+    pub fn input(&self) -> Input {
+        let path = self.path.clone();
+        match &self.part {
+            InputPart::Name => Input::File { path, split: None },
+            InputPart::Split(split) => Input::File { path, split: Some(*split) },
+            InputPart::Line(line) => Input::Line { path, line: line.clone() },
+        }
+    }
+
+    /// Its input, for a message.
+    pub fn describe(&self) -> String {
+        match &self.part {
+            InputPart::Split(split) if split.end - split.start < split.file_bytes => {
+                format!("bytes {} to {} of {}", split.start, split.end, self.path)
+            }
+            InputPart::Line(line) => format!("the line \"{:.100}\" of {}", String::from_utf8_lossy(line), self.path),
+            InputPart::Split(_) | InputPart::Name => self.path.to_string(),
+        }
+    }
+}
+
+/// Reads a job's input, as `files` shows it.
+pub(crate) struct SplitPlanner<'a> {
+    pub host: &'a Host,
+    pub submitter: &'a Client,
+    pub files: Files,
+    pub spec: &'a Spec,
+    pub room: &'a mut TaskReservation,
+}
+
+impl SplitPlanner<'_> {
+    pub async fn find_inputs(&mut self) -> Result<InputFiles> {
+        let mut found = InputFiles::new();
+        for input in &self.spec.input {
+            inputs::expand(&self.files, input, &mut found, self.room).await?;
+        }
+        self.refuse_own_output(&found).await.map(|()| found)
+    }
+
+    /// A job whose output lies within its input would count each record once more every time that it is run again.
+    async fn refuse_own_output(&self, found: &InputFiles) -> Result<()> {
+        let output = &self.spec.output;
+        if self.spec.input.iter().any(|input| input == output || input.below(output).is_some()) {
+            return Ok(());
+        }
+        match inputs::first_within(&self.files, found, output).await? {
+            Some(path) => Err(Error::invalid(format!(
+                "the input takes in {path}, which is the job's own earlier output; \
+                 put the output elsewhere, or if you mean to read it, name {output} in `input`"
+            ))),
+            None => Ok(()),
+        }
+    }
+
+    /// The tasks, in the order of their files. The reservation is left at what the job needs while it runs.
+    pub async fn cut(&mut self, found: &InputFiles) -> Result<Vec<MapTask>> {
+        self.room.shrink_to(found.keys().map(|path| weight(path.as_str().len())).sum());
+        self.room.grow(self.spec.reduce.as_ref().map_or(0, |reduce| reduce.tasks as usize))?;
+        match (self.spec.format, self.spec.format.records()) {
+            (InputFormat::EachLine, _) => self.cut_into_lines(found).await,
+            (_, Some(format)) => self.cut_into_splits(found, format).await,
+            (_, None) => Ok(found.iter().map(|(path, file)| MapTask::new(path, InputPart::Name, file.size)).collect()),
+        }
+    }
+
+    async fn cut_into_splits(&mut self, found: &InputFiles, format: pactfs_records::RecordFormat) -> Result<Vec<MapTask>> {
+        let split_bytes = self.spec.split_bytes.filter(|_| format != pactfs_records::RecordFormat::Bytes).unwrap_or(u64::MAX);
+        let mut tasks = Vec::new();
+        for files in Vec::from_iter(found).chunks(BATCH) {
+            let large = files.iter().filter(|(_, file)| file.size > split_bytes);
+            let head = |path: &FsPath| FileRange { path: path.clone(), offset: 0, length: HEAD_BYTES as u64 };
+            let heads = Vec::from_iter(large.map(|(path, _)| head(path)));
+            let mut heads = if heads.is_empty() { Vec::new() } else { self.files.read_many(&heads).await? }.into_iter();
+            for (path, file) in files {
+                let head = if file.size > split_bytes { heads.next().transpose()? } else { None };
+                let splits = plan_splits(format, file.size, split_bytes, &head.unwrap_or_default());
+                // The first was reserved with its file.
+                self.room.grow((splits.len() - 1).saturating_mul(weight(path.as_str().len())))?;
+                tasks.extend(splits.map(|split| MapTask::new(path, InputPart::Split(split), split.end - split.start)));
+            }
+        }
+        Ok(tasks)
+    }
+
+    async fn cut_into_lines(&mut self, found: &InputFiles) -> Result<Vec<MapTask>> {
+        let (mut tasks, mut bytes_left) = (Vec::new(), LIST_BYTES_MAX);
+        for path in found.keys() {
+            let stored = self.files.read_range(path, 0, bytes_left as u64 + 1).await?;
+            let stored_bytes = stored.len();
+            let text = self.host.blocking(move || unpack(&stored, bytes_left)).await;
+            let text = text.map_err(|why| Error::invalid(format!("{path} cannot be a list of tasks: {why}")))?;
+            bytes_left -= text.len().max(stored_bytes);
+            let text = text.strip_prefix(BYTE_ORDER_MARK).unwrap_or(&text);
+            let lines = text.split(|&byte| byte == b'\n').map(|line| line.strip_suffix(b"\r").unwrap_or(line));
+            // The first was reserved with its file.
+            let mut reserved = weight(path.as_str().len());
+            for (number, line) in (1..).zip(lines).filter(|(_, line)| !line.is_empty()) {
+                // Some spreadsheets end lines with nothing else, and all samples would go to one task.
+                if line.contains(&b'\r') {
+                    return Err(Error::invalid(format!(
+                        "line {number} of {path} has a carriage return within it; end each line with a newline"
+                    )));
+                }
+                if line.len() > LINE_BYTES_MAX {
+                    return Err(Error::invalid(format!("line {number} of {path} is longer than 64KiB")));
+                }
+                self.room.grow(weight(path.as_str().len() + line.len()) - std::mem::take(&mut reserved))?;
+                tasks.push(MapTask::new(path, InputPart::Line(Bytes::copy_from_slice(line)), 0));
+            }
+        }
+        if tasks.is_empty() {
+            return Err(Error::invalid("the input has no line that is not empty, so there is no task"));
+        }
+        Ok(tasks)
+    }
+
+    pub async fn find_hosts(&self, tasks: &mut [MapTask]) -> Result<()> {
+        if self.spec.format == InputFormat::EachLine {
+            return Ok(());
+        }
+        let datanodes = self.submitter.datanodes().await?;
+        let hosts: FxHashMap<_, Arc<str>> = datanodes.iter().map(|node| (node.name, node.host[..].into())).collect();
+        if let Some(first) = hosts.values().next().filter(|first| hosts.values().all(|host| host == *first)) {
+            tasks.iter_mut().for_each(|task| task.hosts = vec![first.clone()]);
+            return Ok(());
+        }
+        for tasks in tasks.chunks_mut(BATCH) {
+            let middle = |task: &MapTask| match task.part {
+                InputPart::Split(split) => split.start.midpoint(split.end),
+                InputPart::Name | InputPart::Line(_) => task.bytes / 2,
+            };
+            let locate = |task: &MapTask| vec![Op::Locate { path: task.path.clone(), offset: middle(task), length: 1 }];
+            let steps = tasks.iter().map(locate).collect();
+            for (answers, task) in self.files.run_steps(steps).await?.into_iter().zip(tasks) {
+                // A task that is given only a name need not be able to read the file.
+                if let Ok([Answer::Located(located)]) = answers.as_deref() {
+                    let holders = located.blocks.iter().flat_map(|block| &block.datanodes);
+                    task.hosts = holders.filter_map(|datanode| hosts.get(datanode).cloned()).collect();
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+/// The text of a file of lines, which may be gzipped.
+fn unpack(mut stored: &[u8], bytes_max: usize) -> Result<Vec<u8>, String> {
+    struct Bounded(Vec<u8>, usize);
+
+    impl Write for Bounded {
+        fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+            if self.0.len() + bytes.len() > self.1 {
+                return Err(io::ErrorKind::FileTooLarge.into());
+            }
+            self.0.write(bytes)
+        }
+
+        fn flush(&mut self) -> io::Result<()> {
+            Ok(())
+        }
+    }
+
+    let (file_bytes, mut text) = (stored.len() as u64, Bounded(Vec::new(), bytes_max));
+    let whole = Split { start: 0, end: file_bytes, file_bytes, bgzf: false };
+    let fits = stored.len() <= bytes_max;
+    match whole.copy_records(pactfs_records::RecordFormat::Lines, &mut stored, &mut text) {
+        Ok(_) if fits => Ok(text.0),
+        Err(pactfs_records::Error::Malformed(why)) if fits => Err(why),
+        _ => Err(r#"a job's lists have 32MiB at most; for data, use format = "lines""#.to_owned()),
+    }
+}

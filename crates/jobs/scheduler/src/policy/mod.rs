@@ -1,0 +1,17 @@
+//! Scheduling policies. Each is a small calculation with no I/O, which the board consults.
+//!
+//! | module | technique | decides |
+//! |---|---|---|
+//! | `shares` | dominant resource fairness | which job gets the next slot |
+//! | `crew` | job affinity | how many workers one job spreads over |
+//! | `congestion` | congestion control | how many attempts may start while commits queue up |
+//! | `retries` | bounded retries with back-off | whether and when a task gets another attempt |
+//! | `exclusions` | per-job exclusion | which workers a job avoids |
+//! | `stragglers` | speculative execution | when a slow attempt gets a duplicate |
+
+pub(crate) mod congestion;
+pub(crate) mod crew;
+pub(crate) mod exclusions;
+pub(crate) mod retries;
+pub(crate) mod shares;
+pub(crate) mod stragglers;

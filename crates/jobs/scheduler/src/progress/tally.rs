@@ -1,0 +1,169 @@
+//! A job's accounting: the numbers of its attempts, its counters, and the status that users see. The counters come from
+//! the job's wins and from its *timeline*, which has one line for each attempt, so a new scheduler works them out again.
+
+use std::time::Duration;
+
+use pactfs_host::Instant;
+use pactfs_job_api::job::{AttemptId, TaskId};
+use pactfs_job_api::{AttemptOutcome, AttemptReport, Interruption, JobState, JobStatus, Rival, Stage, StageStatus};
+
+use super::{JobPhase, JobProgress};
+use crate::policy::stragglers::StagePace;
+
+impl JobProgress {
+    pub fn next_number(&mut self, task: TaskId) -> u32 {
+        self.task(task).attempts
+    }
+
+    /// An attempt with this number exists.
+    pub fn note_number(&mut self, task: TaskId, number: u32) {
+        let task = self.task(task);
+        let more = number.saturating_add(1).saturating_sub(task.attempts);
+        task.attempts += more;
+        self.attempts += u64::from(more);
+    }
+
+    /// The attempt with this number never ran, so the next may have it.
+    pub fn return_number(&mut self, task: TaskId, number: u32) {
+        let task = self.task(task);
+        if task.attempts.checked_sub(1) == Some(number) {
+            task.attempts -= 1;
+            self.attempts -= 1;
+        }
+    }
+
+    /// Adds an attempt that has ended to the timeline. Call `retry` next.
+    pub fn record(&mut self, id: AttemptId, report: AttemptReport, now: Instant) {
+        let task = TaskId { stage: report.stage, index: report.task };
+        self.stop_waiting(task);
+        self.tally(id, &report);
+        self.unsaved.push((id, report));
+        self.last_ending = now;
+        let task = self.task(task);
+        // The end of one attempt does not cut short the wait that another has called for.
+        task.due = if task.history.is_empty() { now } else { task.due.max(now + task.history.backoff()) };
+    }
+
+    pub fn note_start(&mut self, at_ms: u64) {
+        self.started_ms = Some(self.started_ms.map_or(at_ms, |first| first.min(at_ms)));
+    }
+
+    /// Takes a line that a worker has kept, and that may well be known already.
+    pub fn restore(&mut self, id: AttemptId, report: AttemptReport) {
+        let task = TaskId { stage: report.stage, index: report.task };
+        if self.counted.contains(&id) || !self.may_have(task) {
+            return;
+        }
+        if self.phase == JobPhase::Planning {
+            self.restored.insert(id, report);
+            return;
+        }
+        self.note_number(task, report.attempt);
+        self.tally(id, &report);
+        self.unsaved.push((id, report));
+    }
+
+    pub(super) fn tally(&mut self, id: AttemptId, report: &AttemptReport) {
+        let task = TaskId { stage: report.stage, index: report.task };
+        // A worker that was given up may yet tell how its attempt really ended.
+        if report.cause != Some(Interruption::WorkerLost) && !self.counted.insert(id) {
+            return;
+        }
+        // A duplicate may fail after its task has won, which says nothing of an attempt to make a lost run again.
+        if !self.is_done(task) || report.outcome != AttemptOutcome::Failed {
+            self.task(task).history.note(id, report);
+        }
+        if report.cause == Some(Interruption::Conflict) {
+            self.tally_conflict(task, report);
+        }
+        self.counters.failed_attempts += u64::from(report.outcome == AttemptOutcome::Failed);
+        self.waste.note(report);
+        self.note_start(report.started_ms);
+        let (wasted_cpu_ms, moved_bytes) =
+            if report.outcome == AttemptOutcome::Committed { (0, report.moved_bytes) } else { (report.cpu_ms, 0) };
+        for (total, more) in [
+            (&mut self.counters.cpu_ms, report.cpu_ms),
+            (&mut self.counters.wasted_cpu_ms, wasted_cpu_ms),
+            (&mut self.counters.slot_ms, report.slot_ms()),
+            (&mut self.counters.moved_bytes, moved_bytes),
+            (&mut self.counters.queued_ms, report.queued_ms),
+        ] {
+            *total = total.saturating_add(more);
+        }
+        self.peak_memory_bytes = self.peak_memory_bytes.max(report.peak_memory_bytes);
+        self.counters.local_attempts += u64::from(report.local);
+        self.counters.duplicate_attempts += u64::from(report.duplicate);
+        self.counters.recomputed_maps += u64::from(report.outcome == AttemptOutcome::Recomputed);
+        self.counters.interrupted_attempts += u64::from(report.outcome == AttemptOutcome::Interrupted);
+    }
+
+    fn tally_conflict(&mut self, task: TaskId, report: &AttemptReport) {
+        self.conflicts += 1;
+        self.task(task).conflicts += 1;
+        self.conflicts_of_worst_task = self.task(task).conflicts.max(self.conflicts_of_worst_task);
+        self.last_conflict = Some(format!("{} {}", self.describe(task), report.reason));
+        self.stages[task.stage as usize].inner_conflicts += u32::from(report.rival == Some(Rival::OwnJob));
+    }
+
+    pub fn pace(&self, stage: Stage) -> &StagePace {
+        &self.stages[stage as usize].pace
+    }
+
+    pub fn note_pace(&mut self, task: TaskId, time: Duration, moved_bytes: u64) {
+        let size = self.size(task, moved_bytes);
+        self.stages[task.stage as usize].pace.note_commit(time, size);
+    }
+
+    /// How many of a stage's tasks have won, and how many it has.
+    pub fn tasks_done_of(&self, stage: Stage) -> (u32, u32) {
+        (self.stages[stage as usize].won, self.task_count(stage))
+    }
+
+    pub fn status(&self) -> JobStatus {
+        if let Some(verdict) = self.verdict.borrow().clone() {
+            return verdict;
+        }
+        let stage_status = |stage: Stage| StageStatus {
+            stage,
+            tasks: self.task_count(stage).into(),
+            tasks_done: self.stages[stage as usize].won.min(self.task_count(stage)).into(),
+        };
+        let stages: Vec<_> = Stage::ALL.into_iter().map(stage_status).filter(|stage| stage.tasks > 0).collect();
+        JobStatus {
+            id: self.job.origin.to_string(),
+            name: self.job.spec.name.clone(),
+            user: self.job.user.name.clone(),
+            state: if self.attempts == 0 { JobState::Queued } else { JobState::Running },
+            output: self.job.spec.output.clone(),
+            tasks: stages.iter().map(|stage| stage.tasks).sum(),
+            tasks_done: stages.iter().map(|stage| stage.tasks_done).sum(),
+            attempts: self.attempts,
+            attempts_running: self.live_attempts.into(),
+            conflicts: self.conflicts,
+            conflicts_of_worst_task: self.conflicts_of_worst_task,
+            last_conflict: self.last_conflict.clone(),
+            duplicates: self.counters.duplicate_attempts,
+            peak_memory_bytes: self.peak_memory_bytes,
+            stages,
+            counters: self.counters,
+            wasted_slot_ms: self.waste,
+            submitted_ms: self.job.submitted_ms,
+            started_ms: self.started_ms,
+            ended_ms: None,
+            error: None,
+            queued_for: self.queued_for(),
+            waiting_for: None,
+            warning: None,
+            kept_until_ms: None,
+            joined: false,
+        }
+    }
+
+    fn queued_for(&self) -> Option<String> {
+        match &Vec::from_iter(self.job.awaited.iter().map(|awaited| &awaited.name[..]))[..] {
+            [] if self.lacks_room => Some("other jobs to end, since the scheduler holds too many tasks".to_owned()),
+            [] => self.lacks_worker.map(|needs| format!("a worker with {needs}")),
+            names => Some(format!("{} to publish", names.join(", "))),
+        }
+    }
+}

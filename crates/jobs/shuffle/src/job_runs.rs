@@ -1,0 +1,249 @@
+//! The runs that one worker holds for one job, keyed by fingerprint: finding partitions in them, reading them, and
+//! saving them. A worker can also answer for saved runs that it does not hold, by reading their indexes from the
+//! filesystem.
+
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use pactfs_client::Client;
+use pactfs_host::Host;
+use pactfs_job_api::job::Job;
+use pactfs_job_api::runs::{RunId, Generation};
+use pactfs_job_api::win::Win;
+use pactfs_records::{Partition, RunIndex};
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use pactfs_job_api::failpoint::failpoint;
+
+use crate::cut::{Cut, RunSegment, SegmentSource, join, length};
+use crate::run::{Run, ENTRY_BYTES};
+use crate::saving::{commit_run, load_indexes, save_run};
+
+const SAVES_AT_ONCE: usize = 8;
+const INDEXES_AT_ONCE: usize = 128;
+/// Up to this much is copied from memory without going to another thread.
+const BRIEF_BYTES_MAX: u64 = 256 << 10;
+
+pub(crate) struct JobRuns {
+    host: Host,
+    /// Replaced when the job falls back, since its records then move.
+    job: Mutex<Arc<Job>>,
+    /// With the submitter's rights.
+    client: Client,
+    entries: Mutex<FxHashMap<RunId, HeldRun>>,
+    /// The indexes of saved runs that are not on the shelf, as far as `cache_memory` goes. Every cut goes through all of its
+    /// runs, so none would be gained by evicting. Locked by whoever fetches more, since many reduces ask at once.
+    saved_indexes: tokio::sync::Mutex<FxHashMap<RunId, (RunIndex, OwnedSemaphorePermit)>>,
+    cache_memory: Arc<Semaphore>,
+}
+
+#[derive(Clone)]
+struct HeldRun {
+    win: Arc<Win>,
+    run: Arc<Run>,
+    /// The generation in which it has been saved. Locked by whoever is saving it.
+    saved_in: Arc<tokio::sync::Mutex<Option<Generation>>>,
+}
+
+enum LocatedRun {
+    Held(Arc<Run>),
+    Saved(Located),
+}
+
+/// The bytes of a run that each of some partitions has, by its place among them. Those with none are left out.
+type Located = Vec<(usize, Range<u64>)>;
+
+fn locate(index: &RunIndex, partitions: &[Partition]) -> Located {
+    partitions
+        .iter()
+        .map(|partition| index.locate(partition))
+        .enumerate()
+        .filter(|(_, bytes)| !bytes.is_empty())
+        .collect()
+}
+
+impl JobRuns {
+    pub fn new(host: &Host, job: Arc<Job>, client: Client, cache_memory: Arc<Semaphore>) -> Self {
+        let (entries, saved_indexes) = Default::default();
+        Self { host: host.clone(), job: Mutex::new(job), client, entries, saved_indexes, cache_memory }
+    }
+
+    pub fn job(&self) -> Arc<Job> {
+        self.job.lock().clone()
+    }
+
+    pub fn client(&self) -> &Client {
+        &self.client
+    }
+
+    pub fn renew(&self, job: Arc<Job>) {
+        *self.job.lock() = job;
+    }
+
+    pub fn put(&self, id: RunId, win: Arc<Win>, run: Arc<Run>) {
+        self.entries.lock().insert(id, HeldRun { win, run, saved_in: Arc::default() });
+    }
+
+    pub fn inventory(&self) -> Vec<(u32, Arc<Win>)> {
+        self.entries.lock().iter().map(|(id, entry)| (id.map, entry.win.clone())).collect()
+    }
+
+    /// One cut for each of `partitions`, which are consecutive. They enclose their bytes if all together have no more than
+    /// `enclosed_max`.
+    pub async fn cut(&self, runs: &[RunId], partitions: Vec<Partition>, enclosed_max: u64) -> Result<Vec<Cut>, String> {
+        let found = self.find(runs, &partitions).await?;
+        let held = || found.iter().filter_map(LocatedRun::held);
+        let bytes: u64 = held().map(|run| length(&span(&run.index, &partitions))).sum();
+        let is_brief = bytes <= BRIEF_BYTES_MAX && partitions.len() == 1 && held().all(|run| run.is_in_memory());
+        let cut = move || cut(&found, &partitions, bytes <= enclosed_max);
+        if is_brief { cut() } else { self.host.blocking(cut).await }.map_err(|error| error.to_string())
+    }
+
+    /// Where a partition lies in runs that are all saved.
+    pub async fn cut_saved(&self, runs: &[RunId], partition: &Partition) -> pactfs_types::Result<Cut> {
+        let partitions = std::slice::from_ref(partition);
+        let found = Vec::from_iter(self.locate_in_saved(runs, partitions).await?.into_iter().map(LocatedRun::Saved));
+        Ok(cut(&found, partitions, false).expect("nothing is read").remove(0))
+    }
+
+    pub async fn read(&self, ranges: Vec<(RunId, Range<u64>)>) -> Result<Vec<Bytes>, String> {
+        let wanted = ranges.into_iter().map(|(id, bytes)| Ok((self.entry(id)?.run, bytes)));
+        let wanted = wanted.collect::<Result<Vec<_>, String>>()?;
+        let in_memory = wanted.iter().all(|(run, _)| run.is_in_memory());
+        let read = move || wanted.into_iter().map(|(run, bytes)| run.read(bytes)).collect::<io::Result<_>>();
+        if in_memory { read() } else { self.host.blocking(read).await }.map_err(|error| error.to_string())
+    }
+
+    /// Puts runs in the filesystem, as `job` lays it out. They stay on the shelf too.
+    ///
+    /// The scheduler repeats an order that takes long. A repeat waits for each run that is being saved, and sends nothing twice.
+    pub async fn save(&self, job: &Job, runs: &[RunId]) -> Result<(), String> {
+        failpoint("told-to-save").await;
+        let save = async |id: RunId| {
+            let HeldRun { win, run, saved_in } = self.entry(id)?;
+            let mut saved_in = saved_in.lock().await;
+            if *saved_in != Some(job.generation) {
+                save_run(&self.host, &self.client, job, id, &win, &run).await.map_err(|error| error.to_string())?;
+                *saved_in = Some(job.generation);
+            }
+            Ok(())
+        };
+        stream::iter(runs.to_vec()).map(save).buffer_unordered(SAVES_AT_ONCE).try_collect().await
+    }
+
+    /// Commits the maps whose runs only this worker has, unless the job is sealed. Returns whether any win has changed.
+    pub async fn commit_unsaved(&self) -> bool {
+        let (job, mut unsaved) = (self.job(), Vec::from_iter(self.entries.lock().clone()));
+        unsaved.retain(|(_, held)| !held.win.is_recorded());
+        if unsaved.is_empty() || !self.client.exists(&job.id.mapping()).await.is_ok_and(|is_unsealed| is_unsealed) {
+            return false;
+        }
+        let commit = async |(id, HeldRun { win, run }): (RunId, HeldRun)| {
+            match commit_run(&self.host, &self.client, &job, id, &win, &run).await {
+                Ok(true) => self.put(id, Arc::new(Win::clone(&win).saved().abridged()), run),
+                Ok(false) => _ = self.entries.lock().remove(&id),
+                Err(error) => {
+                    tracing::info!(job = %job.id, map = id.map, %error, "cannot commit a map's output yet");
+                    return false;
+                }
+            }
+            true
+        };
+        let changes: Vec<bool> = stream::iter(unsaved).map(commit).buffer_unordered(SAVES_AT_ONCE).collect().await;
+        changes.contains(&true)
+    }
+
+    fn entry(&self, id: RunId) -> Result<HeldRun, String> {
+        self.entries.lock().get(&id).cloned().ok_or_else(|| format!("it lacks the run of map {}", id.map))
+    }
+
+    async fn find(&self, runs: &[RunId], partitions: &[Partition]) -> Result<Vec<LocatedRun>, String> {
+        let held = {
+            let entries = self.entries.lock();
+            Vec::from_iter(runs.iter().map(|id| entries.get(id).map(|entry| entry.run.clone())))
+        };
+        let lacking = Vec::from_iter(runs.iter().zip(&held).filter(|(_, run)| run.is_none()).map(|(&id, _)| id));
+        let saved =
+            self.locate_in_saved(&lacking, partitions).await.map_err(|error| format!("it lacks a run: {error}"))?;
+        let mut saved = saved.into_iter().map(LocatedRun::Saved);
+        Ok(held.into_iter().filter_map(|run| run.map(LocatedRun::Held).or_else(|| saved.next())).collect())
+    }
+
+    /// It holds only a few indexes at a time, beside those that are cached.
+    async fn locate_in_saved(&self, runs: &[RunId], partitions: &[Partition]) -> pactfs_types::Result<Vec<Located>> {
+        let mut located = Vec::with_capacity(runs.len());
+        for runs in runs.chunks(INDEXES_AT_ONCE) {
+            let mut known = self.saved_indexes.lock().await;
+            let unknown = Vec::from_iter(runs.iter().copied().filter(|id| !known.contains_key(id)));
+            let mut loaded = FxHashMap::default();
+            if !unknown.is_empty() {
+                loaded.extend(unknown.iter().copied().zip(load_indexes(&self.client, &self.job(), &unknown).await?));
+            }
+            let index_of = |id| known.get(id).map_or_else(|| &loaded[id], |(index, _)| index);
+            located.extend(runs.iter().map(|id| locate(index_of(id), partitions)));
+            for (id, index) in loaded {
+                let budget =
+                    self.cache_memory.clone().try_acquire_many_owned((ENTRY_BYTES + index.memory_bytes()) as u32);
+                known.extend(budget.ok().map(|budget| (id, (index, budget))));
+            }
+        }
+        Ok(located)
+    }
+
+}
+
+impl LocatedRun {
+    fn held(&self) -> Option<&Run> {
+        if let Self::Held(run) = self { Some(run) } else { None }
+    }
+}
+
+/// The bytes of a run that hold all of these consecutive partitions.
+fn span(index: &RunIndex, partitions: &[Partition]) -> Range<u64> {
+    let mut located = partitions.iter().map(|partition| index.locate(partition)).filter(|bytes| !bytes.is_empty());
+    let first = located.next().unwrap_or_default();
+    first.start..located.next_back().map_or(first.end, |last| last.end)
+}
+
+/// It blocks, unless it encloses nothing or the runs are in memory.
+fn cut(runs: &[LocatedRun], partitions: &[Partition], enclose: bool) -> io::Result<Vec<Cut>> {
+    let mut cuts = vec![(Vec::new(), Vec::new()); partitions.len()];
+    for (run, found) in (0..).zip(runs) {
+<<<<<<< aside
+        let (index, source) = match found {
+            LocatedRun::Held(held) => {
+                (&held.index, if enclose { SegmentSource::Enclosed } else { SegmentSource::Holder })
+            }
+            LocatedRun::Saved(index) => (&**index, SegmentSource::Filesystem),
+||||||| base
+        let (index, source) = match found {
+            LocatedRun::Held(held) => (&held.index, if enclose { SegmentSource::Enclosed } else { SegmentSource::Holder }),
+            LocatedRun::Saved(index) => (&**index, SegmentSource::Filesystem),
+=======
+        let (located, source) = match found {
+            LocatedRun::Held(held) => {
+                (&locate(&held.index, partitions), if enclose { SegmentSource::Enclosed } else { SegmentSource::Holder })
+            }
+            LocatedRun::Saved(located) => (located, SegmentSource::Filesystem),
+>>>>>>> fixes
+        };
+        let span = found.held().map(|held| span(&held.index, partitions)).unwrap_or_default();
+        let content = found.held().filter(|_| enclose).map(|held| held.read(span.clone())).transpose()?;
+        for (nth, mut bytes) in located.iter().cloned() {
+            let (partition, (segments, enclosed)) = (&partitions[nth], &mut cuts[nth]);
+            if let Some(content) = &content {
+                let within = bytes.start.wrapping_sub(span.start) as usize..bytes.end.wrapping_sub(span.start) as usize;
+                let lines = content.get(within).ok_or_else(|| io::Error::other("the partitions are out of order"))?;
+                let own = partition.trim(lines);
+                bytes = bytes.start + own.start as u64..bytes.start + own.end as u64;
+                enclosed.push(content.slice_ref(&lines[own]));
+            }
+            segments.extend((!bytes.is_empty()).then_some(RunSegment { run, bytes, source }));
+        }
+    }
+    Ok(cuts.into_iter().map(|(segments, enclosed)| Cut { segments, enclosed: join(enclosed) }).collect())
+}

@@ -1,0 +1,335 @@
+//! The shuffle store: a worker's runs for all of its jobs, and the RPC service by which workers fetch each other's.
+//!
+//! Only workers may call, and only about a job whose secret they show. Any request may be repeated.
+
+use std::collections::VecDeque;
+use std::io;
+use std::ops::Range;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::join_all;
+use pactfs_client::Client;
+use pactfs_host::{Host, Listener, Network, Task};
+use pactfs_job_api::job::{Job, JobId};
+use pactfs_job_api::link::SchedulerLink;
+use pactfs_job_api::protocol::{self, HeldRuns};
+use pactfs_job_api::runs::{Holder, RunId, Starved};
+use pactfs_job_api::win::Win;
+use pactfs_net::{Call, CallError, Channel, Reply, serve};
+use pactfs_records::{Partition, Sorter};
+use pactfs_types::delegation::JobSecret;
+use pactfs_types::{NodeName, Role, wire};
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+use tokio::sync::Semaphore;
+
+use crate::cut::{Cut, CutList, join, length};
+use crate::detour::Detours;
+use crate::job_runs::JobRuns;
+use crate::relay::{SLICE_BYTES_MAX, SliceCache};
+use crate::run::{Run, RunStorage};
+
+/// The most bytes of one holder's that a request may ask for.
+pub(crate) const FETCH_BYTES_MAX: u64 = 4 << 20;
+/// Crews and relays keep a worker's peers few, and idle connections close. But a job with large pieces may fill the
+/// cluster, and with fewer channels than it has holders each of its reduces would dial them all anew.
+const CHANNELS_MAX: usize = 1024;
+/// How long a call to a holder may take. By then the detour has been tried for at least half as long.
+const CALL_TIME_MAX: Duration = Duration::from_secs(60);
+/// An inventory must fit one frame. Samples beyond this are left out, which can only make a sort's parts less even.
+const INVENTORY_SAMPLE_BYTES_MAX: usize = 8 << 20;
+
+/// Runs beyond this are left out too. The scheduler takes them for lost, and has them made again.
+const INVENTORY_BYTES_MAX: usize = 40 << 20;
+
+struct Shuffling;
+
+impl wire::Protocol for Shuffling {
+    type Request = (JobId, JobSecret, Request);
+    type Response = Result<CutList, String>;
+}
+
+#[derive(Serialize, Deserialize)]
+enum Request {
+    /// Answered by a cut for each partition: see [`JobRuns::cut`].
+    Cut { runs: Vec<RunId>, partitions: Vec<Partition>, enclosed_max: u64 },
+    /// Answered by each holder's cut for the slice's `nth` partition.
+    Relay { row: Vec<Holder>, slice: Vec<Partition>, nth: usize, enclosed_max: u64 },
+    /// The answer's body is these ranges, one after another.
+    Read(Vec<(RunId, Range<u64>)>),
+}
+
+/// Holds this worker's runs, serves them to reduces, and fetches other workers' runs.
+pub struct ShuffleStore {
+    host: Host,
+    network: Arc<dyn Network>,
+    name: NodeName,
+    storage: RunStorage,
+    /// For the indexes of saved runs, of all jobs. It has a permit for each byte.
+    cache_memory: Arc<Semaphore>,
+    pub(super) detours: Detours,
+    held_runs: Mutex<FxHashMap<JobId, Arc<JobRuns>>>,
+    slices: SliceCache,
+    /// The longest unused first.
+    channels: Mutex<VecDeque<Channel<Shuffling>>>,
+}
+
+fn fit(mut held_runs: HeldRuns) -> HeldRuns {
+    let (mut sample_bytes, mut bytes) = (0, 0);
+    for (_, runs) in &mut held_runs {
+        runs.retain_mut(|run| {
+            sample_bytes += run.1.run.as_ref().map_or(0, |run| run.sample.bytes());
+            if sample_bytes > INVENTORY_SAMPLE_BYTES_MAX {
+                run.1 = Arc::new(Win::clone(&run.1).without_sample());
+            }
+            bytes += wire::encode(run).len();
+            bytes <= INVENTORY_BYTES_MAX
+        });
+    }
+    held_runs
+}
+
+/// This worker's own runs.
+impl ShuffleStore {
+    pub fn open(
+        host: &Host,
+        network: &Arc<dyn Network>,
+        scheduler: SchedulerLink,
+        name: NodeName,
+        folder: PathBuf,
+        (memory_bytes, index_bytes): (usize, usize),
+    ) -> io::Result<Self> {
+        let (host, network, storage) = (host.clone(), network.clone(), RunStorage::clear(folder, memory_bytes, index_bytes)?);
+        let cache_memory = Arc::new(Semaphore::new(index_bytes));
+        let (detours, (held_runs, slices, channels)) = (Detours::new(&host, scheduler), Default::default());
+        Ok(Self { host, network, name, storage, cache_memory, detours, held_runs, slices, channels })
+    }
+
+    /// Prepares to hold runs for a job that shuffles, or updates its record. `client` has the submitter's rights.
+    pub fn learn(&self, job: &Arc<Job>, client: &Client) {
+        if job.spec.reduce.is_some() {
+            let new = || Arc::new(JobRuns::new(&self.host, job.clone(), client.clone(), self.cache_memory.clone()));
+            self.held_runs.lock().entry(job.id).or_insert_with(new).renew(job.clone());
+        }
+    }
+
+    /// Sorts a map's output into a run that nobody can fetch yet, or gives the sorter back if there is no room. It blocks.
+    pub fn sort_into_run(&self, sorter: Sorter) -> pactfs_records::Result<Result<Run, Box<Sorter>>> {
+        self.storage.sort_into_run(sorter)
+    }
+
+    /// Makes a run available to reduces. `win` must be that of the attempt which made it, and that attempt must have
+    /// committed or have changed nothing.
+    pub fn hold_run(&self, job: JobId, map: u32, win: &Win, run: Arc<Run>) {
+        if let Ok(job_runs) = self.job_runs(job) {
+            job_runs.put(run.id(map), Arc::new(win.abridged()), run);
+        }
+    }
+
+    /// All the runs that it holds, for the worker's enrolment.
+    pub fn inventory(&self) -> HeldRuns {
+        fit(Vec::from_iter(self.held_runs.lock().iter().map(|(&job, job_runs)| (job, job_runs.inventory()))))
+    }
+
+    pub fn forget(&self, job: JobId) {
+        self.slices.forget(job);
+        if let Some(job_runs) = self.held_runs.lock().remove(&job) {
+            drop(self.host.blocking(move || drop(job_runs)));
+        }
+    }
+
+    /// Saves runs on the scheduler's order, and tells it how that went.
+    pub async fn save_and_report(self: Arc<Self>, job: Arc<Job>, runs: Vec<RunId>) {
+        let saved = async { self.job_runs(job.id)?.save(&job, &runs).await }.await.map(|()| runs);
+        let report = protocol::Request::Saved { job: job.id, generation: job.generation, holder: self.name, saved };
+        while !self.detours.report_saving(&report).await && self.job_runs(job.id).is_ok() {}
+    }
+
+    /// For a worker that is draining: commits the maps of jobs that are not sealed, whose runs would be lost with it.
+    /// Returns whether the [inventory](Self::inventory) has changed.
+    pub async fn commit_unsaved(&self) -> bool {
+        let (jobs, mut has_changed) = (Vec::from_iter(self.held_runs.lock().values().cloned()), false);
+        for job_runs in jobs {
+            has_changed |= job_runs.commit_unsaved().await;
+        }
+        has_changed
+    }
+
+    pub async fn save(&self, job: &Job, run: RunId) -> Result<(), String> {
+        self.job_runs(job.id)?.save(job, &[run]).await
+    }
+
+    /// Returns once all of a job's runs, on whichever workers, are in the filesystem.
+    pub async fn have_all_saved(&self, job: &Job) -> Result<(), Starved> {
+        self.detours.have_all_saved(job).await
+    }
+
+    pub(crate) fn job_runs(&self, job: JobId) -> Result<Arc<JobRuns>, String> {
+        self.held_runs.lock().get(&job).cloned().ok_or_else(|| "it has no runs of this job".to_owned())
+    }
+}
+
+/// Answering.
+impl ShuffleStore {
+    pub fn serve(self: &Arc<Self>, listener: Box<dyn Listener>) -> Task {
+        let shuffle_store = self.clone();
+        serve::<Shuffling, _, _>(&self.host, listener, move |Call { peer, request: (job, secret, request), .. }| {
+            let shuffle_store = shuffle_store.clone();
+            async move {
+                let answer = match peer.role {
+                    Role::Worker => shuffle_store.answer(job, secret, request).await,
+                    role => Err(format!("a {} may not call a worker", role.name())),
+                };
+                answer.map_or_else(|why| Reply::new(Err(why)), |(cuts, body)| Reply::with_body(Ok(cuts), body))
+            }
+        })
+    }
+
+    async fn answer(&self, job: JobId, secret: JobSecret, request: Request) -> Result<(CutList, Bytes), String> {
+        if secret != self.job_runs(job)?.job().warrant.secret {
+            return Err("only a worker that has been handed this job may read its runs".to_owned());
+        }
+        match request {
+            Request::Cut { runs, partitions, enclosed_max } => {
+                let cuts = self.job_runs(job)?.cut(&runs, partitions, enclosed_max.min(FETCH_BYTES_MAX)).await?;
+                Ok(Cut::pack(cuts.into_iter().map(Some)))
+            }
+            Request::Relay { row, slice, nth, enclosed_max } => {
+                Ok(Cut::pack(self.relay(job, &row, &slice, nth, enclosed_max).await?))
+            }
+            Request::Read(ranges) if total_bytes(&ranges) > FETCH_BYTES_MAX => {
+                Err("that is too much for one request".to_owned())
+            }
+            Request::Read(ranges) => Ok((Vec::new(), join(self.job_runs(job)?.read(ranges).await?))),
+        }
+    }
+
+    async fn relay(
+        &self,
+        job: JobId,
+        row: &[Holder],
+        slice: &[Partition],
+        nth: usize,
+        enclosed_max: u64,
+    ) -> Result<Vec<Option<Cut>>, String> {
+        // Or nothing would ever make it forget the slice.
+        self.job_runs(job)?;
+        let share = SLICE_BYTES_MAX / row.len().max(1) as u64;
+        let ask = async |holder| self.detours.patiently(1, self.cut(holder, job, slice, share)).await.ok();
+        let key = xxhash_rust::xxh3::xxh3_128(&wire::encode(&(row, slice)));
+        let cuts =
+            self.slices.cuts((job, key), (nth, slice.len()), async { join_all(row.iter().map(ask)).await }).await;
+        Ok(cuts.into_iter().map(|cut| Some(cut?.within(enclosed_max.min(share / 2)))).collect())
+    }
+}
+
+/// Asking. A worker asks itself without the network.
+impl ShuffleStore {
+    pub(crate) async fn cut(
+        &self,
+        holder: &Holder,
+        job: JobId,
+        partitions: &[Partition],
+        enclosed_max: u64,
+    ) -> Result<Vec<Cut>, String> {
+        if holder.name == self.name {
+            return self.job_runs(job)?.cut(&holder.runs, partitions.to_vec(), enclosed_max).await;
+        }
+        let request = Request::Cut { runs: holder.runs.clone(), partitions: partitions.to_vec(), enclosed_max };
+        let (list, body) = self.call(holder, job, request).await?;
+        let cuts = Cut::unpack(list, body)?.into_iter().collect::<Option<Vec<_>>>();
+        cuts.filter(|cuts| cuts.len() == partitions.len()).ok_or_else(|| "it left out a partition".to_owned())
+    }
+
+    /// A cut for each holder of `row` that `relay` could reach.
+    pub(crate) async fn cut_through(
+        &self,
+        relay: &Holder,
+        job: JobId,
+        row: &[Holder],
+        (slice, nth): (&[Partition], usize),
+        enclosed_max: u64,
+    ) -> Result<Vec<Option<Cut>>, String> {
+        if relay.name == self.name {
+            return self.relay(job, row, slice, nth, enclosed_max).await;
+        }
+        let request = Request::Relay { row: row.to_vec(), slice: slice.to_vec(), nth, enclosed_max };
+        let (list, body) = self.call(relay, job, request).await?;
+        Some(Cut::unpack(list, body)?).filter(|cuts| cuts.len() == row.len()).ok_or("it left out a holder".to_owned())
+    }
+
+    /// Together the ranges are at most [`FETCH_BYTES_MAX`].
+    pub(crate) async fn read(
+        &self,
+        holder: &Holder,
+        job: JobId,
+        ranges: &[(RunId, Range<u64>)],
+    ) -> Result<Vec<Bytes>, String> {
+        if holder.name == self.name {
+            return self.job_runs(job)?.read(ranges.to_vec()).await;
+        }
+        let (_, mut body) = self.call(holder, job, Request::Read(ranges.to_vec())).await?;
+        if body.len() as u64 != total_bytes(ranges) {
+            return Err("it sent the wrong number of bytes".to_owned());
+        }
+        Ok(ranges.iter().map(|(_, bytes)| body.split_to(length(bytes) as usize)).collect())
+    }
+
+    /// Where to begin among `count` requests, so that a job's reduces do not all queue at the same few holders.
+    pub(crate) fn any_of(&self, count: usize) -> usize {
+        self.host.random() as usize % count.max(1)
+    }
+
+    async fn call(&self, holder: &Holder, job: JobId, request: Request) -> Result<(CutList, Bytes), String> {
+        let request = (job, self.job_runs(job)?.job().warrant.secret, request);
+        let (channel, asked) = (self.channel(&holder.addr), self.host.now());
+        let mut answer = channel.call_with_body(&request, Bytes::new(), CALL_TIME_MAX).await;
+        if matches!(answer, Err(CallError::Closed)) {
+            answer = channel.call_with_body(&request, Bytes::new(), CALL_TIME_MAX).await;
+        }
+        let (response, body) = answer.map_err(|why| why.to_string())?;
+        // A relay may have waited for a dead holder, which says nothing of how busy the others are.
+        if response.as_ref().is_ok_and(|cuts| cuts.iter().all(Option::is_some)) {
+            self.detours.note_answer(self.host.now() - asked);
+        }
+        Ok((response?, body))
+    }
+
+    fn channel(&self, addr: &str) -> Channel<Shuffling> {
+        let mut channels = self.channels.lock();
+        let known = channels.iter().position(|channel| channel.addr() == addr).and_then(|at| channels.remove(at));
+        let channel = known.unwrap_or_else(|| Channel::new(&self.host, &self.network, addr, Role::Worker));
+        if channels.len() == CHANNELS_MAX {
+            channels.pop_front();
+        }
+        channels.push_back(channel.clone());
+        channel
+    }
+}
+
+fn total_bytes(ranges: &[(RunId, Range<u64>)]) -> u64 {
+    ranges.iter().fold(0, |total, (_, bytes)| total.saturating_add(length(bytes)))
+}
+
+#[cfg(test)]
+mod tests {
+use pactfs_host::FRAME_BYTES_MAX;
+use pactfs_job_api::job::Term;
+
+use super::*;
+
+    #[test]
+    fn an_inventory_fits_a_frame_and_names_every_job() {
+        let mut win = Win::default();
+        win.reads.left.insert("/xxx".repeat(250).parse().unwrap(), crate::reads::Left::Folder);
+        let win = Arc::new(win);
+        let job_runs = |job| (JobId(Term(1), job), Vec::from_iter((0..30_000).map(|map| (map, win.clone()))));
+        let inventory = fit(Vec::from_iter((0..3).map(job_runs)));
+        assert!(wire::encode(&inventory).len() < FRAME_BYTES_MAX);
+        assert_eq!((inventory.len(), inventory[0].1.len()), (3, 30_000));
+    }
+}

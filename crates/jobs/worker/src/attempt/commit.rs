@@ -1,0 +1,248 @@
+//! The commit step of an attempt whose commands have succeeded. It commits its transaction together with its task's
+//! "won" record, and the first attempt to do so wins. A map that changed nothing only leaves its run with this worker,
+//! and [`pactfs_shuffle`] says why that is enough.
+
+use std::sync::Arc;
+
+use pactfs_client::{Staged, Transaction};
+use pactfs_job_api::Stage;
+use pactfs_job_api::failpoint::failpoint;
+use pactfs_job_api::protocol::{AttemptVerdict, Input};
+use pactfs_job_api::runs::{Recipe, RunSummary, UNSAVED_WORK_MAX};
+use pactfs_job_api::win::Win;
+use pactfs_records::{RunIndex, Sorter};
+use pactfs_shuffle::{Run, StoredRun};
+use pactfs_types::op::{IfExists, Op, WriteAt};
+use pactfs_types::{FsPath, TaskLabel, wire};
+use pactfs_job_api::job::Job;
+use pactfs_job_api::reads::Reads;
+
+use super::{CommandResults, Printed, RunningAttempt};
+use crate::error::{AttemptError, AttemptResult};
+use crate::outputs::working_folder::WorkingFolder;
+use crate::outputs::{Outputs, LocalPlaces, refuse_local_links};
+use crate::streams::on_thread;
+use crate::work_directory::AttemptFolder;
+use crate::pactfs_shuffle;
+
+const NOTED_READS_BYTES_MAX: usize = 128 << 10;
+
+/// A map that has read more names than this through `data` commits the list itself, so that a seal stays small.
+const SEALED_READS_BYTES_MAX: usize = 1 << 10;
+
+/// So does one that has read more than its share of this.
+const ALL_SEALED_READS_BYTES_MAX: usize = 16 << 20;
+
+impl RunningAttempt {
+    /// Commits what the commands did and printed, together with the task's "won" record.
+    pub(super) async fn commit(&self, ran: CommandResults) -> AttemptResult<Win> {
+        let CommandResults { txn, used_txn, input_bytes, printed, reads, output_bytes, mut last_ops, folder, .. } = ran;
+        let reads = self.file_if_many(reads, &txn, &mut last_ops).await?;
+        let (attempt, mut win) =
+            (self.assignment.attempt, Win { input_bytes, output_bytes, reads, ..Win::default() });
+        match printed {
+            Printed::ForReduces(sorter) => return self.commit_run(txn, used_txn, win, sorter, last_ops).await,
+            Printed::Part(staged) if staged.bytes > 0 => {
+                let part = attempt.job.part(attempt.task.index);
+                win.output_bytes += staged.bytes;
+                last_ops.splice(..0, [create(part.clone()), staged.write_op(&part, WriteAt::Offset(0))]);
+            }
+            Printed::Part(_) | Printed::Nothing => win.left_files = self.has_left_files(folder.as_ref()).await,
+        }
+        if attempt.task.stage == Stage::Reduce && !self.routes()?.all_saved {
+            if used_txn {
+                // What it changed cannot be taken back, so neither may the runs that it read.
+                self.context.shuffle_store.have_all_saved(&self.job.job).await.map_err(AttemptError::Starved)?;
+            } else {
+                win.provisional = Some(attempt.generation);
+            }
+        }
+        self.commit_record(txn, &win, last_ops).await.map(|()| win)
+    }
+
+    /// Gives what the task's note is to hold.
+    async fn file_if_many(&self, reads: Reads, txn: &Transaction, ops: &mut Vec<Op>) -> AttemptResult<Reads> {
+        let content = wire::encode(&reads);
+        if content.len() <= NOTED_READS_BYTES_MAX {
+            return Ok(reads);
+        }
+        let (path, hash) = (self.job.job.id.filed_reads(txn.id()), blake3::hash(&content).into());
+        let staged = txn.stager(None).finish_with(content).await?;
+        ops.extend([create(path.clone()), staged.write_op(&path, WriteAt::Offset(0))]);
+        Ok(Reads { filed: Some(hash), ..Reads::default() })
+    }
+
+    /// The commit of a map whose output goes to reduces. Its run stays on this worker if there is room, whether or not
+    /// it is saved too.
+    async fn commit_run(
+        &self,
+        txn: Transaction,
+        used_txn: bool,
+        win: Win,
+        sorter: Sorter,
+        mut ops: Vec<Op>,
+    ) -> AttemptResult<Win> {
+        let share = ALL_SEALED_READS_BYTES_MAX / self.assignment.run.maps.max(1) as usize;
+        let must_save = used_txn
+            || win.reads.filed.is_some()
+            || self.assignment.run.save
+            || self.elapsed() > UNSAVED_WORK_MAX
+            || wire::encode(&win.reads).len() > SEALED_READS_BYTES_MAX.min(share);
+        let number = self.assignment.attempt.number;
+        let (content, win, held): (Staged, _, _) = match self.sort_into_run(sorter).await? {
+            Ok(run) => {
+                let win = self.with_run(win, Recipe { attempt: number, fingerprint: run.fingerprint }, &run.index);
+                if !must_save {
+                    failpoint("task-committing").await;
+                    self.hold_run(&win, run);
+                    failpoint("task-committed").await;
+                    return Ok(win);
+                }
+                (pactfs_shuffle::store(&self.context.host, &txn, &run).await?, win.saved(), Some(run))
+            }
+            Err(sorter) => {
+                let files = txn.files();
+                let stored = on_thread(move |runtime| pactfs_shuffle::sort_and_store(runtime, &files, *sorter)).await?;
+                let StoredRun { content, fingerprint, index } = stored;
+                (content, self.with_run(win, Recipe { attempt: number, fingerprint }, &index).saved(), None)
+            }
+        };
+        // Sealing takes this marker away, having chosen another attempt's run.
+        ops.push(Op::Stat { path: self.job.job.id.mapping(), follow: false });
+        ops.push(content.write_op(&self.win_path(), WriteAt::Offset(0)));
+        self.commit_record(txn, &win, ops).await?;
+        held.into_iter().for_each(|run| self.hold_run(&win, run));
+        Ok(win)
+    }
+
+    async fn commit_record(&self, txn: Transaction, win: &Win, ops: Vec<Op>) -> AttemptResult<()> {
+        let (attempt, record) = (self.assignment.attempt, self.win_path());
+        // This comes first, so that it sees only what the task has done.
+        let mut step = vec![self.expect_lasting()];
+        // Whichever attempt comes second finds this name taken, or conflicts on having seen it free.
+        step.push(create(record.clone()));
+        step.extend(ops);
+        step.push(Op::WriteNote { path: record, note: win.to_note() });
+        step.push(Op::KeepRemoved { folder: self.job.job.removed_by(attempt.task)? });
+        let (job_id, job) = (attempt.job.to_string(), self.job.job.spec.name.clone());
+        step.push(Op::Label(TaskLabel { job_id, job, task: format!("{} {}", attempt.task.stage, attempt.task.index) }));
+        failpoint("task-committing").await;
+        txn.commit_with(step).await?;
+        failpoint("task-committed").await;
+        Ok(())
+    }
+
+    /// Tasks see the filesystem below their worker's folder.
+    fn expect_lasting(&self) -> Op {
+        let Job { id, spec, .. } = &*self.job.job;
+        let local = self.context.runner.processes().map(|it| it.work_directory.folder().to_string_lossy().into_owned());
+        let own = [id.folder()].into_iter().chain(self.job.job.lasting_work());
+        let transient = local.into_iter().chain(own.map(|folder| folder.to_string())).collect();
+        Op::ExpectLasting { unpublished: id.out(), replaced: spec.replace.then(|| spec.output.clone()), transient }
+    }
+
+    /// Runs a map that the seal names, for its run alone. Whatever it does in its transaction is dropped.
+    pub(super) async fn recompute(&self, wanted: Recipe) -> AttemptResult<AttemptVerdict> {
+        // Its holder may have saved it at the last moment.
+        if let Some(win) = self.find_win().await? {
+            return Ok(AttemptVerdict::Beaten(win));
+        }
+        let failed = |why: &str| AttemptError::Failed(why.to_owned());
+        let CommandResults { used_txn, input_bytes, printed, reads, .. } = self.run_task(wanted.attempt).await?;
+        let Printed::ForReduces(sorter) = printed else { return Err(failed("has no reduces to print for")) };
+        let run = self.sort_into_run(sorter).await?.map_err(|_| failed("found no room for its output"))?;
+        let (recipe, id) =
+            (Recipe { fingerprint: run.fingerprint, ..wanted }, run.id(self.assignment.attempt.task.index));
+        // Another run may count once the job has fallen back, but not without the changes that came with it.
+        if recipe != wanted && used_txn {
+            return Err(failed("printed something other than the attempt that won"));
+        }
+        // The attempt that it repeats had read little, or would have saved its run.
+        let reads = if wire::encode(&reads).len() > NOTED_READS_BYTES_MAX { Reads::partial() } else { reads };
+        let win = self.with_run(Win { input_bytes, reads, ..Win::default() }, recipe, &run.index);
+        self.hold_run(&win, run);
+        if recipe != wanted || !self.assignment.run.save {
+            return Ok(AttemptVerdict::Recomputed(win));
+        }
+        let saved = self.context.shuffle_store.save(&self.job.job, id).await;
+        saved
+            .map(|()| AttemptVerdict::Recomputed(win.saved()))
+            .map_err(|why| failed(&format!("could not save its output: {why}")))
+    }
+
+    fn with_run(&self, win: Win, recipe: Recipe, index: &RunIndex) -> Win {
+        let reduces = self.job.job.spec.reduce.as_ref().map_or(1, |reduce| reduce.tasks);
+        let sample = index.sample(self.assignment.attempt.task.index, self.assignment.run.maps, reduces);
+        Win { output_bytes: index.run_bytes(), run: Some(RunSummary { recipe, saved: false, sample }), ..win }
+    }
+
+    async fn sort_into_run(&self, sorter: Sorter) -> AttemptResult<Result<Arc<Run>, Box<Sorter>>> {
+        let shuffle_store = self.context.shuffle_store.clone();
+        Ok(self.context.host.blocking(move || shuffle_store.sort_into_run(sorter)).await?.map(Arc::new))
+    }
+
+    fn hold_run(&self, win: &Win, run: Arc<Run>) {
+        self.context.shuffle_store.hold_run(self.job.job.id, self.assignment.attempt.task.index, win, run);
+    }
+
+    /// As [`commit`](Self::commit), for a job with `outputs`: it uploads those first.
+    pub(super) async fn commit_with_outputs(&self, mut ran: CommandResults) -> AttemptResult<Win> {
+        let (attempt, host) = (self.assignment.attempt, &self.context.host);
+        let mut outputs = Outputs::new(&self.job.client, attempt.job, self.task_name());
+        if matches!(&ran.printed, Printed::Part(staged) if staged.bytes > 0) {
+            outputs.include(attempt.job.part(attempt.task.index));
+        }
+        ran.last_ops.push(outputs.signature(&ran.txn));
+        let wanted = self.job.job.spec.outputs(attempt.task.stage).to_vec();
+        let committed = async {
+            if let Some((processes, folder)) = self.context.runner.processes().zip(ran.folder.as_ref())
+                && !wanted.is_empty()
+            {
+                let mounts = folder.mount.iter().map(|mount| mount.path.clone());
+                let places = LocalPlaces {
+                    worker: processes.work_directory.folder().to_owned(),
+                    working: folder.folder.path.clone(),
+                    mounts: mounts.chain(ran.data_folder.clone()).collect(),
+                };
+                let account = folder.account;
+                let find = move || {
+                    let folder = WorkingFolder::open(&places.working, account)?;
+                    let entries = folder.find(&wanted)?;
+                    refuse_local_links(&places, &folder, &entries).map(|()| (entries, folder))
+                };
+                let ((entries, folder), bytes_max) =
+                    (host.blocking(find).await?, processes.work_directory.limits.scratch_bytes);
+
+                ran.output_bytes = outputs.store(host, &ran.txn, folder, entries, &mut ran.write_behind, bytes_max).await?;
+                ran.used_txn = true;
+            }
+            self.commit(ran).await
+        };
+        match committed.await {
+            Err(error) => Err(outputs.explain(error).await),
+            won => won,
+        }
+    }
+
+    /// Whether it has no `outputs`, and made files in its working folder all the same.
+    async fn has_left_files(&self, folder: Option<&AttemptFolder>) -> bool {
+        let has_no_outputs = self.job.job.spec.outputs(self.assignment.attempt.task.stage).is_empty();
+        let Some(job_folder) = self.job.folder.get().filter(|_| has_no_outputs).cloned() else { return false };
+        let Some(path) = folder.map(|folder| folder.folder.path.clone()) else { return false };
+        self.context.host.blocking(move || job_folder.has_made_files(&path)).await
+    }
+
+    fn task_name(&self) -> String {
+        let task = self.assignment.attempt.task;
+        let input = match &self.assignment.input {
+            Input::File { path, .. } => format!(" ({:.200})", path.as_str()),
+            Input::Line { line, .. } => format!(" ({:.200})", String::from_utf8_lossy(line)),
+            Input::Nothing | Input::Shuffle => String::new(),
+        };
+        format!("{} task {}{input}", task.stage, task.index)
+    }
+}
+
+fn create(path: FsPath) -> Op {
+    Op::Create { path, if_exists: IfExists::Refuse, mode: None }
+}

@@ -1,0 +1,283 @@
+//! One attempt at a task, run as one transaction. The task's processes share the transaction, and it ends by creating
+//! the task's "won" record, so all of the attempt's changes appear together or not at all.
+//!
+//! The steps are pipelined, and only the commands hold one of the worker's slots:
+//!
+//! | step | holds a slot | where |
+//! |---|---|---|
+//! | begin the transaction, make the working folder, fetch the start of the input | no | `processes` |
+//! | run the command, and then `combine` if there is one | yes | `processes` |
+//! | upload the `outputs`, and commit | no | `commit` |
+//! | report the verdict | no | here |
+//!
+//! Beginning the transaction sends nothing. Unless the task itself uses the filesystem, its only request is its commit,
+//! and a short map that feeds reduces does without even that.
+//!
+//! Dropping an attempt at any point kills its processes and aborts its transaction, unless the commit has been sent.
+
+mod commit;
+mod processes;
+mod scripted;
+
+use std::sync::Arc;
+use std::time::Duration;
+use std::path::PathBuf;
+
+use pactfs_client::{Staged, Transaction};
+use pactfs_job_api::job::Job;
+use pactfs_job_api::protocol::{Assignment, AttemptProgress, AttemptVerdict, CommandUsage, Ending};
+use pactfs_job_api::runs::Routes;
+use pactfs_job_api::win::Win;
+use pactfs_job_api::{Rival, Stage};
+use pactfs_records::Sorter;
+use pactfs_types::coordinator::Watch;
+use pactfs_types::op::Op;
+use pactfs_types::{ErrorKind, FsPath, Writer};
+use parking_lot::Mutex;
+use tokio::sync::{OwnedSemaphorePermit, SemaphorePermit};
+use pactfs_job_api::reads::Reads;
+
+use crate::context::{LocalJob, Runner, WorkerContext};
+use crate::error::{AttemptError, AttemptResult};
+use crate::outputs::write_behind::WriteBehind;
+use crate::streams::StderrTail;
+use crate::streams::timeout::Timeout;
+use crate::work_directory::AttemptFolder;
+use crate::solitude;
+use crate::solitude::Solitude;
+
+/// An attempt that has waited this long for a slot goes back to the scheduler, which may know of a free one.
+const SLOT_WAIT_MAX: Duration = Duration::from_millis(400);
+
+/// How often one that waits for another account's tasks to end looks whether they have.
+pub(crate) const SOLITUDE_GAP: Duration = Duration::from_millis(20);
+
+/// An attempt that this worker has been ordered to run.
+pub(crate) struct RunningAttempt {
+    context: Arc<WorkerContext>,
+    job: Arc<LocalJob>,
+    assignment: Assignment,
+    /// Where a reduce finds its input.
+    routes: Option<Arc<Routes>>,
+    started: Mutex<Option<pactfs_host::Instant>>,
+    /// When its commands had all exited.
+    exited: Mutex<Option<pactfs_host::Instant>>,
+    usage: Mutex<CommandUsage>,
+    stderr: Arc<StderrTail>,
+    timeout: Timeout,
+    /// If it has `outputs`, it takes this before it gives up its slot, and keeps it while it uploads them.
+    upload_permit: Mutex<Option<OwnedSemaphorePermit>>,
+}
+
+/// What an attempt's commands have left, if all of them succeeded.
+struct CommandResults {
+    txn: Transaction,
+    /// Whether they read or changed anything in it.
+    used_txn: bool,
+    input_bytes: u64,
+    printed: Printed,
+    reads: Reads,
+    /// Of its `outputs`, once they are stored.
+    output_bytes: u64,
+    /// Operations that the commit must include.
+    last_ops: Vec<Op>,
+    /// Its working folder, which lasts as long as the attempt. A script has none.
+    folder: Option<AttemptFolder>,
+    /// What `$PACTFS_DATA` was.
+    data_folder: Option<PathBuf>,
+    write_behind: WriteBehind,
+}
+
+/// What an attempt's last command printed.
+enum Printed {
+    Nothing,
+    Part(Staged),
+    ForReduces(Sorter),
+}
+
+impl RunningAttempt {
+    pub fn new(
+        context: Arc<WorkerContext>,
+        job: Arc<LocalJob>,
+        assignment: Assignment,
+        routes: Option<Arc<Routes>>,
+    ) -> Self {
+        Self {
+            stderr: context.log_tails.open(&assignment.attempt),
+            context,
+            job,
+            assignment,
+            routes,
+            started: Mutex::new(None),
+            exited: Mutex::new(None),
+            usage: Mutex::default(),
+            timeout: Timeout::default(),
+            upload_permit: Mutex::default(),
+        }
+    }
+
+    /// Runs to an end, or until `stop` resolves, and reports that.
+    pub async fn run(self, stop: impl Future<Output = ()>) {
+        let verdict = tokio::select! {
+            biased;
+            verdict = self.reach_verdict() => verdict,
+            () = stop => Some(AttemptVerdict::Stopped),
+        };
+        self.context.log_tails.close(self.assignment.attempt.id);
+        self.report(verdict.map_or(AttemptProgress::Returned, |verdict| {
+            let (duration, usage, (stderr, stderr_lines)) = (self.elapsed(), *self.usage.lock(), self.stderr.text());
+            let committing = self.exited.lock().map(|exited| self.context.host.now() - exited);
+            AttemptProgress::Ended(Arc::new(Ending { verdict, duration, committing, usage, stderr, stderr_lines }))
+        }));
+    }
+
+    /// Runs the attempt and classifies its end. Returns nothing if it never got a slot, and so never ran.
+    async fn reach_verdict(&self) -> Option<AttemptVerdict> {
+        let tried = match self.assignment.run.recompute {
+            Some(recipe) => self.recompute(recipe).await,
+            None => self.try_to_win().await,
+        };
+        let verdict = match tried {
+            Ok(verdict) => return Some(verdict),
+            Err(AttemptError::NoSlot) => return None,
+            Err(AttemptError::Starved(starved)) => return Some(AttemptVerdict::Starved(starved)),
+            Err(AttemptError::CutShort(why)) => return Some(AttemptVerdict::CutShort(brief(why))),
+<<<<<<< aside
+            Err(AttemptError::NoRoom(why, may_be_cause)) => {
+                return Some(AttemptVerdict::NoRoom { why: brief(why), may_be_cause });
+            }
+||||||| base
+=======
+            Err(AttemptError::NoRoom(why)) => return Some(AttemptVerdict::NoRoom(brief(why))),
+>>>>>>> fixes
+            Err(AttemptError::Interrupted(why)) => return Some(AttemptVerdict::Interrupted(brief(why))),
+            Err(AttemptError::Conflicted(why, _) | AttemptError::Failed(why) | AttemptError::OutOfMemory(why))
+                if self.assignment.run.recompute.is_some() =>
+            {
+                return Some(AttemptVerdict::Mismatched(brief(why)));
+            }
+            Err(AttemptError::Conflicted(why, winner)) => AttemptVerdict::Conflicted(self.rival(winner), brief(why)),
+            Err(AttemptError::Failed(why)) => AttemptVerdict::Failed(brief(why)),
+            Err(AttemptError::Clashed(why)) => AttemptVerdict::Clashed(brief(why)),
+            Err(AttemptError::OutOfMemory(why)) => AttemptVerdict::OutOfMemory(brief(why)),
+        };
+        // A loser may well fail, on finding the winner's files where it meant to put its own.
+        self.report(AttemptProgress::Committing);
+        Some(match self.find_win().await {
+            Ok(Some(win)) => AttemptVerdict::Beaten(win),
+            Err(error) if error.kind == ErrorKind::Corrupt => AttemptVerdict::Failed(format!("met an error: {error}")),
+            Ok(None) if self.is_sealed_out().await => AttemptVerdict::Stopped,
+            Ok(None) | Err(_) => verdict,
+        })
+    }
+
+    fn rival(&self, winner: Option<Writer>) -> Rival {
+        match winner.map(|winner| winner.task) {
+            Some(Some(task)) if task.job_id == self.job.job.id.to_string() => Rival::OwnJob,
+            Some(_) => Rival::Outsider,
+            None => Rival::Unknown,
+        }
+    }
+
+    /// Reads the task's "won" record, if any attempt has committed one.
+    async fn find_win(&self) -> pactfs_types::Result<Option<Win>> {
+        match self.job.client.read_note(&self.win_path()).await {
+            Err(error) if error.kind == ErrorKind::NotFound => Ok(None),
+            note => Win::from_note(&note?).map(Some),
+        }
+    }
+
+    /// Whether it is a map whose job has gone on to its reduces, with the run of another attempt.
+    async fn is_sealed_out(&self) -> bool {
+        let Job { id, spec, .. } = &*self.job.job;
+        let has_run = self.assignment.attempt.task.stage == Stage::Map && spec.reduce.is_some();
+        has_run && self.job.client.exists(&id.seal()).await.is_ok_and(|is_sealed| is_sealed)
+    }
+
+    /// Runs the task and commits, unless an earlier attempt turns out to have done so.
+    async fn try_to_win(&self) -> AttemptResult<AttemptVerdict> {
+        if self.assignment.maybe_won
+            && let Ok(Some(win)) = self.find_win().await
+        {
+            return Ok(AttemptVerdict::Beaten(win));
+        }
+        let ran = self.run_task(self.assignment.attempt.number).await?;
+        let has_outputs = Stage::ALL.into_iter().any(|stage| !self.job.job.spec.outputs(stage).is_empty());
+        let won = if has_outputs { self.commit_with_outputs(ran).await } else { self.commit(ran).await };
+        won.map(AttemptVerdict::Committed)
+    }
+
+    async fn run_task(&self, number: u32) -> AttemptResult<CommandResults> {
+        match &self.context.runner {
+            Runner::Processes(processes) => self.run_processes(processes, number).await,
+            Runner::Script(script) => self.run_script(script, number).await,
+        }
+    }
+
+    async fn begin(&self) -> AttemptResult<Transaction> {
+        let txn = self.job.client.begin().await?;
+        // Even a task that only reads commits its "won" record. A recomputation commits nothing.
+        if self.assignment.run.recompute.is_none() {
+            txn.watch(Watch::WillWrite);
+        }
+        Ok(txn)
+    }
+
+    async fn take_slot(&self) -> AttemptResult<Option<SemaphorePermit<'_>>> {
+        let attempt = self.assignment.attempt;
+        if attempt.spare {
+            return Ok(None);
+        }
+        match self.context.host.timeout(SLOT_WAIT_MAX, self.context.slots.acquire_many(attempt.allowance.cores)).await {
+            Ok(slot) => Ok(slot.ok()),
+            Err(_) => Err(AttemptError::NoSlot),
+        }
+    }
+
+    pub(crate) async fn take_solitude(&self, account: u32) -> AttemptResult<Solitude> {
+        let host = &self.context.host;
+        let deadline = host.now() + SLOT_WAIT_MAX;
+        loop {
+            match host.blocking(move || solitude::try_take(account)).await? {
+                Some(solitude) => return Ok(solitude),
+                None if host.now() >= deadline => {
+                    tracing::debug!(account, "tasks wait for those of another account to end");
+                    return Err(AttemptError::NoSlot);
+                }
+                None => host.sleep(SOLITUDE_GAP).await,
+            }
+        }
+    }
+
+    fn routes(&self) -> AttemptResult<&Arc<Routes>> {
+        self.routes.as_ref().ok_or_else(|| AttemptError::Interrupted("was not told where its input is".to_owned()))
+    }
+
+    fn note_start(&self) {
+        *self.started.lock() = Some(self.context.host.now());
+        self.report(AttemptProgress::Running { asleep: false, moved_bytes: 0 });
+    }
+
+    fn note_exit(&self) {
+        *self.exited.lock() = Some(self.context.host.now());
+        self.report(AttemptProgress::Committing);
+    }
+
+    /// The time since it got its slot.
+    fn elapsed(&self) -> Duration {
+        self.started.lock().map(|started| self.context.host.now() - started).unwrap_or_default()
+    }
+
+    fn win_path(&self) -> FsPath {
+        self.job.job.win(self.assignment.attempt.task)
+    }
+
+    fn report(&self, progress: AttemptProgress) {
+        self.context.held_attempts.report(self.assignment.attempt.id, progress);
+    }
+}
+
+/// Reasons may quote paths and data, and end up in notes.
+fn brief(reason: String) -> String {
+    reason.chars().take(1000).collect()
+}

@@ -1,0 +1,327 @@
+//! Running an attempt's commands as real processes: their folder, their environment, and the pipes to and from them.
+//!
+//! The input is prefetched before the attempt takes a slot, so a command never holds one to wait for its first bytes.
+
+use std::ffi::OsString;
+use std::io::PipeReader;
+use std::os::unix::ffi::OsStringExt;
+use std::os::unix::fs::chown;
+use std::sync::Arc;
+use std::time::Instant;
+
+use futures::FutureExt;
+use pactfs_client::{Sharing, TRANSACTION_VARIABLE, Transaction, TRANSACTION_CLUSTER_VARIABLE};
+use pactfs_job_api::Stage;
+use pactfs_job_api::protocol::{AttemptProgress, CommandUsage, Input};
+use pactfs_job_api::spec::StageProgram;
+use pactfs_mount::DataView;
+use pactfs_records::Partitioning;
+use pactfs_shuffle::ReduceInput;
+use pactfs_job_api::job::Job;
+use pactfs_job_api::reads::Reads;
+
+use super::{CommandResults, Printed, RunningAttempt};
+use crate::context::Processes;
+use crate::{data, solitude};
+use crate::error::{AttemptError, AttemptResult};
+use crate::outputs::write_behind::WriteBehind;
+use crate::streams::{Feed, SplitSource, sort_all, store_all, wide_pipe};
+use crate::supervisor::launch::{Launch, withhold};
+use crate::supervisor::limits::{Excess, Limits};
+use crate::supervisor::{CommandSample, Exit};
+use crate::work_directory::AttemptFolder;
+use crate::solitude::Solitude;
+
+/// What an attempt's commands run in.
+struct Setting<'a> {
+    processes: &'a Processes,
+    txn: &'a Transaction,
+    sharing: &'a Sharing,
+    folder: &'a AttemptFolder,
+    data: Option<&'a DataView>,
+    solitude: Option<Arc<Solitude>>,
+    /// `PACTFS_ATTEMPT`.
+    number: u32,
+}
+
+impl Setting<'_> {
+    fn data_unanswered_since(&self) -> Option<Instant> {
+        self.data?.unanswered_since()
+    }
+}
+
+impl RunningAttempt {
+    /// Prepares the attempt, waits for a slot, and runs its commands. The slot is free again when it returns.
+    pub(super) async fn run_processes(&self, processes: &Arc<Processes>, number: u32) -> AttemptResult<CommandResults> {
+        let (txn, folder, feed) = tokio::try_join!(self.begin(), self.prepare_folder(processes), self.start_feed())?;
+        let account = folder.account;
+        let sharing =
+            txn.share_with_couriers(&folder.socket, processes.commands.clone(), processes.request_memory.clone());
+        let sharing = sharing.map_err(|error| AttemptError::from(std::io::Error::other(error.message)))?;
+        if account.is_some() {
+            chown(&folder.socket, account, account)?;
+        }
+
+        let mut data = None;
+        if self.job.job.spec.reads_data() {
+            data = Some(processes.data_view(&self.context.host, &self.job, account).await?);
+        }
+
+        let solitude = match account.filter(|_| !processes.work_directory.hides_processes) {
+            Some(account) => Some(Arc::new(self.take_solitude(account).await?)),
+            None => None,
+        };
+        let slot = self.take_slot().await?;
+        self.note_start();
+<<<<<<< aside
+        let setting = Setting { processes, txn: &txn, sharing: &sharing, folder: &folder, data: data.as_ref(), number };
+        let (outputs, mut write_behind) =
+            (self.job.job.spec.outputs(self.assignment.attempt.task.stage), WriteBehind::default());
+        let following = write_behind.follow(
+            &self.context.host,
+            &txn,
+            &folder,
+            outputs,
+            processes.work_directory.limits.scratch_bytes,
+        );
+||||||| base
+        let setting = Setting { processes, txn: &txn, sharing: &sharing, folder: &folder, data: data.as_ref(), number };
+=======
+        let setting =
+            Setting { processes, txn: &txn, sharing: &sharing, folder: &folder, data: data.as_ref(), solitude, number };
+>>>>>>> fixes
+        // When a transaction ends under a command, the command fails too, and is not to blame.
+        let ran = tokio::select! {
+            biased;
+            Err(error) = txn.ended() => Err(error.into()),
+            ran = data::watch(setting.data, self.run_commands(&setting, feed)) => ran,
+            timeout = self.time_out(&setting) => Err(timeout),
+            never = following => match never {},
+        };
+<<<<<<< aside
+        if ran.is_ok() && !outputs.is_empty() {
+||||||| base
+        if ran.is_ok() && !self.job.job.spec.outputs(self.assignment.attempt.task.stage).is_empty() {
+=======
+        drop(setting);
+        if ran.is_ok() && !self.job.job.spec.outputs(self.assignment.attempt.task.stage).is_empty() {
+>>>>>>> fixes
+            let permit = self.context.uploads.clone().acquire_owned().await;
+            *self.upload_permit.lock() = permit.ok();
+        }
+        drop(slot);
+        let ran = ran.and_then (|ran| Ok (sharing.check_finished().map(|()| ran)?));
+        let(input_bytes, printed) = ran?;
+        let (footprint, used_txn) = (sharing.footprint().await, sharing.close());
+        self.note_exit();
+        let (client, data_folder) = (&self.job.client, data.as_ref().map(|view| view.path().to_owned()));
+        let through_data = data.map(|view| view.footprint()).unwrap_or_default();
+        let Job { pin, pinned_at, .. } = &*self.job.job;
+        let mut reads = Reads::of_transaction(&client.files(), &txn.files(), footprint).await?;
+        reads.snapshot = txn.snapshot().filter(|_| !reads.left.is_empty()).unwrap_or_default();
+        reads.add_pinned(&client.at(pin), pinned_at.unwrap_or_default(), through_data).await?;
+        Ok(CommandResults {
+            txn,
+            used_txn,
+            input_bytes,
+            printed,
+            reads,
+            output_bytes: 0,
+            last_ops: Vec::new(),
+            folder: Some(folder),
+<<<<<<< aside
+            write_behind,
+||||||| base
+=======
+            data_folder,
+>>>>>>> fixes
+        })
+    }
+
+    async fn prepare_folder(&self, processes: &Arc<Processes>) -> AttemptResult<AttemptFolder> {
+        let (job_folder, id) = (self.job.folder(&self.context.host, processes).await?, self.assignment.attempt.id);
+        let mounts = self.job.job.spec.mounts();
+        Ok(self.context.host.blocking(move || job_folder.attempt_folder(id, mounts)).await?)
+    }
+
+    /// Input is read outside the attempt's transaction: it cannot change, so it belongs in no read set.
+    async fn start_feed(&self) -> AttemptResult<Feed> {
+        let (job, budget, fetching) = (self.job.clone(), self.context.budget.clone(), self.timeout.fetching.clone());
+        let feed = match (self.assignment.input.clone(), job.job.spec.format.records()) {
+            (Input::File { path, split: Some(split) }, Some(format)) => {
+                Feed::start(move |runtime, stdin| {
+                    let pinned = job.client.at(&job.job.warrant.pin);
+                    let mut source = SplitSource::new(runtime, &pinned, &path, split);
+                    fetching.between_writes(stdin, |stdin| split.copy_records(format, &mut source, stdin).map(drop))
+                })
+                .await
+            }
+            (Input::Line { line, .. }, _) => {
+                let line = [&line[..], b"\n"].concat();
+                Feed::start(move |_, stdin| stdin.write_all(&line).map_err(pactfs_records::Error::Write)).await
+            }
+            (Input::Shuffle, _) => {
+                let (shuffle_store, routes) = (self.context.shuffle_store.clone(), self.routes()?.clone());
+                let input = ReduceInput { job: job.job.clone(), routes, reduce: self.assignment.attempt.task.index };
+                Feed::start(move |runtime, stdin| {
+                    fetching.between_writes(stdin, |stdin| {
+                        input.merge_into(runtime, &shuffle_store, &budget, stdin).map(drop)
+                    })
+                })
+                .await
+            }
+            (Input::Nothing | Input::File { .. }, _) => Feed::nothing(),
+        };
+        Ok(feed?)
+    }
+
+    async fn time_out(&self, setting: &Setting<'_>) -> AttemptError {
+        let Some(timeout) = self.job.job.spec.timeout else { return std::future::pending().await };
+        let unanswered_since =
+            || setting.sharing.unanswered_since().into_iter().chain(setting.data_unanswered_since()).min();
+        self.timeout.run_out(&self.context.host, timeout, unanswered_since).await;
+        AttemptError::Failed(format!("timed out after {timeout:?}"))
+    }
+
+    /// Returns how many bytes the task was fed, and what it printed.
+    async fn run_commands(&self, setting: &Setting<'_>, feed: Feed) -> AttemptResult<(u64, Printed)> {
+        let spec = &self.job.job.spec;
+        let store = |stdout| {
+            store_all(stdout, setting.txn.stager(None), &self.timeout.storing).map(|staged| staged.map(Printed::Part))
+        };
+        let scratch_bytes = setting.processes.work_directory.limits.scratch_bytes;
+        let sort =
+            |partitioning| move |stdout| sort_all(stdout, partitioning, self.context.budget.clone(), scratch_bytes);
+        match (self.assignment.attempt.task.stage, &spec.setup, &spec.reduce) {
+            (Stage::Setup, Some(setup), _) => {
+                let log = |stdout| self.stderr.clone().follow(stdout).map(|logged| logged.map(|()| Printed::Nothing));
+                self.run_command(setting, setup, feed, log).await
+            }
+            (Stage::Map, _, None) => self.run_command(setting, &spec.map, feed, store).await,
+            (Stage::Map, _, Some(reduce)) => {
+                let first_order = if spec.combine.is_some() { Partitioning::WHOLE } else { reduce.partitioning() };
+                let (input_bytes, mut sorter) = self.run_command(setting, &spec.map, feed, sort(first_order)).await?;
+                if let Some(combine) = spec.combine.as_ref().filter(|_| sorter.bytes() > 0) {
+                    let sorted = Feed::start(|_, stdin| sorter.finish(stdin).map(drop)).await?;
+                    (_, sorter) = self.run_command(setting, combine, sorted, sort(reduce.partitioning())).await?;
+                }
+                Ok((input_bytes, Printed::ForReduces(sorter)))
+            }
+            (Stage::Reduce, _, Some(reduce)) => self.run_command(setting, &reduce.program, feed, store).await,
+            (stage, ..) => Err(AttemptError::Failed(format!("belongs to a {stage} stage, which its job lacks"))),
+        }
+    }
+
+    async fn run_command<T, F: Future<Output = AttemptResult<T>>>(
+        &self,
+        setting: &Setting<'_>,
+        program: &StageProgram,
+        feed: Feed,
+        take_stdout: impl FnOnce(PipeReader) -> F,
+    ) -> AttemptResult<(u64, T)> {
+        let ((stdout, stdout_end), (stderr, stderr_end)) = (wide_pipe()?, std::io::pipe()?);
+        let streams = [feed.stdin, stdout_end.into(), stderr_end.into()];
+        let earlier = *self.usage.lock();
+        let note_usage = |CommandUsage { cpu_ms, peak_memory_bytes, moved_bytes }| {
+            let peak_memory_bytes = peak_memory_bytes.max(earlier.peak_memory_bytes);
+            *self.usage.lock() = CommandUsage {
+                cpu_ms: earlier.cpu_ms + cpu_ms,
+                peak_memory_bytes,
+                moved_bytes: earlier.moved_bytes + moved_bytes,
+            };
+        };
+        let seen = |CommandSample { asleep, usage, waiting_for }| {
+            self.context.log_tails.note_wait(self.assignment.attempt.id, waiting_for);
+            note_usage(usage);
+            // A command that waits for the filesystem is not at fault, and its duplicate would wait too.
+            let asleep = asleep && !setting.sharing.is_busy() && !self.timeout.is_held_up();
+            let asleep = asleep && setting.data_unanswered_since().is_none();
+            let moved_bytes = roughly(self.usage.lock().moved_bytes);
+            self.report(AttemptProgress::Running { asleep, moved_bytes });
+        };
+        let (launch, needed) =
+            (self.launch(setting, program), (setting.folder.tenancy.clone(), setting.solitude.clone()));
+        let command = async { Ok(setting.processes.supervisors.run(launch, streams, needed, seen).await?) };
+        // A feed that fails looks to the command like the end of its input, so the exit alone proves nothing.
+        let ((exit, usage), fed, printed, ()) =
+            tokio::try_join!(command, feed.feeding, take_stdout(stdout), self.stderr.clone().follow(stderr))?;
+        note_usage(usage);
+        self.context.log_tails.note_wait(self.assignment.attempt.id, None);
+        match exit {
+            Exit::Code(0) => Ok((fed, printed)),
+            Exit::Code(code) => Err(AttemptError::Failed(format!("exited with status {code}"))),
+            Exit::Signal(signal) => Err(AttemptError::Failed(format!("was killed by signal {signal}"))),
+            Exit::Excess(Excess::Memory(why)) => Err(AttemptError::OutOfMemory(why)),
+            Exit::Excess(Excess::Other(why)) => Err(AttemptError::Failed(why)),
+            Exit::NotStarted(why) => Err(std::io::Error::other(format!("cannot start bash: {why}")).into()),
+        }
+    }
+
+    fn launch(&self, setting: &Setting, program: &StageProgram) -> Launch {
+        let (work_directory, attempt, folder) =
+            (&setting.processes.work_directory, self.assignment.attempt, &setting.folder.folder.path);
+        let mut environment = work_directory.environment.clone();
+        let mut set = |name: &str, value: OsString| environment.push((name.into(), value));
+        set(TRANSACTION_VARIABLE, setting.folder.socket.clone().into());
+        set(TRANSACTION_CLUSTER_VARIABLE, OsString::new());
+        set("PACTFS_JOB", self.job.job.spec.name.clone().into());
+        set("PACTFS_OUT", self.job.job.out_for_tasks().into());
+        set("PACTFS_TASK", attempt.task.index.to_string().into());
+        set("PACTFS_CORES", attempt.allowance.cores.to_string().into());
+        set("PACTFS_ATTEMPT", setting.number.to_string().into());
+        if let Input::File { path, .. } | Input::Line { path, .. } = &self.assignment.input {
+            set("PACTFS_INPUT", path.to_string().into());
+        }
+        if let Input::Line { line, .. } = &self.assignment.input {
+            set("PACTFS_LINE", OsString::from_vec(line.to_vec()));
+        }
+        if let Some(data) = setting.data.filter(|_| program.data) {
+            set("PACTFS_DATA", data.path().into());
+        }
+        if setting.folder.account.is_some() {
+            // The account has no name that a program could look up.
+            set("USER", self.job.job.user.name.clone().into());
+            set("LOGNAME", self.job.job.user.name.clone().into());
+            set("HOME", folder.into());
+            set("TMPDIR", folder.into());
+        }
+        for (name, value) in &self.job.job.spec.env {
+            let value = if name == "PATH" { work_directory.path_before(value) } else { value.into() };
+            set(&if program.mount { withhold(name) } else { name.clone() }, value);
+        }
+        let outputs = self.job.job.spec.outputs(attempt.task.stage).to_vec();
+        let mut words: Vec<OsString> = Vec::new();
+        if let Some(mount) = setting.folder.mount.as_ref().filter(|_| program.mount) {
+            words.extend([work_directory.pactfs.clone().into(), "run".into(), "--mount".into()]);
+            words.extend(outputs.iter().map(|output| format!("--task-output={output}").into()));
+            words.extend(["--mount-at".into(), mount.path.clone().into(), "--".into()]);
+        }
+        words.extend([
+            work_directory.bash.clone().into(),
+            "-o".into(),
+            "pipefail".into(),
+            "-c".into(),
+            (&program.command).into(),
+        ]);
+        Launch {
+            program: words.remove(0),
+            arguments: words,
+            is_wrapped: program.mount,
+            environment,
+            folder: folder.into(),
+            outputs,
+            account: setting.folder.account.map(|id| work_directory.account(id)),
+            limits: Limits {
+                memory_bytes: Some(attempt.allowance.memory_bytes).filter(|&bytes| bytes > 0),
+                ..work_directory.limits
+            },
+            cgroups: work_directory.cgroups.clone().map(Into::into),
+        }
+    }
+}
+
+/// Whole mebibytes, to three binary digits, so that a long task has news for the scheduler only now and then.
+fn roughly(bytes: u64) -> u64 {
+    let dropped = bytes.checked_ilog2().unwrap_or(0).saturating_sub(2).max(20);
+    bytes >> dropped << dropped
+}

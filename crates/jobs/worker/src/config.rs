@@ -1,0 +1,83 @@
+//! A worker's settings.
+
+use std::ops::Range;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use pactfs_client::Options;
+use pactfs_job_api::Resources;
+use pactfs_job_api::protocol::SchedulerTimeouts;
+use pactfs_types::NodeName;
+use pactfs_types::config::Roster;
+
+pub struct WorkerConfig {
+    pub name: NodeName,
+    pub roster: Roster,
+    /// For tasks' working folders, sorts and runs. Keep no keys in it.
+    pub folder: PathBuf,
+    pub slots: u32,
+    /// For tasks to reserve. By default, all of the machine's.
+    pub memory_bytes: u64,
+    /// The machine, as its datanodes name it.
+    pub host: String,
+    /// Where other workers reach its listener.
+    pub addr: String,
+    /// On a shared cluster: user and group ids that nothing on this machine uses but workers. Each
+    /// submitter's tasks run under one of their own. The worker must then run as root.
+    pub task_accounts: Option<Range<u32>>,
+    /// Whether a task under one of those can see no other account's processes. If it can, accounts take turns.
+    pub hides_processes: bool,
+    /// The cluster's id, by which workers that share those ids tell their submitters from another cluster's.
+    pub cluster: String,
+    /// The most processes and threads that one task may have.
+    pub task_processes: u32,
+    /// The most that one task may keep in its working folder. By default, half of that disk.
+    pub task_scratch_bytes: Option<u64>,
+    /// Whether the cgroup that it starts in has been delegated to it.
+    pub owns_cgroup: bool,
+    /// How long its client rides out a failure of the filesystem, after which an attempt is cut short.
+    pub timeout: Duration,
+    /// As [`SchedulerTimeouts::worker_grace`].
+    pub grace: Duration,
+    /// The memory that one sort or merge may use before it turns to the disk.
+    pub sort_bytes: usize,
+    /// The memory for maps' runs that wait for their reduces. Further ones go to the disk.
+    pub run_memory_bytes: usize,
+}
+
+impl WorkerConfig {
+    pub const TASK_PROCESSES: u32 = 4096;
+
+    pub fn new(name: NodeName, roster: Roster, folder: PathBuf, slots: u32, host: String, addr: String) -> Self {
+        let run_memory_bytes = slots.min(16) as usize * (32 << 20);
+        let memory_bytes = pactfs_host::memory_bytes();
+        Self {
+            name,
+            roster,
+            folder,
+            slots,
+            memory_bytes,
+            host,
+            addr,
+            task_accounts: None,
+            hides_processes: false,
+            cluster: String::new(),
+            timeout: Options::default().timeout,
+            grace: SchedulerTimeouts::default().worker_grace,
+            task_processes: Self::TASK_PROCESSES,
+            task_scratch_bytes: None,
+            owns_cgroup: false,
+            sort_bytes: 64 << 20,
+            run_memory_bytes,
+        }
+    }
+
+    /// The memory for the indexes of shelved runs. Further runs are saved, and as much again caches the indexes of those.
+    pub(crate) fn index_bytes(&self) -> usize {
+        (self.memory_bytes / 64).min(128 << 20) as usize
+    }
+
+    pub(crate) fn capacity(&self) -> Resources {
+        Resources { cores: self.slots, memory_bytes: self.memory_bytes }
+    }
+}

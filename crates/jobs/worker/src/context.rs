@@ -1,0 +1,107 @@
+//! The worker context: the slots, stores and pools that all of a worker's attempts share.
+
+use std::sync::Arc;
+
+use pactfs_client::{Client, Commands};
+use pactfs_host::{FRAME_BYTES_MAX, Host};
+use pactfs_job_api::job::Job;
+use pactfs_mount::{DataView, Viewer};
+use pactfs_records::SortBudget;
+use pactfs_shuffle::ShuffleStore;
+use pactfs_types::{Error, wire};
+use tokio::runtime::Handle;
+use tokio::sync::{OnceCell, Semaphore, SetOnce};
+
+use crate::data::Data;
+use crate::error::AttemptResult;
+use crate::reporting::held_attempts::HeldAttempts;
+use crate::reporting::kept_lines::KeptLines;
+use crate::reporting::log_tails::LogTails;
+use crate::script::Script;
+use crate::supervisor::pool::SupervisorPool;
+use crate::work_directory::{JobFolder, WorkDirectory};
+
+/// What all of a worker's attempts share.
+pub(crate) struct WorkerContext {
+    pub host: Host,
+    pub slots: Semaphore,
+    /// For attempts that store their `outputs`. Tasks that outrun the network would otherwise fill the scratch disk.
+    pub uploads: Arc<Semaphore>,
+    /// The memory and scratch folder of one sort or merge.
+    pub budget: SortBudget,
+    pub runner: Runner,
+    pub held_attempts: HeldAttempts,
+    pub kept_lines: KeptLines,
+    pub log_tails: LogTails,
+    pub shuffle_store: Arc<ShuffleStore>,
+    /// Set when the worker is asked to stop without losing anything, and when it may.
+    pub draining: SetOnce<()>,
+    pub drained: SetOnce<()>,
+}
+
+/// How tasks' commands are run.
+pub(crate) enum Runner {
+    Processes(Arc<Processes>),
+    /// In the simulator.
+    Script(Script),
+}
+
+/// All that real commands need of the machine.
+struct Processes {
+    commands: Commands,
+    /// A permit for each byte that all tasks together may make the worker hold for their requests.
+    request_memory: Arc<Semaphore>,
+    work_directory: WorkDirectory,
+    data: Data,
+    supervisors: SupervisorPool,
+}
+
+/// A job that has attempts on this worker.
+pub(crate) struct LocalJob {
+    pub job: Arc<Job>,
+    /// With the submitter's rights.
+    pub client: Client,
+    pub folder: OnceCell<Arc<JobFolder>>,
+}
+
+impl Runner {
+    pub fn processes(&self) -> Option<&Arc<Processes>> {
+        if let Self::Processes(processes) = self { Some(processes) } else { None }
+    }
+}
+
+impl Processes {
+    /// Makes one attempt's `$PACTFS_DATA`.
+    pub async fn data_view(
+        self: &Arc<Self>,
+        host: &Host,
+        job: &Arc<LocalJob>,
+        account: Option<u32>,
+    ) -> AttemptResult<DataView> {
+        let (processes, job, runtime) = (self.clone(), job.clone(), Handle::current());
+        let viewer = Viewer { account, owns_all: job.job.spec.owns_data() };
+        let view =
+            move || processes.data.view(&processes.supervisors, runtime, &job.client, &job.job.warrant.pin, viewer);
+        Ok(host.blocking(view).await?)
+    }
+}
+
+impl LocalJob {
+    /// Fetches and unpacks the job's files, the first time.
+    pub async fn folder(&self, host: &Host, processes: &Arc<Processes>) -> AttemptResult<Arc<JobFolder>> {
+        let unpack = || async {
+            let mut bundle = Default::default();
+            if self.job.ships_files {
+                // It came in one frame, but the submitter can have changed it since.
+                let packed = self.client.read_range(&self.job.id.bundle(), 0, FRAME_BYTES_MAX as u64).await?;
+                (bundle, _) = wire::decode_within(&packed, wire::USER_VALUES_MAX)
+                    .map_err(|why| Error::invalid(format!("the job's files: {why}")))?;
+            }
+            let (processes, user) = (processes.clone(), self.job.user.name.clone());
+            AttemptResult::Ok(Arc::new(
+                host.blocking(move || processes.work_directory.job_folder(&user, bundle)).await?,
+            ))
+        };
+        self.folder.get_or_try_init(unpack).await.cloned()
+    }
+}

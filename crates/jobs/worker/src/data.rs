@@ -1,0 +1,68 @@
+//! Snapshot reads for tasks, through `$PACTFS_DATA`. A worker has one read-only [FUSE mount](DataMount), which it makes
+//! when a task first needs it. Each attempt gets a folder there that shows its job's snapshot.
+
+use std::io;
+use std::path::PathBuf;
+
+use futures::FutureExt;
+use pactfs_client::Client;
+use pactfs_job_api::win::DataRead;
+use pactfs_mount::{DataMount, DataView, Viewer};
+use parking_lot::Mutex;
+use tokio::runtime::Handle;
+
+use crate::error::{AttemptError, AttemptResult};
+use crate::supervisor::pool::SupervisorPool;
+
+pub(crate) struct Data {
+    folder: PathBuf,
+    mount: Mutex<Option<DataMount>>,
+}
+
+impl Data {
+    pub fn new(folder: PathBuf) -> Self {
+        Self { folder, mount: Mutex::default() }
+    }
+
+    /// Shows the snapshot `pin` with the rights of `client`, mounting first if need be. It blocks.
+    pub fn view(
+        &self,
+        supervisors: &SupervisorPool,
+        runtime: Handle,
+        client: &Client,
+        pin: &str,
+        viewer: Viewer,
+    ) -> io::Result<DataView> {
+        let mut mount = self.mount.lock();
+        let serving = match mount.take().filter(DataMount::is_serving) {
+            Some(serving) => serving,
+            None => supervisors
+                .start_others(|| DataMount::start(&self.folder, runtime), DataMount::janitor)
+                .map_err(|error| io::Error::other(format!("cannot serve `data`: {error:#}")))?,
+        };
+        Ok(mount.insert(serving).view(client, pin, viewer))
+    }
+}
+
+/// Runs an attempt's commands. A command may take a failed read for the end of its file, or fail
+/// because of it: so after one its exit means nothing, and it is stopped.
+pub(crate) async fn watch<T>(
+    view: Option<&DataView>,
+    commands: impl Future<Output = AttemptResult<T>>
+) -> AttemptResult<T> {
+    let Some(view) = view else { return commands.await };
+    let ran = tokio::select! {
+        error = view.failure() => Err(AttemptError::from(error)),
+        ran = commands => ran,
+    };
+    match view.failure().now_or_never() {
+        Some(error) => Err(error.into()),
+<<<<<<< aside
+        None => Ok((ran?, DataRead { files: view.files_read().into(), folders: view.folders_listed().into() })),
+||||||| base
+        None => Ok((ran?, view.files_read().map_or(DataRead::TooMany, DataRead::All))),
+=======
+        None => ran,
+>>>>>>> fixes
+    }
+}

@@ -1,0 +1,177 @@
+//! The worker's control loop: it enrols with the active scheduler, long-polls it for orders, and sends back reports.
+//!
+//! There is one way to recover. When any call fails, the loop enrols again with all the attempts and runs that it
+//! holds.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use pactfs_client::Client;
+use pactfs_job_api::job::{JobId, Submitter, Term};
+use pactfs_job_api::link::SchedulerLink;
+use pactfs_job_api::protocol::{Enrol, EnrolId, Enrolment, Order, Request, Response, SILENCE_MAX};
+use pactfs_job_api::runs::Routes;
+use rustc_hash::FxHashMap;
+use tokio::sync::OnceCell;
+
+use crate::attempt::RunningAttempt;
+use crate::config::WorkerConfig;
+use crate::context::{LocalJob, WorkerContext};
+
+/// A submitter's session is kept for this long after their last job here, since opening one costs a commit.
+const SESSION_KEPT: Duration = Duration::from_secs(30);
+
+/// Enough for the longest log of requests that one task may have.
+pub(crate) const REQUEST_MEMORY_MIN: u64 = 1 << 30;
+const DRAIN_PAUSE: Duration = Duration::from_millis(200);
+
+/// Takes the scheduler's orders.
+pub(crate) struct OrderDispatcher {
+    context: Arc<WorkerContext>,
+    client: Client,
+    jobs: FxHashMap<JobId, Arc<LocalJob>>,
+    routes: FxHashMap<JobId, Arc<Routes>>,
+    /// Each with the last time at which it had a job.
+    submitters: FxHashMap<Submitter, (Client, pactfs_host::Instant)>,
+}
+
+impl OrderDispatcher {
+    pub fn new(context: Arc<WorkerContext>, client: Client) -> Self {
+        let (jobs, routes, submitters) = Default::default();
+        Self { context, client, jobs, routes, submitters }
+    }
+
+    /// Enrols, follows the scheduler's orders until contact is lost, and enrols again, until it is drained.
+    pub async fn work(mut self, link: SchedulerLink, config: WorkerConfig) {
+        let (context, mut term_seen) = (self.context.clone(), Term::default());
+        let process = context.host.random();
+        for number in 0.. {
+            let (enrol_id, held) = (EnrolId { process, number }, context.held_attempts.all());
+            let (worker, host, capacity) = (config.name, config.host.clone(), config.capacity());
+            let (addr, held_runs) = (config.addr.as_str().into(), context.shuffle_store.inventory());
+            let request = Request::Enrol(Enrol {
+                worker,
+                enrol_id,
+                host,
+                addr,
+                capacity,
+                term_seen,
+                held: held.clone(),
+                held_runs,
+                lines: context.kept_lines.all(),
+            });
+            let Ok(Response::Enrolled(enrolment)) = link.call(&request, Bytes::new(), 4 * SILENCE_MAX).await else {
+                tracing::warn!("no scheduler will enrol this worker; trying on");
+                context.host.sleep(SILENCE_MAX / 10).await;
+                continue;
+            };
+            tracing::info!(term = enrolment.term.0, "enrolled");
+            context.held_attempts.confirm(&held);
+            term_seen = enrolment.term;
+            // Some may have ended unheard, and the others will be taught again.
+            self.jobs.clear();
+            self.routes.clear();
+            tokio::select! {
+                biased;
+                () = self.take_orders(&link, enrolment) => {}
+                () = context.log_tails.send(&link, enrolment) => {}
+                () = send_reports(&context, &link, enrolment) => {}
+                is_drained = drain(&context, &link, enrolment) => if is_drained {
+                    _ = context.drained.set(());
+                    return;
+                },
+            }
+        }
+    }
+
+    async fn take_orders(&mut self, link: &SchedulerLink, enrolment: Enrolment) {
+        let mut received = 0;
+        while let Some(Response::Orders(orders)) = link.call_same(&Request::Poll { enrolment, received }).await {
+            received += orders.len() as u64;
+            if orders.is_empty() {
+                self.tidy();
+            }
+            orders.into_iter().for_each(|order| self.obey(order));
+        }
+    }
+
+    fn obey(&mut self, order: Order) {
+        match order {
+            Order::Learn(job) => {
+                self.tidy();
+                let acting = || (self.client.acting_on(job.warrant.clone()), self.context.host.now());
+                let client =
+                    self.submitters.entry(job.submitter()).or_insert_with(acting).0.with_warrant(job.warrant.clone());
+                self.context.shuffle_store.learn(&job, &client);
+                self.jobs.insert(job.id, Arc::new(LocalJob { job, client, folder: OnceCell::new() }));
+            }
+            Order::Route(job, routes) => _ = self.routes.insert(job, routes),
+            Order::Run(assignment) => {
+                let Some(job) = self.jobs.get(&assignment.attempt.job) else {
+                    return tracing::error!(job = %assignment.attempt.job, "told to run a task of an unknown job");
+                };
+                let stop = self.context.held_attempts.hold(assignment.attempt);
+                let routes = self.routes.get(&job.job.id).cloned();
+                self.context
+                    .host
+                    .detach(RunningAttempt::new(self.context.clone(), job.clone(), assignment, routes).run(stop));
+            }
+            Order::Stop(attempt) => self.context.held_attempts.stop(attempt),
+            Order::Show { job, all } => self.context.log_tails.show(job, all),
+            Order::Forget(job) => {
+                self.jobs.remove(&job);
+                self.routes.remove(&job);
+                self.context.shuffle_store.forget(job);
+                self.context.kept_lines.forget(job);
+            }
+            Order::Save { job, runs } => {
+                if let Some(job) = self.jobs.get(&job) {
+                    self.context.host.detach(self.context.shuffle_store.clone().save_and_report(job.job.clone(), runs));
+                }
+            }
+        }
+    }
+
+    fn tidy(&mut self) {
+        let now = self.context.host.now();
+        for job in self.jobs.values() {
+            self.submitters.get_mut(&job.job.submitter()).expect("added with the job").1 = now;
+        }
+        self.submitters.retain(|_, (_, last_used)| now - *last_used < SESSION_KEPT);
+        self.context.runner.processes().inspect(|processes| processes.supervisors.dismiss_unused());
+    }
+}
+
+/// Once the worker is to stop, asks until the scheduler says that it may. Returns false if it must enrol again first.
+async fn drain(context: &WorkerContext, link: &SchedulerLink, enrolment: Enrolment) -> bool {
+    context.draining.wait().await;
+    let mut logged = String::new();
+    while let Some(Response::Draining(awaited)) = link.call_same(&Request::Drain { enrolment }).await {
+        let Some(awaited) = awaited else { return true };
+        // Enrolling tells the scheduler of them.
+        if context.shuffle_store.commit_unsaved().await {
+            return false;
+        }
+        if awaited != logged {
+            tracing::info!("draining: waiting for {awaited}");
+            logged = awaited;
+        }
+        context.host.sleep(DRAIN_PAUSE).await;
+    }
+    false
+}
+
+async fn send_reports(
+    WorkerContext { held_attempts, kept_lines, .. }: &WorkerContext,
+    link: &SchedulerLink,
+    enrolment: Enrolment,
+) {
+    for sent in 0.. {
+        let updates = held_attempts.news().await;
+        let report = Request::Report { enrolment, sent, updates: updates.clone() };
+        let Some(Response::Noted(backup)) = link.call_same(&report).await else { return };
+        kept_lines.update(backup);
+        held_attempts.confirm(&updates);
+    }
+}

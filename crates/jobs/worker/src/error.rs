@@ -1,0 +1,81 @@
+//! Error classification for attempts: why one did not commit, and whose fault that is. Only a task's own failures count
+//! towards its `max_attempts`.
+
+use std::io;
+
+use pactfs_job_api::runs::Starved;
+use pactfs_types::{Error, ErrorKind, Writer};
+
+pub(crate) type AttemptResult<T> = Result<T, AttemptError>;
+
+/// Why an attempt did not commit. Each reason continues a sentence that begins "the attempt".
+#[derive(Clone, Debug)]
+pub(crate) enum AttemptError {
+    /// The task itself failed.
+    Failed(String),
+    OutOfMemory(String),
+    /// It left a file in the output under a name that another task has used.
+    Clashed(String),
+    /// Its transaction lost a conflict, to this writer if that is known.
+    Conflicted(String, Option<Writer>),
+    /// Its transaction expired, or the filesystem was out of reach for too long.
+    CutShort(String),
+    /// On the datanodes.
+    NoRoom(String),
+    /// The cluster's disks stayed full. The flag says whether its own writes may be what filled them.
+    NoRoom(String, bool),
+    /// It met trouble on this worker.
+    Interrupted(String),
+    /// It is a reduce, and some of its input is lost.
+    Starved(Starved),
+    /// It waited too long for a slot.
+    NoSlot,
+}
+
+impl From<Error> for AttemptError {
+    fn from(error: Error) -> Self {
+        match error.kind {
+            ErrorKind::Conflict => {
+                Self::Conflicted(format!("lost a conflict: {error}"), error.conflict.and_then(|it| it.by))
+            }
+            ErrorKind::Expired | ErrorKind::Unavailable | ErrorKind::Unknown => {
+                Self::CutShort(format!("was cut short: {error}"))
+            }
+<<<<<<< aside
+            _ if error.is_shortage() => {
+                Self::NoRoom(format!("waited in vain for room: {error}"), error.may_be_own_shortage())
+            }
+||||||| base
+            _ if error.is_namenodes_full() => Self::CutShort(format!("was cut short: {error}")),
+=======
+            _ if error.is_namenodes_full() => Self::CutShort(format!("was cut short: {error}")),
+            _ if error.is_datanodes_full() => Self::NoRoom(format!("was cut short: {error}")),
+>>>>>>> fixes
+            _ => Self::Failed(format!("met an error: {error}")),
+        }
+    }
+}
+
+/// Trouble on the worker, unless it is the filesystem's or a holder's error passed through `Read` or `Write`.
+impl From<io::Error> for AttemptError {
+    fn from(error: io::Error) -> Self {
+        match error.downcast::<Error>().map_err(io::Error::downcast::<Starved>) {
+            Ok(error) => error.into(),
+            Err(Ok(starved)) => Self::Starved(starved),
+            Err(Err(error)) => {
+                tracing::warn!(%error, "an attempt met trouble on this worker");
+                Self::Interrupted(format!("met trouble on its worker: {error}"))
+            }
+        }
+    }
+}
+
+impl From<pactfs_records::Error> for AttemptError {
+    fn from(error: pactfs_records::Error) -> Self {
+        use pactfs_records::Error::{Malformed, Read, Scratch, Write};
+        match error {
+            Malformed(why) => Self::Failed(format!("met bad data: {why}")),
+            Read(error) | Write(error) | Scratch(error) => error.into(),
+        }
+    }
+}

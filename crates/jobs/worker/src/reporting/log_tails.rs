@@ -1,0 +1,84 @@
+//! Log tailing on demand: the end of each running attempt's stderr, and the processes that it still waits for.
+//!
+//! Stderr is sent only when the scheduler asks, which it does only while somebody follows the job. So a night of chatty
+//! tasks costs it nothing. No decision rests on any of this.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use pactfs_job_api::job::{AttemptId, JobId};
+use pactfs_job_api::link::SchedulerLink;
+use pactfs_job_api::protocol::{Attempt, Enrolment, LogTail, Request};
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+
+use crate::streams::StderrTail;
+
+const TAILS_PER_REQUEST: usize = 64;
+
+#[derive(Default)]
+pub(crate) struct LogTails {
+    table: Mutex<BTreeMap<AttemptId, Shown>>,
+    is_due: Notify,
+}
+
+struct Shown {
+    job: JobId,
+    stderr: Arc<StderrTail>,
+    waiting_for: Option<String>,
+    lines_sent: u64,
+    is_due: bool,
+}
+
+impl LogTails {
+    /// Returns where the attempt is to keep its stderr.
+    pub fn open(&self, attempt: &Attempt) -> Arc<StderrTail> {
+        let stderr = Arc::<StderrTail>::default();
+        let shown = Shown { job: attempt.job, stderr: stderr.clone(), waiting_for: None, lines_sent: 0, is_due: false };
+        self.table.lock().insert(attempt.id, shown);
+        stderr
+    }
+
+    pub fn close(&self, attempt: AttemptId) {
+        self.table.lock().remove(&attempt);
+    }
+
+    pub fn note_wait(&self, attempt: AttemptId, waiting_for: Option<String>) {
+        if let Some(shown) = self.table.lock().get_mut(&attempt).filter(|shown| shown.waiting_for != waiting_for) {
+            (shown.waiting_for, shown.is_due) = (waiting_for, true);
+            self.is_due.notify_one();
+        }
+    }
+
+    /// Has the job's attempts' stderr sent: that which has grown, or `all` of it.
+    pub fn show(&self, job: JobId, all: bool) {
+        for shown in self.table.lock().values_mut().filter(|shown| shown.job == job) {
+            shown.is_due |= shown.stderr.lines() > if all { 0 } else { shown.lines_sent };
+        }
+        self.is_due.notify_one();
+    }
+
+    /// Returns when the scheduler no longer takes them.
+    pub async fn send(&self, link: &SchedulerLink, enrolment: Enrolment) {
+        // It may be a new scheduler.
+        self.table.lock().values_mut().for_each(|shown| shown.is_due = shown.waiting_for.is_some());
+        loop {
+            let log_tails = self.take_due();
+            if log_tails.is_empty() {
+                self.is_due.notified().await;
+            } else if link.call_same(&Request::LogTails { enrolment, log_tails }).await.is_none() {
+                return;
+            }
+        }
+    }
+
+    fn take_due(&self) -> Vec<LogTail> {
+        let mut table = self.table.lock();
+        let due = table.iter_mut().filter(|(_, shown)| shown.is_due).map(|(&attempt, shown)| {
+            let (stderr, stderr_lines) = shown.stderr.text();
+            (shown.is_due, shown.lines_sent) = (false, stderr_lines);
+            LogTail { attempt, stderr, stderr_lines, waiting_for: shown.waiting_for.clone() }
+        });
+        due.take(TAILS_PER_REQUEST).collect()
+    }
+}

@@ -1,0 +1,14 @@
+//! What a worker tells the scheduler. Each module keeps only the newest state, so nothing piles up while there is no
+//! scheduler.
+//!
+//! | module | tells it |
+//! |---|---|
+//! | `heartbeat` | that the worker is alive, however busy it is |
+//! | `held_attempts` | how far each attempt has got |
+//! | `log_tails` | what running attempts have written to stderr |
+//! | `kept_lines` | the entries of jobs' timelines that an earlier scheduler had not saved |
+
+pub(crate) mod heartbeat;
+pub(crate) mod held_attempts;
+pub(crate) mod kept_lines;
+pub(crate) mod log_tails;

@@ -1,0 +1,252 @@
+//! Streaming I/O for a command: feeding its stdin, storing or sorting its stdout, and keeping the tail of its stderr.
+//! Pipes give backpressure in both directions.
+//!
+//! Splitting, sorting and merging are blocking code that may wait on a pipe for hours, so each gets a thread of its own:
+//! in a bounded pool, the feeders of commands that cannot start would leave no thread to drain those that have.
+//!
+//! No other thread may read or close a task's pipe. A task that splices into one holds its lock while it waits, perhaps
+//! for this very worker to serve `data`, and even a read that is not to block waits for that lock.
+
+mod splicing;
+pub(crate) mod timeout;
+
+use std::collections::VecDeque;
+use std::io::{self, PipeReader, PipeWriter, Read, Write};
+use std::ops::Range;
+use std::os::fd::OwnedFd;
+use std::sync::{LazyLock, Arc};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use pactfs_client::{Files, Reader, Staged, Stager};
+use pactfs_records::{Partitioning, ReadAt, SortBudget, Sorter, Split};
+use pactfs_types::{Error, FsPath};
+use parking_lot::Mutex;
+use tokio::io::AsyncReadExt;
+use tokio::runtime::{Builder, Handle, Runtime};
+use tokio::sync::{oneshot, mpsc};
+
+use self::splicing::SplicingWriter;
+use self::timeout::StreamWait;
+use crate::error::{AttemptError, AttemptResult};
+use crate::supervisor::limits::mib;
+
+/// Four times the default, for a quarter of the context switches. With more, a few dozen slots would pass the kernel's
+/// limit for an unprivileged user, after which every new pipe, the tasks' own included, is tiny.
+const PIPE_BYTES: usize = 256 << 10;
+/// Threads are reused, since a new one starts with no memory of its own and must fault all of it in.
+const THREAD_IDLE_MAX: Duration = Duration::from_secs(1);
+const STDERR_BYTES_MAX: usize = 8 << 10;
+/// A split's last record usually ends this soon after it, so that much is fetched along with it.
+const OVERHANG_BYTES: u64 = 4 << 10;
+
+pub(crate) fn wide_pipe() -> io::Result<(PipeReader, PipeWriter)> {
+    let (reader, writer) = io::pipe()?;
+    // If this is refused the pipe still works.
+    _ = rustix::pipe::fcntl_setpipe_size(&writer, PIPE_BYTES);
+    Ok((reader, writer))
+}
+
+/// Starts `work` at once. It runs to its end even if the result is dropped, which a closed pipe soon brings about.
+pub(crate) fn on_thread<T: Send + 'static>(
+    work: impl FnOnce(&Handle) -> pactfs_records::Result<T> + Send + 'static,
+) -> BoxFuture<'static, AttemptResult<T>> {
+    static THREADS: LazyLock<Runtime> = LazyLock::new(|| {
+        let mut pool = Builder::new_current_thread();
+        pool.thread_name("records").max_blocking_threads(u32::MAX as usize).thread_keep_alive(THREAD_IDLE_MAX);
+        pool.build().expect("a runtime without drivers needs nothing of the system")
+    });
+    let runtime = Handle::current();
+    let result = THREADS.spawn_blocking(move || work(&runtime));
+    async move { Ok(result.await.map_err(|_| AttemptError::Interrupted("a thread of the worker panicked".to_owned()))??) }
+        .boxed()
+}
+
+/// A command's stdin, and whatever fills it.
+pub(crate) struct Feed {
+    pub stdin: OwnedFd,
+    /// Gives the number of bytes fed.
+    pub feeding: BoxFuture<'static, AttemptResult<u64>>,
+}
+
+impl Feed {
+    pub fn nothing() -> io::Result<Self> {
+        Ok(Self { stdin: std::fs::File::open("/dev/null")?.into(), feeding: async { Ok(0) }.boxed() })
+    }
+
+    /// Returns once `produce` has its first bytes, or has ended, so that a command never holds a slot to wait for them.
+    pub async fn start(
+        produce: impl FnOnce(&Handle, &mut dyn Write) -> pactfs_records::Result<()> + Send + 'static,
+    ) -> io::Result<Self> {
+        let ((stdin, pipe), (first_bytes, flowing)) = (wide_pipe()?, oneshot::channel());
+        let feeding = on_thread(move |runtime| {
+            let mut writer = FeedWriter { pipe: SplicingWriter::new(pipe), first_bytes: Some(first_bytes), bytes: 0 };
+            match produce(runtime, &mut writer) {
+                // A command need not read all of its input.
+                Err(pactfs_records::Error::Write(why)) if why.kind() == io::ErrorKind::BrokenPipe => Ok(writer.bytes),
+                produced => produced.map(|()| writer.bytes),
+            }
+        });
+        _ = flowing.await;
+        Ok(Self { stdin: stdin.into(), feeding })
+    }
+}
+
+struct FeedWriter {
+    pipe: SplicingWriter,
+    /// Signals by being dropped.
+    first_bytes: Option<oneshot::Sender<()>>,
+    bytes: u64,
+}
+
+impl Write for FeedWriter {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.first_bytes = None;
+        self.pipe.write(bytes).inspect(|&written| self.bytes += written as u64)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+/// A map's input file, streamed from its split's start.
+pub(crate) struct SplitSource<'a> {
+    runtime: &'a Handle,
+    files: &'a Files,
+    path: &'a FsPath,
+    expected_end: u64,
+    reader: Option<Reader>,
+    /// Fetched and unread, from `offset` on.
+    ready: Bytes,
+    offset: u64,
+}
+
+impl<'a> SplitSource<'a> {
+    pub fn new(runtime: &'a Handle, files: &'a Files, path: &'a FsPath, split: Split) -> Self {
+        let expected_end = split.end + OVERHANG_BYTES;
+        Self { runtime, files, path, expected_end, reader: None, ready: Bytes::new(), offset: split.start }
+    }
+
+    async fn fetch(&mut self, wanted: u64) -> pactfs_types::Result<Bytes> {
+        if let Some(reader) = &mut self.reader
+            && let Some(bytes) = reader.next().await?
+        {
+            return Ok(bytes);
+        }
+        let length = self.expected_end.saturating_sub(self.offset).max(wanted);
+        let first = self.reader.insert(self.files.pinned_file(self.path).reader(self.offset, length)).next().await?;
+        first.ok_or_else(|| Error::corrupt(format!("{} is shorter than when it was planned", self.path)))
+    }
+}
+
+impl ReadAt for SplitSource<'_> {
+    fn read_exact_at(&mut self, offset: u64, mut buffer: &mut [u8]) -> io::Result<()> {
+        let range = offset..offset + buffer.len() as u64;
+        self.copy_to(range, &mut buffer).map_err(|error| match error {
+            pactfs_records::Error::Read(error) => error,
+            other => io::Error::other(other),
+        })
+    }
+
+    fn copy_to(&mut self, range: Range<u64>, out: &mut dyn Write) -> pactfs_records::Result<()> {
+        if range.start != self.offset {
+            (self.offset, self.reader, self.ready) = (range.start, None, Bytes::new());
+        }
+        while self.offset < range.end {
+            let wanted = range.end - self.offset;
+            if self.ready.is_empty() {
+                let fetched = self.runtime.block_on(self.fetch(wanted));
+                self.ready = fetched.map_err(|error| pactfs_records::Error::Read(io::Error::other(error)))?;
+            }
+            let piece = self.ready.split_to(wanted.min(self.ready.len() as u64) as usize);
+            self.offset += piece.len() as u64;
+            out.write_all(&piece).map_err(pactfs_records::Error::Write)?;
+        }
+        Ok(())
+    }
+}
+
+/// Stores a command's stdout as it comes.
+pub(crate) async fn store_all(mut stdout: PipeReader, mut stager: Stager, storing: &StreamWait) -> AttemptResult<Staged> {
+    let (sender, mut pieces) = mpsc::channel (1);
+    let last_piece = on_thread(move |_| {
+        let mut piece = Vec::new();
+    loop {
+            Read::take(&mut stdout, PIPE_BYTES as u64).read_to_end(&mut piece).map_err(pactfs_records::Error::Read)?;
+            if piece.len() < PIPE_BYTES || sender.blocking_send(std::mem::take(&mut piece)).is_err() {
+            return Ok(piece);
+        }
+            piece.reserve_exact(PIPE_BYTES);
+        }
+    });
+    while let Some(piece) = pieces.recv().await {
+        storing.during(stager.write(piece.into())).await?;
+    }
+    let last_piece = last_piece.await?;
+    Ok(storing.during(stager.finish_with(last_piece.into())).await?)
+}
+
+/// Takes a command's stdout for sorting. What does not fit in memory goes to the disk that all of the worker's tasks share.
+pub(crate) async fn sort_all(
+    stdout: PipeReader,
+    partitioning: Partitioning,
+    budget: SortBudget,
+    scratch_bytes: u64,
+) -> AttemptResult<Sorter> {
+    let bytes_max = scratch_bytes.saturating_add(budget.memory_bytes as u64);
+    let (mut sorter, mut stdout) = (Sorter::new(partitioning, budget), Read::take(stdout, bytes_max));
+    let sorter = on_thread(move |_| sorter.read_from(&mut stdout).map(|()| sorter)).await?;
+    if sorter.bytes() == bytes_max {
+        let why = format!("printed more than its worker can sort, whose --task-scratch is {}", mib(scratch_bytes));
+        return Err(AttemptError::Failed(why));
+    }
+    Ok(sorter)
+}
+
+/// The end of what an attempt's commands wrote to stderr.
+#[derive(Default)]
+pub(crate) struct StderrTail(Mutex<StderrBuffer>);
+
+#[derive(Default)]
+struct StderrBuffer {
+    bytes: VecDeque<u8>,
+    /// Those that have been dropped too.
+    lines: u64,
+}
+
+impl StderrTail {
+    pub fn follow(self: Arc<Self>, mut stderr: PipeReader) -> BoxFuture<'static, AttemptResult<()>> {
+        on_thread(move |_| {
+            let mut buffer = [0; STDERR_BYTES_MAX];
+            loop {
+                match stderr.read(&mut buffer) {
+                    Ok(0) => return Ok(()),
+                    Ok(bytes) => self.add(&buffer[..bytes]),
+                    Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
+                    Err(error) => return Err(pactfs_records::Error::Read(error)),
+                }
+            }
+        })
+    }
+
+    fn add(&self, text: &[u8]) {
+        let StderrBuffer { bytes: tail, lines } = &mut *self.0.lock();
+        *lines += text.iter().filter(|&&byte| byte == b'\n').count() as u64;
+        tail.extend(text);
+        let excess = tail.len().saturating_sub(STDERR_BYTES_MAX);
+        tail.drain(..excess);
+    }
+
+    pub fn lines(&self) -> u64 {
+        self.0.lock().lines
+    }
+
+    /// With the number of lines by then.
+    pub fn text(&self) -> (String, u64) {
+        let mut tail = self.0.lock();
+        (String::from_utf8_lossy(tail.bytes.make_contiguous()).into_owned(), tail.lines)
+    }
+}

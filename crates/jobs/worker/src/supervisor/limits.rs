@@ -1,0 +1,23 @@
+//! Resource limits for one command, and the ways in which it can exceed them.
+
+use serde::{Deserialize, Serialize};
+
+/// What one command may use.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Limits {
+    pub memory_bytes: Option<u64>,
+    /// Each thread counts as one.
+    pub processes: u32,
+    pub scratch_bytes: u64,
+}
+
+/// Why a command may neither go on nor commit. Each reason continues a sentence that begins "the attempt".
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Excess {
+    Memory(String),
+    Other(String),
+}
+
+pub(crate) fn mib(bytes: u64) -> String {
+    format!("{}MiB", bytes.div_ceil(1 << 20))
+}

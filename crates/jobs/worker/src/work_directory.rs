@@ -1,0 +1,265 @@
+//! The work directory: the worker's folders on its own disk, and the accounts and environment that isolate users'
+//! commands from each other.
+//!
+//! ```text
+//! FOLDER/bin/             first on the tasks' PATH: see `program`
+//! FOLDER/data/N/          one attempt's `$PACTFS_DATA`, in a mount that the worker serves and so must never enter
+//! FOLDER/runs/            maps' output that does not fit in memory: see `shuffle`
+//! FOLDER/jobs/N/          one job; only its account may enter
+//!     files/              what it ships
+//!     ATTEMPT/            a working folder, with its own copies of those files
+//!     ATTEMPT.txn         the socket of that attempt's transaction
+//!     ATTEMPT.mount/      where it is mounted, if the job asks for that
+//! ```
+//!
+//! On a shared cluster the worker is root, so it writes only in folders that no task can change: a working folder is
+//! given away last.
+
+use std::ffi::OsString;
+use std::fs::{self, DirBuilder, Permissions};
+use std::io::{self, Write};
+use std::ops::Range;
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt, chown, fchown};
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+use std::sync::Arc;
+
+use pactfs_host::Host;
+use pactfs_job_api::job::AttemptId;
+use pactfs_job_api::submission::{Bundle, folders_of};
+use pactfs_types::{Error, check_name};
+use pactfs_scheduler::UserBudgets;
+
+use crate::config::WorkerConfig;
+use crate::program::{self, closed_to_others};
+use crate::supervisor::launch::TaskAccount;
+use crate::supervisor::limits::Limits;
+use crate::supervisor::{cgroup, strays};
+use crate::trees;
+use crate::accounts::Tenancy;
+
+/// All that a task under another account inherits, since the rest may hold secrets.
+const HARMLESS_VARIABLES: [&str; 3] = ["LANG", "LC_ALL", "TZ"];
+
+pub(crate) struct WorkDirectory {
+    host: Host,
+    folder: PathBuf,
+    pub bash: PathBuf,
+    /// The whole program, and not the courier.
+    pub pactfs: PathBuf,
+    pub environment: Vec<(OsString, OsString)>,
+    /// The limits that every task has.
+    pub limits: Limits,
+    /// The cgroup below which commands get theirs.
+    pub cgroups: Option<PathBuf>,
+    pub hides_processes: bool,
+    slots: u32,
+    accounts: Option<UserBudgets>,
+    job_folders_made: AtomicU64,
+}
+
+pub(crate) struct JobFolder {
+    folder: Scratch,
+    pub account: Option<u32>,
+    tenancy: Option<Arc<Tenancy>>,
+    /// The files below `files/`.
+    shipped: Vec<String>,
+    /// The folders there, each before those within it.
+    subfolders: Vec<String>,
+}
+
+pub(crate) struct AttemptFolder {
+    pub folder: Scratch,
+    pub account: Option<u32>,
+    pub tenancy: Option<Arc<Tenancy>>,
+    pub socket: PathBuf,
+    /// Outside the working folder, where a task's `rm -r *` would find it.
+    pub mount: Option<Scratch>,
+}
+
+/// A folder that is removed when this is dropped.
+pub(crate) struct Scratch {
+    host: Host,
+    pub path: PathBuf,
+}
+
+fn open_accounts(host: &Host, folder: &Path, ids: Range<u32>, config: &WorkerConfig) -> io::Result<UserBudgets> {
+    if !rustix::process::geteuid().is_root() || ids.start == 0 {
+        return Err(io::Error::other("task accounts need a worker that runs as root, and ids above 0"));
+    }
+    fs::set_permissions(folder, Permissions::from_mode(0o711))?;
+    if let Some(closed) = closed_to_others(folder) {
+        let closed = closed.display();
+        return Err(io::Error::other(format!("task accounts cannot pass through {closed}; run `chmod o+x {closed}`")));
+    }
+    UserBudgets::open(host, ids, config)
+}
+
+impl WorkDirectory {
+    pub fn open(host: &Host, config: &WorkerConfig) -> io::Result<Self> {
+        fs::create_dir_all(&config.folder)?;
+        let folder = config.folder.canonicalize()?;
+        strays::kill_leftovers(&folder.join("jobs"));
+        for name in ["bin", "jobs"] {
+            _ = trees::remove(&folder.join(name));
+            fs::create_dir_all(folder.join(name))?;
+            fs::set_permissions(folder.join(name), Permissions::from_mode(0o711))?;
+        }
+        let pactfs = program::install(&folder.join("bin"), config.task_accounts.is_some())?;
+
+        let path = std::env::var_os("PATH").unwrap_or_else(|| "/usr/local/bin:/usr/bin:/bin".into());
+        let bash = std::env::split_paths(&path).map(|folder| folder.join("bash")).find(|bash| bash.is_file());
+        let bash = bash.ok_or_else(|| io::Error::other("tasks are run by bash, which is not on PATH"))?;
+        let task_path = std::env::join_paths([folder.join("bin")].into_iter().chain(std::env::split_paths(&path)));
+        let is_inherited = |name: &str| match config.task_accounts {
+            Some(_) => HARMLESS_VARIABLES.contains(&name),
+            None => name != "PATH" && !name.starts_with("PACTFS_"),
+        };
+        let mut environment: Vec<_> =
+            std::env::vars_os().filter(|(name, _)| is_inherited(&name.to_string_lossy())).collect();
+        environment.push(("PATH".into(), task_path.map_err(io::Error::other)?));
+
+        let accounts = config.task_accounts.clone().map(|ids| open_accounts(host, &folder, ids, config)).transpose()?;
+        let disk = rustix::fs::statvfs(&folder)?;
+        let half_of_disk = Some(disk.f_blocks * disk.f_frsize / 2).filter(|&bytes| bytes > 0);
+        let scratch_bytes = config.task_scratch_bytes.or(half_of_disk).unwrap_or(u64::MAX);
+        let without = |error: &io::Error| tracing::warn!(%error, "tasks get no cgroups, and are watched instead");
+        Ok(Self {
+            host: host.clone(),
+            limits: Limits { memory_bytes: None, processes: config.task_processes, scratch_bytes },
+            cgroups: config.owns_cgroup.then(cgroup::take_own).and_then(|own| own.inspect_err(without).ok()),
+            hides_processes: config.hides_processes,
+            slots: config.slots,
+            folder,
+            bash,
+            pactfs,
+            environment,
+            accounts,
+            job_folders_made: AtomicU64::new(0),
+        })
+    }
+
+    /// A job may set its own `PATH`, but its tasks must still find our `pactfs` first.
+    pub fn path_before(&self, jobs_path: &str) -> OsString {
+        [self.folder.join("bin").as_os_str(), jobs_path.as_ref()].join(":".as_ref())
+    }
+
+    pub fn account(&self, id: u32) -> TaskAccount {
+        // One more, so that a single task meets its own limit first, and is told so.
+        TaskAccount { id, processes_max: u64::from(self.limits.processes) * (u64::from(self.slots) + 1) }
+    }
+
+    pub fn folder(&self) -> &Path {
+        &self.folder
+    }
+
+    /// For sorts and merges that do not fit in memory.
+    pub fn scratch(&self) -> PathBuf {
+        self.folder.join("jobs")
+    }
+
+    /// It blocks.
+    pub fn job_folder(&self, user: &str, bundle: Bundle) -> io::Result<JobFolder> {
+        let tenancy = self.accounts.as_ref().map(|accounts| accounts.enter(user)).transpose()?.map(Arc::new);
+        let account = tenancy.as_ref().map(|tenancy| tenancy.id);
+        let subfolders = folders_of(&bundle).map_err(io::Error::other)?.into_iter().map(str::to_owned).collect();
+        let path = self.folder.join(format!("jobs/{}", self.job_folders_made.fetch_add(1, Ordering::Relaxed)));
+        let folder = Scratch::create(&self.host, path)?;
+        for (name, file) in &bundle {
+            // The submitter wrote these names.
+            name.split('/').try_for_each(check_name).map_err(io::Error::other)?;
+            let (path, mode) = (folder.path.join("files").join(name), if file.executable { 0o500 } else { 0o400 });
+            let created = DirBuilder::new().recursive(true).mode(0o700).create(path.parent().expect("just joined"));
+            let created =
+                created.and_then(|()| fs::File::options().write(true).create_new(true).mode(mode).open(&path));
+            created.map_err(|why| blame_name(name, why))?.write_all(&file.content)?;
+        }
+        if account.is_some() {
+            chown(&folder.path, None, account)?;
+            fs::set_permissions(&folder.path, Permissions::from_mode(0o710))?;
+        }
+        Ok(JobFolder { folder, account, tenancy, shipped: bundle.into_keys().collect(), subfolders })
+    }
+
+}
+
+
+/// Names that cannot be on a disk together are the job's fault, and anything else is the worker's.
+fn blame_name(name: &str, error: io::Error) -> io::Error {
+    use io::ErrorKind::{AlreadyExists, InvalidFilename, NotADirectory};
+    match error.kind() {
+        AlreadyExists | InvalidFilename | NotADirectory => {
+            io::Error::other(Error::invalid(format!("cannot unpack {name}: {error}")))
+        }
+        _ => error,
+    }
+}
+
+impl JobFolder {
+    /// Whether a working folder holds a name that was not shipped and is not hidden. It blocks.
+    pub fn has_made_files(&self, working_folder: &Path) -> bool {
+        let is_shipped = |name: &str| {
+            [&self.shipped, &self.subfolders].iter().any(|all| all.binary_search_by_key(&name, String::as_str).is_ok())
+        };
+        let mut names = fs::read_dir(working_folder).into_iter().flatten().flatten().map(|entry| entry.file_name());
+        names.any(|name| name.to_str().is_none_or(|name| !name.starts_with('.') && !is_shipped(name)))
+    }
+
+    /// It blocks.
+    pub fn attempt_folder(&self, attempt: AttemptId, mounts: bool) -> io::Result<AttemptFolder> {
+        let folder = Scratch::create(&self.folder.host, self.folder.path.join(attempt.to_string()))?;
+        let subfolders = Vec::from_iter(self.subfolders.iter().map(|name| folder.path.join(name)));
+        subfolders.iter().try_for_each(fs::create_dir)?;
+        for name in &self.shipped {
+            copy_shipped(&self.folder.path.join("files").join(name), &folder.path.join(name), self.account)?;
+        }
+        let beside = |suffix| self.folder.path.join(format!("{attempt}.{suffix}"));
+        let mount = mounts.then(|| Scratch::create(&self.folder.host, beside("mount"))).transpose()?;
+        if self.account.is_some() {
+            let mut given = subfolders.iter().chain(mount.iter().chain([&folder]).map(|scratch| &scratch.path));
+            given.try_for_each(|path| chown(path, self.account, self.account))?;
+        }
+        Ok(AttemptFolder { account: self.account, tenancy: self.tenancy.clone(), socket: beside("txn"), folder, mount })
+    }
+}
+
+/// A link would let one attempt change what the next one gets, and `gunzip` refuses a file that has one.
+fn copy_shipped(from: &Path, to: &Path, account: Option<u32>) -> io::Result<()> {
+    let (mut original, mut copy) = (fs::File::open(from)?, fs::File::create_new(to)?);
+    let is_executable = original.metadata()?.permissions().mode() & 0o100 != 0;
+    io::copy(&mut original, &mut copy)?;
+    copy.set_permissions(Permissions::from_mode(if is_executable { 0o755 } else { 0o644 }))?;
+    fchown(&copy, account, account)?;
+    if is_executable {
+        // It cannot be run while it is open for writing, as it is in any supervisor that another thread is just starting.
+        // The first lock lasts until all of those have closed it.
+        copy.lock()?;
+        drop(copy);
+        fs::File::open(to)?.lock_shared()?;
+    }
+    Ok(())
+}
+
+impl Scratch {
+    fn create(host: &Host, path: PathBuf) -> io::Result<Self> {
+        DirBuilder::new().mode(0o700).create(&path)?;
+        Ok(Self { host: host.clone(), path })
+    }
+}
+
+impl Drop for Scratch {
+    fn drop(&mut self) {
+        let path = std::mem::take(&mut self.path);
+        drop(self.host.blocking(move || {
+            // The processes of a stopped attempt may write for a moment longer.
+            let removed = trees::remove(&path).or_else(|_| {
+                std::thread::sleep(Duration::from_millis(200));
+                trees::remove(&path)
+            });
+            if let Err(error) = removed {
+                tracing::warn!(%error, folder = %path.display(), "leaving a task's folder behind");
+            }
+        }));
+    }
+}

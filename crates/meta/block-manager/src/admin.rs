@@ -1,0 +1,73 @@
+//! What administrators may ask of the block manager. Each request is safe to repeat.
+
+use std::sync::Arc;
+
+use pactfs_types::block_manager::{Request, Response, Space};
+use pactfs_types::coordinator::Refusal;
+use pactfs_types::{Error, Identity, NodeName, Role};
+
+use crate::registry::Presence;
+use crate::shared::Shared;
+
+impl Shared {
+    pub async fn serve(self: &Arc<Self>, from: &Identity, request: Request) -> Result<Response, Refusal> {
+        let response = match request {
+            Request::Space => {
+                self.registry.read().require_all_heard()?;
+                Response::Space(self.space())
+            }
+            Request::Holders(block) => Response::Holders(self.holders(block)?),
+            _ if from.role != Role::Admin => return Err(Error::denied("only an administrator may do this").into()),
+            Request::Fsck { id } => Response::Fsck(self.fsck(id).await?),
+            Request::Survey { only, so_far } => self.survey(only, so_far).await?,
+            Request::Drain(name) => self.set_draining(name, true).await.map(|()| Response::Done)?,
+            Request::Undrain(name) => self.set_draining(name, false).await.map(|()| Response::Done)?,
+            Request::Forget { datanode, force } => self.forget_page(datanode, force).await?,
+            Request::Rebalance { within_percent } => self.rebalance(within_percent)?,
+        };
+        // What a deposed coordinator knows may be hours old.
+        self.coordinator.confirm().await?;
+        Ok(response)
+    }
+
+    pub fn space(&self) -> Space {
+        let counters = self.view().counters();
+        let mut space = Space {
+            files: counters.files,
+            blocks: counters.blocks,
+            live_bytes: counters.live_bytes,
+            pinned_bytes: counters.pinned_bytes,
+            awaiting_reclaim_bytes: counters.doomed_bytes,
+            ..Space::default()
+        };
+        for datanode in self.registry.read().all().filter(|datanode| datanode.presence == Presence::Reporting) {
+            space.used_bytes = space.used_bytes.saturating_add(datanode.gauges.used_bytes);
+            space.uncompressed_bytes = space.uncompressed_bytes.saturating_add(datanode.gauges.uncompressed_bytes);
+            space.free_bytes = space.free_bytes.saturating_add(datanode.gauges.free_bytes);
+        }
+        space
+    }
+
+    async fn set_draining(self: &Arc<Self>, name: NodeName, draining: bool) -> Result<(), Refusal> {
+        let change = self.sequence(move |shared, draft| {
+            let mut registry = shared.registry.write();
+            let Some(datanode) = registry.get(name) else {
+                return Err(Error::not_found(format!("there is no datanode {name}; `pactfs df` lists them")));
+            };
+            if datanode.row.draining == draining {
+                return Ok(());
+            }
+            let others = registry.all().filter(|other| other.name != name && other.is_in_service()).count();
+            let copies = shared.layout.copies;
+            if draining && others < copies.into() {
+                return Err(Error::invalid(format!(
+                    "blocks want {copies} copies, and without {name} only {others} datanodes are in service; add one first"
+                )));
+            }
+            tracing::info!(datanode = %name, draining, "an administrator has changed a datanode's service");
+            registry.edit_row(draft, name, |row| row.draining = draining);
+            Ok(())
+        });
+        Ok(change.await??)
+    }
+}

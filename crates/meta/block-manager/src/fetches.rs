@@ -1,0 +1,225 @@
+//! The copies that datanodes have been told to make, and the limits that leave room for users.
+//!
+//! Limits are per fetching datanode, so the whole cluster repairs faster the larger it is. Sources are drawn at
+//! random, and so share the reading about as evenly as they share the blocks.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use pactfs_host::Instant;
+use pactfs_types::block_manager::{Fetch, ITEMS_MAX, Source, SourceRange};
+use pactfs_types::ticket::{Bearer, ReadTicket, TICKET_LIFE_MS, Validity};
+use pactfs_types::{BlockId, Identity, NodeName, Role};
+use rand::Rng;
+use rand::seq::SliceRandom;
+use smallvec::SmallVec;
+
+use crate::Config;
+use crate::registry::{Datanode, DatanodeTable, Presence};
+use crate::repair::RepairNeed;
+use crate::shared::Shared;
+
+const TICKET_AGE_MAX: Duration = Duration::from_millis(TICKET_LIFE_MS / 4);
+const REREAD_GAP_MAX: Duration = Duration::from_secs(3600);
+
+#[derive(Default)]
+pub struct Fetches {
+    by_datanode: BTreeMap<NodeName, NodeFetches>,
+    /// The datanodes that are fetching each block.
+    targets: BTreeMap<BlockId, SmallVec<[NodeName; 2]>>,
+    /// Blocks whose fetch failed, and when to try again.
+    resting: BTreeMap<BlockId, Instant>,
+    /// Blocks whose lone corrupt copy has been read again: when that was, and how long to wait before the next time.
+    rereads: BTreeMap<BlockId, (Instant, Duration)>,
+}
+
+/// One datanode's fetches.
+#[derive(Default)]
+struct NodeFetches {
+    running: BTreeMap<BlockId, RunningFetch>,
+    running_bytes: u64,
+    /// Those of them that wait for its next report.
+    unsent: Vec<Fetch>,
+    /// When all that it was ever given would be done, at the rate allowed.
+    paid_until: Instant,
+}
+
+struct RunningFetch {
+    order: Fetch,
+    bytes: u32,
+    deadline: Instant,
+    ticketed_at: Instant,
+    /// The datanode that a rebalance is taking the block from.
+    relieving: Option<NodeName>,
+}
+
+impl Fetches {
+    /// A datanode that has not reported yet has none, for its first report is off cue and abandons its fetches.
+    pub fn has_room(&self, target: &Datanode, now: Instant, config: &Config) -> bool {
+        // It may be the only place that there is for a copy.
+        let fetches_max = if target.sickness().is_some() { 1 } else { config.fetches_max as usize };
+        target.presence == Presence::Reporting
+            && fetches_max > 0
+            && self.by_datanode.get(&target.name).is_none_or(|intake| {
+                intake.running.len() < ITEMS_MAX.min(fetches_max)
+                    && intake.running_bytes < config.fetching_bytes_max
+                    && intake.paid_until <= now + config.heartbeat
+            })
+    }
+
+    pub fn is_busy(&self, target: NodeName) -> bool {
+        self.by_datanode.get(&target).is_some_and(|intake| !intake.running.is_empty())
+    }
+
+    pub fn is_resting(&self, block: BlockId) -> bool {
+        self.resting.contains_key(&block)
+    }
+
+    /// Whether to read a lone corrupt copy again now. Each time doubles the wait for the next.
+    pub fn take_reread(&mut self, block: BlockId, now: Instant, config: &Config) -> bool {
+        let gap = match self.rereads.get(&block) {
+            Some(&(at, gap)) if now < at + gap => return false,
+            Some(&(_, gap)) => REREAD_GAP_MAX.min(2 * gap),
+            None => config.fetch_retry,
+        };
+        self.rereads.insert(block, (now, gap));
+        true
+    }
+
+    pub fn targets(&self, block: BlockId) -> &[NodeName] {
+        self.targets.get(&block).map_or(&[], |targets| targets)
+    }
+
+    pub fn relieving(&self, block: BlockId, target: NodeName) -> Option<NodeName> {
+        self.by_datanode.get(&target)?.running.get(&block)?.relieving
+    }
+
+    pub fn any_relieving(&self) -> bool {
+        self.by_datanode.values().flat_map(|intake| intake.running.values()).any(|running| running.relieving.is_some())
+    }
+
+    /// `target` is not fetching that block already.
+    pub fn start(
+        &mut self,
+        target: NodeName,
+        fetch: Fetch,
+        relieving: Option<NodeName>,
+        now: Instant,
+        config: &Config,
+    ) {
+        let bytes = fetch.ranges.iter().map(|range| range.bytes).sum();
+        let intake = self.by_datanode.entry(target).or_default();
+        intake.running.insert(
+            fetch.block,
+            RunningFetch {
+                order: fetch.clone(),
+                bytes,
+                deadline: now + config.fetch_timeout,
+                ticketed_at: now,
+                relieving,
+            },
+        );
+        intake.running_bytes += u64::from(bytes);
+        let cost = Duration::from_secs_f64(f64::from(bytes) / config.fetch_bytes_per_second as f64);
+        intake.paid_until = intake.paid_until.max(now) + cost;
+        self.targets.entry(fetch.block).or_default().push(target);
+        intake.unsent.push(fetch);
+    }
+
+    /// The fetch is getting on. If its tickets are growing old, it is ordered again with those that `renew` gives it.
+    pub fn prolong(
+        &mut self,
+        block: BlockId,
+        target: NodeName,
+        now: Instant,
+        config: &Config,
+        renew: impl Fn(&mut Source),
+    ) {
+        let Some(intake) = self.by_datanode.get_mut(&target) else { return };
+        let Some(running) = intake.running.get_mut(&block) else { return };
+        running.deadline = now + config.fetch_timeout;
+        if now - running.ticketed_at >= TICKET_AGE_MAX {
+            running.ticketed_at = now;
+            running.order.sources.iter_mut().for_each(renew);
+            intake.unsent.push(running.order.clone());
+        }
+    }
+
+    pub fn take_orders(&mut self, target: NodeName) -> Vec<Fetch> {
+        self.by_datanode.get_mut(&target).map(|intake| std::mem::take(&mut intake.unsent)).unwrap_or_default()
+    }
+
+    /// Returns whether there was such a fetch.
+    pub fn end(&mut self, block: BlockId, target: NodeName) -> bool {
+        let Some(intake) = self.by_datanode.get_mut(&target) else { return false };
+        let Some(running) = intake.running.remove(&block) else { return false };
+        intake.running_bytes -= u64::from(running.bytes);
+        intake.unsent.retain(|fetch| fetch.block != block);
+        let targets = self.targets.get_mut(&block).expect("each running fetch is indexed by its block");
+        targets.retain(|other| *other != target);
+        if targets.is_empty() {
+            self.targets.remove(&block);
+        }
+        true
+    }
+
+    pub fn fail(&mut self, block: BlockId, target: NodeName, retry: Instant) {
+        if self.end(block, target) {
+            tracing::debug!(datanode = %target, %block, "a fetch failed");
+            self.resting.insert(block, retry);
+        }
+    }
+
+    /// One that goes on all the same makes a surplus copy at worst.
+    pub fn abandon_all_on(&mut self, target: NodeName) {
+        let blocks: Vec<_> =
+            self.by_datanode.get(&target).iter().flat_map(|intake| intake.running.keys().copied()).collect();
+        blocks.into_iter().for_each(|block| _ = self.end(block, target));
+    }
+
+    /// Gives up the fetches that are overdue or on datanodes that are down, and ends the rests that are over.
+    pub fn expire(&mut self, registry: &DatanodeTable, now: Instant) {
+        let mut expired = Vec::new();
+        for (&target, intake) in &self.by_datanode {
+            let is_live = registry.is(target, |datanode| datanode.is_live());
+            let overdue = intake.running.iter().filter(|(_, running)| !is_live || running.deadline <= now);
+            expired.extend(overdue.map(|(&block, _)| (block, target)));
+        }
+        expired.into_iter().for_each(|(block, target)| _ = self.end(block, target));
+        self.resting.retain(|_, retry| *retry > now);
+        self.rereads.retain(|_, (at, _)| now < *at + 2 * REREAD_GAP_MAX);
+    }
+}
+
+/// The addresses of the live datanodes among `holders`, in random order but for the sick, who come last.
+pub fn addresses(registry: &DatanodeTable, holders: &[NodeName], rng: &mut impl Rng) -> Vec<String> {
+    let live = holders.iter().filter_map(|&name| registry.get(name)).filter(|datanode| datanode.is_live());
+    let mut live = Vec::from_iter(live);
+    live.shuffle(rng);
+    live.sort_by_key(|datanode| datanode.sickness().is_some());
+    live.iter().map(|datanode| datanode.row.location.addr.clone()).collect()
+}
+
+impl Shared {
+    /// The order for a whole block, which is on `holders`.
+    pub fn repair_order(&self, registry: &DatanodeTable, target: NodeName, block: &RepairNeed) -> Fetch {
+        // Corrupt copies come last. Most of their chunks are good, and may be the only good ones.
+        let (rng, mut rotten) = (&mut self.rng(), block.holders.clone());
+        rotten.retain(|name| !block.intact.contains(name));
+        let addrs = [addresses(registry, &block.intact, rng), addresses(registry, &rotten, rng)].concat();
+        Fetch {
+            block: block.id,
+            checksum: Some(block.checksum),
+            sources: vec![self.source(target, block.id, block.bytes, addrs)],
+            ranges: vec![SourceRange { source: 0, offset: 0, bytes: block.bytes, zeros_after: 0 }],
+        }
+    }
+
+    /// Lets `target` read a block from any of `addrs`.
+    pub fn source(&self, target: NodeName, block: BlockId, block_bytes: u32, addrs: Vec<String>) -> Source {
+        let bearer = Bearer::of(&Identity::new(Role::Datanode, &target));
+        let validity = Validity { reign: self.reign, issued_ms: self.coordinator.now_ms() };
+        let ranges = std::iter::once(0..block_bytes).collect();
+        Source { ticket: self.ticket_key.sign(ReadTicket { block, ranges, bearer, validity }), block_bytes, addrs }
+    }
+}

@@ -1,0 +1,150 @@
+//! Forgetting a datanode, after which its operator is free to wipe it.
+//!
+//! The rows do not show all that it holds: a written-off datanode's copies are dropped from them as soon as another
+//! datanode has the block, and that other may have been lost since. So are those of a disk that is not mounted. So unless
+//! all its copies were moved off it, it is forgotten only when *every* block has an intact copy on a disk that has just
+//! been probed.
+
+use std::sync::Arc;
+
+use pactfs_host::Instant;
+use pactfs_namespace::{Block, Draft};
+use pactfs_types::block_manager::{JUST_WRITTEN_OFF, Response};
+use pactfs_types::coordinator::Refusal;
+use pactfs_types::{BlockId, Error, NodeName};
+
+use crate::registry::{Datanode, Presence, SurveyMark};
+use crate::shared::Shared;
+use crate::survey::PAGES_PER_REQUEST;
+
+/// What was found for an operator who has not asked for this many heartbeats is out of date.
+const ABANDONED_HEARTBEATS: u32 = 200;
+
+/// How far the look at every block has come.
+#[derive(Clone, Copy)]
+pub struct Forgetting {
+    /// Of the probes, if it waits for any.
+    began: Option<SurveyMark>,
+    after: Option<BlockId>,
+    asked_at: Instant,
+}
+
+impl Shared {
+    /// One page of the work of forgetting a datanode.
+    pub async fn forget_page(self: &Arc<Self>, name: NodeName, force: bool) -> Result<Response, Refusal> {
+        // One that came back empty may only have had its disk unmounted.
+        let may_hold_more = |it: &Datanode| !it.row.draining || it.row.has_unlisted || !it.row.inventoried;
+        // A refusal is to change nothing, so it looks before it writes the datanode off, as well as after.
+        let has_copies = self.view().copies_on(name, None).next().is_some();
+        let is_next = |it: &Datanode| it.presence == Presence::Down && !it.row.written_off;
+        let must_look = !force && self.registry.read().is(name, |it| is_next(it) && (has_copies || may_hold_more(it)));
+        if must_look && let Some(doubt) = self.look_at_every_block(name, false)? {
+            return Ok(Response::Waiting(doubt));
+        }
+        if let Some(doubt) = self.sequence(move |shared, draft| shared.unlist_page(draft, name, force)).await?? {
+            return Ok(Response::Waiting(doubt));
+        }
+        if !force && let Some(doubt) = self.doubt_about_open_blocks(name) {
+            return Ok(Response::Waiting(doubt));
+        }
+        let must_look = !force && self.registry.read().is(name, may_hold_more);
+        if must_look && let Some(doubt) = self.look_at_every_block(name, true)? {
+            return Ok(Response::Waiting(doubt));
+        }
+        let remove = move |shared: &Self, draft: &mut Draft| {
+            let mut registry = shared.registry.write();
+            let has_copies = draft.view().copies_on(name, None).next().is_some();
+            if has_copies || registry.is(name, |datanode| !datanode.row.written_off) {
+                return Response::Waiting(format!("{name} has come back"));
+            }
+            tracing::info!(datanode = %name, "datanode is forgotten");
+            registry.remove_row(draft, name);
+            Response::Done
+        };
+        self.sequence(remove).await
+    }
+
+    /// Takes a page of its copies out of the rows. Returns `None` if there were none left, or else what to wait for.
+    fn unlist_page(&self, draft: &mut Draft, name: NodeName, force: bool) -> Result<Option<String>, Error> {
+        {
+            let mut registry = self.registry.write();
+            let Some(datanode) = registry.get(name) else { return Ok(None) };
+            match datanode.presence {
+                Presence::Down if datanode.row.written_off => {}
+                Presence::Down => {
+                    registry.edit_row(draft, name, |row| row.written_off = true);
+                    return Ok(Some(JUST_WRITTEN_OFF.to_owned()));
+                }
+                Presence::Presumed => return Ok(Some(format!("{name} may still be running"))),
+                Presence::Reporting => {
+                    let why = format!("{name} is still reporting; drain it, stop it, wait 2 s, and forget it");
+                    return Err(Error::invalid(why));
+                }
+            }
+        }
+        let copies: Vec<_> = draft.view().copies_on(name, None).take(self.config.page).collect();
+        for &copy in &copies {
+            if let Some(block) = draft.view().block(copy.block).filter(|_| !force)
+                && let Some(doubt) = self.doubt_about_others(name, copy.block, &block, None)?
+            {
+                return Ok(Some(doubt));
+            }
+            self.unlist(draft, name, copy);
+        }
+        let doomed: Vec<_> = draft.view().doomed_on(name, None).take(self.config.page).collect();
+        doomed.iter().for_each(|&copy| draft.clear_doomed(name, copy));
+        Ok((!(copies.is_empty() && doomed.is_empty())).then(|| format!("the copies on {name} are being given up")))
+    }
+
+    /// Takes the next step. Returns `None` once no block needs `name`, or else what to wait for.
+    pub fn look_at_every_block(&self, name: NodeName, probes: bool) -> Result<Option<String>, Error> {
+        let now = self.host.now();
+        let is_fresh = |it: &Forgetting| now - it.asked_at < self.config.heartbeat * ABANDONED_HEARTBEATS;
+        let so_far = self.forgettings.lock().remove(&name).filter(|it| is_fresh(it) && it.began.is_some() == probes);
+        let (began, mut after) = so_far
+            .map_or_else(|| (probes.then(|| self.registry.write().order_probes()), None), |it| (it.began, it.after));
+        let mut blocks = self.view().blocks(after);
+        let mut doubt = None;
+        for _ in 0..self.config.page * PAGES_PER_REQUEST {
+            let Some((id, block)) = blocks.next() else { return Ok(None) };
+            doubt = self.doubt_about_others(name, id, &block, began)?;
+            if doubt.is_some() {
+                break;
+            }
+            after = Some(id);
+        }
+        self.forgettings.lock().insert(name, Forgetting { began, after, asked_at: now });
+        Ok(doubt.or_else(|| Some("every block is being checked for another copy".to_owned())))
+    }
+
+    /// `None` if another datanode surely has the block, or else what must be learnt first. Fails if waiting cannot help.
+    fn doubt_about_others(
+        &self,
+        name: NodeName,
+        id: BlockId,
+        block: &Block,
+        probed_since: Option<SurveyMark>,
+    ) -> Result<Option<String>, Error> {
+        let intact = self.bad_copies.lock().intact(id, &block.copies);
+        let registry = self.registry.read();
+        let others = || intact.iter().filter(|&&other| other != name).filter_map(|&other| registry.get(other));
+        let doubt = |it: &Datanode| it.doubt().or_else(|| it.doubt_about_disk(probed_since?));
+        if others().any(|other| doubt(other).is_none()) {
+            return Ok(None);
+        }
+        // One that has come back may have a copy that the rows no longer list.
+        if let Some(doubt) = registry.all().filter(|it| it.is_live()).find_map(doubt) {
+            return Ok(Some(doubt));
+        }
+        Err(Error::invalid(match others().next().map(|other| other.name) {
+            Some(other) => format!(
+                "some blocks may be only on {name} and on others that are down, such as {other}; \
+                 start one, or give them up with --force"
+            ),
+            None => format!(
+                "{name} may hold the last copy of some blocks, such as {id}; \
+                 bring it back and drain it, or give them up with --force"
+            ),
+        }))
+    }
+}

@@ -1,0 +1,198 @@
+//! fsck: has every live datanode read all its copies, and then counts what each block is left with.
+//!
+//! It is an inventory pass that reads, so what it finds is repaired as any loss is. Its figures are of a moving
+//! filesystem, not of one snapshot.
+
+use std::collections::BTreeSet;
+use std::ops::Bound;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::channel::oneshot;
+use pactfs_host::{Instant, Task};
+use pactfs_types::block_manager::Fsck;
+use pactfs_types::coordinator::Refusal;
+use pactfs_types::{BlockId, CopyId, NodeName};
+use tokio::sync::watch;
+
+use crate::inventory::ReadTotals;
+use crate::registry::Datanode;
+use crate::shared::Shared;
+use crate::spread::could_be_wider;
+
+/// How long a request waits for the end before it answers with the figures so far.
+const WAIT: Duration = Duration::from_secs(1);
+/// A run that nobody has asked after for this long gives way to a new one.
+const ABANDONED_AFTER: Duration = Duration::from_secs(5);
+/// A disk that takes so long over one read is given up. While nobody writes, it has no peers to be compared with.
+const READ_TIME_MAX: Duration = Duration::from_secs(20);
+const MISSING_NAMED_MAX: usize = 100;
+/// How often the datanodes' progress is looked at, for each tick.
+const LOOKS_PER_TICK: u32 = 5;
+
+/// One runs at a time.
+pub struct Run {
+    id: u64,
+    last_asked: Instant,
+    /// Whether its caller has had the final figures.
+    delivered: bool,
+    figures: watch::Receiver<Fsck>,
+    ended: Ended,
+    _task: Task,
+}
+
+/// Resolves when a run has finished, or has given way.
+type Ended = futures::future::Shared<oneshot::Receiver<()>>;
+
+impl Shared {
+    pub async fn fsck(self: &Arc<Self>, id: u64) -> Result<Fsck, Refusal> {
+        let (figures, ended) = self.join_or_start_fsck(id)?;
+        _ = self.host.timeout(WAIT, ended).await;
+        let figures = figures.borrow().clone();
+        if let Some(run) = self.fsck.lock().as_mut().filter(|run| run.id == id) {
+            run.delivered = figures.finished;
+        }
+        Ok(figures)
+    }
+
+    fn join_or_start_fsck(self: &Arc<Self>, id: u64) -> Result<(watch::Receiver<Fsck>, Ended), Refusal> {
+        let (now, mut current) = (self.host.now(), self.fsck.lock());
+        let run = match &mut *current {
+            Some(run) if run.id == id => run,
+            Some(run) if !run.delivered && now - run.last_asked < ABANDONED_AFTER => {
+                return Err(Refusal::Busy("another fsck is running".to_owned()));
+            }
+            _ => {
+                let ((progress, figures), (running, ended)) = (watch::channel(Fsck::default()), oneshot::channel());
+                let task = self.host.spawn(self.clone().run_fsck(progress).map(|()| drop(running)));
+                current.insert(Run {
+                    id,
+                    last_asked: now,
+                    delivered: false,
+                    figures,
+                    ended: ended.shared(),
+                    _task: task,
+                })
+            }
+        };
+        run.last_asked = now;
+        Ok((run.figures.clone(), run.ended.clone()))
+    }
+
+    async fn run_fsck(self: Arc<Self>, progress: watch::Sender<Fsck>) {
+        let read = self.read_every_copy(&progress).await;
+        self.count_copies(&read, &progress).await;
+        self.check_extents(&progress).await;
+        if progress.borrow().corrupt_copies > 0 {
+            self.await_discards(&read).await;
+            // The last of them may not be decided yet.
+            _ = self.sequence(|_, _| ()).await;
+        }
+        progress.send_modify(|figures| (figures.files, figures.finished) = (self.view().counters().files, true));
+    }
+
+    /// Counts the intact copies that each block has on the datanodes that were `read`.
+    async fn count_copies(self: &Arc<Self>, read: &BTreeSet<NodeName>, progress: &watch::Sender<Fsck>) {
+        let (page, mut after) = (self.config.page, None);
+        loop {
+            let shared = self.clone();
+            let blocks: Vec<_> = self.host.blocking(move || shared.view().blocks(after).take(page).collect()).await;
+            progress.send_modify(|figures| {
+                let (registry, bad_copies) = (self.registry.read(), self.bad_copies.lock());
+                for (id, block) in &blocks {
+                    figures.blocks += 1;
+                    match bad_copies.intact(*id, &block.copies).iter().filter(|name| read.contains(name)).count() {
+                        0 => note_missing(figures, *id),
+                        copies if copies < block.wanted.into() || could_be_wider(&registry, block) => {
+                            figures.under_replicated_blocks += 1;
+                        }
+                        _ => {}
+                    }
+                }
+            });
+            let Some(&(last, _)) = blocks.get(page - 1) else { return };
+            after = Some(last);
+        }
+    }
+
+    /// Waits for the corrupt copies to go whose blocks have better ones, so that the next run does not find them again.
+    /// It gives up once one of them takes too long.
+    async fn await_discards(&self, read: &BTreeSet<NodeName>) {
+        let mut next = self.bad_copies.lock().rotten.first().copied();
+        while let Some(rotten @ (CopyId { block, .. }, _)) = next {
+            let is_due_to_go = || {
+                let copies = self.view().block(block).map(|row| row.copies).unwrap_or_default();
+                let bad_copies = self.bad_copies.lock();
+                bad_copies.rotten.contains(&rotten)
+                    && bad_copies.intact(block, &copies).iter().any(|it| read.contains(it))
+            };
+            let deadline = self.host.now() + READ_TIME_MAX;
+            while is_due_to_go() {
+                if self.host.now() >= deadline {
+                    return;
+                }
+                self.host.sleep(self.config.tick / LOOKS_PER_TICK).await;
+            }
+            next = self.bad_copies.lock().rotten.range((Bound::Excluded(rotten), Bound::Unbounded)).next().copied();
+        }
+    }
+
+    /// Counts as missing any block that an extent names and no row accounts for. Only a bug could leave one.
+    async fn check_extents(self: &Arc<Self>, progress: &watch::Sender<Fsck>) {
+        let (page, mut after) = (self.config.page, None);
+        loop {
+            let shared = self.clone();
+            let mut audit = self.host.blocking(move || shared.view().check_extents(after, page)).await;
+            if !audit.dangling.is_empty() {
+                // The rows were changing as they were read. In the sequencer they hold still.
+                let Ok(sure) = self.sequence(move |_, draft| draft.view().check_extents(after, page)).await else {
+                    self.tick().await;
+                    continue;
+                };
+                audit = sure;
+            }
+            progress.send_modify(|figures| audit.dangling.iter().for_each(|(_, it)| note_missing(figures, it.block)));
+            let Some(next) = audit.next else { return };
+            after = Some(next);
+        }
+    }
+
+    /// Returns the datanodes that are live at the end, less those whose disks hang.
+    async fn read_every_copy(&self, progress: &watch::Sender<Fsck>) -> BTreeSet<NodeName> {
+        let mut started = BTreeSet::new();
+        loop {
+            {
+                let registry = self.registry.read();
+                let mut inventories = self.inventories.lock();
+                let hangs = |it: &Datanode| it.hangs() || it.gauges.vitals.checking_for > READ_TIME_MAX;
+                let (live, down): (Vec<&Datanode>, _) = registry.all().partition(|it| it.is_live() && !hangs(it));
+                for datanode in live.iter().filter(|datanode| started.insert(datanode.name)) {
+                    inventories.entry(datanode.name).or_default().start_reading();
+                }
+                let total = |of: fn(ReadTotals) -> u64| {
+                    started.iter().fold(0, |sum: u64, name| sum.saturating_add(of(inventories[name].totals)))
+                };
+                progress.send_replace(Fsck {
+                    copies_read: total(|totals| totals.copies_read),
+                    corrupt_copies: total(|totals| totals.corrupt_copies),
+                    orphan_bytes: total(|totals| totals.unlisted_bytes),
+                    datanodes_unread: down.iter().map(|datanode| datanode.name).collect(),
+                    ..Fsck::default()
+                });
+                // One that was read, and has restarted since, may have come back empty.
+                if live.iter().all(|datanode| !inventories[&datanode.name].reading && datanode.is_accounted_for()) {
+                    return live.iter().map(|datanode| datanode.name).collect();
+                }
+            }
+            self.host.sleep(self.config.tick / LOOKS_PER_TICK).await;
+        }
+    }
+}
+
+fn note_missing(figures: &mut Fsck, block: BlockId) {
+    figures.missing_blocks += 1;
+    if figures.missing.len() < MISSING_NAMED_MAX {
+        figures.missing.push(block);
+    }
+}

@@ -1,0 +1,135 @@
+//! Comparing each datanode's disk with the rows, a slice at a time.
+//!
+//! The block manager sends what the rows list and the datanode answers with the differences, not the other way round. A list
+//! from the datanode would be older than the rows that it met, and a copy committed in between would look lost. A list
+//! from the rows names only copies that were stored before it was read, so one that is absent really is lost; and an
+//! unlisted one is not condemned, only put forward for a verdict.
+//!
+//! A pass runs flat out after a datanode starts or comes back, and for fsck. Otherwise it creeps.
+//!
+//! A datanode reads the unlisted copies that it is told to keep before it ends a slice, but a restart forgets which they
+//! were. So if it may have brought some back, and its first pass may have been cut short, the next reads every copy.
+
+use std::sync::Arc;
+
+use pactfs_host::Instant;
+use pactfs_types::block_manager::{Check, Checked, ITEMS_MAX};
+use pactfs_types::coordinator::Refusal;
+use pactfs_types::{BlockId, CopyId, NodeName};
+
+use crate::shared::Shared;
+
+/// After a power cut every datanode wants slices flat out, from rows that are not in memory. They must leave the disk
+/// and the threads to commits.
+pub const SLICE_READERS: usize = 2;
+
+#[derive(Default)]
+pub struct Inventory {
+    /// How far the pass has got.
+    after: Option<BlockId>,
+    /// The slice that the datanode is checking.
+    slice: Option<CheckedRange>,
+    /// When a creeping pass orders its next slice.
+    due: Instant,
+    /// Whether this pass reads every copy, as fsck asks.
+    pub reading: bool,
+    /// What reading has found.
+    pub totals: ReadTotals,
+}
+
+struct CheckedRange {
+    id: u64,
+    through: Option<BlockId>,
+    copies: u64,
+    /// Known to be corrupt, and being read again. One that failed for a passing reason gets its good name back.
+    on_trial: Vec<CopyId>,
+}
+
+#[derive(Clone, Copy, Default)]
+pub struct ReadTotals {
+    pub copies_read: u64,
+    pub corrupt_copies: u64,
+    pub unlisted_bytes: u64,
+}
+
+impl Inventory {
+    pub fn abandon_slice(&mut self) {
+        self.slice = None;
+    }
+
+    pub fn start_over(&mut self) {
+        (self.after, self.slice) = (None, None);
+    }
+
+    pub fn start_reading(&mut self) {
+        self.start_over();
+        (self.reading, self.totals) = (true, ReadTotals::default());
+    }
+
+    pub fn note_corrupt(&mut self, corrupt: &[CopyId]) {
+        self.slice.iter_mut().for_each(|slice| slice.on_trial.retain(|copy| !corrupt.contains(copy)));
+    }
+
+    /// Returns the slice that this answers.
+    fn advance(&mut self, checked: Checked) -> Option<CheckedRange> {
+        let slice = self.slice.take_if(|slice| slice.id == checked.id)?;
+        if self.reading {
+            self.totals.copies_read += slice.copies;
+            self.totals.corrupt_copies = self.totals.corrupt_copies.saturating_add(checked.corrupt_copies);
+            self.totals.unlisted_bytes = self.totals.unlisted_bytes.saturating_add(checked.unlisted_bytes);
+        }
+        self.after = slice.through;
+        self.reading &= slice.through.is_some();
+        Some(slice)
+    }
+}
+
+impl Shared {
+    /// A datanode whose slice cannot be read soon is answered without one, and has another chance at its next report.
+    pub async fn next_check(self: &Arc<Self>, name: NodeName, joined_settled: bool) -> Option<Check> {
+        let after = self.due_slice(name)?;
+        let _reading = self.host.timeout(self.config.tick, self.slice_readers.acquire()).await.ok()?;
+        let (shared, page) = (self.clone(), self.config.page.min(ITEMS_MAX));
+        let listed: Vec<_> =
+            self.host.blocking(move || shared.view().copies_on(name, after).take(page).collect()).await;
+        let through = listed.get(page - 1).map(|copy| copy.block);
+        let is_rotten = |&copy: &CopyId| self.bad_copies.lock().rotten.contains(&(copy, name));
+        let mut on_trial = Vec::from_iter(listed.iter().copied().filter(is_rotten));
+        let may_have_unread =
+            !joined_settled && self.registry.read().is(name, |it| it.row.has_unlisted && !it.row.inventoried);
+
+        let mut inventories = self.inventories.lock();
+        // Meanwhile fsck may have started the pass over.
+        let inventory = inventories.get_mut(&name).filter(|inventory| inventory.after == after)?;
+        // The answer to an earlier coordinator's check may still be on its way, and must not pass for this one's.
+        let id = self.host.random();
+        on_trial.retain(|_| inventory.reading);
+        inventory.slice = Some(CheckedRange { id, through, copies: listed.len() as u64, on_trial });
+        inventory.due = self.host.now() + self.config.inventory_gap;
+        Some(Check { id, after, through, listed, read: inventory.reading || may_have_unread })
+    }
+
+    /// Where the datanode's next slice starts, if it is time for one.
+    fn due_slice(&self, name: NodeName) -> Option<Option<BlockId>> {
+        let (now, gap) = (self.host.now(), self.config.inventory_gap);
+        let inventoried = self.registry.read().is(name, |datanode| datanode.row.inventoried);
+        let mut inventories = self.inventories.lock();
+        // Staggered, so that a new coordinator does not start on all datanodes at once.
+        let stagger = || gap.mul_f64(f64::from(self.host.random() as u16) / f64::from(u16::MAX));
+        let inventory = inventories.entry(name).or_insert_with(|| Inventory { due: now + stagger(), ..<_>::default() });
+        let is_due = !inventoried || inventory.reading || now >= inventory.due;
+        (is_due && inventory.slice.is_none()).then_some(inventory.after)
+    }
+
+    /// Called once what the check found missing is out of the rows.
+    pub async fn note_checked(self: &Arc<Self>, name: NodeName, checked: Checked) -> Result<(), Refusal> {
+        let slice = self.inventories.lock().get_mut(&name).and_then(|inventory| inventory.advance(checked));
+        let Some(CheckedRange { through, on_trial, .. }) = slice else { return Ok(()) };
+        on_trial.into_iter().for_each(|copy| _ = self.bad_copies.lock().rotten.remove(&(copy, name)));
+        if through.is_some() || self.registry.read().is(name, |datanode| datanode.row.inventoried) {
+            return Ok(());
+        }
+        self.sequence(move |shared, draft| shared.registry.write().edit_row(draft, name, |row| row.inventoried = true))
+            .await
+    }
+}

@@ -1,0 +1,293 @@
+//! The dialogue with each datanode: a report in, orders out.
+//!
+//! Reports may be lost, repeated or late. A late one is dangerous: it could speak of a copy that has since been doomed,
+//! deleted and struck from the rows, and get it adopted again; or bring back an incarnation that is dead. So each
+//! answer names a cue, and only the first report that quotes it is heard. What a heard report says is thus at least
+//! as new as every order that the datanode will ever obey, and no row has to remember deleted copies.
+//!
+//! A report with no news does not go through the sequencer and, if no batch has been applied since the last, reads no row.
+//! But it is answered only once the reign is confirmed. A deposed coordinator keeps its datanodes waiting, which is what
+//! makes them look for its successor.
+
+use std::sync::Arc;
+
+use pactfs_namespace::Draft;
+use pactfs_types::block_manager::{
+    ITEMS_MAX, Location, News, Orders, Probe, Report, ReportSequence, Source, StoredCopy, Verdict,
+};
+use pactfs_types::coordinator::Refusal;
+use pactfs_types::ticket::Receipt;
+use pactfs_types::{CopyId, Error, Identity, Incarnation, NodeName, Position, Role};
+
+use crate::compaction::Gatherings;
+use crate::registry::{DatanodeRow, Gauges, SurveyMark};
+use crate::shared::Shared;
+
+const LOCATION_BYTES_MAX: usize = 1024;
+
+/// Locked for as long as one report is in hand.
+#[derive(Default)]
+pub struct ReportState {
+    cue: u64,
+    /// The mark at which `cue` was drawn. A report that quotes it was written later.
+    sequence_drawn_in: SurveyMark,
+    /// The registry may show this datanode's row before it is decided, if the report that changed it was abandoned.
+    row_in_doubt: bool,
+    /// This coordinator saw the datanode join, and no inventory of it had been left unfinished.
+    joined_settled: bool,
+    revocations_told: u64,
+    /// Its last report ended a fetch. The next tick may have another for it, which should not wait for a heartbeat.
+    has_fetched: bool,
+    /// Nothing on this datanode was doomed when the store was at this position.
+    nothing_doomed_at: Option<Position>,
+}
+
+/// While this lives, the datanode's silence is not counted.
+struct HeldTicket<'a>(&'a Shared, NodeName);
+
+impl<'a> HeldTicket<'a> {
+    fn take(shared: &'a Shared, name: NodeName) -> Self {
+        shared.registry.write().set_report_in_hand(name, true);
+        Self(shared, name)
+    }
+}
+
+impl Drop for HeldTicket<'_> {
+    fn drop(&mut self) {
+        self.0.registry.write().set_report_in_hand(self.1, false);
+    }
+}
+
+impl Shared {
+    pub async fn report(
+        self: &Arc<Self>,
+        from: &Identity,
+        report: Report,
+        has_hung_up: impl Fn() -> bool + Send + 'static,
+    ) -> Result<Orders, Refusal> {
+        let name = self.admit(from, &report)?;
+        let dialogue = self.states.lock().entry(name).or_default().clone();
+        let mut dialogue = dialogue.lock().await;
+        if report.cue != Some(ReportSequence { reign: self.reign, number: dialogue.cue }) {
+            // The last orders may never have arrived.
+            self.fetches.lock().abandon_all_on(name);
+            self.inventories.lock().entry(name).and_modify(|inventory| inventory.abandon_slice());
+            return Ok(self.no_orders(&dialogue));
+        }
+        dialogue.cue += 1;
+        let written_in = std::mem::replace(&mut dialogue.sequence_drawn_in, self.registry.read().mark());
+        self.hangups.lock().remove(&name);
+
+        let gauges = Gauges::of(&report);
+        let Report { incarnation, location, news, .. } = report;
+        self.register(&mut dialogue, name, incarnation, location, gauges).await?;
+        let _in_hand = HeldTicket::take(self, name);
+        self.hangups.lock().insert(name, Box::new(has_hung_up));
+
+        let (is_idle, has_more) = (news.stored.is_empty() && news.deleted.is_empty(), news.has_more);
+        let probed = news.probed.filter(|probe| probe.reign == self.reign);
+        dialogue.has_fetched = news.stored.iter().any(|it| self.fetches.lock().targets(it.copy.block).contains(&name));
+        let verdicts = self.hear(name, incarnation, news).await?;
+        if !has_more {
+            let mut registry = self.registry.write();
+            registry.told_all(name, written_in);
+            probed.into_iter().for_each(|probe| registry.probed(name, probe.mark));
+        }
+        self.coordinator.confirm().await?;
+        Ok(self.orders(&mut dialogue, name, verdicts, is_idle).await)
+    }
+
+    fn admit(&self, from: &Identity, report: &Report) -> Result<NodeName, Error> {
+        if from.role != Role::Datanode {
+            return Err(Error::denied("only a datanode may report"));
+        }
+        if let Some(other) = report.filesystem.filter(|&filesystem| filesystem != self.filesystem) {
+            let ours = self.filesystem;
+            return Err(Error::invalid(format!(
+                "this data folder belongs to filesystem {other}, and the namenodes hold {ours}; \
+                 restore the namenodes' disks, or start the datanode on an empty folder"
+            )));
+        }
+        let (News { stored, deleted, missing, corrupt, fetched, unfetched, fetching, .. }, at) =
+            (&report.news, &report.location);
+        let lists =
+            [stored.len(), deleted.len(), missing.len(), corrupt.len(), fetched.len(), unfetched.len(), fetching.len()];
+        let location_bytes = at.addr.len() + at.host.len() + at.rack.len();
+        if lists.iter().any(|&items| items > ITEMS_MAX) || location_bytes > LOCATION_BYTES_MAX {
+            return Err(Error::invalid("the report is too long"));
+        }
+        from.name.parse()
+    }
+
+    /// Notes that the datanode is alive, and returns once its decided row describes the process that is reporting.
+    async fn register(
+        self: &Arc<Self>,
+        dialogue: &mut ReportState,
+        name: NodeName,
+        incarnation: Incarnation,
+        location: Location,
+        gauges: Gauges,
+    ) -> Result<(), Refusal> {
+        let fits = |row: &DatanodeRow| row.incarnation == incarnation && row.location == location && !row.written_off;
+        {
+            let mut registry = self.registry.write();
+            if !dialogue.row_in_doubt && registry.is(name, |datanode| fits(&datanode.row)) {
+                registry.heard(name, gauges);
+                return Ok(());
+            }
+            dialogue.joined_settled = !registry.is(name, |datanode| !datanode.row.inventoried);
+            // The process whose receipts are about is gone, and its disk may have gone with it.
+            registry.mark_down(name, "it has restarted");
+        }
+        dialogue.row_in_doubt = true;
+        self.sequence(move |shared, draft| {
+            tracing::info!(datanode = %name, addr = location.addr, "datanode has joined; taking its inventory");
+            let mut registry = shared.registry.write();
+            let draining = registry.is(name, |datanode| datanode.row.draining);
+            // One that was forgotten may not have been wiped.
+            let has_unlisted = registry.get(name).map_or(gauges.used_bytes > 0, |datanode| datanode.row.has_unlisted);
+            let row =
+                DatanodeRow { location, incarnation, inventoried: false, draining, written_off: false, has_unlisted };
+            registry.write_row(draft, name, row);
+            registry.heard(name, gauges);
+        })
+        .await?;
+        // Every commit that counted on the earlier incarnation is decided now, so the inventory will list its copies.
+        self.inventories.lock().entry(name).and_modify(|inventory| inventory.start_over());
+        dialogue.row_in_doubt = false;
+        Ok(())
+    }
+
+    /// Acts on a report's news, and returns the verdicts on its stored copies.
+    async fn hear(
+        self: &Arc<Self>,
+        name: NodeName,
+        incarnation: Incarnation,
+        news: News,
+    ) -> Result<Vec<Verdict>, Refusal> {
+        let harmless: Vec<_> = news.stored.iter().map(|stored| self.harmless_verdict(name, stored.copy)).collect();
+        let rows_stand = news.deleted.is_empty() && news.missing.is_empty() && news.corrupt.is_empty();
+        let news = Arc::new(news);
+        let verdicts = match harmless.iter().copied().collect::<Option<Vec<_>>>() {
+            Some(verdicts) if rows_stand => verdicts,
+            _ => {
+                let news = news.clone();
+                self.sequence(move |shared, draft| shared.record(draft, name, &news, &harmless)).await?
+            }
+        };
+
+        let open = news.stored.iter().zip(&verdicts).filter(|(_, verdict)| **verdict == Verdict::Open);
+        self.note_open(name, incarnation, open.map(|(&stored, _)| stored).collect());
+        self.inventories.lock().entry(name).and_modify(|inventory| inventory.note_corrupt(&news.corrupt));
+        self.note_fetches(name, &news);
+        let settles_rot = |copy: &CopyId| !self.bad_copies.lock().rotten_of(copy.block).is_empty();
+        let whole =
+            Vec::from_iter(news.fetched.iter().copied().filter(|it| settles_rot(it) && !news.corrupt.contains(it)));
+        if !whole.is_empty() {
+            self.sequence(move |shared, draft| whole.into_iter().for_each(|it| shared.note_whole(draft, name, it)))
+                .await?;
+        }
+        if let Some(checked) = news.checked {
+            self.note_checked(name, checked).await?;
+        }
+        Ok(verdicts)
+    }
+
+    fn note_fetches(&self, name: NodeName, news: &News) {
+        let (mut fetches, now) = (self.fetches.lock(), self.host.now());
+        news.unfetched.iter().for_each(|&block| fetches.fail(block, name, now + self.config.fetch_retry));
+        news.stored.iter().for_each(|it| _ = fetches.end(it.copy.block, name));
+        let renew = |it: &mut Source| *it = self.source(name, it.ticket.claim.block, it.block_bytes, it.addrs.clone());
+        news.fetching.iter().for_each(|&block| fetches.prolong(block, name, now, &self.config, renew));
+    }
+
+    /// Notes copies that are told to wait for their transactions. A datanode's report is as good as its receipt.
+    fn note_open(&self, datanode: NodeName, incarnation: Incarnation, open: Vec<StoredCopy>) {
+        let (now, mark) = (self.host.now(), self.registry.read().mark());
+        for &StoredCopy { copy, bytes, checksum } in &open {
+            let receipt = Receipt { copy, bytes, checksum, datanode, incarnation };
+            if Gatherings::owns(copy.block.txn) {
+                self.gatherings.lock().note(receipt);
+            } else {
+                self.uncommitted.lock().note(receipt, now, mark);
+            }
+        }
+        // Last, since it forgets what was just noted if the transaction has ended meanwhile.
+        self.watch(datanode, open.iter().map(|stored| stored.copy.block.txn).collect());
+    }
+
+    fn record(&self, draft: &mut Draft, name: NodeName, news: &News, harmless: &[Option<Verdict>]) -> Vec<Verdict> {
+        // Bad copies come first, so that no copy is given up for one of them; and deletions last, so that a doomed copy is
+        // still known as such to the rest of the report.
+        news.missing.iter().for_each(|&copy| self.note_missing(draft, name, copy));
+        news.corrupt.iter().for_each(|&copy| self.note_corrupt(draft, name, copy));
+        let stored = news.stored.iter().zip(harmless);
+        let verdicts =
+            stored.map(|(&it, harmless)| harmless.unwrap_or_else(|| self.verdict(draft, name, it))).collect();
+        news.deleted.iter().for_each(|&copy| draft.clear_doomed(name, copy));
+        verdicts
+    }
+
+    fn no_orders(&self, dialogue: &ReportState) -> Orders {
+        Orders::unheard(
+            ReportSequence { reign: self.reign, number: dialogue.cue },
+            self.filesystem,
+            self.coordinator.now_ms(),
+        )
+    }
+
+    async fn orders(
+        self: &Arc<Self>,
+        dialogue: &mut ReportState,
+        name: NodeName,
+        verdicts: Vec<Verdict>,
+        is_idle: bool,
+    ) -> Orders {
+        let delete = self.doomed(dialogue, name);
+        let check = self.next_check(name, dialogue.joined_settled).await;
+        let (ended, revoked) = {
+            let mut watches = self.watches.lock();
+            (watches.take_ended(name), watches.revoked_since(&mut dialogue.revocations_told))
+        };
+        let (fetch, is_repairing) = {
+            let mut fetches = self.fetches.lock();
+            (fetches.take_orders(name), fetches.is_busy(name) || dialogue.has_fetched)
+        };
+        let more_to_come = is_repairing || delete.len() == ITEMS_MAX || ended.len() == ITEMS_MAX;
+        let heartbeat_ms = (self.config.heartbeat.as_millis() as u32).max(1);
+        let pause_ms = if more_to_come {
+            heartbeat_ms.min(self.config.tick.as_millis() as u32)
+        } else if is_idle {
+            // Most of a heartbeat's cost is waking a thread for it, so idle datanodes are told to come together.
+            heartbeat_ms - (self.coordinator.now_ms() % u64::from(heartbeat_ms)) as u32
+        } else {
+            heartbeat_ms
+        };
+        let is_sick = self.registry.read().is(name, |datanode| datanode.sickness().is_some());
+        let probe = self.registry.read().due_probe(name).map(|mark| Probe { reign: self.reign, mark });
+        Orders {
+            heard: true,
+            pause_ms,
+            is_sick,
+            verdicts,
+            ended,
+            revoked,
+            delete,
+            fetch,
+            check,
+            probe,
+            ..self.no_orders(dialogue)
+        }
+    }
+
+    /// Copies that decided rows have doomed.
+    fn doomed(&self, dialogue: &mut ReportState, name: NodeName) -> Vec<CopyId> {
+        let applied = self.store.applied();
+        if dialogue.nothing_doomed_at == Some(applied) {
+            return Vec::new();
+        }
+        let doomed: Vec<_> = self.view().doomed_on(name, None).take(ITEMS_MAX).collect();
+        dialogue.nothing_doomed_at = doomed.is_empty().then_some(applied);
+        doomed
+    }
+}

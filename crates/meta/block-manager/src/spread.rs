@@ -1,0 +1,74 @@
+//! Finding blocks that are on one machine, or in one rack, when they need not be.
+//!
+//! A commit settles for the datanodes that take copies just then, and so does a repair. What is too close depends on
+//! where the datanodes are now, so no index of the rows can tell. Instead a pass goes round all blocks whenever the
+//! datanodes that take copies have changed, until a round finds none that could be spread wider.
+
+use std::sync::Arc;
+
+use pactfs_namespace::{Block, Copies};
+use pactfs_types::BlockId;
+
+use crate::placement::{Breadth, Distance, Sites};
+use crate::registry::DatanodeTable;
+use crate::repair::{PassCursor, TopUp};
+use crate::shared::Shared;
+
+/// Of the copies that stay or, if all are being moved, of those. Until they have gone they are all that there is.
+fn staying_sites(registry: &DatanodeTable, copies: &Copies) -> Sites {
+    let holders = || copies.iter().filter_map(|copy| registry.get(copy.0)).filter(|it| !it.row.written_off);
+    let do_all_leave = holders().all(|datanode| datanode.row.draining);
+    holders().filter(|datanode| do_all_leave || datanode.stays()).map(|datanode| datanode.site).collect()
+}
+
+/// Whether its copies share a machine or a rack, and some datanode outside that takes copies.
+pub fn could_be_wider(registry: &DatanodeTable, block: &Block) -> bool {
+    let sites = staying_sites(registry, &block.copies);
+    let (Some(&first), 1..) = (sites.first(), registry.takers().count()) else { return false };
+    let reach = Distance::attainable(registry, (1, 1)).max(Distance::between(first, registry.takers().nth(0).site));
+    sites.iter().all(|&site| Distance::between(first, site) < reach)
+}
+
+/// Whether the loss of one machine would take all these copies, though the cluster has others.
+pub fn is_on_one_machine(registry: &DatanodeTable, copies: &Copies) -> bool {
+    Breadth::of(&staying_sites(registry, copies)).hosts == 1 && registry.staying_breadth().hosts > 1
+}
+
+impl Shared {
+    pub async fn spread(self: Arc<Self>) {
+        let mut settled_in = None;
+        loop {
+            self.tick().await;
+            let (changes, hosts) = {
+                let registry = self.registry.read();
+                (registry.changes(), registry.staying_breadth().hosts)
+            };
+            // Commits that were judged before the change must be in the rows.
+            if hosts > 1 && settled_in != Some(changes) && self.sequence(|_, _| ()).await.is_ok() {
+                settled_in = self.spread_round().await.then_some(changes);
+            }
+        }
+    }
+
+    /// Returns whether it found nothing to do.
+    async fn spread_round(self: &Arc<Self>) -> bool {
+        let (page, mut cursor, mut is_settled) = (self.config.page, PassCursor::<BlockId>::default(), true);
+        loop {
+            let (shared, after) = (self.clone(), cursor.after);
+            let blocks: Vec<_> = self.host.blocking(move || shared.view().blocks(after).take(page).collect()).await;
+            let ids = Vec::from_iter(blocks.iter().map(|&(id, _)| id));
+            let mut has_work = false;
+            let round_ended = cursor.step(&ids, page, |nth| {
+                let is_narrow = could_be_wider(&self.registry.read(), &blocks[nth].1);
+                has_work |= is_narrow;
+                // One that is short is repair's, which goes by danger, and as far as it can.
+                if is_narrow && !blocks[nth].1.is_short() { self.top_up(ids[nth], None) } else { TopUp::Ordered(0) }
+            });
+            is_settled &= !has_work;
+            if round_ended {
+                return is_settled;
+            }
+            self.host.sleep(if has_work { self.config.tick } else { self.config.tick / 4 }).await;
+        }
+    }
+}

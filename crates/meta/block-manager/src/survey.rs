@@ -1,0 +1,203 @@
+//! A barrier for operators: has every loss from before this moment been made up for?
+//!
+//! Counters cannot say so. They miss losses that no datanode has reported yet and the blocks of open transactions, and
+//! under load they never reach zero, since third copies are always on their way. So a survey goes in four stages.
+//!
+//! 1. Each datanode probes its disk and tells all that it knows, after the survey began, or else is written off and
+//!    leaves the rows. Every earlier loss now shows. No block may be left with a single copy.
+//! 2. Each block of an open transaction that is known by then gets two copies that a commit could count on.
+//! 3. Each committed block that is short by then gets all its copies.
+//! 4. No block is left on one machine if the cluster has several, nor in one rack if another has room.
+//!
+//! Later blocks are not waited for, so it ends under any load. They have two copies, or they could not commit.
+//!
+//! The caller carries the survey's state from one request to the next. A new coordinator starts it over.
+
+use std::sync::Arc;
+
+use pactfs_namespace::ReadView;
+use pactfs_types::block_manager::{Horizon, Response, Survey};
+use pactfs_types::config::COPIES_MIN;
+use pactfs_types::coordinator::Refusal;
+use pactfs_types::{Error, NodeName};
+
+use crate::placement::Breadth;
+use crate::receipts;
+use crate::registry::{Datanode, DatanodeTable, SurveyMark};
+use crate::repair::TopUp;
+use crate::shared::Shared;
+use crate::spread::{could_be_wider, is_on_one_machine};
+use crate::uncommitted::OpenBlock;
+
+/// How many pages of rows a request reads, where it must look at every block.
+pub const PAGES_PER_REQUEST: usize = 16;
+
+/// What is not safe yet.
+type Hazard = String;
+
+impl Shared {
+    /// Takes a survey as far as it can go now. With `only`, it asks whether anything still needs that draining datanode.
+    pub async fn survey(self: &Arc<Self>, only: Option<NodeName>, so_far: Option<Survey>) -> Result<Response, Refusal> {
+        if let Some(name) = only.filter(|&name| self.registry.read().is(name, |datanode| !datanode.row.draining)) {
+            return Err(Error::invalid(format!("the drain of {name} was called off")).into());
+        }
+        let mut survey = so_far.filter(|survey| survey.reign == self.reign).unwrap_or_else(|| Survey {
+            reign: self.reign,
+            began: self.registry.write().order_probes(),
+            horizon: None,
+        });
+        // In the sequencer the registry and the rows agree, and the answer is known to be the true coordinator's.
+        let began = survey.began;
+        let datanodes = self.sequence(move |shared, draft| shared.survey_datanodes(draft.view(), only, began)).await?;
+        let horizon = survey.horizon.take();
+        let outcome = datanodes.and_then(|()| {
+            let horizon = survey.horizon.insert(horizon.unwrap_or_else(|| self.horizon()));
+            self.survey_uncommitted(only, horizon)?;
+            match only {
+                None => self.survey_short(horizon).and_then(|()| self.survey_spread(horizon)),
+                Some(name) => self.survey_written_off(name),
+            }
+        });
+        Ok(outcome.map_or_else(|hazard| Response::Surveying { hazard, so_far: Some(survey) }, |()| Response::Done))
+    }
+
+    fn horizon(&self) -> Horizon {
+        let (mark, position) = (self.registry.write().new_mark(), self.store.applied());
+        Horizon { mark, position, uncommitted_after: None, short_after: None, spread_after: None }
+    }
+
+    fn survey_datanodes(&self, view: ReadView, only: Option<NodeName>, began: SurveyMark) -> Result<(), Hazard> {
+        let registry = self.registry.read();
+        let surveyed = registry.all().filter(|datanode| only.is_none_or(|name| name == datanode.name));
+        for datanode @ &Datanode { name, .. } in surveyed {
+            let has_copies = || view.copies_on(name, None).next().is_some();
+            if datanode.row.written_off {
+                require(!has_copies(), || format!("{name} is dead, and some blocks still count on it"))?;
+                continue;
+            }
+            datanode.doubt().map_or(Ok(()), Err)?;
+            require(datanode.told_all_in >= Some(began), || format!("{name} has yet to report"))?;
+            require(only.is_none() || !has_copies(), || self.state_of_drain(&registry, view, name))?;
+            datanode.doubt_about_disk(began).filter(|_| only.is_none()).map_or(Ok(()), Err)?;
+        }
+        if only.is_none() {
+            // What is committed meanwhile is on that machine alone.
+            if let Some(dead) = registry.all().find(|it| it.row.written_off && !it.row.draining) {
+                let in_all = Breadth::of_many(registry.all().filter(|it| !it.row.draining).map(|it| it.site));
+                require(registry.staying_breadth().hosts > 1 || in_all.hosts == 1, || {
+                    format!("the datanodes in service are on one machine; start another, such as {}'s", dead.name)
+                })?;
+            }
+            if let Some(((copies, id), _)) = view.short_blocks(0..COPIES_MIN, None).next() {
+                let left = if copies == 0 { "no copy; see `pactfs fsck`" } else { "only one copy" };
+                return Err(format!("block {id} has {left}"));
+            }
+            if let Some((copy, _)) = self.bad_copies.lock().rotten.first() {
+                return Err(format!("block {} is corrupt; see `pactfs fsck`", copy.block));
+            }
+        }
+        Ok(())
+    }
+
+    /// No row lists the copies of a datanode that was written off, and they may have become the last.
+    fn survey_written_off(&self, name: NodeName) -> Result<(), Hazard> {
+        if !self.registry.read().is(name, |datanode| datanode.row.written_off) {
+            return Ok(());
+        }
+        self.doubt_about_open_blocks(name).map_or(Ok(()), Err)?;
+        let needed = |_| {
+            format!("{name} is dead, and may hold the last copy of some blocks; start it or the other dead datanodes")
+        };
+        self.look_at_every_block(name, true).map_err(needed)?.map_or(Ok(()), Err)
+    }
+
+    /// Why a draining datanode still has copies.
+    fn state_of_drain(&self, registry: &DatanodeTable, view: ReadView, name: NodeName) -> Hazard {
+        let is_moving = registry.all().any(|datanode| self.fetches.lock().is_busy(datanode.name));
+        let Some(first) = view.copies_on(name, None).next().filter(|_| !is_moving) else {
+            return format!("copies are being moved off {name}");
+        };
+        let block = first.block;
+        if self.bad_copies.lock().rotten.contains(&(first, name)) {
+            return format!("block {block} is corrupt, and {name} has the best copy; see `pactfs fsck`");
+        }
+        format!(
+            "block {block} has yet to move off {name}; if that lasts it has nowhere to go, \
+             since the datanodes that it needs are down, full or too few (see `pactfs df`)"
+        )
+    }
+
+    /// Checks one page, and has its blocks copied without waiting for the background pass.
+    fn survey_uncommitted(&self, only: Option<NodeName>, horizon: &mut Horizon) -> Result<(), Hazard> {
+        let page = self.uncommitted.lock().page(horizon.uncommitted_after, self.config.page);
+        let mut at_risk = None;
+        for (id, block) in &page {
+            let is_ours = only.is_none_or(|name| block.copies.iter().any(|copy| copy.datanode == name));
+            let top_up = (is_ours && block.heard_in < horizon.mark).then(|| self.protect(*id, block)).flatten();
+            at_risk = at_risk.or(top_up.map(|_| id.txn));
+            if at_risk.is_none()
+                && only.is_none()
+                && block.heard_in < horizon.mark
+                && self.may_commit_on_one_machine(block)
+            {
+                let txn = id.txn;
+                return Err(format!(
+                    "open transaction {txn} has blocks on one machine, and no other has room; see `pactfs df`"
+                ));
+            }
+            if at_risk.is_none() {
+                horizon.uncommitted_after = Some(*id);
+            } else if top_up == Some(TopUp::Busy) {
+                break;
+            }
+        }
+        if let Some(txn) = at_risk.or_else(|| self.uncommitted.lock().overflowed()) {
+            return Err(format!("open transaction {txn} has blocks that are short of copies"));
+        }
+        require(page.len() < self.config.page, || "the blocks of open transactions are being checked".to_owned())
+    }
+
+    /// A commit settles for the datanodes that have room.
+    fn may_commit_on_one_machine(&self, block: &OpenBlock) -> bool {
+        let registry = self.registry.read();
+        let judged = receipts::judge(&registry, &self.bad_copies.lock(), &block.copies);
+        judged.is_some_and(|block| is_on_one_machine(&registry, &block.copies))
+    }
+
+    /// Checks one page.
+    fn survey_short(&self, horizon: &mut Horizon) -> Result<(), Hazard> {
+        let mut short = self.view().short_blocks(COPIES_MIN..u8::MAX, horizon.short_after);
+        for _ in 0..self.config.page {
+            let Some((key @ (copies, id), since)) = short.next() else { return Ok(()) };
+            require(since > horizon.position, || format!("block {id} has {copies} copies, and wants more"))?;
+            horizon.short_after = Some(key);
+        }
+        Err("blocks that are short of copies are being checked".to_owned())
+    }
+
+    /// Checks some pages.
+    fn survey_spread(&self, horizon: &mut Horizon) -> Result<(), Hazard> {
+        if self.registry.read().staying_breadth().hosts <= 1 {
+            return Ok(());
+        }
+        let mut blocks = self.view().blocks(horizon.spread_after);
+        for _ in 0..self.config.page * PAGES_PER_REQUEST {
+            let Some((id, block)) = blocks.next() else { return Ok(()) };
+            let registry = self.registry.read();
+            let (is_alone, has_room) = (is_on_one_machine(&registry, &block.copies), could_be_wider(&registry, &block));
+            drop(registry);
+            if is_alone || has_room {
+                self.top_up(id, None);
+                let place = if is_alone { "on one machine" } else { "in one rack" };
+                let why = if has_room { "is being spread" } else { "no other has room; see `pactfs df`" };
+                return Err(format!("block {id} is {place}, and {why}"));
+            }
+            horizon.spread_after = Some(id);
+        }
+        Err("the spread of every block is being checked".to_owned())
+    }
+}
+
+fn require(is_safe: bool, hazard: impl FnOnce() -> Hazard) -> Result<(), Hazard> {
+    if is_safe { Ok(()) } else { Err(hazard()) }
+}

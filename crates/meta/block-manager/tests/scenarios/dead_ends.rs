@@ -1,0 +1,84 @@
+//! Work that cannot be done in full ends, and says why.
+
+use std::time::Duration;
+
+use pactfs_types::block_manager::{News, Request, Response};
+
+use crate::datanode::BLOCK_BYTES;
+use crate::rig::{Rig, name};
+
+#[tokio::test]
+async fn a_datanode_with_room_for_a_blocks_bytes_but_not_its_sums_is_full() {
+    let mut rig = Rig::start("a@r/h b@r/i c@r/j d@s/k").await;
+    let block = rig.store_block("a b");
+    let mut report = rig.write_report("d");
+    report.free_bytes = BLOCK_BYTES.into();
+    assert!(rig.send("d", report).await.unwrap().heard);
+    assert!(!rig.block_manager.place(3, Some("k"), &[]).unwrap().contains(&name("d")));
+    assert!(rig.commit(block, "a b"));
+}
+
+#[tokio::test]
+async fn fsck_lists_a_datanode_whose_disk_hangs_as_not_read() {
+    let mut rig = Rig::start(crate::FOUR).await;
+    rig.set_write_time("a b c", 2, 0);
+    rig.set_write_time("d", 2, 5000);
+    rig.until("it is found sick", |rig| !rig.block_manager.sick_datanodes().is_empty()).await;
+    let Response::Fsck(found) = rig.ask_until(Request::Fsck { id: 1 }).await else { panic!() };
+    assert_eq!((found.finished, found.datanodes_unread), (true, vec![name("d")]));
+}
+
+#[tokio::test]
+async fn fsck_does_so_even_while_nobody_writes() {
+    let mut rig = Rig::start(crate::FOUR).await;
+    rig.set_checking_for("d", Duration::from_secs(60));
+    rig.rounds(1).await;
+    let Response::Fsck(found) = rig.ask_until(Request::Fsck { id: 1 }).await else { panic!() };
+    assert_eq!((found.finished, found.datanodes_unread), (true, vec![name("d")]));
+}
+
+#[tokio::test]
+async fn a_rebalance_that_may_move_nothing_stops_and_says_why() {
+    let mut rig = Rig::start("lone@r/h a@s/i b@s/j c@s/k d@s/l").await;
+    rig.committed_blocks(20, "lone a b").await;
+    rig.committed_blocks(20, "lone c d").await;
+    for _ in 0..5000 {
+        match rig.ask(Request::Rebalance { within_percent: 0 }).await {
+            Ok(Response::Rebalancing { .. }) => rig.rounds(1).await,
+            answer => return assert!(format!("{answer:?}").contains("no copy can move off lone"), "{answer:?}"),
+        }
+    }
+    panic!("it never ends");
+}
+
+#[tokio::test]
+async fn fsck_does_not_keep_a_corrupt_copy_from_being_replaced() {
+    let mut rig = Rig::start("a@r/h b@r/h").await;
+    let block = rig.committed_block("a b").await;
+    rig.corrupt(block, "a");
+    rig.report("a").await;
+    while rig.report("b").await.fetch.is_empty() {
+        rig.pause().await;
+    }
+    // It begins just as b has read its copy, and a has yet to be heard again.
+    rig.ask_again(&mut Request::Fsck { id: 1 });
+    while rig.report("a").await.check.is_none() {
+        rig.pause().await;
+    }
+    rig.report("b").await;
+    assert_eq!(rig.listed(block), "b");
+}
+
+#[tokio::test]
+async fn fsck_gives_a_copy_that_failed_only_once_its_good_name_back() {
+    let mut rig = Rig::start("a@r/h b@r/h").await;
+    rig.config.fetches_max = 0;
+    rig.fail_over();
+    let block = rig.committed_block("a b").await;
+    rig.rounds(2).await;
+    let corrupt = vec![rig.receipts(block, "a")[0].claim().copy];
+    rig.tell("a", News { corrupt, ..News::default() }).await;
+    rig.lose(block, "b");
+    let Response::Fsck(found) = rig.ask_until(Request::Fsck { id: 1 }).await else { panic!() };
+    assert_eq!(found.missing, []);
+}

@@ -1,0 +1,193 @@
+//! What operators are told while the block manager's knowledge is incomplete, and when they may take a disk.
+
+use std::time::Duration;
+
+use pactfs_types::block_manager::{Request, Response};
+use pactfs_types::coordinator::Refusal;
+
+use crate::FOUR;
+use crate::rig::{Rig, name};
+
+const WAIT_SAFE: Request = Request::Survey { only: None, so_far: None };
+
+fn short(rig: &Rig) -> Option<u64> {
+    rig.block_manager.census().under_replicated_blocks
+}
+
+async fn replace_disk(rig: &mut Rig, datanode: &str) {
+    rig.stop(datanode).await;
+    rig.wipe(datanode);
+    rig.restart(datanode);
+}
+
+fn copies(rig: &Rig, block: pactfs_types::BlockId) -> usize {
+    rig.on_disks(block).split_whitespace().count()
+}
+
+#[tokio::test]
+async fn a_deposed_coordinator_answers_neither_idle_datanodes_nor_operators() {
+    let mut rig = Rig::start(FOUR).await;
+    rig.log.depose();
+    let report = rig.write_report("a");
+    assert!(matches!(rig.send("a", report).await, Err(Refusal::NotCoordinator)));
+    for request in [Request::Space, Request::Rebalance { within_percent: 50 }] {
+        assert!(matches!(rig.ask(request).await, Err(Refusal::NotCoordinator)));
+    }
+}
+
+#[tokio::test]
+async fn no_block_is_said_to_be_whole_while_its_disk_may_be_empty() {
+    let mut rig = Rig::start(FOUR).await;
+    let blocks = rig.committed_blocks(11, "a b c").await;
+    replace_disk(&mut rig, "a").await;
+    rig.until("none is short", |rig| short(rig) == Some(0)).await;
+    assert!(blocks.iter().all(|&block| copies(&rig, block) >= 3));
+
+    assert!(!rig.block_manager.census().is_endangered);
+    for datanode in ["a", "b", "c", "d"] {
+        replace_disk(&mut rig, datanode).await;
+    }
+    rig.until("the loss is told", |rig| rig.block_manager.census().is_endangered).await;
+}
+
+#[tokio::test]
+async fn a_new_coordinator_gives_no_figures_before_it_has_heard_the_datanodes() {
+    let mut rig = Rig::start(FOUR).await;
+    rig.fail_over();
+    assert_eq!(short(&rig), None);
+    assert!(matches!(rig.ask(Request::Space).await, Err(Refusal::Busy(_))));
+    assert!(rig.ask_again(&mut Request::Rebalance { within_percent: 0 }).is_none());
+    rig.rounds(2).await;
+    assert_eq!(short(&rig), Some(0));
+}
+
+#[tokio::test]
+async fn forget_does_not_advise_force_across_a_failover() {
+    let mut rig = Rig::start(FOUR).await;
+    let block = rig.committed_blocks(11, "a b c").await[10];
+    rig.stop("a").await;
+    let mut forget = Request::Forget { datanode: name("a"), force: false };
+    assert!(rig.ask_again(&mut forget).is_none());
+    rig.fail_over();
+    assert!(rig.ask_again(&mut forget).is_none());
+    rig.ask_until(forget).await;
+    assert!(!rig.listed(block).contains('a'));
+}
+
+#[tokio::test]
+async fn forget_does_not_count_on_a_disk_that_may_be_empty() {
+    let mut rig = Rig::start(FOUR).await;
+    rig.config.fetches_max = 0;
+    rig.fail_over();
+    rig.committed_block("a b").await;
+    rig.rounds(2).await;
+    rig.stop("a").await;
+    replace_disk(&mut rig, "b").await;
+    for _ in 0..2 {
+        rig.report("b").await;
+    }
+    let mut forget = Request::Forget { datanode: name("a"), force: false };
+    assert!(rig.ask_again(&mut forget).is_none() && rig.ask_again(&mut forget).is_none());
+}
+
+#[tokio::test]
+async fn a_rebalance_is_not_done_because_its_target_is_down() {
+    let mut rig = Rig::start(FOUR).await;
+    rig.committed_blocks(40, "a b c").await;
+    rig.stop("d").await;
+    assert!(rig.ask_again(&mut Request::Rebalance { within_percent: 0 }).is_none());
+}
+
+#[tokio::test]
+async fn fsck_waits_for_a_datanode_that_came_back_empty_after_it_was_read() {
+    let mut rig = Rig::start(FOUR).await;
+    rig.config.fetches_max = 0;
+    rig.fail_over();
+    rig.committed_block("a b c").await;
+    let mut fsck = Request::Fsck { id: 1 };
+    rig.ask_again(&mut fsck);
+    for _ in 0..10 {
+        for datanode in ["a", "b", "c"] {
+            rig.report(datanode).await;
+        }
+        rig.pause().await;
+    }
+    replace_disk(&mut rig, "a").await;
+    for datanode in ["a", "a", "d", "d", "d"] {
+        rig.report(datanode).await;
+    }
+    for _ in 0..20 {
+        rig.pause().await;
+    }
+    let Response::Fsck(found) = rig.ask_until(fsck).await else { panic!() };
+    assert_eq!(found.under_replicated_blocks, 1);
+}
+
+#[tokio::test]
+async fn a_survey_finds_a_loss_that_nobody_has_noticed_yet() {
+    let mut rig = Rig::start(FOUR).await;
+    let blocks = rig.committed_blocks(11, "a b c").await;
+    rig.config.fetches_max = 1;
+    rig.fail_over();
+    rig.rounds(3).await;
+    // Its old connection is taken to be open still, as after a loss of power.
+    rig.wipe("a");
+    let mut survey = WAIT_SAFE;
+    assert!(rig.ask_again(&mut survey).is_none());
+    rig.restart("a");
+    rig.ask_until(survey).await;
+    assert!(blocks.iter().all(|&block| copies(&rig, block) >= 3));
+}
+
+#[tokio::test]
+async fn a_survey_ends_though_there_are_always_copies_on_their_way() {
+    let mut rig = Rig::start(FOUR).await;
+    let mut survey = WAIT_SAFE;
+    for _ in 0..1000 {
+        rig.store_block("c");
+        rig.rounds(1).await;
+        let block = rig.store_block("a b");
+        assert!(rig.commit(block, "a b") && short(&rig) > Some(0));
+        if rig.ask_again(&mut survey).is_some() {
+            return;
+        }
+    }
+    panic!("it never ended");
+}
+
+#[tokio::test]
+async fn an_open_transaction_outlives_every_disk_and_coordinator() {
+    let mut rig = Rig::start(FOUR).await;
+    let blocks: Vec<_> = (0..11).map(|_| rig.store_block("a b")).collect();
+    for datanode in ["a", "b", "c", "d"] {
+        replace_disk(&mut rig, datanode).await;
+        rig.fail_over();
+        rig.ask_until(WAIT_SAFE).await;
+        assert!(blocks.iter().all(|&block| copies(&rig, block) == 2));
+    }
+    for block in blocks {
+        let Ok(Response::Holders(holders)) = rig.ask(Request::Holders(block)).await else { panic!() };
+        assert!(rig.commit(block, &holders.iter().map(|name| &**name).collect::<Vec<_>>().join(" ")));
+    }
+}
+
+#[tokio::test]
+async fn a_drain_moves_the_blocks_of_open_transactions() {
+    let mut rig = Rig::start(FOUR).await;
+    let block = rig.store_block("a b");
+    rig.ask(Request::Drain(name("a"))).await.unwrap();
+    rig.ask_until(Request::Survey { only: Some(name("a")), so_far: None }).await;
+    rig.wipe("a");
+    assert_eq!(copies(&rig, block), 2);
+}
+
+#[tokio::test]
+async fn an_open_transaction_is_repaired_unasked_and_onto_another_machine() {
+    let mut rig = Rig::start("a@r/h1 b@r/h2 c@r/h2 d@r/h3").await;
+    rig.config.grace = Duration::ZERO;
+    let block = rig.store_block("a b c");
+    rig.fail_over();
+    rig.rounds(3).await;
+    rig.stop("a").await;
+    rig.until("d has it", |rig| rig.on_disks(block).contains('d')).await;
+}

@@ -1,0 +1,46 @@
+//! A namenode that has found its own disk wanting, and is still running.
+//!
+//! It serves nothing that is wrong, and most of what it holds is sound, so it destroys nothing. It leaves the view if the
+//! others can do without it, and a checkpoint then takes its store's place.
+
+use serde::{Deserialize, Serialize};
+
+use crate::message::Fitness;
+use crate::{MEMBERS_MIN, NamenodeMachine};
+
+/// The worst comes last.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Damage {
+    /// That part goes once the store has flushed it.
+    Log,
+    Store,
+    /// Its files are no longer where the next process would look for them.
+    Removed,
+}
+
+impl NamenodeMachine {
+    pub fn damage(&self) -> Option<Damage> {
+        self.member.damage
+    }
+
+    pub fn set_damage(&mut self, damage: Option<Damage>) {
+        self.member.damage = damage;
+    }
+
+    /// Of several that are damaged one leaves at a time, and none if nobody is sound.
+    pub(crate) fn must_leave_for_repair(&self) -> bool {
+        let is_grave = |damage| damage >= Some(Damage::Store);
+        let others = self.detector.reachable().filter_map(|heard| Some((heard.process.name, heard.report.disk?)));
+        is_grave(self.damage())
+            && others.clone().filter(|(_, disk)| disk.fitness == Fitness::Fit).count() >= MEMBERS_MIN
+            && others.clone().any(|(_, disk)| !is_grave(disk.damage))
+            && !others.clone().any(|(name, disk)| is_grave(disk.damage) && name < self.cx.me.name)
+    }
+
+    /// A read of the store has hung. No batch is made meanwhile, so no vote is late, and nobody else can tell.
+    pub fn note_hung_read(&mut self) {
+        if self.detector.last_said_fit() >= MEMBERS_MIN {
+            self.stand_down("its disk does not answer a read");
+        }
+    }
+}

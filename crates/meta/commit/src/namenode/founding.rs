@@ -1,0 +1,75 @@
+//! When blank namenodes may make a filesystem.
+//!
+//! To the namenodes and arbiters, a first start looks the same as a start with no disk mounted. Only the datanodes can
+//! tell, and any one of them may be the last that can, so all are asked first. This only delays a proposal, which is always safe.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use pactfs_types::NodeName;
+
+use crate::NamenodeMachine;
+
+/// For datanodes to speak, if we have been told of none.
+const HEARING_TIME: Duration = Duration::from_secs(3);
+const NAMED_MAX: usize = 10;
+
+/// Whether each datanode's disk belongs to a filesystem.
+#[derive(Default)]
+pub struct Founding(BTreeMap<NodeName, bool>);
+
+impl NamenodeMachine {
+    pub fn hear_datanode(&mut self, name: NodeName, has_filesystem: bool) {
+        if self.founding.0.insert(name, has_filesystem) != Some(has_filesystem) {
+            self.retry_soon();
+        }
+    }
+
+    /// Why no filesystem may be made yet, for the operator.
+    pub(crate) fn objection_to_founding(&self) -> Option<String> {
+        let (heard, planned) = (&self.founding.0, self.cx.settings.datanodes.as_ref()?);
+        if let Some((name, _)) = heard.iter().find(|(_, has_filesystem)| **has_filesystem) {
+            return Some(format!(
+                "Writes wait: every namenode's folder is empty, but {name} holds blocks of a filesystem. Stop the \
+                 namenodes and put their folders back; see \"More than one disk is damaged\" in docs/runbooks.md."
+            ));
+        }
+        if planned.is_empty() && self.cx.now < HEARING_TIME {
+            return Some(
+                "Writes wait a moment, for any datanode that has been added since this cluster was set up.".into(),
+            );
+        }
+        let silent = Vec::from_iter(planned.iter().filter(|name| !heard.contains_key(*name)));
+        (!silent.is_empty()).then(|| {
+            let mut names = Vec::from_iter(silent.iter().take(NAMED_MAX).map(|name| name.to_string()));
+            names.extend((silent.len() > NAMED_MAX).then(|| format!("and {} more", silent.len() - NAMED_MAX)));
+            format!(
+                "Writes wait: every namenode's folder is empty. If this is the first start, start {}: only the \
+                 datanodes can tell that it is. To go without one, `pactfs node remove` it, and restart the namenodes \
+                 on their new files. If it is not the first start, stop the namenodes and put their folders back.",
+                names.join(", ")
+            )
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+use pactfs_types::Incarnation;
+
+use super::*;
+use crate::{Names, Process, Settings, Recovered};
+
+    #[test]
+    fn namenodes_that_were_told_of_no_datanodes_give_any_that_run_time_to_speak() {
+        let namenodes: Vec<NodeName> = ["nn1", "nn2", "nn3"].map(|name| name.parse().unwrap()).into();
+        let me = Process { name: namenodes[0], incarnation: Incarnation(1) };
+        let settings = Settings { datanodes: Some(Vec::new()), ..Settings::default() };
+        let mut node = NamenodeMachine::new(me, Names { namenodes, arbiters: Vec::new() }, settings, Recovered::default());
+        assert!(node.objection_to_founding().is_some());
+        node.cx.now += HEARING_TIME;
+        assert!(node.objection_to_founding().is_none());
+        node.hear_datanode("dn1".parse().unwrap(), true);
+        assert!(node.objection_to_founding().is_some());
+    }
+}

@@ -1,0 +1,82 @@
+//! A namenode's settings: leases, limits for each user, and the sizes of batches.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use pactfs_types::config::{Layout, Roster};
+use pactfs_types::coordinator::LEASE_MS;
+use pactfs_types::ticket::Key;
+use pactfs_namespace::Thresholds;
+
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// The namenodes' master key, from which those of tickets and receipts derive.
+    pub key: Key,
+    pub layout: Layout,
+    /// The folder of the real machine that holds `store` and `log`. Without one, no backup can be restored.
+    pub data_folder: Option<PathBuf>,
+    pub replica: pactfs_replica::Config,
+    pub block_manager: pactfs_block_manager::Config,
+    pub lease: Duration,
+    /// A worker's lease is at least this. Its attempts must outlast any silence that the scheduler puts up with, and the
+    /// gaps between its renewals on either side.
+    pub worker_lease_min: Duration,
+    /// How long an outcome is kept, at least, after its transaction has ended.
+    pub outcome_retention: Duration,
+    /// Applies to a user's sessions too.
+    pub user_transactions_max: usize,
+    /// About the most memory that one user's open transactions may hold: what they wrote and read, and their last answers.
+    pub user_bytes_max: usize,
+    /// The longest that a transaction which keeps losing may hold back its rivals' commits, and wait for that turn.
+    pub turn_max: Duration,
+    /// A batch takes no more changes once it has this many bytes.
+    pub batch_bytes: usize,
+    /// A batch leaves at once while fewer than this are in flight.
+    pub batches_in_flight_eager: usize,
+    /// Otherwise it waits until fewer than `batches_in_flight_max` are, and it is full or has at least this many changes.
+    pub batch_changes: usize,
+    pub batches_in_flight_max: usize,
+    /// The most commits that may be under way at once. Others wait to begin, and past overload fewer are let in.
+    pub commit_permits_max: usize,
+    /// The same for requests that commit nothing.
+    pub read_permits_max: usize,
+    /// How often old versions are dropped and removed trees taken apart.
+    pub upkeep_pause: Duration,
+    /// How many rows one round of upkeep may put in a batch, and so how long it can delay a commit.
+    pub upkeep_rows: usize,
+    pub thresholds: Thresholds,
+    /// The most that this namenode's audit log may take of its disk.
+    pub audit_bytes: u64,
+}
+
+impl Config {
+    pub fn new(roster: Roster, key: Key, layout: Layout) -> Self {
+        Self {
+            key,
+            layout,
+            data_folder: None,
+            replica: pactfs_replica::Config { roster, ..Default::default() },
+            block_manager: pactfs_block_manager::Config::default(),
+            lease: Duration::from_millis(LEASE_MS),
+            worker_lease_min: Duration::from_secs(40),
+            outcome_retention: Duration::from_secs(3600),
+            user_transactions_max: 20_000,
+            user_bytes_max: 1 << 30,
+            turn_max: Duration::from_secs(2),
+            batch_bytes: 1 << 20,
+            batches_in_flight_eager: 2,
+            batch_changes: 32,
+            batches_in_flight_max: 16,
+            commit_permits_max: 2048,
+            read_permits_max: 4096,
+            upkeep_pause: Duration::from_millis(100),
+            upkeep_rows: 1024,
+<<<<<<< aside
+            audit_bytes: 1 << 30,
+||||||| base
+=======
+            thresholds: Thresholds::USUAL,
+>>>>>>> fixes
+        }
+    }
+}

@@ -1,0 +1,183 @@
+//! The coordinator's state for one reign, which every request handler and background task works on.
+//!
+//! `takeover.rs` builds it. It is dropped when this namenode is deposed.
+
+use std::sync::{Arc, Weak};
+use std::collections::BTreeSet;
+
+use pactfs_block_manager::BlockManager;
+use pactfs_host::{Host, Instant};
+use pactfs_namespace::{Draft, ReadView};
+use pactfs_replica::Leadership;
+use pactfs_store::Store;
+use pactfs_types::coordinator::{Outcome, Refusal, Status};
+use pactfs_types::figures::Commits;
+use pactfs_types::ticket::{Key, Validity};
+use pactfs_types::{TxnId, User, FilesystemId};
+
+use crate::Config;
+use crate::admission::{Admission, Applicant, Permit};
+use crate::auditor::Auditor;
+use crate::backup::Exports;
+use crate::disk_reserve::DiskReserve;
+use crate::pins::{Inheritance, Pins};
+use crate::pipeline::Pipeline;
+use crate::quotas::Overdrafts;
+use crate::revocations::StoredRevocations;
+use crate::sessions::Sessions;
+use crate::turns::Turns;
+use crate::txn_table::{self, ServedTime};
+use crate::allowance::Allowances;
+use crate::file_leases::FileLeases;
+
+pub(crate) struct Coordinator {
+    pub host: Host,
+    pub config: Arc<Config>,
+    pub store: Store,
+    pub leadership: Leadership,
+    pub commit_admission: Arc<Admission>,
+    pub read_admission: Arc<Admission>,
+    pub pipeline: Pipeline,
+    pub pins: Pins,
+    pub reserve: Arc<DiskReserve>,
+    pub revocations: Arc<StoredRevocations>,
+    pub overdrafts: parking_lot::RwLock<Overdrafts>,
+    pub auditor: Auditor,
+    pub sessions: Sessions,
+    pub allowances: Allowances,
+    pub block_manager: BlockManager,
+    pub ticket_key: Key,
+    pub turns: Turns,
+    pub file_leases: Arc<FileLeases>,
+    pub exports: Exports,
+    /// Where losers wait to run alone, so that only one at a time holds up the pipeline.
+    pub alone: tokio::sync::Mutex<()>,
+    pub commits: parking_lot::Mutex<Commits>,
+    /// Each session that this reign has yet to hear from in full holds a share of it.
+    inheritance: Weak<Inheritance>,
+    took_over: Instant,
+    served_before: ServedTime,
+    filesystem: FilesystemId,
+    /// The datanodes whose last reports came from another filesystem's disks.
+    foreign_datanodes: parking_lot::Mutex<BTreeSet<String>>,
+}
+
+impl Coordinator {
+    /// Runs `change` in the sequencer; see [`Pipeline::submit`]. Refuses if it could only pile up.
+    pub fn change<T, F>(self: &Arc<Self>, change: F) -> impl Future<Output = Result<T, Refusal>> + Send + use<T, F>
+    where
+        T: Send + 'static,
+        F: FnOnce(&Self, &mut Draft) -> T + Send + 'static,
+    {
+        let this = self.clone();
+        let submitted = self.check_writable().map(|()| self.pipeline.submit(move |draft| change(&this, draft)));
+        async move { Ok(submitted?.await?) }
+    }
+
+    /// Waits until a transaction's request may begin. Those that commit and those that only run steps queue apart.
+    pub async fn admit(&self, applicant: Applicant<'_>, user: &User, commits: bool) -> Result<Permit, Refusal> {
+        if commits {
+            // Better refused now than after its steps have run, when a repeat could not be told from a new request.
+            self.check_writable()?;
+        }
+        let admission = if commits { &self.commit_admission } else { &self.read_admission };
+        admission.admit(applicant, &user.name).await
+    }
+
+    pub fn check_writable(&self) -> Result<(), Refusal> {
+        if self.leadership.is_deposed() {
+            Err(Refusal::NotCoordinator)
+        } else if !self.leadership.is_writable() {
+            Err(Refusal::Busy("too few name-replicas can write".into()))
+        } else if self.pipeline.is_overloaded() {
+            Err(Refusal::Busy("the coordinator has too many commits waiting".into()))
+        } else {
+            Ok(())
+        }
+    }
+
+    pub fn add_figures(&self, status: &mut Status) {
+        let foreign = self.foreign_datanodes.lock().clone();
+        if let Some(first) = foreign.first() {
+            status.advice.push(format!(
+                "The disks of {} of the datanodes, {first} among them, belong to another filesystem. If the namenodes \
+                 were started on empty folders, this one is new: stop them all, and put their folders back.",
+                foreign.len()
+            ));
+        }
+        let census = self.block_manager.census();
+        status.reign = self.leadership.reign();
+        status.clients_unheard = self.inheritance.strong_count() as u64;
+        status.open_transactions = self.sessions.open_transactions() as u64;
+        status.datanodes_live = census.live;
+        status.datanodes_dead = census.dead;
+        status.datanodes_sick = self.block_manager.sick_datanodes();
+        status.advice.extend(status.datanodes_sick.iter().map(|(name, sickness)| sickness.advice(*name)));
+        status.under_replicated_blocks = census.under_replicated_blocks;
+        status.advice.extend(self.why_files_are_refused());
+        if census.is_damaged {
+            status.advice.push("Every copy of some block is corrupt. If that lasts, run `pactfs fsck`.".to_owned());
+        }
+        if census.is_endangered {
+            status.advice.push("Some blocks have fewer than two copies. If that lasts, run `pactfs fsck`.".to_owned());
+        }
+        if census.unchecked > 0 {
+            status.advice.push(format!(
+                "The copies on {} of the datanodes are still being checked, so more blocks may be short. Take no disk \
+                 away before `pactfs admin wait-safe` returns.",
+                census.unchecked
+            ));
+        }
+        *status.admitting = self.commit_admission.figures() + self.read_admission.figures();
+        if self.commit_admission.is_overloaded() || self.read_admission.is_overloaded() {
+            status.advice.push(format!(
+                "The coordinator is overloaded: {} requests wait their turn. This ends by itself when the load falls.",
+                status.admitting.waiting
+            ));
+        }
+        *status.batching = self.pipeline.figures();
+        status.commits = Some(Box::new(self.commits.lock().clone()));
+    }
+
+    /// What keeps even a small new file out, though other commits such as removals go on.
+    pub fn why_files_are_refused(&self) -> Option<String> {
+        const SMALL_FILE_ROW_BYTES: usize = 1024;
+        if self.reserve.is_short_of(SMALL_FILE_ROW_BYTES) {
+            let advice =
+                "The namenodes' disks are too full for new files. Remove files or snapshots, or give them room.";
+            return Some(advice.to_owned());
+        }
+        let why = match self.block_manager.check_takers().err()? {
+            Refusal::Busy(why) => why,
+            Refusal::Failed(error) => error.message,
+            Refusal::NotCoordinator => return None,
+        };
+        Some(format!("No data can be written: {why}."))
+    }
+
+    /// Whether a decided batch has recorded the end of `txn`.
+    pub fn has_outcome(&self, txn: TxnId) -> bool {
+        txn_table::recorded(ReadView::newest(&self.store), txn).is_some()
+    }
+
+    /// Tells the block manager of an end that has been decided, so that it settles the transaction's blocks at once.
+    pub fn announce_end(&self, txn: TxnId, outcome: Outcome) {
+        if outcome == Outcome::Aborted {
+            self.block_manager.revoke(txn);
+        }
+        self.block_manager.transaction_ended(txn);
+    }
+
+    /// Of a ticket issued now.
+    pub fn validity(&self) -> Validity {
+        Validity { reign: self.leadership.reign(), issued_ms: reign_ms(&self.host, self.took_over) }
+    }
+
+    pub fn served_time(&self) -> ServedTime {
+        ServedTime(self.served_before.0 + reign_ms(&self.host, self.took_over))
+    }
+}
+
+pub(crate) fn reign_ms(host: &Host, took_over: Instant) -> u64 {
+    (host.now() - took_over).as_millis() as u64
+}

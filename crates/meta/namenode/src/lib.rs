@@ -1,0 +1,52 @@
+//! The metadata server. A namenode is a name-replica that also serves clients and datanodes while it is the
+//! coordinator.
+//!
+//! Everything that a coordinator holds in memory lasts for one *reign*, its unbroken time in office. What must outlast
+//! that is either in replicated rows (sessions, outcomes, named snapshots) or comes back from clients (open
+//! transactions and their snapshots). So the cost of a failover does not grow with the namespace.
+//!
+//! To follow a commit, read `requests/execute.rs` from top to bottom, and then `pipeline/mod.rs`. Each of these parts
+//! imports only those below it:
+//!
+//! | part | owns |
+//! |---|---|
+//! | `node` | the server, and the requests that any namenode answers |
+//! | `takeover` | building a coordinator when this namenode is elected |
+//! | `requests`, `upkeep` | what a coordinator does when asked, and unasked |
+//! | `coordinator` | the parts that one reign consists of |
+//! | `backup` | reading the rows into a backup, and loading one |
+//! | `sessions`, `progress` | open sessions and transactions, in memory |
+//! | `pipeline` | group commit |
+//! | `admission`, `disk_reserve`, `quotas`, `turns`, `pins`, `txn_table`, `rights` | overload, full disks, uncommitted blocks, starvation, snapshots in use, outcomes, roles |
+//! | `auditor` | what goes into the audit log |
+//! | `revocations`, `registry` | the list of revoked keys, and the rows of users and revoked nodes |
+
+#![forbid(unsafe_code)]
+
+mod admission;
+mod auditor;
+mod backup;
+mod config;
+mod coordinator;
+mod disk_reserve;
+mod node;
+mod pins;
+mod pipeline;
+mod progress;
+mod quotas;
+mod registry;
+mod requests;
+mod revocations;
+mod rights;
+mod sessions;
+mod takeover;
+mod turns;
+mod txn_table;
+mod upkeep;
+mod allowance;
+mod file_leases;
+
+pub use backup::complete_restore;
+pub use config::Config;
+pub use node::{Namenode, PeerSide, VitalSide};
+pub use txn_table::has_ended;

@@ -1,0 +1,354 @@
+//! The namenode's server: it listens for calls, and takes office as coordinator whenever its replica is elected.
+//!
+<<<<<<< aside
+//! Any namenode answers some requests itself, such as `status` and side reads. It passes the rest to the
+//! [`Coordinator`] if it has one, and otherwise tells the caller to look elsewhere.
+||||||| base
+//! Everything that a coordinator holds in memory lasts one reign. What must outlast it is either in replicated rows
+//! (sessions, outcomes, named pins) or comes back from clients (open transactions and their snapshots), so taking
+//! over costs nothing in proportion to the namespace.
+//!
+//! A commit passes through `admission` (wait for a permit), `execute` (run the steps, validate), `pipeline` (batch, replicate) and `txn_table` (record
+//! the outcome), in that order.
+=======
+//! Everything that a coordinator holds in memory lasts one reign. What must outlast it is either in replicated rows
+//! (sessions, outcomes, named pins, file leases) or comes back from clients (open transactions and their snapshots), so taking
+//! over costs nothing in proportion to the namespace.
+//!
+//! A commit passes through `admission` (wait for a permit), `execute` (run the steps, validate), `pipeline` (batch, replicate) and `txn_table` (record
+//! the outcome), in that order.
+>>>>>>> fixes
+
+mod audit;
+mod callers;
+mod health;
+mod restoring;
+mod side_reads;
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use pactfs_audit::AuditLog;
+use pactfs_host::{Disk, Host, Listener, Network, Task};
+use pactfs_net::{Call, REVOCATIONS_HOLD_TIME, Reply, RevocationList, serve};
+use pactfs_replica::Replica;
+use pactfs_store::Store;
+use pactfs_types::block_manager::{self, Space};
+use pactfs_types::coordinator::{self as protocol, Refusal, Request, Response, Status};
+use pactfs_types::figures::Auditing;
+use pactfs_types::ticket::Key;
+use pactfs_types::{Error, NodeName, Reign, Role};
+use parking_lot::{Mutex, RwLock};
+use tokio::sync::{Notify, SetOnce};
+
+use self::callers::Callers;
+use crate::Config;
+use crate::admission::{Applicant, ArrivalLane, Class};
+use crate::auditor::Auditor;
+use crate::backup::Staging;
+use crate::coordinator::Coordinator;
+use crate::disk_reserve::{DiskReserve, MEASURE_EVERY, SHORT_BYTES};
+use crate::revocations::StoredRevocations;
+use crate::rights::{may_not, require_admin};
+
+const AWAIT_REIGN_TIME_MAX: Duration = Duration::from_secs(10);
+const REVOCATIONS_LOOK_GAP: Duration = Duration::from_millis(200);
+
+/// Where a name-replica meets its peers. Give it threads of its own, so that heartbeats never queue behind clients.
+pub struct PeerSide {
+    pub host: Host,
+    pub network: Arc<dyn Network>,
+    pub listener: Box<dyn Listener>,
+    /// The namenode adds what its own store holds, and holds its peers and its clients to all of it.
+    pub revocations: RevocationList,
+}
+
+/// Threads that clients' ordinary requests never run on. They serve the vital lane, and run all that the coordinator does
+/// unasked: the sequencer, upkeep, and counting the silence of datanodes and sessions.
+pub struct VitalSide {
+    pub host: Host,
+    /// None on a network that has no such lane.
+    pub listener: Option<Box<dyn Listener>>,
+}
+
+/// Runs until dropped.
+pub struct Namenode {
+    node: Arc<NamenodeState>,
+    _reigns: Task,
+    _counting: Task,
+    _flushing: Task,
+    _revoking: Task,
+    _fencing: Task,
+    _auditing: Task,
+    _server: Task,
+    _vital_server: Option<Task>,
+}
+
+struct NamenodeState {
+    name: NodeName,
+    host: Host,
+    store: Store,
+    replica: Replica,
+    reserve: Arc<DiskReserve>,
+    revocations: Arc<StoredRevocations>,
+    config: Arc<Config>,
+    auditor: Auditor,
+    ticket_key: Key,
+    coordinator: RwLock<Option<Arc<Coordinator>>>,
+    took_over: Notify,
+    callers: Callers,
+    staging: Option<Arc<Mutex<Staging>>>,
+    restored: Arc<SetOnce<()>>,
+}
+
+impl Namenode {
+    /// Blocks while it reads the log. `listener` is for clients and datanodes.
+    pub fn start(
+        host: Host,
+        listener: Box<dyn Listener>,
+        vital: VitalSide,
+        peers: PeerSide,
+        disk: Arc<dyn Disk>,
+        store: Store,
+        config: Config,
+    ) -> io::Result<Self> {
+        let name = peers.network.identity().name.parse().map_err(io::Error::other)?;
+        let revocations = Arc::new(StoredRevocations::new(peers.revocations, store.clone()));
+        let peer_listener = revocations.list.guard_listener(peers.listener, peers.network.identity(), |_| true);
+        let peer_network = revocations.list.guard(peers.network);
+        let vital_lane = pactfs_net::vital(&peer_network);
+        let reserve =
+            DiskReserve::new(&vital.host, &vital_lane, &config.replica.roster, name, disk.clone(), store.clone());
+        let auditor = Auditor { log: Arc::new(AuditLog::new(&host, disk.clone(), config.audit_bytes)) };
+        let filesystem_of = |store: &Store| pactfs_namespace::ReadView::newest(store).filesystem();
+        let replica_config = pactfs_replica::Config { filesystem_of, ..config.replica.clone() };
+        let replica = Replica::start(peers.host, peer_network, peer_listener, disk, store.clone(), replica_config)?;
+        revocations.catch_up();
+        let node = Arc::new(NamenodeState {
+            name,
+            host: vital.host.clone(),
+            store,
+            replica,
+            reserve: Arc::new(reserve),
+            revocations,
+            auditor,
+            ticket_key: config.key.for_tickets(),
+            staging: config.data_folder.clone().map(|data| Arc::new(Mutex::new(Staging::new(data)))),
+            restored: Arc::default(),
+            config: Arc::new(config),
+            coordinator: RwLock::new(None),
+            took_over: Notify::new(),
+            callers: Callers::default(),
+        });
+        let reigns = vital.host.spawn(node.clone().reign_whenever_elected());
+        let counting = vital.host.spawn(node.clone().count_callers());
+        let flushing = vital.host.spawn(node.clone().flush_while_short_of_room());
+        let revoking = vital.host.spawn(node.clone().watch_for_revocations());
+        let fencing = vital.host.spawn(node.clone().await_later_era());
+        let auditing = host.spawn(node.auditor.log.clone().flush_forever());
+        let server = node.serve(&host, listener, ArrivalLane::Ordinary);
+        let vital_server = vital.listener.map(|listener| node.serve(&vital.host, listener, ArrivalLane::Vital));
+        Ok(Self {
+            node,
+            _reigns: reigns,
+            _counting: counting,
+            _flushing: flushing,
+            _revoking: revoking,
+            _fencing: fencing,
+            _auditing: auditing,
+            _server: server,
+            _vital_server: vital_server,
+        })
+    }
+
+    pub fn status(&self) -> Status {
+        self.node.status()
+    }
+
+    /// As far as its own store says.
+    pub fn format_in_force(&self) -> Option<pactfs_types::Format> {
+        pactfs_namespace::ReadView::newest(&self.node.store).format_in_force()
+    }
+
+    /// Resolves when a restore has been committed. The process must then start again, and call [`crate::complete_restore`].
+    pub async fn restored(&self) {
+        self.node.restored.wait().await;
+    }
+
+    pub fn auditing(&self) -> Auditing {
+        self.node.auditor.log.figures()
+    }
+
+    /// Only the coordinator knows.
+    pub fn space(&self) -> Option<Space> {
+        Some(self.node.coordinator()?.block_manager.space())
+    }
+
+    /// Whether this is the coordinator, and a lack of room or of datanodes keeps new files out.
+    pub fn refuses_files(&self) -> bool {
+        self.node.coordinator().is_some_and(|coordinator| coordinator.why_files_are_refused().is_some())
+    }
+}
+
+impl NamenodeState {
+    fn serve(self: &Arc<Self>, host: &Host, listener: Box<dyn Listener>, lane: ArrivalLane) -> Task {
+        let served = self.clone();
+        serve(host, listener, move |call: Call<protocol::CoordinatorProtocol>| {
+            let node = served.clone();
+            async move { Reply::new(node.answer_and_audit(call, lane).await) }
+        })
+    }
+
+    async fn reign_whenever_elected(self: Arc<Self>) {
+        loop {
+            let leadership = self.replica.next_leadership().await;
+            let taking_over = Coordinator::take_over(
+                &self.host,
+                leadership.clone(),
+                self.reserve.clone(),
+                self.revocations.clone(),
+                self.auditor.clone(),
+                self.config.clone()
+            );
+            let Ok((coordinator, _upkeep)) = taking_over.await else { continue };
+            tracing::info!(reign = %leadership.reign(), position = %self.store.applied(), "serving as coordinator");
+            *self.coordinator.write() = Some(coordinator);
+            self.took_over.notify_waiters();
+            leadership.deposed().await;
+            tracing::info!(reign = %leadership.reign(), "deposed");
+            *self.coordinator.write() = None;
+        }
+    }
+
+    async fn count_callers(self: Arc<Self>) {
+        loop {
+            self.host.sleep(callers::COUNT_EVERY).await;
+            self.replica.set_datanodes_in_touch(self.callers.count(self.host.now()));
+        }
+    }
+
+    /// What a removal has freed can be used only after a flush, and the next round of upkeep waits for that too.
+    async fn flush_while_short_of_room(self: Arc<Self>) {
+        loop {
+            self.host.sleep(MEASURE_EVERY).await;
+            if self.reserve.own_room().await.is_some_and(|room| room.growth_bytes < SHORT_BYTES) {
+                self.replica.flush_soon();
+            }
+        }
+    }
+
+    async fn watch_for_revocations(self: Arc<Self>) {
+        loop {
+            self.host.sleep(REVOCATIONS_LOOK_GAP).await;
+            self.revocations.catch_up();
+        }
+    }
+
+    fn coordinator(&self) -> Option<Arc<Coordinator>> {
+        self.coordinator.read().clone().filter(|coordinator| !coordinator.leadership.is_deposed())
+    }
+
+    async fn answer(&self, call: Call<protocol::CoordinatorProtocol>, lane: ArrivalLane) -> Result<Response, Refusal> {
+        match self.revocations.list.check(&call.peer) {
+            // It may still find the coordinator, to be told there why it is refused.
+            Err(_) if matches!(call.request, Request::AwaitReign { .. }) => {}
+            Err(revoked) => return Err(revoked.into()),
+            // Datanodes ask this of every namenode, whether or not they can reach the coordinator.
+            Ok(()) if matches!(call.request, Request::Revocations { .. }) => {}
+            Ok(()) => self.callers.note(&call.peer, &call.request, || self.host.now()),
+        }
+        let class = Class::of(call.peer.role, &call.request, lane)?;
+        match call.request {
+            Request::AwaitReign { after, wait_ms } => {
+                let wait = Duration::from_millis(wait_ms.into()).min(AWAIT_REIGN_TIME_MAX);
+                let reign = self.host.timeout(wait, self.reign_after(after)).await;
+                reign.map(Response::Reigning).map_err(|_| Refusal::NotCoordinator)
+            }
+            Request::Status => Ok(Response::Status(self.confirmed_status().await)),
+            Request::BlockManager(block_manager::Request::Survey { only: None, so_far }) => {
+                Box::pin(self.survey(&call.peer, so_far)).await.map(Response::BlockManager)
+            }
+            Request::DeclareLost { namenode } => {
+                require_admin(&call.peer)?;
+                Ok(Response::Declared(self.replica.declare_lost(namenode)?))
+            }
+            Request::Restore(request) => {
+                require_admin(&call.peer)?;
+                Ok(Response::Backup(Box::new(Box::pin(self.restore(request)).await?)))
+            }
+            Request::Query { as_user, at, steps } => {
+                let (coordinator, applicant) = (self.coordinator(), Applicant { class, caller: &call.connection });
+                coordinator.ok_or(Refusal::NotCoordinator)?.query(&call.peer, applicant, as_user, at, steps).await
+            }
+            Request::Room if call.peer.role != Role::Namenode => Err(Error::denied("only a namenode may ask").into()),
+<<<<<<< aside
+            Request::Room => Ok(Response::Room(self.reserve.own_room().await.filter(|_| self.replica.is_member()))),
+            Request::Audit(search) => Box::pin(self.search_audit_log(&call.peer, *search)).await.map(Response::Audit),
+||||||| base
+            Request::Room => Ok(Response::Room(self.reserve.own_room().await.filter(|_| self.replica.is_member()))),
+=======
+            Request::Room => Ok(Response::Room(self.reserve.own_room().await)),
+            Request::Allegiance { has_filesystem } => {
+                let name = call.peer.name.parse().ok().filter(|_| call.peer.role == Role::Datanode);
+                self.replica
+                    .hear_datanode(name.ok_or_else(|| Error::denied("only a datanode may say"))?, has_filesystem);
+                Ok(Response::Done)
+            }
+>>>>>>> fixes
+            Request::SideRead(request) => self.side_read(&call.peer, &request).map(Response::Located),
+            Request::Revocations { .. } if call.peer.role == Role::User => Err(may_not(&call.peer).into()),
+            Request::Revocations { other_than } => {
+                let news = self.host.timeout(REVOCATIONS_HOLD_TIME, self.revocations.list.other_than(other_than));
+                Ok(Box::pin(news).await.map_or(Response::Done, Response::Revocations))
+            }
+            // Boxed, or every query would carry room for the largest of the others.
+            _ => Box::pin(self.coordinator().ok_or(Refusal::NotCoordinator)?.answer(call, class)).await,
+        }
+    }
+
+    async fn reign_after(&self, after: Reign) -> Reign {
+        loop {
+            let took_over = self.took_over.notified();
+            match self.coordinator().map(|coordinator| coordinator.leadership.reign()) {
+                Some(reign) if reign > after => return reign,
+                _ => took_over.await,
+            }
+        }
+    }
+
+    fn status(&self) -> Status {
+        let replica = self.replica.status();
+        let mut status = Status {
+            from: self.name,
+            coordinator: replica.coordinator,
+            members: replica.members,
+            arbiter: replica.arbiter,
+            writable: false,
+            is_confirmed: false,
+            advice: replica.advice,
+            layout: self.config.layout,
+            reign: Reign::default(),
+            position: self.store.applied(),
+            in_doubt_batches: replica.in_doubt_batches,
+            cpu_us: self.host.cpu_time().as_micros() as u64,
+            replicating: Box::new(self.replica.figures()),
+            batching: Box::default(),
+            admitting: Box::default(),
+            open_transactions: 0,
+            clients_unheard: 0,
+            datanodes_live: 0,
+            datanodes_dead: 0,
+            datanodes_sick: Vec::new(),
+            under_replicated_blocks: None,
+            commits: None,
+        };
+        self.advise_on_revoked_peers(&mut status.advice);
+        if let Some(coordinator) = self.coordinator() {
+            status.writable = replica.writable;
+            coordinator.add_figures(&mut status);
+            status.advice.extend(self.advice_on_restoring());
+        }
+        status
+    }
+}

@@ -1,0 +1,101 @@
+//! What an open transaction's requests have built at this coordinator, and the deduplication of those requests.
+//!
+//! A client numbers the requests of each transaction from zero. A repeat of the last one gets the same answer again.
+//! After a failover the new coordinator expects request zero, and so tells the client to replay them all.
+
+use pactfs_block_manager::Authentic;
+use pactfs_namespace::Transaction;
+use pactfs_types::config::COPIES_MAX;
+use pactfs_types::coordinator::Executed;
+use pactfs_types::op::{StepResult, Step};
+use pactfs_types::{Error, TxnId};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use crate::turns::{ConflictHistory, Turn};
+
+/// 256 TiB in blocks of 64 MiB.
+const BLOCKS_MAX: usize = 1 << 22;
+
+/// Going through a transaction of this size takes the sequencer well under a millisecond.
+pub(crate) const REPEATED_BRIEFLY_BYTES_MAX: usize = 256 << 10;
+/// About what the receipts of one block take.
+const BLOCK_RECEIPTS_BYTES: usize = 512;
+
+#[derive(Default)]
+pub(crate) struct TxnProgress {
+    /// The number of the next request.
+    pub next: u32,
+    last_answer: Option<Executed>,
+    pub transaction: Option<Transaction>,
+    /// The conflict that it has been told it would lose.
+    pub doomed: Option<Error>,
+    /// By block index; the last from each datanode.
+    pub receipts: BTreeMap<u32, Vec<Authentic>>,
+    /// Of the transactions that this one retries, and the turn that they have earned it.
+    pub losses: ConflictHistory,
+<<<<<<< aside
+    pub turn: Option<Turn>,
+    /// Of the next request, if that was a commit which found no room.
+    pub postponed: Option<Postponed>,
+||||||| base
+    _turn: Option<Turn>,
+=======
+    _turn: Option<Turn>,
+    /// The commit that was last told `NoRoom`. Its steps have run, so a repeat of its request goes on from here.
+    awaiting_room: Option<Committing>,
+    /// Whether it has asked to commit before.
+    has_asked: bool,
+>>>>>>> fixes
+}
+
+/// A commit whose steps have run.
+pub(crate) struct Committing {
+    results: Vec<StepResult>,
+    /// The transaction's only steps, if we may run them again on a newer snapshot after a conflict.
+    again: Option<Arc<[Step]>>,
+    was_brief: bool,
+}
+
+pub(crate) enum Postponed {
+    /// Its steps are in the transaction, and had these results.
+    Ran(Vec<StepResult>),
+    /// Nobody has seen its snapshot, so each try takes a new one. An old one would pin what is removed to make room.
+    Unseen,
+}
+
+impl TxnProgress {
+    pub fn keep_receipts(&mut self, txn: TxnId, receipts: impl Iterator<Item = Authentic>) {
+        for receipt in receipts.filter(|receipt| receipt.claim().copy.block.txn == txn) {
+            if self.receipts.len() >= BLOCKS_MAX {
+                return;
+            }
+            let kept = self.receipts.entry(receipt.claim().copy.block.index).or_default();
+            kept.retain(|earlier| earlier.claim().datanode != receipt.claim().datanode);
+            if kept.len() >= 2 * usize::from(COPIES_MAX) {
+                kept.remove(0);
+            }
+            kept.push(receipt);
+        }
+    }
+
+    /// About how much memory the receipts hold.
+    pub fn receipts_bytes(&self) -> usize {
+        self.receipts.len() * BLOCK_RECEIPTS_BYTES
+    }
+
+    /// The answer to request `number` if it is a repeat, or has come too early. `None` if it is the next.
+    pub fn answer_out_of_order(&self, number: u32) -> Option<Executed> {
+        match &self.last_answer {
+            _ if number == self.next => None,
+            Some(answer) if number == self.next - 1 => Some(answer.clone()),
+            _ if number > self.next => Some(Executed::Replay { from: self.next }),
+            _ => Some(Executed::Replay { from: self.next - 1 }),
+        }
+    }
+
+    pub fn answered(&mut self, answer: Executed) -> Executed {
+        self.next += 1;
+        self.last_answer.insert(answer).clone()
+    }
+}

@@ -1,0 +1,66 @@
+//! The rows of the registry: each user's account, and the nodes that have been revoked.
+
+use std::collections::BTreeMap;
+
+use pactfs_namespace::{Draft, Key, ReadView, Table};
+use pactfs_types::accounts::{Account, Revocations};
+use pactfs_types::{KeyGeneration, NodeName, Reign};
+
+/// The rows of [`Table::Account`].
+#[derive(Clone, Copy)]
+enum RegistryRow {
+    /// The one row that tells whether anything has been revoked since the others were last read.
+    LastGeneration = 0,
+    User = 1,
+    RevokedNode = 2,
+}
+
+impl RegistryRow {
+    fn key(self) -> Key {
+        Key::new(Table::Account).with(self as u8)
+    }
+
+    fn named<T: serde::de::DeserializeOwned>(self, view: ReadView) -> impl Iterator<Item = (String, T)> {
+        view.scan(self.key().all()).map(|(key, row)| (key.parts().skip::<u8>().name().to_owned(), row))
+    }
+}
+
+pub(crate) fn account(view: ReadView, name: &str) -> Option<Account> {
+    view.get(&RegistryRow::User.key().with_name(name))
+}
+
+pub(crate) fn accounts(view: ReadView) -> BTreeMap<String, Account> {
+    RegistryRow::User.named(view).collect()
+}
+
+pub(crate) fn put_account(draft: &mut Draft, name: &str, account: &Account) {
+    draft.set(RegistryRow::User.key().with_name(name), account);
+}
+
+pub(crate) fn is_node_revoked(view: ReadView, name: &str) -> bool {
+    view.row(&RegistryRow::RevokedNode.key().with_name(name)).is_some()
+}
+
+pub(crate) fn revoke_node(draft: &mut Draft, name: NodeName, reign: Reign) {
+    let generation = next_generation(draft, reign);
+    draft.set(RegistryRow::RevokedNode.key().with_name(&name), &generation);
+}
+
+pub(crate) fn last_generation(view: ReadView) -> KeyGeneration {
+    view.get(&RegistryRow::LastGeneration.key()).unwrap_or_default()
+}
+
+pub(crate) fn next_generation(draft: &mut Draft, reign: Reign) -> KeyGeneration {
+    let generation = KeyGeneration { reign, number: last_generation(draft.view()).number + 1 };
+    draft.set(RegistryRow::LastGeneration.key(), &generation);
+    generation
+}
+
+/// It costs in proportion to the users, so call it only when [`last_generation`] has changed.
+pub(crate) fn revocations(view: ReadView) -> Revocations {
+    let users = RegistryRow::User.named::<Account>(view).map(|(name, account)| (name, account.generation));
+    Revocations {
+        users: users.filter(|(_, generation)| *generation != KeyGeneration::default()).collect(),
+        nodes: RegistryRow::RevokedNode.named(view).collect(),
+    }
+}

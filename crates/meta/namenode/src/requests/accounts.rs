@@ -1,0 +1,104 @@
+//! Changing the [registry]: admitting users, setting their groups, and revoking keys.
+//!
+//! A session keeps the rights with which it was opened, so that a replay gives the same answers. A change that takes
+//! rights away therefore ends the sessions that have them, in the same batch, and no transaction commits with those
+//! rights after it. A change that only adds groups ends nothing: renewals tell clients to move to a new session.
+
+use std::sync::Arc;
+
+use pactfs_namespace::{Draft, ReadView};
+use pactfs_types::accounts::{Account, AccountChange, Request, Response, check_account_name};
+use pactfs_types::coordinator::{Outcome, Refusal};
+use pactfs_types::{Error, Identity, NodeName, Role, TxnId, User};
+
+use crate::coordinator::Coordinator;
+use crate::registry;
+use crate::rights::{check_group_count, require_admin, rights_of};
+use crate::sessions::Session;
+
+impl Coordinator {
+    pub(super) async fn serve_accounts(
+        self: &Arc<Self>,
+        peer: &Identity,
+        request: Request,
+    ) -> Result<Response, Refusal> {
+        if !matches!(request, Request::WhoAmI(_)) {
+            require_admin(peer)?;
+        }
+        let (response, aborted) = match request {
+            Request::WhoAmI(delegation) => {
+                self.leadership.confirm().await?;
+                return Ok(Response::User(rights_of(ReadView::newest(&self.store), peer, delegation.as_ref())?));
+            }
+            Request::Users => {
+                self.leadership.confirm().await?;
+                return Ok(Response::Users(registry::accounts(ReadView::newest(&self.store))));
+            }
+            Request::ChangeUser { name, version, change } => {
+                check_user(peer, &name, &change)?;
+                self.change(move |this, draft| this.change_user(draft, &name, version, change)).await?
+            }
+            Request::RevokeNode(name) => self.change(move |this, draft| this.revoke_node(draft, name)).await??,
+        };
+        self.revocations.catch_up();
+        aborted.into_iter().for_each(|txn| self.announce_end(txn, Outcome::Aborted));
+        Ok(response)
+    }
+
+    fn change_user(
+        &self,
+        draft: &mut Draft,
+        name: &str,
+        version: u64,
+        change: AccountChange,
+    ) -> (Response, Vec<TxnId>) {
+        let before = registry::account(draft.view(), name).unwrap_or_default();
+        if before.version != version {
+            return (Response::Changed(None), Vec::new());
+        }
+        let account = match change {
+            AccountChange::Admit(groups) => Account { groups, is_revoked: false, version: version + 1, ..before },
+            AccountChange::Revoke => {
+                let generation = registry::next_generation(draft, self.leadership.reign());
+                Account { generation, is_revoked: true, version: version + 1, ..before }
+            }
+        };
+        registry::put_account(draft, name, &account);
+        let now = User { name: name.to_owned(), groups: account.groups.clone(), superuser: false };
+        let aborted = self.end_sessions(draft, |session| {
+            session.user.name == name && !session.user.superuser && (account.is_revoked || !now.covers(&session.user))
+        });
+        (Response::Changed(Some(account)), aborted)
+    }
+
+    fn revoke_node(&self, draft: &mut Draft, name: NodeName) -> Result<(Response, Vec<TxnId>), Error> {
+        let namenodes = &self.config.replica.roster.namenodes;
+        let left = namenodes.iter().filter(|it| it.name != name && !registry::is_node_revoked(draft.view(), &it.name));
+        if left.count() < 2 {
+            return Err(Error::invalid(format!(
+                "without {name} fewer than 2 namenodes would be left, and nothing could commit; add one first"
+            )));
+        }
+        registry::revoke_node(draft, name, self.leadership.reign());
+        let keys = [Role::Scheduler, Role::Worker, Role::Mount].map(|role| Identity::new(role, &name));
+        let aborted = self.end_sessions(draft, |session| keys.iter().any(|key| session.was_opened_by(key)));
+        Ok((Response::NodeRevoked, aborted))
+    }
+
+    /// Returns the transactions that end with them.
+    fn end_sessions(&self, draft: &mut Draft, is_meant: impl Fn(&Session) -> bool) -> Vec<TxnId> {
+        let sessions = self.sessions.all().into_iter().filter(|session| is_meant(session));
+        sessions.flat_map(|session| self.sessions.end(draft, session.id, self.served_time())).collect()
+    }
+}
+
+fn check_user(administrator: &Identity, name: &str, change: &AccountChange) -> Result<(), Error> {
+    if name == administrator.name {
+        return Err(Error::invalid(format!("{name} is the administrator's name, which cannot be a user's")));
+    }
+    if let AccountChange::Admit(groups) = change {
+        check_group_count(groups)?;
+        groups.iter().try_for_each(|group| check_account_name(group))?;
+    }
+    check_account_name(name)
+}

@@ -1,0 +1,118 @@
+//! Beginning a transaction: pinning its snapshot, and signing the grant with which its client can resume it.
+//!
+//! Beginning writes no row. After a failover the client shows its grant to the new coordinator, which pins the same
+//! snapshot again.
+
+use pactfs_namespace::{Transaction, Draft};
+use pactfs_types::coordinator::{Grant, Start};
+use pactfs_types::{Error, TxnId, check_name};
+use std::sync::Arc;
+
+use pactfs_types::User;
+use pactfs_types::ticket::Signed;
+
+use super::end::expired;
+use crate::coordinator::Coordinator;
+use crate::pins::Pin;
+use crate::sessions::{Granted, OpenTxn, Session};
+use crate::txn_table;
+
+/// A snapshot, as one user may read it.
+pub(crate) struct PinnedSnapshot {
+    pub pin: Pin,
+    /// See [`Transaction::with_hindsight`].
+    pub hindsight: bool,
+}
+
+impl Coordinator {
+    /// Returns the transaction, and whether it has just begun on the newest snapshot, so that nobody has seen that.
+    pub(super) fn find_or_begin(
+        &self,
+        session: &Arc<Session>,
+        txn: TxnId,
+        start: &Start,
+    ) -> Result<(Arc<OpenTxn>, bool), Error> {
+        let name = match start {
+            Start::Granted(grant) => {
+                let resumed = (grant.claim.txn == txn).then(|| self.resume(session, grant)).flatten();
+                return resumed.map(|open| (open, false)).ok_or_else(|| expired(txn));
+            }
+            Start::Named(name) => Some(name.as_str()),
+            Start::Fresh | Start::Retry { .. } => None,
+        };
+        if let Some(open) = session.txn(txn.seq) {
+            return Ok((open, false));
+        }
+        if session.transactions_of_user() >= self.config.user_transactions_max {
+            let (user, most) = (&session.user.name, self.config.user_transactions_max);
+            return Err(Error::unavailable(format!("{user} has {most} transactions open, the most allowed; end some")));
+        }
+        let snapshot = self.grant(txn, self.pin(name, &session.user)?, name.is_some());
+        let open = (!self.has_outcome(txn)).then(|| session.begin(snapshot, self.host.now())).flatten();
+        open.map(|open| (open, name.is_none())).ok_or_else(|| expired(txn))
+    }
+
+    fn grant(&self, txn: TxnId, PinnedSnapshot { pin, hindsight }: PinnedSnapshot, read_only: bool) -> Granted {
+        Granted { grant: self.config.key.sign(Grant { txn, snapshot: pin.position(), read_only, hindsight }), pin }
+    }
+
+    /// The transaction that holds `grant`, which an earlier reign may have given.
+    pub(super) fn resume(&self, session: &Arc<Session>, grant: &Signed<Grant>) -> Option<Arc<OpenTxn>> {
+        session.resume(grant, &self.host, || {
+            let claim = self.config.key.verify(grant).filter(|claim| !self.has_outcome(claim.txn))?;
+            self.pins.share(claim.snapshot)
+        })
+    }
+
+    /// Pins a named snapshot for `user`, or else the newest.
+    pub(crate) fn pin(&self, name: Option<&str>, user: &User) -> Result<PinnedSnapshot, Error> {
+        name.map(check_name).transpose()?;
+        let newest = self.pins.newest();
+        let Some(name) = name else { return Ok(PinnedSnapshot { pin: newest, hindsight: false }) };
+        let missing =
+            || Error::not_found(format!("there is no snapshot named {name:?}; `pactfs snapshot list` shows them"));
+        let named = newest.snapshot.view().named_pin(name).ok_or_else(missing)?;
+        named.check_open_to(user)?;
+        // If it is no longer pinned, it has just been deleted.
+        let pin = self.pins.share(named.position).ok_or_else(missing)?;
+        Ok(PinnedSnapshot { pin, hindsight: named.only_for.is_none() && !user.superuser })
+    }
+
+    /// Lets the reader of a named snapshot be judged by the newest rows, which stay whole until the pin is dropped.
+    pub(crate) fn pin_present(&self, transaction: &mut Transaction) -> Option<Pin> {
+        let pin = transaction.has_hindsight().then(|| self.pins.newest())?;
+        transaction.judge_by(pin.snapshot.clone());
+        Some(pin)
+    }
+
+    pub(crate) fn new_transaction(&self, open: &OpenTxn) -> Transaction {
+        let (granted, now_ns) = (open.snapshot.lock(), self.host.wall_clock().as_nanos() as i64);
+        Transaction::new(open.id, open.session.user.clone(), granted.pin.snapshot.clone(), now_ns)
+            .on_named_snapshot(granted.grant.claim.read_only)
+            .with_hindsight(granted.grant.claim.hindsight)
+<<<<<<< aside
+            .with_overwrites(self.pipeline.overwrites.clone())
+||||||| base
+=======
+            .opened_by(open.session.role)
+            .with_thresholds(self.config.thresholds)
+>>>>>>> fixes
+    }
+
+    /// Moves a transaction whose client has seen nothing to the newest snapshot.
+    pub(super) fn start_over(&self, open: &OpenTxn) -> Transaction {
+        *open.snapshot.lock() =
+            self.grant(open.id, PinnedSnapshot { pin: self.pins.newest(), hindsight: false }, false);
+        self.new_transaction(open)
+    }
+
+    /// Writes some more of its large copies ahead, unless there are none left or its commit would be refused anyway.
+    pub(crate) fn stage(&self, draft: &mut Draft, open: &OpenTxn, progress: &mut TxnProgress) -> bool {
+        let Some(transaction) = &mut progress.transaction else { return false };
+        let is_open = open.session.allows(open.id.seq) && txn_table::recorded(draft.view(), open.id).is_none();
+        let bytes_before = draft.bytes();
+        let has_staged = is_open && !self.reserve.is_short_for(transaction, &self.pins) && draft.stage(transaction);
+        self.reserve.charge_bytes(draft.bytes().saturating_sub(bytes_before));
+        has_staged
+    }
+}

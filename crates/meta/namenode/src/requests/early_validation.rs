@@ -1,0 +1,95 @@
+//! Early validation: telling a client which of its open transactions could no longer commit.
+//!
+//! A task may run for hours after something that it read has changed. So clients ask about such transactions every
+//! second, and we check their reads against what is decided, on another thread. Commits do nothing for this, however
+//! many transactions are open. Only a transaction that looks stale goes to the sequencer, once, to have that confirmed.
+//!
+//! The answer is advice. The transaction stays open until its client aborts it, so a lost answer does no harm.
+
+use std::sync::Arc;
+
+use futures::future::try_join_all;
+use pactfs_namespace::{DecidedRows, Draft};
+use pactfs_types::coordinator::{Prognosis, Refusal, Response, Watch};
+use pactfs_types::{Error, Identity, SessionId, TxnId, User};
+use tokio::sync::OwnedMutexGuard;
+
+use crate::coordinator::Coordinator;
+use crate::progress::TxnProgress;
+
+impl Coordinator {
+    pub(crate) async fn check_reads(
+        self: &Arc<Self>,
+        peer: &Identity,
+        session: SessionId,
+        mut watched: Vec<(u64, Watch)>,
+    ) -> Result<Response, Refusal> {
+        let Some(session) = self.sessions.get_own(session, peer)? else { return Ok(Response::Prognoses(Vec::new())) };
+        watched.truncate(self.config.user_transactions_max);
+        let admitted = self.sessions.admit_long_request(&session.user).await;
+        let (decided_rows, user) = (self.pipeline.decided_rows.clone(), session.user.clone());
+        let find_suspects = move || {
+            let suspects = watched.into_iter().filter_map(|(seq, watch)| {
+                let open = session.txn(seq)?;
+                // One that is serving a request is left for the next time.
+                let mut progress = open.progress.clone().try_lock_owned().ok()?;
+                progress.is_suspect(watch, &decided_rows).then_some((open.id, progress))
+            });
+            suspects.collect::<Vec<_>>()
+        };
+        let suspects = self.host.blocking(find_suspects).await;
+        drop(admitted);
+        let prognoses =
+            try_join_all(suspects.into_iter().map(|(txn, progress)| self.prognosis(&user, txn, progress))).await?;
+        Ok(Response::Prognoses(prognoses.into_iter().flatten().collect()))
+    }
+
+    async fn prognosis(
+        self: &Arc<Self>,
+        user: &User,
+        txn: TxnId,
+        mut progress: OwnedMutexGuard<TxnProgress>,
+    ) -> Result<Option<(u64, Prognosis)>, Refusal> {
+        if progress.next == 0 {
+            return Ok(Some((txn.seq, Prognosis::NeedsReplay)));
+        }
+        // Confirming costs what validating a commit does, so a long one waits for its user's others likewise.
+        let mut long_commit = None;
+        while progress.doomed.is_none() {
+            let confirm = move |this: &Self, draft: &mut Draft| {
+                let is_long = |transaction| draft.would_take_long(transaction);
+                let must_wait = long_commit.is_none() && progress.transaction.as_ref().is_some_and(is_long);
+                if !must_wait {
+                    progress.doomed = this.confirm_loss(txn, &progress, draft);
+                }
+                (must_wait, progress, long_commit)
+            };
+            let must_wait;
+            (must_wait, progress, _) = self.change(confirm).await?;
+            if !must_wait {
+                break;
+            }
+            long_commit = Some(self.admit_long_commit(user).await);
+        }
+        Ok(progress.doomed.clone().map(|conflict| (txn.seq, Prognosis::Doomed(conflict))))
+    }
+
+    fn confirm_loss(&self, txn: TxnId, progress: &TxnProgress, draft: &Draft) -> Option<Error> {
+        let transaction = progress.transaction.as_ref()?;
+        let conflict = transaction.conflict(draft)?;
+        self.turns.note_loss(txn, &progress.losses, transaction, draft);
+        self.commits.lock().conflicts += 1;
+        Some(conflict)
+    }
+}
+
+impl TxnProgress {
+    fn is_suspect(&mut self, watch: Watch, decided_rows: &DecidedRows) -> bool {
+        match &mut self.transaction {
+            // One that only reads never conflicts.
+            Some(transaction) if watch == Watch::OnceWritten && !transaction.has_writes() => false,
+            Some(transaction) => self.doomed.is_some() || transaction.looks_stale(decided_rows),
+            None => self.next == 0,
+        }
+    }
+}

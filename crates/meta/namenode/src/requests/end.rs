@@ -1,0 +1,80 @@
+//! Aborting a transaction, and answering a request for one that has already ended.
+//!
+//! An abort goes through the sequencer like a commit, so the two cannot race: whichever comes first is recorded in the
+//! [transaction table](crate::txn_table), and the other finds it there.
+
+use pactfs_namespace::{Draft, ReadView};
+use pactfs_types::coordinator::{Executed, Outcome, Refusal};
+use pactfs_types::{Error, TxnId, Identity};
+use std::sync::Arc;
+
+use crate::coordinator::Coordinator;
+use crate::txn_table;
+
+impl Coordinator {
+    /// Aborts a transaction, unless it has ended. Returns its outcome, if that is known.
+    fn end(&self, draft: &mut Draft, txn: TxnId) -> Option<Outcome> {
+        if let Some(session) = self.sessions.get(txn.session) {
+            session.release(txn.seq);
+            if session.allows(txn.seq) && txn_table::recorded(draft.view(), txn).is_none() {
+                self.charge_ledger(&session, txn_table::record(draft, txn, false, self.served_time()));
+            }
+        }
+        txn_table::outcome(draft.view(), txn)
+    }
+
+    pub(crate) async fn abort_for(self: &Arc<Self>, peer: &Identity, txn: TxnId) -> Result<Outcome, Refusal> {
+        self.announced(txn, self.change_for(peer, move |this, draft| this.end(draft, txn)).await?)
+    }
+
+    pub(crate) fn announced(&self, txn: TxnId, outcome: Option<Outcome>) -> Result<Outcome, Refusal> {
+        let outcome = outcome.ok_or_else(|| forgotten(txn))?;
+        self.announce_end(txn, outcome);
+        Ok(outcome)
+    }
+
+
+    /// For a session that was not open when we looked for its owner. It ends nothing: by the time this is sequenced, the
+    /// id may have been given to another user.
+    pub(crate) async fn outcome_without_session(
+        self: &Arc<Self>,
+        peer: &Identity,
+        txn: TxnId,
+    ) -> Result<Outcome, Refusal> {
+        let outcome = self.change_for(peer, move |_, draft| txn_table::outcome(draft.view(), txn)).await?;
+        Ok(outcome.filter(|outcome| *outcome != Outcome::Open).ok_or_else(|| forgotten(txn))?)
+    }
+
+    /// Aborts a transaction that cannot go on, and says why; unless it turns out to have committed.
+    pub(super)    async fn refuse(self: &Arc<Self>, txn: TxnId, why: Error) -> Result<Executed, Refusal> {
+        let outcome = self.change(move |this, draft| this.end(draft, txn)).await?;
+        self.answer_for(txn, Some(self.announced(txn, outcome)?), why)
+    }
+
+    /// The answer to a request for a transaction whose end has been decided.
+    pub(super) fn answer_for(
+        &self,
+        txn: TxnId,
+        outcome: Option<Outcome>,
+        why_aborted: Error,
+    ) -> Result<Executed, Refusal> {
+        match outcome {
+            Some(Outcome::Committed) => Ok(Executed::Committed { results: None }),
+            // The first answer was lost, as in a failover. "Expired" would tell the client not to try again.
+            Some(Outcome::Aborted) if txn_table::was_refused(ReadView::newest(&self.store), txn) => {
+                Err(Error::conflict(format!("transaction {txn} could not commit, and changed nothing; run it again"))
+                    .into())
+            }
+            Some(Outcome::Aborted) => Err(why_aborted.into()),
+            Some(Outcome::Open) | None => Err(forgotten(txn).into()),
+        }
+    }
+}
+
+pub(crate) fn expired(txn: TxnId) -> Error {
+    Error::expired(format!("transaction {txn} was aborted, or its client was silent for too long; run it again"))
+}
+
+pub(crate) fn forgotten(txn: TxnId) -> Error {
+    Error::unknown(format!("transaction {txn} never was, or ended too long ago for its outcome to be known"))
+}

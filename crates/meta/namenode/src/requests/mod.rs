@@ -1,0 +1,173 @@
+//! The coordinator's request handlers. This file routes each request to one.
+//!
+//! Start with [`execute`], which follows a transaction from its first request to its commit.
+
+mod accounts;
+mod backups;
+mod begin;
+mod early_validation;
+mod end;
+mod execute;
+mod leases;
+mod query;
+mod quotas;
+mod retry;
+mod steps;
+mod tickets;
+
+use pactfs_net::Call;
+use pactfs_types::coordinator::{self as protocol, ALLOCATION_MAX, Refusal, Request, Response};
+use pactfs_types::op::Op;
+use pactfs_types::{Error, Identity, Role};
+use std::sync::Arc;
+
+use self::end::forgotten;
+use crate::admission::{Applicant, Class};
+use crate::coordinator::Coordinator;
+use crate::rights::{may_not, require_admin};
+use crate::sessions::Session;
+use crate::txn_table;
+
+impl Coordinator {
+    pub async fn answer(
+        self: Arc<Self>,
+        call: Call<protocol::CoordinatorProtocol>,
+        class: Class,
+    ) -> Result<Response, Refusal> {
+        let (peer, applicant) = (&*call.peer, Applicant { class, caller: &call.connection });
+        match call.request {
+<<<<<<< aside
+            Request::OpenSession { as_user, host } => {
+||||||| base
+            Request::OpenSession { as_user } => {
+=======
+            Request::OpenSession { as_user, first } => {
+>>>>>>> fixes
+                let _permit = self.commit_admission.admit(applicant, &peer.name).await?;
+<<<<<<< aside
+                self.open_session(peer, as_user, host).await
+||||||| base
+                self.open_session(peer, as_user).await
+=======
+                self.open_session(peer, as_user, first).await
+>>>>>>> fixes
+            }
+            Request::Renew(renewal) => self.renew(peer, renewal).await,
+            Request::CloseSession { session } => {
+                match self.sessions.get_own(session, peer)? {
+                    Some(_) => {
+                        let _share = self.admit_bookkeeping(&peer.name, 0).await;
+                        self.end_session(session).await?
+                    }
+                    // It may be just ending; or just being opened, by someone else.
+                    None => self.change_for(peer, |_, _| ()).await?,
+                }
+                Ok(Response::Done)
+            }
+            Request::WorkerEnded { .. } if peer.role != Role::Scheduler => {
+                Err(Error::denied("only a scheduler may say").into())
+            }
+            Request::WorkerEnded { worker } => {
+                self.sessions.presume_dead(&Identity::new(Role::Worker, &worker.to_string()));
+                Ok(Response::Done)
+            }
+            Request::Execute(request) => {
+                if matches!(peer.role, Role::User | Role::Mount) {
+                    request.steps.iter().flatten().try_for_each(Op::check_user_note)?;
+                }
+                self.execute(peer, applicant, request).await.map(Response::Executed)
+            }
+            Request::Allocate { txn, first, count, copies, near, avoid, stored_bytes } => {
+                self.check_overdraft(peer, txn, stored_bytes)?;
+                let indexes = first..first.saturating_add(count.min(ALLOCATION_MAX));
+                self.allocate(peer, txn, indexes, copies, near.as_deref(), &avoid).await
+            }
+            Request::Abort { txn } => {
+                let may_abort = |session: &Session| {
+                    session.was_opened_by(peer)
+                        || peer.user().is_some_and(|it| it.superuser || it.name == session.user.name)
+                };
+                require_client(peer)?;
+                let outcome = match self.sessions.get(txn.session) {
+                    Some(session) if may_abort(& session) => {
+                        if session.txn(txn.seq).is_none() { self.check_ledger_room(&user, 1)?;
+                        }
+                        self.abort_for(peer,txn).await?
+                    }
+                    Some(_) => return Err(Error::denied(format!("transaction {txn} is another user's")).into()),
+                    None => self.outcome_without_session(peer, txn).await?,
+                };
+                Ok(Response::Outcome(outcome))
+            }
+            Request::Outcome { txn } => {
+                require_client(peer)?;
+                let _permit = self.commit_admission.admit(applicant, &peer.name).await?;
+                let outcome = self.pipeline.submit(move |draft| txn_table::outcome(draft.view(), txn)).await?;
+                Ok(Response::Outcome(outcome.ok_or_else(|| forgotten(txn))?))
+            }
+            Request::CheckReads { session, watched } => self.check_reads(peer, session, watched).await,
+<<<<<<< aside
+            Request::Transactions => {
+                let user = peer.user().ok_or_else(|| may_not(peer))?;
+                Ok(Response::Transactions(self.sessions.transactions_seen_by(&user, self.host.now())))
+            }
+            Request::Quotas => self.quotas(peer).await,
+||||||| base
+            Request::Transactions => Ok(Response::Transactions(self.transactions_seen_by(&rights_of(peer, None)?))),
+=======
+            Request::TakeLease { session, path, inode } => {
+                self.take_lease(peer, applicant, session, path, inode).await.map(Response::Leased)
+            }
+            Request::CheckLease(lease) => self.check_lease(peer, lease).await.map(Response::Standing),
+            Request::ReturnLease(lease) => self.return_lease(peer, lease).await.map(|()| Response::Done),
+            Request::Transactions => Ok(Response::Transactions(self.transactions_seen_by(&rights_of(peer, None)?))),
+>>>>>>> fixes
+            Request::Datanodes => Ok(Response::Datanodes(self.block_manager.datanodes())),
+            Request::Report(report) => {
+                self.note_allegiance(peer, report.filesystem);
+                let has_hung_up = move || call.connection.is_closed();
+                Ok(Response::Orders(Box::new(self.block_manager.report(peer, *report, has_hung_up).await?)))
+            }
+            Request::BlockManager(request) => self.block_manager.serve(peer, request).await.map(Response::BlockManager),
+            Request::Finalize(format) => {
+                require_admin(peer)?;
+                let known = pactfs_net::formats::known();
+                if format > known.newest {
+                    return Err(Error::invalid(format!("the coordinator knows only {known}; upgrade it first")).into());
+                }
+                self.change(move |_, draft| draft.raise_format(format)).await?;
+                Ok(Response::Done)
+            }
+            Request::CompareReplicas => {
+                require_admin(peer)?;
+                let comparison = self.leadership.compare_replicas().await;
+                comparison.map(Response::Compared).map_err(|error| Refusal::Busy(error.message))
+            }
+            Request::Accounts(request) => self.serve_accounts(peer, request).await.map(Response::Accounts),
+            Request::Backup(request) => {
+                require_admin(peer)?;
+                Ok(Response::Backup(Box::new(self.serve_backup(request).await?)))
+            }
+            Request::Query { .. }
+            | Request::Restore(_)
+            | Request::Revocations { .. }
+            | Request::Audit(_)
+            | Request::Room
+            | Request::Allegiance { .. }
+            | Request::SideRead(_)
+            | Request::AwaitReign { .. }
+            | Request::Status
+            | Request::DeclareLost { .. } => {
+                unreachable!("the namenode routes these itself")
+            }
+        }
+    }
+}
+
+/// Refuses the roles that run no transactions.
+fn require_client(peer: &Identity) -> Result<(), Error> {
+    match peer.role {
+        Role::Namenode | Role::Arbiter | Role::Datanode => Err(may_not(peer)),
+        _ => Ok(()),
+    }
+}

@@ -1,0 +1,83 @@
+//! Read-only queries: steps that run on one snapshot, in one request, with no transaction to open or commit.
+//!
+//! A query is linearizable, because its answer waits until the replica has confirmed that no other coordinator had
+//! taken over when the query arrived.
+
+use futures::future::join;
+use pactfs_namespace::{ReadView, Transaction};
+use pactfs_types::coordinator::{Refusal, Response};
+use pactfs_types::delegation::Delegation;
+use pactfs_types::op::{Op, Step};
+use pactfs_types::{Error, Identity};
+use std::sync::Arc;
+
+use super::begin::PinnedSnapshot;
+use super::steps::{StepsRun, check_count, run_briefly};
+use crate::admission::Applicant;
+use crate::auditor::Requester;
+use crate::coordinator::Coordinator;
+use crate::rights::rights_of;
+
+impl Coordinator {
+    pub(crate) async fn query(
+        &self,
+        peer: &Identity,
+        applicant: Applicant<'_>,
+        as_user: Option<Delegation>,
+        at: Option<String>,
+        steps: Vec<Step>,
+    ) -> Result<Response, Refusal> {
+        let user = match rights_of(ReadView::newest(&self.store), peer, as_user.as_ref()) {
+            Ok(user) => user,
+            Err(refusal) => {
+                self.leadership.confirm().await?;
+                return Err(refusal.into());
+            }
+        };
+        check_count(&steps)?;
+        let has_small_answer = matches!(&steps[..], [step] if matches!(step[..], [Op::Stat { .. }] | [Op::Expect { .. }, Op::Stat { .. }]));
+        // Such a one is as cheap to answer as to queue.
+        let mut permit = match has_small_answer {
+            true => None,
+            false => Some(self.read_admission.admit(applicant, &user.name).await?),
+        };
+        let pin = self.pin(at.as_deref(), &user);
+        let confirming = self.leadership.confirm();
+        let running = async {
+            let PinnedSnapshot { pin, hindsight } = pin?;
+<<<<<<< aside
+            let mut transaction = Transaction::for_query(Arc::new(user), pin.snapshot.clone())
+                .on_named_snapshot(at.is_some())
+                .with_hindsight(hindsight);
+            let mut results = run_briefly(&mut transaction, &steps, true);
+||||||| base
+            let mut transaction =
+                Transaction::for_query(Arc::new(user), pin.snapshot.clone()).with_hindsight(hindsight);
+            let results = run_briefly(&mut transaction, &steps, true);
+=======
+            let mut transaction =
+                Transaction::for_query(Arc::new(user), pin.snapshot.clone()).with_hindsight(hindsight);
+            let _present = self.pin_present(&mut transaction);
+            let results = run_briefly(&mut transaction, &steps, true);
+>>>>>>> fixes
+            drop(permit.take());
+            if results.len() < steps.len() {
+                StepsRun { transaction, results, .. } =
+                    Box::pin(self.run_rest(transaction, steps.into(), true, results)).await;
+            }
+            self.auditor.note_steps(Requester { peer, txn: None, snapshot: at.as_deref() }, &mut transaction);
+            Ok::<_, Error>(results)
+        };
+        // Others run afterwards, so that requests which wait to be confirmed hold no large answers meanwhile.
+        let (confirmed, results) =
+            if has_small_answer { join(confirming, running).await } else { (confirming.await, running.await) };
+        confirmed?;
+        let mut results = results?;
+        // The snapshot stays whole in our store only for as long as we are not deposed.
+        if self.leadership.is_deposed() {
+            return Err(Refusal::NotCoordinator);
+        }
+        self.add_tickets(peer, &mut results);
+        Ok(Response::Results(results))
+    }
+}

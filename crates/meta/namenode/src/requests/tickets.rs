@@ -1,0 +1,72 @@
+//! Capabilities: signing the tickets with which a client writes blocks to datanodes, and reads them.
+
+use pactfs_types::config::check_copies;
+use pactfs_types::coordinator::{Refusal, Response};
+use pactfs_types::ticket::{Bearer, WriteTicket};
+use pactfs_types::{BlockId, Error, Identity, NAME_BYTES_MAX, NodeName, TxnId, FilesystemId, Role};
+use std::sync::Arc;
+
+use pactfs_types::op::{Answer, StepResult};
+
+use super::end::expired;
+use crate::coordinator::Coordinator;
+
+/// Placement searches this list many times over, under a lock that commits need.
+const AVOIDED_MAX: usize = 2048;
+impl Coordinator {
+    /// Chooses datanodes for each of these blocks of `txn`, and signs a ticket to write it there.
+    pub(super) async fn allocate(
+        self: &Arc<Self>,
+        peer: &Identity,
+        txn: TxnId,
+        indexes: std::ops::Range<u32>,
+        copies: u8,
+        near: Option<&str>,
+        avoid: &[NodeName],
+    ) -> Result<Response, Refusal> {
+        check_copies(copies)?;
+        if avoid.len() > AVOIDED_MAX || near.is_some_and(|host| host.len() > NAME_BYTES_MAX) {
+            return Err(Error::invalid("a request for tickets avoids too many datanodes, or names no host").into());
+        }
+        let session = self.sessions.get_own(txn.session, peer)?;
+        if !session.is_some_and(|session| session.allows(txn.seq)) || self.has_outcome(txn) {
+            // Its end may still be on its way to the members.
+            self.change_for(peer, |_, _| ()).await?;
+            return Err(expired(txn).into());
+        }
+        let (bearer, validity) = (Bearer::of(peer), self.validity());
+        let tickets = indexes.map(|index| {
+            let datanodes = self.block_manager.place(copies, near, avoid)?;
+            Ok(self.ticket_key.sign(WriteTicket { block: BlockId { txn, index }, datanodes, bearer, validity }))
+        });
+        tickets.collect::<Result<_, _>>().map(Response::Tickets)
+    }
+
+    pub(crate) fn note_allegiance(&self, peer: &Identity, filesystem: Option<FilesystemId>) {
+        let mut foreign = self.foreign_datanodes.lock();
+        if peer.role == Role::Datanode && filesystem.is_some_and(|theirs| theirs != self.filesystem) {
+            foreign.insert(peer.name.clone());
+        } else if peer.role == Role::Datanode {
+            foreign.remove(&peer.name);
+        }
+    }
+
+    /// Lets `peer` read the bytes that `results` locate.
+    pub(crate) fn add_tickets(&self, peer: &Identity, results: &mut [StepResult]) {
+        let located = results.iter_mut().flatten().flatten().filter_map(|answer| match answer {
+            Answer::Located(located) => Some(located),
+            _ => None,
+        });
+        let mut terms = None;
+        for located in located {
+            let (bearer, validity) = *terms.get_or_insert_with(|| (Bearer::of(peer), self.validity()));
+            located.sign_tickets(&self.ticket_key, bearer, validity);
+            for block in &mut located.blocks {
+                block.down = self.block_manager.down_among(&block.datanodes);
+                if block.bytes > 0 {
+                    block.unlisted = self.block_manager.unlisted_holders(&block.datanodes);
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,102 @@
+//! Authorization by role: with whose rights a caller acts. File permissions are checked in `pactfs-namespace`.
+//!
+//! | key | its own rights | may act for |
+//! |---|---|---|
+//! | a user's | that user's, with the groups in the [registry] | nobody |
+//! | the administrator's, a scheduler's | a superuser's | anybody who is not revoked |
+//! | a mount's | none | any registered user who is not revoked |
+//! | a worker's | none | the submitter of a running job whose [`Warrant`] it shows |
+//!
+//! A scheduler shows a warrant too when it publishes a job, so that a revoked submitter's job cannot.
+
+use pactfs_namespace::ReadView;
+use pactfs_types::accounts::check_account_name;
+use pactfs_types::delegation::{Delegation, Warrant};
+use pactfs_types::{Error, Identity, Role, User, check_name};
+
+use crate::registry;
+
+const GROUPS_MAX: usize = 1024;
+
+/// The rights with which `peer` acts. A refusal may rest on a stale `view`, so only a confirmed coordinator may give it.
+pub(crate) fn rights_of(view: ReadView, peer: &Identity, delegation: Option<&Delegation>) -> Result<User, Error> {
+    match (peer.role, delegation) {
+        (_, None) => own_rights(view, peer),
+        (Role::Admin | Role::Scheduler, Some(Delegation::Trusted(user))) => {
+            // A user goes into rows, and a batch holds only so much.
+            check_group_count(&user.groups)?;
+            user.groups.iter().chain([&user.name]).try_for_each(|name| check_name(name))?;
+            let registered = if user.superuser { None } else { registered_rights(view, &user.name)? };
+            Ok(registered.unwrap_or_else(|| user.clone()))
+        }
+        (Role::Admin | Role::Mount, Some(Delegation::Registered(name))) => {
+            let registered = if check_account_name(name).is_ok() { registered_rights(view, name)? } else { None };
+            registered.ok_or_else(|| Error::denied(format!("there is no user called {name:.80}")))
+        }
+        (Role::Worker | Role::Scheduler, Some(Delegation::Job(warrant))) => submitter_of(view, warrant),
+        (_, Some(_)) => Err(may_not(peer)),
+    }
+}
+
+/// Checks a request within a session that `peer` has opened for `user`.
+///
+/// A worker keeps one session for all of a user's jobs, since opening one costs a commit. So the session alone gives
+/// it no rights over files, and each request that runs steps, or is a side read, shows a warrant again. One for write
+/// tickets shows none: its blocks stay garbage unless a commit names them.
+pub(crate) fn check_still_acts_for(
+    view: ReadView,
+    peer: &Identity,
+    user: &User,
+    warrant: Option<&Warrant>,
+) -> Result<(), Error> {
+    match (peer.role, warrant) {
+        (_, Some(warrant)) => {
+            let submitter = submitter_of(view, warrant)?;
+            let is_same = (&submitter.name, submitter.superuser) == (&user.name, user.superuser);
+            if is_same { Ok(()) } else { Err(may_not(peer)) }
+        }
+        (Role::Worker, None) => Err(may_not(peer)),
+        (_, None) => Ok(()),
+    }
+}
+
+pub(crate) fn require_admin(peer: &Identity) -> Result<(), Error> {
+    match peer.role {
+        Role::Admin => Ok(()),
+        _ => Err(Error::denied(format!("only an administrator may do this, and {} is not one", peer.name))),
+    }
+}
+
+pub(crate) fn check_group_count(groups: &[String]) -> Result<(), Error> {
+    if groups.len() > GROUPS_MAX { Err(Error::invalid("a user is in too many groups")) } else { Ok(()) }
+}
+
+pub(crate) fn may_not(peer: &Identity) -> Error {
+    Error::denied(format!("{} {} may not do this", peer.role.name(), peer.name))
+}
+
+/// A user who is not registered, as after a restore from an older backup, has a key all the same but no groups.
+fn own_rights(view: ReadView, holder: &Identity) -> Result<User, Error> {
+    let user = holder.user().ok_or_else(|| may_not(holder))?;
+    match (!user.superuser).then(|| registry::account(view, &user.name)).flatten() {
+        Some(account) if holder.generation < account.generation => Err(Error::revoked(&user.name)),
+        Some(account) => Ok(User { groups: account.groups, ..user }),
+        None => Ok(user),
+    }
+}
+
+fn registered_rights(view: ReadView, name: &str) -> Result<Option<User>, Error> {
+    match registry::account(view, name) {
+        Some(account) if account.is_revoked => Err(Error::revoked(name)),
+        account => Ok(account.map(|it| User { name: name.to_owned(), groups: it.groups, superuser: false })),
+    }
+}
+
+fn submitter_of(view: ReadView, warrant: &Warrant) -> Result<User, Error> {
+    let is_pinned = || view.named_pin(&warrant.pin).is_some_and(|pin| pin.only_for.is_some());
+    if check_name(&warrant.pin).is_ok() && warrant.matches_pin() && is_pinned() {
+        own_rights(view, &warrant.submitter)
+    } else {
+        Err(Error::denied("this job has ended or its snapshot was deleted, or this worker was never handed it"))
+    }
+}

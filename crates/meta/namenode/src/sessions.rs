@@ -1,0 +1,505 @@
+//! The session table in memory: open sessions, their open transactions, and what each user holds.
+//!
+//! A session's [`Marks`], and whether it has ended, mirror its row in the [transaction table](crate::txn_table). They
+//! change only inside the sequencer, together with the row. So a commit can consult them there, without decoding a list
+//! of thousands of transactions.
+//!
+//! The snapshots of an open session are always intact, whichever coordinator granted them: see [`crate::pins`].
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+use pactfs_host::{Host, Instant};
+use pactfs_namespace::Draft;
+use pactfs_types::coordinator::{Grant, OpenTransaction, Outcome, Refusal};
+use pactfs_types::ticket::{Bearer, Signed};
+use pactfs_types::{Error, Identity, Position, SessionId, TxnId, User, Role};
+use parking_lot::{Mutex, RwLock};
+use rustc_hash::FxHashMap;
+use tokio::sync::{OwnedMutexGuard, OwnedSemaphorePermit, Semaphore};
+
+use crate::admission::Permit;
+use crate::pins::{Inheritance, Pin};
+use crate::progress::TxnProgress;
+use crate::txn_table::{self, Marks, ServedTime, SessionRow};
+use crate::Config;
+use crate::file_leases::Holder;
+
+/// Each takes a thread, and may build tens of MiB. A user's further ones wait.
+const LONG_REQUESTS_MAX: usize = 8;
+
+#[derive(Default)]
+pub(crate) struct Sessions {
+    open: RwLock<BTreeMap<SessionId, Arc<Session>>>,
+    usage: Mutex<FxHashMap<String, Arc<UserUsage>>>,
+    /// See [`txn_table::leap`]. It ends at the first id of this reign.
+    pub leap: std::sync::OnceLock<std::ops::Range<SessionId>>,
+}
+
+/// What one user holds, in all sessions.
+struct UserUsage {
+    sessions: AtomicUsize,
+    transactions: AtomicUsize,
+    /// The transactions that its sessions' marks list as still open.
+    listed: AtomicUsize,
+    bytes: AtomicUsize,
+    long_requests: Arc<Semaphore>,
+}
+
+impl Default for UserUsage {
+    fn default() -> Self {
+        let (sessions, transactions, listed, bytes) = Default::default();
+        Self { sessions, transactions, listed, bytes, long_requests: Arc::new(Semaphore::new(LONG_REQUESTS_MAX)) }
+    }
+}
+
+pub(crate) struct Session {
+    pub id: SessionId,
+    pub user: Arc<User>,
+    opener: Bearer,
+    first: Option<SessionId>,
+    /// Its opener's.
+    pub role: Role,
+    host: Option<String>,
+    usage: Arc<UserUsage>,
+    state: Mutex<SessionState>,
+    /// Held during a renewal, since what one costs depends on the one before it.
+    renewing: tokio::sync::Mutex<()>,
+}
+
+struct SessionState {
+    marks: Marks,
+    ended: bool,
+    /// Counted in rounds of upkeep, so time that the coordinator itself spent paused is not held against the client.
+    silence: Duration,
+    /// What earlier reigns had counted, in quarters of the lease. Otherwise each failover would renew a dead client.
+    inherited_quarters: u32,
+    /// A worker's longer lease is for attempts that may yet go on. Any word from it ends the presumption, so a mistake ends nothing.
+    is_presumed_dead: bool,
+    /// Held until the client has told this reign of every snapshot that an earlier one gave it.
+    inheritance: Option<Arc<Inheritance>>,
+    /// Once it has, its transactions below this are those that may be older than this reign.
+    inherited_below: u64,
+    txns: FxHashMap<u64, Arc<OpenTxn>>,
+}
+
+pub(crate) struct OpenTxn {
+    pub id: TxnId,
+    pub session: Arc<Session>,
+    begun: Instant,
+    /// Its share of its user's `UserUsage::bytes`.
+    bytes: AtomicUsize,
+    pub snapshot: Mutex<Granted>,
+    /// Held while a request is served, so that its repeat waits and then finds the answer.
+    pub progress: Arc<tokio::sync::Mutex<TxnProgress>>,
+}
+
+/// A snapshot, as the client is told of it and as we keep it.
+pub(crate) struct Granted {
+    pub grant: Signed<Grant>,
+    pub pin: Pin,
+}
+
+/// What a renewal did.
+struct Narrowed {
+    /// Those that it lists, and that someone else has aborted.
+    aborted: Vec<u64>,
+    /// Those that it ended.
+    abandoned: Vec<TxnId>,
+}
+
+fn too_many_open(user: &User) -> Refusal {
+    Refusal::Busy(format!("{} has too many transactions open", user.name))
+}
+
+impl Sessions {
+    pub fn add(&self, id: SessionId, row: SessionRow, inheritance: Option<Arc<Inheritance>>) -> Arc<Session> {
+        let usage = self.usage_of(&row.user);
+        usage.sessions.fetch_add(1, Ordering::Relaxed);
+<<<<<<< aside
+        let state = SessionState {
+            marks: row.marks,
+            ended: false,
+            silence: Duration::ZERO,
+            inheritance,
+            txns: FxHashMap::default(),
+        };
+        let session = Session {
+            id,
+            user: Arc::new(row.user),
+            opener: row.opener,
+            host: row.host,
+            usage,
+            state: Mutex::new(state),
+        };
+        self.open.write().insert(id, Arc::new(session));
+||||||| base
+        let state =
+            SessionState { marks: row.marks, ended: false, silence: Duration::ZERO, inheritance, txns: FxHashMap::default() };
+        let session = Session { id, user: Arc::new(row.user), opener: row.opener, usage, state: Mutex::new(state) };
+        self.open.write().insert(id, Arc::new(session));
+=======
+        usage.listed.fetch_add(row.marks.still_open.len(), Ordering::Relaxed);
+        let state = SessionState {
+            inherited_quarters: row.marks.silent_quarters,
+            marks: row.marks,
+            ended: false,
+            silence: Duration::ZERO,
+            is_presumed_dead: false,
+            inheritance,
+            inherited_below: 0,
+            txns: FxHashMap::default(),
+        };
+        let (user, state, renewing) = (Arc::new(row.user), Mutex::new(state), Default::default());
+        let session = Arc::new(Session {
+            id,
+            user,
+            opener: row.opener,
+            first: row.first,
+            role: row.role,
+            usage,
+            state,
+            renewing,
+        });
+        self.open.write().insert(id, session.clone());
+        session
+>>>>>>> fixes
+    }
+
+    pub fn get(&self, id: SessionId) -> Option<Arc<Session>> {
+        self.open.read().get(&id).cloned()
+    }
+
+    /// The session, if it is open. Only whoever opened it may use it.
+    pub fn get_own(&self, id: SessionId, peer: &Identity) -> Result<Option<Arc<Session>>, Error> {
+        match self.get(id) {
+            Some(session) if !session.was_opened_by(peer) => {
+                Err(Error::denied(format!("session {id} is not {}'s", peer.name)))
+            }
+            // Any request shows that its client is alive, even if its renewals are held up.
+            session => Ok(session.inspect(|session| session.end_silence())),
+        }
+    }
+
+    pub fn all(&self) -> Vec<Arc<Session>> {
+        self.open.read().values().cloned().collect()
+    }
+
+    pub fn presume_dead(&self, opener: &Identity) {
+        let opener = Bearer::of(opener);
+        self.all().iter().filter(|it| it.opener == opener).for_each(|it| it.state.lock().is_presumed_dead = true);
+    }
+
+    pub fn open_transactions(&self) -> usize {
+        self.usage.lock().values().map(|usage| usage.transactions.load(Ordering::Relaxed)).sum()
+    }
+
+    /// Of any transaction that may still commit, or `newest` if there is none.
+    pub fn oldest_snapshot(&self, newest: Position) -> Position {
+        let oldest_of = |session: &Arc<Session>| {
+            let state = session.state.lock();
+            let unknown = state.inheritance.as_ref().map(|_| Position(0));
+            let grants = state.txns.values().map(|open| open.snapshot.lock().grant.claim.clone());
+            grants.filter(|grant| !grant.read_only).map(|grant| grant.snapshot).chain(unknown).min()
+        };
+        self.all().iter().filter_map(oldest_of).fold(newest, Position::min)
+    }
+
+    /// Whether a transaction from before this reign may still commit blocks. A plain write has no snapshot until it does.
+    pub fn has_inherited_writers(&self) -> bool {
+        self.all().iter().any(|session| {
+            let state = session.state.lock();
+            let may_write = |seq| state.txns.get(seq).is_none_or(|open| !open.snapshot.lock().grant.claim.read_only);
+            let mut inherited = state.marks.still_open.iter().take_while(|&&seq| seq < state.inherited_below);
+            state.inheritance.is_some() || inherited.any(may_write)
+        })
+    }
+
+    pub async fn admit_long_request(&self, user: &User) -> OwnedSemaphorePermit {
+        self.usage_of(user).long_requests.clone().acquire_owned().await.expect("never closed")
+    }
+
+    /// How many sessions `user` has open.
+    pub fn count_of(&self, user: &User) -> usize {
+        self.usage_of(user).sessions.load(Ordering::Relaxed)
+    }
+
+    /// Ends a session, and returns the transactions that end with it. Call this inside the sequencer.
+    pub fn end(&self, draft: &mut Draft, id: SessionId, now: ServedTime) -> Vec<TxnId> {
+        let Some(session) = self.open.write().remove(&id) else { return Vec::new() };
+        let mut state = session.state.lock();
+        txn_table::end_session(draft, id, state.marks.forgotten_below, now);
+        session.usage.sessions.fetch_sub(1, Ordering::Relaxed);
+        (state.ended, state.inheritance) = (true, None);
+        state.txns.drain().map(|(_, open)| open.id).collect()
+    }
+
+    pub fn transactions_seen_by(&self, user: &User, now: Instant) -> Vec<OpenTransaction> {
+        let mut seen = Vec::new();
+        for session in self.all().iter().filter(|session| user.superuser || session.user.name == user.name) {
+            seen.extend(session.state.lock().txns.values().map(|open| OpenTransaction {
+                txn: open.id,
+                user: session.user.name.clone(),
+                host: session.host.clone(),
+                snapshot: open.snapshot.lock().grant.claim.snapshot,
+                age_ms: (now - open.begun).as_millis() as u64,
+            }));
+        }
+        seen.sort_unstable_by_key(|open| open.txn);
+        seen
+    }
+
+    fn usage_of(&self, user: &User) -> Arc<UserUsage> {
+        self.usage.lock().entry(user.name.clone()).or_default().clone()
+    }
+}
+
+impl Drop for Sessions {
+    /// Transactions and their sessions refer to each other.
+    fn drop(&mut self) {
+        self.open.get_mut().values().for_each(|session| session.state.lock().txns.clear());
+    }
+}
+
+impl Session {
+    pub fn was_opened_by(&self, key: &Identity) -> bool {
+        self.opener == Bearer::of(key)
+    }
+
+    pub fn holder(&self) -> Holder {
+        Holder { client: self.first.unwrap_or(self.id), opener: self.opener }
+    }
+
+    pub fn txn(&self, seq: u64) -> Option<Arc<OpenTxn>> {
+        self.state.lock().txns.get(&seq).cloned()
+    }
+
+    /// Whether the transaction may commit, unless it has an outcome.
+    pub fn allows(&self, seq: u64) -> bool {
+        let state = self.state.lock();
+        !state.ended && state.marks.allow(seq)
+    }
+
+    pub fn transactions(&self) -> usize {
+        self.state.lock().txns.len()
+    }
+
+    /// How many transactions a renewal has to look at, besides those that it lists.
+    fn weight(&self) -> usize {
+        let state = self.state.lock();
+        state.txns.len() + state.marks.still_open.len()
+    }
+
+    pub fn transactions_of_user(&self) -> usize {
+        self.usage.transactions.load(Ordering::Relaxed)
+    }
+
+    /// Takes in a transaction on the snapshot that it has just been given, unless a repeat of the request came first.
+    pub fn begin(self: &Arc<Self>, snapshot: Granted, now: Instant) -> Option<Arc<OpenTxn>> {
+        let (mut state, seq) = (self.state.lock(), snapshot.grant.claim.txn.seq);
+        let allowed = !state.ended && state.marks.allow(seq);
+        allowed.then(|| state.txns.entry(seq).or_insert_with(|| OpenTxn::new(self, snapshot, now)).clone())
+    }
+
+    /// The transaction that holds `grant`, taken in anew if an earlier reign gave that. Then `repin` checks the grant,
+    /// and pins its snapshot.
+    pub fn resume(
+        self: &Arc<Self>,
+        grant: &Signed<Grant>,
+        host: &Host,
+        repin: impl FnOnce() -> Option<Pin>,
+    ) -> Option<Arc<OpenTxn>> {
+        let (mut state, txn) = (self.state.lock(), grant.claim.txn);
+        if let Some(open) = state.txns.get(&txn.seq).filter(|open| open.snapshot.lock().grant == *grant) {
+            return Some(open.clone());
+        }
+        let resumable = state.inheritance.is_some() && state.marks.allow(txn.seq);
+        let snapshot = Granted { pin: resumable.then(repin).flatten()?, grant: grant.clone() };
+        // This displaces any that a stale copy of the first request began here on another snapshot.
+        let open = OpenTxn::new(self, snapshot, host.now());
+        state.txns.insert(txn.seq, open.clone());
+        Some(open)
+    }
+
+    fn lease(&self, state: &SessionState, config: &Config) -> Duration {
+        if self.role == Role::Worker && !state.is_presumed_dead {
+            config.lease.max(config.worker_lease_min)
+        } else {
+            config.lease
+        }
+    }
+
+    /// Adds to the time for which the client has been silent, and says whether that is now too long.
+    pub fn add_silence(&self, time: Duration, config: &Config) -> bool {
+        let mut state = self.state.lock();
+        let lease = self.lease(&state, config);
+        state.silence += time;
+        state.silence + lease / 4 * state.inherited_quarters > lease
+    }
+
+    fn end_silence(&self) {
+        let mut state = self.state.lock();
+        (state.silence, state.inherited_quarters, state.is_presumed_dead) = (Duration::ZERO, 0, false);
+    }
+
+    /// What its row should say of its silence, if that is not what it says. A successor always allows the last quarter.
+    pub fn unrecorded_silence(&self, config: &Config) -> Option<u32> {
+        let state = self.state.lock();
+        let lease = self.lease(&state, config);
+        let quarters = (state.inherited_quarters + state.silence.div_duration_f64(lease / 4) as u32).min(3);
+        (quarters != state.marks.silent_quarters && !state.ended).then_some(quarters)
+    }
+
+    pub fn record_silence(&self, draft: &mut Draft, config: &Config) {
+        if let Some(quarters) = self.unrecorded_silence(config) {
+            let mut state = self.state.lock();
+            state.marks.silent_quarters = quarters;
+            self.write_row(draft, &state.marks);
+        }
+    }
+
+    pub fn release(&self, seq: u64) {
+        self.state.lock().txns.remove(&seq);
+    }
+
+    /// Ends the transactions that a renewal leaves out. Returns those of `open` that have been aborted, and those
+    /// that this ended; or nothing, if the session has ended.
+    pub fn narrow(
+        &self,
+        draft: &mut Draft,
+        next_seq: u64,
+        mut open: Vec<u64>,
+        complete: bool,
+        now: ServedTime,    ) -> Result< Option<Narrowed>, Refusal> {
+        let mut state = self.state.lock();
+        if state.ended {
+            return Ok(None);
+        }
+        let txn = |seq| TxnId { session: self.id, seq };
+        let marks = state.marks.narrowed(next_seq, &open);
+<<<<<<< aside
+        let mut abandoned = Vec::new();
+        for &seq in state.txns.keys().chain(&state.marks.still_open).filter(|&&seq| !marks.allow(seq)) {
+            // The marks alone would end it, but the bit restarts the time for which its outcome is kept.
+            if txn_table::recorded(draft.view(), txn(seq)).is_none() {
+                txn_table::record(draft, txn(seq), false, now);
+                abandoned.push(txn(seq));
+            }
+||||||| base
+        let mut abandoned = Vec::new();
+        for &seq in state.txns.keys().chain(&state.marks.still_open).filter(|&&seq| !marks.allow(seq)) {
+            // The marks alone would end it, but the bit restarts the time for which its outcome is kept.
+            if txn_table::recorded(draft.view(), txn(seq)).is_none() {
+                txn_table::record(draft, txn(seq), false, self.served_time());
+                abandoned.push(txn(seq));
+            }
+=======
+        let listed = &session.usage.listed;
+        let user_lists = listed.load(Ordering::Relaxed) - state.marks.still_open.len() + marks.still_open.len();
+        if user_lists > self.listed_max() {
+            return Err(too_many_open(&session.user));
+>>>>>>> fixes
+        }
+        let left_out = state.txns.keys().chain(&state.marks.still_open).copied().filter(|&seq| !marks.allow(seq));
+        let mut abandoned = Vec::from_iter(left_out.filter(|&seq| txn_table::recorded(draft.view(), txn(seq)).is_none()));
+        abandoned.sort_unstable();
+        abandoned.dedup();
+        self.check_ledger_room(&session.user, txn_table::rows_for(&abandoned))?;
+
+        // The marks alone would end them, but the bit restarts the time for which an outcome is kept.
+        let added = abandoned.iter().map(|&seq| txn_table::record(draft, txn(seq), false, self.served_time())).sum();
+        self.charge_ledger(session, added);
+        listed.store(user_lists, Ordering::Relaxed);
+        if marks != state.marks {
+            self.write_row(draft, &marks);
+        }
+        state.txns.retain(|&seq, _| marks.allow(seq));
+        state.marks = marks;
+        // Only now: whatever this lets be pruned comes after the row that ends the transactions which could see it.
+        if state.inheritance.take_if(|_| complete).is_some() {
+            state.inherited_below = state.marks.done_below;
+        }
+        open.retain(|&seq| {
+            !state.txns.contains_key(&seq) && txn_table::recorded(draft.view(), txn(seq)) == Some(Outcome::Aborted)
+        });
+        Ok(Some(Narrowed { aborted: open, abandoned: abandoned.into_iter().map(txn).collect() }))
+    }
+
+    /// Lets the outcomes below `seq` be forgotten, if all those transactions have ended.
+    pub fn forget_below(&self, draft: &mut Draft, seq: u64) -> bool {
+        let mut state = self.state.lock();
+        // No renewal can close the last number of all, so only its outcome keeps it from committing again.
+        let all_ended = seq <= state.marks.oldest_allowed() && seq < u64::MAX;
+        if all_ended && seq > state.marks.forgotten_below {
+            state.marks.forgotten_below = seq;
+            self.write_row(draft, &state.marks);
+        }
+        all_ended
+    }
+
+    fn write_row(&self, draft: &mut Draft, marks: &Marks) {
+<<<<<<< aside
+        let row = SessionRow {
+            opener: self.opener,
+            user: (*self.user).clone(),
+            marks: marks.clone(),
+            host: self.host.clone(),
+        };
+||||||| base
+        let row = SessionRow { opener: self.opener, user: (*self.user).clone(), marks: marks.clone() };
+=======
+        let row = SessionRow {
+            opener: self.opener,
+            first: self.first,
+            role: self.role,
+            user: (*self.user).clone(),
+            marks: marks.clone(),
+        };
+>>>>>>> fixes
+        txn_table::put_session(draft, self.id, &row);
+    }
+}
+
+impl OpenTxn {
+    fn new(session: &Arc<Session>, snapshot: Granted, begun: Instant) -> Arc<Self> {
+        session.usage.transactions.fetch_add(1, Ordering::Relaxed);
+        let (id, session) = (snapshot.grant.claim.txn, session.clone());
+        Arc::new(Self {
+            id,
+            session,
+            begun,
+            bytes: AtomicUsize::new(0),
+            snapshot: Mutex::new(snapshot),
+            progress: Arc::default(),
+        })
+    }
+
+    /// Notes how much memory it holds now. False if it has grown, and its user is then over `user_bytes_max`.
+    pub fn hold(&self, bytes: usize, user_bytes_max: usize) -> bool {
+        let (before, total) = (self.bytes.swap(bytes, Ordering::Relaxed), &self.session.usage.bytes);
+        total.fetch_add(bytes, Ordering::Relaxed);
+        total.fetch_sub(before, Ordering::Relaxed) - before <= user_bytes_max || bytes <= before
+    }
+
+    /// Waits for any other copy of the request to be served. If it has to wait, it first gives up its `permit`.
+    pub async fn lock_progress(&self, permit: &mut Option<Permit>) -> OwnedMutexGuard<TxnProgress> {
+        if let Ok(progress) = self.progress.clone().try_lock_owned() {
+            return progress;
+        }
+        drop(permit.take());
+        self.progress.clone().lock_owned().await
+    }
+
+    pub fn grant(&self) -> Signed<Grant> {
+        self.snapshot.lock().grant.clone()
+    }
+}
+
+impl Drop for OpenTxn {
+    fn drop(&mut self) {
+        self.session.usage.transactions.fetch_sub(1, Ordering::Relaxed);
+        self.session.usage.bytes.fetch_sub(*self.bytes.get_mut(), Ordering::Relaxed);
+    }
+}

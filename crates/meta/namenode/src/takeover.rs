@@ -1,0 +1,194 @@
+//! Failover, above the protocol: building a new reign's [`Coordinator`] from the replicated rows.
+//!
+//! It reads only the open sessions and the named snapshots, so its cost does not grow with the namespace. Open
+//! transactions come back later, as their clients renew their sessions and replay their requests.
+
+use pactfs_block_manager::BlockManager;
+use pactfs_host::{BoxFuture, Host, Instant, Task};
+use pactfs_namespace::{Draft, ReadView};
+use pactfs_replica::{Deposed, Leadership};
+use pactfs_store::Store;
+use pactfs_types::coordinator::Refusal;
+use pactfs_types::{FilesystemId, Position, TxnId};
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use crate::admission::{Admission, ServiceTarget};
+use crate::auditor::Auditor;
+use crate::coordinator::{Coordinator, reign_ms};
+use crate::disk_reserve::DiskReserve;
+use crate::pins::Pins;
+use crate::pipeline::Pipeline;
+use crate::revocations::StoredRevocations;
+use crate::sessions::Sessions;
+use crate::turns::Turns;
+use crate::{Config, txn_table};
+use crate::allowance::Allowances;
+use crate::file_leases::FileLeases;
+
+/// Less than the time after which a report is sent again, so that reports do not pile up during an outage.
+const CONFIRMATION_TIME_MAX: Duration = Duration::from_secs(2);
+
+impl Coordinator {
+    /// Returns the coordinator, and the tasks that must run for as long as it reigns.
+    pub async fn take_over(
+        host: &Host,
+        leadership: Leadership,
+        reserve: Arc<DiskReserve>,
+        revocations: Arc<StoredRevocations>,
+        auditor: Auditor,
+        config: Arc<Config>,
+    ) -> Result<(Arc<Self>, Vec<Task>), Deposed> {
+<<<<<<< aside
+        let known = pactfs_net::formats::known();
+        if let Some(Err(why)) = ReadView::newest(store).format_in_force().map(|it| known.check("the cluster", it)) {
+            host.halt(&why);
+        }
+        revocations.catch_up();
+||||||| base
+=======
+        let store = &leadership.store()?;
+>>>>>>> fixes
+        let (pins, inheritance) = Pins::inherit(store);
+        let (pipeline, batcher) = Pipeline::start(host, store, leadership.clone(), pins.clone(), config.clone());
+        let filesystem = match ReadView::newest(store).filesystem() {
+            Some(filesystem) => filesystem,
+            None => {
+                let (id, copies) = (FilesystemId(host.random()), config.layout.copies);
+                let making = pipeline.submit(move |draft| {
+                    draft.raise_format(known.newest);
+                    draft.format(id, copies)
+                });
+                making.await?
+            }
+        };
+        // A restore brings back the row of its backup, but the nodes' folders keep their marks.
+        let marked = pactfs_net::formats::in_force();
+        if ReadView::newest(store).format_in_force() < Some(marked) {
+            pipeline.submit(move |draft| draft.raise_format(marked)).await?;
+        }
+
+        if ReadView::newest(store).staged().next().is_some() {
+            drop(pipeline.submit(Draft::unstage_all));
+        }
+
+        let (sessions, inheritance) = (Sessions::default(), Arc::new(inheritance));
+        for (id, row) in txn_table::open_sessions(ReadView::newest(store)) {
+            sessions.add(id, row, Some(inheritance.clone()));
+        }
+
+        let took_over = host.now();
+        let setup = pactfs_block_manager::Setup {
+            store: store.clone(),
+            key: config.key.clone(),
+            reign: leadership.reign(),
+            filesystem,
+            layout: config.layout,
+        };
+        let coordinator = Arc::new_cyclic(|coordinator| {
+            let for_block_manager = ForBlockManager {
+                coordinator: coordinator.clone(),
+                pipeline: pipeline.clone(),
+                leadership: leadership.clone(),
+                host: host.clone(),
+                took_over,
+            };
+            Self {
+                host: host.clone(),
+                store: store.clone(),
+                block_manager: BlockManager::start(
+                    host.clone(),
+                    setup,
+                    Arc::new(for_block_manager),
+                    config.block_manager.clone(),
+                ),
+                ticket_key: config.key.for_tickets(),
+                served_before: txn_table::served_time(ReadView::newest(store)),
+                commit_admission: Admission::new(host, ServiceTarget::of_commits( config.commit_permits_max)),
+                read_admission: Admission::new(host, ServiceTarget::of_reads( config.read_permits_max)),
+                allowances: Allowances::default(),
+                turns: Turns::default(),
+<<<<<<< aside
+                exports: Default::default(),
+||||||| base
+=======
+                file_leases: FileLeases::inherit(ReadView::newest(store)),
+>>>>>>> fixes
+                alone: tokio::sync::Mutex::new(()),
+                overdrafts: Default::default(),
+                commits: Default::default(),
+                filesystem,
+                foreign_datanodes: Default::default(),
+                inheritance: Arc::downgrade(&inheritance),
+                config,
+                leadership,
+                pipeline,
+                pins,
+                reserve,
+                revocations,
+                auditor,
+                sessions,
+                took_over,
+            }
+        });
+        let mut tasks = coordinator.start_upkeep();
+        tasks.push(batcher);
+        tasks.push(coordinator.read_admission.start_timing_round_trips(coordinator.leadership.clone()));
+        tasks.extend([&coordinator.commit_admission, &coordinator.read_admission].map(Admission::start_shedding));
+        Ok((coordinator, tasks))
+    }
+}
+
+/// What the block manager needs of the coordinator that runs it.
+struct ForBlockManager {
+    coordinator: Weak<Coordinator>,
+    pipeline: Pipeline,
+    leadership: Leadership,
+    host: Host,
+    took_over: Instant,
+}
+
+impl pactfs_block_manager::CoordinatorHandle for ForBlockManager {
+    fn sequence(&self, change: Box<dyn FnOnce(&mut Draft) + Send>) -> BoxFuture<'static, Result<(), Refusal>> {
+        let submitted = self.pipeline.submit(change);
+        Box::pin(async move { Ok(submitted.await?) })
+    }
+
+    fn confirm(&self) -> BoxFuture<'static, Result<(), Refusal>> {
+        let (host, leadership) = (self.host.clone(), self.leadership.clone());
+        Box::pin(async move {
+            let confirmation = host.timeout(CONFIRMATION_TIME_MAX, leadership.confirm()).await;
+            Ok(confirmation.map_err(|_| Refusal::Busy("the coordinator cannot reach its peers".into()))??)
+        })
+    }
+
+    fn has_ended(&self, txn: TxnId) -> bool {
+        let Some(this) = self.coordinator.upgrade() else { return false };
+        // "No" is always safe, and for a session that is open it needs no row decoded.
+        if this.sessions.get(txn.session).is_some_and(|session| session.allows(txn.seq)) && !this.has_outcome(txn) {
+            return false;
+        }
+        let ended = txn_table::has_ended(ReadView::newest(&this.store), txn);
+        // The block manager looks for the transaction's blocks next, and frees those that it does not find.
+        this.store.finish_applying();
+        // Only a history that we lack can have made such blocks, and the operator may yet return to it.
+        let is_foreign = this.sessions.leap.get().is_some_and(|leap| leap.contains(&txn.session));
+        ended && !is_foreign && !this.leadership.is_deposed()
+    }
+
+    fn oldest_snapshot(&self) -> Position {
+        self.coordinator.upgrade().map_or(Position(0), |this| this.sessions.oldest_snapshot(this.store.applied()))
+    }
+
+    fn has_inherited_writers(&self) -> bool {
+        self.coordinator.upgrade().is_none_or(|this| this.sessions.has_inherited_writers())
+    }
+
+    fn sequencing_time(&self) -> Duration {
+        Duration::from_micros(self.pipeline.figures().sequencing_us)
+    }
+
+    fn now_ms(&self) -> u64 {
+        reign_ms(&self.host, self.took_over)
+    }
+}

@@ -1,0 +1,376 @@
+//! The write phase of optimistic concurrency control: committing a transaction into the open batch.
+//!
+//! [`Draft::commit`] validates the transaction, works out what its edits do to the newest version of each file, checks
+//! the quotas, and writes the resulting rows. If any of that fails, the batch is left as it was.
+
+use std::borrow::Cow;
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+use std::cell::LazyCell;
+
+use pactfs_types::config::COPIES_MIN;
+use pactfs_types::op::Kind;
+use pactfs_types::{BlockId, Error, InodeId, Result, TxnId};
+
+use crate::limits::{COMMIT_BYTES_MAX, too_large};
+use crate::rows::extents::{ExtentRow, StoredExtent, FileExtent};
+use crate::rows::key::{Key, Table};
+use crate::rows::quotas::subject_of;
+use crate::rows::{DirEntry, Inode, InodeActivity, add, size_key};
+use crate::sequencer::Draft;
+use crate::sequencer::balances::Charges;
+use crate::sequencer::blocks::{NewBlock, References};
+use crate::sequencer::deferred_work::DeferredWork;
+use crate::transaction::{FileEdits, Merge, Patch, Touch, Transaction};
+use crate::rows::eras::{CHEAP_ERAS_MAX, ERAS_MAX, Shape};
+use crate::sequencer::staging::{Staged, staged_key};
+use crate::transaction::census::Census;
+
+/// A file is queued for compaction each time it gains this many fragments.
+const FRAGMENTS_MAX: u32 = 32;
+/// The most extents that one commit may overwrite, and the most of its loans that it may go through.
+/// Every other commit waits for that work.
+const EXTENTS_REPLACED_MAX: usize = 200_000;
+
+/// Scanning this many takes about a millisecond.
+const BRIEF_EXTENTS_MAX: usize = 2048;
+
+/// If a file's other names take more work than this to rule out, the count that its transaction made is relied on.
+const CENSUS_WORK_MAX: usize = 512;
+
+/// A transaction's own blocks, by index.
+type NewBlocks<'b> = BTreeMap<u32, &'b NewBlock>;
+
+/// A file's edits, worked out against its newest rows.
+struct FileChange<'t> {
+    old: Shape,
+    patch: Cow<'t, Patch>,
+    /// The ranges whose old bytes go, and the extents that meet them.
+    holes: Vec<Range<u64>>,
+    replaced: Vec<StoredExtent>,
+    /// Where it is cut by a new era. The extents that start there or later are not among `replaced`.
+    era_from: Option<u64>,
+    staged: Option<Staged>,
+    /// What shows of its loan, and has not been staged.
+    borrowed: Vec<FileExtent>,
+}
+
+impl Draft {
+    /// Commits a transaction, unless something that it read has changed. If this fails the batch is as it was.
+    ///
+    /// `blocks` must include those that [`Transaction::blocks_named`] lists; the copies of any that turn out unused
+    /// are doomed. The caller has checked their receipts, and that the transaction is open and has never committed.
+    pub fn commit(&mut self, transaction: &Transaction, blocks: &[NewBlock]) -> Result<()> {
+        let merge = if transaction.has_writes() { transaction.validate(self)? } else { Merge::default() };
+        self.check_last_links(transaction)?;
+        let blocks: NewBlocks<'_> = blocks.iter().map(|block| (block.index, block)).collect();
+        self.check_unheard_of(transaction.id(), &blocks)?;
+        let mut files = BTreeMap::new();
+        let (mut allowance, mut cut_allowance) = (EXTENTS_REPLACED_MAX, self.thresholds.cut_extents_max);
+        let mut loan_allowance = EXTENTS_REPLACED_MAX;
+        for (file, content) in transaction.contents() {
+            let mut change = self.prepare_file(transaction, file, content, allowance, cut_allowance)?;
+            if let Some(loan) = change.patch.loan() {
+                for extent in self.lent(loan, change.staged.map_or(0, |staged| staged.until)) {
+                    loan_allowance =
+                        loan_allowance.checked_sub(1).ok_or_else(|| Error::no_space(too_large(transaction.id())))?;
+                    change.borrowed.extend(change.patch.showing(extent));
+                }
+            }
+            self.check_blocks(transaction, &change, &blocks)?;
+            let is_dear = change.era_from.is_some_and(|cut| change.old.eras_before(cut) >= CHEAP_ERAS_MAX);
+            let scanned = change.replaced.len() + if is_dear { self.thresholds.cut_extents_max } else { 0 };
+            allowance = allowance.saturating_sub(scanned);
+            // Finding a cut too long has taken all of it.
+            cut_allowance = change.era_from.map_or(cut_allowance.saturating_sub(change.replaced.len()), |_| 0);
+            files.insert(file, change);
+        }
+        let charges = self.charges(transaction, &merge, &files);
+        // A scheduler must be able to seal and retire any job. It makes one as its clerk, who is not exempt.
+        if !transaction.user().is_node() {
+            self.check_quotas(&charges)?;
+        }
+        let pins = self.pin_changes(transaction)?;
+        let keeps_tombstones = !self.named_snapshots.is_empty() || !pins.made.is_empty();
+
+        let apply = |draft: &mut Self| {
+            draft.turn_fates(transaction, keeps_tombstones);
+            draft.apply(transaction, &merge, &files, &blocks);
+        };
+        if !self.change_within(COMMIT_BYTES_MAX.saturating_sub(charges.bytes()), apply) {
+            return Err(Error::no_space(too_large(transaction.id())));
+        }
+        self.charge(charges);
+        let quotas = transaction.writes.rows.rows.range(Key::new(Table::Quota).all());
+        quotas.for_each(|(key, _)| self.note_quota_changed(&subject_of(key)));
+        self.note_author(transaction, &merge);
+        files.into_iter().for_each(|(file, change)| self.overwrites.note(self.position(), file, change.holes));
+        self.note_pin_changes(pins);
+        Ok(())
+    }
+
+    /// Whether validating and committing this would scan many extents, which a request of a few bytes can ask for.
+    pub fn would_take_long(&self, transaction: &Transaction) -> bool {
+        let edited = transaction.contents().filter(|&(file, _)| !transaction.made(file));
+        let holes = edited.flat_map(|(file, content)| {
+            let size = self.view().size(file);
+            content.patch_over(size).into_iter().flat_map(move |patch| patch.hides(size)).map(move |hole| (file, hole))
+        });
+        let replaced = holes.flat_map(|(file, hole)| self.newest_extents(file, hole));
+        transaction.loans().next().is_some()
+            || transaction.extents_to_check(self).chain(replaced).nth(BRIEF_EXTENTS_MAX).is_some()
+    }
+
+    fn apply(
+        &mut self,
+        transaction: &Transaction,
+        merge: &Merge,
+        files: &BTreeMap<InodeId, FileChange<'_>>,
+        blocks: &NewBlocks<'_>,
+    ) {
+        for (key, value) in transaction.rows(merge) {
+            self.write(key, value);
+        }
+        transaction.regraded(merge).for_each(|(folder, before)| self.narrow_removers(folder, before));
+        transaction.shifts(merge).for_each(|(file, folder, shift)| self.shift_home(file, folder, shift));
+        let mut references = References::default();
+        for block in blocks.values() {
+            references.admit(BlockId { txn: transaction.id(), index: block.index }, block);
+        }
+        for (inode, touch) in transaction.touches(merge) {
+            let fragments = files.get(&inode).map_or(0, |change| self.apply_file(inode, change, &mut references));
+            self.merge_activity(transaction, inode, &touch, fragments);
+        }
+        if let Some(keep) = transaction.writes.revives().then(|| self.view().keep()).flatten() {
+            self.set(InodeActivity::key(keep), &InodeActivity { linked: self.position(), ..self.view().activity(keep) });
+        }
+        for file in self.settle(references) {
+            self.queue_fragmented(file);
+        }
+    }
+
+    /// What the commit does to the usage of each user and group.
+    fn charges(&self, transaction: &Transaction, merge: &Merge, files: &BTreeMap<InodeId, FileChange<'_>>) -> Charges {
+        let mut charges = Charges::default();
+        let new_size = |inode| files.get(&inode).map(|change| change.patch.size_over(change.old_size));
+        let loses_last_name = |inode| {
+            let links = transaction.writes.touches.get(&inode).map_or(0, |touch| touch.links);
+            links < 0 && add(self.view().activity(inode).links, links) == 0
+        };
+        for (inode, row) in transaction.inodes_written(merge) {
+            let is_new = transaction.made(inode);
+            if !is_new {
+                self.refund(inode, &mut charges);
+            }
+            if !loses_last_name(inode) {
+                let size = new_size(inode).unwrap_or_else(|| if is_new { 0 } else { self.view().size(inode) });
+                charges.add(row, 1, size.into());
+            }
+        }
+        for &inode in transaction.writes.touches.keys().filter(|&&inode| !transaction.made(inode)) {
+            let growth = new_size(inode).map_or(0, |size| i128::from(size) - i128::from(files[&inode].old_size));
+            let is_discarded = loses_last_name(inode);
+            if (growth == 0 && !is_discarded) || transaction.writes.rows.rows.contains_key(&Inode::key(inode)) {
+                continue;
+            }
+            if is_discarded {
+                self.refund(inode, &mut charges);
+            } else {
+                let row = self.view().get(&Inode::key(inode)).expect("validation found a path to the file");
+                charges.add(row, 0, growth);
+            }
+        }
+        charges
+    }
+
+    fn note_author(&mut self, transaction: &Transaction, merge: &Merge) {
+        let writer = Arc::new(transaction.writer());
+        // Nobody can have read the rows of a new inode. But a rival's merge may meet a name in a new folder.
+        let is_new = |key: &Key| key.is_in(Table::Inode) && transaction.made(key.parts().take());
+        let rows = transaction.rows(merge).map(|(key, _)| key).filter(|key| !is_new(key));
+        let changed = transaction.touches(merge).filter(|(inode, touch)| touch.changed && !transaction.made(*inode));
+        rows.chain(changed.map(|(inode, _)| InodeActivity::key(inode)))
+            .for_each(|key| self.authors.note(&key, &writer));
+    }
+
+    fn prepare_file<'t>(
+        &self,
+        transaction: &Transaction,
+        file: InodeId,
+        content: &'t FileEdits,
+        allowance: usize,
+        cut_allowance: usize,
+    ) -> Result<FileChange<'t>> {
+        let id = transaction.id();
+        // What has been abandoned is written again, if it fits.
+        let staged = transaction.staging.get(&file).copied();
+        let staged = staged.filter(|staged| self.view().row(&staged_key(file, staged.era)).is_some());
+        let old = if transaction.made(file) { Shape::default() } else { self.view().shape(file).unwrap_or_default() };
+        let old_size = old.size;
+        let patch = content.patch_over(old_size).map_err(|_| {
+            Error::conflict(format!("a file grew too large for what transaction {id} appends; nothing was changed"))
+        })?;
+        let holes = patch.hides(old_size);
+        let mut replaced: Vec<StoredExtent> = Vec::new();
+        let cuts_more = |cut, extents| self.newest_extents(file, cut..old_size).nth(extents).is_some();
+        let most = self.thresholds.cut_extents_max;
+        let era_from = patch.cut().filter(|&cut| match old.eras_before(cut) {
+            ..CHEAP_ERAS_MAX => cuts_more(cut, cut_allowance),
+            eras => eras < ERAS_MAX && most <= allowance && cuts_more(cut, most),
+        });
+        let met = holes.iter().flat_map(|hole| self.newest_extents(file, hole.clone()));
+        for stored in met.take_while(|stored| era_from.is_none_or(|cut| stored.row.extent.offset < cut)) {
+            if replaced.last().is_none_or(|last| last.row != stored.row) {
+                replaced.push(stored);
+            }
+            if replaced.len() > allowance {
+                return Err(Error::no_space(format!(
+                    "transaction {id} overwrites or truncates more than {EXTENTS_REPLACED_MAX} extents; \
+                     remove the file instead, or change it in several transactions"
+                )));
+            }
+        }
+        Ok(FileChange { old, patch, holes, replaced, era_from, staged, borrowed: Vec::new() })
+    }
+
+    /// Whether a file still has a name once `transaction` has been applied, which it has not been yet.
+    pub(crate) fn keeps_a_name(&self, transaction: &Transaction, inode: InodeId) -> bool {
+        let touch = transaction.writes.touches.get(&inode).filter(|touch| touch.kind != Kind::Dir);
+        touch.is_some_and(|touch| add(self.view().activity(inode).links, touch.links) > touch.is_kept.into())
+    }
+
+    fn check_last_links(&self, transaction: &Transaction) -> Result<()> {
+        let mut doomed = transaction.writes.touches.iter().filter(|(_, touch)| touch.expects_no_links);
+        let (mut census, revives) = (Census::default(), LazyCell::new(|| transaction.writes.revives()));
+        let lives_on = |(&file, touch): (_, &Touch)| match census.links(transaction, self.view(), file, CENSUS_WORK_MAX)
+        {
+            Some(links) => links > 0,
+            None => {
+                // A change to a folder's names replaces its `linked`.
+                let keep = self.view().keep().map(|keep| self.view().activity(keep)).unwrap_or_default();
+                let linked = self.view().activity(file).linked.max(keep.linked).max(keep.changed);
+                let is_linking = transaction.writes.gives_name(file) || *revives;
+                linked > transaction.snapshot() || is_linking || !touch.had_no_other_link || touch.links >= 0
+            }
+        };
+        if doomed.any(lives_on) {
+            let id = transaction.id();
+            return Err(Error::exists(format!("a file that transaction {id} removes has another link")));
+        }
+        Ok(())
+    }
+
+    /// A second row would replace the first, and with it the count of the extents that refer to the block.
+    fn check_unheard_of(&self, txn: TxnId, blocks: &NewBlocks<'_>) -> Result<()> {
+        match blocks.keys().map(|&index| BlockId { txn, index }).find(|&block| self.view().block(block).is_some()) {
+            Some(block) => Err(Error::invalid(format!("block {block} has been committed before"))),
+            None => Ok(()),
+        }
+    }
+
+    /// No extent may point at bytes that are not stored.
+    fn check_blocks(&self, transaction: &Transaction, change: &FileChange<'_>, blocks: &NewBlocks<'_>) -> Result<()> {
+        for extent in change.patch.extents() {
+            let block = extent.block;
+            if block.txn != transaction.id() {
+                // A clone. Its pin has kept the block, but data must not rest on that alone.
+                self.view().block(block).ok_or_else(|| transaction.snapshot_lost())?;
+                continue;
+            }
+            match blocks.get(&block.index) {
+                Some(new) if new.copies.len() >= COPIES_MIN.into() => {
+                    if extent.block_offset + extent.bytes > new.bytes {
+                        return Err(Error::invalid(format!("a write names bytes past the end of block {block}")));
+                    }
+                }
+                _ => return Err(Error::invalid(format!("block {block} lacks receipts from {COPIES_MIN} datanodes"))),
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns how many fragments it made.
+    fn apply_file(&mut self, file: InodeId, change: &FileChange<'_>, references: &mut References) -> u32 {
+        let FileChange { old, patch, holes, replaced, era_from, staged, borrowed } = change;
+        let remnants = self.punch(file, old, replaced, holes, references);
+        let mut shape = old.clone();
+        if let Some(offset) = *era_from {
+            self.begin_era(file, &mut shape, offset);
+        } else if let Some(Staged { era, .. }) = *staged {
+            self.remove(staged_key(file, era));
+            self.extent_cache.borrow_mut().adopted();
+            shape = Shape::all_in(era);
+        }
+        shape.size = patch.size_over(old.size);
+        let Inode { copies, .. } = self.view().get(&Inode::key(file)).expect("validation found a path to the file");
+        let mut fragments = staged.map_or(remnants, |staged| staged.fragments);
+        for extent in patch.extents().chain(borrowed.iter().copied()) {
+            fragments = fragments.saturating_add(extent.is_fragment().into());
+            self.add_extent(file, &shape, ExtentRow { extent, copies, version: self.position() }, references);
+        }
+        match shape {
+            shape if shape == *old => {}
+            shape if shape == Shape::default() => self.remove(size_key(file)),
+            shape => self.set(size_key(file), &shape),
+        }
+        fragments
+    }
+
+    fn merge_activity(&mut self, transaction: &Transaction, inode: InodeId, touch: &Touch, fragments: u32) {
+        let is_new = transaction.made(inode);
+        self.counters.files += u64::from(is_new && touch.kind == Kind::File);
+        // A change to a folder's names replaces all that its row holds, even a set atime, so the hottest rows are never read.
+        let replaced = is_new || (touch.kind == Kind::Dir && touch.changed);
+        let mut activity = if replaced { InodeActivity::default() } else { self.view().activity(inode) };
+        activity.links = add(activity.links, touch.links);
+        if activity.links == 0 {
+            return self.discard(DirEntry { inode, kind: touch.kind });
+        }
+<<<<<<< aside
+        if !is_new {
+            self.keep_past_activity(inode);
+        }
+||||||| base
+=======
+        if touch.kind == Kind::File && ((touch.changed && !is_new) || touch.noted) {
+            let earlier = |job| activity.job.filter(|(last, _)| *last == job).unwrap_or((job, activity.changed));
+            activity.job = transaction.job().map(earlier);
+        }
+>>>>>>> fixes
+        // Nobody can have read what this batch makes, so it needs no record of when it changed.
+        if touch.changed && !is_new {
+            (activity.changed, activity.mtime_ns) = (self.position(), Some(self.now_ns));
+            activity.changed_by = Some(transaction.id());
+        }
+        // But a file with a note is a record, such as a task's, whose readers must know when it was committed.
+        if touch.noted {
+            activity.changed = self.position();
+        }
+        if transaction.writes.gives_name(inode) {
+            activity.linked = self.position();
+        }
+        activity.mtime_ns = touch.mtime_ns.or(activity.mtime_ns);
+        activity.atime_ns = touch.atime_ns.or(activity.atime_ns);
+        if let Some(ctime_ns) = touch.ctime_ns.or((!is_new).then_some(self.now_ns)) {
+            activity.set_ctime(ctime_ns);
+        }
+        activity.fragments += fragments;
+        if activity.fragments >= FRAGMENTS_MAX {
+            activity.fragments = 0;
+            self.queue_fragmented(inode);
+        }
+        if touch.recopy && !is_new {
+            self.defer(&DeferredWork::Recopy { file: inode, offset: 0 });
+        }
+<<<<<<< aside
+        if !is_new || (InodeActivity { fragments: 0, ..activity }) != InodeActivity::default() {
+||||||| base
+        if !is_new || activity.links > 1 || activity.mtime_ns.is_some() {
+=======
+        if !is_new || activity.links > 1 || activity.mtime_ns.is_some() || touch.noted {
+>>>>>>> fixes
+            self.set(InodeActivity::key(inode), &activity);
+        }
+    }
+}

@@ -1,0 +1,208 @@
+//! Consistency checks, as in `fsck`: a paged one for a live cluster, and an exhaustive one for tests.
+
+use std::collections::BTreeMap;
+use std::fmt::Debug;
+
+use pactfs_store::Store;
+use pactfs_types::op::Kind;
+use pactfs_types::quota::{QuotaSubject, QuotaUsage};
+use pactfs_types::{BlockId, InodeId, Position};
+
+use crate::rows::extents::{ExtentRow, FileExtent};
+use crate::rows::key::{Key, Table};
+use crate::rows::noise::Noise;
+use crate::rows::view::{ReadView, decode};
+use crate::rows::{Counters, DirEntry, Inode, NAMED_PINS, is_size_key};
+use crate::sequencer::blocks::held_key;
+use crate::sequencer::deferred_work::DeferredWork;
+
+/// A file, and the era and end of one of its extents.
+pub type ExtentCursor = (InodeId, (u64, u64));
+
+/// One page of a walk over every file's extents.
+#[derive(Clone, Debug, Default)]
+pub struct ExtentCheck {
+    /// Extents whose block has no row, is too short for them, or does not count them.
+    pub dangling: Vec<(InodeId, FileExtent)>,
+    /// Where to go on, unless the walk is done.
+    pub next: Option<ExtentCursor>,
+}
+
+impl<'a> ReadView<'a> {
+    /// The block of every extent that this view can see.
+    pub fn blocks_in_use(self) -> impl Iterator<Item = BlockId> + 'a {
+        self.scan::<ExtentRow>(Key::new(Table::Extent).all()).map(|(_, row)| row.extent.block)
+    }
+
+    /// Checks up to `limit` extents against their blocks. Commits may go on meanwhile.
+    pub fn check_extents(self, after: Option<ExtentCursor>, limit: usize) -> ExtentCheck {
+        let mut check = ExtentCheck::default();
+        for (seen, (key, row)) in (1..=limit).zip(self.rows(Key::new(Table::Extent).all_after(after))) {
+            let (cursor, extent) = (key.parts().take::<ExtentCursor>(), decode::<ExtentRow>(&row.value).extent);
+            let is_sound =
+                |block: crate::Block| block.live_references() > 0 && extent.block_offset + extent.bytes <= block.bytes;
+            // An extent that was removed since the scan fetched it has rightly let go of its block.
+            if !self.block(extent.block).is_some_and(is_sound)
+                && self.row(&key).is_some_and(|now| now.written == row.written)
+            {
+                check.dangling.push((cursor.0, extent));
+            }
+            check.next = (seen == limit).then_some(cursor);
+        }
+        check
+    }
+}
+
+/// Works out every count, index and total afresh, and says where the store's differ. It holds them all in memory, and
+/// no batch may be applied meanwhile.
+pub fn recount(store: &Store) -> Result<(), String> {
+    let view = ReadView::newest(store);
+    let mut totals = Counters { named_pins: view.named_pins().count() as u64, ..Counters::default() };
+    recount_inodes(view, &mut totals)?;
+    check_folders(view)?;
+    check_homes(view)?;
+    recount_blocks(store, &mut totals)?;
+    let Counters { work_done, work_queued, .. } = view.counters();
+    agree("deferred work", rows_in(view, Table::DeferredWork).count() as u64, work_queued - work_done)?;
+    agree("counters", Counters { work_done, work_queued, ..totals }, view.counters())
+}
+
+fn agree<T: PartialEq + Debug>(what: &str, counted: T, stored: T) -> Result<(), String> {
+    if counted == stored { Ok(()) } else { Err(format!("{what}: counted {counted:?}, but the rows say {stored:?}")) }
+}
+
+fn rows_in(view: ReadView<'_>, table: Table) -> impl Iterator<Item = Key> {
+    view.rows(Key::new(table).all()).map(|(key, _)| key)
+}
+
+fn recount_inodes(view: ReadView<'_>, totals: &mut Counters) -> Result<(), String> {
+    let mut links: BTreeMap<InodeId, u64> = BTreeMap::from([(InodeId::ROOT, 1)]);
+    for (_, entry) in view.scan::<DirEntry>(Key::new(Table::Entry).all()) {
+        let count = links.entry(entry.inode).or_default();
+        totals.files += u64::from(*count == 0 && entry.kind == Kind::File);
+        *count += 1;
+    }
+    for (&inode, &count) in &links {
+        agree(&format!("links of {inode}"), count, view.activity(inode).links)?;
+    }
+<<<<<<< aside
+    if view.filesystem().is_some() {
+        recount_usage(view, links.keys().copied())?;
+    }
+||||||| base
+=======
+    let mut removed_folders = 0;
+>>>>>>> fixes
+    for (_, work) in view.scan(Key::new(Table::DeferredWork).all()) {
+        if let DeferredWork::DismantleFolder { folder, .. } = work {
+            agree(&format!("links of removed {folder}"), 0, view.activity(folder).links)?;
+            removed_folders += 1;
+        }
+        if let DeferredWork::DismantleFolder { folder: inode, .. } | DeferredWork::DismantleFile { file: inode, .. } = work {
+            agree(&format!("links of discarded {inode}"), links.insert(inode, 0), None)?;
+        }
+    }
+    agree("removed folders", removed_folders, view.removed_folders())?;
+    if view.filesystem().is_some() {
+        let inodes = rows_in(view, Table::Inode).filter(|key| !is_size_key(key)).map(|key| key.parts().take());
+        agree("inodes", links.keys().copied().collect::<Vec<InodeId>>(), inodes.collect())?;
+    }
+    for table in [Table::Entry, Table::Inode, Table::Note, Table::Xattrs, Table::Activity, Table::Removers, Table::Home] {
+        for inode in rows_in(view, table).map(|key| key.parts().take()).filter(|&inode| inode != NAMED_PINS) {
+            agree(&format!("{table:?} row's inode {inode} exists"), true, view.row(&Inode::key(inode)).is_some())?;
+        }
+    }
+    Ok(())
+}
+
+fn recount_usage(view: ReadView<'_>, named: impl Iterator<Item = InodeId>) -> Result<(), String> {
+    let mut counted = BTreeMap::<QuotaSubject, QuotaUsage>::new();
+    for id in named {
+        let inode: Inode = view.get(&Inode::key(id)).ok_or_else(|| format!("inode {id} has a name but no row"))?;
+        for subject in [QuotaSubject::User(inode.owner), QuotaSubject::Group(inode.group)] {
+            let usage = counted.entry(subject).or_default();
+            (usage.files, usage.bytes) = (usage.files + 1, usage.bytes + u128::from(view.size(id)));
+        }
+    }
+    let stored = view.quota_reports().into_iter().filter(|report| report.usage != QuotaUsage::default());
+    agree("usage", counted, stored.map(|report| (report.subject, report.usage)).collect())
+}
+
+fn check_folders(view: ReadView<'_>) -> Result<(), String> {
+    for (key, entry) in view.scan::<DirEntry>(Key::new(Table::Entry).all()).filter(|(_, entry)| entry.kind == Kind::Dir)
+    {
+        let (id, holder) = (entry.inode, key.parts().take());
+        let (removers, parent) = view.removers(id).ok_or_else(|| format!("folder {id} has no parent"))?;
+        agree(&format!("parent of {id}"), holder, parent)?;
+        let are_covered = view.removers(parent).is_none_or(|(above, _)| above.are_among(&removers));
+        agree(&format!("whoever may remove {parent} may remove {id}"), true, are_covered)?;
+    }
+    Ok(())
+}
+
+fn check_homes(view: ReadView<'_>) -> Result<(), String> {
+    let mut homes: BTreeMap<InodeId, BTreeMap<InodeId, u64>> =
+        rows_in(view, Table::Home).map(|key| (key.parts().take(), BTreeMap::new())).collect();
+    for (key, entry) in view.scan::<DirEntry>(Key::new(Table::Entry).all()) {
+        if homes.contains_key(&entry.inode) || view.activity(entry.inode).links > 1 {
+            *homes.entry(entry.inode).or_default().entry(key.parts().take()).or_default() += 1;
+        }
+    }
+    homes
+        .into_iter()
+        .try_for_each(|(file, homes)| agree(&format!("homes of {file}"), homes, view.homes(file).collect()))
+}
+
+fn recount_blocks(store: &Store, totals: &mut Counters) -> Result<(), String> {
+    let view = ReadView::newest(store);
+    // Live references, their bytes, the most copies that they want, and superseded references.
+    let mut counts: BTreeMap<BlockId, (u64, u64, u8, u64)> = BTreeMap::new();
+    let mut previous = (InodeId::ROOT, 0);
+    // For each file and era, beyond where its extents are somebody's to commit or drop.
+    let mut loose = BTreeMap::from_iter(view.staged().map(|staged| (staged, 0)));
+    for (_, work) in view.scan(Key::new(Table::DeferredWork).all()) {
+        if let DeferredWork::DropExtents { file, era, after } = work {
+            loose.entry((file, era)).and_modify(|least| *least = after.min(*least)).or_insert(after);
+        }
+    }
+    for (key, ExtentRow { extent, copies, .. }) in view.scan(Key::new(Table::Extent).all()) {
+        let (file, (era, end)) = key.parts().take::<ExtentCursor>();
+        let shape = view.shape(file).filter(|shape| shape.era_of(end) == era);
+        let is_loose = loose.get(&(file, era)).is_some_and(|&after| after < end);
+        agree(&format!("{extent:?} counts in {file}"), !is_loose, shape.is_some())?;
+        if let Some(shape) = shape {
+            let fits =
+                previous <= (file, extent.offset) && extent.bytes > 0 && end == extent.end() && end <= shape.size;
+            agree(&format!("{extent:?} fits in {file}"), true, fits)?;
+            previous = (file, end);
+        }
+        let (live, bytes, wanted, _) = counts.entry(extent.block).or_default();
+        (*live, *bytes, *wanted) = (*live + 1, *bytes + u64::from(extent.bytes), copies.max(*wanted));
+    }
+    for version in store.superseded(None, Position::NEWEST, usize::MAX) {
+        if Key::from_bytes(&version.key).is_in(Table::Extent) {
+            counts.entry(decode::<ExtentRow>(&version.value).extent.block).or_default().3 += 1;
+        }
+    }
+    let mut index = Vec::new();
+    for (id, block) in view.blocks(None) {
+        let live = block.live_references();
+        let stored = (live, block.live_bytes(), if live > 0 { block.wanted } else { 0 }, block.superseded_references());
+        agree(&format!("references to {id}"), counts.remove(&id), Some(stored))?;
+        totals.blocks += 1;
+        totals.under_replicated_blocks += u64::from(block.is_short());
+        *(if live > 0 { &mut totals.live_bytes } else { &mut totals.pinned_bytes }) += u64::from(block.bytes);
+        index.extend(block.uneven_key(id));
+        for &(datanode, nonce) in &block.copies {
+            agree(&format!("copy of {id} on {datanode}"), Some(Noise(nonce)), view.get(&held_key(datanode, id)))?;
+            let doomed = view.is_doomed(datanode, pactfs_types::CopyId { block: id, nonce });
+            agree(&format!("listed copy of {id} on {datanode} is doomed"), false, doomed)?;
+            index.push(held_key(datanode, id));
+        }
+    }
+    agree("a block that is referred to but has no row", counts.keys().next(), None)?;
+    totals.doomed_bytes = view.scan::<u32>(Key::new(Table::Doomed).all()).map(|(_, bytes)| u64::from(bytes)).sum();
+    index.sort_unstable();
+    let stored = [Table::Held, Table::Short, Table::Surplus].into_iter().flat_map(|table| rows_in(view, table));
+    agree("indexes of blocks", index, stored.collect())
+}

@@ -1,0 +1,48 @@
+//! The filesystem as rows, with serializable transactions by optimistic concurrency control.
+//!
+//! A [`Transaction`] runs on a snapshot. It keeps its writes private, and records what it has read. The [`Sequencer`]
+//! takes commits one at a time. Its [`Draft`], the batch that is being filled, checks that what the transaction read is
+//! unchanged, and adds the transaction's writes. Transactions are therefore serializable in the order of their commits,
+//! and nothing is ever locked. `transaction/validate.rs` works through an example.
+//!
+//! Each of these parts imports only those above it:
+//!
+//! | part | owns |
+//! |---|---|
+//! | `rows`, `limits` | what the rows hold, their keys, reading them through a [`ReadView`], and the size of a commit |
+//! | `sequencer` | the open batch, and the changes made without a transaction: reference counts, garbage collection, deferred work, compaction |
+//! | `transaction` | the filesystem's operations, the read set and the write set, and validation |
+//! | `commit`, `named_pins` | turning a valid transaction into changes to the open batch |
+//! | `backups` | the snapshots that keep backups' blocks, and finding the files that a restore has lost |
+//! | `consistency` | checking that the rows agree with each other |
+//!
+//! Everything here is synchronous and deterministic. It reads no clock, and does no I/O but reading the store.
+
+#![forbid(unsafe_code)]
+
+mod backups;
+mod commit;
+mod consistency;
+mod limits;
+mod named_pins;
+mod rows;
+mod sequencer;
+mod transaction;
+
+pub use backups::TreeWalk;
+pub use consistency::{ExtentCheck, ExtentCursor, recount};
+pub use limits::COMMIT_BYTES_MAX;
+pub use rows::Counters;
+pub use rows::extents::FileExtent;
+pub use rows::key::{Key, KeyPart, Parts, Table};
+pub use rows::latest::DecidedRows;
+pub use rows::snapshot::Snapshot;
+pub use rows::view::{ReadView, Rows};
+pub use sequencer::blocks::{Adoption, Block, Copies, NewBlock};
+pub use sequencer::compaction::{CompactionPlan, ExtentRun, Fragmented, Holes};
+pub use sequencer::garbage::Garbage;
+pub use sequencer::overwrites::Overwrites;
+pub use sequencer::{Draft, Sequencer};
+pub use transaction::{Contested, NamedBlock, Trace, Transaction, answer_bytes};
+
+pub use crate::sequencer::Thresholds;

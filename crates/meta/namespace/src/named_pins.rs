@@ -1,0 +1,72 @@
+//! The bookkeeping of named snapshots: counting and limiting them, as commits make and delete them and as they expire.
+
+use pactfs_types::op::NamedSnapshot;
+use pactfs_types::{Error, Result};
+
+use crate::rows::key::{Key, Table};
+use crate::rows::named_pin_key;
+use crate::rows::view::decode;
+use crate::rows::{InodeActivity, NAMED_PINS, add};
+use crate::sequencer::Draft;
+use crate::transaction::Transaction;
+
+/// The list of them is one answer, and every pin slows pruning.
+pub(crate) const NAMED_PINS_MAX: u64 = 20_000;
+/// Users cannot take the rest, since every job needs one.
+const USERS_NAMED_PINS_MAX: u64 = NAMED_PINS_MAX / 2;
+
+#[derive(Default)]
+pub(crate) struct PinChanges {
+    pub made: Vec<NamedSnapshot>,
+    /// Those that are replaced too.
+    deleted: Vec<NamedSnapshot>,
+}
+
+impl PinChanges {
+    fn growth(&self) -> i64 {
+        self.made.len() as i64 - self.deleted.len() as i64
+    }
+}
+
+impl Draft {
+    /// What committing `transaction` would do to the named snapshots, if there is room for that.
+    pub(crate) fn pin_changes(&self, transaction: &Transaction) -> Result<PinChanges> {
+        let mut changes = PinChanges::default();
+        for (key, pin) in transaction.writes.rows.rows.range(Key::new(Table::NamedPin).all()) {
+            changes.made.extend(pin.as_deref().map(decode::<NamedSnapshot>));
+            changes.deleted.extend(self.view().get::<NamedSnapshot>(key));
+        }
+        let most = if transaction.user().superuser { NAMED_PINS_MAX } else { USERS_NAMED_PINS_MAX };
+        if add(self.counters.named_pins, changes.growth()) > most.max(self.counters.named_pins) {
+            return Err(Error::no_space(format!("there are {most} named snapshots already; delete some")));
+        }
+        Ok(changes)
+    }
+
+    /// Call this once the rows have been written.
+    pub(crate) fn note_pin_changes(&mut self, changes: PinChanges) {
+        self.counters.named_pins = add(self.counters.named_pins, changes.growth());
+        self.changed_named_pins.extend(changes.made.iter().chain(&changes.deleted).map(|pin| pin.name.clone()));
+        changes.deleted.into_iter().for_each(|pin| self.note_snapshot_deleted(pin));
+        changes.made.into_iter().for_each(|pin| self.named_snapshots.add(pin));
+    }
+
+    /// Names a snapshot without a transaction.
+    pub(crate) fn add_snapshot(&mut self, pin: NamedSnapshot) {
+        self.set(named_pin_key(&pin.name), &pin);
+        self.note_pin_changes(PinChanges { made: vec![pin], deleted: Vec::new() });
+    }
+
+    /// Deletes a snapshot without a transaction, as when its time is up, unless another has taken its name.
+    pub fn expire_snapshot(&mut self, pin: NamedSnapshot) {
+        if self.view().named_pin(&pin.name).as_ref() == Some(&pin) {
+            self.remove(named_pin_key(&pin.name));
+            self.set(
+                InodeActivity::key(NAMED_PINS),
+                &InodeActivity { changed: self.position(), ..InodeActivity::default() },
+            );
+            self.authors.forget(&named_pin_key(&pin.name));
+            self.note_pin_changes(PinChanges { made: Vec::new(), deleted: vec![pin] });
+        }
+    }
+}

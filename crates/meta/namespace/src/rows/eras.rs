@@ -1,0 +1,106 @@
+//! Which rows hold a file's extents, so that one small row can drop or adopt any number of them.
+//!
+//! An extent's key has an *era*, and the row of a file's size says which era counts for the extents that end in each
+//! stretch of it. Nearly every file has only era 0. A truncation that would cut off too many extents for one commit
+//! begins a new era there instead, and a chore drops what no longer counts. A [large copy](crate::staging) does the reverse.
+//!
+//! A file without that row has no extents. So a reader that finds it pruned finds nothing, rather than a past era's.
+
+use std::iter;
+
+use pactfs_types::{InodeId, Position};
+use serde::{Deserialize, Serialize};
+
+use crate::sequencer::blocks::References;
+use crate::sequencer::deferred_work::DeferredWork;
+use crate::rows::extents::{ExtentRow, StoredExtent};
+use crate::rows::size_key;
+use crate::sequencer::Draft;
+use crate::rows::view::ReadView;
+
+/// Every read of the file decodes them all. Only a truncation further out than all the others adds to them.
+pub(crate) const ERAS_MAX: usize = 64;
+
+/// So many may begin because their commit has cut much from other files. Each further one takes a long cut of its own, or a
+/// user could cheaply make many files that are all slow to search.
+pub(crate) const CHEAP_ERAS_MAX: usize = 2;
+
+/// The row of a file's size.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Shape {
+    pub size: u64,
+    /// Each era after 0, with the offset beyond which its extents end. Both ascend.
+    eras: Vec<(u64, u64)>,
+}
+
+/// The extents of one era that end beyond `after`, and no further than `until`.
+#[derive(Clone, Copy)]
+pub(crate) struct Stretch {
+    pub era: u64,
+    pub after: u64,
+    pub until: u64,
+}
+
+impl Shape {
+    pub fn all_in(era: u64) -> Self {
+        Self { size: 0, eras: vec![(era, 0)] }
+    }
+
+    pub fn era_of(&self, end: u64) -> u64 {
+        self.eras.iter().rfind(|&&(_, after)| after < end).map_or(0, |&(era, _)| era)
+    }
+
+    /// Where the extents are that end beyond `offset`.
+    pub fn stretches(self, offset: u64) -> impl Iterator<Item = Stretch> {
+        let mut eras = iter::once((0, 0)).chain(self.eras).peekable();
+        let all = iter::from_fn(move || {
+            let (era, after) = eras.next()?;
+            Some(Stretch { era, after: after.max(offset), until: eras.peek().map_or(u64::MAX, |&(_, next)| next) })
+        });
+        all.filter(|stretch| stretch.after < stretch.until)
+    }
+
+    /// How many a cut at `offset` would leave, besides era 0 and its own.
+    pub fn eras_before(&self, offset: u64) -> usize {
+        self.eras.partition_point(|&(_, after)| after < offset)
+    }
+}
+
+impl ReadView<'_> {
+    pub(crate) fn shape(self, file: InodeId) -> Option<Shape> {
+        self.get(&size_key(file))
+    }
+}
+
+impl Draft {
+    /// Makes all extents that end beyond `offset` cease to count, once the caller has written `shape`.
+    pub(crate) fn begin_era(&mut self, file: InodeId, shape: &mut Shape, offset: u64) {
+        for Stretch { era, after, .. } in shape.clone().stretches(offset) {
+            self.defer(&DeferredWork::DropExtents { file, era, after });
+        }
+        // A number is never used again for one file, and an abandoned staging has taken an earlier position.
+        let Position(least) = self.position();
+        let era = shape.eras.last().map_or(least, |&(last, _)| least.max(last + 1));
+        shape.eras.retain(|&(_, after)| after < offset);
+        shape.eras.push((era, offset));
+        self.extent_cache.borrow_mut().cut(file, offset);
+    }
+
+    pub(crate) fn drop_extents(
+        &mut self,
+        file: InodeId,
+        era: u64,
+        after: u64,
+        budget: usize,
+    ) -> (usize, Option<DeferredWork>) {
+        let rows = self.view().rows(ExtentRow::keys(file, Stretch { era, after, until: u64::MAX }));
+        let extents = Vec::from_iter(rows.take(budget).map(|(_, row)| StoredExtent::from(row)));
+        let (shape, mut references) = (Shape::all_in(era), References::default());
+        extents.iter().for_each(|&stored| self.remove_extent(file, &shape, stored, &mut references));
+        if !self.settle(references).is_empty() && self.view().size(file) > 0 {
+            self.queue_fragmented(file);
+        }
+        let rest = extents.get(budget - 1).map(|last| DeferredWork::DropExtents { file, era, after: last.row.extent.end() });
+        (extents.len(), rest)
+    }
+}

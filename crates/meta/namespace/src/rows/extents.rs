@@ -1,0 +1,114 @@
+//! Extent maps: a file is a list of ranges, each of which points into a block. Extents never overlap, are never empty,
+//! and end within the file's size.
+//!
+//! Rows are keyed by where an extent *ends*, so one forward scan finds every extent that meets a range.
+
+use std::iter;
+use std::ops::Range;
+
+use pactfs_types::config::BLOCK_BYTES_MIN;
+use pactfs_types::{BlockId, InodeId, Position};
+use serde::{Deserialize, Serialize};
+
+use crate::rows::key::{Key, Table};
+use crate::rows::view::{ReadView, decode};
+use crate::rows::eras::{Shape, Stretch};
+
+/// A range of a file, and the range of a block that holds its bytes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FileExtent {
+    pub offset: u64,
+    pub bytes: u32,
+    pub block: BlockId,
+    pub block_offset: u32,
+}
+
+impl FileExtent {
+    pub fn end(&self) -> u64 {
+        self.offset + u64::from(self.bytes)
+    }
+
+    pub(crate) fn is_fragment(&self) -> bool {
+        self.bytes < BLOCK_BYTES_MIN
+    }
+
+    /// The part that lies in `range`, if any does.
+    pub(crate) fn cut_to(self, range: Range<u64>) -> Option<Self> {
+        let (offset, end) = (self.offset.max(range.start), self.end().min(range.end));
+        (offset < end).then(|| Self {
+            offset,
+            bytes: (end - offset) as u32,
+            block: self.block,
+            block_offset: self.block_offset + (offset - self.offset) as u32,
+        })
+    }
+
+    /// Whether `next` is stored right after this, wherever it lies in the file.
+    pub(crate) fn is_stored_before(&self, next: &Self) -> bool {
+        self.block == next.block && self.block_offset + self.bytes == next.block_offset
+    }
+
+    /// Grows to cover `next`, if that follows this both in the file and in the block.
+    pub(crate) fn absorb(&mut self, next: &Self) -> bool {
+        let follows = self.end() == next.offset && self.is_stored_before(next);
+        if follows {
+            self.bytes += next.bytes;
+        }
+        follows
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct ExtentRow {
+    pub extent: FileExtent,
+    /// The copies that this extent asks of its block.
+    pub copies: u8,
+    /// When a user last wrote these bytes. Cutting an extent or moving its bytes rewrites the row but keeps this, so
+    /// neither conflicts with a reader.
+    pub version: Position,
+}
+
+impl ExtentRow {
+    fn key(file: InodeId, shape: &Shape, end: u64) -> Key {
+        Key::new(Table::Extent).with(file).with(shape.era_of(end)).with(end)
+    }
+
+    pub fn keys(file: InodeId, Stretch { era, after, until }: Stretch) -> Range<Key> {
+        let beyond = |end: u64| Key::new(Table::Extent).with(file).with(era).with(end).successor();
+        beyond(after)..beyond(until)
+    }
+}
+
+/// An extent's row, and the batch that wrote it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct StoredExtent {
+    pub row: ExtentRow,
+    pub written: Position,
+}
+
+impl<'a> ReadView<'a> {
+    /// The extents of a file that meet `range`, in order and uncut.
+    pub fn extents(self, file: InodeId, range: Range<u64>) -> impl Iterator<Item = FileExtent> + 'a {
+        self.stored_extents(file, range).map(|stored| stored.row.extent)
+    }
+
+    pub(crate) fn stored_extents(self, file: InodeId, range: Range<u64>) -> impl Iterator<Item = StoredExtent> + 'a {
+        self.extents_reaching(file, range.clone()).take_while(move |stored| stored.row.extent.offset < range.end)
+    }
+
+    /// Those that meet `range`, and if it ends in a gap, the one after that.
+    pub(crate) fn extents_reaching(self, file: InodeId, range: Range<u64>) -> impl Iterator<Item = StoredExtent> + 'a {
+        let shape = (!range.is_empty()).then(|| self.shape(file)).flatten();
+        let stretches = shape.into_iter().flat_map(move |shape| shape.stretches(range.start));
+        // Most short ranges lie within one extent, and a map's split meets two or three. Each fetch costs a seek.
+        let expected = if range.end.saturating_sub(range.start) <= BLOCK_BYTES_MIN.into() { 1 } else { 3 };
+        let mut rows = stretches.flat_map(move |stretch| self.rows_expecting(expected, ExtentRow::keys(file, stretch)));
+        let mut reached = range.start;
+        iter::from_fn(move || {
+            let (_, row) = if reached < range.end { rows.next()? } else { return None };
+            let stored = StoredExtent::from(row);
+            reached = stored.row.extent.end();
+            Some(stored)
+        })
+    }
+}

@@ -1,0 +1,42 @@
+//! The newest rows, against which a transaction's reads are validated.
+//!
+//! A commit is validated against the sequencer's [`Draft`](crate::Draft), which has the last word. An open transaction
+//! can also be checked early against [`DecidedRows`], on any thread and at no cost to the sequencer.
+
+use std::ops::Range;
+
+use pactfs_store::Store;
+use pactfs_types::{InodeId, Position};
+
+use crate::rows::extents::StoredExtent;
+use crate::rows::key::Key;
+use crate::rows::recent_writes::RecentWrites;
+use crate::rows::view::ReadView;
+
+pub(crate) trait Latest {
+    fn view(&self) -> ReadView<'_>;
+    /// False only if the row is certainly as it was at `since`. It costs no lookup.
+    fn may_have_changed(&self, key: &Key, since: Position) -> bool;
+    fn extents(&self, file: InodeId, range: Range<u64>) -> impl Iterator<Item = StoredExtent>;
+}
+
+/// What is decided, as seen from outside the sequencer. Batches arrive while it is read, so it gives only hints.
+#[derive(Clone)]
+pub struct DecidedRows {
+    pub(crate) store: Store,
+    pub(crate) recent: RecentWrites,
+}
+
+impl Latest for DecidedRows {
+    fn view(&self) -> ReadView<'_> {
+        ReadView::newest(&self.store)
+    }
+
+    fn may_have_changed(&self, key: &Key, since: Position) -> bool {
+        self.recent.latest_possible(key) > since
+    }
+
+    fn extents(&self, file: InodeId, range: Range<u64>) -> impl Iterator<Item = StoredExtent> {
+        self.view().stored_extents(file, range)
+    }
+}

@@ -1,0 +1,62 @@
+//! A snapshot: the rows at one position, with a small lock-free cache that all transactions on that position share.
+//!
+//! Nearly every path begins with the same few folders, and reading a row from the store takes locks that all threads
+//! would then fight over. So a snapshot keeps the first rows that paths lead through. They never change, and reading
+//! them here writes no memory.
+
+use std::hash::BuildHasher;
+use std::sync::{Arc, OnceLock};
+
+use pactfs_store::Store;
+use pactfs_types::Position;
+use pactfs_types::batch::RowValue;
+use rustc_hash::FxBuildHasher;
+use serde::de::DeserializeOwned;
+
+use crate::rows::key::Key;
+use crate::rows::view::{ReadView, decode};
+
+const SLOTS: usize = 64;
+/// How many slots a row may be in.
+const PROBES: usize = 2;
+
+pub struct Snapshot {
+    store: Store,
+    position: Position,
+    path_rows: [OnceLock<Box<(Key, RowValue)>>; SLOTS],
+}
+
+impl Snapshot {
+    /// Unless `position` stays pinned while this is read, rows may be missing. Those that are found are always right.
+    pub fn new(store: Store, position: Position) -> Arc<Self> {
+        Arc::new(Self { store, position, path_rows: [const { OnceLock::new() }; SLOTS] })
+    }
+
+    /// The same store at another position.
+    pub(crate) fn at(&self, position: Position) -> Arc<Self> {
+        Self::new(self.store.clone(), position)
+    }
+
+    pub fn position(&self) -> Position {
+        self.position
+    }
+
+    pub fn view(&self) -> ReadView<'_> {
+        ReadView::at(&self.store, self.position)
+    }
+
+
+    /// A versioned row that many others are likely to read too.
+    pub(crate) fn get_cached<T: DeserializeOwned>(&self, key: &Key) -> Option<T> {
+        let first = FxBuildHasher.hash_one(&key[..]) as usize % (SLOTS - PROBES + 1);
+        let mut slots = self.path_rows[first..][..PROBES].iter();
+        let slot = slots.find(|slot| slot.get().is_none_or(|row| row.0 == *key));
+        if let Some(row) = slot.and_then(OnceLock::get).filter(|row| row.0 == *key) {
+            return Some(decode(&row.1));
+        }
+        let value = self.view().row(key)?.value;
+        let decoded = decode(&value);
+        _ = slot.map(|slot| slot.set(Box::new((key.clone(), value))));
+        Some(decoded)
+    }
+}

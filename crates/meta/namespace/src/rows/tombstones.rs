@@ -1,0 +1,161 @@
+<<<<<<< aside
+//! Tombstones and forwarding addresses, which record what became of the files that named snapshots still show.
+||||||| base
+//! What became of the files that named snapshots still show: forwarding addresses and tombstones.
+=======
+//! What became of the files that named snapshots still show: tombstones.
+>>>>>>> fixes
+//!
+//! A named snapshot gives a user a file only if they could read it then, and can now or could just before it was
+<<<<<<< aside
+//! removed. `transaction/hindsight.rs` checks that. The newest rows cannot tell where a file has gone or who could read
+//! it last, so while any such snapshot exists, moving or removing a name leaves a [`Tombstone`]. It is forgotten once no
+//! snapshot shows the file. The pins of jobs need none.
+//!
+//! An inode's times and count of links keep no history, since they are the hottest fields. For named snapshots they are
+//! copied on write instead: the first change after a snapshot leaves the old ones behind, beside the inode's tombstone.
+||||||| base
+//! removed. `transaction/hindsight.rs` checks that. The newest rows cannot tell where a file has gone or who could read
+//! it last, so while any such snapshot exists, moving or removing a name leaves a [`Tombstone`]. It is forgotten once no
+//! snapshot shows the file. The pins of jobs need none.
+=======
+//! removed. `transaction/hindsight.rs` checks that. The newest rows tell [where a file is](crate::homes), but not who could
+//! reach a name that is gone, so while any such snapshot exists, removing a name leaves a [`Tombstone`]. It is forgotten once
+//! no snapshot shows the file. The pins of jobs need none.
+>>>>>>> fixes
+
+use std::collections::BTreeSet;
+
+use pactfs_types::op::{BACKUP_SNAPSHOT_PREFIX, NamedSnapshot};
+use pactfs_types::{InodeId, Position};
+use serde::{Deserialize, Serialize};
+
+use crate::rows::key::{Key, Table};
+use crate::rows::view::ReadView;
+use crate::rows::{Inode, InodeActivity};
+
+/// More kinds of closed folder than this on one path count as one that is closed to all.
+const GATES_MAX: usize = 32;
+
+/// When a name was removed: the batch, and a number that orders the removals in it.
+pub(crate) type Moment = (Position, u64);
+
+/// The removal of a name, or of the tree that held it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Loss {
+    pub at: Moment,
+    pub way: GuardedPath,
+}
+
+/// What a transaction does to the fate of an inode.
+pub(crate) enum Turn {
+    /// A name is removed, which this way led to from the root.
+    Removed(GuardedPath),
+    /// A name in `folder` is removed, which counted as removed already: `top` above it is only kept. The way is from there.
+    WentWith { top: InodeId, way: GuardedPath, folder: InodeId },
+    /// A folder that was kept is brought back.
+    Revived,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Tombstone {
+    /// The latest, in whatever order upkeep has taken trees apart.
+    pub loss: Loss,
+    /// The file has lost one of several names. Where others keep theirs must not stop its owner from restoring it.
+    pub is_left_to_owner: bool,
+    /// Its row, once it has been taken apart.
+    pub remains: Option<Inode>,
+}
+
+impl<'a> ReadView<'a> {
+    pub(crate) fn tombstone(self, inode: InodeId) -> Option<Tombstone> {
+        self.get(&Tombstone::key(inode))
+    }
+
+    /// If a file goes with one tree, those of its names there that were open to others than the one in its fate.
+    pub(crate) fn further_losses(self, file: InodeId) -> impl Iterator<Item = Loss> + 'a {
+        self.scan(Key::new(Table::Tombstone).with(file).all_after(Some(InodeId::ROOT))).map(|(_, loss)| loss)
+    }
+}
+
+
+impl Tombstone {
+    pub fn key(inode: InodeId) -> Key {
+        Key::new(Table::Tombstone).with((inode, InodeId::ROOT))
+    }
+}
+
+/// The key of an inode's activity as it was until the batch at `until`.
+pub(crate) fn past_activity_key(inode: InodeId, until: Position) -> Key {
+    Tombstone::key(inode).with(until.0)
+}
+
+impl ReadView<'_> {
+    /// An inode's activity as a named snapshot at `position` had it, if it has changed since.
+    pub(crate) fn past_activity(self, inode: InodeId, position: Position) -> Option<InodeActivity> {
+        self.scan(Tombstone::key(inode).all_after(Some(position.0))).next().map(|(_, activity)| activity)
+    }
+}
+
+/// The folders on a path that not everyone could search, as they were then.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct GuardedPath {
+    pub gates: Vec<Inode>,
+}
+
+impl GuardedPath {
+    pub fn pass(&mut self, folder: Inode) {
+        if self.gates.len() == GATES_MAX {
+            self.gates = vec![Inode { mode: 0, ..folder }];
+        } else if folder.mode & 0o111 != 0o111 && !self.has_gate_like(&folder) {
+            self.gates.push(folder);
+        }
+    }
+
+    fn has_gate_like(&self, folder: &Inode) -> bool {
+        self.gates
+            .iter()
+            .any(|gate| (gate.mode, &gate.owner, &gate.group) == (folder.mode, &folder.owner, &folder.group))
+    }
+
+    fn is_as_open_as(&self, other: &Self) -> bool {
+        self.gates.iter().all(|gate| other.has_gate_like(gate))
+    }
+}
+
+/// The named snapshots that are not jobs' pins, as the sequencer keeps them in memory.
+#[derive(Default)]
+pub(crate) struct NamedSnapshots {
+    snapshots: BTreeSet<(Position, String)>,
+    sweep: TombstoneSweep,
+    /// How many removals it has witnessed in this reign.
+    removals: u64,
+}
+
+/// Whether deferred work is looking for tombstones to forget. One at a time is enough, however many snapshots are deleted.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) enum TombstoneSweep {
+    #[default]
+    Unknown,
+    Idle,
+    Running,
+    MustRunAgain,
+}
+
+impl NamedSnapshots {
+    pub fn of(view: ReadView<'_>) -> Self {
+        let mut named_snapshots = Self::default();
+        view.named_pins().for_each(|pin| named_snapshots.add(pin));
+        named_snapshots
+    }
+
+    pub fn add(&mut self, pin: NamedSnapshot) {
+        if pin.only_for.is_none() || pin.name.starts_with(BACKUP_SNAPSHOT_PREFIX) {
+            self.snapshots.insert((pin.position, pin.name));
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.snapshots.is_empty()
+    }
+}

@@ -1,0 +1,218 @@
+//! Compaction by copy and compare-and-swap, on the metadata's side: which files need it, which extents to rewrite, and
+//! the swap.
+//!
+//! The block manager reads a [`ExtentRun`]'s bytes and stores them end to end as one new block, taking as long as it likes. The swap
+//! happens only if every extent is still as planned, so it cannot undo a write; and the new extents keep the logical
+//! versions of the old, so it cannot make a reader conflict.
+//!
+//! Extents cannot be joined across a hole, so a sparse file could gain more than one commit may copy or replace. In such
+//! a file alone, small holes are filled with zeros. Those count as newly written, since validation counts stored bytes.
+
+use pactfs_types::config::{BLOCK_BYTES_MIN, COPIES_MIN};
+use pactfs_types::{BlockId, InodeId, Position, TxnId};
+
+use crate::rows::extents::{ExtentRow, FileExtent, StoredExtent};
+use crate::rows::key::{Key, Table};
+use crate::rows::view::ReadView;
+use crate::sequencer::Draft;
+use crate::sequencer::blocks::{NewBlock, References};
+
+/// Bounds the work of one swap.
+const RUN_EXTENTS_MAX: usize = 2048;
+/// Bounds the work of one plan.
+const PLAN_EXTENTS_MAX: usize = 4096;
+/// Fewer pieces than this are cheap enough to read as they are.
+const PIECES_MIN: u32 = 8;
+
+/// A third of what one transaction can copy.
+const EXTENTS_BEFORE_FILLING: usize = 32 << 10;
+/// Local filesystems keep no smaller holes either.
+const FILLED_HOLE_BYTES_MAX: u64 = 4 << 10;
+
+/// What compaction does with a file's small holes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Holes {
+    Keep,
+    /// An open transaction that has read near one may lose a needless conflict, if somebody else changes the file.
+    Fill,
+}
+
+/// A file that has gained many small extents, or that uses little of some block.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Fragmented {
+    pub file: InodeId,
+    /// When it was last queued. A file that keeps being queued again is still being written.
+    pub queued: Position,
+}
+
+/// One step through a file.
+#[derive(Clone, Debug)]
+pub struct CompactionPlan {
+    /// The first run worth rewriting, if this step met one.
+    pub run: Option<ExtentRun>,
+    /// The offset to plan from next, unless the file is done.
+    pub next: Option<u64>,
+}
+
+/// Neighbouring extents of one file, to be rewritten as one block.
+#[derive(Clone, Debug)]
+pub struct ExtentRun {
+    file: InodeId,
+    rows: Vec<ExtentRow>,
+    /// For each row, the size of the hole after it if that is to be filled.
+    zeros_after: Vec<u32>,
+    bytes: u32,
+    /// How many separate ranges of blocks the bytes lie in.
+    pieces: u32,
+    frees_a_sparse_block: bool,
+}
+
+impl ExtentRun {
+    pub fn file(&self) -> InodeId {
+        self.file
+    }
+
+    /// The new block holds the bytes of these, each followed by its [`Self::zeros_after`].
+    pub fn extents(&self) -> impl Iterator<Item = FileExtent> {
+        self.rows.iter().map(|row| row.extent)
+    }
+
+    pub fn zeros_after(&self) -> impl Iterator<Item = u32> {
+        self.zeros_after.iter().copied()
+    }
+
+    pub fn bytes(&self) -> u32 {
+        self.bytes
+    }
+
+    pub fn copies_wanted(&self) -> u8 {
+        self.rows.iter().map(|row| row.copies).max().unwrap_or(COPIES_MIN)
+    }
+
+    fn new(file: InodeId) -> Self {
+        Self { file, rows: Vec::new(), zeros_after: Vec::new(), bytes: 0, pieces: 0, frees_a_sparse_block: false }
+    }
+
+    /// The size of the hole between the run and `next`, if it is to be filled.
+    fn zeros_before(&self, next: &FileExtent, holes: Holes) -> u32 {
+        let hole = self.rows.last().map_or(0, |last| next.offset - last.extent.end());
+        if holes == Holes::Fill && hole <= FILLED_HOLE_BYTES_MAX { hole as u32 } else { 0 }
+    }
+
+    fn push(&mut self, row: ExtentRow, sparse: bool, holes: Holes) {
+        let zeros = self.zeros_before(&row.extent, holes);
+        let follows = zeros == 0 && self.rows.last().is_some_and(|last| last.extent.is_stored_before(&row.extent));
+        self.pieces += u32::from(!follows);
+        self.bytes += zeros + row.extent.bytes;
+        if let Some(after_last) = self.zeros_after.last_mut() {
+            *after_last = zeros;
+        }
+        self.zeros_after.push(0);
+        self.frees_a_sparse_block |= sparse;
+        self.rows.push(row);
+    }
+
+    /// A rewritten run is one piece that fills its block, so it is never worth rewriting again.
+    fn is_worth_rewriting(&self) -> bool {
+        self.frees_a_sparse_block || (self.pieces >= PIECES_MIN && self.bytes / self.pieces < BLOCK_BYTES_MIN)
+    }
+}
+
+fn queue_key(file: InodeId) -> Key {
+    Key::new(Table::Fragmented).with(file)
+}
+
+impl<'a> ReadView<'a> {
+    pub fn fragmented_files(self, after: Option<InodeId>) -> impl Iterator<Item = Fragmented> + 'a {
+        let queue = self.scan(Key::new(Table::Fragmented).all_after(after));
+        queue.map(|(key, queued)| Fragmented { file: key.parts().take(), queued })
+    }
+
+    /// Holes are filled only in a file with so many extents that it is on its way to being stuck.
+    pub fn holes_policy(self, file: InodeId) -> Holes {
+        self.stored_extents(file, 0..u64::MAX).nth(EXTENTS_BEFORE_FILLING).map_or(Holes::Keep, |_| Holes::Fill)
+    }
+
+    /// Looks at a bounded stretch of a file, from offset `from`, for a run of at most about `block_bytes`.
+    pub fn plan_compaction(self, file: InodeId, from: u64, block_bytes: u32, holes: Holes) -> CompactionPlan {
+        let mut run = ExtentRun::new(file);
+        for (seen, StoredExtent { row, .. }) in self.stored_extents(file, from..u64::MAX).enumerate() {
+            let sparse = self.block(row.extent.block).is_some_and(|block| block.is_sparse());
+            let is_fine = !sparse && row.extent.bytes >= block_bytes / 2;
+            let added = run.zeros_before(&row.extent, holes) + row.extent.bytes;
+            let is_full = run.bytes + added > block_bytes || run.rows.len() == RUN_EXTENTS_MAX;
+            if is_fine || is_full {
+                if run.is_worth_rewriting() || seen >= PLAN_EXTENTS_MAX {
+                    return CompactionPlan {
+                        run: Some(run).filter(ExtentRun::is_worth_rewriting),
+                        next: Some(row.extent.offset),
+                    };
+                }
+                run = ExtentRun::new(file);
+            }
+            if !is_fine {
+                run.push(row, sparse, holes);
+            }
+        }
+        CompactionPlan { run: Some(run).filter(ExtentRun::is_worth_rewriting), next: None }
+    }
+}
+
+impl Draft {
+    pub(crate) fn queue_fragmented(&mut self, file: InodeId) {
+        self.set(queue_key(file), &self.position());
+    }
+
+    /// Takes a file off the queue after a pass over all of it, unless it was queued again meanwhile.
+    pub fn dequeue_fragmented(&mut self, done: &Fragmented) {
+        if self.view().get(&queue_key(done.file)) == Some(done.queued) {
+            self.remove(queue_key(done.file));
+        }
+    }
+
+    /// Swaps a run for `block` of `txn`, which holds its bytes. Returns false, having written nothing, if the run has
+    /// changed since it was planned.
+    ///
+    /// Extents become one row only where no open transaction can tell their versions apart, so the caller gives the
+    /// `oldest_snapshot` of any that may still commit. A later one can cause a needless conflict, and nothing worse.
+    pub fn compact(&mut self, run: &ExtentRun, txn: TxnId, block: &NewBlock, oldest_snapshot: Position) -> bool {
+        let (file, id) = (run.file, BlockId { txn, index: block.index });
+        let unchanged = |planned: &ExtentRow| {
+            let mut found = self.view().stored_extents(file, planned.extent.offset..planned.extent.end());
+            found.next().filter(|stored| stored.row == *planned)
+        };
+        let Some(old) = run.rows.iter().map(unchanged).collect::<Option<Vec<_>>>() else { return false };
+        if block.bytes != run.bytes || block.copies.len() < COPIES_MIN.into() || self.view().block(id).is_some() {
+            return false;
+        }
+        let mut filled = run.extents().zip(run.zeros_after()).map(|(it, zeros)| it.end()..it.end() + u64::from(zeros));
+        if filled.any(|hole| !hole.is_empty() && self.view().stored_extents(file, hole).next().is_some()) {
+            return false;
+        }
+        let mut new: Vec<ExtentRow> = Vec::new();
+        let mut block_offset = 0;
+        for (row, zeros) in run.rows.iter().zip(run.zeros_after()) {
+            let extent = FileExtent { block: id, block_offset, bytes: row.extent.bytes + zeros, ..row.extent };
+            let row = ExtentRow { extent, version: if zeros > 0 { self.position() } else { row.version }, ..*row };
+            block_offset += row.extent.bytes;
+            let class = |row: &ExtentRow| (row.copies, row.version.max(oldest_snapshot));
+            if let Some(last) = new.last_mut()
+                && class(last) == class(&row)
+                && last.extent.absorb(&row.extent)
+            {
+                last.version = last.version.max(row.version);
+            } else {
+                new.push(row);
+            }
+        }
+        let (shape, mut references) = (self.view().shape(file).unwrap_or_default(), References::default());
+        references.admit(id, block);
+        old.into_iter().for_each(|stored| self.remove_extent(file, &shape, stored, &mut references));
+        new.into_iter().for_each(|row| self.add_extent(file, &shape, row, &mut references));
+        // The swap may leave a block sparse whose other extents the pass has gone by.
+        for file in self.settle(references) {
+            self.queue_fragmented(file);
+        }
+        true
+    }
+}

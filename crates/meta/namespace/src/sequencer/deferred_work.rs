@@ -1,0 +1,192 @@
+//! A durable queue of deferred work: what a commit leaves for later, so that its own cost does not depend on the size
+//! of a tree or a file.
+//!
+//! Removing a tree, for example, commits by removing one name. The rows below it are deleted from this queue, a bounded
+//! number at a time. Each item is a row that records how far it has got, so a new coordinator simply carries on.
+//!
+//! None of this work can conflict with a transaction. No path leads to what is being deleted, and changing a file's
+//! number of copies keeps the versions that validation looks at. Snapshots that still see a removed tree keep its old
+//! versions.
+
+use pactfs_types::InodeId;
+use pactfs_types::op::Kind;
+use serde::{Deserialize, Serialize};
+
+use crate::rows::extents::{ExtentRow, StoredExtent};
+use crate::rows::key::{Key, Table};
+use crate::rows::{DirEntry, Inode, InodeActivity, attachment_keys, size_key};
+use crate::sequencer::Draft;
+use crate::sequencer::balances::Charges;
+use crate::sequencer::blocks::References;
+use crate::sequencer::removers::Removers;
+use crate::rows::homes::Shift;
+
+/// Each resumes where it stopped, rather than scan again past the rows that it has removed.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum DeferredWork {
+    DismantleFolder {
+        folder: InodeId,
+        after: Option<String>,
+    },
+    /// For everything but a folder.
+    DismantleFile {
+        file: InodeId,
+        offset: u64,
+    },
+    /// Those of an [era](crate::eras) that end beyond `after`, and count no more. The file may be gone.
+    DropExtents {
+        file: InodeId,
+        era: u64,
+        after: u64,
+    },
+    /// Makes a file's extents ask their blocks for the copies that the file now wants.
+    Recopy {
+        file: InodeId,
+        offset: u64,
+    },
+    /// Drops the tombstones of what no named snapshot shows any more.
+    ForgetTombstones {
+        after: Option<(InodeId, InodeId)>,
+    },
+}
+
+pub(crate) fn work_key(number: u64) -> Key {
+    Key::new(Table::DeferredWork).with(number)
+}
+
+impl crate::Counters {
+    pub fn has_deferred_work(&self) -> bool {
+        self.work_done < self.work_queued
+    }
+}
+
+impl Draft {
+    pub fn has_deferred_work(&self) -> bool {
+        self.counters.has_deferred_work()
+    }
+
+    /// Takes removed trees and files apart, and carries changes of copies to blocks. It deals with about `budget`
+    /// inodes, names, extents and KiB of notes and extended attributes.
+    pub fn do_deferred_work(&mut self, mut budget: usize) {
+        while budget > 0 && self.has_deferred_work() {
+            let key = work_key(self.counters.work_done);
+            let work = self.view().get(&key).expect("the queue has no gaps");
+            self.remove(key);
+            self.counters.work_done += 1;
+            let (spent, rest) = match work {
+                DeferredWork::DismantleFolder { folder, after } => {
+                    self.dismantle_folder(folder, after.as_deref(), budget)
+                }
+                DeferredWork::DismantleFile { file, offset } => self.dismantle_file(file, offset, budget),
+                DeferredWork::DropExtents { file, era, after } => self.drop_extents(file, era, after, budget),
+                DeferredWork::Recopy { file, offset } => self.recopy(file, offset, budget),
+                DeferredWork::ForgetTombstones { after } => self.forget_tombstones(after, budget),
+            };
+            // What is left goes to the back, so that one huge tree does not hold up everyone else's space.
+            rest.into_iter().for_each(|rest| self.defer(&rest));
+            budget = budget.saturating_sub(spent + 1);
+        }
+    }
+
+    pub(crate) fn defer(&mut self, work: &DeferredWork) {
+        self.set(work_key(self.counters.work_queued), work);
+        self.counters.work_queued += 1;
+    }
+
+    /// An inode has lost its last name.
+    pub(crate) fn discard(&mut self, DirEntry { inode, kind }: DirEntry) {
+        self.counters.files -= u64::from(kind == Kind::File);
+        if kind == Kind::Dir {
+            self.mark_removed(inode);
+        }
+        self.defer(&match kind {
+            Kind::Dir => DeferredWork::DismantleFolder { folder: inode, after: None },
+            _ => DeferredWork::DismantleFile { file: inode, offset: 0 },
+        });
+    }
+
+    fn dismantle_folder(
+        &mut self,
+        folder: InodeId,
+        after: Option<&str>,
+        budget: usize,
+    ) -> (usize, Option<DeferredWork>) {
+        let entries: Vec<(Key, DirEntry)> = self.view().scan(DirEntry::after(folder, after)).take(budget).collect();
+        let loss = self.loss_of_contents(folder);
+        let mut refunds = Charges::default();
+        for (key, entry) in &entries {
+            self.remove(key.clone());
+            if entry.kind != Kind::Dir {
+                self.shift_home(entry.inode, folder, Shift { names: -1, is_origin: true });
+            }
+            if let Some(loss) = &loss {
+                self.meet_fate(entry.inode, loss.clone(), Some(folder), self.view().activity(entry.inode).links > 1);
+            }
+            self.authors.forget(key);
+            match self.view().activity(entry.inode) {
+                InodeActivity { links: 1, .. } => {
+                    self.refund(entry.inode, &mut refunds);
+                    self.discard(*entry);
+                }
+                linked => {
+                    self.keep_past_activity(entry.inode);
+                    self.set(InodeActivity::key(entry.inode), &InodeActivity { links: linked.links - 1, ..linked })
+                }
+            }
+        }
+        self.charge(refunds);
+        let after = entries.get(budget - 1).map(|(last, _)| DirEntry::name(last).to_owned());
+        let mut spent = entries.len();
+        if after.is_none() {
+            spent += self.remove_inode(folder);
+            self.count_removed_folders(-1);
+            if self.view().row(&Removers::key(folder)).is_some() {
+                self.remove(Removers::key(folder));
+            }
+        }
+        (spent, after.is_some().then_some(DeferredWork::DismantleFolder { folder, after }))
+    }
+
+    fn dismantle_file(&mut self, file: InodeId, offset: u64, budget: usize) -> (usize, Option<DeferredWork>) {
+        let (extents, resume) = self.extents_from(file, offset, budget);
+        let (shape, mut references) = (self.view().shape(file).unwrap_or_default(), References::default());
+        extents.iter().for_each(|&stored| self.remove_extent(file, &shape, stored, &mut references));
+        self.settle(references);
+        let attached_kib = if resume.is_none() { self.remove_inode(file) } else { 0 };
+        (extents.len() + attached_kib, resume.map(|offset| DeferredWork::DismantleFile { file, offset }))
+    }
+
+    /// Returns how many KiB its note and extended attributes had.
+    fn remove_inode(&mut self, inode: InodeId) -> usize {
+        self.seal_tombstone(inode);
+        self.keep_past_activity(inode);
+        self.remove(Inode::key(inode));
+        let mut kib = 0;
+        for key in [size_key(inode), InodeActivity::key(inode)].into_iter().chain(attachment_keys(inode)) {
+            if let Some(row) = self.view().row(&key) {
+                kib += row.value.len() >> 10;
+                self.remove(key);
+            }
+        }
+        kib
+    }
+
+    fn recopy(&mut self, file: InodeId, offset: u64, budget: usize) -> (usize, Option<DeferredWork>) {
+        let Some(Inode { copies, .. }) = self.view().get(&Inode::key(file)) else { return (0, None) };
+        let (extents, resume) = self.extents_from(file, offset, budget);
+        let (shape, mut references) = (self.view().shape(file).unwrap_or_default(), References::default());
+        for &stored in extents.iter().filter(|stored| stored.row.copies != copies) {
+            self.remove_extent(file, &shape, stored, &mut references);
+            self.add_extent(file, &shape, ExtentRow { copies, ..stored.row }, &mut references);
+        }
+        self.settle(references);
+        (extents.len(), resume.map(|offset| DeferredWork::Recopy { file, offset }))
+    }
+
+    /// Up to `limit` extents, and where to go on if there may be more.
+    fn extents_from(&self, file: InodeId, offset: u64, limit: usize) -> (Vec<StoredExtent>, Option<u64>) {
+        let extents: Vec<_> = self.view().stored_extents(file, offset..self.view().size(file)).take(limit).collect();
+        let resume = extents.get(limit - 1).map(|last| last.row.extent.end());
+        (extents, resume)
+    }
+}

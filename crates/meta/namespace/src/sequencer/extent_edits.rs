@@ -1,0 +1,119 @@
+//! Changing a file's extent map in the open batch: adding extents, removing them, and punching holes in them.
+//!
+<<<<<<< aside
+//! Each change also adjusts the reference counts of the blocks, and keeps the extent cache in step.
+||||||| base
+//! Rows are keyed by where an extent *ends*, so one forward scan finds every extent that meets a range.
+=======
+//! Rows are keyed by where an extent *ends*, so one forward scan of each [era](crate::eras) finds every extent that meets a
+//! range.
+>>>>>>> fixes
+
+use crate::sequencer::Draft;
+use crate::sequencer::blocks::References;
+use pactfs_types::InodeId;
+use pactfs_store::Row;
+use std::iter;
+use std::ops::Range;
+
+use crate::rows::extents::{ExtentRow, StoredExtent};
+use crate::rows::eras::Shape;
+use crate::rows::view::decode;
+
+/// Of one scan. A longer one is a read or a truncate of a whole file, whose extents nobody is likely to want again.
+const CACHED_OF_SCAN_MAX: usize = 8;
+
+impl From<Row> for StoredExtent {
+    fn from(row: Row) -> Self {
+        Self { row: decode(&row.value), written: row.written }
+    }
+}
+
+impl Draft {
+    /// What [`crate::ReadView::stored_extents`] gives on this draft's view, but from the cache for as far as that reaches.
+    pub(crate) fn newest_extents(&self, file: InodeId, mut range: Range<u64>) -> impl Iterator<Item = StoredExtent> {
+        let mut scan = None;
+        iter::from_fn(move || {
+            let mut cache = self.extent_cache.borrow_mut();
+            let stored = if range.is_empty() || cache.is_gap(file, &range) {
+                return None;
+            } else if let Some(cached) = cache.holding(file, range.start).filter(|_| scan.is_none()) {
+                debug_assert_eq!(Some(cached), self.view().stored_extents(file, range.clone()).next());
+                cached
+            } else {
+                let scan = scan.get_or_insert_with(|| self.view().extents_reaching(file, range.clone()).enumerate());
+                let next = scan.next();
+                let Some((nth, found)) = next.filter(|(_, it)| it.row.extent.offset < range.end) else {
+                    cache.found_gap(file, range.start..next.map_or(u64::MAX, |(_, it)| it.row.extent.offset));
+                    return None;
+                };
+                if nth < CACHED_OF_SCAN_MAX {
+                    cache.found(file, found);
+                }
+                found
+            };
+            range.start = stored.row.extent.end();
+            Some(stored)
+        })
+        .fuse()
+    }
+
+    /// Adds an extent where the file has none.
+    pub(crate) fn add_extent(&mut self, file: InodeId, shape: &Shape, row: ExtentRow, references: &mut References) {
+        references.count_live(file, &row, 1);
+        self.set(ExtentRow::key(file, shape, row.extent.end()), &row);
+        self.extent_cache.borrow_mut().added(file, StoredExtent { row, written: self.position() });
+    }
+
+    pub(crate) fn remove_extent(
+        &mut self,
+        file: InodeId,
+        shape: &Shape,
+        stored: StoredExtent,
+        references: &mut References,
+    ) {
+        self.supersede_extent(file, stored, references);
+        self.remove(ExtentRow::key(file, shape, stored.row.extent.end()));
+        self.extent_cache.borrow_mut().removed(file, stored.row.extent.end());
+    }
+
+    /// The caller removes its row, or overwrites it.
+    fn supersede_extent(&self, file: InodeId, stored: StoredExtent, references: &mut References) {
+        references.count_live(file, &stored.row, -1);
+        // What the open batch wrote and now removes never becomes a version, so nothing would ever forget it.
+        if stored.written != self.position() {
+            references.count_superseded(stored.row.extent.block, 1);
+        }
+    }
+
+    /// Removes what lies in `holes`, which are in order and apart, from extents that they meet. Returns how many
+    /// remnants that leaves.
+    pub(crate) fn punch(
+        &mut self,
+        file: InodeId,
+        shape: &Shape,
+        extents: &[StoredExtent],
+        holes: &[Range<u64>],
+        references: &mut References,
+    ) -> u32 {
+        let mut remnants = 0;
+        for &stored in extents {
+            let whole = stored.row.extent;
+            let later = &holes[holes.partition_point(|hole| hole.end <= whole.offset)..];
+            let met = &later[..later.partition_point(|hole| hole.start < whole.end())];
+            if met.last().is_some_and(|hole| hole.end >= whole.end()) {
+                self.remove_extent(file, shape, stored, references);
+            } else {
+                // Its last remnant has the same end, and so the same key.
+                self.supersede_extent(file, stored, references);
+            }
+            let starts = iter::once(0).chain(met.iter().map(|hole| hole.end));
+            let ends = met.iter().map(|hole| hole.start).chain([u64::MAX]);
+            for extent in starts.zip(ends).filter_map(|(start, end)| whole.cut_to(start..end)) {
+                self.add_extent(file, shape, ExtentRow { extent, ..stored.row }, references);
+                remnants += 1;
+            }
+        }
+        remnants
+    }
+}

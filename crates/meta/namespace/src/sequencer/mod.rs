@@ -1,0 +1,308 @@
+//! The sequencer: the single writer of all rows. It gathers changes into batches, and remembers each batch until the
+//! store has applied it, so that later changes read their predecessors' results without waiting for replication.
+//!
+//! A change may rest on an earlier batch that is still in flight. That is safe because batches are decided in order:
+//! if the earlier one is lost, so is this one. A sequencer serves one reign, and must not be used once the store has
+//! applied a batch of another.
+
+pub(crate) mod authors;
+pub(crate) mod balances;
+pub(crate) mod blocks;
+pub(crate) mod compaction;
+pub(crate) mod deferred_work;
+pub(crate) mod extent_cache;
+mod extent_edits;
+pub(crate) mod garbage;
+pub(crate) mod overwrites;
+pub(crate) mod removers;
+mod tombstone_gc;
+mod usage;
+pub(crate) mod staging;
+
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+use pactfs_store::Store;
+use pactfs_types::batch::RowValue;
+use pactfs_types::batch::{Batch, Mutation};
+use pactfs_types::op::{Kind, PAGE_MAX};
+use pactfs_types::{FilesystemId, InodeId, Position};
+use serde::Serialize;
+
+use crate::rows::extents::StoredExtent;
+use crate::rows::key::{Key, Table};
+use crate::rows::latest::{DecidedRows, Latest};
+use crate::rows::recent_writes::RecentWrites;
+use crate::rows::tombstones::NamedSnapshots;
+use crate::rows::view::{Overlay, ReadView, Undo};
+use crate::rows::{Counters, Inode};
+use crate::sequencer::authors::Authors;
+use crate::sequencer::balances::{Balances, Charges};
+use crate::sequencer::extent_cache::ExtentCache;
+use crate::sequencer::overwrites::Overwrites;
+use crate::limits::COMMIT_BYTES_MAX;
+
+/// Owns the root folder, and is the name of a cluster's first administrator.
+const ROOT_OWNER: &str = "admin";
+/// What a mutation takes in a batch beyond its key and value, at most.
+pub(crate) const MUTATION_OVERHEAD_BYTES: usize = 8;
+/// Of one commit.
+const USUAL_WRITES_MAX: usize = 160;
+
+/// Where a commit stops dealing with extents itself.
+#[derive(Clone, Copy, Debug)]
+pub struct Thresholds {
+    /// The most extents that one commit's truncations go through. They leave any more to a chore.
+    pub cut_extents_max: usize,
+    /// A transaction that writes more than this has its large copies staged.
+    pub unstaged_bytes_max: usize,
+    /// Of one round of staging, for which every other commit waits. A copy that has more is large, and borrows them.
+    pub round_extents_max: usize,
+}
+
+impl Thresholds {
+    pub const USUAL: Self =
+        Self { cut_extents_max: 8192, unstaged_bytes_max: COMMIT_BYTES_MAX, round_extents_max: PAGE_MAX as usize };
+
+    /// Lets tests take the paths of huge files with small ones.
+    pub const LEAST: Self = Self { cut_extents_max: 0, unstaged_bytes_max: 0, round_extents_max: 1 };
+}
+
+pub struct Sequencer {
+    draft: Draft,
+    sealed_counters: Counters,
+}
+
+impl Sequencer {
+    /// Continues from the last batch that the store has applied.
+    pub fn new(store: Store) -> Self {
+        let applied = store.applied();
+        let counters = ReadView::newest(&store).counters();
+        let named_snapshots = NamedSnapshots::of(ReadView::newest(&store));
+        let draft = Draft {
+            store,
+            layers: vec![Overlay::new(applied.next())],
+            forgotten: Vec::new(),
+            last_forgot: applied,
+            bytes: 0,
+            undo: None,
+            recent: RecentWrites::new(applied),
+            authors: Authors::default(),
+            overwrites: Overwrites::after(applied),
+            extent_cache: RefCell::default(),
+            named_snapshots,
+            counters,
+            balances: Balances::default(),
+            now_ns: 0,
+            thresholds: Thresholds::USUAL,
+            changed_named_pins: BTreeSet::new(),
+        };
+        Self { draft, sealed_counters: counters }
+    }
+
+    /// The open batch. `now_ns` only stamps what changes; nothing is decided by it.
+    pub fn draft(&mut self, now_ns: i64) -> &mut Draft {
+        self.draft.now_ns = now_ns;
+        &mut self.draft
+    }
+
+    pub fn decided_rows(&self) -> DecidedRows {
+        DecidedRows { store: self.draft.store.clone(), recent: self.draft.recent.clone() }
+    }
+
+    pub fn overwrites(&self) -> Overwrites {
+        self.draft.overwrites.clone()
+    }
+
+    /// See [`Draft::bytes`].
+    pub fn open_bytes(&self) -> usize {
+        self.draft.bytes
+    }
+
+    /// Closes the open batch, unless it is empty, and opens the next.
+    pub fn seal(&mut self) -> Option<(Position, Batch)> {
+        let draft = &mut self.draft;
+        draft.write_usage();
+        let counters = draft.counters;
+        if counters != self.sealed_counters {
+            draft.set(Key::new(Table::Counters), &counters);
+            self.sealed_counters = counters;
+        }
+        if draft.is_empty() {
+            return None;
+        }
+        let open = draft.layers.len() - 1;
+        let forgets = draft.forgotten.drain(..).map(|(key, from)| Mutation::Forget { key: key.into(), from });
+        let writes = draft.layers[open].rows.iter().map(|(key, value)| {
+            let (versioned, key, value) = (key.is_versioned(), key.clone().into(), value.clone());
+            if versioned { Mutation::Put { key, value } } else { Mutation::Set { key, value } }
+        });
+        let batch = Batch { mutations: forgets.chain(writes).collect() };
+        let position = draft.position();
+        draft.layers.push(Overlay::new(position.next()));
+        draft.bytes = 0;
+        Some((position, batch))
+    }
+
+    /// The store has applied every batch up to `position`.
+    pub fn decided(&mut self, position: Position) {
+        assert!(position < self.draft.position(), "batch {position} was decided before it was sealed");
+        let decided = self.draft.layers.partition_point(|layer| layer.position <= position);
+        self.draft.layers.drain(..decided);
+    }
+}
+
+/// The open batch, over the newest rows. Writing a row again replaces what this batch wrote before.
+pub struct Draft {
+    pub(crate) store: Store,
+    /// The batches in flight, and last the open one.
+    layers: Vec<Overlay>,
+    /// The versions that the open batch drops.
+    forgotten: Vec<(Key, Position)>,
+    /// No later batch drops any.
+    pub(crate) last_forgot: Position,
+    bytes: usize,
+    /// While a change may yet be taken back: what each of its writes replaced in the open batch.
+    undo: Option<Undo>,
+    pub(crate) recent: RecentWrites,
+    pub(crate) authors: Authors,
+    pub(crate) overwrites: Overwrites,
+    pub(crate) extent_cache: RefCell<ExtentCache>,
+    pub(crate) named_snapshots: NamedSnapshots,
+    pub(crate) counters: Counters,
+    balances: Balances,
+    pub(crate) now_ns: i64,
+    pub thresholds: Thresholds,
+    pub(crate) changed_named_pins: BTreeSet<String>,
+}
+
+impl Draft {
+    /// The newest rows, batches in flight and this one included.
+    pub fn view(&self) -> ReadView<'_> {
+        ReadView::newest(&self.store).under(&self.layers).guided_by(&self.recent)
+    }
+
+    /// The position that this batch will have.
+    pub fn position(&self) -> Position {
+        self.layers.last().expect("a batch is always open").position
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.bytes == 0
+    }
+
+    /// About the size of this batch so far, and never less.
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    pub fn counters(&self) -> Counters {
+        self.counters
+    }
+
+    /// The names of the pins that commits have made or deleted since the last call.
+    pub fn take_changed_named_pins(&mut self) -> BTreeSet<String> {
+        std::mem::take(&mut self.changed_named_pins)
+    }
+
+    pub fn set<T: Serialize + ?Sized>(&mut self, key: Key, value: &T) {
+        self.write(key, Some(RowValue::encoding(value)));
+    }
+
+    /// As [`Self::set`], for a row with fields that the first format lacks.
+    pub fn set_in_force<T: Serialize + ?Sized>(&mut self, key: Key, value: &T) {
+        let format = self.view().format_in_force().unwrap_or(pactfs_types::Format::FIRST);
+        format.apply(|| self.set(key, value));
+    }
+
+    pub fn remove(&mut self, key: Key) {
+        self.write(key, None);
+    }
+
+    /// Puts `format` in force, unless a later one is.
+    pub fn raise_format(&mut self, format: pactfs_types::Format) {
+        if self.view().format_in_force() < Some(format) {
+            self.set(Key::new(Table::Format), &format);
+        }
+    }
+
+    /// Removes the first `limit` rows of a range, and returns how many there were.
+    pub fn remove_some(&mut self, range: Range<Key>, limit: usize) -> usize {
+        let keys: Vec<Key> = self.view().rows(range).take(limit).map(|(key, _)| key).collect();
+        keys.iter().for_each(|key| self.remove(key.clone()));
+        keys.len()
+    }
+
+    /// Makes an empty filesystem, unless there is one. Returns the id of the one that there is now.
+    pub fn format(&mut self, id: FilesystemId, copies: u8) -> FilesystemId {
+        if let Some(existing) = self.view().filesystem() {
+            return existing;
+        }
+        let (owner, group) = (ROOT_OWNER.to_owned(), ROOT_OWNER.to_owned());
+        let root = Inode {
+            kind: Kind::Dir,
+            mode: 0o1777,
+            owner,
+            group,
+            copies,
+            target: None,
+            created_ns: self.now_ns,
+            parent: None,
+        };
+        self.set(Inode::key(InodeId::ROOT), &root);
+        let mut charges = Charges::default();
+        charges.add(root, 1, 0);
+        self.charge(charges);
+        self.set(Key::new(Table::Filesystem), &id);
+        id
+    }
+
+    pub(crate) fn write(&mut self, key: Key, value: Option<RowValue>) {
+        let position = self.position();
+        self.recent.note(&key, position);
+        let size = |value: &Option<RowValue>| value.as_ref().map_or(0, |value| value.len());
+        let key_bytes = key.len() + MUTATION_OVERHEAD_BYTES;
+        self.bytes += key_bytes + size(&value);
+        let open = self.layers.last_mut().expect("a batch is always open");
+        let replaced = open.rows.insert(key.clone(), value);
+        self.bytes -= replaced.as_ref().map_or(0, |replaced| key_bytes + size(replaced));
+        if let Some(undo) = &mut self.undo {
+            undo.push((key, replaced));
+        }
+    }
+
+    /// Makes a change, but takes it back and returns false if it grew the batch by more than `limit` bytes.
+    pub(crate) fn change_within(&mut self, limit: usize, change: impl FnOnce(&mut Self)) -> bool {
+        let (bytes, counters) = (self.bytes, self.counters);
+        self.undo = Some(Vec::with_capacity(USUAL_WRITES_MAX));
+        change(self);
+        let undo = self.undo.take().expect("such changes do not nest");
+        let fits = self.bytes <= bytes + limit;
+        if !fits {
+            self.layers.last_mut().expect("a batch is always open").restore(undo);
+            (self.bytes, self.counters) = (bytes, counters);
+            self.extent_cache.take();
+        }
+        fits
+    }
+
+    pub(crate) fn drop_version(&mut self, key: Key, from: Position) {
+        self.bytes += key.len() + 2 * MUTATION_OVERHEAD_BYTES;
+        self.forgotten.push((key, from));
+    }
+}
+
+impl Latest for Draft {
+    fn view(&self) -> ReadView<'_> {
+        Draft::view(self)
+    }
+
+    fn may_have_changed(&self, key: &Key, since: Position) -> bool {
+        self.recent.latest_possible(key) > since
+    }
+
+    fn extents(&self, file: InodeId, range: Range<u64>) -> impl Iterator<Item = StoredExtent> {
+        self.newest_extents(file, range)
+    }
+}

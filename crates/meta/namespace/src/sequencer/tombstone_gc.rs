@@ -1,0 +1,164 @@
+//! Garbage collection of tombstones: each is kept only for as long as a named snapshot shows its file.
+
+use crate::rows::key::{Key, Table};
+use crate::rows::tombstones::TombstoneSweep;
+use crate::rows::view::{ReadView, decode};
+use crate::rows::{Inode, InodeActivity};
+use crate::sequencer::Draft;
+use crate::sequencer::deferred_work::DeferredWork;
+use pactfs_types::op::{Kind, NamedSnapshot};
+use pactfs_types::{InodeId, Position};
+
+use crate::rows::tombstones::{Tombstone, past_activity_key};
+use crate::transaction::Transaction;
+
+impl Draft {
+    /// Call this before the rest of `transaction` is applied. Losses count only if `are_witnessed`.
+    pub(crate) fn turn_fates(&mut self, transaction: &Transaction, are_witnessed: bool) {
+        for (inode, turn) in transaction.writes.turns.iter().filter(|(inode, _)| !transaction.discarded(*inode)) {
+            let (loss, folder) = match turn {
+                Turn::Revived => {
+                    if self.view().tombstone(*inode).is_some() {
+                        self.remove(Tombstone::key(*inode));
+                    }
+                    continue;
+                }
+                _ if !are_witnessed => continue,
+                Turn::Removed(way) => {
+                    self.named_snapshots.removals += 1;
+                    (Loss { at: (self.position(), self.named_snapshots.removals), way: way.clone() }, None)
+                }
+                Turn::WentWith { top, way, folder } => {
+                    let Some(Tombstone { mut loss, .. }) = self.view().tombstone(*top) else { continue };
+                    way.gates.iter().for_each(|gate| loss.way.pass(gate.clone()));
+                    (loss, Some(*folder))
+                }
+            };
+            self.meet_fate(*inode, loss, folder, self.keeps_a_name(transaction, *inode));
+        }
+    }
+
+    /// `folder` held the name, if it went with a tree. `has_others` is whether any entry still names the inode.
+    pub(crate) fn meet_fate(&mut self, inode: InodeId, mut loss: Loss, folder: Option<InodeId>, has_others: bool) {
+        let old = self.view().tombstone(inode);
+        let is_left_to_owner = has_others || old.is_some();
+        if let Some(Tombstone { loss: old, .. }) = old.filter(|old| old.loss.at >= loss.at) {
+            let opens_more = old.at == loss.at && !old.way.is_as_open_as(&loss.way);
+            if let Some(folder) = folder.filter(|_| opens_more && self.is_shown(inode, self.position())) {
+                self.set(Key::new(Table::Tombstone).with((inode, folder)), &loss);
+            }
+            loss = old;
+        }
+        self.set(Tombstone::key(inode), &Tombstone { loss, is_left_to_owner, remains: None });
+    }
+    /// A named snapshot is gone.
+    pub(crate) fn note_snapshot_deleted(&mut self, pin: NamedSnapshot) {
+        let was_listed = self.named_snapshots.snapshots.remove(&(pin.position, pin.name));
+        if was_listed && self.view().rows(Key::new(Table::Tombstone).all()).next().is_some() {
+            if matches!(self.named_snapshots.sweep, TombstoneSweep::Idle | TombstoneSweep::Unknown) {
+                self.defer(&DeferredWork::ForgetTombstones { after: None });
+                self.named_snapshots.sweep = TombstoneSweep::Running;
+            } else {
+                self.named_snapshots.sweep = TombstoneSweep::MustRunAgain;
+            }
+        }
+    }
+
+    /// That of each name in a folder that is being taken apart.
+    pub(crate) fn loss_of_contents(&self, folder: InodeId) -> Option<Loss> {
+        let mut loss = self.view().tombstone(folder)?.loss;
+        loss.way.pass(self.view().get(&Inode::key(folder))?);
+        Some(loss)
+    }
+
+
+    /// Call this before an inode's activity is changed or removed.
+    pub(crate) fn keep_past_activity(&mut self, id: InodeId) {
+        let Some(&(last_snapshot, _)) = self.named_snapshots.snapshots.last() else { return };
+        let row = self.view().row(&InodeActivity::key(id));
+        if row.is_none_or(|row| row.written <= last_snapshot) && self.is_shown(id, self.position()) {
+            self.set(past_activity_key(id, self.position()), &self.view().activity(id));
+        }
+    }
+
+    /// Call this before an inode's row is removed.
+    pub(crate) fn seal_tombstone(&mut self, id: InodeId) {
+        let Some(tombstone) = self.view().tombstone(id) else { return };
+        if self.is_shown(id, self.position()) {
+            self.set(Tombstone::key(id), &Tombstone { remains: self.view().get(&Inode::key(id)), ..tombstone });
+        } else {
+            self.remove(Tombstone::key(id));
+        }
+    }
+
+<<<<<<< aside
+    pub(crate) fn forget_tombstones(&mut self, after: Option<InodeId>, budget: usize) -> (usize, Option<DeferredWork>) {
+        let mut tombstones: Vec<_> =
+            self.view().rows(Key::new(Table::Tombstone).all_after(after)).take(budget).collect();
+        let last = tombstones.get(budget - 1).map(|(last, _)| last.clone());
+        let after = last.as_ref().map(|last| last.parts().take());
+        // The next page begins with the next inode.
+        if let Some((last, id)) = last.zip(after) {
+            tombstones.extend(self.view().rows(last.clone()..Tombstone::key(id).all().end).skip(1));
+        }
+        let mut last_kept = None;
+||||||| base
+    pub(crate) fn forget_tombstones(&mut self, after: Option<InodeId>, budget: usize) -> (usize, Option<DeferredWork>) {
+        let tombstones: Vec<_> = self.view().rows(Key::new(Table::Tombstone).all_after(after)).take(budget).collect();
+=======
+    pub(crate) fn forget_tombstones(&mut self, after: Option<(InodeId, InodeId)>, budget: usize) -> (usize, Option<DeferredWork>) {
+        let tombstones: Vec<_> = self.view().rows(Key::new(Table::Tombstone).all_after(after)).take(budget).collect();
+>>>>>>> fixes
+        for (key, row) in &tombstones {
+            let id = key.parts().take();
+<<<<<<< aside
+            if *key != Tombstone::key(id) {
+                // It serves the snapshots that were made since the one before it was.
+                let since = last_kept.filter(|&(of, _)| of == id).map_or(Position(0), |(_, until)| until);
+                let mut served =
+                    self.named_snapshots.snapshots.range((since, String::new())..(row.written, String::new()));
+                match served.next().is_some() && self.is_shown(id, row.written) {
+                    true => last_kept = Some((id, row.written)),
+                    false => self.remove(key.clone()),
+                }
+                continue;
+            }
+            // What is in a removed folder gets its tombstone from the folder's.
+            let is_folder = || self.view().get::<Inode>(&Inode::key(id)).is_some_and(|inode| inode.kind == Kind::Dir);
+            let has_heirs = matches!(decode(&row.value), Tombstone::Removed(_)) && is_folder();
+||||||| base
+            // What is in a removed folder gets its fate from the folder's.
+            let is_folder = || self.view().get::<Inode>(&Inode::key(id)).is_some_and(|inode| inode.kind == Kind::Dir);
+            let has_heirs = matches!(decode(&row.value), Tombstone::Removed(_)) && is_folder();
+=======
+            // What is in a removed folder gets its fate from the folder's.
+            let has_heirs = self.view().get::<Inode>(&Inode::key(id)).is_some_and(|inode| inode.kind == Kind::Dir);
+>>>>>>> fixes
+            if !has_heirs && !self.is_shown(id, row.written) {
+                self.remove(key.clone());
+            }
+        }
+        let sweep = &mut self.named_snapshots.sweep;
+        if after.is_none() {
+<<<<<<< aside
+            *sweep =
+                if *sweep == TombstoneSweep::MustRunAgain { TombstoneSweep::Running } else { TombstoneSweep::Idle };
+||||||| base
+            self.named_snapshots.sweep = if self.named_snapshots.sweep == TombstoneSweep::MustRunAgain { TombstoneSweep::Running } else { TombstoneSweep::Idle };
+=======
+            self.named_snapshots.sweep = match self.named_snapshots.sweep {
+                TombstoneSweep::MustRunAgain | TombstoneSweep::Unknown => TombstoneSweep::Running,
+                TombstoneSweep::Running | TombstoneSweep::Idle => TombstoneSweep::Idle,
+            };
+>>>>>>> fixes
+        }
+        let goes_on = after.is_some() || *sweep == TombstoneSweep::Running;
+        (tombstones.len().min(budget), goes_on.then_some(DeferredWork::ForgetTombstones { after }))
+    }
+
+    /// Whether a snapshot from before `until` shows an inode that lived that long. If any does, the last one does.
+    fn is_shown(&self, id: InodeId, until: Position) -> bool {
+        let last = self.named_snapshots.snapshots.range(..(until, String::new())).next_back();
+        last.is_some_and(|&(position, _)| ReadView::at(&self.store, position).row(&Inode::key(id)).is_some())
+    }
+}

@@ -1,0 +1,97 @@
+//! Counting a file's links, without those in removed trees. [`crate::homes`] has the rows.
+//!
+//! Counts are not validated, so nothing here is noted as read.
+
+use pactfs_types::InodeId;
+use rustc_hash::FxHashMap;
+
+use crate::transaction::Transaction;
+use crate::rows::homes::home_key;
+use crate::rows::{DirEntry, Inode};
+use crate::rows::view::ReadView;
+
+/// Counting so few takes no longer than finding out that there is no need.
+const ALWAYS_COUNTED_MAX: u64 = 8;
+
+/// What has been found out so far. It holds only until the transaction changes something.
+#[derive(Default)]
+pub(crate) struct Census {
+    links: FxHashMap<InodeId, u64>,
+    /// By folder.
+    is_removed: FxHashMap<InodeId, bool>,
+    is_tidy: Option<bool>,
+    /// How many homes and folders have been looked at.
+    pub work: usize,
+}
+
+impl Census {
+    /// The names that `file` has with the changes of `transaction` over `view`, unless `work` would pass `work_max`.
+    pub fn links(&mut self, transaction: &Transaction, view: ReadView<'_>, file: InodeId, work_max: usize) -> Option<u64> {
+        let writes = &transaction.writes;
+        let stored = if transaction.made(file) { 1 } else { view.activity(file).links };
+        let entries = stored.saturating_add_signed(writes.touches.get(&file).map_or(0, |touch| touch.links));
+        let shifts = || writes.shifts_of(file);
+        if entries == 0 || (stored == 1 && shifts().next().is_none()) {
+            return Some(entries);
+        }
+        if let Some(&links) = self.links.get(&file) {
+            return Some(links);
+        }
+        if self.is_removed.is_empty() {
+            self.is_removed.extend([(InodeId::ROOT, false)].into_iter().chain(view.keep().map(|keep| (keep, true))));
+        }
+        if entries > ALWAYS_COUNTED_MAX && !writes.strands_names && self.is_tidy(view, work_max)? {
+            return Some(entries);
+        }
+        let unshifted = view.homes(file).filter(|&(folder, _)| !writes.shifts.contains_key(&(file, folder)));
+        let shifted =
+            shifts().map(|(folder, shift)| (folder, shift.applied_to(view.get(&home_key(file, folder))).unwrap_or(0)));
+        let mut links = 0;
+        for (folder, names) in unshifted.chain(shifted) {
+            self.spend(work_max)?;
+            links += if self.is_removed(transaction, view, folder, work_max)? { 0 } else { names };
+        }
+        self.links.insert(file, links);
+        Some(links)
+    }
+
+    /// Whether no name at all is in a removed tree, or is kept.
+    fn is_tidy(&mut self, view: ReadView<'_>, work_max: usize) -> Option<bool> {
+        if self.is_tidy.is_none() {
+            let names = |folder| view.scan::<DirEntry>(DirEntry::after(folder, None)).map(|(_, entry)| entry.inode);
+            let (mut users, mut is_tidy) = (view.keep().into_iter().flat_map(names), view.removed_folders() == 0);
+            while is_tidy && let Some(user) = users.next() {
+                self.spend(work_max)?;
+                is_tidy = names(user).next().is_none();
+            }
+            self.is_tidy = Some(is_tidy);
+        }
+        self.is_tidy
+    }
+
+    fn is_removed(&mut self, txn: &Transaction, view: ReadView<'_>, mut folder: InodeId, work_max: usize) -> Option<bool> {
+        let mut climbed = Vec::new();
+        let is_removed = loop {
+            if let Some(&known) = self.is_removed.get(&folder) {
+                break known;
+            }
+            self.spend(work_max)?;
+            climbed.push(folder);
+            let loses_name = txn.writes.touches.get(&folder).is_some_and(|touch| touch.links < 0);
+            if loses_name || view.activity(folder).links == 0 {
+                break true;
+            }
+            let key = Inode::key(folder);
+            let rows = if txn.writes.rows.rows.contains_key(&key) { txn.view() } else { view };
+            let Some(parent) = rows.get::<Inode>(&key).and_then(|inode| inode.parent) else { break true };
+            folder = parent;
+        };
+        self.is_removed.extend(climbed.into_iter().map(|folder| (folder, is_removed)));
+        Some(is_removed)
+    }
+
+    fn spend(&mut self, work_max: usize) -> Option<()> {
+        self.work += 1;
+        (self.work <= work_max).then_some(())
+    }
+}

@@ -1,0 +1,289 @@
+//! Blind writes to a file's bytes: the edits that a transaction has made to one file.
+//!
+//! Writes, appends, holes and changes of size read nothing: at commit they apply to the file as it then is. So they are
+//! kept as a list of edits, beside the patch that those come to on the snapshot's file. The patch serves the
+//! transaction's own reads, and its commit too, unless an append has to move because the file's size has changed.
+//!
+//! A large copy does not hold its original's extents. It has a [`Loan`] of them, beneath its own.
+
+use std::borrow::Cow;
+use std::collections::BTreeMap;
+use std::ops::Bound::{Excluded, Unbounded};
+use std::ops::Range;
+use std::iter;
+
+use pactfs_types::op::FILE_BYTES_MAX;
+use rangemap::RangeSet;
+use pactfs_types::InodeId;
+
+use crate::rows::extents::FileExtent;
+
+#[derive(Clone, Copy, Debug)]
+pub(super) enum FileEdit {
+    Write(FileExtent),
+    /// The extent's own offset is ignored.
+    Append(FileExtent),
+    Truncate(u64),
+    /// Only for a new file that has just been given its size.
+    Borrow(Loan),
+    /// To at least this size.
+    Extend(u64),
+    Punch {
+        start: u64,
+        end: u64,
+    },
+}
+
+/// The first bytes of a file of the snapshot, which show wherever the borrower has written none.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Loan {
+    pub lender: InodeId,
+    pub until: u64,
+}
+
+/// An edit would reach past [`FILE_BYTES_MAX`].
+#[derive(Debug)]
+pub(crate) struct TooLarge;
+
+/// The sum of some edits to a base file of a given size.
+#[derive(Clone, Debug)]
+pub(crate) struct Patch {
+    base_size: u64,
+    size: u64,
+    /// Keyed by their ends.
+    extents: BTreeMap<u64, FileExtent>,
+    /// The least size that the file was truncated to. None of the base shows from there on.
+    cut: Option<u64>,
+    /// Where holes were punched. None of the base shows there either.
+    punched: RangeSet<u64>,
+    /// The furthest end of a write at a stated offset, or of an extension.
+    written_to: u64,
+    /// Whether some extent is where it is because of `base_size`.
+    floats: bool,
+    loan: Option<Loan>,
+}
+
+/// What must still be true of a file's size at commit, for a read to have been right.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum SizeNeed {
+    Nothing,
+    AtLeast(u64),
+    Unchanged,
+}
+
+impl Patch {
+    pub(super) fn new(base_size: u64) -> Self {
+<<<<<<< aside
+        Self {
+            base_size,
+            size: base_size,
+            extents: BTreeMap::new(),
+            cut: None,
+            punched: RangeSet::new(),
+            written_to: 0,
+            floats: false,
+        }
+||||||| base
+        Self { base_size, size: base_size, extents: BTreeMap::new(), cut: None, written_to: 0, floats: false }
+=======
+        Self {
+            base_size,
+            size: base_size,
+            extents: BTreeMap::new(),
+            cut: None,
+            written_to: 0,
+            floats: false,
+            loan: None,
+        }
+>>>>>>> fixes
+    }
+
+    fn replay(base_size: u64, edits: &[FileEdit]) -> Result<Self, TooLarge> {
+        let mut patch = Self::new(base_size);
+        edits.iter().try_for_each(|&edit| patch.apply(edit))?;
+        Ok(patch)
+    }
+
+    pub(super) fn size(&self) -> u64 {
+        self.size
+    }
+
+    /// The ranges of a file of `base_size` that this overwrites or cuts off, in order and apart.
+    pub fn hides(&self, base_size: u64) -> Vec<Range<u64>> {
+        let kept = self.cut.map_or(base_size, |cut| cut.min(base_size));
+        let overwritten = self.extents().map(|extent| extent.offset..extent.end()).chain(self.punched.iter().cloned());
+        let mut hidden = Vec::from_iter(overwritten.map(|range| range.start..range.end.min(kept)));
+        hidden.push(kept..base_size);
+        hidden.retain(|range| !range.is_empty());
+        hidden.sort_unstable_by_key(|range| range.start);
+        hidden.dedup_by(|next, last| {
+            let joins = next.start <= last.end;
+            if joins {
+                last.end = last.end.max(next.end);
+            }
+            joins
+        });
+        hidden
+    }
+
+    /// The parts of `range` in which no hole was punched.
+    pub(super) fn unpunched<'a>(&'a self, range: &'a Range<u64>) -> impl Iterator<Item = Range<u64>> {
+        (!range.is_empty()).then(|| self.punched.gaps(range)).into_iter().flatten()
+    }
+
+    pub fn cut(&self) -> Option<u64> {
+        self.cut
+    }
+
+    /// The size that this leaves of a file of `base_size`, which must be the patch's own if it floats.
+    pub fn size_over(&self, base_size: u64) -> u64 {
+        if self.floats || self.cut.is_some() { self.size } else { base_size.max(self.written_to) }
+    }
+
+    pub fn extents(&self) -> impl Iterator<Item = FileExtent> {
+        self.extents.values().copied()
+    }
+
+    pub fn loan(&self) -> Option<Loan> {
+        self.loan
+    }
+
+    /// The parts of `beneath` that none of its own extents cover.
+    pub fn showing(&self, beneath: FileExtent) -> impl Iterator<Item = FileExtent> {
+        let covers = move || self.meeting(beneath.offset..beneath.end());
+        let starts = iter::once(0).chain(covers().map(|cover| cover.end()));
+        let ends = covers().map(|cover| cover.offset).chain([u64::MAX]);
+        starts.zip(ends).filter_map(move |(start, end)| beneath.cut_to(start..end))
+    }
+
+    /// The extents that meet `range`, uncut.
+    pub fn meeting(&self, range: Range<u64>) -> impl Iterator<Item = FileExtent> {
+        let later = self.extents.range((Excluded(range.start), Unbounded)).map(|(_, &extent)| extent);
+        later.take_while(move |extent| extent.offset < range.end)
+    }
+
+    /// What a read that asked for the bytes up to `end` relies on.
+    pub(super) fn need_of_read_to(&self, end: u64) -> SizeNeed {
+        if !self.floats && (self.cut.is_some() || end <= self.written_to) {
+            SizeNeed::Nothing
+        } else if end <= self.base_size {
+            // The read neither met the end of the file nor an append, and will not while the file is this long.
+            SizeNeed::AtLeast(end)
+        } else {
+            SizeNeed::Unchanged
+        }
+    }
+
+    pub(super) fn need_of_size(&self) -> SizeNeed {
+        if self.cut.is_some() { SizeNeed::Nothing } else { SizeNeed::Unchanged }
+    }
+
+    /// Changes nothing if it fails.
+    fn apply(&mut self, edit: FileEdit) -> Result<(), TooLarge> {
+        match edit {
+            FileEdit::Write(extent) => {
+                self.place(extent)?;
+                self.written_to = self.written_to.max(extent.end());
+            }
+            FileEdit::Append(extent) => {
+                self.place(FileExtent { offset: self.size, ..extent })?;
+                self.floats |= self.cut.is_none();
+            }
+            FileEdit::Truncate(size) | FileEdit::Extend(size) if size > FILE_BYTES_MAX => return Err(TooLarge),
+            FileEdit::Extend(size) => (self.size, self.written_to) = (self.size.max(size), self.written_to.max(size)),
+            FileEdit::Punch { start, end } if start >= end => {}
+            FileEdit::Punch { start, end } => {
+                self.punch(start..end);
+                self.punched.insert(start..end);
+            }
+            FileEdit::Truncate(size) => {
+                self.punch(size..u64::MAX);
+                self.size = size;
+                self.cut = Some(self.cut.map_or(size, |cut| cut.min(size)));
+                self.floats &= size > 0;
+                self.loan = self.loan.map(|loan| Loan { until: loan.until.min(size), ..loan });
+            }
+            FileEdit::Borrow(loan) => self.loan = Some(loan),
+        }
+        Ok(())
+    }
+
+    fn place(&mut self, extent: FileExtent) -> Result<(), TooLarge> {
+        if extent.offset > FILE_BYTES_MAX - u64::from(extent.bytes) {
+            return Err(TooLarge);
+        }
+        self.punch(extent.offset..extent.end());
+        self.size = self.size.max(extent.end());
+        let mut placed = extent;
+        if let Some(mut before) = self.extents.get(&extent.offset).copied()
+            && before.absorb(&extent)
+        {
+            self.extents.remove(&extent.offset);
+            placed = before;
+        }
+        self.extents.insert(placed.end(), placed);
+        Ok(())
+    }
+
+    fn punch(&mut self, range: Range<u64>) {
+        for extent in self.meeting(range.clone()).collect::<Vec<_>>() {
+            self.extents.remove(&extent.end());
+            let remnants = [0..range.start, range.end..u64::MAX].into_iter().filter_map(|side| extent.cut_to(side));
+            self.extents.extend(remnants.map(|remnant| (remnant.end(), remnant)));
+        }
+    }
+}
+
+pub(crate) struct FileEdits {
+    edits: Vec<FileEdit>,
+    patch: Patch,
+}
+
+impl FileEdits {
+    pub(super) fn new(snapshot_size: u64) -> Self {
+        Self { edits: Vec::new(), patch: Patch::new(snapshot_size) }
+    }
+
+    pub fn patch(&self) -> &Patch {
+        &self.patch
+    }
+
+    pub(super) fn edit_count(&self) -> usize {
+        self.edits.len()
+    }
+
+    pub(super) fn edit(&mut self, edit: FileEdit) -> Result<(), TooLarge> {
+        self.patch.apply(edit)?;
+        self.edits.push(edit);
+        Ok(())
+    }
+
+    pub(super) fn roll_back(&mut self, edit_count: usize) {
+        self.edits.truncate(edit_count);
+        self.patch = Patch::replay(self.patch.base_size, &self.edits).expect("these edits applied before");
+    }
+
+    /// The patch for a file that has `size` now.
+    pub fn patch_over(&self, size: u64) -> Result<Cow<'_, Patch>, TooLarge> {
+        if self.patch.floats && size != self.patch.base_size {
+            Patch::replay(size, &self.edits).map(Cow::Owned)
+        } else {
+            Ok(Cow::Borrowed(&self.patch))
+        }
+    }
+
+    /// Every extent of which some part may be committed. An append that is overwritten now may not be once it moves.
+    pub fn may_survive(&self) -> impl Iterator<Item = FileExtent> {
+        let (fixed, floating) = if self.patch.floats { (None, &self.edits[..]) } else { (Some(&self.patch), &[][..]) };
+        fixed.into_iter().flat_map(Patch::extents).chain(floating.iter().filter_map(|edit| match *edit {
+            FileEdit::Write(extent) | FileEdit::Append(extent) => Some(extent),
+<<<<<<< aside
+            FileEdit::Truncate(_) | FileEdit::Extend(_) | FileEdit::Punch { .. } => None,
+||||||| base
+            FileEdit::Truncate(_) => None,
+=======
+            FileEdit::Truncate(_) | FileEdit::Borrow(_) => None,
+>>>>>>> fixes
+        }))
+    }
+}

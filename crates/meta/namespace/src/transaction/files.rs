@@ -1,0 +1,300 @@
+//! The operations on a file's bytes. The namespace never sees bytes, only which ranges of which blocks hold them.
+
+use std::ops::Range;
+
+use pactfs_types::config::BLOCK_BYTES_MAX;
+use pactfs_types::coordinator::SIDE_READ_BYTES_MAX;
+use pactfs_types::op::{self, FILE_BYTES_MAX, Located, LocatedBlock, PAGE_MAX, Piece, Revalidation, WriteAt};
+use pactfs_types::{BlockId, Error, FsPath, InodeId, Position, Result};
+use rustc_hash::FxHashMap;
+
+use super::Transaction;
+use super::content::{FileEdit, Patch, SizeNeed};
+use super::resolve::{READ, WRITE};
+use crate::rows::extents::FileExtent;
+use crate::rows::view::decode;
+use crate::rows::{Inode, size_key};
+use crate::transaction::content::Loan;
+use crate::rows::eras::Shape;
+
+/// Looking through the whole invalidation log takes about as long as looking up this many rows.
+const REVALIDATION_ROWS: usize = 64;
+
+/// More than any transaction can hold, so this only bounds the work that is done before one is refused.
+const CLONED_EXTENTS_MAX: usize = 1 << 20;
+
+/// The extents of a range of a file as a transaction sees it, from its start up to `end`.
+pub(super) struct ExtentPage {
+    extents: Vec<FileExtent>,
+    end: u64,
+    end_of_file: bool,
+}
+
+impl ExtentPage {
+    /// Adds an extent if there is room, and otherwise ends the page before it.
+    fn add(&mut self, extent: FileExtent) -> bool {
+        let fits = self.extents.len() < PAGE_MAX as usize;
+        if !fits {
+            (self.end, self.end_of_file) = (extent.offset, false);
+        } else if !self.extents.last_mut().is_some_and(|last| last.absorb(&extent)) {
+            self.extents.push(extent);
+        }
+        fits
+    }
+}
+
+impl Transaction {
+    pub(super) fn write(&mut self, path: &FsPath, mut at: WriteAt, pieces: &[Piece]) -> Result<()> {
+        let (file, inode) = self.open_file(path, WRITE)?;
+        self.spend(pieces.len())?;
+        if !pieces.is_empty() {
+            self.disarm(file, inode);
+        }
+        for piece in pieces.iter().filter(|piece| piece.bytes > 0) {
+            if piece.offset.saturating_add(piece.bytes) > BLOCK_BYTES_MAX {
+                return Err(Error::invalid(format!("a write to {path} names bytes past the end of the largest block")));
+            }
+            let block = BlockId { txn: self.id, index: piece.block_index };
+            let extent = |offset| FileExtent { offset, bytes: piece.bytes, block, block_offset: piece.offset };
+            match &mut at {
+                WriteAt::Offset(offset) => {
+                    self.edit(file, FileEdit::Write(extent(*offset)), path)?;
+                    *offset += u64::from(piece.bytes);
+                }
+                WriteAt::End => self.edit(file, FileEdit::Append(extent(0)), path)?,
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn edit_at(&mut self, path: &FsPath, edit: FileEdit) -> Result<()> {
+        let (file, inode) = self.open_file(path, WRITE)?;
+        self.disarm(file, inode);
+        self.edit(file, edit, path)
+    }
+
+    /// Call this before changing a file's bytes, or its owner's rights would go to another user's program.
+    pub(super) fn disarm(&mut self, file: InodeId, inode: Inode) {
+        let mode = inode.mode_without_set_id();
+        if mode != inode.mode && !self.owns(&inode) {
+            self.put(Inode::key(file), &Inode { mode, ..inode });
+        }
+    }
+
+    pub(super) fn edit(&mut self, file: InodeId, edit: FileEdit, path: &FsPath) -> Result<()> {
+        let made = self.made(file);
+        let snapshot_size = || if made { 0 } else { self.snapshot.view().size(file) };
+        if self.writes.edit(file, edit, snapshot_size).is_ok() {
+            return self.check_size();
+        }
+        if matches!(edit, FileEdit::Append(_)) {
+            // The refusal tells the caller something about the size.
+            self.read_size(file);
+        }
+        Err(Error::invalid(format!("{path} would reach past {FILE_BYTES_MAX} bytes, the most that a file can hold")))
+    }
+
+<<<<<<< aside
+||||||| base
+    pub(super) fn clone_bytes(&mut self, original: InodeId, copy: InodeId, from: &FsPath) -> Result<()> {
+        let size = self.read_size(original);
+        let mut offset = 0;
+        let mut stored_to = 0;
+        while offset < size {
+            let page = self.read_page(original, offset..size);
+            for extent in page.extents {
+                self.edit(copy, FileEdit::Write(extent), from)?;
+                stored_to = extent.end();
+            }
+            offset = page.end;
+        }
+        if stored_to < size { self.edit(copy, FileEdit::Truncate(size), from) } else { Ok(()) }
+    }
+=======
+    pub(super) fn clone_bytes(&mut self, original: InodeId, copy: InodeId, from: &FsPath) -> Result<()> {
+        let size = self.read_size(original);
+        let beneath = self.beneath(original);
+        let loan = Loan { until: beneath.until.min(size), ..beneath };
+        let count = self.snapshot.view().extents(loan.lender, 0..loan.until).count();
+        if count > self.unborrowed_extents_max {
+            let own = self.writes.contents.get(&original).map(|content| Vec::from_iter(content.patch().extents()));
+            self.reads.whole(loan.lender);
+            self.writes.borrowed += count;
+            let edits = [FileEdit::Truncate(size), FileEdit::Borrow(loan)].into_iter();
+            return edits
+                .chain(own.into_iter().flatten().map(FileEdit::Write))
+                .try_for_each(|it| self.edit(copy, it, from));
+        }
+        let mut offset = 0;
+        let mut stored_to = 0;
+        while offset < size {
+            let page = self.read_page(original, offset..size);
+            for extent in page.extents {
+                self.edit(copy, FileEdit::Write(extent), from)?;
+                stored_to = extent.end();
+            }
+            offset = page.end;
+        }
+        if stored_to < size { self.edit(copy, FileEdit::Truncate(size), from) } else { Ok(()) }
+    }
+>>>>>>> fixes
+
+    /// What of the snapshot shows through this transaction's writes to a file.
+    fn beneath(&self, file: InodeId) -> Loan {
+        let patch = self.writes.contents.get(&file).map(|content| content.patch());
+        let until = if self.made(file) { 0 } else { patch.and_then(Patch::cut).unwrap_or(u64::MAX) };
+        patch.and_then(Patch::loan).unwrap_or(Loan { lender: file, until })
+    }
+
+    /// The edits that would give an empty file the same bytes.
+    pub(super) fn edits_that_make(&mut self, original: InodeId, from: &FsPath) -> Result<Vec<FileEdit>> {
+        let size = self.read_size(original);
+        let (mut edits, mut offset, mut stored_to) = (Vec::new(), 0, 0);
+        while offset < size {
+            let page = self.read_page(original, offset..size);
+            stored_to = page.extents.last().map_or(stored_to, |last| last.end());
+            edits.extend(page.extents.into_iter().map(FileEdit::Write));
+            if edits.len() > CLONED_EXTENTS_MAX {
+                return Err(Error::invalid(format!(
+                    "a file of {from} is in too many pieces to be cloned; copy its bytes"
+                )));
+            }
+            offset = page.end;
+        }
+        edits.extend((stored_to < size).then_some(FileEdit::Truncate(size)));
+        Ok(edits)
+    }
+
+    /// A side read found all of the range in the snapshot's extents, so we need not look for them again. A client that
+    /// says so falsely only makes its own commit conflict.
+    pub(super) fn has_read(&mut self, path: &FsPath, offset: u64, length: u64) -> Result<()> {
+        let (file, _) = self.open_file(path, READ)?;
+        let end = offset.checked_add(length).filter(|_| length <= SIDE_READ_BYTES_MAX);
+        let end = end.ok_or_else(|| Error::invalid(format!("no side read of {path} can have been so long")))?;
+        self.reads.range(file, offset..end, |part| part.end - part.start);
+        Ok(())
+    }
+
+    pub(super) fn revalidate(&mut self, path: &FsPath, since: Position) -> Result<Revalidation> {
+        let ((inode, _), snapshot) = (self.open_file(path, READ)?, self.snapshot());
+        self.spend(REVALIDATION_ROWS)?;
+        let (after, overwritten) =
+            self.overwrites.as_ref().map_or((snapshot, Vec::new()), |log| log.of(inode, since, snapshot));
+        Ok(Revalidation { inode, size: self.snapshot.view().size(inode), after, overwritten })
+    }
+
+    pub(super) fn locate(&mut self, path: &FsPath, offset: u64, length: u64) -> Result<Located> {
+        let (file, _) = self.open_file(path, READ)?;
+        let page = self.read_page(file, offset..offset.saturating_add(length));
+        let mut located = Located { end: page.end, end_of_file: page.end_of_file, extents: vec![], blocks: vec![] };
+        let mut indexes = FxHashMap::default();
+        for FileExtent { offset, bytes, block, block_offset } in page.extents {
+            let index = *indexes.entry(block).or_insert(located.blocks.len());
+            if index == located.blocks.len() {
+                located.blocks.push(self.locate_block(block)?);
+            }
+            located.extents.push(op::Extent { file_offset: offset, bytes, block: index as u32, block_offset });
+        }
+        Ok(located)
+    }
+
+    fn locate_block(&self, id: BlockId) -> Result<LocatedBlock> {
+        let mut located = LocatedBlock {
+            id,
+            bytes: 0,
+            datanodes: Default::default(),
+            down: Vec::new(),
+            unlisted: Vec::new(),
+            tickets: Vec::new(),
+        };
+        if id.txn != self.id {
+            let block = self.view().block(id).ok_or_else(|| self.snapshot_lost())?;
+            located.bytes = block.bytes;
+            located.datanodes.extend(block.copies.iter().map(|&(datanode, _)| datanode));
+        }
+        Ok(located)
+    }
+
+    pub(super) fn read_size(&mut self, file: InodeId) -> u64 {
+        match self.writes.contents.get(&file).map(|content| content.patch()) {
+            Some(patch) => {
+                let size = patch.size();
+                self.rely_on(file, patch.need_of_size());
+                size
+            }
+            None if self.made(file) => 0,
+            None => self.read_bytes(size_key(file)).map_or(0, |row| decode::<Shape>(&row).size),
+        }
+    }
+
+    fn rely_on(&mut self, file: InodeId, need: SizeNeed) {
+        match need {
+            _ if self.made(file) => {}
+            SizeNeed::Nothing => {}
+            SizeNeed::AtLeast(size) => self.reads.size_at_least(file, size),
+            SizeNeed::Unchanged => drop(self.read_bytes(size_key(file))),
+        }
+    }
+
+    /// Reads as much of the start of `range` as fits in a page. Only what shows through this transaction's own writes
+    /// counts as read.
+    fn read_page(&mut self, file: InodeId, range: Range<u64>) -> ExtentPage {
+        if range.is_empty() {
+            return ExtentPage { extents: Vec::new(), end: range.start, end_of_file: false };
+        }
+        let snapshot = self.snapshot.view();
+        let unedited;
+        let patch = match self.writes.contents.get(&file) {
+            Some(content) => content.patch(),
+            None => {
+                unedited = Patch::new(snapshot.size(file));
+                &unedited
+            }
+        };
+        let Loan { lender, until: shown_to } = self.beneath(file);
+        let within = range.start..patch.size().clamp(range.start, range.end);
+        let mut page = ExtentPage { extents: Vec::new(), end: within.end, end_of_file: patch.size() < range.end };
+        let own_extents = patch.meeting(within.clone()).filter_map(|extent| extent.cut_to(within.clone()));
+        let mut gap_start = within.start;
+        for own in own_extents.map(Some).chain([None]) {
+            let gap = gap_start..own.map_or(within.end, |own| own.offset).min(shown_to);
+<<<<<<< aside
+            for part in patch.unpunched(&gap) {
+                if part.start >= page.end {
+                    break;
+                }
+                let shown = snapshot.extents(file, part.clone()).filter_map(|extent| extent.cut_to(part.clone()));
+                let stored_bytes =
+                    shown.take_while(|&extent| page.add(extent)).map(|extent| u64::from(extent.bytes)).sum();
+                let read = part.start..part.end.min(page.end);
+                if !read.is_empty() {
+                    self.reads.range(file, read, stored_bytes);
+                }
+            }
+||||||| base
+            let shown = snapshot.extents(file, gap.clone()).filter_map(|extent| extent.cut_to(gap.clone()));
+            let stored_bytes = shown.take_while(|&extent| page.add(extent)).map(|extent| u64::from(extent.bytes)).sum();
+            let read = gap.start..gap.end.min(page.end);
+            if !read.is_empty() {
+                self.reads.range(file, read, stored_bytes);
+            }
+=======
+            let shown = snapshot.extents(lender, gap.clone()).filter_map(|extent| extent.cut_to(gap.clone()));
+            let stored_bytes = shown.take_while(|&extent| page.add(extent)).map(|extent| u64::from(extent.bytes)).sum();
+            let read = gap.start..gap.end.min(page.end);
+            self.reads.range(lender, read.clone(), |part| {
+                let extents =
+                    || snapshot.extents(lender, part.clone()).filter_map(|extent| extent.cut_to(part.clone()));
+                if part == read { stored_bytes } else { extents().map(|extent| u64::from(extent.bytes)).sum() }
+            });
+>>>>>>> fixes
+            match own {
+                Some(own) if page.end == within.end && page.add(own) => gap_start = own.end(),
+                _ => break,
+            }
+        }
+        let need = patch.need_of_read_to(if page.end_of_file { range.end } else { page.end });
+        self.rely_on(file, need);
+        page
+    }
+}

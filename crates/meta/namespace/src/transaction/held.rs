@@ -1,0 +1,142 @@
+//! Files and folders that a transaction reaches whatever becomes of their names, as a program does those that it has open.
+//!
+//! The way to one was read when it was first held, and so is validated at commit like any other.
+
+use std::collections::BTreeMap;
+
+use pactfs_types::op::{Kind, Stat, held_path, is_held_path};
+use pactfs_types::{Error, FsPath, InodeId, Result};
+use smallvec::smallvec;
+
+use crate::transaction::resolve::{Resolved, SEARCH, Resolution, not_a_folder};
+use crate::transaction::census::Census;
+use crate::transaction::Transaction;
+use crate::rows::DirEntry;
+
+/// About what one takes, besides its path.
+const HOLD_BYTES: usize = 128;
+const HELD_PATH_NAMES: usize = 3;
+
+#[derive(Default)]
+pub(super) struct Held {
+    /// By held path. Each has the path by which it was found, for the messages of conflicts.
+    files: BTreeMap<FsPath, (InodeId, FsPath)>,
+    /// Those of the running step, which may have made them and may yet be undone.
+    asked: Vec<(InodeId, FsPath)>,
+    folders: BTreeMap<FsPath, HeldFolder>,
+    folders_asked: Vec<HeldFolder>,
+    pub bytes: usize,
+}
+
+#[derive(Clone)]
+struct HeldFolder {
+    id: InodeId,
+    /// Of the links by which it was found.
+    link_owners: Vec<String>,
+}
+
+impl Held {
+    pub fn has(&self, file: InodeId) -> bool {
+        !self.files.is_empty() && self.files.contains_key(&held_path(file))
+    }
+
+    pub fn keep_step(&mut self) {
+        for (file, path) in self.asked.drain(..) {
+            self.files.entry(held_path(file)).or_insert_with(|| {
+                self.bytes += HOLD_BYTES + path.as_str().len();
+                (file, path)
+            });
+        }
+        for folder in self.folders_asked.drain(..) {
+            self.folders.entry(held_path(folder.id)).or_insert_with(|| {
+                self.bytes += HOLD_BYTES * (1 + folder.link_owners.len());
+                folder
+            });
+        }
+    }
+
+    pub fn undo_step(&mut self) {
+        self.asked.clear();
+        self.folders_asked.clear();
+    }
+
+    /// The held folder at or below which `path` lies, and the way from there.
+    fn folder_above<'p>(&self, path: &'p FsPath) -> Option<(HeldFolder, &'p str)> {
+        let top = Vec::from_iter(is_held_path(path).then(|| path.names().take(HELD_PATH_NAMES))?).join("/");
+        let (top, folder) = self.folders.get_key_value(&FsPath::root().join(&top).ok()?)?;
+        Some((folder.clone(), path.below(top)?))
+    }
+}
+
+impl Transaction {
+    pub(super) fn hold(&mut self, path: &FsPath) -> Result<()> {
+        // There the rights on the way are judged anew at each walk.
+        if self.hindsight {
+            return Err(Error::invalid(format!("{path} cannot be held at a named snapshot")));
+        }
+        let entry = self.reach(path, Resolution::ToName)?.found()?;
+        self.held.asked.extend((entry.kind == Kind::File).then(|| (entry.inode, path.clone())));
+        Ok(())
+    }
+
+    pub(super) fn hold_folder(&mut self, path: &FsPath) -> Result<Stat> {
+        let place = self.reach_to_read(path)?;
+        let DirEntry { inode: id, kind: Kind::Dir } = place.found()? else { return Err(not_a_folder(path)) };
+        self.check_not_misled(&place, id, Some(SEARCH))?;
+        self.held.folders_asked.push(HeldFolder { id, link_owners: place.link_owners });
+        self.read_inode(id).and_then(|inode| self.describe(id, inode, &mut Census::default()))
+    }
+
+    /// As `reach`, but also at and below a held folder. There the place lacks the ancestors of that folder, which a
+    /// change would need, and so would a link to `..`.
+    pub(super) fn reach_to_read<'p>(&mut self, path: &'p FsPath) -> Result<Resolved<'p>> {
+        let Some((HeldFolder { id, link_owners }, way)) = self.held.folder_above(path) else {
+            return self.reach(path, Resolution::ThroughLinks);
+        };
+        self.reads.about(path.as_str());
+        let entry = DirEntry { inode: id, kind: Kind::Dir };
+        self.require_reachable_now(entry, path)?;
+        let mut place = Resolved { link_owners, ..self.nameless(path, entry)? };
+        for name in way.split_terminator('/') {
+            self.spend(1)?;
+            let DirEntry { inode: folder, kind: Kind::Dir } = place.found()? else { return Err(not_a_folder(path)) };
+            place.folder = self.read_folder(folder)?;
+            place.ancestors.push(folder);
+            self.require(&place.folder, SEARCH, path)?;
+            self.require_still(folder, SEARCH, path)?;
+            self.parents.searched(folder);
+            let key = DirEntry::key(folder, name);
+            place.entry = self.read(key.clone());
+            let entry = place.found()?;
+            self.parents.observed(entry.inode);
+            self.require_still_in_reach(&key, entry, path)?;
+            if entry.kind == Kind::Symlink {
+                return Err(Error::invalid(format!("{path} leads through a link, which is not followed there")));
+            }
+        }
+        Ok(place)
+    }
+
+    /// As `resolve`, but also for a held path. Its place says nothing of any name, so none may be made or taken there.
+    pub(super) fn reach<'p>(&mut self, path: &'p FsPath, walk: Resolution) -> Result<Resolved<'p>> {
+        let Some((file, found_at)) = self.held.files.get(path) else { return self.resolve(path, walk) };
+        let entry = DirEntry { inode: *file, kind: Kind::File };
+        self.reads.about(found_at.as_str());
+        self.nameless(path, entry)
+    }
+
+    fn nameless<'p>(&mut self, path: &'p FsPath, entry: DirEntry) -> Result<Resolved<'p>> {
+        let folder = self.read_folder(InodeId::ROOT)?;
+        Ok(Resolved {
+            path,
+            ancestors: smallvec![InodeId::ROOT],
+            folder,
+            name: None,
+            entry: Some(entry),
+            must_be_folder: false,
+            is_first_look: false,
+            link_owners: Vec::new(),
+            chosen: Vec::new(),
+        })
+    }
+}

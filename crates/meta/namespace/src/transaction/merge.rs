@@ -1,0 +1,95 @@
+//! Semantic conflict resolution for `mkdir -p`, so that two transactions which both make `/a/b` can both commit.
+//!
+//! `mkdir -p` gives the same answer whether or not the folder was there. So if a rival has made `/a` by the time that
+//! we commit, we can act as if we had found it: our own `/a` is dropped, and what we put in it goes into the rival's.
+//! That is serializable as long as nothing else that we were told would have been different:
+//!
+//! - We never asked about the name or the folder in any other way. [`Parents`] keeps track of that.
+//! - Each name that we looked up in our folder is free in the rival's, or is merged in its turn.
+//! - We have the rights that we used, and what we made there would have inherited the same.
+//!
+//! Otherwise the name counts as a free one that has been taken, which is a conflict.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use pactfs_types::InodeId;
+use pactfs_types::batch::RowValue;
+
+use crate::rows::key::{Key, Table};
+use crate::rows::view::decode;
+use crate::rows::{DirEntry, Inode};
+
+/// The folders that `mkdir -p` has made, and that could as well have been there.
+#[derive(Default)]
+pub(super) struct Parents {
+    /// With the keys of their names. A folder's id is lower than those of the folders that were made in it.
+    pub mergeable: BTreeMap<InodeId, Key>,
+    /// Those in which a name has been looked up.
+    pub searched: BTreeSet<InodeId>,
+}
+
+impl Parents {
+    /// The transaction must have learnt nothing about `name` before.
+    pub fn made(&mut self, folder: InodeId, name: Key) {
+        self.mergeable.insert(folder, name);
+    }
+
+    pub fn searched(&mut self, folder: InodeId) {
+        if self.mergeable.contains_key(&folder) {
+            self.searched.insert(folder);
+        }
+    }
+
+    /// The step that made `first`, and all later ones, has failed.
+    pub fn undo_from(&mut self, first: InodeId) {
+        self.mergeable.split_off(&first);
+        self.searched.split_off(&first);
+    }
+
+    /// Some operation other than `mkdir -p` has named it.
+    pub fn observed(&mut self, folder: InodeId) {
+        self.mergeable.remove(&folder);
+    }
+}
+
+/// The folders of ours that give way to a rival's.
+#[derive(Default)]
+pub(crate) struct Merge {
+    pub(super) onto: BTreeMap<InodeId, InodeId>,
+    /// The rows that name them and describe them, which are not written.
+    pub(super) dropped: BTreeSet<Key>,
+    /// Those whose rival folder we may not add to.
+    pub(super) read_only: BTreeSet<InodeId>,
+}
+
+impl Merge {
+    pub fn is_empty(&self) -> bool {
+        self.onto.is_empty()
+    }
+
+    /// The id that an inode of the transaction's has once it commits.
+    pub fn inode(&self, inode: InodeId) -> InodeId {
+        self.onto.get(&inode).copied().unwrap_or(inode)
+    }
+
+    pub fn drops(&self, key: &Key) -> bool {
+        self.dropped.contains(key)
+    }
+
+    /// Where a name belongs, if it is in one of these folders.
+    pub fn moved(&self, key: &Key) -> Option<Key> {
+        let rival = self.onto.get(&DirEntry::folder(key).filter(|_| !self.is_empty())?)?;
+        Some(DirEntry::key(*rival, DirEntry::name(key)))
+    }
+
+    /// What a row becomes, if it describes a folder in one of these.
+    pub(super) fn adopted(&self, key: &Key, value: &Option<RowValue>) -> Option<Inode> {
+        let inode: Inode = decode(value.as_ref().filter(|_| !self.is_empty() && key.is_in(Table::Inode))?);
+        Some(Inode { parent: Some(*self.onto.get(&inode.parent?)?), ..inode })
+    }
+
+    /// Whether a name is in one of these folders, and could not have been made in the rival's.
+    pub(super) fn forbids(&self, key: &Key) -> bool {
+        DirEntry::folder(key).is_some_and(|folder| self.read_only.contains(&folder))
+    }
+}

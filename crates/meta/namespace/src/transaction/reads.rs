@@ -1,0 +1,268 @@
+//! The read set: the rows, listings and byte ranges that a transaction has read, and the test of whether each still
+//! holds.
+//!
+//! The test compares the snapshot with the versions in the rows themselves, and not with a log of recent commits. So it
+//! is as exact after an hour as after a millisecond.
+
+use std::collections::hash_map::Entry::Vacant;
+use std::ops::Range;
+use std::sync::Arc;
+use std::collections::BTreeMap;
+
+use pactfs_types::{InodeId, Position, Read};
+use rustc_hash::FxHashMap;
+
+use super::merge::Merge;
+use crate::rows::key::{Key, Table};
+use crate::rows::latest::Latest;
+use crate::rows::{Inode, InodeActivity, is_size_key};
+use crate::rows::extents::StoredExtent;
+
+/// A transaction that has read more rows, listings and ranges than this can go on reading, but cannot write.
+pub(super) const READS_MAX: usize = 1 << 20;
+
+/// About what one of them takes to remember.
+const READ_BYTES: usize = 128;
+
+/// Enough for a path five folders deep, so that most transactions never grow their map.
+const USUAL_ROWS: usize = 14;
+
+/// The path of the operation that made a read, for the message of a conflict.
+type Subject = Arc<str>;
+
+/// Something that a transaction can lose a conflict on.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Contested {
+    Row(Key),
+    /// A folder's names, or a file's bytes.
+    Inode(InodeId),
+}
+
+impl Contested {
+    /// The row under which its last writer is remembered.
+    pub(crate) fn authored_row(&self) -> Key {
+        match self {
+            Self::Row(key) if is_size_key(key) => InodeActivity::key(key.parts().take()),
+            Self::Row(key) => key.clone(),
+            Self::Inode(inode) => InodeActivity::key(*inode),
+        }
+    }
+}
+
+/// A read that would come out differently now.
+pub(super) struct Stale<'a> {
+    pub what: Contested,
+    pub how: Read,
+    pub subject: &'a str,
+}
+
+#[derive(Default)]
+pub(super) struct ReadSet {
+    subject: Subject,
+    rows: FxHashMap<Key, RowRead>,
+    listings: FxHashMap<InodeId, Subject>,
+    files: FxHashMap<InodeId, FileReads>,
+    count: usize,
+    subject_bytes: usize,
+}
+
+/// So many of the first reads were found to hold at this position, so only later changes can have spoilt them.
+#[derive(Clone, Copy, Default)]
+pub(super) struct CheckedPrefix {
+    reads: u32,
+    at: Position,
+}
+
+struct RowRead {
+    present: bool,
+    /// How many reads came before it.
+    number: u32,
+    subject: Subject,
+}
+
+struct FileReads {
+    subject: Subject,
+    size_at_least: u64,
+    /// Whether any change at all counts, so that no extent need be looked at.
+    is_whole: bool,
+    /// By its end: each one's start, and how many of its bytes were not holes. No two touch, so that validation scans
+    /// what was read only once, however often it was read.
+    ranges: BTreeMap<u64, (u64, u64)>,
+}
+
+fn has_changed(inode: InodeId, latest: &impl Latest, since: Position) -> bool {
+    latest.may_have_changed(&InodeActivity::key(inode), since) && latest.view().activity(inode).changed > since
+}
+
+impl ReadSet {
+    /// Remembers nothing, as if it had overflowed.
+    pub fn forgetful() -> Self {
+        Self { count: READS_MAX + 1, ..Self::default() }
+    }
+
+    /// Names what the reads that follow are about.
+    pub fn about(&mut self, subject: &str) {
+        if !self.overflowed() && *self.subject != *subject {
+            self.subject = subject.into();
+        }
+    }
+
+    pub fn bytes(&self) -> usize {
+        if self.overflowed() { 0 } else { self.count * READ_BYTES + self.subject_bytes }
+    }
+
+    /// Whether there were too many reads to remember.
+    pub fn overflowed(&self) -> bool {
+        self.count > READS_MAX
+    }
+
+    pub fn saw_absent(&self, key: &Key) -> bool {
+        self.rows.get(key).is_some_and(|read| !read.present)
+    }
+
+    /// In no order.
+    pub fn keys(&self) -> impl Iterator<Item = &Key> {
+        self.rows.keys()
+    }
+
+    pub fn has_row(&self, key: &Key) -> bool {
+        self.rows.contains_key(key)
+    }
+
+    pub fn checked_at(&self, at: Position) -> CheckedPrefix {
+        CheckedPrefix { reads: self.count as u32, at }
+    }
+
+    pub fn row(&mut self, key: Key, present: bool) {
+        if self.overflowed() {
+            return;
+        } else if self.rows.is_empty() {
+            self.rows.reserve(USUAL_ROWS);
+        }
+        if let Vacant(slot) = self.rows.entry(key) {
+            slot.insert(RowRead { present, number: self.count as u32, subject: self.subject.clone() });
+            self.counted();
+        }
+    }
+
+    pub fn listing(&mut self, folder: InodeId) {
+        if let Vacant(slot) = self.listings.entry(folder) {
+            slot.insert(self.subject.clone());
+            self.counted();
+        }
+    }
+
+    pub fn size_at_least(&mut self, file: InodeId, size: u64) {
+        let reads = self.file(file);
+        reads.size_at_least = reads.size_at_least.max(size);
+    }
+
+    pub fn whole(&mut self, file: InodeId) {
+        self.file(file).is_whole = true;
+    }
+
+    /// `stored_in` tells how many bytes of a part of `range` are not holes. It is asked only of parts that are new.
+    pub fn range(&mut self, file: InodeId, range: Range<u64>, stored_in: impl Fn(Range<u64>) -> u64) {
+        if range.is_empty() || self.overflowed() {
+            return;
+        }
+        let ranges = &mut self.file(file).ranges;
+        let (mut joined, mut stored, mut known_to, mut is_apart) = (range.clone(), 0, range.start, true);
+        while let Some((&end, &(start, bytes))) = ranges.range(range.start..).next().filter(|(_, it)| it.0 <= range.end)
+        {
+            ranges.remove(&end);
+            stored += bytes + if known_to < start { stored_in(known_to..start) } else { 0 };
+            (joined, known_to, is_apart) = (joined.start.min(start)..joined.end.max(end), end, false);
+        }
+        stored += if known_to < range.end { stored_in(known_to..range.end) } else { 0 };
+        ranges.insert(joined.end, (joined.start, stored));
+        if is_apart {
+            self.counted();
+        }
+    }
+
+    fn file(&mut self, file: InodeId) -> &mut FileReads {
+        let fresh =
+            || FileReads { subject: self.subject.clone(), size_at_least: 0, is_whole: false, ranges: BTreeMap::new() };
+        self.files.entry(file).or_insert_with(fresh)
+    }
+
+    fn counted(&mut self) {
+        self.count += 1;
+        // The first read about a subject is what keeps it.
+        self.subject_bytes += if Arc::strong_count(&self.subject) == 2 { self.subject.len() } else { 0 };
+        if self.overflowed() {
+            *self = Self { count: self.count, ..Self::default() };
+        }
+    }
+
+    /// The extents that validation would scan, once for each range that meets them.
+    pub fn extents_to_check(&self, latest: &impl Latest, snapshot: Position) -> impl Iterator<Item = StoredExtent> {
+        let changed = self.files.iter().filter(move |(file, _)| has_changed(**file, latest, snapshot));
+        changed.flat_map(move |(&file, reads)| {
+            reads.ranges.iter().flat_map(move |(&end, &(start, _))| latest.extents(file, start..end))
+        })
+    }
+
+    /// The reads that would come out differently now than they did at `snapshot`, even with `merge`.
+    pub fn stale<'a>(
+        &'a self,
+        latest: &impl Latest,
+        snapshot: Position,
+        merge: &Merge,
+        checked: CheckedPrefix,
+    ) -> impl Iterator<Item = Stale<'a>> {
+        let rows = self.rows.iter().filter(|(key, _)| !merge.drops(key)).filter_map(move |(key, read)| {
+            let (key, how) = match merge.moved(key) {
+                Some(moved) if latest.view().row(&moved).is_some() => (moved, Read::Absence),
+                Some(moved) => merge.forbids(key).then(|| (Inode::key(moved.parts().take()), Read::Permissions))?,
+                None => {
+                    let since = if read.number < checked.reads { checked.at } else { snapshot };
+                    let changed = latest.may_have_changed(key, since)
+                        && latest.view().row(key).map_or(read.present, |row| row.written > snapshot);
+                    changed.then(|| (key.clone(), read.kind(key)))?
+                }
+            };
+            Some(Stale { what: Contested::Row(key), how, subject: &read.subject })
+        });
+        let inode_changed = move |inode| has_changed(inode, latest, snapshot);
+        let stale = |inode: &InodeId, how, subject: &'a Subject| Stale { what: Contested::Inode(*inode), how, subject };
+        let listings = self.listings.iter().filter(move |(folder, _)| inode_changed(**folder));
+        let files = self.files.iter().filter(move |(file, _)| inode_changed(**file));
+        let files = files.filter(move |(file, reads)| !reads.hold(**file, latest, snapshot));
+        rows.chain(listings.map(move |(folder, subject)| stale(folder, Read::Listing, subject)))
+            .chain(files.map(move |(file, reads)| stale(file, Read::Bytes, &reads.subject)))
+    }
+}
+
+impl RowRead {
+    fn kind(&self, key: &Key) -> Read {
+        match () {
+            () if is_size_key(key) => Read::Size,
+            () if key.is_in(Table::Inode) || key.is_in(Table::Removers) => Read::Permissions,
+            () if key.is_in(Table::Note) => Read::Note,
+            () if key.is_in(Table::Xattrs) => Read::Xattrs,
+            () if self.present => Read::Name,
+            () => Read::Absence,
+        }
+    }
+}
+
+impl FileReads {
+    /// Bytes whose version is no later than the snapshot were there at the snapshot. So a range is unchanged if it has
+    /// no later bytes, and as many as it had: a truncate removes bytes without leaving a version.
+    fn hold(&self, file: InodeId, latest: &impl Latest, snapshot: Position) -> bool {
+        let old_bytes_in = |range: &Range<u64>| {
+            latest.extents(file, range.clone()).try_fold(0, |sum, stored| {
+                let part = stored.row.extent.cut_to(range.clone()).filter(|_| stored.row.version <= snapshot)?;
+                Some(sum + u64::from(part.bytes))
+            })
+        };
+        !self.is_whole
+            && latest.view().size(file) >= self.size_at_least
+            && self
+                .ranges
+                .iter()
+                .all(|(&end, &(start, stored_bytes))| old_bytes_in(&(start..end)) == Some(stored_bytes))
+    }
+}

@@ -1,0 +1,50 @@
+//! Cloning across snapshots: bringing a file back from a named snapshot, by sharing its blocks.
+//!
+//! The snapshot's pin keeps the file's extents, and they keep their blocks. The transaction reads the row of that pin,
+//! so it commits only if the snapshot has existed until then. From that moment the new extents keep the blocks.
+
+use pactfs_types::op::Kind;
+use pactfs_types::{Error, FsPath, Result};
+
+use super::Transaction;
+use super::names::Original;
+use super::resolve::{Resolution, is_a_folder};
+
+impl Transaction {
+    pub(super) fn clone_at(&mut self, snapshot: &str, from: &FsPath, to: &FsPath) -> Result<()> {
+        let original = self.read_original_at(snapshot, from)?;
+        let target = self.resolve(to, Resolution::ToName)?;
+        if target.entry.is_some_and(|entry| entry.kind == Kind::Dir) {
+            return Err(is_a_folder(to));
+        }
+        let name = self.require_rename(&target)?;
+        let (copy, _) = self.make_copy(&original, (target.folder_id(), &target.folder), from)?;
+        self.writes.touch(copy).mtime_ns = Some(original.mtime_ns);
+        target.entry.into_iter().try_for_each(|replaced| self.release(replaced, &target))?;
+        self.set_name(target.folder_id(), name, Some(copy));
+        Ok(())
+    }
+
+    /// With the same rights as any other reader of the snapshot.
+    fn read_original_at(&mut self, snapshot: &str, from: &FsPath) -> Result<Original> {
+        let missing =
+            || Error::not_found(format!("no snapshot is named {snapshot}; `pactfs snapshot list` shows them"));
+        let pin = self.read_snapshot(snapshot)?.ok_or_else(missing)?;
+        pin.check_open_to(&self.user)?;
+        let mut past = Self::for_query(self.user.clone(), self.snapshot.at(pin.position))
+            .on_named_snapshot(true)
+            .with_hindsight(pin.only_for.is_none() && !self.user.superuser);
+        past.work_left = self.work_left;
+        let original = past.resolve(from, Resolution::ToName).and_then(|place| match place.found()? {
+            entry if entry.kind == Kind::Dir => Err(is_a_folder(from)),
+            entry => past.read_original(entry, from),
+        });
+        self.work_left = past.work_left;
+        self.trace.note_past_detour(&past.trace, from);
+        // Versions are forgotten only after their pin has gone, so if it is still there, none of them was missing.
+        match self.snapshot.newest().named_pin(snapshot) {
+            Some(still) if still == pin => original,
+            _ => Err(missing()),
+        }
+    }
+}

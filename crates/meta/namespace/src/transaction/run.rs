@@ -1,0 +1,181 @@
+//! Running a transaction's steps. A step is a list of operations that succeed or fail together, as behind a savepoint.
+
+use super::reads::READS_MAX;
+use super::trace::OpEffect;
+use crate::limits::too_large;
+use pactfs_types::op::{Answer, Op, StepResult};
+use pactfs_types::{Error, NAME_BYTES_MAX, Result, TaskLabel, InodeId};
+use rustc_hash::FxBuildHasher;
+
+use super::Transaction;
+
+use super::content::FileEdit;
+use super::inspect;
+
+/// About the most that the answers to one step may take, so that they fit in a frame.
+const ANSWER_BYTES_MAX: usize = 32 << 20;
+const ANSWER_BYTES_PER_ROW: usize = 32;
+
+impl Transaction {
+    /// Runs one step. If it fails it leaves no writes, but what it read still counts as read.
+    pub fn run(&mut self, step: &[Op]) -> StepResult {
+        self.run_within(step, &mut { usize::MAX }).expect("no step takes that much work")
+    }
+
+    /// Runs one step and takes its work from `budget`, in units of about one row looked up. If that is too little, it
+    /// gives up, and the same step must be run next. Running it then has the same effect as if this had not been tried.
+    pub fn run_within(&mut self, step: &[Op], budget: &mut usize) -> Option<StepResult> {
+        let inodes_made = self.inodes_made;
+        (self.expected, self.work_left) = (None, Some(*budget));
+        self.trace.begin_step();
+        let mut answer_bytes = 0;
+        let run_one = |op| {
+            self.spend(1)?;
+            let answer = self.run_traced(op)?;
+            let bytes = inspect::answer_bytes(&answer);
+            self.owe(bytes / ANSWER_BYTES_PER_ROW);
+            answer_bytes += bytes;
+            if answer_bytes > ANSWER_BYTES_MAX {
+                return Err(Error::invalid("the answers to these operations are too large; send fewer at a time"));
+            }
+            Ok(answer)
+        };
+        let result: StepResult = step.iter().map(run_one).collect();
+        if result.is_ok() && self.work_left.is_some() {
+            self.only_frees &= !Op::may_add_together(step);
+            self.writes.keep_step();
+            self.held.keep_step();
+        } else {
+<<<<<<< aside
+            self.writes.undo_step();
+            self.trace.undo_step();
+||||||| base
+            self.writes.undo_step();
+=======
+            let replayed = self.writes.undo_step();
+            self.owe(replayed);
+            self.held.undo_step();
+        }
+        // A step that is to run again will find its names already looked up, so what it noted of them must stay.
+        if result.is_err() && self.work_left.is_some() {
+            self.parents.undo_from(InodeId { txn: self.id, index: inodes_made.saturating_add(FIRST_INODE_INDEX) });
+>>>>>>> fixes
+        }
+        match self.work_left {
+            Some(left) => *budget = left,
+            None => self.inodes_made = inodes_made,
+        }
+        self.work_left.map(|_| result)
+    }
+
+    /// Nobody hears the error, which only ends the step.
+    pub(super) fn spend(&mut self, rows: usize) -> Result<()> {
+        self.work_left = self.work_left.and_then(|left| left.checked_sub(rows));
+        self.work_left.map(drop).ok_or_else(|| Error::invalid("the step has used up its budget"))
+    }
+
+    /// For work that has been done already. If that was too much, it is the next piece that finds the budget gone.
+    pub(crate) fn owe(&mut self, rows: usize) {
+        self.work_left = self.work_left.map(|left| left.saturating_sub(rows));
+    }
+
+    fn run_traced(&mut self, op: &Op) -> Result<Answer> {
+        let (inodes_made, writes) = (self.inodes_made, self.writes.step_writes());
+        let answer = self.run_op(op);
+        let effect = match () {
+            () if self.inodes_made > inodes_made => OpEffect::MadeInode,
+            () if self.writes.step_writes() > writes => OpEffect::Changed,
+            () => OpEffect::Nothing,
+        };
+        self.trace.note(op, answer.as_ref().map(|_| effect));
+        answer
+    }
+
+    fn run_op(&mut self, op: &Op) -> Result<Answer> {
+        match op {
+            Op::Stat { path, follow } => return self.stat(path, *follow).map(Answer::Stat),
+            Op::List { path, after, limit, detail } => {
+                return self.list(path, after.as_deref(), *limit, *detail).map(Answer::Listing);
+            }
+            Op::Locate { path, offset, length } => return self.locate(path, *offset, *length).map(Answer::Located),
+            Op::ReadNote { path } => return self.read_note(path).map(Answer::Note),
+            Op::Find { inode, seen_at } => return self.find(*inode, seen_at).map(Answer::Path),
+            Op::ListSnapshots => return Ok(Answer::Snapshots(self.list_snapshots())),
+            Op::Expect { path, inode } => return self.expect(path, *inode).map(|()| Answer::Done),
+<<<<<<< aside
+            Op::Revalidate { path, since } => return self.revalidate(path, *since).map(Answer::Revalidation),
+            Op::ReadXattrs { path } => return self.read_xattrs(path).map(Answer::Xattrs),
+            Op::CheckRights { path, rights } => return self.check_rights(path, *rights).map(|()| Answer::Done),
+||||||| base
+=======
+            Op::Hold { path } => return self.hold(path).map(|()| Answer::Done),
+            Op::HoldFolder { path } => return self.hold_folder(path).map(Answer::Stat),
+>>>>>>> fixes
+            Op::HasRead { path, offset, length } => {
+                return self.has_read(path, *offset, *length).map(|()| Answer::Done);
+            }
+
+            Op::Mkdir { path, parents, mode } => self.mkdir(path, *parents, *mode)?,
+            Op::Create { path, if_exists, mode } => self.create(path, *if_exists, *mode)?,
+            Op::Write { path, at, pieces } => self.write(path, *at, pieces)?,
+            Op::Truncate { path, size } => self.edit_at(path, FileEdit::Truncate(*size))?,
+            Op::Extend { path, size } => self.edit_at(path, FileEdit::Extend(*size))?,
+            Op::PunchHole { path, range } => {
+                self.edit_at(path, FileEdit::Punch { start: range.start, end: range.end })?
+            }
+            Op::Mknod { path, kind, mode } => self.mknod(path, *kind, *mode)?,
+            Op::ChangeXattr { path, name, change } => self.change_xattr(path, name, change)?,
+            Op::Rename { from, to, replace } => self.rename(from, to, *replace)?,
+            Op::Clone { from, to, recursive } => self.clone_to(from, to, *recursive)?,
+            Op::CloneAt { snapshot, from, to } => self.clone_at(snapshot, from, to)?,
+            Op::Remove { path, what } => self.remove(path, *what)?,
+            Op::Link { target, path } => self.link(target, path)?,
+            Op::Symlink { target, path } => self.symlink(target, path)?,
+            Op::SetAttributes { path, change } => self.set_attributes(path, change)?,
+            Op::WriteNote { path, note } => self.write_note(path, note)?,
+            Op::CreateSnapshot { name } => self.create_snapshot(name, None)?,
+            Op::PinInput { name, user } => self.create_snapshot(name, Some(user))?,
+            Op::DeleteSnapshot { name } => self.delete_snapshot(name)?,
+            Op::ExpectLastLink { path } => self.expect_last_link(path)?,
+<<<<<<< aside
+            Op::SetQuota { subject, bytes, files } => self.set_quota(subject, *bytes, *files)?,
+||||||| base
+=======
+            Op::KeepRemoved { folder } => self.keep_removed(folder)?,
+            Op::ExpectLasting { unpublished, replaced, transient } => {
+                self.expect_lasting(unpublished, replaced.as_ref(), transient)?
+            }
+>>>>>>> fixes
+            Op::Label(label) => self.set_label(label)?,
+        }
+        self.check_size().map(|()| Answer::Done)
+    }
+
+    pub(super) fn check_size(&self) -> Result<()> {
+        if self.writes.is_too_large() || self.trace.is_too_large() {
+            Err(Error::invalid(too_large(self.id)))
+        } else if self.reads.overflowed() {
+            Err(Error::invalid(format!(
+                "transaction {} has read more than {READS_MAX} names and ranges, and so cannot write; \
+                 split the work into several transactions",
+                self.id
+            )))
+        } else {
+            Ok(())
+        }
+    }
+
+    fn set_label(&mut self, label: &TaskLabel) -> Result<()> {
+        let is_plain = |word: &&String| word.len() <= NAME_BYTES_MAX && !word.contains(char::is_control);
+        if ![&label.job_id, &label.job, &label.task].iter().all(is_plain) {
+            return Err(Error::invalid("a transaction's label is too long, or is not printable"));
+        }
+        self.label = Some(label.clone());
+        Ok(())
+    }
+
+    /// Of a task's transaction. It goes by name, since a job that is resumed has a new id.
+    pub(crate) fn job(&self) -> Option<u64> {
+        self.label.as_ref().map(|label| FxBuildHasher.hash_one((&self.user.name, &label.job)))
+    }
+}

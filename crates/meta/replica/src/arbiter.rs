@@ -1,0 +1,65 @@
+//! The arbiter process. It has no disk, so after a restart it is simply another process.
+
+use std::io;
+use std::sync::Arc;
+
+use pactfs_commit::{Effect, Event, Names};
+use pactfs_host::{Frame, Host, Listener, Network, Task};
+use pactfs_types::{NodeName, Role};
+use parking_lot::Mutex;
+
+use crate::Config;
+use crate::peers::{Links, Node, Peers};
+
+/// Runs until dropped.
+pub struct Arbiter {
+    linked: Arc<Linked>,
+    namenodes: Vec<NodeName>,
+    _tasks: Vec<Task>,
+}
+
+struct Linked {
+    arbiter: Mutex<pactfs_commit::Arbiter>,
+    links: Links,
+}
+
+impl Arbiter {
+    pub fn start(
+        host: Host,
+        network: Arc<dyn Network>,
+        listener: Box<dyn Listener>,
+        config: Config,
+    ) -> io::Result<Self> {
+        let peers = Peers::new(&host, network, Role::Arbiter, &config)?;
+        let arbiter = Mutex::new(pactfs_commit::Arbiter::new(peers.me, Names::of(&config.roster), config.settings));
+        let (links, dialers) = peers.links();
+        let linked = Arc::new(Linked { arbiter, links });
+        let namenodes = config.roster.namenodes.iter().map(|namenode| namenode.name).collect();
+        Ok(Self { _tasks: peers.run(listener, dialers, &linked), linked, namenodes })
+    }
+
+    pub fn namenodes_heard(&self) -> usize {
+        self.namenodes.iter().filter(|&&namenode| self.linked.hears(namenode)).count()
+    }
+}
+
+impl Node for Linked {
+    type Inbound = ();
+
+    fn step(&self, event: Event) {
+        let mut arbiter = self.arbiter.lock();
+        arbiter.step(event);
+        for effect in arbiter.take_effects() {
+            let Effect::Send { to, message } = effect else { unreachable!("an arbiter only sends") };
+            self.links.send(to, message);
+        }
+    }
+
+    fn hears(&self, peer: NodeName) -> bool {
+        self.arbiter.lock().hears(peer)
+    }
+
+    async fn answer(self: &Arc<Self>, _: &mut (), _: Frame) -> Option<Frame> {
+        None
+    }
+}

@@ -1,0 +1,239 @@
+//! Catching up in the background, while the view commits without us.
+//!
+//! We fetch decided batches from the peer that the state machine names, or a checkpoint if it no longer has them, one
+//! bounded piece at a time. The state machine may refuse any piece, if things have moved on. Once we lack only what the
+//! coordinator still has in memory it admits us, and that last part comes with INSTALL.
+//!
+//! Batches take room twice, in the log and in the store, and a log is trimmed only once the store has been flushed. So on a
+//! tight disk we flush between pieces. With no room even so, or no store to lose, we tell the source how long a backlog we have
+//! room for, and take a checkpoint in place of a longer one. Under load that leaves a backlog too, and another would gain
+//! little, so after one we go on with less room.
+//!
+//! A checkpoint destroys our store, so its source must first find our last batch in its own [`lineage`].
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use pactfs_commit::{Mark, Standing};
+use pactfs_store::{Import, Page, PageCursor, Store};
+use pactfs_types::Position;
+use tokio::sync::mpsc;
+
+use crate::call::{PeerCaller, Request, Response};
+use crate::lineage::Kinship;
+use crate::shared::ReplicaState;
+use crate::writer::is_full;
+use crate::{applier, aside, lineage};
+
+/// Enough to keep the source busy through one of the import's writes. Its store grows for as long as the fetch lasts.
+const PAGES_AHEAD: usize = 16;
+/// About the most disk that a byte of a batch takes: in the log, in half-empty pages, and as the version that it replaces.
+const DISK_BYTES_PER_BYTE: u64 = 4;
+const ROOM_LOOKS_MAX: u32 = 60;
+
+pub async fn keep_up(shared: Arc<ReplicaState>) {
+    let (host, settings) = (&shared.host, &shared.config.settings);
+    let mut caller: Option<PeerCaller> = None;
+    let mut last_used = host.now();
+    loop {
+        shared.with(|core| core.has_fresh_store &= !core.node.is_member());
+        let Some((source, ours)) = shared.with(|core| core.node.catch_up_source()) else {
+            // Between two pieces we wait here for the disk. Hanging up lets the source trim its log.
+            caller.take_if(|_| host.now() - last_used > shared.config.dial_timeout);
+            host.sleep(if caller.is_some() { settings.tick / 4 } else { settings.tick }).await;
+            continue;
+        };
+        if caller.as_ref().is_none_or(|caller| caller.peer != source) {
+            caller = PeerCaller::dial(&shared, source).await;
+        }
+        let stepped = match &mut caller {
+            Some(caller) => step(&shared, caller, &ours).await,
+            None => None,
+        };
+        if stepped.is_none() {
+            caller = None;
+            shared.with(|core| core.node.note_failed_source(source));
+            host.sleep(settings.resend).await;
+        }
+        last_used = host.now();
+    }
+}
+
+async fn step(shared: &Arc<ReplicaState>, caller: &mut PeerCaller, ours: &Standing) -> Option<()> {
+    if shared.with(|core| core.node.needs_checkpoint_from(caller.peer)) {
+        return take_checkpoint(shared, caller, ours).await;
+    }
+    // Were the log to run ahead of the store we would be admitted too soon, and all commits would wait for the store.
+    shared.until(|core| (core.unapplied_bytes <= shared.config.fetch_bytes).then_some(())).await;
+    // A checkpoint takes less only if it may have the room of what we hold.
+    let is_blank = ours.decided.position == Position(0) && shared.set_aside.is_empty();
+    let has_choice = is_blank || shared.with(|core| core.node.is_outlived());
+    let backlog_bytes_max = if has_choice { backlog_bytes_max(shared, ours).await } else { None };
+    match caller.call(&Request::Fetch { standing: *ours, backlog_bytes_max }, shared.config.fetch_timeout).await? {
+        Response::Batches(tail) if tail.entries.is_empty() => shared.host.sleep(shared.config.settings.tick).await,
+        Response::Batches(tail) => shared.with(|core| core.node.learn(ours, &tail)),
+        Response::NeedCheckpoint => take_checkpoint(shared, caller, ours).await?,
+        refusal => return refused(shared, caller, ours, &refusal),
+    }
+    Some(())
+}
+
+/// `None` if any backlog will do, since the log is trimmed before it runs short.
+async fn backlog_bytes_max(shared: &Arc<ReplicaState>, ours: &Standing) -> Option<u64> {
+    let ReplicaState { host, config, store, .. } = &**shared;
+    // The next piece, and the rest if we are then admitted. A fresh store makes do with room for two pieces. With less, a
+    // flush could find none, and then nothing can be trimmed or given up.
+    let rest_bytes =
+        if shared.with(|core| core.has_fresh_store) { config.fetch_bytes } else { config.settings.recent_bytes };
+    let step_bytes = (config.fetch_bytes + rest_bytes) as u64;
+    let mut bytes = shared.blocking(room_for_batches).await?;
+    if bytes < step_bytes && store.unflushed_bytes() >= config.fetch_bytes as u64 / 2 {
+        let applied = store.applied();
+        shared.with(|core| core.awaited_flush = applied);
+        shared.wake_flusher.notify_one();
+        _ = host.timeout(2 * config.flush_interval, shared.until(|_| (store.flushed() >= applied).then_some(()))).await;
+        bytes = shared.blocking(room_for_batches).await?;
+    }
+    // Under load each checkpoint leaves a backlog, so a store that can go on must not be given up for another.
+    let enough_bytes = if ours.decided.position == Position(0) { 2 * config.flush_bytes } else { step_bytes };
+    // So short a one is no more than a member must be able to take.
+    (bytes < enough_bytes).then_some(bytes.max(2 * config.reserve_bytes))
+}
+
+fn room_for_batches(ReplicaState { log, store, .. }: &ReplicaState) -> Option<u64> {
+    Some((log.free_bytes().ok()? / DISK_BYTES_PER_BYTE).saturating_sub(store.unflushed_bytes()))
+}
+
+fn refused(shared: &ReplicaState, caller: &PeerCaller, ours: &Standing, refusal: &Response) -> Option<()> {
+    if matches!(refusal, Response::Apart) {
+        shared.with(|core| core.node.note_apart(caller.peer, ours));
+    }
+    None
+}
+
+async fn take_checkpoint(shared: &Arc<ReplicaState>, caller: &mut PeerCaller, ours: &Standing) -> Option<()> {
+    let decided = ours.decided;
+    let request =
+        Request::FreezeToReplace(shared.blocking(move |shared| lineage::recall(&shared.store, decided)).await);
+    let mark = match caller.call(&request, shared.config.fetch_timeout).await? {
+        Response::Frozen(mark) => mark,
+        refusal => return refused(shared, caller, ours, &refusal),
+    };
+    // The source may have restarted on another disk since we chose it.
+    ours.may_catch_up_to(mark).then_some(())?;
+    keep_undecided(shared, caller, ours).await?;
+    tracing::info!(source = %caller.peer, position = %mark.position, "fetching a checkpoint");
+    let free_bytes = shared.blocking(|shared| shared.log.free_bytes().unwrap_or(0)).await;
+    let replaced = match download(shared, caller, mark).await {
+        Ok(import) => {
+            shared.with(|core| core.node.begin_import(ours)).then_some(())?;
+            replace_store(shared, mark, |_| import.finish()).await
+        }
+        Err(error) => Err(error),
+    };
+    let Err(error) = replaced else { return Some(()) };
+    tracing::warn!("cannot store a checkpoint: {error}");
+    if is_full(&error) {
+        make_room(shared, ours).await;
+        if ours.decided.position == Position(0) {
+            await_room(shared, ours, free_bytes).await;
+        }
+    }
+    None
+}
+
+/// A checkpoint cuts our undecided batches, so unless its source has them we keep a copy first.
+async fn keep_undecided(shared: &Arc<ReplicaState>, caller: &mut PeerCaller, ours: &Standing) -> Option<()> {
+    let (request, limit) = (Request::Kinship(ours.last), shared.config.fetch_timeout);
+    if ours.last == ours.decided || matches!(caller.call(&request, limit).await?, Response::Kinship(Kinship::Held)) {
+        return Some(());
+    }
+    let standing = *ours;
+    let Err(error) = shared.blocking(move |shared| shared.log.keep_undecided(standing)).await else { return Some(()) };
+    if !is_full(&error) {
+        shared.host.halt(&format!("cannot copy the end of the log: {error}"));
+    }
+    tracing::warn!("cannot copy the end of the log: {error}");
+    await_room(shared, ours, shared.blocking(|shared| shared.log.free_bytes().unwrap_or(0)).await).await;
+    None
+}
+
+/// Two stores do not fit on this disk. Ours may go if it is not the last copy of anything.
+async fn make_room(shared: &Arc<ReplicaState>, ours: &Standing) {
+    if shared.with(|core| core.node.is_outlived()) {
+        aside::settle_by_asking(shared).await;
+        if ours.decided.position > Position(0) && shared.with(|core| core.node.begin_emptying(ours)) {
+            tracing::warn!("giving up the old store, to make room for the checkpoint");
+            _ = replace_store(shared, Mark::default(), |store| store.wipe()).await;
+        }
+    }
+}
+
+/// A checkpoint needs more than `tried_bytes`. Each try fills our disk and burdens its source, so with nothing left to
+/// give up we say that we are full, until there is more room or the others' stores may have shrunk.
+async fn await_room(shared: &Arc<ReplicaState>, ours: &Standing, tried_bytes: u64) {
+    if !shared.with(|core| core.node.begin_lacking_room(ours)) {
+        return;
+    }
+    let has_more = move |shared: &ReplicaState| {
+        shared.log.free_bytes().is_ok_and(|bytes| bytes > tried_bytes + shared.config.reserve_bytes)
+    };
+    let deadline = shared.host.now() + shared.config.full_retry * ROOM_LOOKS_MAX;
+    while shared.host.now() < deadline && !shared.blocking(has_more).await {
+        shared.host.sleep(shared.config.full_retry).await;
+    }
+    shared.with(|core| core.node.end_lacking_room());
+}
+
+/// Receives a checkpoint beside the store. A crash leaves the store as it was.
+async fn download(shared: &Arc<ReplicaState>, caller: &mut PeerCaller, mark: Mark) -> io::Result<Import> {
+    let limit = shared.config.fetch_timeout;
+    let mut import = shared.blocking(move |shared| shared.store.import(mark.position)).await?;
+    let (fetched, mut pages) = mpsc::channel(PAGES_AHEAD);
+    let storing = async move {
+        while import.wanted().is_some() {
+            let page = pages.recv().await.ok_or_else(|| io::Error::other("its source has stopped sending"))?;
+            import = shared.host.blocking(move || import.add(&page).map(|()| import)).await?;
+        }
+        Ok(import)
+    };
+    futures::future::join(fetch_parts(caller, limit, fetched), storing).await.1
+}
+
+async fn fetch_parts(caller: &mut PeerCaller, limit: Duration, fetched: mpsc::Sender<Page>) {
+    let mut next = Some(PageCursor::default());
+    while let Some(cursor) = next {
+        let Some(Response::Page(page)) = caller.call(&Request::Page(cursor), limit).await else { return };
+        next = page.next();
+        let Ok(()) = fetched.send(page).await else { return };
+    }
+}
+
+/// Ends the import that the state machine has begun. It fails only if the disk is full.
+async fn replace_store(
+    shared: &Arc<ReplicaState>,
+    mark: Mark,
+    replace: impl FnOnce(&Store) -> io::Result<()> + Send + 'static,
+) -> io::Result<()> {
+    shared.until(|core| (core.applied() == core.node.decided()).then_some(())).await;
+    let _held = shared.store_lock.lock().await;
+    let replacing = shared.blocking(move |ReplicaState { log, store, .. }| {
+        let before = store.origin();
+        applier::set_origin(store, mark);
+        log.import(mark, || replace(store)).inspect_err(|_| store.set_origin(before))
+    });
+    let replaced = replacing.await;
+    if let Some(error) = replaced.as_ref().err().filter(|error| !is_full(error)) {
+        shared.host.halt(&format!("cannot replace the store: {error}"));
+    }
+    shared.with(|core| {
+        core.node.end_import(replaced.is_ok().then_some(mark));
+        core.set_applied(shared.store.applied());
+        if replaced.is_ok() {
+            core.findings.note_import();
+            core.has_fresh_store = mark.position > Position(0);
+        }
+    });
+    replaced
+}

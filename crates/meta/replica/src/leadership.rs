@@ -1,0 +1,166 @@
+//! What a coordinator's service sees of the protocol: append, wait for the decision, confirm a read.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+
+use pactfs_store::Store;
+use pactfs_types::batch::Batch;
+use pactfs_types::coordinator::{Comparison, Refusal};
+use pactfs_types::{NodeName, Position, Reign, wire};
+use tokio::sync::{Notify, SetOnce};
+
+use crate::compare;
+use crate::shared::ReplicaState;
+
+/// This process is no longer the coordinator. What it had appended may or may not commit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("this namenode is no longer the coordinator")]
+pub struct Deposed;
+
+impl From<Deposed> for Refusal {
+    fn from(_: Deposed) -> Self {
+        Self::NotCoordinator
+    }
+}
+
+/// One reign. It lasts through the view changes that this process leads.
+#[derive(Clone)]
+pub struct Leadership {
+    pub(crate) shared: Arc<ReplicaState>,
+    pub(crate) tenure: Arc<Tenure>,
+}
+
+/// How a reign is going. It is changed only under the core's lock, and read without.
+pub struct Tenure {
+    reign: Reign,
+    /// The end of the log that it inherited.
+    pub began_at: Position,
+    appended: AtomicU64,
+    /// Stops when the reign ends, since later positions may hold another's batches.
+    applied: AtomicU64,
+    progress: Notify,
+    is_writable: AtomicBool,
+    ended: SetOnce<()>,
+}
+
+impl Tenure {
+    pub fn new(reign: Reign, began_at: Position, applied: Position) -> Self {
+        let (appended, applied) = (began_at.0.into(), applied.0.into());
+        Self {
+            reign,
+            began_at,
+            appended,
+            applied,
+            progress: Notify::new(),
+            is_writable: true.into(),
+            ended: SetOnce::new(),
+        }
+    }
+
+    pub fn appended(&self) -> Position {
+        Position(self.appended.load(Ordering::Relaxed))
+    }
+
+    pub fn set_applied(&self, applied: Position) {
+        self.applied.store(applied.0, Ordering::Release);
+        self.progress.notify_waiters();
+    }
+
+    pub fn set_writable(&self, is_writable: bool) {
+        self.is_writable.store(is_writable, Ordering::Relaxed);
+    }
+
+    pub fn end(&self) {
+        self.set_writable(false);
+        _ = self.ended.set(());
+        self.progress.notify_waiters();
+    }
+}
+
+impl Leadership {
+    pub(crate) fn new(shared: Arc<ReplicaState>, tenure: Arc<Tenure>) -> Self {
+        Self { shared, tenure }
+    }
+
+    pub fn reign(&self) -> Reign {
+        self.tenure.reign
+    }
+
+    /// The store, which for these readers stays as it is when the reign ends. However long one is held up, it never
+    /// meets a successor's batch. Drop it with the reign; see [`Store::stop_following`].
+    pub fn store(&self) -> Result<Store, Deposed> {
+        self.shared.with(|core| {
+            core.is_in(&self.tenure).then_some(()).ok_or(Deposed)?;
+            Ok(core.reigns_store.get_or_insert_with(|| self.shared.store.follower()).clone())
+        })
+    }
+
+    /// Gives `batch` the next position and starts to commit it. It must encode to at most [`crate::BATCH_BYTES_MAX`].
+    /// The caller bounds how many are undecided.
+    pub fn append(&self, batch: Batch) -> Position {
+        let batch = wire::encode(&batch);
+        self.shared.with(|core| {
+            if core.is_in(&self.tenure) {
+                match &mut core.held_back {
+                    Some(held_back) => held_back.push(batch),
+                    None => core.node.append(batch),
+                }
+            }
+            Position(self.tenure.appended.fetch_add(1, Ordering::Relaxed)).next()
+        })
+    }
+
+    /// Resolves when `position` is on every member's disk, and applied to our store.
+    pub async fn decided(&self, position: Position) -> Result<(), Deposed> {
+        loop {
+            let progress = self.tenure.progress.notified();
+            if self.tenure.applied.load(Ordering::Acquire) >= position.0 {
+                return Ok(());
+            } else if self.is_deposed() {
+                return Err(Deposed);
+            }
+            progress.await;
+        }
+    }
+
+    /// Resolves once it is known that no later coordinator had taken over when this was first polled.
+    /// Concurrent callers share one round of questions.
+    pub async fn confirm(&self) -> Result<(), Deposed> {
+        let verdict = self.shared.with(|core| if core.is_in(&self.tenure) { core.read() } else { None });
+        *verdict.ok_or(Deposed)?.wait().await
+    }
+
+    /// Of the view that we coordinate.
+    pub fn members(&self) -> Vec<NodeName> {
+        self.shared.with(|core| core.node.status().members)
+    }
+
+    /// Whether its heartbeats arrive.
+    pub fn hears(&self, name: NodeName) -> bool {
+        self.shared.with(|core| core.node.hears(name))
+    }
+
+    /// Turns true before our store gets another coordinator's batch, or a checkpoint.
+    pub fn is_deposed(&self) -> bool {
+        self.tenure.ended.initialized()
+    }
+
+    pub async fn deposed(&self) {
+        self.tenure.ended.wait().await;
+    }
+
+    /// False while the view cannot commit and an attempt to change it has failed. Appended batches then wait.
+    pub fn is_writable(&self) -> bool {
+        self.tenure.is_writable.load(Ordering::Relaxed)
+    }
+
+    /// Why some member's files cannot be counted on, if they cannot. This reads none of them.
+    pub async fn doubt_about_disks(&self) -> Option<String> {
+        compare::doubt_about_disks(self).await
+    }
+
+    /// Has every member read its disk, and compares their stores at one position. Fails if a member does not answer.
+    pub async fn compare_replicas(&self) -> pactfs_types::Result<Comparison> {
+        compare::compare_replicas(self).await
+    }
+}

@@ -1,0 +1,138 @@
+//! A name-replica: runs the state machines of `pactfs-commit` on a disk, a store and a network.
+//!
+//! The state machine sits behind one lock. Whoever has an event steps it, and its effects only fill queues,
+//! which tasks drain: a link to each peer, the log's writer, and the store's applier. All that waits for a disk or
+//! computes for long runs in [`Host::blocking`], so heartbeats and votes never queue behind it.
+//!
+//! The store holds only decided batches, and the log is its write-ahead log.
+
+mod applier;
+mod arbiter;
+mod aside;
+mod ballast;
+mod brake;
+mod call;
+mod catch_up;
+mod compare;
+mod config;
+mod leadership;
+mod lineage;
+mod log;
+mod peers;
+mod scrub;
+mod shared;
+mod source;
+mod writer;
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use pactfs_commit::{NamenodeMachine, Names};
+use pactfs_host::{Disk, Host, Listener, Network, Task};
+use pactfs_store::Store;
+use pactfs_types::figures::Replicating;
+use pactfs_types::{NodeName, Role};
+
+pub use arbiter::Arbiter;
+pub use config::Config;
+pub use leadership::{Deposed, Leadership};
+pub use pactfs_commit::{BATCH_BYTES_MAX, Settings, Status as ReplicaStatus};
+
+use crate::log::DiskLog;
+use crate::peers::Peers;
+use crate::shared::ReplicaState;
+
+/// Fails if `disk` holds a namenode's log in another format. Call it before anything there is opened: it writes nothing.
+pub fn check_format(disk: &dyn Disk) -> io::Result<()> {
+    DiskLog::check_format(disk)
+}
+
+/// Runs until dropped.
+pub struct Replica {
+    shared: Arc<ReplicaState>,
+    _tasks: Vec<Task>,
+}
+
+impl Replica {
+    /// Blocks while it reads the log, which lives in `disk`'s folder `log`, and brings the store up to date from it.
+    pub fn start(
+        host: Host,
+        network: Arc<dyn Network>,
+        listener: Box<dyn Listener>,
+        disk: Arc<dyn Disk>,
+        store: Store,
+        config: Config,
+    ) -> io::Result<Self> {
+        let peers = Peers::new(&host, network, Role::Namenode, &config)?;
+        let log = DiskLog::open(disk.clone(), applier::past_of(&store), &config)?;
+        let mut stored = applier::replay(&log, &store, &config)?;
+        let set_aside = aside::take_stock(&log, &store, &mut stored)?;
+        let node = NamenodeMachine::new(peers.me, Names::of(&config.roster), config.settings.clone(), stored);
+        let (links, dialers) = peers.links();
+        let mut shared = ReplicaState::new(host.clone(), config, peers.clone(), node, links, log, store);
+        shared.set_aside = set_aside;
+        let shared = Arc::new(shared);
+        scrub::scrub_at_start(&shared);
+        let mut tasks = peers.run(listener, dialers, &shared);
+        tasks.push(host.spawn(writer::write_log(shared.clone())));
+        tasks.push(host.spawn(applier::apply_decided(shared.clone())));
+        tasks.push(host.spawn(applier::flush_and_trim(shared.clone())));
+        tasks.push(host.spawn(catch_up::keep_up(shared.clone())));
+        tasks.push(host.spawn(scrub::scrub_forever(shared.clone())));
+        tasks.push(host.spawn(scrub::look_forever(shared.clone())));
+        if shared.config.ballast_bytes_max > 0 {
+            tasks.push(host.spawn(ballast::keep_ballast(shared.clone(), disk)));
+        }
+        Ok(Self { shared, _tasks: tasks })
+    }
+
+    /// Resolves when this process has become coordinator and its store has applied the whole installed log.
+    /// Each leadership is returned once.
+    pub async fn next_leadership(&self) -> Leadership {
+        let tenure = self.shared.until(|core| core.claim_tenure()).await;
+        Leadership::new(self.shared.clone(), tenure)
+    }
+
+    /// Whether a view has installed its log on this process, and for all that it knows still counts on its votes.
+    pub fn is_member(&self) -> bool {
+        self.shared.with(|core| core.node.is_member())
+    }
+
+    pub fn status(&self) -> ReplicaStatus {
+        self.shared.with(|core| core.node.status())
+    }
+
+    pub fn figures(&self) -> Replicating {
+        let (spent, awaited) = (&self.shared.spent, self.shared.with(|core| core.node.votes_awaited()));
+        Replicating {
+            logging_us: spent.logging_us.load(Ordering::Relaxed),
+            applying_us: spent.applying_us.load(Ordering::Relaxed),
+            braked_us: spent.braked_us.load(Ordering::Relaxed),
+            flushing_us: spent.flushing_us.load(Ordering::Relaxed),
+            votes_awaited_us: awaited.into_iter().map(|(member, time)| (member, time.as_micros() as u64)).collect(),
+        }
+    }
+
+    /// How many datanodes have called lately. A coordinator that far fewer can reach than another namenode hands over.
+    pub fn set_datanodes_in_touch(&self, count: u32) {
+        self.shared.with(|core| core.node.set_datanodes_in_touch(count));
+    }
+
+    /// A datanode that finds no coordinator has said whether its disk belongs to a filesystem.
+    pub fn hear_datanode(&self, name: NodeName, has_filesystem: bool) {
+        self.shared.with(|core| core.node.hear_datanode(name, has_filesystem));
+    }
+
+    /// Lets views form without this namenode, or with `None` withdraws that. It is enough to tell one namenode that can
+    /// write. It lasts until the lost one is a member again, or another namenode restarts. Returns who was declared before.
+    pub fn declare_lost(&self, namenode: Option<NodeName>) -> pactfs_types::Result<Option<NodeName>> {
+        self.shared.with(|core| core.node.declare_lost(namenode))
+    }
+}
+
+impl Drop for Replica {
+    fn drop(&mut self) {
+        self.shared.with(|core| core.end_tenure());
+    }
+}

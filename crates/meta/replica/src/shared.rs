@@ -1,0 +1,292 @@
+//! The state machine behind its lock, and the queues that its effects fill. Nothing waits while holding that lock.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use bytes::Bytes;
+use pactfs_commit::{Effect, Event, LogWrite, Mark, NamenodeMachine, Settings};
+use pactfs_host::{Frame, Host};
+use pactfs_store::Store;
+use pactfs_types::{NodeName, Position};
+use parking_lot::Mutex;
+use tokio::sync::{Notify, SetOnce};
+
+use crate::brake::WriteThrottle;
+use crate::leadership::Tenure;
+use crate::log::DiskLog;
+use crate::peers::{Links, Node, Peers};
+use crate::scrub::Findings;
+use crate::source::Inbound;
+use crate::{Config, Deposed};
+
+/// A read hangs once it has taken this many times what counts as a stalled write.
+const HUNG_READ_STALLS: u32 = 4;
+
+pub struct ReplicaState {
+    pub host: Host,
+    pub config: Config,
+    pub peers: Arc<Peers>,
+    pub log: DiskLog,
+    pub store: Store,
+    /// The batches that a view must hold before what was [set aside](crate::aside) may go.
+    pub set_aside: Vec<Mark>,
+    core: Mutex<Core>,
+    links: Links,
+    pub wake_writer: Notify,
+    pub wake_applier: Notify,
+    pub wake_flusher: Notify,
+    /// Wakes [`ReplicaState::until`]: batches have been applied, the store has been flushed, or a reign has begun.
+    pub progress: Notify,
+    /// Held while the store is replaced or frozen, so that a checkpoint is always paired with its own log's mark.
+    pub store_lock: tokio::sync::Mutex<()>,
+    pub compare_lock: tokio::sync::Mutex<()>,
+    pub spent: Spent,
+}
+
+/// See [`pactfs_types::figures::Replicating`].
+#[derive(Default)]
+pub struct Spent {
+    pub logging_us: AtomicU64,
+    pub applying_us: AtomicU64,
+    pub braked_us: AtomicU64,
+    pub flushing_us: AtomicU64,
+}
+
+/// Whether one round of questions confirmed the reads that waited for it.
+pub type Confirmation = SetOnce<Result<(), Deposed>>;
+
+pub struct Core {
+    pub node: NamenodeMachine,
+    pub writes: Vec<LogWrite>,
+    pub decided: VecDeque<(Position, Bytes)>,
+    /// Of `decided`, and of what the applier has taken from it and not finished.
+    pub unapplied_bytes: usize,
+    /// Catching up has no room to go on until the store has been flushed this far.
+    pub awaited_flush: Position,
+    /// [`Config::flush_bytes`], or less on a tight disk.
+    pub flush_bytes: u64,
+    /// We have taken a checkpoint since we were last a member.
+    pub has_fresh_store: bool,
+    pub brake: WriteThrottle,
+    pub findings: Findings,
+    /// The store's oldest read, and for how long it has been that.
+    oldest_read: Option<(u64, Duration)>,
+    applied: Position,
+    tenure: Option<Arc<Tenure>>,
+    is_tenure_claimed: bool,
+    /// The store as this reign reads it, once that has been asked for.
+    pub reigns_store: Option<Store>,
+    /// At most two: the round in flight and the next.
+    rounds: VecDeque<(u64, Arc<Confirmation>)>,
+    /// Batches that are kept from the log while replicas are being compared.
+    pub held_back: Option<Vec<Bytes>>,
+}
+
+impl ReplicaState {
+    pub fn new(
+        host: Host,
+        config: Config,
+        peers: Arc<Peers>,
+        node: NamenodeMachine,
+        links: Links,
+        log: DiskLog,
+        store: Store,
+    ) -> Self {
+        let core = Mutex::new(Core {
+            node,
+            writes: Vec::new(),
+            decided: VecDeque::new(),
+            unapplied_bytes: 0,
+            awaited_flush: Position(0),
+            flush_bytes: config.flush_bytes,
+            has_fresh_store: false,
+            brake: WriteThrottle::default(),
+            findings: Findings::default(),
+            oldest_read: None,
+            applied: store.applied(),
+            tenure: None,
+            is_tenure_claimed: false,
+            reigns_store: None,
+            rounds: VecDeque::new(),
+            held_back: None,
+        });
+        let (wake_writer, wake_applier, wake_flusher, progress, store_lock, compare_lock, spent) = Default::default();
+        Self {
+            host,
+            config,
+            peers,
+            log,
+            store,
+            set_aside: Vec::new(),
+            core,
+            links,
+            wake_writer,
+            wake_applier,
+            wake_flusher,
+            progress,
+            store_lock,
+            compare_lock,
+            spent,
+        }
+    }
+
+    /// Runs `action` on the core, and then carries out whatever the state machine has asked for.
+    pub fn with<T>(&self, action: impl FnOnce(&mut Core) -> T) -> T {
+        let mut core = self.core.lock();
+        let result = action(&mut core);
+        let mut confirmed = Vec::new();
+        for effect in core.node.take_effects() {
+            match effect {
+                Effect::Send { to, message } => self.links.send(to, message),
+                Effect::Write(write) => {
+                    core.writes.push(write);
+                    self.wake_writer.notify_one();
+                }
+                Effect::Apply { position, batch } => {
+                    core.unapplied_bytes += batch.len();
+                    core.decided.push_back((position, batch));
+                    self.wake_applier.notify_one();
+                }
+                Effect::Lead { reign, position } => {
+                    core.tenure = Some(Arc::new(Tenure::new(reign, position, core.applied)));
+                    core.is_tenure_claimed = false;
+                    self.progress.notify_waiters();
+                }
+                Effect::Deposed => core.end_tenure(),
+                Effect::Confirmed { round } => {
+                    let count = core.rounds.iter().take_while(|(waits_for, _)| *waits_for <= round).count();
+                    confirmed.extend(core.rounds.drain(..count));
+                }
+            }
+        }
+        // Hundreds of readers may be waiting, and each will soon want the lock again.
+        drop(core);
+        confirmed.iter().for_each(|(_, verdict)| _ = verdict.set(Ok(())));
+        result
+    }
+
+    /// See [`Host::blocking`].
+    pub fn blocking<T, F>(self: &Arc<Self>, work: F) -> impl Future<Output = T> + Send + use<T, F>
+    where
+        T: Send + 'static,
+        F: FnOnce(&Self) -> T + Send + 'static,
+    {
+        let shared = self.clone();
+        self.host.blocking(move || work(&shared))
+    }
+
+    /// Adds the time that `work` takes to one of [`ReplicaState::spent`].
+    pub async fn timed<T>(&self, total_us: &AtomicU64, work: impl Future<Output = T>) -> T {
+        let began = self.host.now();
+        let result = work.await;
+        total_us.fetch_add((self.host.now() - began).as_micros() as u64, Ordering::Relaxed);
+        result
+    }
+
+    /// Waits until `check`, which is tried again after each step of [`ReplicaState::progress`], has an answer.
+    pub async fn until<T>(&self, mut check: impl FnMut(&mut Core) -> Option<T>) -> T {
+        loop {
+            let progress = self.progress.notified();
+            match self.with(&mut check) {
+                Some(answer) => return answer,
+                None => progress.await,
+            }
+        }
+    }
+}
+
+impl Core {
+    /// Takes batches from `decided`, up to the one that reaches `bytes`.
+    pub fn take_decided(&mut self, bytes: usize) -> Vec<(Position, Bytes)> {
+        let mut taken_bytes = 0;
+        let last = self.decided.iter().position(|(_, batch)| {
+            taken_bytes += batch.len();
+            taken_bytes >= bytes
+        });
+        self.decided.drain(..last.map_or(self.decided.len(), |last| last + 1)).collect()
+    }
+
+    pub fn applied(&self) -> Position {
+        self.applied
+    }
+
+    pub fn set_applied(&mut self, applied: Position) {
+        self.applied = applied;
+        if let Some(tenure) = &self.tenure {
+            tenure.set_applied(applied);
+        }
+    }
+
+    pub fn is_in(&self, tenure: &Arc<Tenure>) -> bool {
+        self.tenure.as_ref().is_some_and(|ours| Arc::ptr_eq(ours, tenure))
+    }
+
+    /// Whether we have been elected since this batch, so that everyone waits for us to get past it.
+    pub fn has_inherited(&self, position: Position) -> bool {
+        self.tenure.as_ref().is_some_and(|tenure| position <= tenure.began_at)
+    }
+
+    pub fn claim_tenure(&mut self) -> Option<Arc<Tenure>> {
+        let ready = self.tenure.clone().filter(|tenure| !self.is_tenure_claimed && self.applied >= tenure.began_at)?;
+        self.is_tenure_claimed = true;
+        Some(ready)
+    }
+
+    pub fn end_tenure(&mut self) {
+        if let Some(tenure) = self.tenure.take() {
+            tenure.end();
+        }
+        // Under the lock, so before a successor's batch is queued. At worst it waits for one batch to be applied, in memory.
+        if let Some(store) = self.reigns_store.take() {
+            store.stop_following();
+        }
+        self.rounds.drain(..).for_each(|(_, verdict)| _ = verdict.set(Err(Deposed)));
+        self.held_back = None;
+    }
+
+    /// A read has arrived.
+    pub fn read(&mut self) -> Option<Arc<Confirmation>> {
+        let round = self.node.read()?;
+        if self.rounds.back().is_none_or(|(last, _)| *last != round) {
+            self.rounds.push_back((round, Arc::default()));
+        }
+        self.rounds.back().map(|(_, verdict)| verdict.clone())
+    }
+}
+
+impl Node for ReplicaState {
+    type Inbound = Inbound;
+
+    fn step(&self, event: Event) {
+        self.with(|core| {
+            let is_tick = matches!(event, Event::Tick { .. });
+            if is_tick {
+                // Counted in ticks, so that a pause of the whole process accuses no disk.
+                let Settings { tick, stall, .. } = self.config.settings;
+                let age = |read| core.oldest_read.filter(|(was, _)| *was == read).map_or(tick, |(_, age)| age + tick);
+                core.oldest_read = self.store.oldest_read().map(|read| (read, age(read)));
+                if core.oldest_read.is_some_and(|(_, age)| age > stall.saturating_mul(HUNG_READ_STALLS)) {
+                    core.node.note_hung_read();
+                }
+            }
+            core.node.step(event);
+            if let Some(tenure) = core.tenure.as_ref().filter(|_| is_tick) {
+                tenure.set_writable(core.node.serving().is_some());
+            }
+        });
+    }
+
+    fn hears(&self, peer: NodeName) -> bool {
+        self.with(|core| core.node.hears(peer))
+    }
+
+    fn outstays(self: &Arc<Self>, session: &Inbound, peer: NodeName) -> impl Future<Output = ()> + Send {
+        session.outstays(self, peer)
+    }
+
+    async fn answer(self: &Arc<Self>, session: &mut Inbound, call: Frame) -> Option<Frame> {
+        session.answer(self, call).await
+    }
+}

@@ -1,0 +1,205 @@
+//! Copying and comparing a whole store while commits go on.
+//!
+//! A checkpoint lists current versions by key, and then superseded ones by `(until, key)`. That list depends only on
+//! the batches applied, and not on the engine or on when it was flushed. Pages are asked for by cursor, so a lost or
+//! repeated request does no harm.
+
+use std::io;
+use std::ops::Bound;
+
+use pactfs_types::Position;
+use serde::{Deserialize, Serialize};
+
+use crate::engine::{Engine, EngineWrite};
+use crate::layout;
+use crate::span::KeyRange;
+use crate::store::Store;
+use crate::version::{KEY_BYTES_MAX, Key, RowVersion, VersionEnd};
+use crate::view::LayerStack;
+
+/// At least what a version's positions and lengths take in an encoded page.
+const VERSION_OVERHEAD_BYTES: usize = 32;
+/// An import gathers this much before it writes, so that small pages do not each cost a sync.
+const IMPORT_WRITE_BYTES: usize = 32 << 20;
+
+/// Equal on stores that have applied the same batches.
+pub type Digest = [u8; 32];
+
+/// A store's contents at one position. Its reads block.
+pub struct Checkpoint {
+    view: LayerStack,
+}
+
+/// A place in a checkpoint. The default is its start.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct PageCursor(CursorAt);
+
+/// Names the version just passed. Places sort in the checkpoint's order.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+enum CursorAt {
+    #[default]
+    Start,
+    Current(Key),
+    Superseded(Position, Key),
+}
+
+impl PageCursor {
+    fn after(key: &Key, version: &RowVersion) -> Self {
+        Self(match version.end {
+            VersionEnd::Until(until) => CursorAt::Superseded(until, key.clone()),
+            VersionEnd::Open | VersionEnd::Timeless => CursorAt::Current(key.clone()),
+        })
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Page {
+    position: Position,
+    start: PageCursor,
+    versions: Vec<(Key, RowVersion)>,
+    is_last: bool,
+}
+
+impl Page {
+    /// The position of the checkpoint that this is part of.
+    pub fn position(&self) -> Position {
+        self.position
+    }
+
+    /// Where the next page starts, unless this is the last.
+    pub fn next(&self) -> Option<PageCursor> {
+        self.versions.last().filter(|_| !self.is_last).map(|(key, version)| PageCursor::after(key, version))
+    }
+
+    fn is_well_formed(&self) -> bool {
+        let places = self.versions.iter().map(|(key, version)| PageCursor::after(key, version));
+        let is_possible = |version: &RowVersion| match version.end {
+            VersionEnd::Until(until) => version.from < until && until <= self.position,
+            VersionEnd::Open | VersionEnd::Timeless => version.from <= self.position,
+        };
+        (self.is_last || !self.versions.is_empty())
+            && std::iter::once(self.start.clone()).chain(places).is_sorted_by(|a, b| a < b)
+            && self.versions.iter().all(|(key, version)| key.len() <= KEY_BYTES_MAX && is_possible(version))
+    }
+}
+
+impl Checkpoint {
+    pub(crate) fn new(view: LayerStack) -> Self {
+        Self { view }
+    }
+
+    pub fn position(&self) -> Position {
+        self.view.position()
+    }
+
+    /// The page that begins at `start`. It ends with the version that takes it to `bytes`, so it is never empty too soon.
+    pub fn page(&self, start: &PageCursor, bytes: usize) -> Page {
+        let mut page = Page { position: self.position(), start: start.clone(), versions: Vec::new(), is_last: true };
+        let mut filled = 0;
+        for (key, version) in self.versions(start) {
+            filled += size(&key, &version);
+            page.versions.push((key, version));
+            if filled >= bytes {
+                page.is_last = false;
+                break;
+            }
+        }
+        page
+    }
+
+    /// Reads every row.
+    pub fn digest(&self) -> Digest {
+        let mut hasher = blake3::Hasher::new();
+        let mut pending = self.position().0.to_be_bytes().to_vec();
+        for version in self.versions(&PageCursor::default()) {
+            pending = postcard::to_extend(&version, pending).expect("writing to a vector cannot fail");
+            // BLAKE3 is several times faster on long inputs.
+            if pending.len() >= 64 << 10 {
+                hasher.update(&pending);
+                pending.clear();
+            }
+        }
+        hasher.update(&pending).finalize().into()
+    }
+
+    fn versions<'a>(&'a self, PageCursor(place): &'a PageCursor) -> impl Iterator<Item = (Key, RowVersion)> + 'a {
+        let (current_start, superseded_after) = match place {
+            CursorAt::Start => (Some(Bound::Unbounded), None),
+            CursorAt::Current(key) => (Some(Bound::Excluded(key)), None),
+            CursorAt::Superseded(until, key) => (None, Some((*until, &key[..]))),
+        };
+        let scan =
+            |start| self.view.scan(KeyRange::new::<Key>((start, Bound::Unbounded)), Position::NEWEST, usize::MAX);
+        let superseded = self.view.superseded(superseded_after, Position::NEWEST);
+        let superseded = superseded
+            .map(|old| (old.key, RowVersion { from: old.from, end: VersionEnd::Until(old.until), value: old.value }));
+        current_start.map(scan).into_iter().flatten().chain(superseded)
+    }
+}
+
+fn size(key: &[u8], version: &RowVersion) -> usize {
+    key.len() + version.value.len() + VERSION_OVERHEAD_BYTES
+}
+
+/// A checkpoint on its way into a store, which is untouched until [`Import::finish`]. Dropping it, or a crash, abandons it.
+pub struct Import {
+    store: Store,
+    engine: Box<dyn Engine>,
+    position: Position,
+    wanted: Option<PageCursor>,
+    pending: Vec<EngineWrite>,
+    pending_bytes: usize,
+}
+
+impl Import {
+    pub(crate) fn new(store: Store, engine: Box<dyn Engine>, position: Position) -> Self {
+        Self { store, engine, position, wanted: Some(PageCursor::default()), pending: Vec::new(), pending_bytes: 0 }
+    }
+
+    /// Where the next page must start, or `None` once the last has been added.
+    pub fn wanted(&self) -> Option<&PageCursor> {
+        self.wanted.as_ref()
+    }
+
+    /// Blocks. A page that is malformed or not the one wanted is refused with `InvalidInput`. No error changes anything.
+    pub fn add(&mut self, page: &Page) -> io::Result<()> {
+        if page.position != self.position || self.wanted() != Some(&page.start) || !page.is_well_formed() {
+            return Err(io::Error::new(
+                io::ErrorKind::InvalidInput,
+                format!("not the next page of the checkpoint at {}", self.position),
+            ));
+        }
+        if self.pending_bytes >= IMPORT_WRITE_BYTES {
+            self.write_pending()?;
+        }
+        for (key, version) in &page.versions {
+            layout::insert(key, version, &mut self.pending);
+            self.pending_bytes += size(key, version);
+        }
+        self.wanted = page.next();
+        Ok(())
+    }
+
+    /// Durably replaces all that the store holds, flushed or not. Blocks. A crash leaves the old contents or the new.
+    pub fn finish(mut self) -> io::Result<()> {
+        if self.wanted.is_some() {
+            return Err(io::Error::new(
+                io::ErrorKind::InvalidInput,
+                format!("the checkpoint at {} lacks its last page", self.position),
+            ));
+        }
+        self.pending.push(layout::header_edit(self.position, self.store.origin()));
+        self.write_pending()?;
+        self.store.replace_engine(self.engine)
+    }
+
+    fn write_pending(&mut self) -> io::Result<()> {
+        self.pending.sort_by(|a, b| a.key.cmp(&b.key));
+        // A faulty peer could give one version two ends, and the engine takes each key once.
+        self.pending.dedup_by(|a, b| a.key == b.key);
+        self.engine.write(&self.pending)?;
+        self.pending.clear();
+        self.pending_bytes = 0;
+        Ok(())
+    }
+}

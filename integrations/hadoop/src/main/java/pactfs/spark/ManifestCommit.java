@@ -1,0 +1,170 @@
+package pactfs.spark;
+
+import java.io.IOException;
+import java.io.Serializable;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.UUID;
+import org.apache.hadoop.fs.FileSystem;
+import org.apache.hadoop.fs.FileUtil;
+import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.mapreduce.JobContext;
+import org.apache.hadoop.mapreduce.TaskAttemptContext;
+import org.apache.spark.internal.io.FileCommitProtocol;
+import org.apache.spark.internal.io.FileNameSpec;
+import pactfs.spark.Batch.Request;
+import scala.Option;
+import scala.collection.immutable.Seq;
+import scala.jdk.javaapi.CollectionConverters;
+
+/**
+ * A manifest committer, whose job commit is one transaction.
+ *
+ * <p>Each attempt of a task writes through the mount, into a folder of its own below a hidden staging folder. Its
+ * commit moves nothing: it only sends the driver a manifest of its files. The driver keeps one manifest for each task,
+ * so a speculative or late attempt needs no fencing. One transaction then removes what is overwritten, renames the
+ * files of those manifests into place, and removes the staging folder. Until then the output is untouched.
+ *
+ * <p>The driver makes one of these for a job, and each attempt gets a serialized copy.
+ */
+final class ManifestCommit extends FileCommitProtocol implements Serializable {
+  /** One line of a manifest. Its paths are those in pactfs. */
+  private record Move(String staged, String folder, String name) implements Serializable {}
+
+  private final String jobId;
+  private final MountedPath output;
+  private final MountedPath staging;
+  private final boolean overwritesPartitions;
+
+  // Only the driver has these.
+  private final transient Set<String> overwritten = new TreeSet<>();
+  private final transient boolean isNew;
+
+  // Only an attempt has these.
+  private transient MountedPath attemptFolder;
+  private transient ArrayList<Move> manifest;
+
+  ManifestCommit(String jobId, MountedPath output, boolean overwritesPartitions) {
+    this.jobId = jobId;
+    this.output = output;
+    this.overwritesPartitions = overwritesPartitions;
+    // Beside the output, which must stay absent. Spark's readers skip a name that starts with a dot.
+    staging = output.parent().resolve(".spark-staging-" + jobId);
+    isNew = Files.notExists(output.local());
+  }
+
+  /** Spark calls this before the job starts, for what it overwrites. */
+  @Override
+  public boolean deleteWithJob(FileSystem files, Path path, boolean recursive) {
+    overwritten.add(output.onSameMount(path).inPactfs());
+    return true;
+  }
+
+  @Override
+  public void setupJob(JobContext job) {
+    createFolders(staging);
+    // The commit will need the program and a key to the mounted cluster. It is better to hear of their lack now.
+    try (Batch batch = new Batch(job.getConfiguration())) {
+      batch.transact(List.of(Request.stat(staging.inPactfs())));
+    } catch (RuntimeException error) {
+      FileUtil.fullyDelete(staging.local().toFile());
+      throw error;
+    }
+  }
+
+  @Override
+  public void setupTask(TaskAttemptContext attempt) {
+    StagedFileSystem.register(attempt.getConfiguration());
+    // An attempt's id repeats when a stage is retried.
+    attemptFolder = staging.resolve(UUID.randomUUID().toString());
+    manifest = new ArrayList<>();
+  }
+
+  @Override
+  public String newTaskTempFile(TaskAttemptContext attempt, Option<String> partition, FileNameSpec name) {
+    return stage(attempt, partition.isDefined() ? output.resolve(partition.get()) : output, name);
+  }
+
+  @Override
+  public String newTaskTempFileAbsPath(TaskAttemptContext attempt, String folder, FileNameSpec name) {
+    // Several partitions may have been given the same folder.
+    FileNameSpec unique = new FileNameSpec(name.prefix(), "-" + manifest.size() + name.suffix());
+    return stage(attempt, output.onSameMount(new Path(folder)), unique);
+  }
+
+  private String stage(TaskAttemptContext attempt, MountedPath folder, FileNameSpec name) {
+    if (manifest.isEmpty()) {
+      try {
+        // Not its parents: an attempt that outlives its job must fail, and not make the staging folder again.
+        Files.createDirectory(attemptFolder.local());
+      } catch (IOException error) {
+        throw new UncheckedIOException("is pactfs mounted on " + output.mount() + " here, as on the driver?", error);
+      }
+    }
+    int task = attempt.getTaskAttemptID().getTaskID().getId();
+    MountedPath staged = attemptFolder.resolve(manifest.size() + name.suffix());
+    String finalName = String.format("%spart-%05d-%s%s", name.prefix(), task, jobId, name.suffix());
+    manifest.add(new Move(staged.inPactfs(), folder.inPactfs(), finalName));
+    return StagedFileSystem.pathOf(staged);
+  }
+
+  /** The files have been closed, which on the mount makes them durable. */
+  @Override
+  public TaskCommitMessage commitTask(TaskAttemptContext attempt) {
+    return new TaskCommitMessage(manifest.toArray(Move[]::new));
+  }
+
+  /** Its files go with the staging folder. */
+  @Override
+  public void abortTask(TaskAttemptContext attempt) {}
+
+  @Override
+  public void commitJob(JobContext job, Seq<TaskCommitMessage> messages) {
+    List<Move> moves = new ArrayList<>();
+    CollectionConverters.asJava(messages).forEach(message -> moves.addAll(List.of((Move[]) message.obj())));
+    Set<String> folders = new TreeSet<>();
+    moves.forEach(move -> folders.add(move.folder()));
+    if (overwritesPartitions) {
+      overwritten.addAll(folders);
+    }
+
+    List<Request> requests = new ArrayList<>();
+    overwritten.forEach(path -> requests.add(Request.removeIfPresent(path)));
+    // If another job has made the output meanwhile, this one fails, and their files are not mixed.
+    requests.add(isNew ? Request.mkdir(output.inPactfs()) : Request.mkdirs(output.inPactfs()));
+    folders.forEach(folder -> requests.add(Request.mkdirs(folder)));
+    moves.forEach(move -> requests.add(Request.rename(move.staged(), move.folder() + "/" + move.name())));
+    if (job.getConfiguration().getBoolean("mapreduce.fileoutputcommitter.marksuccessfuljobs", true)) {
+      requests.add(Request.createIfAbsent(output.resolve("_SUCCESS").inPactfs()));
+    }
+    requests.add(Request.removeIfPresent(staging.inPactfs()));
+    try (Batch batch = new Batch(job.getConfiguration())) {
+      batch.transact(requests);
+    } catch (Batch.UnknownOutcome error) {
+      throw new UncheckedIOException("the job may have committed: " + error.getMessage(), error.getCause());
+    }
+  }
+
+  /** A commit whose outcome is unknown either came before this, or conflicts with it. */
+  @Override
+  public void abortJob(JobContext job) {
+    try (Batch batch = new Batch(job.getConfiguration())) {
+      batch.transact(List.of(Request.removeIfPresent(staging.inPactfs())));
+    } catch (RuntimeException error) {
+      // Throwing would hide why the job failed.
+      log().warn("cannot remove {}", staging.local(), error);
+    }
+  }
+
+  private static void createFolders(MountedPath folder) {
+    try {
+      Files.createDirectories(folder.local());
+    } catch (IOException error) {
+      throw new UncheckedIOException(error);
+    }
+  }
+}

@@ -1,0 +1,115 @@
+package pactfs.spark;
+
+import java.io.FileNotFoundException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.NotDirectoryException;
+import java.nio.file.attribute.FileTime;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.apache.hadoop.fs.FSDataInputStream;
+import org.apache.hadoop.fs.FileStatus;
+import org.apache.hadoop.fs.LocalFileSystem;
+import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.fs.RawLocalFileSystem;
+import org.apache.hadoop.fs.permission.FsPermission;
+
+/**
+ * Hadoop's {@code file:} scheme, with fewer system calls for reading below a pactfs mount. It is the class to name in
+ * {@code fs.file.impl}, and treats all other paths as Hadoop does.
+ *
+ * <p>The mount caches no names, so each {@code stat} is a request for each part of its path. Hadoop makes five to
+ * describe one file, describes a folder's files one after another, and looks for a checksum file at every open.
+ */
+public final class MountFileSystem extends LocalFileSystem {
+  public MountFileSystem() {
+    super(new Raw());
+  }
+
+  /** pactfs has checked the bytes already. */
+  @Override
+  public FSDataInputStream open(Path path, int bufferBytes) throws IOException {
+    Raw raw = (Raw) getRaw();
+    return raw.isMounted(path) ? raw.open(path, bufferBytes) : super.open(path, bufferBytes);
+  }
+
+  private static final class Raw extends RawLocalFileSystem {
+    private static final String ATTRIBUTES = "unix:size,isDirectory,lastModifiedTime,mode,owner,group";
+    private static final int LISTINGS_MAX = 5;
+
+    private final List<java.nio.file.Path> mounts = MountedPath.mountPoints();
+
+    /** It goes by the name alone. A path that comes through a link is left to Hadoop's code. */
+    boolean isMounted(Path path) {
+      return mounts.stream().anyMatch(pathToFile(path).toPath()::startsWith);
+    }
+
+    @Override
+    public FileStatus getFileStatus(Path path) throws IOException {
+      if (!isMounted(path)) {
+        return super.getFileStatus(path);
+      }
+      Map<String, Object> file;
+      try {
+        file = Files.readAttributes(pathToFile(path).toPath(), ATTRIBUTES);
+      } catch (NoSuchFileException missing) {
+        throw new FileNotFoundException("File " + path + " does not exist");
+      }
+      long modifiedMs = ((FileTime) file.get("lastModifiedTime")).toMillis();
+      FsPermission mode = new FsPermission((short) ((int) file.get("mode") & 01777));
+      return new FileStatus((long) file.get("size"), (boolean) file.get("isDirectory"), 1, getDefaultBlockSize(path),
+          modifiedMs, modifiedMs, mode, file.get("owner").toString(), file.get("group").toString(), makeQualified(path));
+    }
+
+    /** Hadoop's passes over a name that has gone before its {@code stat}, and so can return part of a partition. */
+    @Override
+    public FileStatus[] listStatus(Path folder) throws IOException {
+      if (!isMounted(folder)) {
+        return super.listStatus(folder);
+      }
+      for (int tries = 0; tries < LISTINGS_MAX; tries++) {
+        List<Path> paths;
+        try {
+          paths = pathsIn(folder);
+        } catch (NotDirectoryException isFile) {
+          return new FileStatus[] {getFileStatus(folder)};
+        }
+        try {
+          return paths.parallelStream().flatMap(this::statusOfListed).toArray(FileStatus[]::new);
+        } catch (UncheckedIOException error) {
+          if (!(error.getCause() instanceof FileNotFoundException)) {
+            throw error.getCause();
+          }
+        }
+      }
+      // Not a FileNotFoundException, on which Spark may take the folder for empty.
+      throw new IOException("names went from " + folder + " during each of " + LISTINGS_MAX + " listings");
+    }
+
+    /** Not {@code File.list}, which takes a failure to read an open folder for its end. */
+    private List<Path> pathsIn(Path folder) throws IOException {
+      try (Stream<java.nio.file.Path> files = Files.list(pathToFile(folder).toPath())) {
+        return files.map(file -> new Path(folder, new Path(null, null, file.getFileName().toString()))).toList();
+      } catch (NoSuchFileException missing) {
+        throw new FileNotFoundException("File " + folder + " does not exist");
+      } catch (UncheckedIOException error) {
+        throw error.getCause();
+      }
+    }
+
+    /** Empty for a link to nothing, which Hadoop passes over too. */
+    private Stream<FileStatus> statusOfListed(Path path) {
+      try {
+        return Stream.of(getFileStatus(path));
+      } catch (IOException error) {
+        if (error instanceof FileNotFoundException && Files.isSymbolicLink(pathToFile(path).toPath())) {
+          return Stream.empty();
+        }
+        throw new UncheckedIOException(error);
+      }
+    }
+  }
+}

@@ -1,0 +1,21 @@
+//! Marshalling: Python's arguments become our types, and our records become JSON.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use pactfs_client::ClientConfig;
+use pactfs_types::{Error, Result};
+
+pub fn config(cluster: Option<PathBuf>) -> Result<ClientConfig> {
+    cluster.map_or_else(ClientConfig::from_env, ClientConfig::load)
+}
+
+pub fn timeout(seconds: f64) -> Result<Duration> {
+    const YEAR_S: f64 = 365.0 * 86_400.0;
+    let positive = (seconds > 0.0).then(|| Duration::from_secs_f64(seconds.min(YEAR_S)));
+    positive.ok_or_else(|| Error::invalid(format!("a timeout is a positive number of seconds, not {seconds}")))
+}
+
+pub fn json(record: impl serde::Serialize) -> String {
+    serde_json::to_string(&record).expect("our records always encode")
+}

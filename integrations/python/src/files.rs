@@ -1,0 +1,206 @@
+//! Bindings for the operations on files, for a client, a transaction and a participant alike.
+
+use std::path::PathBuf;
+
+use bytes::Bytes;
+use pactfs_client::{TO_THE_END, check_joinable};
+use pactfs_types::{FsPath, Error, ErrorKind, Result};
+use pactfs_types::op::{AttributeChange, Detail, Op, Removal, WriteAt};
+use pyo3::prelude::*;
+use pyo3::types::PyBytes;
+
+use crate::convert::json;
+use crate::runtime::{Local, raise};
+
+#[pyclass(frozen)]
+pub struct Files {
+    pub files: Local<pactfs_client::Files>,
+    at_snapshot: bool,
+}
+
+impl Files {
+    pub fn new(files: pactfs_client::Files) -> Self {
+        Self { files: Local::new(files), at_snapshot: false }
+    }
+
+    /// A missing snapshot must not pass for a missing file, which callers take in their stride.
+    fn look<'a, R: Send, F>(&'a self, py: Python, work: impl FnOnce(&'a pactfs_client::Files) -> F) -> PyResult<R>
+    where
+        F: Future<Output = Result<R>> + Send,
+    {
+        let is_missing = |error: &Error| self.at_snapshot && error.kind == ErrorKind::NotFound;
+        self.files.call(py, |files| {
+            let work = work(files);
+            async move {
+                match work.await {
+                    Err(error) if is_missing(&error) => match files.lstat(&FsPath::root()).await {
+                        Ok(_) => Err(error),
+                        Err(of_root) if is_missing(&of_root) => Err(Error::invalid(of_root.message)),
+                        Err(other) => Err(other),
+                    },
+                    result => result,
+                }
+            }
+        })
+    }
+
+    fn perform(&self, py: Python, op: Op) -> PyResult<()> {
+        self.files.call(py, |files| files.run(vec![op])).map(drop)
+    }
+}
+
+pub fn parse(path: &str) -> PyResult<FsPath> {
+    path.parse().map_err(raise)
+}
+
+/// `inode` is as `stat` gave it.
+fn expect(path: &FsPath, inode: &str) -> PyResult<Op> {
+    let inode = serde_json::from_str(inode).map_err(|error| raise(Error::invalid(error.to_string())))?;
+    Ok(Op::Expect { path: path.clone(), inode })
+}
+
+#[pymethods]
+impl Files {
+    #[staticmethod]
+    fn join(cluster: Option<PathBuf>) -> PyResult<Option<Self>> {
+        let Some(joined) = pactfs_client::Files::join_from_env() else { return Ok(None) };
+        check_joinable(cluster.as_deref()).map_err(raise)?;
+        Ok(Some(Self::new(joined)))
+    }
+
+    fn at(&self, snapshot: &str) -> PyResult<Self> {
+        Ok(Self { at_snapshot: true, ..Self::new(self.files.get()?.at(snapshot)) })
+    }
+
+    fn consistent(&self, py: Python) -> PyResult<Self> {
+        let files = self.look(py, |files| files.consistent())?;
+        Ok(Self { at_snapshot: self.at_snapshot, ..Self::new(files) })
+    }
+
+    fn owe(&self, py: Python, name: &str) -> PyResult<()> {
+        self.files.call(py, |files| files.owe(name))
+    }
+
+    fn settle(&self, py: Python, name: &str) -> PyResult<()> {
+        self.files.call(py, |files| files.settle(name))
+    }
+
+    fn stat(&self, py: Python, path: &str, follow: bool) -> PyResult<String> {
+        let path = parse(path)?;
+        self.look(py, async |files| if follow { files.stat(&path).await } else { files.lstat(&path).await }).map(json)
+    }
+
+    fn list(&self, py: Python, path: &str, stats: bool) -> PyResult<String> {
+        let path = parse(path)?;
+        self.look(py, |files| files.list(&path, if stats { Detail::Stats } else { Detail::Names })).map(json)
+    }
+
+    fn read<'py>(&self, py: Python<'py>, path: &str, offset: u64, size: Option<u64>) -> PyResult<Bound<'py, PyBytes>> {
+        let path = parse(path)?;
+        let parts = self.look(py, async |files| {
+            let (mut reader, mut parts) = (files.reader(&path, offset, size.unwrap_or(TO_THE_END)), Vec::new());
+            while let Some(part) = reader.next().await? {
+                parts.push(part);
+            }
+            Ok(parts)
+        })?;
+        PyBytes::new_with(py, parts.iter().map(Bytes::len).sum(), |mut rest| {
+            for part in &parts {
+                rest.split_off_mut(..part.len()).expect("the lengths add up").copy_from_slice(part);
+            }
+            Ok(())
+        })
+    }
+
+    fn put(&self, py: Python, path: &str, data: &[u8]) -> PyResult<()> {
+        let path = parse(path)?;
+        self.files.call(py, |files| files.put(&path, Bytes::copy_from_slice(data)))
+    }
+
+    fn write(&self, py: Python, path: &str, offset: u64, data: &[u8]) -> PyResult<()> {
+        let path = parse(path)?;
+        self.files.call(py, |files| files.write(&path, offset, Bytes::copy_from_slice(data)))
+    }
+
+    fn append(&self, py: Python, path: &str, data: &[u8]) -> PyResult<()> {
+        let path = parse(path)?;
+        self.files.call(py, |files| files.append(&path, Bytes::copy_from_slice(data)))
+    }
+
+    fn truncate(&self, py: Python, path: &str, size: u64) -> PyResult<()> {
+        self.perform(py, Op::Truncate { path: parse(path)?, size })
+    }
+
+    fn expect(&self, py: Python, path: &str, inode: &str) -> PyResult<()> {
+        self.perform(py, expect(&parse(path)?, inode)?)
+    }
+
+    /// Creates nothing, and with no offset appends. `inode` is expected last, since that would waive the file's mode.
+    fn write_open(
+        &self,
+        py: Python,
+        path: &str,
+        inode: Option<&str>,
+        offset: Option<u64>,
+        data: &[u8],
+    ) -> PyResult<()> {
+        let path = parse(path)?;
+        let expected = inode.map(|inode| expect(&path, inode)).transpose()?;
+        self.files.call(py, async |files| {
+            let mut change = files.change().await?;
+            change.write(&path, offset.map_or(WriteAt::End, WriteAt::Offset), Bytes::copy_from_slice(data)).await?;
+            change.extend(expected);
+            change.apply().await
+        })
+    }
+
+    fn truncate_open(&self, py: Python, path: &str, inode: Option<&str>, size: u64) -> PyResult<()> {
+        let path = parse(path)?;
+        let expected = inode.map(|inode| expect(&path, inode)).transpose()?;
+        let step = [Op::Truncate { path, size }].into_iter().chain(expected).collect();
+        self.files.call(py, |files| files.run(step)).map(drop)
+    }
+
+    fn mkdir(&self, py: Python, path: &str, parents: bool) -> PyResult<()> {
+        self.perform(py, Op::Mkdir { path: parse(path)?, parents, mode: None })
+    }
+
+    fn rename(&self, py: Python, source: &str, target: &str, replace: bool) -> PyResult<()> {
+        self.perform(py, Op::Rename { from: parse(source)?, to: parse(target)?, replace })
+    }
+
+    fn copy(&self, py: Python, source: &str, target: &str, recursive: bool) -> PyResult<()> {
+        self.perform(py, Op::Clone { from: parse(source)?, to: parse(target)?, recursive })
+    }
+
+    fn remove(&self, py: Python, path: &str, recursive: bool) -> PyResult<()> {
+        let what = if recursive { Removal::Tree } else { Removal::FileOrEmptyFolder };
+        self.perform(py, Op::Remove { path: parse(path)?, what })
+    }
+
+    fn link(&self, py: Python, target: &str, path: &str) -> PyResult<()> {
+        self.perform(py, Op::Link { target: parse(target)?, path: parse(path)? })
+    }
+
+    fn symlink(&self, py: Python, target: String, path: &str) -> PyResult<()> {
+        self.perform(py, Op::Symlink { target, path: parse(path)? })
+    }
+
+    fn chmod(&self, py: Python, path: &str, mode: u16) -> PyResult<()> {
+        let change = AttributeChange { mode: Some(mode), ..Default::default() };
+        self.perform(py, Op::SetAttributes { path: parse(path)?, change })
+    }
+
+    fn chown(&self, py: Python, path: &str, owner: Option<String>, group: Option<String>) -> PyResult<()> {
+        let change = AttributeChange { owner, group, ..Default::default() };
+        self.perform(py, Op::SetAttributes { path: parse(path)?, change })
+    }
+
+    fn create_snapshot(&self, py: Python, name: String) -> PyResult<()> {
+        self.files.call(py, |files| files.create_snapshot(&name))
+    }
+
+    fn delete_snapshot(&self, py: Python, name: String) -> PyResult<()> {
+        self.perform(py, Op::DeleteSnapshot { name })
+    }
+}

@@ -1,0 +1,76 @@
+//! Bindings for submitting jobs and watching them.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use pactfs_host::{Host, Network};
+use pactfs_job_api::{JobClient, Submission};
+use pactfs_net::TlsNetwork;
+use pactfs_types::{Error, Result};
+use pyo3::prelude::*;
+
+use crate::convert::{config, json, timeout};
+use crate::runtime::Local;
+
+#[pyclass(frozen)]
+pub struct Jobs(Local<JobClient>);
+
+#[pymethods]
+impl Jobs {
+    #[new]
+    fn new(cluster: Option<PathBuf>, timeout_s: f64) -> PyResult<Self> {
+        Local::make(|| {
+            let config = config(cluster)?;
+            let network = TlsNetwork::new(&config.credentials).map_err(|error| Error::invalid(error.to_string()))?;
+            let network: Arc<dyn Network> = Arc::new(network);
+            Ok(JobClient::new(&Host::current(), &network, &config.roster, timeout(timeout_s)?))
+        })
+        .map(Self)
+    }
+
+    fn submit_file(&self, py: Python, spec: PathBuf, again: bool) -> PyResult<String> {
+        self.0.call(py, async |jobs| jobs.submit(&Submission::load(&spec)?.again(again)).await).map(json)
+    }
+
+    /// The spec's `files` are relative to the working folder.
+    fn submit_json(&self, py: Python, spec: &str, again: bool) -> PyResult<String> {
+        let parse = || Submission::parse(&as_toml(spec)?, ".".as_ref());
+        self.0.call(py, async |jobs| jobs.submit(&parse()?.again(again)).await).map(json)
+    }
+
+    /// Waits for the job that `status` describes.
+    fn follow(&self, py: Python, status: &str) -> PyResult<String> {
+        let parse = || serde_json::from_str(status).map_err(|error| Error::invalid(error.to_string()));
+        self.0.call(py, async |jobs| jobs.follow(parse()?, |_| {}).await).map(json)
+    }
+
+    fn resume(&self, py: Python, name: &str, user: Option<&str>) -> PyResult<String> {
+        self.0.call(py, async |jobs| jobs.of_user(user).resume(name).await).map(json)
+    }
+
+    fn wait(&self, py: Python, name: &str, user: Option<&str>) -> PyResult<String> {
+        self.0.call(py, async |jobs| jobs.of_user(user).wait(name, |_| {}).await).map(json)
+    }
+
+    fn status(&self, py: Python, name: &str, user: Option<&str>) -> PyResult<String> {
+        self.0.call(py, async |jobs| jobs.of_user(user).status(name).await).map(json)
+    }
+
+    fn cancel(&self, py: Python, name: &str, user: Option<&str>) -> PyResult<String> {
+        self.0.call(py, async |jobs| jobs.of_user(user).cancel(name).await).map(json)
+    }
+
+    fn attempts(&self, py: Python, name: &str, user: Option<&str>) -> PyResult<String> {
+        self.0.call(py, async |jobs| jobs.of_user(user).attempts(name).await).map(json)
+    }
+
+    fn list(&self, py: Python, user: Option<&str>) -> PyResult<String> {
+        self.0.call(py, async |jobs| jobs.of_user(user).list().await).map(json)
+    }
+}
+
+fn as_toml(spec: &str) -> Result<String> {
+    let table: toml::Table =
+        serde_json::from_str(spec).map_err(|error| Error::invalid(format!("the spec: {error}")))?;
+    Ok(table.to_string())
+}

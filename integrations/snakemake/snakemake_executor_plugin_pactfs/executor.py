@@ -1,0 +1,200 @@
+"""The executor: one pactfs job of one task for each Snakemake job, or group of jobs."""
+
+import asyncio
+import json
+import os
+import secrets
+import shlex
+import shutil
+import subprocess
+import sys
+import tempfile
+import uuid
+from collections.abc import AsyncIterator
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any, Optional
+
+import tomli_w
+from snakemake.io import is_flagged
+from snakemake_interface_common.exceptions import WorkflowError
+from snakemake_interface_executor_plugins.executors.base import SubmittedJobInfo
+from snakemake_interface_executor_plugins.executors.real import RealExecutor
+from snakemake_interface_executor_plugins.executors.remote import RemoteExecutor
+from snakemake_interface_executor_plugins.jobs import JobExecutorInterface as Job
+from snakemake_interface_executor_plugins.settings import ExecutorSettingsBase, SharedFSUsage
+
+from .cluster import Cluster, Mount
+
+HERE = Path(__file__).parent
+# Added to a rule's memory, which is for its command: a task also holds Snakemake and task.py.
+OWN_MEMORY_MIB = 200
+# What a job needs to find the programs that the submitter would. `--envvars` passes others.
+INHERITED = ("PATH", "PYTHONPATH", "LD_LIBRARY_PATH", "LANG", "LC_ALL")
+# Outputs that do not outlive their job.
+TRANSIENT = ("pipe", "service", "nodelocal")
+
+
+@dataclass
+class ExecutorSettings(ExecutorSettingsBase):
+    # Snakemake's parser does not understand `str | None`.
+    cluster: Optional[str] = field(  # noqa: UP045
+        default=None,
+        metadata={"help": "The client file of the cluster that is mounted. The default is $PACTFS_CLUSTER."},
+    )
+
+
+class Executor(RemoteExecutor):
+    def __post_init__(self) -> None:
+        self.cluster = Cluster(self.executor_settings.cluster)
+        self.mount = Mount.holding(Path.cwd())
+        self.bookkeeping = Path(self.workflow.persistence.path).absolute()
+        self.folder = Path.cwd() / ".snakemake" / "pactfs"
+        self.folder.mkdir(parents=True, exist_ok=True)
+        self.waiters: dict[str, subprocess.Popen[str]] = {}
+        self.umask = os.umask(0o022)
+        os.umask(self.umask)
+        # That cache is in the submitter's home, which workers need not have.
+        self.workflow.storage_settings.shared_fs_usage -= {SharedFSUsage.SOURCE_CACHE}
+
+    def get_job_exec_prefix(self, job: Job) -> str:
+        return f"cd {shlex.quote(self.workflow.workdir_init)}"
+
+    def get_job_args(self, job: Job) -> Any:
+        # No --wait-for-files: a job's snapshot has all that was written before it was submitted.
+        return RealExecutor.get_job_args(self, job)
+
+    def run_job(self, job: Job) -> None:
+        info = SubmittedJobInfo(job, external_jobid=self.name_of(job))
+        try:
+            self.submit(job, info.external_jobid)
+        except (WorkflowError, OSError) as error:
+            self.fail(info, str(error))
+            return
+        self.waiters[info.external_jobid] = self.cluster.start_waiting(info.external_jobid)
+        self.report_job_submission(info)
+
+    def name_of(self, job: Job) -> str:
+        """It is the same in every run of Snakemake, so that a run can cancel what a killed one left."""
+        identity = [self.mount.path_of(self.folder), *sorted(map(str, outputs_of(job) or job.log)), job.name]
+        return f"snakemake-{job.name[:100]}-{uuid.uuid5(uuid.NAMESPACE_URL, repr(identity)).hex[:16]}"
+
+    def submit(self, job: Job, name: str) -> None:
+        for file in [*outputs_of(job), *job.log]:
+            if not any(is_flagged(file, flag) for flag in TRANSIENT):
+                self.prepare(file)
+        description = {
+            "command": self.format_job_exec(job),
+            "environment": {name: os.environ[name] for name in INHERITED if name in os.environ},
+            "umask": self.umask,
+            "mount": str(self.mount.point),
+            "bookkeeping": str(self.bookkeeping),
+            "logs": [os.path.abspath(log) for log in job.log],
+        }
+        # The command holds the values of --envvars, which may be secret.
+        with open(self.folder / f"{name}.json", "w", opener=lambda path, flags: os.open(path, flags, 0o600)) as file:
+            json.dump(description, file)
+        with tempfile.NamedTemporaryFile(suffix=".toml", buffering=0) as spec:
+            spec.write(tomli_w.dumps(self.spec(job, name)).encode())
+            self.cluster.submit(name, Path(spec.name))
+
+    def prepare(self, file: Any) -> None:
+        """Refuses an output that could not be atomic, and makes the folder that its job may share with others."""
+        if self.mount.path_of(file):
+            os.makedirs(Path(file).absolute().parent, exist_ok=True)
+        elif not file.is_storage:
+            raise WorkflowError(f"{file} is not below {self.mount.point}, so it would not appear atomically.")
+
+    def spec(self, job: Job, name: str) -> dict[str, Any]:
+        task = [str(self.mount.point), sys.executable, "-I", str(HERE / "task.py")]
+        stage = {
+            "command": f"set -- {shlex.join(task)}\n{(HERE / 'overlay.sh').read_text()}",
+            "own_data": True,
+            "cores": max(job.threads, 1),
+        }
+        spec = {
+            "name": name,
+            "input": [self.mount.path_of(self.folder / f"{name}.json")],
+            "format": "bytes",
+            "output": self.mount.path_of(self.folder / name),
+            "replace": True,
+            # Faults of the cluster do not count. The rule's own are for `--retries`, which can raise its resources.
+            "max_attempts": 1,
+            "duplicates": False,
+            # A submission with the same spec would join an earlier run's job, which has an older snapshot.
+            "env": {"SNAKEMAKE_PACTFS_SUBMISSION": secrets.token_hex(8)},
+            "map": stage,
+        }
+        if isinstance(megabytes := job.resources.get("mem_mb"), int | float):
+            stage["memory"] = f"{int(megabytes) + OWN_MEMORY_MIB}MiB"
+        if isinstance(minutes := job.resources.get("runtime"), int | float) and minutes > 0:
+            spec["timeout"] = f"{int(minutes * 60)}s"
+        return spec
+
+    async def sleep(self) -> None:
+        # A check asks nothing of the cluster: it only looks whether each `pactfs job wait` has exited.
+        await asyncio.sleep(0.1)
+
+    async def check_active_jobs(self, active_jobs: list[SubmittedJobInfo]) -> AsyncIterator[SubmittedJobInfo]:
+        for info in active_jobs:
+            match self.waiters[info.external_jobid].poll():
+                case None:
+                    yield info
+                case 0:
+                    self.conclude_published(info)
+                case _:
+                    self.conclude_unpublished(info)
+
+    def conclude_published(self, info: SubmittedJobInfo) -> None:
+        """The rule has run to its end, and its changes or else its logs have committed."""
+        name = info.external_jobid
+        result = json.loads((self.folder / name / "part-00000").read_text())
+        self.forget(name)
+        for path in result["overwritten"]:
+            self.logger.warning(f"Job {name} replaced or removed {path}, which somebody else had written while it ran.")
+        if result["succeeded"]:
+            self.report_job_success(info)
+        else:
+            self.fail(info, f"The job failed, and only its logs were kept. Its last output:\n{self.cluster.last_stderr(name)}")
+
+    def conclude_unpublished(self, info: SubmittedJobInfo) -> None:
+        """It was killed or cancelled, or we have lost contact. In that case it must not commit later."""
+        name = info.external_jobid
+        self.cluster.cancel(name)
+        try:
+            status = self.cluster.ask("job", "status", name)
+        except WorkflowError as error:
+            status = {"state": "unknown", "error": str(error)}
+        if status["state"] == "published":
+            return self.conclude_published(info)
+        self.forget(name)
+        reason = (status["error"] or f"It was {status['state']}.").splitlines()[0]
+        epitaph = f"Job {name} did not finish: {reason}\nIts last output:\n{self.cluster.last_stderr(name)}"
+        for log in info.job.log:
+            if not os.path.isdir(log):
+                Path(log).write_text(epitaph)
+        self.fail(info, epitaph)
+
+    def fail(self, info: SubmittedJobInfo, message: str) -> None:
+        # Snakemake removes an `update` output that it cannot restore, and the job's own backup went with its overlay.
+        for file in outputs_of(info.job):
+            if is_flagged(file, "update") and os.path.exists(file):
+                self.workflow.persistence.cleanup_backup(Path(file))
+                self.workflow.persistence.backup_output(Path(file))
+        self.report_job_error(info, msg=message.rstrip() + "\n")
+
+    def forget(self, name: str) -> None:
+        del self.waiters[name]
+        shutil.rmtree(self.folder / name, ignore_errors=True)
+        (self.folder / f"{name}.json").unlink(missing_ok=True)
+
+    def cancel_jobs(self, active_jobs: list[SubmittedJobInfo]) -> None:
+        # That list leaves out the jobs that are being checked at this moment.
+        for name in list(self.waiters):
+            self.cluster.cancel(name)
+
+
+def outputs_of(job: Job) -> list[Any]:
+    """A group's own `output` leaves out what its members read from each other."""
+    members = job.jobs if job.is_group() else [job]
+    return [file for member in members for file in [*member.output, *filter(None, [member.benchmark])]]

@@ -1,0 +1,339 @@
+"""Snakemake on a real cluster. As root the tasks run under accounts, as they do when deployed."""
+
+import os
+import shutil
+import signal
+import subprocess
+import sys
+import uuid
+
+import pytest
+from mounted_cluster import REPOSITORY, MountedCluster, eventually, finish
+
+ACCOUNT = 60000
+EXAMPLE = REPOSITORY / "examples/snakemake"
+RESULTS = ["calls/genotypes.tsv", "calls/reads.tsv"]
+# A rule calls `hold NAME` to wait until the test lets it go on.
+HOLD = 'shell.prefix("set -euo pipefail; hold() {{{{ touch {0}/$1.held; until [ -e {0}/$1.free ]; do sleep 0.05; done; }}}}; ")\n'
+
+
+def accounts_can_run_python():
+    try:
+        return subprocess.run([sys.executable, "-c", "import snakemake"], user=ACCOUNT, cwd="/").returncode == 0
+    except PermissionError:
+        return False
+
+
+def new_cluster():
+    accounts = ["--task-accounts", f"{ACCOUNT}-{ACCOUNT + 99}"] if accounts_can_run_python() else []
+    return MountedCluster("--slots", "8", "--memory", "16GiB", *accounts)
+
+
+@pytest.fixture(scope="session")
+def cluster():
+    """Shared, so no test may harm it."""
+    with new_cluster() as cluster:
+        yield cluster
+
+
+class Workflow:
+    def __init__(self, cluster, folder=None):
+        self.cluster = cluster
+        self.folder = folder or cluster.files / f"work {uuid.uuid4().hex}"
+        self.folder.mkdir(exist_ok=True)
+        self.signals = cluster.folder / uuid.uuid4().hex
+        self.signals.mkdir()
+        self.signals.chmod(0o777)
+
+    def __truediv__(self, name):
+        return self.folder / name
+
+    def write(self, rules):
+        (self / "Snakefile").write_text(HOLD.format(self.signals) + rules)
+
+    def start(self, *flags, **options):
+        usual = ["--latency-wait", "0", "--jobs", "20", "--executor", "pactfs"]
+        return self.cluster.start("snakemake", *usual, *flags, cwd=self.folder, **options)
+
+    def run(self, *flags, code=0):
+        return finish(self.start(*flags), code)
+
+    def await_held(self, process, *names):
+        eventually(lambda: process.poll() is not None or all((self.signals / f"{name}.held").exists() for name in names))
+        assert process.poll() is None, process.stdout.read()
+
+    def free(self, *names):
+        for name in names:
+            (self.signals / f"{name}.free").touch()
+
+    def jobs(self):
+        return [job for job in self.cluster.json("job", "list") if f"/{self.folder.name}/" in job["output"]]
+
+    def attempts(self):
+        return [attempt for job in self.jobs() for attempt in self.cluster.json("job", "logs", job["name"])]
+
+    def names(self):
+        return sorted(set(os.listdir(self.folder)) - {"Snakefile", ".snakemake"})
+
+
+@pytest.fixture
+def workflow(cluster):
+    return Workflow(cluster)
+
+
+def test_the_guide():
+    with new_cluster() as cluster:
+        output = cluster.run_guide("snakemake.md")
+    assert "4000\t1/1\t0/0\t0/0\t0/0\n8000\t0/0\t1/1\t0/0\t0/0\n" in output
+    assert "Nothing to be done" in output
+
+
+def test_a_real_pipeline_gives_a_local_disks_results_though_a_worker_and_the_coordinator_are_killed(tmp_path):
+    with new_cluster() as cluster:
+        cluster.run(REPOSITORY / "examples/variants/make-data")
+        workflow = Workflow(cluster, cluster.files / "examples/run1")
+        shutil.copytree(EXAMPLE, workflow.folder, dirs_exist_ok=True)
+        local = shutil.copytree(workflow.folder, tmp_path / "local")
+        cluster.run("snakemake", "--cores", "4", cwd=local)
+
+        # So that the kills find rules that have written some of their outputs, and not the others.
+        rules = (workflow / "Snakefile").read_text()
+        workflow.write(rules.replace("&& samtools index", "&& hold {wildcards.sample} && samtools index"))
+        samples = [f"sample{number}" for number in range(1, 5)]
+        snakemake = workflow.start()
+        workflow.await_held(snakemake, *samples)
+        assert os.listdir(workflow / "aligned") == []
+        cluster.nodes("kill", next(it["worker"] for it in workflow.attempts() if it["outcome"] == "running"))
+        workflow.free(*samples)
+        cluster.nodes("kill", cluster.json("status")["coordinator"])
+        finish(snakemake)
+
+        assert any(attempt["outcome"] == "interrupted" for attempt in workflow.attempts())
+        for result in RESULTS:
+            assert (workflow / result).read_text() == (local / result).read_text() != ""
+        for sample in samples:
+            view = ["samtools", "view", f"aligned/{sample}.bam", "chr1"]
+            assert cluster.run(*view, cwd=workflow.folder) == cluster.run(*view, cwd=local)
+        assert sorted(os.listdir(workflow / "calls")) == sorted(os.listdir(local / "calls"))
+        assert (workflow / "calls/all.vcf").stat().st_mode & 0o222 == 0
+        assert "Nothing to be done" in workflow.run()
+
+
+BODIES = {
+    "shell": 'shell: "echo 1 > a; echo 1 > stray; echo said > {log}; hold half; test -z {config[fail]}; echo 2 > b"',
+    "run": """run:
+        for name in "a", "stray": print(1, file=open(name, "w"), flush=True)
+        shell("echo said > {log}; hold half")
+        assert not config["fail"]
+        print(2, file=open("b", "w"), flush=True)""",
+    "script": 'script: "script.sh"',
+}
+SCRIPT = """echo 1 > a; echo 1 > stray; echo said > log; touch {0}/half.held
+until [ -e {0}/half.free ]; do sleep 0.05; done; [ -z "${{snakemake_config[fail]}}" ] || exit 1; echo 2 > b"""
+
+
+@pytest.mark.parametrize("kind", BODIES)
+def test_outputs_appear_together_or_only_the_log_does(workflow, kind):
+    workflow.write(f'config.setdefault("fail", "")\nrule two:\n    output: "a", "b"\n    log: "log"\n    {BODIES[kind]}\n')
+    (workflow / "script.sh").write_text(SCRIPT.format(workflow.signals))
+    snakemake = workflow.start("--keep-incomplete", "--config", "fail=yes")
+    workflow.await_held(snakemake, "half")
+    assert workflow.names() == ["script.sh"]
+    workflow.free("half")
+    assert "said" in finish(snakemake, code=1)
+    assert workflow.names() == ["log", "script.sh"]
+    assert (workflow / "log").read_text() == "said\n"
+
+    workflow.run()
+    assert workflow.names() == ["a", "b", "log", "script.sh", "stray"]
+
+
+def test_a_rule_gets_its_threads_and_memory_and_its_log_survives_running_out(workflow):
+    (workflow / "greedy.py").write_text("import time; time.sleep(1); held = b'x' * 500_000_000; time.sleep(2)")
+    workflow.write(f"""
+rule greedy:
+    output: "out"
+    log: "log"
+    threads: 3
+    resources: mem_mb=lambda _, attempt: 100 * attempt**3
+    shell: "echo starting > {{log}}; {sys.executable} greedy.py; echo {{threads}} > out"
+""")
+    assert "memory" in workflow.run(code=1)
+    assert workflow.names() == ["greedy.py", "log"]
+    assert "starting" in (workflow / "log").read_text()
+
+    workflow.run("--retries", "1")
+    assert (workflow / "out").read_text() == "3\n"
+    [attempt] = workflow.attempts()
+    assert (attempt["cores"], attempt["memory_bytes"]) == (3, (800 + 200) << 20)
+
+
+def test_jobs_that_list_the_folders_in_which_others_write_do_not_conflict(workflow):
+    names = [f"s{number}" for number in range(12)]
+    workflow.write("""
+SAMPLES = glob_wildcards("{sample}.in").sample
+rule all:
+    input: expand("out/{sample}", sample=SAMPLES)
+rule one:
+    input: "{sample}.in"
+    output: "out/{sample}"
+    shell: "ls out; mkdir -p side; touch side/{wildcards.sample}; hold {wildcards.sample}; cp {input} {output}"
+""")
+    for name in names:
+        (workflow / f"{name}.in").write_text(name)
+    snakemake = workflow.start()
+    workflow.await_held(snakemake, *names)
+    workflow.free(*names)
+    finish(snakemake)
+    assert sorted(os.listdir(workflow / "out")) == sorted(os.listdir(workflow / "side")) == sorted(names)
+    assert [job["attempts"] for job in workflow.jobs()] == [1] * len(names)
+
+
+def test_links_folders_removals_and_late_writers_come_out_as_on_a_disk(workflow):
+    workflow.write("""
+rule odd:
+    input: "linked"
+    output: directory("tree"), "hard", "soft", "copied", "late.gz"
+    benchmark: "benchmark"
+    shell: '''mkdir -p tree/empty; echo new > tree/new; ln real hard; ln -s "$(realpath linked)" soft; cp -a linked copied
+        rm doomed; : <> opened; echo more >> appended; echo late | tee >(sleep 1; gzip > late.gz) 2> /dev/null > late.gz'''
+""")
+    (workflow / "tree").mkdir()
+    for name in "real", "opened", "doomed", "appended", "tree/old":
+        (workflow / name).write_text(f"{name}\n")
+    (workflow / "linked").symlink_to(workflow / "real")
+    inode = (workflow / "opened").stat().st_ino
+    assert "somebody else" not in workflow.run()
+    assert workflow.names() == "appended benchmark copied hard late.gz linked opened real soft tree".split()
+    assert sorted(os.listdir(workflow / "tree")) == [".snakemake_timestamp", "empty", "new"]
+    assert (workflow / "soft").readlink() == (workflow / "copied").readlink() == workflow / "real"
+    assert (workflow / "hard").read_text() == "real\n" and (workflow / "opened").stat().st_ino == inode
+    assert (workflow / "appended").read_text() == "appended\nmore\n"
+    assert workflow.cluster.run("zcat", workflow / "late.gz") == "late\n"
+
+
+def test_checkpoints_shadows_and_groups_work(workflow):
+    workflow.write("""
+def pieces(_):
+    return expand("twice/{n}", n=sorted(glob_wildcards(checkpoints.split.get().output[0] + "/{n,[0-9]}").n))
+rule all:
+    input: pieces
+    output: "all"
+    shadow: "shallow"
+    shell: "cat {input} > junk; cp junk {output}"
+checkpoint split:
+    output: directory("pieces")
+    shell: "mkdir pieces; echo a > pieces/1; echo b > pieces/2"
+rule once:
+    input: "pieces/{n}"
+    output: temp("once/{n}")
+    group: "both"
+    shell: "cp {input} {output}"
+rule twice:
+    input: "once/{n}"
+    output: "twice/{n}"
+    group: "both"
+    shell: "cat {input} {input} > {output}"
+""")
+    workflow.run()
+    assert (workflow / "all").read_text() == "a\na\nb\nb\n" and "junk" not in workflow.names()
+    assert "Nothing to be done" in workflow.run()
+
+
+def test_a_failed_update_leaves_the_file_as_it_was(workflow):
+    workflow.write('rule grow:\n    output: update("table")\n    shell: "echo more >> table; false"\n')
+    (workflow / "table").write_text("precious\n")
+    workflow.run("--force", code=1)
+    assert (workflow / "table").read_text() == "precious\n"
+
+
+def test_removing_a_folder_spares_what_others_have_put_there_meanwhile(workflow):
+    workflow.write("""
+rule tidy:
+    output: "out"
+    shell: "hold tidy; rmdir empty; rm -r tree remade unshared; mkdir remade; touch remade/mine out"
+""")
+    (workflow / "empty").mkdir()
+    for name in "tree/old", "tree/rewritten", "tree/deep/old", "tree/unshared/old", "remade/old", "unshared/deep/old":
+        (workflow / name).parent.mkdir(parents=True, exist_ok=True)
+        (workflow / name).write_text("old")
+    (workflow / "unshared/link").symlink_to(workflow / "tree")
+    snakemake = workflow.start()
+    workflow.await_held(snakemake, "tidy")
+    theirs = ["empty/new", "remade/new", "tree/deep/new", "tree/rewritten"]
+    for name in theirs:
+        (workflow / name).write_text("theirs")
+    workflow.free("tidy")
+    finish(snakemake)
+    assert workflow.names() == ["empty", "out", "remade", "tree"]
+    left = {str(path.relative_to(workflow.folder)) for top in ("empty", "remade", "tree") for path in (workflow / top).rglob("*")}
+    assert left == {*theirs, "remade/mine", "tree/deep"}
+
+
+@pytest.mark.parametrize("make", ["touch", "ln -s out"])
+def test_a_folder_that_holds_others_work_is_not_replaced(workflow, make):
+    workflow.write(f'rule swap:\n    output: "out"\n    shell: "hold swap; rmdir shared; {make} shared; touch out"\n')
+    (workflow / "shared").mkdir()
+    snakemake = workflow.start()
+    workflow.await_held(snakemake, "swap")
+    (workflow / "shared/theirs").touch()
+    workflow.free("swap")
+    assert "cannot store" in finish(snakemake, code=1)
+    assert workflow.names() == ["shared"] and os.listdir(workflow / "shared") == ["theirs"]
+
+
+def test_a_failed_rule_does_not_remove_the_folders_of_its_logs(workflow):
+    workflow.write("""
+rule fails:
+    output: "out"
+    log: "remade/log", "removed/log"
+    shell: "rm -r remade removed; mkdir remade; echo said > remade/log; false"
+""")
+    for name in "remade", "removed":
+        (workflow / name).mkdir()
+        (workflow / name / "other").write_text("precious")
+    workflow.run(code=1)
+    assert (workflow / "remade/other").read_text() == (workflow / "removed/other").read_text() == "precious"
+    assert (workflow / "remade/log").read_text() == "said\n"
+
+
+def test_a_rule_that_leaves_a_writer_outside_its_process_group_fails(workflow):
+    workflow.write("""
+rule early:
+    output: "out"
+    shell: "echo half > out; setsid sh -c 'sleep 60; echo rest' >> out 2> /dev/null &"
+""")
+    assert "left a process running" in workflow.run("--keep-incomplete", code=1)
+    assert workflow.names() == []
+
+
+def test_a_job_that_a_killed_snakemake_left_cannot_overwrite_the_next_runs_output(workflow):
+    workflow.write('rule one:\n    output: "out"\n    shell: "hold {config[run]}; echo {config[run]} > out"\n')
+    first = workflow.start("--config", "run=first", process_group=0)
+    workflow.await_held(first, "first")
+    os.killpg(first.pid, signal.SIGKILL)
+    [left] = workflow.jobs()
+    workflow.free("second")
+    workflow.run("--nolock", "--rerun-incomplete", "--config", "run=second")
+    assert [(job["state"], job["id"] == left["id"]) for job in workflow.jobs()] == [("published", False)]
+    workflow.free("first")
+    assert (workflow / "out").read_text() == "second\n"
+
+
+def test_an_interrupt_cancels_the_jobs(workflow):
+    workflow.write('rule one:\n    output: "out"\n    shell: "touch out; hold one"\n')
+    snakemake = workflow.start(process_group=0)
+    workflow.await_held(snakemake, "one")
+    os.killpg(snakemake.pid, signal.SIGINT)
+    finish(snakemake, code=1)
+    assert [job["state"] for job in workflow.jobs()] == ["cancelled"] and workflow.names() == []
+
+
+def test_what_could_not_be_atomic_or_could_never_run_is_refused(workflow, tmp_path):
+    workflow.write(
+        f'rule away:\n    output: "{tmp_path}/out"\n    shell: "touch {{output}}"\n'
+        'rule wide:\n    output: "wide"\n    threads: 999\n    shell: "touch wide"\n'
+    )
+    assert "would not appear atomically" in workflow.run("away", code=1)
+    assert "999 cores" in workflow.run("wide", code=1)
+    assert "is not in pactfs" in workflow.run("wide", "--directory", tmp_path, code=1)

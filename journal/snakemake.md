@@ -1,0 +1,57 @@
+# Running an unmodified Snakefile, with atomic outputs
+
+## The problem
+
+A centre will not rewrite its pipelines. Snakemake's executor plugins run each job by starting Snakemake again on a worker, and that process reads and
+writes a good deal besides its rule's files. An earlier trial wrapped it in a transaction, and 12 of 12 jobs failed, on Snakemake's markers and listings. Wrapping
+only the rule's command passed 25 of 25, but a `run:` rule has no command: it is Python inside that process.
+
+## The options
+
+| | |
+|---|---|
+| Wrap only the command, and refuse `run:` rules | Not built. It refuses ordinary Snakefiles, and a command that lists a folder still conflicts |
+| The whole job in a mounted transaction, with `.snakemake` on the local disk | Tried by hand, below |
+| A kind of transaction whose listings are not validated | Reasoned, not built. `os.walk` also looks up names, which guard the tree's structure, and so must be validated |
+| **An overlay: the job's snapshot below, the worker's disk above, and a copy of the upper layer into the transaction at the end** | Kept |
+
+The second option was tried without a plugin. Twelve `run:` jobs of a second each, with outputs in one folder, were started together, each under
+`pactfs run --retries 20 --mount` with a tmpfs over `.snakemake`. Each case was run once.
+
+| the Snakefile | jobs run again after a conflict |
+|---|---|
+| lists no folder | 0 |
+| finds its samples with `glob_wildcards("{sample}.in")` | **39** |
+| the same line, with the overlay, and `shell:` rules that also list the folder of outputs | 0, which a test asserts |
+
+`glob_wildcards` walks the working folder, and every job parses the Snakefile again. So each commit stopped every other job, and that line is in a great many
+Snakefiles. With jobs of hours, the pipeline would run one job at a time.
+
+The overlay also gave things that we had not asked for. A failed rule can commit its logs and nothing else, which a transaction without savepoints cannot do. `pipe()`
+is a FIFO on the local disk. A reference is read through `data`, and so is cached once on each worker. It costs scratch space, an upload that starts only when the rule has ended, and
+serializability between jobs: of two that write one undeclared file, the later wins. We chose that over a conflict because tools such as STAR write the same log into the
+working folder in every job. The plugin warns of it.
+
+## What had to change for it
+
+- **Owners.** The kernel copies a file up only if its owner and group are mapped in the task's user namespace. `data` shows public files as the worker's, so that users share one cache,
+  and it showed every group as the worker's. We saw this in the code before it failed. Showing users their own files as theirs would have broken a tested promise, so a stage asks for it, with `own_data`.
+- **Absolute links.** `data` turns a target `/x` into `$PACTFS_DATA/x`. Through a mount people make links such as `/pactfs/ref/hg38.fa`, which must mean what they say. In the task's
+  mount namespace `$PACTFS_DATA` is therefore replaced by a link to `/`.
+- **Logs of a killed job.** An attempt that runs out of memory commits nothing. So `tail` copies the logs to stderr as they grow, and the executor writes what the scheduler kept of that into the log.
+- **`update()` outputs.** Snakemake backs one up inside the job, and after a failure removes an output whose backup it cannot find. That backup went with the overlay, so we would have deleted a file that the job
+  had never changed. The executor now makes the backup before it reports the failure.
+- **Jobs that a killed Snakemake left.** A job's name is a function of its working folder and outputs. The next run cancels the job of that name, after which it cannot commit.
+
+## What it costs
+
+Each running job has a `pactfs job wait` process on the submitting machine, of 2.2 MB, so no polling reaches the scheduler from Python. A task's Snakemake and our wrapper together peaked at 70 MB.
+A workflow of 200 jobs that only write a line took 31 s, with a debug build on 24 slots of a machine at load 40 to 80. That is a bound, not a measurement.
+
+These were each tried once by hand and worked: Python and Snakemake installed within pactfs itself, `--directory`, an output in remote storage, and the warning about an undeclared file that two jobs wrote.
+A worker that is not root has not been tried, since only root could open `/dev/fuse` on our machine.
+
+## Wrong guesses
+
+- A one-job workflow took 11 s, of which the job took 2.4. We had set the interval between checks in `__post_init__`, but Snakemake starts its checking thread before it calls that, and the first sleep was its usual 10 s.
+- We expected an input that a rule hard-links to be left alone, since an unchanged file is not stored again. But Snakemake touches the output, and with it the input, just as on a disk.

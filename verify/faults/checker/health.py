@@ -1,0 +1,106 @@
+"""Progress, repair, reclaim and staying alive. These limits were set before the first run, and are far from typical."""
+
+import bisect
+
+from load.aftermath import is_repaired
+
+PROGRESS_S = 30  # From healing to the next commit.
+MASKED_STALL_S = 15  # Under one fault that the design hides.
+RECLAIM_S = 90  # From removing every file to empty disks.
+RESIDUE_BYTES_PER_DATANODE = 2 << 20
+# All but the first come only with `--harsh`. To stop is the safe answer to each.
+REASONS_TO_STOP = ["corrupt bytes", "disk errors", "its folder was taken", "another filesystem's disk"]
+
+
+def stalls(history):
+    """Yields each episode, the longest gap between probes that overlaps it, and the wait for a probe after it."""
+    probes = sorted(probe["at"] for probe in history.events["probe"])
+    last_moment = max((events[-1]["at"] for events in history.events.values() if events), default=0)
+
+    def wait_for_probe(since):
+        after = bisect.bisect(probes, since)
+        return (probes[after] if after < len(probes) else last_moment) - since
+
+    for episode in history.events["episode"]:
+        first, after = bisect.bisect(probes, episode["start"]), bisect.bisect(probes, episode["at"])
+        times = probes[max(0, first - 1) : after + 2] + ([last_moment] if after == len(probes) else [])
+        recovery = wait_for_probe(episode["at"])
+        yield episode, max((b - a for a, b in zip(times, times[1:])), default=recovery), recovery
+    # The probe rests during some interludes, so only its return after each is judged.
+    for interlude in history.events["interlude"]:
+        recovery = wait_for_probe(interlude["at"])
+        yield dict(interlude, start=interlude["at"], kinds=[interlude["kind"]], masked=False), recovery, recovery
+
+
+def check_progress(history):
+    for episode, stall, recovery in stalls(history):
+        what = f"{episode['kinds']} at {episode['start']:.1f}-{episode['at']:.1f}"
+        if recovery > PROGRESS_S:
+            yield "progress", f"nothing was written for {recovery:.0f} s after healing {what}"
+        elif episode["masked"] and stall > MASKED_STALL_S:
+            yield "progress", f"writes stalled for {stall:.0f} s under the single fault {what}"
+    for event in history.events["first_write"]:
+        if (seconds := event["at"] - event["start"]) > (MASKED_STALL_S if event["masked"] else PROGRESS_S):
+            yield "progress", f"{event['client']} could not write for {seconds:.0f} s after {event['after']}"
+    for event in history.events["stuck"]:
+        yield "progress", event["what"]
+
+
+def check_storage(history):
+    for event in history.events["unreadable"]:
+        yield "durable", f"{event['path']} could not be read in full after healing"
+    for event in history.events["flood"]:
+        if event["missing"]:
+            yield "durable", f"{event['missing']} acknowledged creates are missing from {event['path']}"
+    for event in history.events["fsck"]:
+        report = event["report"]
+        if report and not report["replicas_agree"]:
+            yield "replicas", f"the name-replicas differed at {event['at']:.1f}"
+        elif event["last"] and not is_repaired(report):
+            yield (
+                "durable" if report and report["missing_blocks"] else "repair",
+                f"fsck at {event['at']:.1f}: {str(report)[:600]}",
+            )
+    for event in history.events["disks"]:
+        if max(event["used_bytes"].values()) > RESIDUE_BYTES_PER_DATANODE:
+            yield "reclaim", f"with every file removed, the disks still hold {event['used_bytes']}"
+
+
+def check_deaths(history):
+    """A node may stop when its disk has gone wrong, and at a failed fsync on a full disk."""
+    for death in history.events["death"]:
+        if not (death["excuse"] in REASONS_TO_STOP or death["excuse"] == "full disk" and "sync" in death["log"][-400:]):
+            yield (
+                "alive",
+                f"{death['node']} exited with {death['code']} at {death['at']:.1f}: {death['log'][-500:]}",
+            )
+
+
+def check_coverage(history):
+    """A run that did nothing, or broke off, proves nothing."""
+    for event in history.events["harness_error"]:
+        yield "harness", event["trace"]
+    mounted = any(event["mounts"] for event in history.events["load"])
+    for kind in ["end", "job", "fsck", "disks", "rights", "merge", "count", *(["samples"] if mounted else [])]:
+        if not history.events[kind]:
+            yield "harness", f"the record has no `{kind}` event"
+    if history.events["census_begun"] and not history.events["census"]:
+        yield "harness", "the census of the workers saw no task"
+    if not history.events["episode"] + history.events["interlude"]:
+        yield "harness", "the record has no fault"
+    if mounted and not any(race["seen"] for race in history.events["race"]):
+        yield "harness", "no race between mounts was run"
+    for purpose in [
+        "quick",
+        "audit",
+        "snapshot",
+        "patch",
+        "apart",
+        "ledger",
+        "browse",
+        "commands",
+        "task",
+        *(["mount", "mounted"] if mounted else []),
+    ]:
+        if not any(txn.committed and txn.purpose == purpose for txn in history.txns.values()):
+            yield "harness", f"no `{purpose}` transaction committed"

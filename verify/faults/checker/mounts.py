@@ -1,0 +1,107 @@
+"""What docs/guides/mount.md promises of two mounts that race, and that a failover is a wait rather than an error.
+
+Single calls on a mount, and mounted transactions, are also in the history with all other transactions.
+"""
+
+import errno
+import zlib
+
+import content
+
+# A call may fail after 30 s without an answer, and a lease of 20 s may have been renewed some seconds before it began.
+PATIENCE_S = 15
+LEASE_S = 20
+# What the kernel says for a mount whose process has gone: to a new call, to one in flight, and of a mapped page.
+ERRORS_OF_THE_DEAD = {errno.ENOTCONN, errno.ECONNABORTED, errno.EFAULT}
+WHOLE = "".join(content.PARTS)
+
+
+def check_races(history):
+    judges: dict = {"grow": _grow, "replace": _replace, "remove": _remove, "usurp": _usurp, "claim": _claim}
+    judges |= {"grow_sent": _grow, "grow_mapped": _grow, "trickle": _grow, "paint": _paint, "count": _count}
+    judges |= dict.fromkeys(["write_through", "start_afresh", "paint_beside", "seek_end"], _confirmed)
+    for race in history.events["race"]:
+        for seen in race["seen"]:
+            if problem := judges[race["name"]](race["seed"], **seen):
+                yield "mounts", f"{_describe(race)}: {problem}: {seen}"
+
+
+def check_waits(history):
+    """Work on a mount or a named snapshot fails only after a long wait, or for what was done to that very mount."""
+    killed_at = {event["mount"]: event["at"] for event in reversed(history.events["mount_killed"])}
+    expiries = [pause for pause in history.events["mount_paused"] if pause["at"] - pause["start"] >= LEASE_S]
+
+    def is_excused(code, mounts, start, end):
+        was_dead = code in ERRORS_OF_THE_DEAD and any(killed_at.get(mount, end) < end for mount in mounts)
+        has_expired = any(it["mount"] in mounts and it["start"] < end and start < it["at"] for it in expiries)
+        return end - start >= PATIENCE_S or was_dead or has_expired
+
+    for txn in history.txns.values():
+        if txn.failure and txn.failure["error"] == "io":
+            if not is_excused(txn.failure.get("errno"), [txn.failure.get("mount")], txn.start, txn.end):
+                yield "waits", f"{txn} got {txn.failure}"
+        elif txn.failure and txn.failure["error"] == "unreadable":
+            yield "snapshots", f"{txn} got {txn.failure}"
+    for race in history.events["race"]:
+        for error in race["errors"]:
+            if not is_excused(error["errno"], race["mounts"], error["start"], error["at"]):
+                yield "waits", f"{_describe(race)}: {error}"
+
+
+def _describe(race):
+    return f"race `{race['name']}` in {race['folder']} at {race['start']:.1f}-{race['at']:.1f}"
+
+
+def _grow(seed, least, most, size, crc):
+    if size < least:
+        return "a committed append was not seen"
+    if size > most or crc is not None and crc != zlib.crc32(content.grown(seed)[:size]):
+        return "bytes were seen that nobody had written"
+
+
+def _paint(_seed, painted, read):
+    if read != painted:
+        return "`msync` succeeded, but the other mount read something else"
+
+
+def _confirmed(_seed, confirmed, read):
+    if read != confirmed:
+        return "the file is not what the confirmed writes made it"
+
+
+def _count(_seed, lock, least, most, found):
+    if not least <= found <= most:
+        return "a count under a lock went wrong"
+
+
+def _replace(seed, least, size, crc):
+    number = size - len(content.edition(seed, 0))
+    if number < 0 or crc != zlib.crc32(content.edition(seed, number)):
+        return "what was read is not one whole version"
+    if number < least:
+        return "a file was opened after it had been replaced"
+
+
+def _remove(_seed, rival, removed, taken, saved, own, kept):
+    if removed != (rival == "link" or not taken):
+        return "the two calls' answers fit no order"
+    if not taken and not saved:
+        return "a file that was removed while open could not be written"
+    if saved and own != WHOLE:
+        return "a descriptor did not read what it had written"
+    if taken and saved and kept != WHOLE:
+        return "`fsync` succeeded, but the file's other name lacks the bytes"
+    if taken and not (kept.startswith(content.PARTS[0]) and WHOLE.startswith(kept)):
+        return "the file's other name lacks committed bytes, or has others"
+
+
+def _usurp(_seed, saved, kept):
+    if kept != content.USURPER:
+        return "a write reached another file"
+    if saved:
+        return "a writer was not told that its file had been replaced"
+
+
+def _claim(_seed, won, listed):
+    if sum(won) != 1 or not all(listed):
+        return "a name was not taken by exactly one, for both to see"

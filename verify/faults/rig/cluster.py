@@ -1,0 +1,329 @@
+"""Starts the nodes, and notices any that ends without having been killed."""
+
+import contextlib
+import ctypes
+import os
+import random
+import shutil
+import signal
+import struct
+import subprocess
+import tempfile
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from load.clients import Program
+from load.mounts import can_mount
+from rig.census import keep_census
+from rig.disk import Folder, Volume
+from rig.network import Bridged, Loopback
+from rig.shell import shell
+
+ROLES = {
+    "namenode": ("nn", 3),
+    "arbiter": ("arb", 2),
+    "datanode": ("dn", 5),
+    "scheduler": ("sched", 2),
+    "worker": ("worker", 4),
+}
+CLIENTS = ["client1", "client2", "client3"]
+MOUNTS = ["mount1", "mount2"]
+DISK_BYTES = {"namenode": 2 << 30, "datanode": 2 << 30, "worker": 256 << 20}
+RACKS = {"dn1": "a", "dn2": "a", "dn3": "b", "dn4": "b", "dn5": "c"}
+SLOTS = 4
+# A machine's workers share one table of accounts, so runs side by side would use a fixed range up. This takes nothing from the seed.
+FIRST_ACCOUNT = 1_200_000_000 + 1000 * random.SystemRandom().randrange(500_000)
+# Where only root may open /dev/fuse, a task under an account cannot mount. Then these workers run tasks as root, and
+# stages that mount ask for more memory than the others have.
+ROOT_WORKERS, MEMORY_GIB = ["worker3", "worker4"], {"small": 1, "mounting": 2, "large": 16}
+READS_FAIL, SYNCS_FAIL, READS_HANG = 1, 2, 4  # As in disk.c.
+FOREIGN_MARK = b"held-by-another-filesystem"
+CLONE_NEWNS, CLONE_NEWNET = 0x20000, 0x40000000
+
+# Nodes are told to die with the thread that started them, so that none outlives a harness that is killed.
+_starter = ThreadPoolExecutor(1)
+
+
+def _works_under_account(code):
+    """Some tasks are written in Python, so an account is of use only if it can run that."""
+    account = ["setpriv", f"--reuid={FIRST_ACCOUNT}", f"--regid={FIRST_ACCOUNT}", "--clear-groups"]
+    command = [*account, "bash", "-c", 'python3 -c "$0"', code]
+    return subprocess.run(command, cwd="/", capture_output=True).returncode == 0
+
+
+class Node:
+    def __init__(self, name, role, command, disk, recorder):
+        self.name, self.role, self.disk, self.log_path = name, role, disk, recorder.logs / f"{name}.log"
+        self.excuse = None  # Why it may stop by itself just now.
+        self._command, self._recorder = command, recorder
+        self._process = None
+        self._lock = threading.RLock()
+
+    def start(self):
+        with self._lock, open(self.log_path, "ab") as log:
+            if not self._process:
+                command = ["setpriv", "--pdeathsig", "KILL", *self._command]
+                options: dict = dict(stdin=subprocess.DEVNULL, stdout=log, stderr=log, start_new_session=True)
+                self._process = _starter.submit(subprocess.Popen, command, **options).result()  # type: ignore[arg-type]
+
+    def kill(self):
+        with self._lock:
+            self._note_death()
+            if self._process:
+                self._process.kill()
+                self._process.wait()
+                self._process = None
+
+    @property
+    def pid(self):
+        return self._process.pid
+
+    def pause(self):
+        self._signal(signal.SIGSTOP)
+
+    def resume(self):
+        self._signal(signal.SIGCONT)
+
+    def is_running(self):
+        with self._lock:
+            return bool(self._process) and self._process.poll() is None
+
+    def revive(self):
+        """Starts it again if it has died by itself, so that the run can go on."""
+        with self._lock:
+            if self._note_death() and not self.excuse:
+                self.start()
+
+    def _signal(self, number):
+        with self._lock:
+            if self._process:
+                self._process.send_signal(number)
+
+    def _note_death(self):
+        if not self._process or self._process.poll() is None:
+            return False
+        with open(self.log_path, "rb") as log:
+            log.seek(max(0, self.log_path.stat().st_size - 1500))
+            tail = log.read().decode(errors="replace")
+        self._recorder.add("death", node=self.name, code=self._process.returncode, log=tail, excuse=self.excuse)
+        self._process = None
+        return True
+
+
+class Cluster:
+    """Make this before any thread starts. `features` says which faults this machine can do."""
+
+<<<<<<< aside
+    def __init__(self, binary, recorder, isolate, python, racks, block_size="64KiB", disk_bytes=DISK_BYTES):
+        self._disk_bytes = disk_bytes
+||||||| base
+    def __init__(self, binary, recorder, isolate, python, racks):
+=======
+    def __init__(self, binary, recorder, isolate, python, racks, harsh, block_size):
+>>>>>>> fixes
+        self.features, self._recorder, self._racks = set(), recorder, RACKS if racks else {}
+        self._scratch = Path(tempfile.mkdtemp(prefix="pactfs-faults-"))
+        self._closed = threading.Event()
+        self._isolated = isolate and self._isolate()
+        self._find_features()
+        if harsh:
+            self._find_harsh_features()
+        is_split = {"accounts", "fuse"} <= self.features and not _works_under_account("open('/dev/fuse', 'r+b', 0)")
+        self._root_workers = ROOT_WORKERS if is_split else []
+        self.keys_of_mounting_stage = f'memory = "{MEMORY_GIB["mounting"]}GiB"' if is_split else ""
+        self.network = Bridged(self._scratch) if "network" in self.features else Loopback()
+        names = {role: [f"{stem}{n + 1}" for n in range(count)] for role, (stem, count) in ROLES.items()}
+        clients = [*CLIENTS, "python"] if python else CLIENTS
+        self.hosts = [*(name for group in names.values() for name in group), *clients, *MOUNTS]
+        for host in self.hosts:
+            self.network.add(host)
+            self._clock_file(host).write_bytes(bytes(8))
+
+        keys = self._scratch / "keys"
+        addresses = [
+            w
+            for r in ["namenode", "arbiter", "scheduler"]
+            for n in names[r]
+            for w in (f"--{r}", self.network.address(n))
+        ]
+        counts = ["--datanodes", len(names["datanode"]), "--workers", len(names["worker"])]
+        shell(binary, "init", "--dir", keys, "--block-size", block_size, *addresses, *counts)
+        self.program = Program(binary, keys / "client.toml")
+        self.client_programs = {name: Program(binary, keys / "client.toml", self._prefix(name)) for name in clients}
+        if "throttle" in self.features:
+            self.network.add("afar")
+            self.program_afar = Program(binary, keys / "client.toml", self.network.prefix("afar"))
+        mounts = MOUNTS if "fuse" in self.features else []
+        self.mount_programs = {name: Program(binary, keys / "client.toml", self._prefix(name)) for name in mounts}
+
+        self.nodes = []
+        for role, name in ((role, name) for role in names for name in names[role]):
+            disk = self._make_disk(name, role)
+            command = [
+                *self._prefix(name),
+                *self._ailing_prefix(name, role, disk),
+                binary,
+                role,
+                "--config",
+                keys / "nodes" / f"{name}.toml",
+                *self._flags(name, role, disk),
+            ]
+            self.nodes.append(Node(name, role, list(map(str, command)), disk, recorder))
+
+    def start(self):
+        for node in self.nodes:
+            node.start()
+        threading.Thread(target=self._watch, daemon=True).start()
+        census = [self._scratch, SLOTS, self._recorder, self._closed]
+        threading.Thread(target=keep_census, args=census, daemon=True).start()
+
+    def make_foreign_disks(self):
+        """Runs a filesystem with the same keys for a moment, and keeps its folders. Call it before `start`."""
+        nodes = [node for node in self.nodes if node.role in ("namenode", "arbiter", "datanode")]
+        for node in nodes:
+            node.start()
+        with tempfile.NamedTemporaryFile() as file:
+            noise = random.Random(0)
+            file.write(b"".join(noise.randbytes(32 << 10) + FOREIGN_MARK for _ in range(8)))
+            file.flush()
+            while self.program.run("put", "--copies", 5, file.name, f"/{FOREIGN_MARK.decode()}")[0] != 0:
+                time.sleep(0.5)
+        self.program.run("admin", "wait-safe")
+        for node in nodes:
+            node.kill()
+        for node in (node for node in nodes if node.disk):
+            node.disk.set_foreign_aside()
+
+    def close(self):
+        self._closed.set()
+        for node in self.nodes:
+            node.kill()
+        if self._isolated:
+            shell("umount", "--lazy", self._scratch)
+        shutil.rmtree(self._scratch, ignore_errors=True)
+
+    def with_role(self, role):
+        return [node for node in self.nodes if node.role == role]
+
+    def status(self):
+        return self.program.report("status", "--timeout", "2s", timeout=5) or {}
+
+    def is_whole(self, status):
+        return bool(
+            status.get("writable")
+            and status["arbiter"]
+            and status["scheduler"]
+            and len(status["members"]) == ROLES["namenode"][1]
+            and status["datanodes"]["live"] == ROLES["datanode"][1]
+        )
+
+    def shift_clock(self, host, seconds):
+        with open(self._clock_file(host), "r+b") as file:
+            file.write(struct.pack("q", seconds))
+
+    @contextlib.contextmanager
+    def ailing(self, node, ailments):
+        """The node's reads or syncs fail or hang, through any restarts."""
+        with open(self._scratch / f"{node.name}.ailments", "r+b", buffering=0) as file:
+            os.pwrite(file.fileno(), bytes([ailments]), 0)
+            yield
+            os.pwrite(file.fileno(), bytes(1), 0)
+
+    def _isolate(self):
+        """Moves this process into a mount namespace of its own, with the scratch folder in memory."""
+        if ctypes.CDLL(None).unshare(CLONE_NEWNS) != 0:
+            return False
+        try:
+            shell("mount", "--make-rprivate", "/")
+            shell("mount", "-t", "tmpfs", "faults", self._scratch)
+        except OSError:
+            return False
+        return True
+
+    def _find_features(self):
+        with contextlib.suppress(OSError):
+            shell(
+                "cc",
+                "-shared",
+                "-fPIC",
+                "-O2",
+                "-o",
+                self._scratch / "clock.so",
+                Path(__file__).with_name("clock.c"),
+                "-ldl",
+            )
+            self.features.add("clock")
+        if not self._isolated:
+            return
+        if can_mount():
+            self.features.add("fuse")
+        if _works_under_account("pass"):
+            self.features.add("accounts")
+        with contextlib.suppress(OSError):
+            Volume(self._scratch / "trial", 16 << 20).stall(0)
+            self.features.add("volume")
+        with contextlib.suppress(OSError):
+            shell(
+                "unshare",
+                "--net",
+                "sh",
+                "-c",
+                "nft add table ip trial && ip link add type bridge && ip link add type veth",
+            )
+            if ctypes.CDLL(None).unshare(CLONE_NEWNET) == 0:
+                self.features |= {"network", "delay"} if os.path.exists("/dev/net/tun") else {"network"}
+
+    def _find_harsh_features(self):
+        self.features |= {"racks"} if self._racks else set()
+        if "clock" in self.features:
+            shell("cc", "-shared", "-fPIC", "-O2", "-o", self._scratch / "disk.so", Path(__file__).with_name("disk.c"))
+            self.features.add("ailments")
+        if "network" in self.features:
+            with contextlib.suppress(OSError):
+                shell("unshare", "--net", *"tc qdisc add dev lo root tbf rate 1mbit burst 8kb latency 1ms".split())
+                self.features.add("throttle")
+
+    def _make_disk(self, name, role):
+        if role not in DISK_BYTES:
+            return None
+        return (
+            Volume(self._scratch / name, self._disk_bytes[role])
+            if "volume" in self.features
+            else Folder(self._scratch / name)
+        )
+
+    def _flags(self, name, role, disk):
+        port = {"namenode": 7000, "arbiter": 7002, "datanode": 7003, "scheduler": 7004, "worker": 7005}[role]
+        address = f"{self.network.address(name)}:{port}"
+        flags = ["--listen", address, "--advertise", address, "--threads", 2]
+        flags += ["--data", disk.data] if disk else []
+        flags += ["--rack", self._racks[name]] if name in self._racks else []
+        return flags + {"datanode": ["--host", name], "worker": self._worker_flags(name)}.get(role, [])
+
+    def _worker_flags(self, name):
+        if "accounts" not in self.features or name in self._root_workers:
+            return ["--slots", SLOTS, "--memory", f"{MEMORY_GIB['large']}GiB"]
+        first = FIRST_ACCOUNT + 10 * self.hosts.index(name)
+        return ["--slots", SLOTS, "--memory", f"{MEMORY_GIB['small']}GiB", "--task-accounts", f"{first}-{first + 9}"]
+
+    def _prefix(self, host):
+        clock = ["env", f"LD_PRELOAD={self._scratch}/clock.so", f"CLOCK_SHIFT_FILE={self._clock_file(host)}"]
+        return self.network.prefix(host) + (clock if "clock" in self.features else [])
+
+    def _ailing_prefix(self, name, role, disk):
+        if "ailments" not in self.features or role not in ("namenode", "datanode"):
+            return []
+        (state := self._scratch / f"{name}.ailments").write_bytes(bytes(1))
+        libraries = f"{self._scratch}/clock.so:{self._scratch}/disk.so"
+        return ["env", f"LD_PRELOAD={libraries}", f"DISK_STATE_FILE={state}", f"DISK_FOLDER={disk.root}/"]
+
+    def _clock_file(self, host):
+        return self._scratch / f"{host}.clock"
+
+    def _watch(self):
+        while not self._closed.is_set():
+            for node in self.nodes:
+                node.revive()
+            time.sleep(0.5)

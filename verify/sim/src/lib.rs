@@ -1,0 +1,91 @@
+//! A deterministic simulator: the production namenode, arbiter, datanode and client, in one thread, from a seed.
+//! With `--jobs` it runs schedulers and workers too, and its clients submit jobs in place of their transactions.
+//!
+//! The seed decides the cluster's shape and settings, what clients do, every fault, and the order in which tasks run.
+//! So a failure repeats exactly, with as much logging as is wanted, for as long as the code stays the same:
+//!
+//! ```text
+//! scripts/simulate 0 --seeds 10000
+//! scripts/simulate 0 --seeds 10000 --jobs
+//! scripts/simulate 0 --seeds 10000 --scattered
+//! scripts/simulate 4711 --log debug
+//! ```
+//!
+//! | module | owns |
+//! |---|---|
+//! | `machine` | time, tasks, disks and the network, as `pactfs-host` asks for them |
+//! | `knobs`, `world`, `boot` | one run's cluster, and the programs that start on it |
+//! | `workload`, `history`, `model` | what clients do, what they saw, and what they should have |
+//! | `jobs` | the jobs that they submit, and how their commands behave |
+//! | `nemesis`, `wiretap` | faults, and aiming them |
+//! | `story`, `check` | what must hold, and by when |
+//!
+//! It cannot see races between threads, since a task or a piece of blocking work runs until it waits. Nor does it run
+//! TLS, the store's real engine, or a task's processes, pipes and folders.
+
+#![forbid(unsafe_code)]
+
+mod boot;
+mod check;
+mod dice;
+mod history;
+mod jobs;
+mod knobs;
+mod machine;
+mod model;
+mod nemesis;
+mod operator;
+#[cfg(test)]
+mod scripts;
+mod story;
+mod wiretap;
+mod workload;
+mod world;
+
+use std::ops::{ControlFlow, Range};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use parking_lot::Mutex;
+
+use crate::dice::Dice;
+pub use crate::machine::running_task;
+use crate::world::World;
+pub use crate::world::{EventCounts, RunReport};
+
+pub fn run(seed: u64) -> RunReport {
+    let world = World::new(seed);
+    tracing::debug!("{:?}", world.knobs);
+    world.run(story::tell(world.clone()))
+}
+
+/// As [`run`], but its small files are truncated and copied in the ways that only huge ones otherwise are.
+pub fn run_scattered(seed: u64) -> RunReport {
+    let world = World::adjusted(seed, |knobs| knobs.namenode.thresholds = pactfs_namespace::Thresholds::LEAST);
+    tracing::debug!("{:?}", world.knobs);
+    world.run(story::tell(world.clone()))
+}
+
+pub fn run_jobs(seed: u64) -> RunReport {
+    let world = World::adjusted(seed, |knobs| knobs.add_jobs(&Dice::new(!seed)));
+    tracing::debug!("{:?}", world.knobs);
+    world.run(story::tell_of_jobs(world.clone()))
+}
+
+/// Runs `seeds` on so many threads, and hands each run to `each` until it has had enough.
+pub fn run_all(
+    run: fn(u64) -> RunReport,
+    seeds: Range<u64>,
+    threads: usize,
+    each: impl FnMut(RunReport) -> ControlFlow<()> + Send,
+) {
+    let (next, each) = (AtomicU64::new(seeds.start), Mutex::new(each));
+    let work = || {
+        for seed in std::iter::repeat_with(|| next.fetch_add(1, Relaxed)).take_while(|seed| *seed < seeds.end) {
+            let run = run(seed);
+            if each.lock()(run).is_break() {
+                next.store(seeds.end, Relaxed);
+            }
+        }
+    };
+    std::thread::scope(|scope| (0..threads).for_each(|_| _ = scope.spawn(work)));
+}

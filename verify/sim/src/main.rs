@@ -1,0 +1,78 @@
+//! Runs a range of seeds. Start it with `scripts/simulate`.
+
+#![forbid(unsafe_code)]
+
+use std::fmt;
+use std::ops::ControlFlow;
+use std::process::ExitCode;
+use std::time::{Duration, Instant};
+
+use clap::Parser;
+use pactfs_sim::EventCounts;
+use tracing_subscriber::fmt::format::Writer;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// Simulates a pactfs cluster under faults, and checks its promises.
+#[derive(Parser)]
+struct Arguments {
+    /// The first seed.
+    first: u64,
+    #[arg(long, default_value_t = 1)]
+    seeds: u64,
+    // Covers schedulers and workers; that gain has no figure. Off, so that the other seeds draw what they always drew.
+    // Turn it on after a change to jobs. See journal/simulator.md.
+    /// Run jobs, in place of clients' own transactions.
+    #[arg(long)]
+    jobs: bool,
+    // Reaches code that otherwise takes files of thousands of pieces; that gain has no figure. Off, since real files
+    // are seldom so. Turn it on after a change to truncating or copying. See journal/sparse-files.md.
+    /// Begin an era at every truncation, and stage every copy, as if all files had very many pieces.
+    #[arg(long, conflicts_with = "jobs")]
+    scattered: bool,
+    /// One for each core, unless this says otherwise.
+    #[arg(long)]
+    threads: Option<usize>,
+    /// Stop after so many seeds have failed.
+    #[arg(long, default_value_t = 10)]
+    failures: u64,
+    /// What to log, such as `info` or `pactfs_commit=debug`.
+    #[arg(long)]
+    log: Option<String>,
+}
+
+fn main() -> ExitCode {
+    let arguments = Arguments::parse();
+    if let Some(filter) = &arguments.log {
+        let timer: fn(&mut Writer<'_>) -> fmt::Result = write_log_prefix;
+        tracing_subscriber::fmt().with_env_filter(filter).with_timer(timer).with_ansi(false).init();
+    }
+    let threads = arguments.threads.unwrap_or_else(|| std::thread::available_parallelism().map_or(1, usize::from));
+    let (started, mut tally) = (Instant::now(), EventCounts::new());
+    let (mut runs, mut failures, mut steps, mut simulated) = (0, 0, 0, Duration::ZERO);
+    let run = match arguments {
+        Arguments { jobs: true, .. } => pactfs_sim::run_jobs,
+        Arguments { scattered: true, .. } => pactfs_sim::run_scattered,
+        _ => pactfs_sim::run,
+    };
+    pactfs_sim::run_all(run, arguments.first..arguments.first + arguments.seeds, threads, |run| {
+        (runs, steps, simulated) = (runs + 1, steps + run.steps, simulated + run.simulated);
+        run.tally.into_iter().for_each(|(what, count)| *tally.entry(what).or_default() += count);
+        if let Err(why) = run.verdict {
+            failures += 1;
+            println!("seed {} failed at {:.3?}: {why}", run.seed, run.simulated);
+        }
+        if failures < arguments.failures { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+    });
+    tally.iter().for_each(|(what, count)| println!("{count:>12}  {what}"));
+    println!(
+        "{failures} of {runs} seeds failed: {steps} steps and {simulated:.0?} simulated, in {:.1?}",
+        started.elapsed()
+    );
+    if failures == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}
+
+fn write_log_prefix(out: &mut Writer<'_>) -> fmt::Result {
+    pactfs_sim::running_task().map_or(Ok(()), |(time, name)| write!(out, "{:10.6} {name:<8}", time.as_secs_f64()))
+}

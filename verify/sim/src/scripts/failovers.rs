@@ -1,0 +1,59 @@
+//! One failover after another, as in a rolling restart.
+
+use std::sync::Arc;
+
+use futures::future::join;
+use pactfs_client::{Client, Options};
+use pactfs_types::coordinator::Outcome;
+use pactfs_types::{Identity, Role};
+
+use crate::scripts::{SECOND, path, play_adjusted, replace_coordinator};
+use crate::knobs::Knobs;
+use crate::machine::Process;
+
+fn with_default_timeouts(knobs: &mut Knobs) {
+    knobs.namenode.replica.settings = Default::default();
+    (knobs.namenode.lease, knobs.namenode.outcome_retention) = (20 * SECOND, 3600 * SECOND);
+    knobs.options.renew_every = Options::default().renew_every;
+}
+
+#[test]
+fn failovers_do_not_renew_a_dead_clients_lease_nor_end_a_live_ones() {
+    play_adjusted(4, with_default_timeouts, |world| async move {
+        let process = Process::new(&world.executor, "doomed".parse().unwrap(), Arc::default());
+        let network = world.fabric.attach(&process, Identity::new(Role::User, "ann"));
+        let doomed = Client::new(process.host(), network, &world.knobs.roster, Options::default());
+        let admin = world.client(Role::Admin);
+        let (dead, live) = (doomed.begin().await.unwrap(), admin.begin().await.unwrap());
+        dead.mkdir(&path("/dead")).await.unwrap();
+        live.mkdir(&path("/live")).await.unwrap();
+        process.kill();
+        for _ in 0..6 {
+            world.host.sleep(9 * SECOND).await;
+            replace_coordinator(&world);
+        }
+        assert_eq!(admin.outcome(dead.id()).await.unwrap(), Outcome::Aborted);
+        live.commit().await.unwrap();
+    });
+}
+
+#[test]
+fn a_replay_that_a_second_failover_interrupts_gets_its_time_again() {
+    play_adjusted(2, with_default_timeouts, |world| async move {
+        let network = world.fabric.attach(&world.director, Identity::new(Role::User, "ann"));
+        let options = Options { timeout: 2 * SECOND, overload_stretch: 1, ..Options::default() };
+        let client = Client::new(world.host.clone(), network, &world.knobs.roster, options);
+        world.client(Role::User).mkdir(&path("/ready")).await.unwrap();
+        let (txn, began) = (client.begin().await.unwrap(), world.host.now());
+        txn.mkdir(&path("/result")).await.unwrap();
+        while world.host.now() - began < 8 * SECOND {
+            txn.stat(&path("/result")).await.unwrap();
+        }
+        replace_coordinator(&world);
+        let again = async {
+            world.host.sleep(5 * SECOND).await;
+            replace_coordinator(&world);
+        };
+        join(txn.commit(), again).await.0.unwrap();
+    });
+}

@@ -1,0 +1,37 @@
+//! How fast blocks are made again.
+
+use pactfs_types::config::{BLOCK_BYTES_MIN, Layout};
+
+use super::*;
+use crate::operator::{replace_disk, wait_safe};
+
+/// One datanode, alone in its rack, holds a copy of every block and may fetch only two at a time.
+#[test]
+fn a_datanode_that_has_just_fetched_is_not_left_idle_for_a_heartbeat() {
+    let adjust = |knobs: &mut Knobs| {
+        knobs.namenode.layout = Layout { block_bytes: BLOCK_BYTES_MIN, copies: 2 };
+        knobs.namenode.block_manager = pactfs_block_manager::Config {
+            tick: Duration::from_millis(248),
+            heartbeat: Duration::from_millis(548),
+            page: 4,
+            fetches_max: 2,
+            ..Default::default()
+        };
+        (knobs.calm.latency_micros, knobs.disk_micros) = (109, 390);
+        knobs.datanodes.truncate(3);
+        for (number, datanode) in knobs.datanodes.iter_mut().enumerate() {
+            (datanode.host, datanode.rack) = (format!("host{number}"), format!("rack{}", number % 2));
+        }
+    };
+    play_adjusted(2, adjust, |world| async move {
+        let (client, operator) = (world.client(Role::User), world.client(Role::Admin));
+        wait_safe(&world, &operator, &Default::default()).await;
+        for number in 0..530 {
+            client.put(&path(&format!("/{number}")), "precious".into()).await.unwrap();
+        }
+        replace_disk(&world, world.machine("dn1".parse().unwrap())).await;
+        let why = Default::default();
+        let waiting = world.host.timeout(120 * SECOND, wait_safe(&world, &operator, &why)).await;
+        assert!(waiting.is_ok(), "it never became safe to take a disk: {}", why.lock());
+    });
+}

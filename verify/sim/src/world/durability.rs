@@ -1,0 +1,67 @@
+//! The invariants of durability: when a commit is acknowledged, each of its new blocks is on two disks, and when a copy
+//! is deleted, nothing needs it.
+
+use pactfs_datanode::store::Condition;
+use pactfs_namespace::ReadView;
+use pactfs_types::config::COPIES_MIN;
+use pactfs_types::{BlockId, CopyId, NodeName, Role};
+
+use super::{DATANODE_LOSSES, World};
+use crate::history::Recorder;
+use crate::model::ModelEdit;
+
+impl World {
+    /// The losses of a datanode's storage that the nemesis has caused. The operator's replacing of disks is left out.
+    pub fn accidental_losses(&self) -> u64 {
+        self.counted(DATANODE_LOSSES) - self.counted("disks replaced of a datanode")
+    }
+
+    /// Runs a commit, and looks at the disks if it is acknowledged.
+    pub async fn check_commit(&self, txn: Recorder<'_>, last: Vec<ModelEdit>) -> pactfs_types::Result<()> {
+        let losses = || (self.counted(DATANODE_LOSSES), self.wiretap.lock().may_hide_a_loss());
+        let (id, before) = (txn.id(), losses());
+        txn.commit(last).await?;
+        let needed = usize::from(COPIES_MIN) - usize::from(before.1 || losses() != before);
+        let rows = self.decided_rows();
+        let mut blocks = ReadView::newest(&rows).blocks(None).map(|(block, _)| block).filter(|block| block.txn == id);
+        if let Some(block) = blocks.find(|block| self.good_copies(*block) < needed) {
+            self.fail(format!("{id} is acknowledged with block {block} on {} disks", self.good_copies(block)));
+        }
+        Ok(())
+    }
+
+    /// An operator has just been told so, and no disk has been lost since he asked.
+    pub fn check_any_disk_may_go(&self) {
+        let rows = self.decided_rows();
+        let mut blocks = ReadView::newest(&rows).blocks(None).map(|(block, _)| block);
+        if let Some(block) = blocks.find(|block| self.good_copies(*block) < COPIES_MIN.into()) {
+            self.fail(format!("it is said to be safe with block {block} on {} disks", self.good_copies(block)));
+        }
+    }
+
+    fn good_copies(&self, block: BlockId) -> usize {
+        let held = self.all(Role::Datanode).filter_map(|machine| machine.blocks()?.held(block));
+        held.filter(|held| held.condition == Condition::Good).count()
+    }
+
+    pub fn check_deletion(&self, datanode: NodeName, copy: CopyId) -> Result<(), String> {
+        let (rows, block) = (self.decided_rows(), copy.block);
+        let view = ReadView::newest(&rows);
+        let Some(row) = view.block(block) else {
+            // Session 0 is compaction's, whose transactions have no rows.
+            let is_open = block.txn.session.0 != 0 && !pactfs_namenode::has_ended(view, block.txn);
+            let may_be_corrupt = self.accidental_losses() > 0 && view.is_doomed(datanode, copy);
+            if is_open && !may_be_corrupt {
+                return Err("its transaction may still commit".into());
+            }
+            return self.snapshots.lock().check_unseen(block, &rows);
+        };
+        if row.lists(datanode, copy.nonce) {
+            return Err("the block's row lists it".into());
+        }
+        let left = self.good_copies(block);
+        // The block manager may be counting on a copy that is lost, and cannot know it yet.
+        let needed = usize::from(COPIES_MIN) - usize::from(self.counted(DATANODE_LOSSES) > 0);
+        if left < needed { Err(format!("only {left} others are left")) } else { Ok(()) }
+    }
+}

@@ -1,0 +1,81 @@
+//! A fixed set of seeds. Any change to the code gives each a new story, so a bug that they find gets a scripted test.
+
+use std::ops::ControlFlow;
+
+use pactfs_sim::{EventCounts, run, run_all, run_jobs, run_scattered};
+
+/// About a third of them go on to a spell of maintenance, which leaves 300 that are judged straight after their faults.
+const SEEDS: u64 = 450;
+const JOB_SEEDS: u64 = 60;
+const SCATTERED_SEEDS: u64 = 60;
+
+#[test]
+fn every_promise_holds_under_every_kind_of_fault() {
+    let (mut tally, mut failures) = (EventCounts::new(), Vec::new());
+    run_all(run, 0..SEEDS, std::thread::available_parallelism().map_or(1, usize::from).min(8), |run| {
+        run.tally.into_iter().for_each(|(what, count)| *tally.entry(what).or_default() += count);
+        failures.extend(run.verdict.err().map(|why| format!("seed {}: {why}", run.seed)));
+        ControlFlow::Continue(())
+    });
+    assert!(failures.is_empty(), "{failures:#?}");
+
+    // A simulator that has stopped reaching these would pass for nothing.
+    let aims = ["faults aimed at Prepare", "faults aimed at Install", "faults: empty disks", "faults: old disks"];
+    let maintenance = [
+        "disks replaced of a datanode",
+        "disks replaced of a namenode",
+        "coordinators deposed while idle",
+        "open transactions that outlived every disk",
+    ];
+    for what in aims.into_iter().chain(maintenance).chain([
+        "commits",
+        "copies deleted",
+        "drills",
+        "errors: conflict",
+        "errors: unknown",
+    ]) {
+        assert!(tally.get(what).is_some_and(|count| *count >= 5), "too few {what}: {tally:#?}");
+    }
+}
+
+#[test]
+fn and_if_every_truncation_begins_an_era_and_every_copy_is_staged() {
+    let mut failures = Vec::new();
+    let threads = std::thread::available_parallelism().map_or(1, usize::from).min(8);
+    run_all(run_scattered, 0..SCATTERED_SEEDS, threads, |run| {
+        failures.extend(run.verdict.err().map(|why| format!("seed {}: {why}", run.seed)));
+        ControlFlow::Continue(())
+    });
+    assert!(failures.is_empty(), "{failures:#?}");
+}
+
+#[test]
+fn a_seed_repeats_itself_exactly() {
+    for seed in 0..12 {
+        // On another thread, whose hash seeds and tokio's own generator differ.
+        let elsewhere = std::thread::spawn(move || run(seed));
+        assert_eq!(run(seed), elsewhere.join().unwrap());
+    }
+}
+
+#[test]
+fn jobs_run_exactly_once_under_every_kind_of_fault() {
+    let (mut tally, mut failures) = (EventCounts::new(), Vec::new());
+    run_all(run_jobs, 0..JOB_SEEDS, std::thread::available_parallelism().map_or(1, usize::from).min(8), |run| {
+        run.tally.into_iter().for_each(|(what, count)| *tally.entry(what).or_default() += count);
+        failures.extend(run.verdict.err().map(|why| format!("seed {}: {why}", run.seed)));
+        ControlFlow::Continue(())
+    });
+    assert!(failures.is_empty(), "{failures:#?}");
+    for what in ["jobs: Published", "duplicates", "maps recomputed", "faults aimed at Fetch"] {
+        assert!(tally.get(what).is_some_and(|count| *count >= 5), "too few {what}: {tally:#?}");
+    }
+}
+
+#[test]
+fn a_seed_with_jobs_repeats_itself_exactly() {
+    for seed in 0..6 {
+        let elsewhere = std::thread::spawn(move || run_jobs(seed));
+        assert_eq!(run_jobs(seed), elsewhere.join().unwrap());
+    }
+}
