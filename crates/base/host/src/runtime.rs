@@ -128,16 +128,6 @@ impl Host {
         self.0.sleep_until(deadline)
     }
 
-<<<<<<< aside
-    /// When to really give up on something that is due at `deadline`. That is later while this process keeps being held
-    /// up, since the answer may only be waiting for us to read it, and to give up would throw away the work of both
-    /// sides.
-    pub fn postponed(&self, deadline: Instant) -> Instant {
-        let caught_up = self.0.last_held_up().map(|held_up| held_up + CATCHING_UP_TIME);
-        caught_up.map_or(deadline, |caught_up| caught_up.clamp(deadline, deadline + POSTPONEMENT_MAX))
-    }
-||||||| base
-=======
     /// When to really give up on something that was `allowed` so long, until `deadline`. That is later while this process
     /// keeps being held up, since the answer may only be waiting for us to read it.
     pub fn postponed(&self, deadline: Instant, allowed: Duration) -> Instant {
@@ -145,7 +135,6 @@ impl Host {
         let caught_up = self.0.last_held_up().map(|held_up| held_up + CATCHING_UP_TIME);
         caught_up.map_or(deadline, |caught_up| caught_up.clamp(deadline, deadline + most))
     }
->>>>>>> fixes
 
     /// Sleeps in steps, and does not count the time by which each ends late. So a process that is short of processor time
     /// waits the longer, and does not blame a peer whose answer it has merely not read yet. The end is [`postponed`](Self::postponed) too.
@@ -154,18 +143,10 @@ impl Host {
         for _ in 0..STEPS {
             self.sleep(time / STEPS).await;
         }
-<<<<<<< aside
-        let end = self.now();
-        while self.now() < self.postponed(end) {
-            self.sleep_until(self.postponed(end)).await;
-        }
-||||||| base
-=======
         let end = self.now();
         while self.now() < self.postponed(end, time) {
             self.sleep_until(self.postponed(end, time)).await;
         }
->>>>>>> fixes
     }
 
     /// If both are ready the result wins, so a process that was paused does not blame its peer.

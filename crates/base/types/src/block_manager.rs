@@ -30,7 +30,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::ticket::{ReadTicket, Signed};
-use crate::{BlockId, CopyId, Era, FilesystemId, Incarnation, NodeName, Position, Reign, TxnId};
+use crate::{BlockId, CopyId, FilesystemId, Incarnation, NodeName, Position, Reign, TxnId};
 use crate::checksum::BlockSum;
 
 /// The most items in any one list of a report or of orders.
@@ -53,8 +53,6 @@ pub struct Report {
     pub sequence: Option<ReportSequence>,
     /// The one that its disk belongs to, if any yet. The block manager of another refuses the report with `Failed`.
     pub filesystem: Option<FilesystemId>,
-    /// The latest in which its disk has served. The block manager of an earlier one refuses the report too.
-    pub era: Era,
     pub incarnation: Incarnation,
     pub location: Location,
     pub used_bytes: u64,
@@ -127,8 +125,6 @@ pub struct Orders {
     pub sequence: ReportSequence,
     /// A datanode that has none yet makes this durable before it stores a copy.
     pub filesystem: FilesystemId,
-    /// A datanode of an earlier era makes this durable before it obeys.
-    pub era: Era,
     /// The clock by which this reign's tickets expire.
     pub now_ms: u64,
     /// If not, the report was out of sequence, as the first to each coordinator is, and nothing below is set. The
@@ -157,11 +153,10 @@ pub struct Orders {
 
 impl Orders {
     /// The answer to a report that was out of sequence. It orders nothing.
-    pub fn unheard(sequence: ReportSequence, filesystem: FilesystemId, era: Era, now_ms: u64) -> Self {
+    pub fn unheard(sequence: ReportSequence, filesystem: FilesystemId, now_ms: u64) -> Self {
         Self {
             sequence,
             filesystem,
-            era,
             now_ms,
             heard: false,
             pause_ms: 0,
@@ -179,7 +174,7 @@ impl Orders {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Verdict {
-    /// The block's row lists this copy, or a restore is unfinished.
+    /// The block's row lists this copy.
     Keep,
     /// Its transaction may still commit. Say no more of the copy until [`Orders::ended`] names that transaction.
     Open,

@@ -12,7 +12,7 @@ use crate::format::Since;
 use crate::op::{Located, Step, StepResult};
 use crate::quota::QuotaReport;
 use crate::ticket::{Claim, ReadTicket, Receipt, Signed, WriteTicket};
-use crate::{Error, Format, FsPath, NodeName, Position, Reign, SessionId, TxnId, backup, block_manager, wire, InodeId};
+use crate::{Error, Format, FsPath, NodeName, Position, Reign, SessionId, TxnId, block_manager, wire, InodeId};
 
 /// A session ends, and its transactions with it, when the coordinator has heard no renewal or other request of it for this long.
 /// A worker's lasts longer.
@@ -36,9 +36,6 @@ pub enum Refusal {
     /// The coordinator cannot do this just now, for the reason given. Ask again shortly.
     Busy(String),
     Failed(Error),
-    /// The cluster's disks are too full for this just now. A transaction stays open. Ask again, or give up with this
-    /// error.
-    NoRoom(Error),
 }
 
 impl From<Error> for Refusal {
@@ -61,24 +58,15 @@ pub enum Request {
     /// A block found this way may be freed before it is read; the reader then asks again.
     Query { as_user: Option<Delegation>, at: Option<String>, steps: Vec<Step> },
 
-<<<<<<< aside
-    /// Answered by `Session`.
+    /// Answered by `Session`. A client that has had others names its `first`, by which its file leases know it.
     OpenSession {
         as_user: Option<Delegation>,
+        first: Option<SessionId>,
         /// The client's machine, by its own word.
         #[serde(with = "Since::<2>")]
         host: Option<String>,
     },
     /// Answered by `Renewed`, or refused as expired.
-||||||| base
-    /// Answered by `Session`.
-    OpenSession { as_user: Option<Delegation> },
-    /// Answered by `Ended`, or refused as expired.
-=======
-    /// Answered by `Session`. A client that has had others names its `first`, by which its file leases know it.
-    OpenSession { as_user: Option<Delegation>, first: Option<SessionId> },
-    /// Answered by `Ended`, or refused as expired.
->>>>>>> fixes
     Renew(Renewal),
     /// Ends the session and aborts its open transactions.
     CloseSession { session: SessionId },
@@ -145,11 +133,6 @@ pub enum Request {
     /// Answered by `Quotas`. Users see their own and their groups'.
     Quotas,
 
-    /// Answered by `Backup`.
-    Backup(backup::Request),
-    /// Any namenode takes this. Answered by `Backup`.
-    Restore(backup::RestoreRequest),
-
     /// Any namenode answers by `Audit`, from its own log. For administrators.
     Audit(Box<AuditSearch>),
 }
@@ -195,7 +178,6 @@ pub enum Response {
     Accounts(accounts::Response),
     Revocations(Revocations),
     Quotas(Vec<QuotaReport>),
-    Backup(Box<backup::Response>),
     Audit(AuditPage),
 }
 

@@ -24,7 +24,6 @@ const NAMENODES_FULL_FOR_REMOVAL: &str = "the namenodes' disks are too full for 
                                           snapshot, job or open transaction still sees these files, so removing them \
                                           would take room: delete or end that first";
 const DATANODES_FULL: &str = "fewer than 2 datanodes have room; remove files or add datanodes (see `pactfs df`)";
-const MAY_HAVE_FILLED: &str = "which may be what filled them";
 const REVOKED: &str = "has been revoked; an administrator must issue a new one";
 const OVER_QUOTA: &str = "quota exceeded: ";
 
@@ -45,34 +44,15 @@ impl Error {
         Self::no_space(NAMENODES_FULL_FOR_REMOVAL)
     }
 
-<<<<<<< aside
-||||||| base
-    /// Unlike the limits that are also `NoSpace`, this says nothing against the request, and may pass.
-    pub fn is_namenodes_full(&self) -> bool {
-        self.kind == ErrorKind::NoSpace && self.message.contains(NAMENODES_FULL)
-    }
-=======
     /// Unlike the limits that are also `NoSpace`, this says nothing against the request, and may pass.
     pub fn is_namenodes_full(&self) -> bool {
         self.kind == ErrorKind::NoSpace
             && [NAMENODES_FULL, NAMENODES_FULL_FOR_REMOVAL].iter().any(|words| self.message.contains(words))
     }
->>>>>>> fixes
 
-<<<<<<< aside
-    /// For a transaction that has `stored_bytes` on them already.
-    pub fn datanodes_full(stored_bytes: u64) -> Self {
-        Self::no_space(match stored_bytes {
-            0 => DATANODES_FULL.to_owned(),
-            bytes => format!("{DATANODES_FULL}. This transaction had stored {bytes} bytes, {MAY_HAVE_FILLED}"),
-        })
-    }
-||||||| base
-=======
     pub fn datanodes_full() -> Self {
         Self::no_space(DATANODES_FULL)
     }
->>>>>>> fixes
 
     /// This too may pass, but the request may also be what has filled them.
     pub fn is_datanodes_full(&self) -> bool {
@@ -81,12 +61,7 @@ impl Error {
 
     /// Whether the cluster's disks are full. Unlike the limits that are also `NoSpace`, that may pass.
     pub fn is_shortage(&self) -> bool {
-        self.kind == ErrorKind::NoSpace && [NAMENODES_FULL, DATANODES_FULL].iter().any(|it| self.message.contains(it))
-    }
-
-    /// Whether it is a shortage that the transaction may have caused, and so would meet again.
-    pub fn may_be_own_shortage(&self) -> bool {
-        self.is_shortage() && self.message.contains(MAY_HAVE_FILLED)
+        self.is_namenodes_full() || self.is_datanodes_full()
     }
 
     /// `why` names the quota, in whole sentences.

@@ -98,9 +98,7 @@ impl User {
     pub fn is_node(&self) -> bool {
         self.superuser && self.name.starts_with(NODE_USER_PREFIX)
     }
-}
 
-impl User {
     /// The group that this user's new files get.
     pub fn primary_group(&self) -> &str {
         self.groups.first().unwrap_or(&self.name)

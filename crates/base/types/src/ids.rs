@@ -46,46 +46,12 @@ number_id! {
     SessionId
 }
 
-number_id! {
-    /// A filesystem's life from one restore to the next. A new filesystem is in era 0.
-    ///
-    /// A backup cannot know how far the counters ran after it was made. So the era is the high bits of every position,
-    /// reign, session id and scheduler's term, and a restore starts them all at the beginning of a later era.
-    Era
-}
-
-impl Era {
-    /// Leaves room for 55 years of 10,000 batches a second, and for reigns, which follow the clock's milliseconds.
-    const COUNTER_BITS: u32 = 44;
-    pub const LAST: Self = Self(u64::MAX >> Self::COUNTER_BITS);
-
-    /// The era in which a counter had this value.
-    pub fn of(counter: u64) -> Self {
-        Self(counter >> Self::COUNTER_BITS)
-    }
-
-    /// The value from which counters start in this era.
-    pub fn start(self) -> u64 {
-        self.0 << Self::COUNTER_BITS
-    }
-}
-
 impl Position {
     /// Reads at this position see the newest version of every row.
     pub const NEWEST: Self = Self(u64::MAX);
 
     pub fn next(self) -> Self {
         Self(self.0 + 1)
-    }
-
-    pub fn era(self) -> Era {
-        Era::of(self.0)
-    }
-}
-
-impl SessionId {
-    pub fn era(self) -> Era {
-        Era::of(self.0)
     }
 }
 

@@ -5,7 +5,6 @@
 pub mod accounts;
 pub mod audit;
 mod backoff;
-pub mod backup;
 pub mod batch;
 pub mod block_manager;
 pub mod checksum;
@@ -32,6 +31,6 @@ pub use conflict::{Conflict, Read, TaskLabel, Writer};
 pub use error::{Error, ErrorKind, Result};
 pub use format::{Format, Formats};
 pub use identity::{Identity, KeyGeneration, Role, User};
-pub use ids::{BlockId, CopyId, Era, FilesystemId, Incarnation, InodeId, NodeName, Position, Reign, SessionId, TxnId};
+pub use ids::{BlockId, CopyId, FilesystemId, Incarnation, InodeId, NodeName, Position, Reign, SessionId, TxnId};
 pub use path::{FsPath, NAME_BYTES_MAX, PATH_BYTES_MAX, check_name};
 pub use small_bytes::SmallBytes;

@@ -38,8 +38,6 @@ pub const REMOVED_FOLDER: &str = "removed";
 /// Begins the name of each job's snapshot. No user may take such a name, and so a worker that outlives a job never
 /// finds other files under it.
 pub const JOB_SNAPSHOT_PREFIX: &str = ".job-";
-/// A backup's blocks are kept by a named snapshot, whose name is this and then the backup's.
-pub const BACKUP_SNAPSHOT_PREFIX: &str = ".backup-";
 
 /// Operations that take effect together or not at all. What a failed step read still counts as read.
 pub type Step = Vec<Op>;
@@ -274,16 +272,12 @@ impl Op {
                 | Self::ListSnapshots
                 | Self::Expect { .. }
                 | Self::HasRead { .. }
-<<<<<<< aside
-                | Self::Revalidate { .. }
-                | Self::ReadXattrs { .. }
-                | Self::CheckRights { .. }
-||||||| base
-=======
                 | Self::Find { .. }
                 | Self::Hold { .. }
                 | Self::HoldFolder { .. }
->>>>>>> fixes
+                | Self::Revalidate { .. }
+                | Self::ReadXattrs { .. }
+                | Self::CheckRights { .. }
         )
     }
 
@@ -303,15 +297,9 @@ impl Op {
  fn may_add(&self) -> bool {
         use Op::{DeleteSnapshot, ExpectLastLink, Label, Remove, SetQuota, Truncate};
         let frees = matches!(self, Remove { .. } | DeleteSnapshot { .. } | Truncate { .. } | ExpectLastLink { .. });
-<<<<<<< aside
-        let adds_nothing = matches!(self, Label(_) | Self::ChangeXattr { change: XattrChange::Remove, .. });
+        let adds_nothing = matches!(self, Label(_) | Self::ExpectLasting { .. } | Self::ChangeXattr { change: XattrChange::Remove, .. });
         // A quota is how an administrator stops whoever is filling the disks.
         !(frees || self.only_reads() || adds_nothing || matches!(self, SetQuota { .. }))
-||||||| base
-        !(frees || self.only_reads() || matches!(self, Label(_)))
-=======
-        !(frees || self.only_reads() || matches!(self, Label(_) | Self::ExpectLasting { .. }))
->>>>>>> fixes
     }
 
     /// For operations that come from an ordinary user or a task.
@@ -485,8 +473,6 @@ pub struct Stat {
     pub changed_by: TxnId,
     /// Of a file that the tasks of one job have changed last: what `changed` was before they began to. Otherwise the same.
     pub changed_before_job: Position,
-    /// Whether the times are those of bytes or names that are newer than the snapshot's. A named snapshot keeps its own.
-    pub has_later_times: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -574,20 +560,15 @@ pub struct NamedSnapshot {
 
 impl NamedSnapshot {
     pub fn check_open_to(&self, user: &crate::User) -> Result<(), Error> {
-        let (name, is_backup) = (&self.name, self.name.starts_with(BACKUP_SNAPSHOT_PREFIX));
+        let name = &self.name;
         match self.only_for.as_ref().filter(|&only| *only != user.name && !user.superuser) {
             None => Ok(()),
-            Some(_) if is_backup => {
-                Err(Error::denied(format!("snapshot {name} is a backup's, and is only for administrators")))
-            }
             Some(submitter) => {
                 Err(Error::denied(format!("snapshot {name} holds the input of a job, and is only for {submitter}")))
             }
         }
     }
-}
 
-impl NamedSnapshot {
     pub fn has_expired(&self, now_ms: u64) -> bool {
         self.expires_ms.is_some_and(|expires_ms| expires_ms <= now_ms)
     }

@@ -29,42 +29,12 @@ pub fn parse_size(text: &str) -> Result<u64, String> {
 pub fn parse_duration(text: &str) -> Result<Duration, String> {
     // `humantime` panics on a sum of just 2^64 seconds, which takes more digits to write. The text may be hostile.
     const DIGITS_MAX: usize = 12;
-<<<<<<< aside
     let is_too_long = text.bytes().filter(u8::is_ascii_digit).count() > DIGITS_MAX;
     let is_ambiguous = text.split(|c: char| !c.is_alphabetic()).any(|unit| unit == "M");
     let parsed = if is_too_long || is_ambiguous { None } else { humantime::parse_duration(&text.to_lowercase()).ok() };
     parsed.map(|time| time.min(YEAR)).ok_or_else(|| TIME_ADVICE.to_owned())
-||||||| base
-    let parsed = match text.parse() {
-        Ok(seconds) => Duration::try_from_secs_f64(seconds).ok(),
-        Err(_) if text.bytes().filter(u8::is_ascii_digit).count() > DIGITS_MAX => None,
-        Err(_) => humantime::parse_duration(text).ok(),
-    };
-    parsed.map(|time| time.min(YEAR)).ok_or_else(|| "write a time such as 500ms, 30s or 2m".to_owned())
-=======
-    let parsed = match text.parse() {
-        Ok(seconds) => Duration::try_from_secs_f64(seconds).ok(),
-        Err(_) if text.bytes().filter(u8::is_ascii_digit).count() > DIGITS_MAX => None,
-        // It would be months here, and is minutes in a job's spec.
-        Err(_) if text.split(|c: char| !c.is_alphabetic()).any(|unit| unit == "M") => None,
-        Err(_) => humantime::parse_duration(text).ok(),
-    };
-    parsed.map(|time| time.min(YEAR)).ok_or_else(|| "write a time such as 500ms, 30s or 2m".to_owned())
->>>>>>> fixes
 }
 
-<<<<<<< aside
-||||||| base
-pub fn parse_mode(text: &str) -> Result<u16, String> {
-    let mode = u16::from_str_radix(text, 8).ok().filter(|&mode| mode <= 0o7777);
-    mode.ok_or_else(|| "write the mode in octal, such as 644".to_owned())
-}
-=======
-pub fn parse_mode(text: &str) -> Result<u16, String> {
-    let mode = u16::from_str_radix(text, 8).ok().filter(|&mode| mode <= 0o7777 && !text.starts_with('+'));
-    mode.ok_or_else(|| "write the mode in octal, such as 644".to_owned())
-}
->>>>>>> fixes
 
 /// The same, but a bare number is seconds, as it is for `sleep` and `timeout`. Flags take this form. Files do not, because
 /// the reader of `worker_silence = "800"` could not tell what it means.

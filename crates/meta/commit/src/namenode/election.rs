@@ -8,7 +8,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use pactfs_types::{Era, NodeName};
+use pactfs_types::NodeName;
 
 use crate::coordinator::{Breakage, CommitCoordinator};
 use crate::message::{Fitness, PeerReport, ProbeReply, SealReply};
@@ -227,8 +227,7 @@ impl NamenodeMachine {
         let promises = peers.iter().map(|(_, report)| report.promise);
         let known = [self.acceptor.promise(), self.detector.highest_promise(), self.election.highest_refusal];
         let highest = promises.chain(known).max().unwrap_or_default();
-        // However wrong the clock, it must not reach the epochs of a later era.
-        let clock_ms = (self.cx.wall_clock.as_millis() as u64).min(Era(1).start() / 2);
+        let clock_ms = self.cx.wall_clock.as_millis() as u64;
         let counter = highest.counter.saturating_add(1).max(clock_ms);
         let epoch = Epoch { counter, proposer: self.cx.me.incarnation };
         tracing::info!(%epoch, because = self.reason_to_propose(), "proposing a view");

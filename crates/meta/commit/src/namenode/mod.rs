@@ -44,7 +44,6 @@ const STAND_DOWN_TIME: Duration = Duration::from_secs(3);
 const HUNG_TIME: Duration = Duration::from_secs(3);
 
 pub struct NamenodeMachine {
-<<<<<<< aside
     cx: MachineContext,
     acceptor: Acceptor,
     member: Member,
@@ -52,36 +51,13 @@ pub struct NamenodeMachine {
     election: Election,
     detector: Detector,
     rejoin_backoff: RejoinBackoff,
-    declared_lost: Option<NodeName>,
+    declaration: Option<Declaration>,
+    /// Namenodes that hold another filesystem, and when each last spoke.
+    strangers: BTreeMap<NodeName, (Past, Duration)>,
+    founding: Founding,
+    failed_source: Option<NodeName>,
     handover: Handover,
     starvation: Starvation,
-||||||| base
-    pub(crate) cx: MachineContext,
-    pub(crate) acceptor: Acceptor,
-    pub(crate) member: Member,
-    pub(crate) coordinator: Option<CommitCoordinator>,
-    pub(crate) election: Election,
-    pub(crate) detector: Detector,
-    pub(crate) rejoin_backoff: RejoinBackoff,
-    pub(crate) declared_lost: Option<NodeName>,
-    pub(crate) reach: Handover,
-    pub(crate) starvation: Starvation,
-=======
-    pub(crate) cx: MachineContext,
-    pub(crate) acceptor: Acceptor,
-    pub(crate) member: Member,
-    pub(crate) coordinator: Option<CommitCoordinator>,
-    pub(crate) election: Election,
-    pub(crate) detector: Detector,
-    pub(crate) rejoin_backoff: RejoinBackoff,
-    pub(crate) declaration: Option<Declaration>,
-    /// Namenodes that hold another filesystem, and when each last spoke.
-    pub(crate) strangers: BTreeMap<NodeName, (Past, Duration)>,
-    pub(crate) founding: Founding,
-    failed_source: Option<NodeName>,
-    pub(crate) reach: Handover,
-    pub(crate) starvation: Starvation,
->>>>>>> fixes
     stands_down_until: Duration,
     learned_bytes: u64,
 }
