@@ -18,8 +18,10 @@ use x509_parser::prelude::{AttributeTypeAndValue, FromDer, X509Certificate};
 
 use crate::revoked::Revoked;
 
-/// `dnQualifier`, in which a subject states its generation.
-const GENERATION: [u64; 4] = [2, 5, 4, 46];
+/// `dnQualifier`, in which a subject states its generation by the [list](Revoked) in its authority's file.
+const LIST_GENERATION: [u64; 4] = [2, 5, 4, 46];
+/// `generationQualifier`, in which it states its [`KeyGeneration`] by the registry. Either is left out if it is the first.
+const REGISTRY_GENERATION: [u64; 4] = [2, 5, 4, 44];
 
 /// The host name in every node's certificate. Callers check a server's role, not its address, which may change.
 pub(crate) const NODE_HOST_NAME: &str = "node.pactfs.invalid";
@@ -81,13 +83,14 @@ impl Authority {
 
     /// Credentials that are issued from now on refuse every certificate that this role and name have had so far.
     pub fn revoke(&mut self, identity: &Identity) -> Result<(), BadCredentials> {
-        check_account_name(&identity.name)?;
+        check_account_name(&identity.name).map_err(BadCredentials::from)?;
         self.revoked.add(identity);
         Ok(())
     }
 
     pub fn issue(&self, identity: &Identity) -> Result<Credentials, BadCredentials> {
-        check_account_name(&identity.name).map_err(BadCredentials::from)?;
+        let mut names = identity.groups.iter().chain([&identity.name]);
+        names.try_for_each(|name| check_account_name(name)).map_err(BadCredentials::from)?;
         let issue = || {
             let serves = identity.role.serves();
             let mut params = CertificateParams::new(Vec::from_iter(serves.then(|| NODE_HOST_NAME.to_owned())))?;
@@ -148,25 +151,20 @@ fn fingerprint(certificate_pem: &str) -> String {
     blake3::hash(lines.as_bytes()).to_hex()[..16].to_owned()
 }
 
-fn subject_of(identity: &Identity, generation: u64) -> DistinguishedName {
+fn subject_of(identity: &Identity, list_generation: u64) -> DistinguishedName {
     let mut subject = DistinguishedName::new();
     subject.push(DnType::CommonName, &identity.name);
     subject.push(DnType::OrganizationName, identity.role.name());
-<<<<<<< aside
-    let KeyGeneration { reign, number } = identity.generation;
-    subject.push(DnType::OrganizationalUnitName, format!("{reign}.{number}"));
-||||||| base
     if !identity.groups.is_empty() {
         subject.push(DnType::OrganizationalUnitName, identity.groups.join(","));
     }
-=======
-    if !identity.groups.is_empty() {
-        subject.push(DnType::OrganizationalUnitName, identity.groups.join(","));
+    if list_generation > 0 {
+        subject.push(DnType::from_oid(&LIST_GENERATION), list_generation.to_string());
     }
-    if generation > 0 {
-        subject.push(DnType::from_oid(&GENERATION), generation.to_string());
+    if identity.generation != KeyGeneration::default() {
+        let KeyGeneration { reign, number } = identity.generation;
+        subject.push(DnType::from_oid(&REGISTRY_GENERATION), format!("{reign}.{number}"));
     }
->>>>>>> fixes
     subject
 }
 
@@ -178,32 +176,26 @@ pub(crate) fn identity_in(certificate: &[u8], revoked: &Revoked) -> Result<Ident
     let (_, certificate) = X509Certificate::from_der(certificate).map_err(BadCredentials::from)?;
     let subject = certificate.subject();
     let role = first(subject.iter_organization()).and_then(|name| Role::ALL.into_iter().find(|r| r.name() == name));
-<<<<<<< aside
-    let generation = first(subject.iter_organizational_unit()).and_then(|text| {
-        let (reign, number) = text.split_once('.')?;
-        Some(KeyGeneration { reign: Reign(reign.parse().ok()?), number: number.parse().ok()? })
-    });
-    match (role, first(subject.iter_common_name()), generation) {
-        (Some(role), Some(name), Some(generation)) => Ok(Identity { role, name: name.to_owned(), generation }),
-        _ => Err(BadCredentials::from("the certificate names no pactfs role and generation")),
-||||||| base
-    let groups = first(subject.iter_organizational_unit()).into_iter().flat_map(|groups| groups.split(','));
-    match (role, first(subject.iter_common_name())) {
-        (Some(role), Some(name)) => {
-            Ok(Identity { role, name: name.to_owned(), groups: groups.map(str::to_owned).collect() })
-        }
-        _ => Err(BadCredentials::from("the certificate names no pactfs role")),
-=======
     let groups = first(subject.iter_organizational_unit()).into_iter().flat_map(|groups| groups.split(','));
     let (Some(role), Some(name)) = (role, first(subject.iter_common_name())) else {
         return Err(BadCredentials::from("the certificate names no pactfs role"));
     };
-    let identity = Identity { role, name: name.to_owned(), groups: groups.map(str::to_owned).collect() };
-    let is_generation = |it: &&AttributeTypeAndValue| it.attr_type().iter().is_some_and(|arcs| arcs.eq(GENERATION));
-    let generation = first(subject.iter_attributes().filter(is_generation)).and_then(|text| text.parse().ok());
-    if generation.unwrap_or(0) < revoked.generation_of(&identity) {
+    let attribute = |oid: [u64; 4]| {
+        first(subject.iter_attributes().filter(|it| it.attr_type().iter().is_some_and(|arcs| arcs.eq(oid))))
+    };
+    let generation = attribute(REGISTRY_GENERATION).and_then(|text| {
+        let (reign, number) = text.split_once('.')?;
+        Some(KeyGeneration { reign: Reign(reign.parse().ok()?), number: number.parse().ok()? })
+    });
+    let identity = Identity {
+        role,
+        name: name.to_owned(),
+        groups: groups.map(str::to_owned).collect(),
+        generation: generation.unwrap_or_default(),
+    };
+    let list_generation = attribute(LIST_GENERATION).and_then(|text| text.parse().ok());
+    if list_generation.unwrap_or(0) < revoked.generation_of(&identity) {
         return Err(BadCredentials(format!("this key of {} {name} has been revoked", role.name())));
->>>>>>> fixes
     }
     Ok(identity)
 }

@@ -22,7 +22,7 @@ use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::sync::Notify;
 use tokio::task::AbortHandle;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout_at};
 
 use crate::formats;
 use crate::socket::AwaitedBytes;
@@ -30,7 +30,6 @@ use crate::shares::{Held, ResourceShare};
 
 /// About what an idle connection takes, with its TLS state.
 const IDLE_BYTES: usize = 32 << 10;
-
 const PREFIX_BYTES: usize = 16;
 const QUEUE_BYTES_MAX: usize = 8 << 20;
 /// Answers to calls that were already taken in cannot wait for room. A peer that leaves this much unread is dropped.
@@ -41,28 +40,18 @@ const GATHER_BYTES: usize = 16 << 10;
 /// The call number of the word that a frame is still arriving.
 const STILL_ARRIVING: u64 = u64::MAX;
 const STILL_ARRIVING_GAP: Duration = Duration::from_millis(250);
-
 /// How long that word holds. It comes only with a whole TLS record, of 16 KiB, and a crowded link loses packets.
 const STILL_ARRIVING_LIFE: Duration = Duration::from_secs(15);
 
-<<<<<<< aside
+/// Frames that are arriving, and those that wait to be written, count against `share`.
 pub(crate) fn connection(
     stream: impl AsyncRead + AsyncWrite + Send + 'static,
     awaited: AwaitedBytes,
     peer: Identity,
     format: Format,
-) -> Connection {
-    let peer = Arc::new(peer);
-||||||| base
-pub(crate) fn connection(stream: impl AsyncRead + AsyncWrite + Send + 'static, peer: Identity) -> Connection {
-=======
-/// Frames that are arriving, and those that wait to be written, count against `share`.
-pub(crate) fn connection(
-    stream: impl AsyncRead + AsyncWrite + Send + 'static,
-    peer: Identity,
     share: ResourceShare,
 ) -> Connection {
->>>>>>> fixes
+    let peer = Arc::new(peer);
     let (reader, writer) = tokio::io::split(stream);
     let idle = share.hold(IDLE_BYTES);
     let outbox = Arc::new(SendQueue { share, ..SendQueue::default() });
@@ -77,12 +66,8 @@ pub(crate) fn connection(
         format,
         buffer: BytesMut::new(),
         arriving: None,
-<<<<<<< aside
-        awaited,
-||||||| base
-=======
         idle,
->>>>>>> fixes
+        awaited,
         outbox: outbox.clone(),
         writing: writing.abort_handle(),
     };
@@ -238,6 +223,8 @@ struct Arriving {
     content: Vec<u8>,
     /// Since when the peer has been told nothing of it, if it has had to be waited for.
     untold_since: Option<Instant>,
+    /// It is read as it comes. Under a low-water mark, its peer would hear nothing until half a MiB had arrived.
+    is_slow: bool,
     _held: Held,
 }
 
@@ -251,29 +238,6 @@ impl<R: AsyncRead + Unpin> Receiver<R> {
             self.outbox.bulk_bytes.fetch_add(1, Ordering::Relaxed);
             *self.outbox.still_arriving.lock() = Some(Instant::now());
         }
-<<<<<<< aside
-        let frame = self.arriving.as_mut()?;
-        while frame.content.len() < frame.total_bytes {
-            let missing = frame.total_bytes - frame.content.len();
-            self.awaited.set(missing);
-            self.reader.read_buf(&mut (&mut frame.content).limit(missing)).await.ok().filter(|&read| read > 0)?;
-        }
-        self.awaited.set(0);
-        // An upgrade may have been finalized since the handshake.
-        let frame = self.arriving.take().filter(|_| !formats::is_outdated(&self.peer, self.format))?;
-        let mut body = Bytes::from(frame.content);
-        Some(Frame { call: frame.call, head: body.split_to(frame.head_bytes), body })
-||||||| base
-        let frame = self.arriving.as_mut()?;
-        while frame.content.len() < frame.total_bytes {
-            let missing = frame.total_bytes - frame.content.len();
-            self.reader.read_buf(&mut (&mut frame.content).limit(missing)).await.ok().filter(|&read| read > 0)?;
-        }
-        let frame = self.arriving.take()?;
-        let mut body = Bytes::from(frame.content);
-        Some(Frame { call: frame.call, head: body.split_to(frame.head_bytes), body })
-=======
->>>>>>> fixes
     }
 
     async fn read_frame(&mut self) -> Option<Frame> {
@@ -291,8 +255,18 @@ impl<R: AsyncRead + Unpin> Receiver<R> {
         while frame.content.len() < frame.total_bytes {
             let missing = frame.total_bytes - frame.content.len();
             let untold_since = frame.untold_since.get_or_insert_with(Instant::now);
-            let read =
-                self.reader.read_buf(&mut (&mut frame.content).limit(missing)).await.ok().filter(|&read| read > 0)?;
+            self.awaited.set(if frame.is_slow { 0 } else { missing });
+            let mut room = (&mut frame.content).limit(missing);
+            let reading = self.reader.read_buf(&mut room);
+            let read = if frame.is_slow {
+                reading.await
+            } else if let Ok(read) = timeout_at(*untold_since + STILL_ARRIVING_GAP, reading).await {
+                read
+            } else {
+                frame.is_slow = true;
+                continue;
+            };
+            let read = read.ok().filter(|&read| read > 0)?;
             self.outbox.bulk_bytes.fetch_add(read as u64, Ordering::Relaxed);
             if untold_since.elapsed() >= STILL_ARRIVING_GAP {
                 *untold_since = Instant::now();
@@ -300,7 +274,9 @@ impl<R: AsyncRead + Unpin> Receiver<R> {
                 self.outbox.send(Frame { call: STILL_ARRIVING, ..Frame::default() });
             }
         }
-        let frame = self.arriving.take()?;
+        self.awaited.set(0);
+        // An upgrade may have been finalized since the handshake.
+        let frame = self.arriving.take().filter(|_| !formats::is_outdated(&self.peer, self.format))?;
         let mut body = Bytes::from(frame.content);
         Some(Frame { call: frame.call, head: body.split_to(frame.head_bytes), body })
     }
@@ -328,7 +304,7 @@ impl<R: AsyncRead + Unpin> Receiver<R> {
         };
         let mut content = Vec::with_capacity(total_bytes);
         content.put((&mut self.buffer).take(total_bytes));
-        Some(Arriving { call, head_bytes, total_bytes, content, untold_since: None, _held })
+        Some(Arriving { call, head_bytes, total_bytes, content, untold_since: None, is_slow: false, _held })
     }
 }
 
@@ -352,19 +328,13 @@ mod tests {
     use super::*;
 
     fn connect(stream: tokio::io::DuplexStream) -> Connection {
-        connection(stream, AwaitedBytes::default(), Identity::new(Role::User, "ada"), Format::FIRST)
+        connection(stream, AwaitedBytes::default(), Identity::new(Role::User, "ada"), Format::FIRST, ResourceShare::default())
     }
 
     #[tokio::test]
     async fn frames_of_any_size_arrive_whole_and_in_order() {
         let (a, b) = tokio::io::duplex(777);
-<<<<<<< aside
         let (a, mut b) = (connect(a), connect(b));
-||||||| base
-        let (a, mut b) = (connection(a, peer()), connection(b, peer()));
-=======
-        let (a, mut b) = (connection(a, peer(), ResourceShare::default()), connection(b, peer(), ResourceShare::default()));
->>>>>>> fixes
         let sizes = [0, 1, 15, 16, GATHER_BYTES - 1, GATHER_BYTES, 300_000];
         let frames = || sizes.iter().flat_map(|&head| sizes.iter().map(move |&body| (vec![1; head], vec![2; body])));
         for (call, (head, body)) in (0..).zip(frames()) {
@@ -382,12 +352,6 @@ mod tests {
     async fn a_huge_frame_ends_the_connection() {
         let (mut raw, b) = tokio::io::duplex(64);
         raw.write_all(&[0xff; PREFIX_BYTES]).await.unwrap();
-<<<<<<< aside
         assert!(connect(b).receiver.receive().await.is_none());
-||||||| base
-        assert!(connection(b, peer()).receiver.receive().await.is_none());
-=======
-        assert!(connection(b, peer(), ResourceShare::default()).receiver.receive().await.is_none());
->>>>>>> fixes
     }
 }

@@ -43,9 +43,6 @@ pub enum LinkError {
     #[error(transparent)]
     Failed(Error),
     /// The coordinator's answer for now. The same request may be sent again.
-    #[error(transparent)]
-    NoRoom(Error),
-    /// The deadline passed. The request may have been carried out.
     #[error("{0}")]
     GaveUp(String),
     /// The deadline passed, and no namenode can have received the request.
@@ -153,13 +150,7 @@ impl CoordinatorLink {
                 host.sleep_until(resend_at.min(host.now() + patience)).await;
                 _ = host.timeout(resend_at - host.now(), next_reign(reign)).await;
                 // Here a resend would only lose its place in the queue.
-<<<<<<< aside
-                if channel.loses_no_calls() && host.now() < host.postponed(deadline) {
-||||||| base
-                if channel.loses_no_calls() && host.now() < deadline {
-=======
                 if channel.loses_no_calls() && host.now() < host.postponed(deadline, allowed) {
->>>>>>> fixes
                     let time_is_up = async {
                         host.sleep_awake(allowed.min(deadline - host.now())).await;
                         while let Some(stretched) = self.0.deadline_ahead(began, first_deadline) {
@@ -182,7 +173,6 @@ impl CoordinatorLink {
                     return Ok((reign, response));
                 }
                 Ok(Err(Refusal::Failed(error))) => return Err(LinkError::Failed(error)),
-                Ok(Err(Refusal::NoRoom(error))) => return Err(LinkError::NoRoom(error)),
                 Ok(Err(Refusal::Busy(why))) => why,
                 Ok(Err(Refusal::NotCoordinator)) => {
                     format!("{name} is no longer the coordinator, and nobody else is yet")
@@ -228,7 +218,6 @@ impl CoordinatorLink {
         match self.0.route(index, CallPriority::of(request)).1.call(request, timeout).await {
             Ok(Ok(response)) => Ok(response),
             Ok(Err(Refusal::Failed(error))) => Err(LinkError::Failed(error)),
-            Ok(Err(Refusal::NoRoom(error))) => Err(LinkError::NoRoom(error)),
             Ok(Err(Refusal::Busy(why))) => Err(LinkError::GaveUp(why)),
             Ok(Err(Refusal::NotCoordinator)) => Err(LinkError::GaveUp(format!("{name} is not the coordinator"))),
             Err(error) => Err(LinkError::GaveUp(format!("namenode {name}: {error}"))),
@@ -287,14 +276,8 @@ impl Link {
     fn deadline_ahead(&self, began: Instant, first_deadline: Instant) -> Option<Instant> {
         let allowed = first_deadline - began;
         let renewed = self.last_served.lock().map_or(began, |served| served.max(began)) + allowed;
-<<<<<<< aside
-        Some(self.host.postponed(renewed.min(began + allowed * self.stretch))).filter(|&end| self.host.now() < end)
-||||||| base
-        Some(renewed.min(began + allowed * self.stretch)).filter(|&deadline| self.host.now() < deadline)
-=======
         let end = self.host.postponed(renewed.min(began + allowed * self.stretch), allowed);
         (self.host.now() < end).then_some(end)
->>>>>>> fixes
     }
 
     fn host_of(&self, lane: CallPriority) -> &Host {

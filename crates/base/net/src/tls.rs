@@ -28,14 +28,6 @@ use crate::lobby::{Lobby, Place};
 use crate::revoked::Revoked;
 use crate::shares::Shares;
 
-<<<<<<< aside
-||||||| base
-/// The version of everything on the wire. Peers of different versions fail in the handshake.
-const WIRE_VERSION: &[u8] = b"pactfs/4";
-=======
-/// The version of everything on the wire. Peers of different versions fail in the handshake.
-const WIRE_VERSION: &[u8] = b"pactfs/7";
->>>>>>> fixes
 
 /// The node sends its [`About`], and hangs up.
 const ABOUT: &[u8] = b"pactfs-about/1";
@@ -100,27 +92,7 @@ impl TlsNetwork {
 
     /// A stream that the node at `addr`, which must have `role`, takes for an unknown visitor's.
     pub async fn tunnel_to(&self, addr: &str, role: Role) -> io::Result<impl ByteStream + use<>> {
-<<<<<<< aside
         self.dial_for(TUNNEL, addr, role).await
-||||||| base
-        let mut config = ClientConfig::clone(self.connector.config());
-        config.alpn_protocols = vec![TUNNEL.to_vec()];
-        let dialing = dial(Arc::new(config).into(), addr, self.detects_cuts, &[]);
-        let stream = timeout(HANDSHAKE_TIME_MAX, dialing).await??;
-        if peer_of(&stream)?.role != role {
-            return Err(io::Error::other(format!("{addr} is not a {}", role.name())));
-        }
-        Ok(stream)
-=======
-        let mut config = ClientConfig::clone(self.connector.config());
-        config.alpn_protocols = vec![TUNNEL.to_vec()];
-        let dialing = dial(Arc::new(config).into(), addr, self.detects_cuts, &[]);
-        let stream = timeout(HANDSHAKE_TIME_MAX, dialing).await??;
-        if peer_of(&stream, &self.revoked)?.role != role {
-            return Err(io::Error::other(format!("{addr} is not a {}", role.name())));
-        }
-        Ok(stream)
->>>>>>> fixes
     }
 
     /// Asks the node at `addr`, which must have `role`, what it is. It need share no format with us.
@@ -135,7 +107,7 @@ impl TlsNetwork {
         config.alpn_protocols = vec![protocol.to_vec()];
         let dialing = dial(Arc::new(config).into(), addr, self.detects_cuts, &[]);
         let stream = timeout(HANDSHAKE_TIME_MAX, dialing).await??;
-        if peer_of(&stream)?.role != role {
+        if peer_of(&stream, &self.revoked)?.role != role {
             return Err(io::Error::other(format!("{addr} is not a {}", role.name())));
         }
         Ok(stream)
@@ -368,24 +340,14 @@ async fn greet(socket: TcpStream, PortAcceptor { acceptor, revoked, shares, .. }
     let mut stream: TlsStream<_> =
         acceptor.accept_with(socket, |tls| tls.set_buffer_limit(Some(SOCKET_WRITE_BYTES))).await?.into();
     let approach = match stream.get_ref().1.alpn_protocol() {
-<<<<<<< aside
         Some(ABOUT) => {
-            let about = wire::encode(&formats::about(&peer_of(&stream)?));
+            let about = wire::encode(&formats::about(&peer_of(&stream, revoked)?));
             stream.write_all(&about).await?;
             return stream.shutdown().await.map(|()| Arrival::Answered);
         }
-        Some(TUNNEL) => Approach::Private,
-        Some(HTTP) | None => Approach::Certified(peer_of(&stream)?),
-        Some(_) => return established(stream).map(Arrival::Peer),
-||||||| base
-        Some(WIRE_VERSION) => return established(stream).map(Arrival::Peer),
-        Some(TUNNEL) => Approach::Private,
-        _ => Approach::Certified(peer_of(&stream)?),
-=======
-        Some(WIRE_VERSION) => return established(stream, revoked, shares).map(Arrival::Peer),
         Some(TUNNEL) => peer_of(&stream, revoked).map(|_| Approach::Private)?,
-        _ => Approach::Certified(peer_of(&stream, revoked)?),
->>>>>>> fixes
+        Some(HTTP) | None => Approach::Certified(peer_of(&stream, revoked)?),
+        Some(_) => return established(stream, revoked, shares).map(Arrival::Peer),
     };
     Ok(Arrival::Visitor(Visitor { stream: Box::new(stream), approach }))
 }
@@ -404,33 +366,14 @@ async fn dial(connector: TlsConnector, addr: &str, detects_cuts: bool, mark: &[u
     })
 }
 
-<<<<<<< aside
-fn established(stream: TlsStream<Socket>) -> io::Result<Connection> {
+fn established(stream: TlsStream<Socket>, revoked: &Revoked, shares: &Shares) -> io::Result<Connection> {
     let format = stream.get_ref().1.alpn_protocol().and_then(formats::of_protocol).ok_or_else(no_common_format)?;
-    let (peer, socket) = (peer_of(&stream)?, stream.get_ref().0);
+    let (peer, socket) = (peer_of(&stream, revoked)?, stream.get_ref().0);
     if formats::is_outdated(&peer, format) {
         return Err(io::Error::other(format!("its program does not know format {}; upgrade it", formats::in_force())));
-||||||| base
-fn established(stream: TlsStream<Socket>) -> io::Result<Connection> {
-    if stream.get_ref().1.alpn_protocol() != Some(WIRE_VERSION) {
-        return Err(io::Error::other(OTHER_VERSION));
-=======
-fn established(stream: TlsStream<Socket>, revoked: &Revoked, shares: &Shares) -> io::Result<Connection> {
-    if stream.get_ref().1.alpn_protocol() != Some(WIRE_VERSION) {
-        return Err(io::Error::other(OTHER_VERSION));
->>>>>>> fixes
     }
-<<<<<<< aside
-    let (awaited, detects_cuts) = (socket.awaited.clone(), socket.detects_cuts());
-    Ok(Connection { detects_cuts, ..framing::connection(stream, awaited, peer, format) })
-||||||| base
-    let (peer, detects_cuts) = (peer_of(&stream)?, stream.get_ref().0.detects_cuts());
-    Ok(Connection { detects_cuts, ..framing::connection(stream, peer) })
-=======
-    let (peer, detects_cuts) = (peer_of(&stream, revoked)?, stream.get_ref().0.detects_cuts());
-    let share = shares.of(&peer);
-    Ok(Connection { detects_cuts, ..framing::connection(stream, peer, share) })
->>>>>>> fixes
+    let (awaited, detects_cuts, share) = (socket.awaited.clone(), socket.detects_cuts(), shares.of(&peer));
+    Ok(Connection { detects_cuts, ..framing::connection(stream, awaited, peer, format, share) })
 }
 
 fn no_common_format() -> io::Error {
@@ -489,7 +432,7 @@ mod tests {
     async fn a_peer_of_another_version_is_refused_and_the_caller_is_told_why() {
         let credentials = Authority::generate().unwrap().issue(&Identity::new(Role::Namenode, "nn1")).unwrap();
         let (mut client, mut server) = configs(&credentials).unwrap();
-        (client.alpn_protocols, server.alpn_protocols[0]) = (vec![b"pactfs/5".into()], b"pactfs/5".into());
+        (client.alpn_protocols, server.alpn_protocols[0]) = (vec![b"pactfs/7".into()], b"pactfs/7".into());
         server.alpn_protocols.retain(|name| formats::of_protocol(name).is_none());
         let ours = TlsNetwork::new(&credentials).unwrap();
         let (connector, acceptor) = (Arc::new(client).into(), Arc::new(server).into());
