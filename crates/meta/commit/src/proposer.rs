@@ -52,8 +52,8 @@ pub struct Election {
     pub timeouts: u32,
     pub not_before: Duration,
     /// When we last heard someone lead, sealed for another, or could not have led. Our place in line counts from then.
-    stood_by_at: Duration,
-    highest_refusal: Epoch,
+    pub stood_by_at: Duration,
+    pub highest_refusal: Epoch,
     /// Whether those who answered our last PROBE knew of an active view. It is only for advice.
     pub has_heard_of_a_view: bool,
 }
