@@ -4,8 +4,8 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::op::JOB_SNAPSHOT_PREFIX;
-use crate::{Identity, User, wire};
+use crate::op::{JOB_SNAPSHOT_PREFIX, JOBS_FOLDER, SYSTEM_FOLDER};
+use crate::{FsPath, Identity, User, wire};
 
 /// On whose behalf a request is made.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -48,6 +48,14 @@ impl Warrant {
     /// Whether its `pin` was named for this submitter and secret. It is good while a job's snapshot has that name.
     pub fn matches_pin(&self) -> bool {
         self.pin.ends_with(&commitment(&self.submitter, self.secret).to_hex()[..32])
+    }
+
+    /// The pin of a job that release 0.1.0 recorded has no hash in its name. A scheduler vouches for such a job's warrant
+    /// by making this folder, in the job's own, where only superusers write. The pin must still exist.
+    pub fn voucher(&self) -> Option<FsPath> {
+        let (job, _) = self.pin.strip_prefix(JOB_SNAPSHOT_PREFIX)?.rsplit_once('-')?;
+        let hash = commitment(&self.submitter, self.secret).to_hex();
+        format!("/{SYSTEM_FOLDER}/{JOBS_FOLDER}/active/{job}/warrant-{}", &hash[..32]).parse().ok()
     }
 }
 
