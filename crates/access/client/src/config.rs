@@ -80,8 +80,6 @@ impl ClientConfig {
 pub struct Options {
     /// How long to keep trying one request, or one block, before giving up.
     pub timeout: Duration,
-    /// How long a write waits for room while the cluster's disks are full, if not for `timeout`.
-    pub room_timeout: Option<Duration>,
     /// A request may take this many timeouts, as long as the coordinator answers some other within each.
     pub overload_stretch: u32,
     /// The client's machine. Its datanodes are preferred, and `txn list` names it.
@@ -111,8 +109,6 @@ pub struct Options {
     pub upload_bytes_max: u32,
     /// The most memory for the bytes of files that transactions read in small pieces. It is given back when they stop.
     pub cache_bytes_max: u64,
-    /// The memory for all processes that join this client's transactions, beyond the little that each transaction is sure of.
-    pub participants_pool_bytes: u32,
     /// Whether to compress what this client writes. It reads either kind.
     pub compress: bool,
     /// Whether a commit waits up to `timeout` while the namenodes' disks are too full, rather than fail at once.
@@ -133,7 +129,6 @@ impl Default for Options {
     fn default() -> Self {
         Self {
             timeout: Duration::from_secs(30),
-            room_timeout: None,
             overload_stretch: 1,
             near: None,
             renew_every: Duration::from_secs(2),
@@ -148,7 +143,6 @@ impl Default for Options {
             buffer_bytes_max: 64 << 20,
             upload_bytes_max: 48 << 20,
             cache_bytes_max: 64 << 20,
-            participants_pool_bytes: 2 << 30,
             compress: true,
             // A commit would outlast namenodes that are full for a moment; that gain has no figure. Off, since on a
             // cluster that stays full each refusal then takes `timeout`. Turn it on if the caller cannot repeat its

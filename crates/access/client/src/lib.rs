@@ -49,7 +49,7 @@
 //!
 //! Any future of this library may be dropped at any time. Its operation then happens wholly or not at all.
 
-// Only the framing of `join::protocol` needs it.
+// Only `join::protocol` and `join::descriptors` need it.
 #![deny(unsafe_code)]
 
 // The layers, from the top. Each imports only those after it, which tests/layers.rs checks.
@@ -72,12 +72,10 @@ pub use api::files::Files;
 pub use api::pinned::PinnedFile;
 pub use api::reader::Reader;
 pub use api::transaction::{Commands, Transaction};
-pub use config::{CLUSTER_VARIABLE, ClientConfig, Options, TRANSACTION_VARIABLE};
+pub use config::{CLUSTER_VARIABLE, ClientConfig, Options, TRANSACTION_CLUSTER_VARIABLE, TRANSACTION_VARIABLE, check_joinable};
 pub use data::range::{FileRange, TO_THE_END};
 pub use join::courier::Courier;
+pub use join::protocol::JOIN_VERSION;
+pub use join::settlers::Settler;
 pub use join::sharing::Sharing;
-
-pub use crate::config::{TRANSACTION_CLUSTER_VARIABLE, check_joinable};
-pub use crate::txn::deeds::{Aspect, Deed, Footprint, Look};
-pub use crate::join::protocol::JOIN_VERSION;
-pub use crate::join::settlers::Settler;
+pub use txn::deeds::{Aspect, Deed, Footprint, Look};

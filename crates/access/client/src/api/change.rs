@@ -8,9 +8,8 @@ use pactfs_types::config::BLOCK_BYTES_MIN;
 use pactfs_types::op::{Op, Piece, WriteAt};
 use pactfs_types::{Error, FsPath, Result};
 
-use super::backend::Backend;
+use super::backend::{Backend, Power};
 use crate::data::pending_step::{HELD_BYTES_MAX, PendingStep};
-use crate::api::backend::Power;
 
 /// A write of up to this much shares a block with the transaction's other small writes to its file.
 const SMALL_WRITE_BYTES_MAX: usize = 128 << 10;
@@ -29,13 +28,7 @@ pub struct Change {
 impl Change {
     pub(crate) async fn new(backend: &Backend) -> Result<Self> {
         let (backend, alone) = match backend {
-<<<<<<< aside
-            Backend::Autocommit(autocommit) => (Backend::Owned(autocommit.begin().await?), true),
-||||||| base
-            Backend::Autocommit(autocommit) => (autocommit.begin().await?.files().0, true),
-=======
-            Backend::Autocommit(autocommit) => (autocommit.begin().await?.0.clone(), true),
->>>>>>> fixes
+            Backend::Autocommit(autocommit) => (Backend::Owned(autocommit.begin().await?, Power::Commit), true),
             _ => (backend.clone(), false),
         };
         Ok(Self { backend, alone, step: PendingStep::default(), held_bytes: 0 })
@@ -69,7 +62,7 @@ impl Change {
 
     /// Says that bytes will follow shortly, so that a round trip to the coordinator can be made meanwhile.
     pub fn expect_bytes(&self) {
-        if let (Backend::Owned(owner), true) = (&self.backend, self.alone) {
+        if let (Backend::Owned(owner, _), true) = (&self.backend, self.alone) {
             owner.driver.blocks.prefetch_ticket();
         }
     }

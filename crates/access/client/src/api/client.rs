@@ -16,7 +16,7 @@ use super::backend::{Autocommit, Backend};
 use super::files::Files;
 use super::transact::transact;
 use super::transaction::Transaction;
-use crate::config::{ClientConfig, Options};
+use crate::config::{ClientConfig, Options, check_joinable};
 use crate::data::plane::DataPlane;
 use crate::link::cluster::ClusterLink;
 use crate::link::errors::{link_error, unexpected};
@@ -179,11 +179,6 @@ impl Client {
         Ok(self.login.session().await?.layout)
     }
 
-    /// The filesystem's era, as of this client's session, which a restore ends. It opens the session.
-    pub async fn era(&self) -> Result<pactfs_types::Era> {
-        Ok(self.login.session().await?.id.era())
-    }
-
     /// Sends any request to the coordinator, through failovers; for administrators' requests.
     pub async fn request(&self, request: &Request) -> Result<Response> {
         use pactfs_types::block_manager::Request::{Drain, Forget, Undrain};
@@ -238,7 +233,7 @@ impl Files {
     /// Joins the transaction that this process was started under, or else connects to the environment's cluster.
     pub fn from_env(options: Options) -> Result<Self> {
         match Self::join_from_env() {
-            Some(joined) => crate::check_joinable(None).map(|()| joined),
+            Some(joined) => check_joinable(None).map(|()| joined),
             None => Ok(Client::connect(&ClientConfig::from_env()?, options)?.files()),
         }
     }

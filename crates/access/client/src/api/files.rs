@@ -9,7 +9,7 @@ use pactfs_types::op::{
 };
 use pactfs_types::{Error, ErrorKind, FsPath, Result, TxnId};
 
-use super::backend::{Answered, Autocommit, Backend};
+use super::backend::{Answered, Autocommit, Backend, Power};
 use super::change::{Change, Stager};
 use super::pinned::PinnedFile;
 use super::read::read_whole;
@@ -19,7 +19,6 @@ use crate::config::TRANSACTION_VARIABLE;
 use crate::data::range::{FileRange, TO_THE_END, concatenate};
 use crate::join::participant::Participant;
 use crate::link::errors::unexpected;
-use crate::api::client::Client;
 
 /// The filesystem, as a [`Client`](crate::Client), a [`Transaction`](crate::Transaction) or a participant in one sees
 /// it.
@@ -55,17 +54,12 @@ impl Files {
     /// is never committed.
     pub async fn consistent(&self) -> Result<Self> {
         match &self.0 {
-<<<<<<< aside
             Backend::Autocommit(autocommit) => {
                 let reader = autocommit.begin().await?;
+                reader.driver.never_commit();
                 reader.session.add_reader(&reader.driver);
-                Ok(Self(Backend::Owned(reader)))
+                Ok(Self(Backend::Owned(reader, Power::Work)))
             }
-||||||| base
-            Backend::Autocommit(autocommit) => Ok(autocommit.begin().await?.files()),
-=======
-            Backend::Autocommit(autocommit) => Ok(autocommit.begin().await?.never_committed()),
->>>>>>> fixes
             _ => Ok(self.clone()),
         }
     }
@@ -75,7 +69,7 @@ impl Files {
     pub async fn consistent_with(&self, steps: impl Fn() -> Vec<Step>) -> Result<(Self, Vec<StepResult>)> {
         let mut files = self.consistent().await?;
         let mut results = files.run_steps(steps()).await;
-        if let (Backend::Autocommit(_), Backend::Owned(reader)) = (&self.0, &files.0)
+        if let (Backend::Autocommit(_), Backend::Owned(reader, _)) = (&self.0, &files.0)
             && results.as_ref().is_err_and(|error| error.kind == ErrorKind::Expired)
             && reader.session.has_expired().await
         {
@@ -93,17 +87,9 @@ impl Files {
         F: Future<Output = Result<T>>,
     {
         match &self.0 {
-<<<<<<< aside
             Backend::Autocommit(autocommit) => {
-                transact(&autocommit.login, autocommit.at.clone(), |txn| work(Self(Backend::Owned(txn)))).await
+                transact(&autocommit.login, autocommit.at.clone(), |txn| work(Self(Backend::Owned(txn, Power::Commit)))).await
             }
-||||||| base
-            Backend::Autocommit(autocommit) => autocommit.login.transact(autocommit.at.clone(), |txn| work(txn.files())).await,
-=======
-            Backend::Autocommit(autocommit) => {
-                autocommit.login.transact(autocommit.at.clone(), |txn| work(Files::clone(&txn))).await
-            }
->>>>>>> fixes
             _ => work(self.clone()).await,
         }
     }
@@ -134,7 +120,7 @@ impl Files {
         }
     }
 
-    /// Does [`Client::close`] if this is a client, and nothing for a transaction or a snapshot. Call it before a process exits.
+    /// Does [`Client::close`](crate::Client::close) if this is a client, and nothing for a transaction or a snapshot. Call it before a process exits.
     pub async fn close(&self) {
         if let Backend::Autocommit(Autocommit { login, at: None }) = &self.0 {
             login.close().await;

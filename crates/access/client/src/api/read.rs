@@ -9,7 +9,7 @@ use bytes::Bytes;
 use pactfs_net::backoff;
 use pactfs_types::{Error, Result};
 
-use super::backend::{Autocommit, Backend};
+use super::backend::{Autocommit, Backend, Power};
 use crate::data::fetch::{BlockMiss, Kept};
 use crate::data::range::{FileRange, ROUND_BYTES_MAX, ROUND_RANGES_MAX, cut_to, locate_step};
 use crate::data::read_plan::{RangeFailure, ReadPlan, out_of_reach};
@@ -26,7 +26,7 @@ pub async fn read_whole(backend: &Backend, ranges: &[FileRange]) -> Result<Vec<R
         if let Some(read) = read_unpinned(autocommit, ranges, ROUND_BYTES_MAX).await? {
             return Ok(read);
         }
-        pinned = Backend::Owned(autocommit.begin().await?);
+        pinned = Backend::Owned(autocommit.begin().await?, Power::Work);
         backend = &pinned;
     }
     let mut results: Vec<Result<Vec<Bytes>>> = vec![Ok(Vec::new()); ranges.len()];
@@ -68,7 +68,7 @@ pub async fn read_unpinned(
         return Ok(None);
     }
     let cluster = &autocommit.login.cluster;
-    let ( retries, mut tries, mut kept) = (Retries::new(cluster), 0, Kept::default());
+    let (mut retries, mut tries, mut kept) = (Retries::new(cluster), 0, Kept::default());
     loop {
         let located =
             autocommit.query(ranges.iter().map(|range| locate_step(cut_to(range, bytes_max))).collect()).await?;
@@ -79,28 +79,13 @@ pub async fn read_unpinned(
         if !plan.is_complete() {
             return Ok(None);
         }
-<<<<<<< aside
-        let read =
-            plan.carry_out(&autocommit.login.plane).await?.into_iter().zip(ranges).map(|(read, range)| match read {
-                Ok(portion) => Ok(Ok(portion.parts)),
-                Err(RangeFailure::Refused(error)) => Ok(Err(error)),
-                Err(RangeFailure::Missed(miss)) => Err((miss, range)),
-            });
-||||||| base
-        let read = plan.carry_out(cluster).await?.into_iter().zip(ranges).map(|(read, range)| match read {
-            Ok(portion) => Ok(Ok(portion.parts)),
-            Err(RangeFailure::Refused(error)) => Ok(Err(error)),
-            Err(RangeFailure::Missed(miss)) => Err((miss, range)),
-        });
-=======
-        let read = plan.carry_out(cluster, &mut kept).await?;
+        let read = plan.carry_out(&autocommit.login.plane, &mut kept).await?;
         retries.deadline = retries.deadline + kept.time_well_spent();
         let read = read.into_iter().zip(ranges).map(|(read, range)| match read {
             Ok(portion) => Ok(Ok(portion.parts)),
             Err(RangeFailure::Refused(error)) => Ok(Err(error)),
             Err(RangeFailure::Missed(miss)) => Err((miss, range)),
         });
->>>>>>> fixes
         match read.collect() {
             Ok(read) => {
                 if tries > 0 {
@@ -110,7 +95,7 @@ pub async fn read_unpinned(
             }
             Err((BlockMiss::NoGoodCopy, _)) => return Ok(None),
             Err((BlockMiss::Queued, _)) if tries > 0 && !kept.got_further() => return Ok(None),
-            Err((BlockMiss::Queued, _)) => (retries, tries) = (cluster.retries(), tries + 1),
+            Err((BlockMiss::Queued, _)) => (retries, tries) = (Retries::new(cluster), tries + 1),
             Err((miss, range)) if retries.has_run_out() => return Err(out_of_reach(range, &miss)),
             // A pin would not help, and under overload a session for every reader would only add to it.
             Err(_) => tries += 1,

@@ -1,20 +1,10 @@
 //! Streaming a file of any length, with read-ahead in bounded memory.
 //!
-<<<<<<< aside
 //! The range is read as a row of windows, several at once. Each is located just before it is fetched, so no ticket
 //! expires however slowly the caller reads. A small file is read with no session. A larger one is read in a
-//! transaction, whose snapshot keeps its blocks from being freed.
-||||||| base
-//! The range is read as a row of windows, several at once, each located just before it is fetched. So no ticket
-//! grows old however slowly the caller reads. A small file costs no session; a larger one is read in a transaction,
-//! whose snapshot keeps its blocks from being freed.
-=======
-//! The range is read as a row of windows, several at once, each located just before it is fetched. So no ticket
-//! grows old however slowly the caller reads. A small file costs no session; a larger one is read in a transaction,
-//! whose snapshot keeps its blocks from being freed. In a joined transaction others may give its name to another file
-//! between two windows, so there each checks that the name still leads to the same inode, and that this
-//! has not been written afresh.
->>>>>>> fixes
+//! transaction, whose snapshot keeps its blocks from being freed. In a joined transaction others may give its name to
+//! another file between two windows. So there each window checks that the name still leads to the same inode, and that
+//! this has not been written afresh.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -25,13 +15,11 @@ use pactfs_host::Task;
 use pactfs_types::{Error, Result, BlockId, FsPath, InodeId};
 use pactfs_types::op::{Answer, Op};
 
-use super::backend::Backend;
+use super::backend::{Backend, Power};
 use super::pinned::PinnedFile;
 use super::read::{read_unpinned, read_whole};
 use crate::data::range::FileRange;
 use crate::link::errors::unexpected;
-use crate::api::files::Files;
-use crate::api::read;
 
 const WINDOW_BYTES: u64 = 2 << 20;
 const WINDOWS_AHEAD_MAX: usize = 8;
@@ -66,7 +54,7 @@ impl Identity {
     async fn of(backend: &Backend, path: &FsPath, offset: u64) -> Result<Self> {
         let step =
             vec![Op::Stat { path: path.clone(), follow: true }, Op::Locate { path: path.clone(), offset, length: 1 }];
-        let answers = Files(backend.clone()).run(step).await?;
+        let answers = backend.run(vec![step]).await?.pop().ok_or_else(unexpected)??;
         let [Answer::Stat(stat), Answer::Located(located)] = &answers[..] else { return Err(unexpected()) };
         let first = located.extents.first();
         let place = first.and_then(|it| Some((located.blocks.get(it.block as usize)?.id, it.block_offset)));
@@ -81,7 +69,7 @@ struct ReadWindow {
 }
 
 async fn read_window(backend: &Backend, range: FileRange, identity: Option<Identity>) -> Result<Vec<Bytes>> {
-    let parts = read::whole(backend, std::slice::from_ref(&range)).await?.pop().ok_or_else(unexpected)??;
+    let parts = read_whole(backend, std::slice::from_ref(&range)).await?.pop().ok_or_else(unexpected)??;
     match identity {
         Some(identity) if Identity::of(backend, &range.path, identity.offset).await? != identity => {
             Err(Error::invalid(format!(
@@ -163,7 +151,7 @@ impl Reader {
                 return Ok(());
             }
             if self.pinned.is_none() {
-                self.backend = Backend::Owned(autocommit.begin().await?);
+                self.backend = Backend::Owned(autocommit.begin().await?, Power::Work);
             }
         }
         if matches!(&self.backend, Backend::Joined(participant) if participant.sees_changes()) {
@@ -194,13 +182,7 @@ impl Reader {
         let reading = self.backend.host().spawn(async move {
             _ = done.send(match pinned {
                 Some(file) => file.read(range.offset..range.offset.saturating_add(range.length)).await,
-<<<<<<< aside
-                None => read_whole(&backend, &[range]).await.and_then(|mut read| read.pop().ok_or_else(unexpected)?),
-||||||| base
-                None => read::whole(&backend, &[range]).await.and_then(|mut read| read.pop().ok_or_else(unexpected)?),
-=======
                 None => read_window(&backend, range, identity).await,
->>>>>>> fixes
             });
         });
         self.windows.push_back(ReadWindow { bytes, parts, _reading: reading });

@@ -11,7 +11,7 @@ use pactfs_types::op::Step;
 use pactfs_types::{Position, Result, TxnId};
 use tokio::sync::Semaphore;
 
-use super::backend::Backend;
+use super::backend::{Backend, Power};
 use super::change::Staged;
 use super::files::Files;
 use crate::data::own_blocks::BlockNeed;
@@ -19,7 +19,6 @@ use crate::data::pending_step::PendingStep;
 use crate::join::courier::Courier;
 use crate::join::sharing::Sharing;
 use crate::txn::owned::OwnedTxn;
-use crate::api::backend::Power;
 
 /// Runs a courier's command on these files. Dropping the courier unused leaves the command to the whole program.
 pub type Commands = Arc<dyn Fn(Courier, Files) -> BoxFuture<'static, ()> + Send + Sync>;
@@ -35,16 +34,8 @@ pub struct Transaction {
 }
 
 impl Transaction {
-<<<<<<< aside
     pub(crate) fn new(owned: Arc<OwnedTxn>) -> Self {
-        Self { files: Files(Backend::Owned(owned.clone())), owned }
-||||||| base
-    pub(crate) fn new(driver: Arc<OwnedTxn>) -> Self {
-        Self { files: Files(Backend::Owned(Arc::new(OwnerLocation(driver.clone())))), driver }
-=======
-    pub(crate) fn new(driver: Arc<OwnedTxn>) -> Self {
-        Self { files: Files(Backend::Owned(Arc::new(OwnerLocation(driver.clone())), Power::Commit)), driver }
->>>>>>> fixes
+        Self { files: Files(Backend::Owned(owned.clone(), Power::Commit)), owned }
     }
 
     /// The id to give [`Client::outcome`](crate::Client::outcome), if the outcome of its commit is unknown.
@@ -113,7 +104,7 @@ impl Transaction {
     pub fn share_with_couriers(&self, socket: impl AsRef<Path>, commands: Commands,
         pool: Arc<Semaphore>,) -> Result<Sharing> {
         let run = move |courier, participant| commands(courier, Files(Backend::Joined(participant)));
-        Sharing::start(self.owned.clone(), socket.as_ref(), Some(Box::new(run), pool))
+        Sharing::start(self.owned.clone(), socket.as_ref(), Some(Box::new(run)), pool)
     }
 
     /// Starts to upload bytes that may never be wanted, and that the caller can read again. If that fails the
@@ -138,14 +129,7 @@ impl Transaction {
 
     /// This transaction as a [`Files`], which can neither commit nor abort it.
     pub fn files(&self) -> Files {
-        let Backend::Owned(owner, _) = &self.files.0 else { unreachable!("a transaction is its own") };
-        Files(Backend::Owned(owner.clone(), Power::Work))
-    }
-
-    /// Gives up the only handle that could commit a new transaction.
-    pub(crate) fn never_committed(self) -> Files {
-        self.driver.never_commit();
-        self.files()
+        Files(Backend::Owned(self.owned.clone(), Power::Work))
     }
 }
 

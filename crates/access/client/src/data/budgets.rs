@@ -36,8 +36,6 @@ pub struct MemoryBudgets {
     /// While anyone waits for `buffer` no block stays open, since only uploading one gives its room back.
     waiting_for_buffer: AtomicUsize,
     with_open_blocks: Mutex<BTreeMap<TxnId, Weak<dyn HoldsOpenBlocks>>>,
-    /// Bytes for the participants of all shared transactions, beyond the little that each is guaranteed.
-    pub participants_pool: Arc<Semaphore>,
 }
 
 impl MemoryBudgets {
@@ -49,7 +47,6 @@ impl MemoryBudgets {
             block_weight_max: options.upload_bytes_max as usize / 3,
             waiting_for_buffer: AtomicUsize::new(0),
             with_open_blocks: Mutex::default(),
-            participants_pool: Arc::new(Semaphore::new(options.participants_pool_bytes as usize)),
         }
     }
 

@@ -1,10 +1,4 @@
-<<<<<<< aside
-//! Compressing and decompressing blocks on a bounded pool of threads.
-||||||| base
-//! Where blocks are compressed and decompressed.
-=======
-//! Where blocks are compressed, hashed and decompressed.
->>>>>>> fixes
+//! Compressing, hashing and decompressing blocks on a bounded pool of threads.
 //!
 //! A MiB takes a millisecond or two, and the few threads that run async tasks also carry every small call. So all but
 //! the smallest work is done on other threads. Each takes one part of a block, which also lets a large block use
@@ -17,7 +11,7 @@ use futures::{StreamExt, stream};
 use pactfs_compression::StoredChunks;
 use pactfs_host::Host;
 use pactfs_types::datanode::PART_BYTES;
-use pactfs_types::{BlockId, checksum};
+use pactfs_types::BlockId;
 use tokio::sync::Semaphore;
 use pactfs_types::checksum::BlockSum;
 

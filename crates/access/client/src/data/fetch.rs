@@ -16,15 +16,16 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use pactfs_compression::StoredChunks;
-use pactfs_types::datanode::{BlockRange, GET_BYTES_MAX, ReadPermit, Refusal, Request, Response, caching_holder};
+use pactfs_types::datanode::{BlockRange, GET_BYTES_MAX, ReadPermit, Refusal, Request, Response};
 use pactfs_types::{BlockId, NodeName, Result, checksum};
 use pactfs_host::Instant;
 
 use super::codec::Codec;
 use super::plane::DataPlane;
+use super::tickets::TICKET_LIFE;
+use crate::link::cluster::ClusterLink;
 use crate::link::hedging::{CallProgress, HedgedCalls};
 use crate::link::peer::{CallFailure, DataLane, DatanodePeer};
-use crate::data::tickets::TICKET_LIFE;
 
 /// No span crosses a multiple of this, so a large block is read from all of its copies at once.
 const SPAN_BYTES_MAX: u32 = 1 << 20;
@@ -33,8 +34,6 @@ const GET_RANGES_MAX: usize = 1024;
 const GET_TICKETS_MAX: usize = 4096;
 /// About what one more request costs. Below this it is better to add to a request than to spread the load.
 const REQUEST_WORTH_BYTES: usize = 256 << 10;
-/// A copy that must come from a disk is worth asking for if the cached one has this many more calls ahead of it.
-const UNCACHED_LOAD: usize = 32;
 /// Two chunks, since a range of any length may straddle them.
 const SHORT_READ_BYTES_MAX: usize = 2 * checksum::CHUNK_BYTES as usize;
 
@@ -114,55 +113,11 @@ pub async fn fetch(
     wants: &[WantedRange],
     kept: &mut Kept,
 ) -> Result<Vec<Result<Vec<Bytes>, BlockMiss>>> {
-<<<<<<< aside
-    let cluster = &plane.cluster;
-    let names: Vec<NodeName> = sources.values().flat_map(|source| source.datanodes.iter().copied()).collect();
-    cluster.datanodes.learn(&names, cluster.deadline()).await?;
-    let spans = cover(sources, wants).into_iter().map(|want| {
-        let mut untried: Vec<_> =
-            sources[&want.block].datanodes.iter().filter_map(|&name| cluster.datanodes.peer(name)).collect();
-        let turn = cluster.host.random() as usize % untried.len().max(1);
-        untried.rotate_left(turn);
-        let source = &sources[&want.block];
-        ChunkSpan {
-            permit: source.permit_for(&want.range),
-            cached_at: caching_holder(&source.datanodes, want.block, source.bytes, want.range.start),
-            want,
-            untried,
-            unlikely: source.unlikely.clone(),
-            calls_running: 0,
-            result: Err(BlockMiss::NoGoodCopy),
-        }
-    });
-    let mut fetch = BlockFetch { spans: spans.collect(), gets: Vec::new(), calls: HedgedCalls::new() };
-    fetch.run().await;
-    let spans = decompress(&plane.codec, fetch.spans).await;
-    Ok(wants.iter().map(|want| cut_out(&spans, want)).collect())
-||||||| base
-    let names: Vec<NodeName> = sources.values().flat_map(|source| source.datanodes.iter().copied()).collect();
-    cluster.datanodes.learn(&names, cluster.deadline()).await?;
-    let spans = cover(sources, wants).into_iter().map(|want| {
-        let mut untried: Vec<_> =
-            sources[&want.block].datanodes.iter().filter_map(|&name| cluster.datanodes.peer(name)).collect();
-        let turn = cluster.host.random() as usize % untried.len().max(1);
-        untried.rotate_left(turn);
-        ChunkSpan {
-            permit: sources[&want.block].permit_for(&want.range),
-            want,
-            untried,
-            calls_running: 0,
-            result: Err(BlockMiss::NoGoodCopy),
-        }
-    });
-    let mut fetch = BlockFetch { spans: spans.collect(), gets: Vec::new(), calls: HedgedCalls::new() };
-    fetch.run().await;
-    let spans = decompress(&cluster.codec, fetch.spans).await;
-    Ok(wants.iter().map(|want| cut_out(&spans, want)).collect())
-=======
-    let (began, had) = (cluster.host.now(), std::mem::take(&mut kept.had));
+    let host = &plane.cluster.host;
+let (began, had) = (host.now(), std::mem::take(&mut kept.had));
     let lacking = Vec::from_iter(wants.iter().filter(|want| !had.contains_key(want)).cloned());
-    let fetched = fetch_all(cluster, sources, &lacking).await?;
-    let (took, is_first) = (cluster.host.now() - began, kept.missed_min.is_none());
+    let fetched = fetch_all(plane, sources, &lacking).await?;
+    let (took, is_first) = (host.now() - began, kept.missed_min.is_none());
     let (missed, before) = (fetched.iter().filter(|it| it.is_err()).count(), kept.missed_min.unwrap_or(wants.len()));
     (kept.got_further, kept.missed_min) = (missed < before, Some(missed.min(before)));
     let is_well_spent = kept.got_further || (is_first && took > TICKET_LIFE);
@@ -176,14 +131,14 @@ pub async fn fetch(
             wants.iter().zip(&results).filter_map(|(want, had)| Some((want.clone(), had.clone().ok()?))).collect();
     }
     Ok(results)
->>>>>>> fixes
 }
 
 async fn fetch_all(
-    cluster: &DataPlane,
+    plane: &DataPlane,
     sources: &BTreeMap<BlockId, BlockSource>,
     wants: &[WantedRange],
 ) -> Result<Vec<Result<Vec<Bytes>, BlockMiss>>> {
+    let cluster = &*plane.cluster;
     let names: Vec<NodeName> = sources.values().flat_map(|source| source.datanodes.iter().copied()).collect();
     cluster.datanodes.learn(&names, cluster.deadline()).await?;
     let spans = cover(sources, wants).into_iter().map(|want| {
@@ -193,6 +148,7 @@ async fn fetch_all(
         untried.rotate_left(turn);
         ChunkSpan {
             permit: sources[&want.block].permit_for(&want.range),
+            unlikely: sources[&want.block].unlikely.clone(),
             want,
             untried,
             calls_running: 0,
@@ -201,7 +157,7 @@ async fn fetch_all(
     });
     let mut fetch = BlockFetch { cluster, spans: spans.collect(), gets: Vec::new(), calls: HedgedCalls::new() };
     fetch.run().await;
-    let spans = decompress(&cluster.codec, fetch.spans).await;
+    let spans = decompress(&plane.codec, fetch.spans).await;
     Ok(wants.iter().map(|want| cut_out(&spans, want)).collect())
 }
 
@@ -255,7 +211,7 @@ fn cover(sources: &BTreeMap<BlockId, BlockSource>, wants: &[WantedRange]) -> Vec
 }
 
 struct BlockFetch<'a> {
-    cluster: &'a DataPlane,
+    cluster: &'a ClusterLink,
     spans: Vec<ChunkSpan>,
     gets: Vec<GetCall>,
     /// Keyed by index into `gets`.
@@ -265,7 +221,6 @@ struct BlockFetch<'a> {
 struct ChunkSpan {
     want: WantedRange,
     permit: ReadPermit,
-    cached_at: Option<NodeName>,
     untried: Vec<Arc<DatanodePeer>>,
     unlikely: Vec<NodeName>,
     calls_running: u32,
@@ -311,9 +266,8 @@ impl BlockFetch<'_> {
                 let first_request = || if peer.is_dialed(DataLane::Read) { 1 } else { 3 };
                 let load =
                     bytes.map_or_else(first_request, |bytes| bytes / REQUEST_WORTH_BYTES * 2) + peer.calls_in_flight();
-                let is_uncached = span.cached_at.is_some_and(|name| name != peer.name);
                 let is_last_resort = span.unlikely.contains(&peer.name) || peer.is_suspect();
-                (is_last_resort, !peer.is_near, load + usize::from(is_uncached) * UNCACHED_LOAD)
+                (is_last_resort, !peer.is_near, load)
             };
             let best =
                 (0..span.untried.len()).filter(|_| span.result.is_err()).min_by_key(|&at| cost(&span.untried[at]));

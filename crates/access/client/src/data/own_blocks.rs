@@ -13,7 +13,7 @@ use std::sync::Arc;
 use bytes::{Bytes, BytesMut};
 use futures::{StreamExt, TryStreamExt, stream};
 use pactfs_host::Task;
-use pactfs_types::config::{COPIES_MIN, Layout, check_copies};
+use pactfs_types::config::{Layout, check_copies};
 use pactfs_types::datanode::ReadPermit;
 use pactfs_types::op::{Op, Piece, Step};
 use pactfs_types::ticket::{Receipt, Signed};
@@ -412,9 +412,7 @@ impl State {
                 return;
             }
         }
-        let stored = self.blocks.iter().filter(|block| block.receipts.len() >= COPIES_MIN.into());
-        let stored_bytes = stored.map(|block| u64::from(block.bytes)).sum();
-        self.failure.get_or_insert(if error.is_shortage() { Error::datanodes_full(stored_bytes) } else { error });
+        self.failure.get_or_insert(error);
     }
 
     fn check(&self) -> Result<()> {

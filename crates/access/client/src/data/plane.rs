@@ -1,4 +1,4 @@
-//! The shared state of the data path: one client's cache, budgets, congestion window and compression threads.
+//! The shared state of the data path: one client's cache, budgets, congestion windows and compression threads.
 
 use std::sync::Arc;
 
@@ -13,7 +13,9 @@ use crate::link::cluster::ClusterLink;
 pub struct DataPlane {
     pub cluster: Arc<ClusterLink>,
     pub budgets: MemoryBudgets,
-    pub upload_window: CongestionWindow,
+    pub large_uploads: CongestionWindow,
+    /// Small blocks have a lane of their own at the datanodes, and should not wait behind large ones here either.
+    pub small_uploads: CongestionWindow,
     pub codec: Codec,
     pub cache: Cache,
     pub side_reader: SideReader,
@@ -24,7 +26,8 @@ impl DataPlane {
         let ClusterLink { host, options, coordinator, .. } = &*cluster;
         Arc::new(Self {
             budgets: MemoryBudgets::new(options),
-            upload_window: CongestionWindow::new(),
+            large_uploads: CongestionWindow::new(),
+small_uploads: CongestionWindow::new(),
             codec: Codec::new(host.clone(), options.compress),
             cache: Cache::new(host.clone(), options.cache_bytes_max),
             side_reader: SideReader::new(host.clone(), coordinator.clone(), options.side_read_timeout),

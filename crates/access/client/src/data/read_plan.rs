@@ -11,12 +11,11 @@ use pactfs_types::datanode::ReadPermit;
 use pactfs_types::op::{Answer, Located, Piece, StepResult};
 use pactfs_types::{BlockId, Error, ErrorKind, Result};
 
-use super::fetch::{BlockMiss, BlockSource, WantedRange, fetch};
+use super::fetch::{BlockMiss, BlockSource, Kept, WantedRange, fetch, spans_of};
 use super::own_blocks::{OwnBlocks, OwnBytes};
 use super::plane::DataPlane;
 use super::range::{FileRange, Portion, ROUND_BYTES_MAX, within_limits};
 use crate::link::errors::unexpected;
-use crate::data::fetch::{Kept, spans_of};
 
 static ZEROS: [u8; 64 << 10] = [0; 64 << 10];
 
@@ -28,13 +27,7 @@ pub fn out_of_reach(FileRange { path, .. }: &FileRange, miss: &BlockMiss) -> Err
 pub async fn read_as_located(plane: &DataPlane, range: &FileRange, located: Located) -> Result<Option<Portion>> {
     let mut plan = ReadPlan::new(ROUND_BYTES_MAX);
     plan.add(range, Ok(vec![Answer::Located(located)]), None).await?;
-<<<<<<< aside
-    Ok(plan.carry_out(plane).await?.pop().and_then(Result::ok))
-||||||| base
-    Ok(plan.carry_out(cluster).await?.pop().and_then(Result::ok))
-=======
-    Ok(plan.carry_out(cluster, &mut Kept::default()).await?.pop().and_then(Result::ok))
->>>>>>> fixes
+    Ok(plan.carry_out(plane, &mut Kept::default()).await?.pop().and_then(Result::ok))
 }
 
 /// Why one range was not read.

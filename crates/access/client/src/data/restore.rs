@@ -13,7 +13,7 @@ use pactfs_types::datanode::{ReadPermit, Request, Response};
 use pactfs_types::ticket::{Receipt, Signed, WriteTicket};
 use pactfs_types::{BlockId, Error, NodeName, Result};
 
-use super::fetch::{BlockMiss, BlockSource, WantedRange, fetch};
+use super::fetch::{BlockMiss, BlockSource, Kept, WantedRange, fetch, spans_of};
 use super::plane::DataPlane;
 use super::range::concatenate;
 use super::tickets::Tickets;
@@ -21,8 +21,6 @@ use super::upload::BlockUpload;
 use crate::link::errors::unexpected;
 use crate::link::hedging::{CallProgress, HedgedCalls};
 use crate::link::peer::{DataLane, DatanodePeer};
-use crate::data::fetch::{Kept, spans_of};
-use crate::api::read;
 
 /// New receipts for a block whose `old` ones no longer count, because their datanodes restarted or left. Copies
 /// that are still there are signed again; others are made from `data`, or from what can be read back.
@@ -53,26 +51,11 @@ pub async fn restore_block(
         let read_back = match data.clone() {
             Some(data) => Ok(data),
             None => {
-<<<<<<< aside
-                let source = BlockSource {
-                    bytes,
-                    datanodes: holders.clone(),
-                    unlikely: Vec::new(),
-                    permit: ReadPermit::Writer(ticket),
-                };
-                let whole = [WantedRange { block: id, range: 0..bytes }];
-                fetch(plane, &[(id, source)].into(), &whole).await?.swap_remove(0).map(concatenate)
-||||||| base
-                let source = BlockSource { bytes, datanodes: holders.clone(), permit: ReadPermit::Writer(ticket) };
-                let whole = [WantedRange { block: id, range: 0..bytes }];
-                fetch(cluster, &[(id, source)].into(), &whole).await?.swap_remove(0).map(read::concatenate)
-=======
-                let source = BlockSource { bytes, datanodes: holders.clone(), permit: ReadPermit::Writer(ticket) };
+                let source = BlockSource { bytes, datanodes: holders.clone(), unlikely: Vec::new(), permit: ReadPermit::Writer(ticket) };
                 let wants = Vec::from_iter(spans_of(0..bytes).map(|range| WantedRange { block: id, range }));
-                let spans = fetch(cluster, &[(id, source)].into(), &wants, &mut kept).await?;
+                let spans = fetch(plane, &[(id, source)].into(), &wants, &mut kept).await?;
                 deadline = deadline + kept.time_well_spent();
-                spans.into_iter().collect::<Result<Vec<_>, _>>().map(|spans| read::concatenate(spans.concat()))
->>>>>>> fixes
+                spans.into_iter().collect::<Result<Vec<_>, _>>().map(|spans| concatenate(spans.concat()))
             }
         };
         match read_back {
@@ -89,14 +72,8 @@ pub async fn restore_block(
                 upload.finish().await;
                 return Ok(upload.receipts().to_vec());
             }
-<<<<<<< aside
-            Err(BlockMiss::NotNow(_)) if cluster.host.now() < cluster.host.postponed(deadline) => tries += 1,
-||||||| base
-            Err(BlockMiss::NotNow(_)) if cluster.host.now() < deadline => tries += 1,
-=======
             Err(BlockMiss::Queued) => deadline = cluster.deadline(),
             Err(BlockMiss::NotNow(_)) if !cluster.is_past(deadline) => tries += 1,
->>>>>>> fixes
             Err(miss) => return Err(lost(id, &miss)),
         }
         cluster.host.sleep(backoff::pause(&cluster.host, tries + 2)).await;

@@ -43,15 +43,8 @@ struct HeldTicket {
 
 impl Tickets {
     pub fn new(cluster: Arc<ClusterLink>, txn: TxnId) -> Self {
-<<<<<<< aside
-        let (stored_bytes, in_hand) = Default::default();
-        Self { cluster, txn, stored_bytes, in_hand, next_batch: tokio::sync::Mutex::new(BATCH_MIN) }
-||||||| base
-        Self { cluster, txn, in_hand: Mutex::default(), next_batch: tokio::sync::Mutex::new(BATCH_MIN) }
-=======
-        let (in_hand, renewed_at) = Default::default();
-        Self { cluster, txn, in_hand, next_batch: tokio::sync::Mutex::new(BATCH_MIN), renewed_at }
->>>>>>> fixes
+        let (stored_bytes, in_hand, renewed_at) = Default::default();
+        Self { cluster, txn, stored_bytes, in_hand, next_batch: tokio::sync::Mutex::new(BATCH_MIN), renewed_at }
     }
 
     /// Counts a block that is about to be stored. The coordinator refuses tickets far beyond the user's quota.

@@ -14,22 +14,21 @@ use std::convert::Infallible;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
-use futures::{StreamExt, stream};
+use futures::StreamExt;
 use pactfs_host::Instant;
 use pactfs_net::{CallError, backoff};
 use pactfs_types::config::{COPIES_MIN, COPIES_MAX};
-use pactfs_types::datanode::{Put, Refusal, Request, Response, SMALL_BLOCK_BYTES_MAX, caching_holder};
+use pactfs_types::datanode::{Put, Refusal, Request, Response, SMALL_BLOCK_BYTES_MAX};
 use pactfs_types::ticket::{Receipt, Signed, WriteTicket};
 use pactfs_types::{BlockId, Error, NodeName, Result};
 use futures::stream::FuturesUnordered;
 
 use super::codec::StoredBlock;
 use super::plane::DataPlane;
-use super::tickets::Tickets;
+use super::tickets::{RENEWAL_GAP, TICKET_AGE_MAX, TICKET_LIFE, Tickets};
 use crate::link::hedging::{CallProgress, HedgedCalls};
 use crate::link::peer::{CallFailure, DataLane, DatanodePeer};
-use crate::link::retry::{Retries, SpaceWait};
-use crate::data::tickets::{TICKET_AGE_MAX, RENEWAL_GAP, TICKET_LIFE};
+use crate::link::retry::Retries;
 
 const PARTS_AT_ONCE: usize = 4;
 /// After this many tickets that led to full datanodes we take it that there is no room for now.
@@ -78,6 +77,7 @@ pub struct BlockUpload {
 
 /// One copy on its way.
 struct Sending {
+    plane: Arc<DataPlane>,
     peer: Arc<DatanodePeer>,
     ticket: Signed<WriteTicket>,
     tickets: Arc<Tickets>,
@@ -98,7 +98,7 @@ impl Sending {
 
     /// On a slow link a part may take any time. Its ticket would expire, and the parts before it be thrown away.
     async fn keep_renewing(&self) -> Infallible {
-        let host = &self.tickets.cluster.host;
+        let host = &self.plane.cluster.host;
         host.sleep(TICKET_AGE_MAX).await;
         loop {
             let next = host.now() + RENEWAL_GAP;
@@ -112,7 +112,7 @@ impl Sending {
     }
 
     async fn put_parts(&self) -> PutResult {
-        let (host, content) = (&self.tickets.cluster.host, &self.content);
+        let (host, content) = (&self.plane.cluster.host, &self.content);
         let began = host.now();
         let put_part = async |number| {
             let sent = host.now();
@@ -134,7 +134,7 @@ impl Sending {
             // Other blocks wait on for this one only while it nears safety: not for a lone copy, nor one begun over and over.
             let is_new = self.parts_taken.fetch_add(1, Relaxed) < content.parts.len() * usize::from(COPIES_MAX);
             if self.furthest.fetch_max(taken, Relaxed) >= taken && is_new {
-                self.tickets.cluster.large_uploads.note_part_taken();
+                self.plane.large_uploads.note_part_taken();
             }
         }
         // It took every part and yet lacks some: it restarted in between.
@@ -159,7 +159,7 @@ impl Sending {
     }
 
     async fn renewed_ticket(&self) -> Option<Signed<WriteTicket>> {
-        let deadline = self.tickets.cluster.host.now() + TICKET_AGE_MAX;
+        let deadline = self.plane.cluster.host.now() + TICKET_AGE_MAX;
         self.tickets.get(self.ticket.claim.block.index, self.copies, deadline).await.ok()
     }
 }
@@ -175,12 +175,8 @@ impl BlockUpload {
         receipts: Vec<Signed<Receipt>>,
     ) -> Self {
         Self {
-<<<<<<< aside
+            slow_wait: plane.cluster.options.stuck_after,
             plane,
-||||||| base
-=======
-            slow_wait: tickets.cluster.options.stuck_after,
->>>>>>> fixes
             tickets,
             id,
             content: Arc::new(content),
@@ -208,37 +204,12 @@ impl BlockUpload {
 
     /// Returns when the block is safe and its other copies have had a short while to follow.
     pub async fn until_settled(&mut self) -> Result<()> {
-<<<<<<< aside
         let plane = self.plane.clone();
-        let cluster = &*plane.cluster;
-        let (host, mut retries) = (&cluster.host, Retries::new(cluster));
-        let rounds = self.content.parts.len().div_ceil(PARTS_AT_ONCE) as u32;
-        // Small blocks have a lane of their own at the datanodes, and should not wait behind large ones here either.
-        let share = match self.content.bytes {
-            ..=SMALL_BLOCK_BYTES_MAX => None,
-            // One that has waited half its time goes anyway, and so finds out for itself what is wrong.
-            bytes => {
-                host.timeout(cluster.options.timeout / 2, plane.upload_window.enter((bytes / rounds).into())).await.ok()
-            }
-||||||| base
-        let cluster = self.tickets.cluster.clone();
-        let (host, mut retries) = (&cluster.host, cluster.retries());
-        let rounds = self.content.parts.len().div_ceil(PARTS_AT_ONCE) as u32;
-        // Small blocks have a lane of their own at the datanodes, and should not wait behind large ones here either.
-        let share = match self.content.bytes {
-            ..=SMALL_BLOCK_BYTES_MAX => None,
-            // One that has waited half its time goes anyway, and so finds out for itself what is wrong.
-            bytes => host
-                .timeout(cluster.options.timeout / 2, cluster.upload_window.enter((bytes / rounds).into()))
-                .await
-                .ok(),
-=======
-        let cluster = self.tickets.cluster.clone();
-        let host = &cluster.host;
+        let (cluster, host) = (&*plane.cluster, &plane.cluster.host);
         // The first part goes alone.
         let rounds = 1 + (self.content.parts.len() - 1).div_ceil(PARTS_AT_ONCE) as u32;
         let bytes = self.content.bytes;
-        let window = if bytes <= SMALL_BLOCK_BYTES_MAX { &cluster.small_uploads } else { &cluster.large_uploads };
+        let window = if bytes <= SMALL_BLOCK_BYTES_MAX { &plane.small_uploads } else { &plane.large_uploads };
         // If nothing moves for half its time it goes anyway, and so finds out for itself what is wrong.
         let enter = async || {
             tokio::select! {
@@ -246,22 +217,15 @@ impl BlockUpload {
                 share = window.enter((bytes / rounds).into()) => Some(share),
                 () = window.stands_still(host, cluster.options.timeout / 2) => None,
             }
->>>>>>> fixes
         };
-<<<<<<< aside
-        let (started, mut room) = (host.now(), SpaceWait::new(cluster));
-||||||| base
-        let started = host.now();
-=======
         let mut share = enter().await;
         let (mut started, mut parts_taken, mut moves) = (host.now(), 0, window.moves());
-        let mut retries = cluster.retries();
+        let mut retries = Retries::new(cluster);
         if share.is_none() {
             retries.deadline = host.now() + cluster.options.timeout / 2;
         }
         // Or the coordinator would be blamed for the time that the datanodes have used up.
         let time_to_ask = |deadline: Instant| deadline.max(host.now() + cluster.options.timeout / 6);
->>>>>>> fixes
         while self.ticket.is_none() || !self.is_safe() {
             self.start_puts();
             if self.counted_on() > 0 {
@@ -282,17 +246,12 @@ impl BlockUpload {
                     progress = self.await_progress(), if !self.running.is_empty() => { progress?; continue }
                     () = pause => {}
                 }
-<<<<<<< aside
-||||||| base
-                self.check_hope(retries.deadline)?;
-                cluster.datanodes.refresh(retries.deadline).await?;
-=======
                 // Sent again at once, it would meet the same queue. Time behind blocks that got through does not count.
                 let was_late = self.was_late() && host.now() - started >= cluster.options.datanode_timeout;
                 if let Some(late) = share.take_if(|share| was_late && share.have_others_landed()) {
                     late.turn_back();
                     share = enter().await;
-                    (started, retries) = (host.now(), cluster.retries());
+                    (started, retries) = (host.now(), Retries::new(cluster));
                 }
                 // Time in which parts were taken does not count, unless they keep being thrown away.
                 let taken = self.parts_taken.load(Relaxed).min(self.content.parts.len() * usize::from(COPIES_MAX));
@@ -300,31 +259,15 @@ impl BlockUpload {
                 // Nor does time in which a put waits behind others that move.
                 let is_queued = std::mem::replace(&mut moves, window.moves()) < moves && !self.running.is_empty();
                 if std::mem::replace(&mut parts_taken, taken) < taken || is_queued {
-                    retries = cluster.retries();
+                    retries = Retries::new(cluster);
                 }
                 self.check_hope(retries.deadline)?;
                 cluster.datanodes.refresh(time_to_ask(retries.deadline)).await?;
->>>>>>> fixes
             }
-<<<<<<< aside
-            match self.find_candidates(retries.deadline).await {
-                Err(shortage) if shortage.is_shortage() => {
-                    room.pause(shortage).await?;
-                    (retries, self.last_failure) = (Retries::new(cluster), None);
-                }
-                found => found?,
-            }
-        }
-        if self.tickets_used > 1 {
-            retries.note_success();
-||||||| base
-            self.take_ticket(retries.deadline).await?;
-=======
             self.take_ticket(time_to_ask(retries.deadline)).await?;
         }
         if self.tickets_used > 1 {
             retries.note_success();
->>>>>>> fixes
         }
         if let Some(share) = share {
             share.complete((host.now() - started) / rounds);
@@ -389,14 +332,6 @@ impl BlockUpload {
         backoff::pause(&self.plane.cluster.host, self.tickets_used + 2) * if is_crowded { CROWDED_PAUSES } else { 1 }
     }
 
-    async fn find_candidates(&mut self, deadline: Instant) -> Result<()> {
-        if self.tickets_used > 0 {
-            self.check_hope(deadline)?;
-            self.plane.cluster.datanodes.refresh(deadline).await?;
-        }
-        self.take_ticket(deadline).await
-    }
-
     fn check_hope(&self, deadline: Instant) -> Result<()> {
         // A datanode that has not answered may have room.
         let all_have_answered = self.running.is_empty() && !self.has_lost_a_put;
@@ -404,21 +339,9 @@ impl BlockUpload {
             Some((_, CallFailure::Refused(Refusal::Full)))
                 if self.tickets_used >= FULL_TICKETS_MAX && all_have_answered =>
             {
-<<<<<<< aside
-                Err(Error::datanodes_full(0))
-||||||| base
-                Err(Error::no_space("too few datanodes have room for two copies; remove files or add datanodes"))
-=======
                 Err(Error::datanodes_full())
->>>>>>> fixes
             }
-<<<<<<< aside
-            _ if self.plane.cluster.host.now() < self.plane.cluster.host.postponed(deadline) => Ok(()),
-||||||| base
-            _ if self.tickets.cluster.host.now() < deadline => Ok(()),
-=======
-            _ if !self.tickets.cluster.is_past(deadline) => Ok(()),
->>>>>>> fixes
+            _ if !self.plane.cluster.is_past(deadline) => Ok(()),
             last => {
                 let why = last.as_ref().map_or("none answered".to_owned(), |(name, why)| format!("{name}: {why}"));
                 Err(Error::unavailable(format!("two datanodes could not be written to ({why}); see `pactfs status`")))
@@ -434,8 +357,8 @@ impl BlockUpload {
             return self.await_progress().await;
         }
         let (tickets, index, copies, wait) = (self.tickets.clone(), self.id.index, self.copies, self.slow_wait);
+        let cluster = self.plane.cluster.clone();
         let new_ticket = async {
-            let cluster = &tickets.cluster;
             cluster.host.sleep(wait).await;
             cluster.datanodes.refresh(cluster.deadline()).await?;
             let ticket = tickets.get_new(index, copies, cluster.deadline()).await?;
@@ -453,25 +376,19 @@ impl BlockUpload {
     }
 
     async fn take_ticket(&mut self, deadline: Instant) -> Result<()> {
-<<<<<<< aside
-        let (datanodes, index) = (&self.plane.cluster.datanodes, self.id.index);
-||||||| base
-        let (datanodes, index) = (&self.tickets.cluster.datanodes, self.id.index);
-=======
         let index = self.id.index;
->>>>>>> fixes
         let ticket = match self.tickets_used {
             0 => self.tickets.get(index, self.copies, deadline).await?,
             _ => self.tickets.get_new(index, self.copies, deadline).await?,
         };
-        self.tickets.cluster.datanodes.learn(&ticket.claim.datanodes, deadline).await?;
+        self.plane.cluster.datanodes.learn(&ticket.claim.datanodes, deadline).await?;
         self.use_ticket(ticket);
         self.tickets_used += 1;
         Ok(())
     }
 
     fn use_ticket(&mut self, ticket: Signed<WriteTicket>) {
-        let datanodes = &self.tickets.cluster.datanodes;
+        let datanodes = &self.plane.cluster.datanodes;
         let untried =
             |name: &&NodeName| !self.running.contains_key(name) && self.holders().all(|holder| holder != **name);
         self.candidates =
@@ -493,21 +410,9 @@ impl BlockUpload {
             let Some((_, _, place)) = ranked.min().filter(|&(suspect, ..)| needed || !suspect) else { return };
             let peer = self.candidates.remove(place);
             self.running.insert(peer.name, true);
-<<<<<<< aside
-            self.puts.start(
-                peer.name,
-                put(peer.clone(), ticket.clone(), self.copies, self.content.clone()),
-                peer.stalled(DataLane::Write),
-            );
-||||||| base
-            self.puts.start(
-                peer.name,
-                put(peer.clone(), ticket.clone(), self.content.clone()),
-                peer.stalled(DataLane::Write),
-            );
-=======
-            self.began.insert(peer.name, self.tickets.cluster.host.now());
+            self.began.insert(peer.name, self.plane.cluster.host.now());
             let sending = Sending {
+plane: self.plane.clone(),
                 peer: peer.clone(),
                 ticket: ticket.clone(),
                 tickets: self.tickets.clone(),
@@ -517,7 +422,6 @@ impl BlockUpload {
                 furthest: self.furthest.clone(),
             };
             self.puts.start(peer.name, sending.put(), peer.stalled(DataLane::Write));
->>>>>>> fixes
         }
     }
 
@@ -526,14 +430,14 @@ impl BlockUpload {
         let Some((name, progress)) = self.puts.next().await else { return Ok(()) };
         let CallProgress::Ended(stored) = progress else {
             self.running.insert(name, false);
-            if self.tickets.cluster.datanodes.peer(name).is_some_and(|peer| peer.is_getting_on(DataLane::Write)) {
+            if self.plane.cluster.datanodes.peer(name).is_some_and(|peer| peer.is_getting_on(DataLane::Write)) {
                 self.slow.insert(name);
             }
             return Ok(());
         };
         self.running.remove(&name);
         let was_slow = self.slow.remove(&name);
-        let was_long = self.began.remove(&name).is_some_and(|at| self.tickets.cluster.host.now() - at > TICKET_LIFE);
+        let was_long = self.began.remove(&name).is_some_and(|at| self.plane.cluster.host.now() - at > TICKET_LIFE);
         match stored {
             Ok(receipt) => self.receipts.push(receipt),
             Err(CallFailure::Refused(Refusal::Revoked)) => {
@@ -553,53 +457,3 @@ impl BlockUpload {
     }
 }
 
-<<<<<<< aside
-/// Sends one copy.
-async fn put(peer: Arc<DatanodePeer>, ticket: Signed<WriteTicket>, copies: u8, content: Arc<StoredBlock>) -> PutResult {
-    let StoredBlock { ref parts, bytes: block_bytes, checksum: block_sum } = *content;
-    let WriteTicket { block, ref datanodes, .. } = ticket.claim;
-    let holders = &datanodes[..datanodes.len().min(copies.into())];
-    let put_part = |number: usize| {
-        let (offset, chunks) = (parts[number].range().start, parts[number].table().to_vec());
-        let bypasses_cache = caching_holder(holders, block, block_bytes, offset).is_some_and(|name| name != peer.name);
-        let request =
-            Request::Put(Put { ticket: ticket.clone(), block_bytes, block_sum, offset, chunks, bypasses_cache });
-        let (peer, body) = (&peer, parts[number].body().clone());
-        async move { peer.call(DataLane::Write, &request, body).await }
-    };
-    let mut answers = stream::iter(0..parts.len()).map(put_part).buffer_unordered(PARTS_AT_ONCE);
-    while let Some(answer) = answers.next().await {
-        if let (Response::Stored(receipt), _) = answer? {
-            let expected = (block, peer.name, block_bytes, block_sum);
-            let Receipt { copy, datanode, bytes, checksum, .. } = receipt.claim;
-            let fits = (copy.block, datanode, bytes, checksum) == expected;
-            return if fits { Ok(receipt) } else { Err(CallFailure::Lost(CallError::Malformed)) };
-        }
-    }
-    // It took every part and yet lacks some: it restarted in between.
-    Err(CallFailure::Lost(CallError::Closed))
-}
-||||||| base
-/// Sends one copy.
-async fn put(peer: Arc<DatanodePeer>, ticket: Signed<WriteTicket>, content: Arc<StoredBlock>) -> PutResult {
-    let StoredBlock { ref parts, bytes: block_bytes, checksum: block_sum } = *content;
-    let put_part = |number: usize| {
-        let (offset, chunks) = (parts[number].range().start, parts[number].table().to_vec());
-        let request = Request::Put(Put { ticket: ticket.clone(), block_bytes, block_sum, offset, chunks });
-        let (peer, body) = (&peer, parts[number].body().clone());
-        async move { peer.call(DataLane::Write, &request, body).await }
-    };
-    let mut answers = stream::iter(0..parts.len()).map(put_part).buffer_unordered(PARTS_AT_ONCE);
-    while let Some(answer) = answers.next().await {
-        if let (Response::Stored(receipt), _) = answer? {
-            let expected = (ticket.claim.block, peer.name, block_bytes, block_sum);
-            let Receipt { copy, datanode, bytes, checksum, .. } = receipt.claim;
-            let fits = (copy.block, datanode, bytes, checksum) == expected;
-            return if fits { Ok(receipt) } else { Err(CallFailure::Lost(CallError::Malformed)) };
-        }
-    }
-    // It took every part and yet lacks some: it restarted in between.
-    Err(CallFailure::Lost(CallError::Closed))
-}
-=======
->>>>>>> fixes

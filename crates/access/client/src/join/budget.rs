@@ -59,11 +59,6 @@ pub struct MemoryPermit<'a> {
     _assured_or_pooled: SemaphorePermit<'a>,
 }
 
-pub struct QuotaPermit<'a> {
-    _of_share: SemaphorePermit<'a>,
-    _assured_or_pooled: SemaphorePermit<'a>,
-}
-
 struct LogUsage {
     bytes: usize,
     pooled: OwnedSemaphorePermit,
@@ -91,28 +86,6 @@ impl Allowance {
     }
 }
 
-impl Allowance {
-    fn new(bytes: usize) -> Self {
-        Self { bytes: Semaphore::new(bytes), assured: Semaphore::new(1) }
-    }
-
-    async fn take<'a>(&'a self, pool: &'a Semaphore, bytes: u32) -> QuotaPermit<'a> {
-        let _of_share = self.bytes.acquire_many(bytes).await.expect("it is never closed");
-        let backing = tokio::select! {
-            biased;
-            assured = self.assured.acquire() => assured,
-            pooled = pool.acquire_many(bytes) => pooled,
-        };
-        QuotaPermit { _of_share, _assured_or_pooled: backing.expect("neither is ever closed") }
-    }
-
-    fn try_take<'a>(&'a self, pool: &'a Semaphore, bytes: u32) -> Option<QuotaPermit<'a>> {
-        let _of_share = self.bytes.try_acquire_many(bytes).ok()?;
-        let _assured_or_pooled = self.assured.try_acquire().or_else(|_| pool.try_acquire_many(bytes)).ok()?;
-        Some(QuotaPermit { _of_share, _assured_or_pooled })
-    }
-}
-
 impl ParticipantBudget {
     pub fn new(pool: Arc<Semaphore>) -> Self {
         let pooled = pool.clone().try_acquire_many_owned(0).expect("it is never closed");
@@ -125,24 +98,12 @@ impl ParticipantBudget {
         }
     }
 
-<<<<<<< aside
-    pub async fn room_for_request(&self, size: FrameSize) -> QuotaPermit<'_> {
-||||||| base
-    pub async fn room_for_request(&self, size: FrameSize) -> SemaphorePermit<'_> {
-=======
     pub async fn room_for_request(&self, size: FrameSize) -> MemoryPermit<'_> {
->>>>>>> fixes
         let bytes = (size.message_bytes * DECODED_TIMES + size.body_bytes).min(REQUESTS_BYTES_MAX);
         self.requests.take(&self.pool, bytes as u32).await
     }
 
-<<<<<<< aside
-    pub async fn room_for_answer(&self, action: &JoinAction) -> QuotaPermit<'_> {
-||||||| base
-    pub async fn room_for_answer(&self, action: &JoinAction) -> SemaphorePermit<'_> {
-=======
     pub async fn room_for_answer(&self, action: &JoinAction) -> MemoryPermit<'_> {
->>>>>>> fixes
         let bytes = match action {
             JoinAction::Read(ranges) => ranges.iter().map(|range| range.length.min(ROUND_BYTES_MAX)).sum(),
             JoinAction::Run(steps) => steps.iter().flatten().map(|op| answer_bytes_max(op) as u64).sum(),
@@ -152,16 +113,8 @@ impl ParticipantBudget {
     }
 
     /// A courier's command must not wait, since those that are running may be in one pipeline with it.
-<<<<<<< aside
-    pub fn room_for_command(&self, block_bytes: u32) -> Option<QuotaPermit<'_>> {
-        self.commands.try_take(&self.pool, block_bytes.max(COMMAND_BYTES_MIN as u32))
-||||||| base
-    pub fn room_for_command(&self, block_bytes: u32) -> Option<SemaphorePermit<'_>> {
-        self.commands.try_acquire_many(block_bytes.max(COMMAND_BYTES_MIN as u32)).ok()
-=======
     pub fn room_for_command(&self, block_bytes: u32) -> Option<MemoryPermit<'_>> {
         self.commands.try_take(&self.pool, block_bytes.max(COMMAND_BYTES_MIN as u32))
->>>>>>> fixes
     }
 
     /// Counts what `action` will add to the transaction's log of requests.
@@ -174,33 +127,6 @@ impl ParticipantBudget {
             JoinAction::Owe(_) | JoinAction::Settle(_) => return Ok(()),
         };
         let bytes = ops * size_of::<Op>() + wire::encode(action).len();
-<<<<<<< aside
-        let mut log = self.log.lock();
-        if log.bytes + bytes > LOGGED_BYTES_MAX {
-            return Err(Error::invalid(format!(
-                "this transaction's requests fill {} MiB, as some millions do; split the work into several",
-                LOGGED_BYTES_MAX >> 20
-            )));
-        }
-        let lacking = (log.bytes + bytes).saturating_sub(LOGGED_BYTES_ASSURED + log.pooled.num_permits());
-        if lacking > 0 {
-            // Waiting could be for ever, since logs shrink only when their transactions end.
-            let why =
-                "this transaction has made very many requests, and others have taken the memory for more; run it again";
-            log.pooled
-                .merge(self.pool.clone().try_acquire_many_owned(lacking as u32).map_err(|_| Error::unavailable(why))?);
-        }
-        log.bytes += bytes;
-        Ok(())
-||||||| base
-        let add = |logged: usize| Some(logged + bytes).filter(|&sum| sum <= LOGGED_BYTES_MAX);
-        self.log.fetch_update(Ordering::Relaxed, Ordering::Relaxed, add).map(drop).map_err(|_| {
-            Error::invalid(format!(
-                "this transaction's requests fill {} MiB, as some millions do; split the work into several",
-                LOGGED_BYTES_MAX >> 20
-            ))
-        })
-=======
         let (before, after) = {
             let mut log = self.log.lock();
             if log.bytes + bytes > LOGGED_BYTES_MAX {
@@ -225,7 +151,6 @@ impl ParticipantBudget {
             "this transaction has made very many requests, and others have taken the memory for more; run it again";
         self.log.lock().pooled.merge(room.ok_or_else(|| Error::unavailable(why))?);
         Ok(())
->>>>>>> fixes
     }
 }
 
@@ -244,29 +169,6 @@ mod tests {
 
     use super::*;
 
-<<<<<<< aside
-    #[test]
-    fn tasks_share_one_pool_and_each_can_go_on_when_it_is_empty() {
-        let pool = Arc::new(Semaphore::new(128 << 20));
-        let hostile = Vec::from_iter((0..8).map(|_| ParticipantBudget::new(pool.clone())));
-        let large = || FrameSize { message_bytes: 0, body_bytes: 64 << 20 };
-        let take = |budget| ParticipantBudget::room_for_request(budget, large()).now_or_never();
-        let held = Vec::from_iter(hostile.iter().flat_map(|budget| (0..9).map_while(move |_| take(budget))));
-        assert_eq!(held.len(), 8 + 2);
-
-        let (honest, many_steps) = (ParticipantBudget::new(pool.clone()), JoinAction::Run(vec![Vec::new(); 1 << 14]));
-        assert!(
-            honest.room_for_request(large()).now_or_never().is_some() && honest.room_for_command(64 << 20).is_some()
-        );
-        let logged = (0..1024).take_while(|_| honest.log(&many_steps).is_ok()).count();
-        assert!((1..64).contains(&logged), "{logged}");
-        drop(held);
-        honest.log(&many_steps).unwrap();
-        drop(honest);
-        assert_eq!(pool.available_permits(), 128 << 20);
-    }
-||||||| base
-=======
     #[test]
     fn tasks_share_one_pool_and_each_can_go_on_when_it_is_empty() {
         let pool = Arc::new(Semaphore::new(128 << 20));
@@ -287,7 +189,6 @@ mod tests {
         drop(honest);
         assert_eq!(pool.available_permits(), 128 << 20);
     }
->>>>>>> fixes
 
     #[tokio::test]
     async fn a_long_log_waits_for_shorter_ones_to_give_way() {

@@ -9,7 +9,6 @@ use bytes::{Buf, Bytes};
 use pactfs_courier::wire;
 
 use super::protocol::JoinConnection;
-use crate::data::range::concatenate;
 
 /// A connection to a courier, which brings one command of a task. It is another user's process, and is not trusted.
 pub struct Courier {
@@ -62,13 +61,7 @@ impl Courier {
             }
             read.extend_from_slice(&part);
         }
-<<<<<<< aside
-        Ok(concatenate(parts))
-||||||| base
-        Ok(crate::read::concatenate(parts))
-=======
         Ok(read.into())
->>>>>>> fixes
     }
 
     pub async fn print(&mut self, text: &[u8]) -> io::Result<()> {

@@ -69,9 +69,9 @@ fn handle_urgent_signal() {
 }
 
 /// When it is dropped, it hangs up in that way on those who have yet to be accepted.
-pub struct PortAcceptor(pub UnixListener);
+pub struct WaryListener(pub UnixListener);
 
-impl Drop for PortAcceptor {
+impl Drop for WaryListener {
     fn drop(&mut self) {
         _ = rustix::net::shutdown(&self.0, rustix::net::Shutdown::Read);
         while let Ok(waiting) = rustix::net::accept_with(&self.0, SocketFlags::CLOEXEC) {

@@ -13,6 +13,9 @@
 //! | `participant` | the side of a process that has joined |
 //! | `courier` | the input and output of a command that runs inside the owner |
 //! | `service` | carrying out a participant's request |
+//! | `settlers` | processes that gather writes, and must hand them in before others are served |
+//! | `unfinished` | files that participants have begun and not finished |
+//! | `descriptors` | descriptors that a participant passes to the owner |
 //! | `budget` | how much of the owner's memory participants may take |
 //! | `protocol` | the messages and their framing |
 //!
@@ -20,14 +23,12 @@
 
 pub mod budget;
 pub mod courier;
+#[expect(unsafe_code, reason = "it interrupts a thread with a signal")]
+pub mod descriptors;
 pub mod participant;
 #[expect(unsafe_code, reason = "it reads into uninitialised memory, and registers a socket with the runtime")]
 pub mod protocol;
 pub mod service;
+pub mod settlers;
 pub mod sharing;
-pub(crate) mod descriptors;
-pub(crate) mod settlers;
-pub(crate) mod unfinished;
-
-pub use crate::join::protocol::JOIN_VERSION;
-pub use crate::join::settlers::Settler;
+pub mod unfinished;

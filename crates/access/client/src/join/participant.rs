@@ -13,12 +13,11 @@ use parking_lot::Mutex;
 use tokio::net::UnixStream;
 use tokio::sync::{OnceCell, Semaphore};
 
-use super::protocol::{JoinAction, JoinConnection, Request, Response, ShortPath, TxnDescription, take};
+use super::protocol::{JoinAction, JoinConnection, Reply, Request, Response, ShortPath, TxnDescription, take};
 use super::service::JoinService;
 use crate::data::pending_step::PendingStep;
 use crate::data::range::{FileRange, Portion, ROUND_BYTES_MAX, concatenate};
 use crate::link::errors::unexpected;
-use crate::join::protocol::Reply;
 
 const CONNECTIONS_MAX: usize = 16;
 const CONNECT_PAUSE: Duration = Duration::from_millis(20);

@@ -20,8 +20,8 @@ use serde::{Deserialize, Serialize};
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 
+use super::descriptors;
 use crate::data::range::FileRange;
-use crate::join::descriptors;
 
 /// It changes with the encoding of any message, operations and their answers included: a library that was installed
 /// long ago may join a new program's transaction.
@@ -60,7 +60,7 @@ pub enum JoinAction {
     },
     Flush,
     Read(Vec<FileRange>),
-    /// Turns the connection into a [`Settler`](super::Settler)'s.
+    /// Turns the connection into a [`Settler`](super::settlers::Settler)'s.
     Enlist,
     /// The transaction must not commit until `Settle` has named this file too.
     Owe(String),

@@ -15,13 +15,13 @@ use tokio::sync::{RwLock, Semaphore, oneshot};
 
 use super::budget::ParticipantBudget;
 use super::protocol::{JoinAction, Request, Response, TxnDescription, take};
+use super::settlers::Settlers;
+use super::unfinished::Unfinished;
 use crate::data::own_blocks::BlockNeed;
 use crate::data::pending_step::PendingStep;
 use crate::data::range::ROUND_RANGES_MAX;
 use crate::txn::owned::OwnedTxn;
 use crate::txn::read::read_round;
-use crate::join::settlers::Settlers;
-use crate::join::unfinished::Unfinished;
 use crate::txn::deeds::{Tracker, trace, Footprint};
 
 const BUSY_AFTERWARDS: Duration = Duration::from_millis(50);
@@ -32,9 +32,9 @@ pub struct JoinService {
     txn: Arc<OwnedTxn>,
     pub
     budget: ParticipantBudget,
-    places_to_stay: Semaphore,
+    pub places_to_stay: Semaphore,
     pub settlers: Settlers,
-    unfinished: Unfinished,
+    pub unfinished: Unfinished,
     /// A transaction for each named snapshot being read, so that a name cannot change its meaning in mid-file.
     snapshots: Mutex<BTreeMap<String, Arc<OwnedTxn>>>,
     activity: Mutex<ParticipantActivity>,
@@ -75,9 +75,18 @@ impl Drop for InProgress<'_> {
 }
 
 impl JoinService {
-    pub fn new(txn: Arc<OwnedTxn>) -> Self {
-        let budget = ParticipantBudget::new(txn.driver.plane.budgets.participants_pool.clone());
-        Self { txn, budget, snapshots: Mutex::default(), activity: Mutex::default() }
+    pub fn new(txn: Arc<OwnedTxn>, pool: Arc<Semaphore>, places_to_stay: usize) -> Self {
+        Self {
+            txn,
+            budget: ParticipantBudget::new(pool),
+            places_to_stay: Semaphore::new(places_to_stay),
+            settlers: Settlers::default(),
+            unfinished: Unfinished::default(),
+            snapshots: Mutex::default(),
+            activity: Mutex::default(),
+            tracker: Arc::default(),
+            noting: Arc::default(),
+        }
     }
 
     pub fn is_busy(&self) -> bool {
@@ -90,15 +99,9 @@ impl JoinService {
         activity.busy_since.max(activity.last_answer).filter(|_| activity.in_progress > 0)
     }
 
-    /// Where the participants have looked and written so far. It waits to hear what has become of steps that are under way.
     pub async fn footprint(&self) -> Footprint {
-        let _noted = self.service.noting.write().await;
-        self.service.tracker.footprint()
-    }
-
-    /// Fails if a participant still [owes](Files::owe) a file. Call it when their work has ended, before the commit.
-    pub fn check_finished(&self) -> Result<()> {
-        self.service.unfinished.check()
+        let _noted = self.noting.write().await;
+        self.tracker.footprint()
     }
 
     pub fn close(&self) -> bool {

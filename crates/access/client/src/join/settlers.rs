@@ -12,11 +12,11 @@ use parking_lot::Mutex;
 use tokio::net::UnixStream;
 use tokio::sync::{mpsc, oneshot};
 
-use crate::join::protocol::{JoinAction, JoinConnection, Request, ShortPath};
+use super::protocol::{JoinAction, JoinConnection, Request, ShortPath};
 
 /// The owner's side.
 #[derive(Default)]
-pub(super) struct Settlers(Mutex<Vec<Enlisted>>);
+pub struct Settlers(Mutex<Vec<Enlisted>>);
 
 #[derive(Clone)]
 struct Enlisted {

@@ -8,29 +8,24 @@ use std::time::{Duration, Instant};
 use futures::future::BoxFuture;
 use pactfs_host::{Host, Task};
 use pactfs_types::{Error, Result, wire};
-use tokio::net::{UnixListener, UnixStream};
+use tokio::net::UnixListener;
 use tokio::task::JoinSet;
-use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
 use super::courier::Courier;
 use super::participant::Participant;
-use super::protocol::{JoinConnection, Request, Response, ShortPath};
+use super::descriptors::WaryListener;
+use super::protocol::{JoinAction, JoinConnection, Reply, Request, ShortPath};
 use super::service::JoinService;
 use crate::data::pending_step::HELD_BYTES_MAX;
 use crate::txn::owned::OwnedTxn;
-use crate::join::budget::ParticipantBudget;
-use super::descriptors::PortAcceptor;
-use crate::join::protocol::{JoinAction, Reply};
-use crate::join::settlers::Settlers;
-use crate::join::unfinished::{Unfinished, Files};
-use crate::api::backend::Backend;
+use crate::txn::deeds::Footprint;
 
 /// Further participants wait in the socket's backlog.
 const CONNECTIONS_MAX: usize = 1024;
 
 /// Only so many may stay open between requests, so that participants which wait for each other keep nobody out.
-pub(crate) const CONNECTIONS_KEPT_MAX: usize = CONNECTIONS_MAX / 2;
+const CONNECTIONS_KEPT_MAX: usize = CONNECTIONS_MAX / 2;
 /// Accepting fails when descriptors run out, and then fails again at once.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(20);
 
@@ -50,33 +45,10 @@ impl Sharing {
         let listener = ShortPath::of(socket)
             .and_then(|short| UnixListener::bind(&short.path))
             .map_err(|error| Error::invalid(format!("cannot make the socket {}: {error}", socket.display())))?;
-<<<<<<< aside
-        let service = Arc::new(JoinService::new(txn));
-||||||| base
-        let service = Arc::new(JoinService {
-            txn,
-            commands,
-            budget: ParticipantBudget::new(),
-            snapshots: Mutex::default(),
-            activity: Mutex::default(),
-        });
-=======
-        let service = Arc::new(JoinService {
-            txn,
-            commands,
-            settlers: Settlers::default(),
-            unfinished: Unfinished::default(),
-            budget: ParticipantBudget::new(pool),
-            places_to_stay: Semaphore::new(CONNECTIONS_KEPT_MAX),
-            snapshots: Mutex::default(),
-            activity: Mutex::default(),
-            tracker: Arc::default(),
-            noting: Arc::default(),
-        });
->>>>>>> fixes
+        let service = Arc::new(JoinService::new(txn, pool, CONNECTIONS_KEPT_MAX));
         Ok(Self {
             socket: socket.to_owned(),
-            _serving: Host::current().spawn(accept(PortAcceptor(listener), service.clone(), Arc::new(commands))),
+            _serving: Host::current().spawn(accept(WaryListener(listener), service.clone(), Arc::new(commands))),
             service,
         })
     }
@@ -96,6 +68,18 @@ impl Sharing {
         self.service.unanswered_since()
     }
 
+    /// Where the participants have looked and written so far. It waits to hear what has become of steps that are under
+    /// way.
+    pub async fn footprint(&self) -> Footprint {
+        self.service.footprint().await
+    }
+
+    /// Fails if a participant still [owes](crate::Files::owe) a file. Call it when their work has ended, before the
+    /// commit.
+    pub fn check_finished(&self) -> Result<()> {
+        self.service.unfinished.check()
+    }
+
     /// Cuts the participants off, and says whether any of them made a request. If none did, none will be acted on.
     pub fn close(self) -> bool {
         self.service.close()
@@ -108,126 +92,63 @@ impl Drop for Sharing {
     }
 }
 
-async fn accept(door: PortAcceptor, service: Arc<JoinService>, commands: Arc<Option<CommandRunner>>) {
+async fn accept(listener: WaryListener, service: Arc<JoinService>, commands: Arc<Option<CommandRunner>>) {
     let mut connections = JoinSet::new();
     loop {
         tokio::select! {
             biased;
             Some(_) = connections.join_next() => {}
-<<<<<<< aside
-            accepted = listener.accept(), if connections.len() < CONNECTIONS_MAX => match accepted {
-                Ok((stream, _)) => _ = connections.spawn(serve(stream, service.clone(), commands.clone())),
-||||||| base
-            accepted = listener.accept(), if connections.len() < CONNECTIONS_MAX => match accepted {
-                Ok((stream, _)) => _ = connections.spawn(service.clone().serve(stream)),
-=======
-            accepted = door.0.accept(), if connections.len() < CONNECTIONS_MAX => match accepted {
+            accepted = listener.0.accept(), if connections.len() < CONNECTIONS_MAX => match accepted {
                 Ok((stream, _)) => {
                     if let (Ok(peer), Ok(connection)) = (stream.peer_cred(), JoinConnection::with_participant(stream)) {
-                        connections.spawn(service.clone().serve(peer.pid(), connection));
+                        connections.spawn(serve(peer.pid(), connection, service.clone(), commands.clone()));
                     }
                 }
->>>>>>> fixes
                 Err(_) => tokio::time::sleep(ACCEPT_PAUSE).await,
             },
         }
     }
 }
 
-<<<<<<< aside
-/// A request is acted on only when all of it has come, so a participant that dies while sending changes nothing.
-async fn serve(stream: UnixStream, service: Arc<JoinService>, commands: Arc<Option<CommandRunner>>) -> io::Result<()> {
-    let mut connection = JoinConnection::new(stream)?;
-    if Courier::is_on(&mut connection).await? {
-        let courier = Courier::greet(connection).await?;
-        // Without room, the command is left to the whole program, in the task's own memory.
-        if let Some(commands) = &*commands
-            && let Some(_room) = service.budget.room_for_command(service.describe().block_bytes)
-        {
-            commands(courier, Participant::within(service.clone())).await;
-||||||| base
     /// A request is acted on only when all of it has come, so a participant that dies while sending changes nothing.
-    async fn serve(self: Arc<Self>, stream: UnixStream) -> io::Result<()> {
-        let mut connection = JoinConnection::new(stream)?;
+    async fn serve(process: Option<i32>, mut connection: JoinConnection, service: Arc<JoinService>, commands: Arc<Option<CommandRunner>>) -> io::Result<()> {
         if Courier::is_on(&mut connection).await? {
             let courier = Courier::greet(connection).await?;
+            service.settlers.settle_for(process).await;
             // Without room, the command is left to the whole program, in the task's own memory.
-            if let Some(commands) = &self.commands
-                && let Some(_room) = self.budget.room_for_command(self.describe().block_bytes)
+            if let Some(commands) = &*commands
+                && let Some(_room) = service.budget.room_for_command(service.describe().block_bytes)
             {
-                let files = Files(Backend::Joined(Participant::within(self.clone())));
-                commands(courier, files).await;
+                commands(courier, Participant::within(service.clone())).await;
             }
             return Ok(());
-=======
-    /// A request is acted on only when all of it has come, so a participant that dies while sending changes nothing.
-    async fn serve(self: Arc<Self>, process: Option<i32>, mut connection: JoinConnection) -> io::Result<()> {
-        if Courier::is_on(&mut connection).await? {
-            let courier = Courier::greet(connection).await?;
-            self.settlers.settle_for(process).await;
-            // Without room, the command is left to the whole program, in the task's own memory.
-            if let Some(commands) = &self.commands
-                && let Some(_room) = self.budget.room_for_command(self.describe().block_bytes)
-            {
-                let files = Files(Backend::Joined(Participant::within(self.clone())));
-                commands(courier, files).await;
-            }
-            return Ok(());
->>>>>>> fixes
         }
-<<<<<<< aside
-        return Ok(());
-    }
-    let body_bytes_max = HELD_BYTES_MAX.max(service.describe().block_bytes as usize);
-    loop {
-        let size = connection.receive_prefix(body_bytes_max).await?;
-        let _request_room = service.budget.room_for_request(size).await;
-        let (request, body): (Request, _) = connection.receive_rest(size, wire::USER_VALUES_MAX).await?;
-        let _answer_room = service.budget.room_for_answer(&request.action).await;
-        match service.act(request, body).await {
-            Some(Ok((response, body))) => connection.send(&Ok::<_, Error>(response), &body).await?,
-            Some(Err(error)) => connection.send(&Err::<Response, _>(error), &[]).await?,
-            None => return Ok(()),
-||||||| base
-        let body_bytes_max = HELD_BYTES_MAX.max(self.describe().block_bytes as usize);
+        let body_bytes_max = HELD_BYTES_MAX.max(service.describe().block_bytes as usize);
+        let place_to_stay = service.places_to_stay.try_acquire();
         loop {
             let size = connection.receive_prefix(body_bytes_max).await?;
-            let _request_room = self.budget.room_for_request(size).await;
-            let (request, body): (Request, _) = connection.receive_rest(size, wire::USER_VALUES_MAX).await?;
-            let _answer_room = self.budget.room_for_answer(&request.action).await;
-            match self.act(request, body).await {
-                Some(Ok((response, body))) => connection.send(&Ok::<_, Error>(response), &body).await?,
-                Some(Err(error)) => connection.send(&Err::<Response, _>(error), &[]).await?,
-                None => return Ok(()),
-            }
-=======
-        let body_bytes_max = HELD_BYTES_MAX.max(self.describe().block_bytes as usize);
-        let place_to_stay = self.places_to_stay.try_acquire();
-        loop {
-            let size = connection.receive_prefix(body_bytes_max).await?;
-            self.settlers.settle_for(process).await;
-            let request_room = self.budget.room_for_request(size).await;
+            service.settlers.settle_for(process).await;
+            let request_room = service.budget.room_for_request(size).await;
             let (request, body): (Request, _) = connection.receive_rest(size, wire::USER_VALUES_MAX).await?;
             if matches!(request.action, JoinAction::Enlist) {
                 drop(request_room);
-                return self.settlers.serve(process, connection).await;
+                return service.settlers.serve(process, connection).await;
             }
-            let rooms = (self.budget.room_for_answer(&request.action).await, request_room);
+            let rooms = (service.budget.room_for_answer(&request.action).await, request_room);
             let may_write = request.action.may_write();
-            let (response, body) = match self.act(request, body).await {
+            let (response, body) = match service.act(request, body).await {
                 Some(Ok((response, body))) => (Ok(response), body),
                 Some(Err(error)) => (Err(error), Vec::new()),
                 None => return Ok(()),
             };
             if may_write {
                 drop(rooms);
-                self.settlers.settle_for(process).await;
+                service.settlers.settle_for(process).await;
             }
             connection.send(&Reply { response, may_stay: place_to_stay.is_ok() }, &body).await?;
             if place_to_stay.is_err() {
                 return Ok(());
             }
->>>>>>> fixes
         }
     }
 }

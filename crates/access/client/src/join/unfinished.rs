@@ -10,7 +10,7 @@ const NAMES_MAX: usize = 64;
 const NAME_CHARS_MAX: usize = 512;
 
 #[derive(Default)]
-pub(super) struct Unfinished(Mutex<Files>);
+pub struct Unfinished(Mutex<Files>);
 
 #[derive(Default)]
 struct Files {

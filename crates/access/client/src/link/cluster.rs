@@ -13,10 +13,6 @@ use pactfs_types::{BlockId, Error, NodeName, Result, block_manager};
 use super::datanodes::Datanodes;
 use super::errors::{link_error, unexpected};
 use crate::config::Options;
-use crate::data::budgets::MemoryBudgets;
-use crate::data::codec::Codec;
-use crate::data::side_reads::SideReader;
-use crate::window::Window;
 
 /// How long a question for every namenode waits for one that is silent.
 const SILENT_NAMENODE_TIME: Duration = Duration::from_secs(1);
@@ -29,45 +25,14 @@ pub struct ClusterLink {
     pub options: Arc<Options>,
     pub coordinator: CoordinatorLink,
     pub datanodes: Arc<Datanodes>,
-<<<<<<< aside
-||||||| base
-    pub side_reader: SideReader,
-    pub budgets: MemoryBudgets,
-    pub upload_window: Window,
-    pub codec: Codec,
-=======
-    pub side_reader: SideReader,
-    pub budgets: MemoryBudgets,
-    pub large_uploads: Window,
-    /// Small blocks have a lane of their own at the datanodes, and should not wait behind large ones here either.
-    pub small_uploads: Window,
-    pub codec: Codec,
->>>>>>> fixes
 }
 
 impl ClusterLink {
     pub fn new(host: Host, network: Arc<dyn Network>, roster: &Roster, options: Options) -> Arc<Self> {
         let options = Arc::new(options);
-<<<<<<< aside
         let coordinator = CoordinatorLink::stretching(&host, &network, roster, options.overload_stretch);
         let datanodes = Datanodes::new(host.clone(), network, coordinator.clone(), options.clone());
         Arc::new(Self { host, options, coordinator, datanodes })
-||||||| base
-        let link = CoordinatorLink::stretching(&host, &network, roster, options.overload_stretch);
-        let datanodes = Datanodes::new(host.clone(), network, link.clone(), options.clone());
-        let side_reader = SideReader::new(host.clone(), link.clone(), options.side_read_timeout);
-        let codec = Codec::new(host.clone(), options.compress);
-        let (budgets, upload_window) = (MemoryBudgets::new(&options), Window::new());
-        Arc::new(Self { budgets, upload_window, codec, host, options, link, datanodes, side_reader })
-=======
-        let link = CoordinatorLink::stretching(&host, &network, roster, options.overload_stretch);
-        let datanodes = Datanodes::new(host.clone(), network, link.clone(), options.clone());
-        let side_reader = SideReader::new(host.clone(), link.clone(), options.side_read_timeout);
-        let codec = Codec::new(host.clone(), options.compress);
-        let budgets = MemoryBudgets::new(&options);
-        let (large_uploads, small_uploads) = (Window::new(), Window::new());
-        Arc::new(Self { budgets, large_uploads, small_uploads, codec, host, options, link, datanodes, side_reader })
->>>>>>> fixes
     }
 
     /// When to give up on something begun now.
@@ -80,16 +45,6 @@ impl ClusterLink {
         self.host.now() >= self.host.postponed(deadline, self.options.timeout)
     }
 
-<<<<<<< aside
-||||||| base
-    pub fn patience(&self) -> Retries<'_> {
-        Retries { cluster: self, deadline: self.deadline(), renewals_left: PATIENCE_RENEWALS_MAX }
-    }
-=======
-    pub fn patience(&self) -> Retries<'_> {
-        Retries { cluster: self, deadline: self.deadline() }
-    }
->>>>>>> fixes
 
     pub async fn ask(&self, request: &Request) -> Result<Response> {
         self.ask_until(request, self.deadline()).await
@@ -97,7 +52,7 @@ impl ClusterLink {
 
     /// For a request that changes something, and so may have been carried out although no answer came.
     pub async fn order(&self, request: &Request) -> Result<Response> {
-        match self.link.call(request, self.deadline()).await {
+        match self.coordinator.call(request, self.deadline()).await {
             Err(LinkError::GaveUp(why)) => Err(Error::unknown(format!("this may yet take effect; ask again ({why})"))),
             answer => answer.map(|(_, response)| response).map_err(link_error),
         }

@@ -13,9 +13,9 @@ use pactfs_types::{NodeName, Result, coordinator};
 use parking_lot::Mutex;
 
 use super::errors::{link_error, unexpected};
+use super::paces::Paces;
 use super::peer::DatanodePeer;
 use crate::config::Options;
-use crate::link::paces::Paces;
 
 /// An older directory is refreshed in the background when it is next used.
 const DIRECTORY_AGE_MAX: Duration = Duration::from_secs(10);
@@ -25,9 +25,6 @@ const DIRECTORY_ENTRIES_PER_AGE: usize = 32;
 /// However many callers meet trouble, the directory is fetched no more often than this.
 const DIRECTORY_AGE_MIN: Duration = Duration::from_millis(250);
 
-/// A call during which less has crossed says nothing of a link.
-pub(crate) const PACED_BYTES_MIN: u64 = 256 << 10;
-
 pub struct Datanodes {
     host: Host,
     network: Arc<dyn Network>,
@@ -35,7 +32,7 @@ pub struct Datanodes {
     options: Arc<Options>,
     directory: Mutex<Directory>,
     refreshing: tokio::sync::Mutex<()>,
-    latencies: Arc<Paces>,
+    paces: Arc<Paces>,
 }
 
 #[derive(Default)]
@@ -48,8 +45,8 @@ struct Directory {
 
 impl Datanodes {
     pub fn new(host: Host, network: Arc<dyn Network>, link: CoordinatorLink, options: Arc<Options>) -> Arc<Self> {
-        let (directory, refreshing, latencies) = Default::default();
-        Arc::new(Self { host, network, link, options, directory, refreshing, latencies })
+        let (directory, refreshing, paces) = Default::default();
+        Arc::new(Self { host, network, link, options, directory, refreshing, paces })
     }
 
     pub fn peer(&self, name: NodeName) -> Option<Arc<DatanodePeer>> {
@@ -113,7 +110,7 @@ impl Datanodes {
             Some(peer) if peer.is_at(&info) => (info.name, peer.clone()),
             _ => (
                 info.name,
-                Arc::new(DatanodePeer::new(&self.host, &self.network, &self.options, self.link.budget(), info)),
+                Arc::new(DatanodePeer::new(&self.host, &self.network, &self.options, self.link.budget(), &self.paces, info)),
             ),
         });
         *directory = Directory { peers: peers.collect(), several_racks, several_hosts, asked_at };

@@ -5,7 +5,7 @@ use pactfs_types::Error;
 
 pub fn link_error(error: LinkError) -> Error {
     match error {
-        LinkError::Failed(error) | LinkError::NoRoom(error) => error,
+        LinkError::Failed(error) => error,
         gave_up => Error::unavailable(gave_up.to_string()),
     }
 }

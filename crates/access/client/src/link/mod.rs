@@ -7,6 +7,7 @@
 //! | `cluster` | requests to the coordinator and the other namenodes |
 //! | `datanodes` | the directory of datanodes |
 //! | `peer` | calls to one datanode, and its failure detector |
+//! | `paces` | telling a datanode's slow link from our own |
 //! | `hedging` | concurrent calls, any of which may stall |
 //! | `errors` | the errors of a call, as the library reports them |
 
@@ -14,6 +15,6 @@ pub mod cluster;
 pub mod datanodes;
 pub mod errors;
 pub mod hedging;
+pub mod paces;
 pub mod peer;
 pub mod retry;
-pub(crate) mod paces;

@@ -23,9 +23,9 @@ impl Paces {
 
     /// Whether another datanode is far faster, or none has been tried.
     pub fn may_be_outrun(&self, datanode: NodeName, now: Instant) -> bool {
-        let mut latencies = self.0.lock();
-        latencies.retain(|_, (_, at)| now - *at < EVIDENCE_AGE_MAX);
-        let Some(&(ours, _)) = latencies.get(&datanode) else { return false };
-        latencies.len() == 1 || latencies.values().any(|&(theirs, _)| theirs > ours * OUTLIER_FACTOR)
+        let mut paces = self.0.lock();
+        paces.retain(|_, (_, at)| now - *at < EVIDENCE_AGE_MAX);
+        let Some(&(ours, _)) = paces.get(&datanode) else { return false };
+        paces.len() == 1 || paces.values().any(|&(theirs, _)| theirs > ours * OUTLIER_FACTOR)
     }
 }

@@ -3,24 +3,16 @@
 //! A paused datanode closes no connection. A timeout short enough to catch that would also fire under load, when
 //! sending every block again elsewhere is the worst thing to do. So we judge the datanode and not the call:
 //!
-<<<<<<< aside
 //! - A datanode that is answering any of our calls is only busy.
 //! - One that has fallen silent is probed, on a connection that carries no uploads. If the probe goes unanswered too,
 //!   it is paused or dead.
 //! - One that answers probes, but no calls for a long time, has a stuck disk.
-||||||| base
-//! Past overload a datanode may have so many clients that each hears nothing for seconds. So a writer asks after its
-//! block, and waits on for as long as that is in a queue which moves.
-=======
-//! Past overload a datanode may have so many clients that each hears nothing for seconds. So a writer asks after its
-//! block, and waits on for as long as that is in a queue which moves. On a slow link too an answer may take any time, so
-//! bytes that are crossing count as one. Such a call goes on, but a faster datanode is asked as well.
->>>>>>> fixes
 //!
 //! In the last two cases it becomes a *suspect*, which is used only as a last resort until it answers a later probe.
 //!
 //! Under overload a datanode may have so many clients that each hears nothing for seconds. So a writer asks about its
-//! block, and keeps waiting for as long as the block is in a queue that moves.
+//! block, and keeps waiting for as long as the block is in a queue that moves. On a slow link too an answer may take
+//! any time, so bytes that are crossing count as one. Such a call goes on, but a faster datanode is asked as well.
 //!
 //! One client cannot tell a slow datanode from a busy one, but the coordinator can. It tells a slow datanode that it is
 //! *sick*, and the datanode passes that on in its answers.
@@ -40,11 +32,13 @@ use pactfs_types::{NodeName, Result, Role};
 use parking_lot::Mutex;
 use futures::future::join;
 
+use super::paces::Paces;
 use crate::config::Options;
-use crate::link::paces::Paces;
 
 /// About how many times a call must be scheduled in this process, if it has to dial first.
 const STEPS_OF_A_CALL: u32 = 16;
+/// A call during which less has crossed says nothing of a link.
+const PACED_BYTES_MIN: u64 = 256 << 10;
 
 /// Each has its own connection, so that reads and probes never queue behind our uploads.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -77,7 +71,7 @@ pub struct DatanodePeer {
     host: Host,
     options: Arc<Options>,
     budget: RetryBudget,
-    latencies: Arc<Paces>,
+    paces: Arc<Paces>,
     /// By [`DataLane`].
     channels: [Channel<DatanodeProtocol>; 2],
     /// For fresh tickets alone, which must queue neither behind our uploads nor behind the answers to our reads.
@@ -109,6 +103,7 @@ impl DatanodePeer {
         network: &Arc<dyn Network>,
         options: &Arc<Options>,
         budget: &RetryBudget,
+        paces: &Arc<Paces>,
         info: DatanodeInfo,
     ) -> Self {
         Self {
@@ -121,7 +116,7 @@ impl DatanodePeer {
             host: host.clone(),
             options: options.clone(),
             budget:budget.clone(),
-            latencies: datanodes.latencies.clone(),
+            paces: paces.clone(),
             calls_in_flight: AtomicUsize::new(0),
             health: Mutex::new(PeerHealth {
                 next_probe: info.sickness.map(|_| host.now() + options.suspect_for),
@@ -171,7 +166,7 @@ impl DatanodePeer {
         let answer = channel.call_until(request, body, give_up).await;
         let (answer, body) = answer.map_err(CallFailure::Lost).inspect_err(|failure| self.suspect(failure))?;
         if let crossed @ PACED_BYTES_MIN.. = channel.bulk_bytes().saturating_sub(bulk_bytes) {
-            self.latencies.note(self.name, crossed, started, self.host.now());
+            self.paces.note(self.name, crossed, started, self.host.now());
         }
         {
             let (mut health, now) = (self.health.lock(), self.host.now());
@@ -211,28 +206,8 @@ impl DatanodePeer {
         }
     }
 
-<<<<<<< aside
-||||||| base
     /// Resolves when a put with `ticket`, made now, has timed out. Time in a queue that moves does not count.
-    async fn neglects(&self, ticket: &Signed<WriteTicket>) {
-        let (host, options) = (&self.host, &self.options);
-        let (mut give_up_at, latest) = (host.now() + options.datanode_timeout, host.now() + options.timeout);
-        while host.now() + options.stuck_after / 2 < give_up_at {
-            host.sleep(options.stuck_after / 2).await;
-            let question = Request::AskAfter(ticket.clone());
-            let answer = self.channels[DataLane::Read as usize].call(&question, options.stuck_after).await;
-            if let Ok(Ok(Response::Queued { still_ms })) = answer
-                && Duration::from_millis(still_ms.into()) < options.stuck_after
-            {
-                self.health.lock().last_answer[DataLane::Write as usize] = host.now();
-                give_up_at = give_up_at.max(latest.min(host.now() + options.datanode_timeout));
-            }
-        }
-        host.sleep_until(give_up_at).await;
-    }
-=======
-    /// Resolves when a put with `ticket`, made now, has timed out. Time in a queue that moves does not count.
-    async fn neglects(&self, ticket: &Signed<WriteTicket>) {
+    async fn put_times_out(&self, ticket: &Signed<WriteTicket>) {
         let (host, options) = (&self.host, &self.options);
         let (mut give_up_at, latest) = (host.now() + options.datanode_timeout, host.now() + options.timeout);
         let (made, mut answered) = (host.now(), self.health.lock().last_answered_put);
@@ -244,25 +219,6 @@ impl DatanodePeer {
                 // Hundreds of tiny puts would fill a slow link with their questions.
                 continue;
             }
-            let question = Request::AskAfter(ticket.clone());
-            let answer = self.channels[DataLane::Read as usize].call(&question, options.stuck_after).await;
-            if let Ok(Ok(Response::Queued { still_ms })) = answer
-                && Duration::from_millis(still_ms.into()) < options.stuck_after
-            {
-                self.health.lock().last_answer[DataLane::Write as usize] = host.now();
-                give_up_at = give_up_at.max(latest.min(host.now() + options.datanode_timeout));
-            }
-        }
-        host.sleep_until(give_up_at).await;
-    }
->>>>>>> fixes
-
-    /// Resolves when a put with `ticket`, made now, has timed out. Time in a queue that moves does not count.
-    async fn put_times_out(&self, ticket: &Signed<WriteTicket>) {
-        let (host, options) = (&self.host, &self.options);
-        let (mut give_up_at, latest) = (host.now() + options.datanode_timeout, host.now() + options.timeout);
-        while host.now() + options.stuck_after / 2 < give_up_at {
-            host.sleep(options.stuck_after / 2).await;
             let question = Request::AskAfter(ticket.clone());
             let answer = self.channels[DataLane::Read as usize].call(&question, options.stuck_after).await;
             if let Ok(Ok(Response::Queued { still_ms })) = answer
@@ -318,23 +274,6 @@ impl DatanodePeer {
         let (started, options) = (self.host.now(), &self.options);
         // A needless second read costs little, and a reader is waiting.
         let stuck_after = if lane == DataLane::Read { options.stuck_after / 4 } else { options.stuck_after };
-<<<<<<< aside
-        loop {
-            let due = self.host.now() + options.probe_after;
-            self.host.sleep_until(due).await;
-            // Each step of the call has waited for this process as long as the timer did, which is not the datanode's
-            // doing.
-            let started = started + (self.host.now() - due) * STEPS_OF_A_CALL;
-            let quiet = self.host.now() - started.max(self.health.lock().last_answer[lane as usize]);
-            if quiet >= options.probe_after && !self.seems_alive().await {
-                return self.suspect(&"it answers no probe");
-||||||| base
-        loop {
-            self.host.sleep(options.probe_after).await;
-            let quiet = self.host.now() - started.max(self.health.lock().last_answer[lane as usize]);
-            if quiet >= options.probe_after && !self.seems_alive().await {
-                return self.suspect(&"it answers no probe");
-=======
         let channel = &self.channels[lane as usize];
         let at_first = channel.bulk_bytes();
         let (mut bulk_bytes, mut last_crossing) = (at_first, started);
@@ -343,12 +282,18 @@ impl DatanodePeer {
             let (carried, now) = (channel.bulk_bytes(), self.host.now());
             if std::mem::replace(&mut bulk_bytes, carried) != carried {
                 last_crossing = now;
-                self.latencies.note(self.name, carried.saturating_sub(at_first), started, now);
+                self.paces.note(self.name, carried.saturating_sub(at_first), started, now);
             }
             unanswered_for().min(now - last_crossing)
         };
         let is_slow = loop {
-            self.host.sleep(options.probe_after).await;
+            let due = self.host.now() + options.probe_after;
+            self.host.sleep_until(due).await;
+            // Each step of the call has waited for this process as long as the timer did, which is not the datanode's
+            // doing.
+            if self.host.now() < started + (self.host.now() - due) * STEPS_OF_A_CALL {
+                continue;
+            }
             let quiet = quiet_for();
             // A probe waits behind the answers that are crossing.
             if quiet >= options.probe_after && !self.seems_alive().await && quiet_for() >= options.probe_after {
@@ -358,9 +303,8 @@ impl DatanodePeer {
             if quiet_for() >= stuck_after {
                 self.suspect(&"it answers only probes");
                 break false;
->>>>>>> fixes
             }
-            if unanswered_for() >= stuck_after && self.latencies.may_be_outrun(self.name, self.host.now()) {
+            if unanswered_for() >= stuck_after && self.paces.may_be_outrun(self.name, self.host.now()) {
                 self.suspect(&"its link is slow");
                 break true;
             }

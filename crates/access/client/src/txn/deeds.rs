@@ -189,8 +189,9 @@ pub(crate) fn trace(step: &[Op]) -> Trace {
             | Op::Expect { path, .. }
             | Op::ExpectLastLink { path }
             | Op::Find { seen_at: path, .. }
+            | Op::CheckRights { path, .. }
             | Op::Hold { path } => deeds.push(look(path, Name)),
-            Op::Stat { path, follow: true } | Op::Locate { path, .. } | Op::HasRead { path, .. } => {
+            Op::Stat { path, follow: true } | Op::Locate { path, .. } | Op::HasRead { path, .. } | Op::Revalidate { path, .. } | Op::ReadXattrs { path } => {
                 deeds.push(look(path, Target));
             }
             // What is read below it has no path of its own.
@@ -205,6 +206,10 @@ pub(crate) fn trace(step: &[Op]) -> Trace {
             Op::Create { path, .. }
             | Op::Write { path, .. }
             | Op::Truncate { path, .. }
+| Op::Extend { path, .. }
+| Op::PunchHole { path, .. }
+| Op::Mknod { path, .. }
+| Op::ChangeXattr { path, .. }
             | Op::SetAttributes { path, .. }
             | Op::WriteNote { path, .. } => deeds.push(Deed::Write(path.clone())),
             Op::Remove { path, what } => {
@@ -221,6 +226,9 @@ pub(crate) fn trace(step: &[Op]) -> Trace {
                 let copy = Deed::Clone { from: from.clone(), to: to.clone(), follows: !recursive };
                 deeds.extend([look(from, if *recursive { Name } else { Target }), copy]);
             }
+            Op::CloneAt { snapshot, to, .. } => {
+                deeds.extend([Deed::Look(Look::Snapshot(Some(snapshot.clone()))), Deed::Write(to.clone())]);
+            }
             Op::Link { target, path } => {
                 deeds.extend([look(target, Target), Deed::Link { from: target.clone(), to: path.clone() }]);
             }
@@ -228,6 +236,7 @@ pub(crate) fn trace(step: &[Op]) -> Trace {
             | Op::DeleteSnapshot { .. }
             | Op::PinInput { .. }
             | Op::Label(_)
+| Op::SetQuota { .. }
             | Op::ExpectLasting { .. }
             | Op::KeepRemoved { .. } => {}
         }
@@ -237,18 +246,18 @@ pub(crate) fn trace(step: &[Op]) -> Trace {
 
 /// Makes a footprint of requests that overlap, and may be answered in another order than that in which they ran.
 #[derive(Default)]
-pub(crate) struct Tracker(Mutex<SocketPool>);
+pub(crate) struct Tracker(Mutex<Requests>);
 
 #[derive(Clone, Default)]
-struct SocketPool {
+struct Requests {
     footprint: Footprint,
     /// From the first request that is still under way.
-    waiting: VecDeque<QueuedSteps>,
+    waiting: VecDeque<Request>,
     passed: usize,
 }
 
 #[derive(Clone)]
-struct QueuedSteps {
+struct Request {
     traces: Vec<Trace>,
     /// Whether each succeeded, if that is known.
     outcomes: Vec<bool>,
@@ -265,10 +274,10 @@ pub(crate) struct Turn {
 
 impl Tracker {
     pub fn footprint(&self) -> Footprint {
-        let mut pool = self.0.lock().clone();
-        pool.waiting.iter_mut().for_each(|request| request.is_over = true);
-        pool.advance();
-        pool.footprint
+        let mut requests = self.0.lock().clone();
+        requests.waiting.iter_mut().for_each(|request| request.is_over = true);
+        requests.advance();
+        requests.footprint
     }
 
     pub fn note_snapshot(&self, name: &str) {
@@ -277,33 +286,33 @@ impl Tracker {
 
     /// Call it in the order in which steps will run.
     pub fn queue(self: &Arc<Self>, traces: Vec<Trace>) -> Turn {
-        let mut pool = self.0.lock();
+        let mut requests = self.0.lock();
         let redirects = traces.iter().flat_map(|trace| &trace.deeds).any(Deed::redirects);
-        let number = pool.push(QueuedSteps { traces, outcomes: Vec::new(), is_over: false, is_loose: false });
+        let number = requests.push(Request { traces, outcomes: Vec::new(), is_over: false, is_loose: false });
         if redirects {
-            let loose = pool.waiting.iter().filter(|request| request.is_loose && !request.is_over);
+            let loose = requests.waiting.iter().filter(|request| request.is_loose && !request.is_over);
             let traces = loose.flat_map(|request| request.traces.clone()).collect();
-            pool.push(QueuedSteps { traces, outcomes: Vec::new(), is_over: true, is_loose: false });
+            requests.push(Request { traces, outcomes: Vec::new(), is_over: true, is_loose: false });
         }
         Turn { tracker: self.clone(), number }
     }
 
     pub fn reading<'p>(self: &Arc<Self>, paths: impl Iterator<Item = &'p FsPath>) -> Turn {
         let traces = vec![Trace { deeds: paths.map(|path| look(path, Aspect::Target)).collect(), ..Trace::default() }];
-        let number = self.0.lock().push(QueuedSteps { traces, outcomes: Vec::new(), is_over: false, is_loose: true });
+        let number = self.0.lock().push(Request { traces, outcomes: Vec::new(), is_over: false, is_loose: true });
         Turn { tracker: self.clone(), number }
     }
 }
 
-impl SocketPool {
-    fn push(&mut self, request: QueuedSteps) -> usize {
+impl Requests {
+    fn push(&mut self, request: Request) -> usize {
         self.waiting.push_back(request);
         self.passed + self.waiting.len() - 1
     }
 
     fn advance(&mut self) {
         while self.waiting.front().is_some_and(|request| request.is_over) {
-            let Some(QueuedSteps { traces, outcomes, .. }) = self.waiting.pop_front() else { return };
+            let Some(Request { traces, outcomes, .. }) = self.waiting.pop_front() else { return };
             self.passed += 1;
             for (step, trace) in traces.into_iter().enumerate() {
                 let changes = trace.deeds.iter().any(|deed| !matches!(deed, Deed::Look(_)));
@@ -317,16 +326,16 @@ impl SocketPool {
 impl Turn {
     /// Says whether each step succeeded.
     pub fn end(self, outcomes: Vec<bool>) {
-        let pool = &mut *self.tracker.0.lock();
-        pool.waiting[self.number - pool.passed].outcomes = outcomes;
+        let requests = &mut *self.tracker.0.lock();
+        requests.waiting[self.number - requests.passed].outcomes = outcomes;
     }
 }
 
 impl Drop for Turn {
     fn drop(&mut self) {
-        let pool = &mut *self.tracker.0.lock();
-        pool.waiting[self.number - pool.passed].is_over = true;
-        pool.advance();
+        let requests = &mut *self.tracker.0.lock();
+        requests.waiting[self.number - requests.passed].is_over = true;
+        requests.advance();
     }
 }
 

@@ -197,7 +197,7 @@ impl Driver {
         let is_alone =
             || is_only_request && ops().all(|op| matches!(op, Op::CreateSnapshot { .. } | Op::DeleteSnapshot { .. }));
         let makes_one = ops().any(|op| matches!(op, Op::CreateSnapshot { .. }));
-        if makes_one && !is_alone() && !self.login.cluster.options.snapshots_in_transactions {
+        if makes_one && !is_alone() && !self.cluster.options.snapshots_in_transactions {
             return Err(Error::invalid(
                 "a snapshot cannot be made inside a transaction, whose changes it would lack; make it after the commit",
             ));

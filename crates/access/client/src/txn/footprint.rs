@@ -47,14 +47,8 @@ impl WriteFootprint {
     pub fn allows(&self, range: &FileRange) -> bool {
         let is_small = (1..=SIDE_READ_BYTES_MAX).contains(&range.length);
         let end = range.offset.checked_add(range.length).filter(|_| is_small);
-<<<<<<< aside
-        !self.has_changed_paths && end.is_some_and(|end| !self.written.overlaps(&(range.offset..end)))
-||||||| base
-        self.expects_side_reads && !self.has_changed_paths && end.is_some_and(|end| !self.written.overlaps(&(range.offset..end)))
-=======
         // Only the coordinator knows what a transaction holds.
         let is_plain = !self.has_changed_paths && !is_held_path(&range.path);
-        self.expects_side_reads && is_plain && end.is_some_and(|end| !self.written.overlaps(&(range.offset..end)))
->>>>>>> fixes
+        is_plain && end.is_some_and(|end| !self.written.overlaps(&(range.offset..end)))
     }
 }

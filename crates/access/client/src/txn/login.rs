@@ -22,44 +22,20 @@ pub struct Login {
     pub cluster: Arc<ClusterLink>,
     pub plane: Arc<DataPlane>,
     /// `None` for the rights of the connection's own credentials.
-<<<<<<< aside
     pub delegation: Option<Delegation>,
     slot: Arc<SessionSlot>,
-||||||| base
-    pub user: Option<Delegation>,
-    current: Mutex<Option<Arc<ClientSession>>>,
-    opening: tokio::sync::Mutex<()>,
-=======
-    pub user: Option<Delegation>,
-    current: Mutex<Option<Arc<ClientSession>>>,
-    first: OnceLock<SessionId>,
-    opening: tokio::sync::Mutex<()>,
->>>>>>> fixes
 }
 
 #[derive(Default)]
 struct SessionSlot {
+    first: OnceLock<SessionId>,
     current: Mutex<Option<Arc<ClientSession>>>,
     opening: tokio::sync::Mutex<()>,
 }
 
 impl Login {
-<<<<<<< aside
     pub fn new(plane: Arc<DataPlane>, delegation: Option<Delegation>) -> Arc<Self> {
         Arc::new(Self { cluster: plane.cluster.clone(), plane, delegation, slot: Arc::default() })
-||||||| base
-    pub fn new(cluster: Arc<ClusterLink>, user: Option<Delegation>) -> Arc<Self> {
-        Arc::new(Self { cluster, user, current: Mutex::default(), opening: tokio::sync::Mutex::default() })
-=======
-    pub fn new(cluster: Arc<ClusterLink>, user: Option<Delegation>) -> Arc<Self> {
-        Arc::new(Self {
-            cluster,
-            user,
-            current: Mutex::default(),
-            first: OnceLock::new(),
-            opening: tokio::sync::Mutex::default(),
-        })
->>>>>>> fixes
     }
 
     /// A login for another of the same user's jobs, which shares this one's session.
@@ -82,23 +58,15 @@ impl Login {
         if let Some(session) = usable() {
             return Ok(session);
         }
-        let request = Request::OpenSession { as_user: self.delegation.clone(), host: self.cluster.options.near.clone(), first: self.first.get().copied() };
+        let request = Request::OpenSession { as_user: self.delegation.clone(), host: self.cluster.options.near.clone(), first: self.slot.first.get().copied() };
         let Response::Session { id, layout, lease_ms } = self.cluster.ask_until(&request, deadline).await? else {
             return Err(unexpected());
         };
-<<<<<<< aside
+        _ = self.slot.first.set(id);
         let renew_every =
             self.cluster.options.renew_every.min(Duration::from_millis(lease_ms) / RENEWALS_PER_LEASE_MIN);
         let session = ClientSession::start(self.cluster.clone(), id, layout.check()?, renew_every);
         *self.slot.current.lock() = Some(session.clone());
-||||||| base
-        let session = ClientSession::start(self.cluster.clone(), id, layout.check()?);
-        *self.current.lock() = Some(session.clone());
-=======
-        _ = self.first.set(id);
-        let session = ClientSession::start(self.cluster.clone(), id, layout.check()?);
-        *self.current.lock() = Some(session.clone());
->>>>>>> fixes
         Ok(session)
     }
 

@@ -10,7 +10,9 @@
 //! | `request_log` | replaying the transaction to a new coordinator |
 //! | `deferred_writes`, `new_folders` | which writes need not wait for their answer |
 //! | `footprint` | which reads need not ask the coordinator |
+//! | `deeds` | the record of what a task has read and changed, by which its job is judged stale |
 
+pub mod deeds;
 pub mod deferred_writes;
 pub mod driver;
 pub mod footprint;
@@ -22,4 +24,3 @@ pub mod request_log;
 pub mod session;
 pub mod short_read;
 pub mod watcher;
-pub(crate) mod deeds;

@@ -27,7 +27,7 @@ pub async fn read_round(driver: &Arc<Driver>, ranges: &[FileRange]) -> Result<Ve
     let cluster = &driver.cluster;
     let mut results: Vec<Result<Portion>> = ranges.iter().map(|_| Ok(Portion::default())).collect();
     let mut pending: Vec<usize> = (0..ranges.len()).collect();
-    let ( retries, mut budget, mut tries) = (Retries::new(cluster), ROUND_BYTES_MAX, 0);
+    let (mut retries, mut budget, mut tries) = (Retries::new(cluster), ROUND_BYTES_MAX, 0);
     let (mut kept, mut vain_locations) = (Kept::default(), 0);
     loop {
         let located = driver.locate(pending.iter().map(|&index| cut_to(&ranges[index], budget)).collect()).await?;
@@ -35,14 +35,8 @@ pub async fn read_round(driver: &Arc<Driver>, ranges: &[FileRange]) -> Result<Ve
         for (&index, located) in pending.iter().zip(located) {
             plan.add(&ranges[index], located, Some(&driver.blocks)).await.map_err(|error| driver.met_reading(error))?;
         }
-<<<<<<< aside
-        let read = plan.carry_out(&driver.plane).await.map_err(|error| driver.note_error(error))?;
-||||||| base
-        let read = plan.carry_out(cluster).await.map_err(|error| driver.note_error(error))?;
-=======
-        let read = plan.carry_out(cluster, &mut kept).await.map_err(|error| driver.met_reading(error))?;
+        let read = plan.carry_out(&driver.plane, &mut kept).await.map_err(|error| driver.met_reading(error))?;
         retries.deadline = retries.deadline + kept.time_well_spent();
->>>>>>> fixes
         tries += 1;
         vain_locations += u32::from(read.iter().any(|read| matches!(read, Err(RangeFailure::Missed(BlockMiss::NoGoodCopy)))));
         for (index, read) in std::mem::take(&mut pending).into_iter().zip(read) {
@@ -61,23 +55,16 @@ pub async fn read_round(driver: &Arc<Driver>, ranges: &[FileRange]) -> Result<Ve
                     return Err(driver.met_reading(out_of_reach(&ranges[index], &miss)));
                 }
                 Err(RangeFailure::Missed(BlockMiss::Queued)) => {
-                    retries = cluster.retries();
+                    retries = Retries::new(cluster);
                     pending.push(index);
                 }
                 Err(RangeFailure::Missed(_)) => pending.push(index),
             }
         }
         if pending.is_empty() {
-<<<<<<< aside
-            if tries > 0 {
-                retries.note_success();
-            }
-||||||| base
-=======
             if tries > 1 {
                 retries.note_success();
             }
->>>>>>> fixes
             return Ok(results);
         }
         driver.blocks.forget_tickets();

@@ -1,20 +1,13 @@
 //! Recovery by replay: the client logs a transaction's requests, and a new coordinator rebuilds the transaction from
 //! them.
 //!
-<<<<<<< aside
 //! A coordinator keeps open transactions only in memory. For example, requests 0, 1 and 2 have been answered when it
 //! dies. The client sends request 3 to its successor, which answers "replay from 0". The client sends 0, 1 and 2 again,
 //! with the signed grant of its snapshot, and then 3. The caller notices only a delay.
 //!
 //! Every request is kept, including those that only read and those that failed. They make up the read set, and a replay
-//! without them would allow write skew.
-||||||| base
-//! Every request is kept, those that only read or that failed included: they make up the read set, and a replay
-//! without them would admit write skew.
-=======
-//! Every request is kept, those that only read or that failed included: they make up the read set, and a replay
-//! without them would admit write skew. But one that will never commit needs no read set, and keeps only what changes it.
->>>>>>> fixes
+//! without them would allow write skew. But a transaction that will never commit needs no read set, and keeps only the
+//! requests that change it.
 
 use std::collections::BTreeMap;
 
@@ -27,7 +20,6 @@ use pactfs_types::{Error, TxnId};
 
 use crate::link::cluster::ClusterLink;
 use crate::link::errors::{link_error, unexpected};
-use crate::link::retry::SpaceWait;
 
 pub struct RequestLog {
     txn: TxnId,
@@ -57,16 +49,10 @@ pub enum ExecuteReply {
     Open(Vec<StepResult>),
     /// The commit must wait for new receipts for the blocks with these indexes.
     NeedCopies(Vec<u32>),
-<<<<<<< aside
     /// The results are missing if an earlier copy of the request made the commit.
     Committed(Option<Vec<StepResult>>),
-||||||| base
-    Committed,
-=======
-    Committed,
     /// It only read, in a transaction that will never commit, so whether it ran makes no difference to later requests.
     Unanswered(Error),
->>>>>>> fixes
 }
 
 pub enum ExecuteFailure {
@@ -98,13 +84,8 @@ impl RequestLog {
         warrant: Option<&Warrant>, entry: LoggedRequest, commit: bool,) -> Result<ExecuteReply, ExecuteFailure> {
         let ( newest, nothing) = ( self.count, LoggedRequest::default());
         let (mut number, mut furthest, mut deadline) = (newest, 0, cluster.deadline());
-<<<<<<< aside
-        let mut room = SpaceWait::new(cluster);
-||||||| base
-=======
         let (room_deadline, mut shortages) = (cluster.deadline(), 0);
-        let mut reign = cluster.link.reign();
->>>>>>> fixes
+        let mut reign = cluster.coordinator.reign();
         loop {
             let sent = if number == newest { &entry } else { self.answered.get(&number).unwrap_or(&nothing) };
             let commit = commit && number == newest;
@@ -115,12 +96,8 @@ impl RequestLog {
                 steps: sent.steps.clone(),
                 receipts: sent.receipts.clone(),
                 commit,
-<<<<<<< aside
                 warrant: warrant.cloned().map(Box::new),
-||||||| base
-=======
                 waits_for_room: cluster.options.waits_for_room && cluster.host.now() < room_deadline,
->>>>>>> fixes
             });
             let answer = cluster.coordinator.call(&request, deadline).await;
             self.commit_possibly_sent |= commit && !matches!(answer, Err(LinkError::NotSent(_)));
@@ -136,19 +113,10 @@ impl RequestLog {
                 // A revoked key is not told whether an earlier copy of its commit got through.
                 Err(LinkError::Failed(error)) if error.is_revocation() => return Err(ExecuteFailure::GaveUp(error)),
                 Err(LinkError::Failed(error)) => return Err(ExecuteFailure::Refused(error)),
-<<<<<<< aside
-                Err(LinkError::NoRoom(shortage)) => {
-                    room.pause(shortage).await.map_err(ExecuteFailure::GaveUp)?;
-                    deadline = cluster.deadline();
-                    continue;
-                }
-||||||| base
-=======
                 Err(gave_up) if self.never_commits && self.grant().is_some() && !entry.has_effect() => {
                     self.count += 1;
                     return Ok(ExecuteReply::Unanswered(link_error(gave_up)));
                 }
->>>>>>> fixes
                 Err(gave_up) => return Err(ExecuteFailure::GaveUp(link_error(gave_up))),
             };
             let (grant, reply) = match executed {

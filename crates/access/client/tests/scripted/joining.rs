@@ -1,7 +1,7 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use pactfs_client::{Files, Sharing, Transaction, JOIN_VERSION};
+use pactfs_client::{Files, JOIN_VERSION, Sharing, Transaction};
 use pactfs_types::ErrorKind;
 use pactfs_types::op::{Answer, Op, Piece, WriteAt};
 use tempfile::TempDir;

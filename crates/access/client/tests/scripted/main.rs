@@ -4,10 +4,10 @@
 mod joining;
 mod reading;
 mod resuming;
+mod retrying;
 mod side_reading;
 mod stage;
 mod writing;
-mod retrying;
 
 use bytes::Bytes;
 use pactfs_types::FsPath;

@@ -4,7 +4,7 @@ use pactfs_client::{FileRange, Options, TO_THE_END};
 use pactfs_types::ErrorKind;
 use pactfs_types::checksum::Chunk;
 
-use crate::stage::{BLOCK_BYTES, Mood, NEVER, Stage, patient, World};
+use crate::stage::{BLOCK_BYTES, Mood, NEVER, Stage, World, patient};
 use crate::{noise, path, text};
 
 #[tokio::test]

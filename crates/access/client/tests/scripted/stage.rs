@@ -216,7 +216,8 @@ async fn act_datanode(world: Arc<Mutex<World>>, place: usize, call: Call<Datanod
         Mood::Paused => pending().await,
         Mood::Busy(delay) | Mood::Queueing { delay, .. } => tokio::time::sleep(delay).await,
         Mood::Full => return Reply::new(Err(datanode::Refusal::Full)),
-        Mood::Unready => return Reply::new(Err(datanode::Refusal::NotReady)),        Mood::Well | Mood::Late | Mood::Rotten => {}
+        Mood::Unready => return Reply::new(Err(datanode::Refusal::NotReady)),
+        Mood::Well | Mood::Late | Mood::Rotten => {}
     }
     let mut world = world.lock();
     let name = world.datanodes[place].name;
@@ -313,20 +314,16 @@ impl World {
                 self.aborted.insert(txn);
                 Response::Outcome(Outcome::Aborted)
             }
-<<<<<<< aside
             Request::BlockManager(block_manager::Request::Holders(_)) => {
                 Response::BlockManager(block_manager::Response::Holders(Vec::new()))
             }
-||||||| base
-            Request::BlockManager(block_manager::Request::Holders(_)) => Response::BlockManager(block_manager::Response::Holders(Vec::new())),
-=======
-            Request::BlockManager(block_manager::Request::Holders(_)) => Response::BlockManager(block_manager::Response::Holders(Vec::new())),
-            Request::BlockManager(block_manager::Request::Space) => Response::BlockManager(block_manager::Response::Space(block_manager::Space {
-                files: self.file_count,
-                ..Default::default()
-            })),
+            Request::BlockManager(block_manager::Request::Space) => {
+                Response::BlockManager(block_manager::Response::Space(block_manager::Space {
+                    files: self.file_count,
+                    ..Default::default()
+                }))
+            }
             Request::CompareReplicas => Response::Compared(Default::default()),
->>>>>>> fixes
             _ => Response::Done,
         };
         (!self.mute).then_some(Ok(response))

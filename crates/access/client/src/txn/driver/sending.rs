@@ -15,7 +15,7 @@ use crate::txn::request_log::{ExecuteFailure, ExecuteReply, LoggedRequest, Reque
 const REQUEST_RECEIPTS_MAX: usize = 16_384;
 
 /// Renewing many receipts can outlast the timeout though all is well. But the coordinator may never count the new ones.
-pub(crate) const UNTIMED_RESTORES_MAX: u32 = 3;
+const UNTIMED_RESTORES_MAX: u32 = 3;
 
 enum NextRequest {
     Run(Vec<QueuedSteps>),
@@ -140,9 +140,7 @@ impl Driver {
     /// Decides a commit that may be in flight, by racing it with an abort.
     async fn resolve_in_doubt(&self, why: Error) -> Result<()> {
         let (cluster, txn) = (&self.cluster, self.id);
-        // A coordinator that has no room is answering, so its verdict is worth waiting for.
-        let deadline = if why.is_shortage() { cluster.deadline() } else { cluster.host.now() + LAST_ABORT_TIME };
-        match cluster.ask_outcome(&Request::Abort { txn }, deadline).await {
+        match cluster.ask_outcome(&Request::Abort { txn }, cluster.host.now() + LAST_ABORT_TIME).await {
             Ok(Outcome::Committed) => Ok(()),
             Ok(Outcome::Aborted) => Err(why),
             Ok(Outcome::Open) | Err(_) => Err(Error::unknown(format!(
