@@ -42,7 +42,7 @@ pub enum LinkError {
     /// The coordinator's own answer.
     #[error(transparent)]
     Failed(Error),
-    /// The coordinator's answer for now. The same request may be sent again.
+    /// The deadline passed. The request may have been carried out.
     #[error("{0}")]
     GaveUp(String),
     /// The deadline passed, and no namenode can have received the request.
