@@ -262,8 +262,9 @@ impl ChannelDialer {
 
 impl DialedConnection {
     fn sender(&self) -> Option<&Arc<dyn FrameSender>> {
-        self.dialed.peek()?.as_ref().ok()?.as_ref().ok()
+        self.dialed.peek()?.as_ref().ok()?.as_ref().ok().map(|(sender, _)| sender)
     }
+
     fn connected(&self, now: pactfs_host::Instant, connection: &Connection) {
         let mut calls = self.calls.lock();
         (calls.connected_at, calls.detects_cuts) = (Some(now), connection.detects_cuts);

@@ -11,8 +11,8 @@ use std::future::poll_fn;
 use std::io;
 use std::pin::pin;
 use std::sync::Arc;
-use std::task::{Context, Poll};
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::task::{Context, Poll};
 use std::time::Duration;
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
@@ -25,8 +25,8 @@ use tokio::task::AbortHandle;
 use tokio::time::{Instant, timeout_at};
 
 use crate::formats;
-use crate::socket::AwaitedBytes;
 use crate::shares::{Held, ResourceShare};
+use crate::socket::AwaitedBytes;
 
 /// About what an idle connection takes, with its TLS state.
 const IDLE_BYTES: usize = 32 << 10;
@@ -328,7 +328,13 @@ mod tests {
     use super::*;
 
     fn connect(stream: tokio::io::DuplexStream) -> Connection {
-        connection(stream, AwaitedBytes::default(), Identity::new(Role::User, "ada"), Format::FIRST, ResourceShare::default())
+        connection(
+            stream,
+            AwaitedBytes::default(),
+            Identity::new(Role::User, "ada"),
+            Format::FIRST,
+            ResourceShare::default(),
+        )
     }
 
     #[tokio::test]

@@ -14,17 +14,17 @@ mod cut;
 pub mod formats;
 mod framing;
 mod link;
+mod lobby;
 mod pass;
 mod revocation;
+mod revoked;
 mod server;
+mod shares;
 #[expect(unsafe_code, reason = "it sets a socket's low-water mark")]
 mod socket;
 mod tls;
 mod visitor;
 mod vital;
-mod lobby;
-mod revoked;
-mod shares;
 
 pub use budget::RetryBudget;
 pub use channel::{CallError, Channel};

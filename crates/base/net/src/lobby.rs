@@ -105,9 +105,9 @@ impl Drop for Place {
 
 #[cfg(test)]
 mod tests {
-use futures::FutureExt;
+    use futures::FutureExt;
 
-use super::*;
+    use super::*;
 
     #[test]
     fn a_stranger_with_many_addresses_makes_way_too() {

@@ -124,8 +124,13 @@ where
     })
 }
 
-async fn answer_calls<P, H, F>(host: Host, connection: Connection, share: ResourceShare, handler: Arc<H>, open: CloseOnDrop)
-where
+async fn answer_calls<P, H, F>(
+    host: Host,
+    connection: Connection,
+    share: ResourceShare,
+    handler: Arc<H>,
+    open: CloseOnDrop,
+) where
     P: Protocol,
     H: Fn(Call<P>) -> F,
     F: Future<Output = Reply<P>> + Send + 'static,
@@ -171,7 +176,8 @@ where
         let connection = Caller { line: open.0.clone(), call };
         let reply = handler(Call { peer: peer.clone(), request, body, connection });
         begun.calls.push(reply.map(move |reply| {
-            drop(held); (reply.into_frame(call, format), weight)
+            drop(held);
+            (reply.into_frame(call, format), weight)
         }));
     }
 }

@@ -28,7 +28,9 @@ pub(crate) struct Held {
 impl Shares {
     pub fn of(&self, peer: &Identity) -> ResourceShare {
         match peer.role {
-            Role::User => self.0.lock().entry(peer.name.clone()).or_insert_with(|| ResourceShare(Some(Arc::default()))).clone(),
+            Role::User => {
+                self.0.lock().entry(peer.name.clone()).or_insert_with(|| ResourceShare(Some(Arc::default()))).clone()
+            }
             _ => ResourceShare::default(),
         }
     }

@@ -22,12 +22,11 @@ use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 use crate::credentials::{BadCredentials, Credentials, NODE_HOST_NAME, identity_in};
 use crate::formats::{self, About};
 use crate::framing;
-use crate::socket::Socket;
-use crate::visitor::{Approach, ByteStream, Visitor};
 use crate::lobby::{Lobby, Place};
 use crate::revoked::Revoked;
 use crate::shares::Shares;
-
+use crate::socket::Socket;
+use crate::visitor::{Approach, ByteStream, Visitor};
 
 /// The node sends its [`About`], and hangs up.
 const ABOUT: &[u8] = b"pactfs-about/1";
@@ -328,7 +327,10 @@ enum Arrival {
     Answered,
 }
 
-async fn greet(socket: TcpStream, PortAcceptor { acceptor, revoked, shares, .. }: &PortAcceptor) -> io::Result<Arrival> {
+async fn greet(
+    socket: TcpStream,
+    PortAcceptor { acceptor, revoked, shares, .. }: &PortAcceptor,
+) -> io::Result<Arrival> {
     let mut first_byte = [0];
     socket.peek(&mut first_byte).await?;
     let from_here = socket.peer_addr()?.ip().to_canonical().is_loopback();

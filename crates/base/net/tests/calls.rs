@@ -10,7 +10,7 @@ use pactfs_types::config::{NamenodeAddress, Roster};
 use pactfs_types::coordinator::{CoordinatorProtocol, Renewal, Request, Response};
 use pactfs_types::wire::Protocol;
 use pactfs_types::{Identity, KeyGeneration, Reign, Role, SessionId};
-use tokio::io::{copy_bidirectional, copy_bidirectional_with_sizes, AsyncReadExt, AsyncWriteExt, copy};
+use tokio::io::{AsyncReadExt, AsyncWriteExt, copy, copy_bidirectional, copy_bidirectional_with_sizes};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::mpsc;
 

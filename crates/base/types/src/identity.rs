@@ -53,11 +53,13 @@ impl Role {
 pub struct Identity {
     pub role: Role,
     pub name: String,
+    /// Those that a user's key states. They count unless the user is [registered](crate::accounts).
+    pub groups: Vec<String>,
     pub generation: KeyGeneration,
 }
 
 /// Orders the keys of one name, so that all before some point can be [revoked](crate::accounts). The reign comes first
-/// because it grows even when the metadata is restored from a backup.
+/// because it grows even when the namenodes go back to older metadata.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct KeyGeneration {
     pub reign: Reign,
@@ -66,10 +68,10 @@ pub struct KeyGeneration {
 
 impl Identity {
     pub fn new(role: Role, name: &str) -> Self {
-        Self { role, name: name.to_owned(), generation: KeyGeneration::default() }
+        Self { role, name: name.to_owned(), groups: Vec::new(), generation: KeyGeneration::default() }
     }
 
-    /// The rights that this identity has over files, if it has any. Only the coordinator knows a user's groups.
+    /// The rights that this identity has over files, if it has any. The registry may give a user other groups.
     pub fn user(&self) -> Option<User> {
         let (name, superuser) = match self.role {
             Role::User => (self.name.clone(), false),
@@ -78,7 +80,7 @@ impl Identity {
             Role::Scheduler => (format!("{NODE_USER_PREFIX}{}", self.name), true),
             Role::Namenode | Role::Arbiter | Role::Datanode | Role::Worker | Role::Mount => return None,
         };
-        Some(User { name, groups: Vec::new(), superuser })
+        Some(User { name, groups: self.groups.clone(), superuser })
     }
 }
 

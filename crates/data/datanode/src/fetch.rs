@@ -1,24 +1,16 @@
 //! Pull-based replication: a datanode makes a copy out of other datanodes' copies, for repair and for compaction.
 //!
-<<<<<<< aside
-//! Each piece is tried at each of its holders in turn, so two copies that are corrupt in different places can still
-//! yield a good one. Only a few pieces are in memory at a time, whatever the block's size.
-||||||| base
-//! Each piece is tried at each of its holders in turn, so two copies that are rotten in different places can still
-//! yield a good one. Only a few pieces are in memory at a time, whatever the block's size.
-=======
-//! Each piece is tried at each of its holders in turn, and then chunk by chunk, so two copies that are rotten in different
-//! places can still yield a good one, even on a datanode that holds one of them.
-//! Only a few pieces are in memory at a time, whatever the block's size.
->>>>>>> fixes
+//! Each piece is tried at each of its holders in turn, and then chunk by chunk, so two copies that are corrupt in
+//! different places can still yield a good one, even on a datanode that holds one of them. Only a few pieces are in
+//! memory at a time, whatever the block's size.
 //!
 //! Repair passes chunks on as they are stored. Compaction cuts across them, so it decompresses and compresses anew.
 
 use std::collections::BTreeMap;
+use std::convert::Infallible;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
-use std::convert::Infallible;
 
 use bytes::{BufMut, Bytes, BytesMut};
 use futures::{StreamExt, stream};
@@ -28,7 +20,7 @@ use pactfs_net::{Channel, backoff};
 use pactfs_types::block_manager::{Fetch, Source};
 use pactfs_types::config::BLOCK_BYTES_MAX;
 use pactfs_types::datanode::{BlockRange, DatanodeProtocol, PART_BYTES, ReadPermit, Refusal, Request, Response};
-use pactfs_types::{Role, checksum, BlockId, CopyId};
+use pactfs_types::{BlockId, CopyId, Role, checksum};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 

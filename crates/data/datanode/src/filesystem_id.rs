@@ -2,41 +2,23 @@
 //!
 //! Namenodes that start on empty disks make a new filesystem, in which every old copy is an orphan that they would have
 //! deleted. So a datanode records the id of the first filesystem that it hears of, before it stores anything, and obeys
-//! no other. It also records each restore's era, and from then on obeys no namenode from before that restore.
+//! no other.
 //!
 //! The file also gives the folder's format, which one that holds no copy could not otherwise tell.
 
 use std::io;
 
 use pactfs_host::{Disk, replace_file};
-use pactfs_types::{Era, FilesystemId};
+use pactfs_types::FilesystemId;
 
 const FILE: &str = "filesystem";
 /// The file has the same line over several sectors, so that rot in some leaves others.
 const LINES: usize = 64;
 const FORMAT: u32 = 2;
-<<<<<<< aside
-const LINE_BYTES: usize = 35;
-||||||| base
-const LINE_BYTES: usize = 26;
-=======
->>>>>>> fixes
 
-/// A filesystem, and the latest of its eras in which the disk has served.
-pub type Binding = (FilesystemId, Era);
-
-<<<<<<< aside
-fn line((FilesystemId(id), Era(era)): Binding) -> String {
-    let fields = format!("{id:016x} {era:08x}");
-    format!("{fields} {:08x}\n", crc32fast::hash(fields.as_bytes()))
-||||||| base
-fn line(FilesystemId(id): FilesystemId) -> String {
-    format!("{id:016x} {:08x}\n", crc32fast::hash(&id.to_le_bytes()))
-=======
 fn line(FilesystemId(id): FilesystemId) -> String {
     let said = format!("{id:016x} {FORMAT}");
     format!("{said} {:08x}\n", crc32fast::hash(said.as_bytes()))
->>>>>>> fixes
 }
 
 /// The filesystem and the format, if the line is intact.
@@ -66,7 +48,7 @@ pub fn read(disk: &dyn Disk) -> io::Result<Option<FilesystemId>> {
 }
 
 /// A crash in here leaves the disk as it was, or with the id recorded.
-pub fn record(disk: &dyn Disk, filesystem: Binding) -> io::Result<()> {
+pub fn record(disk: &dyn Disk, filesystem: FilesystemId) -> io::Result<()> {
     replace_file(disk, FILE, line(filesystem).repeat(LINES).as_bytes())
 }
 
@@ -78,31 +60,8 @@ pub fn renew(disk: &dyn Disk, filesystem: FilesystemId) -> io::Result<()> {
     }
 }
 
-<<<<<<< aside
-pub fn recover(disk: &dyn Disk, holds_copies: bool) -> io::Result<Option<Binding>> {
-    let content = match disk.open(FILE) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
-        file => file?.read_all()?,
-    };
-    let intact = content.chunks_exact(LINE_BYTES).find_map(|found| {
-        let number = |digits| u64::from_str_radix(str::from_utf8(digits).ok()?, 16).ok();
-        let filesystem = (FilesystemId(number(&found[..16])?), Era(number(&found[17..25])?));
-        (line(filesystem).as_bytes() == found).then_some(filesystem)
-    });
-||||||| base
-pub fn recover(disk: &dyn Disk, holds_copies: bool) -> io::Result<Option<FilesystemId>> {
-    let content = match disk.open(FILE) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
-        file => file?.read_all()?,
-    };
-    let intact = content.chunks_exact(LINE_BYTES).find_map(|found| {
-        let filesystem = FilesystemId(u64::from_str_radix(str::from_utf8(&found[..16]).ok()?, 16).ok()?);
-        (line(filesystem).as_bytes() == found).then_some(filesystem)
-    });
-=======
 pub fn recover(disk: &dyn Disk, holds_copies: bool) -> io::Result<Option<FilesystemId>> {
     let intact = read(disk)?;
->>>>>>> fixes
     match intact {
         Some(filesystem) => renew(disk, filesystem)?,
         None if holds_copies => {

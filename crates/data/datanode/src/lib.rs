@@ -6,14 +6,8 @@
 //!                └────────► store ◄──── scrub, fetch ◄────────────┘
 //! ```
 //!
-<<<<<<< aside
 //! Beside these, `redaction` blanks the bytes that a reader may not see, `vitals` measures the datanode's speed for its
-//! reports, and `filesystem_id` ties the disk to one filesystem.
-||||||| base
-//! `vitals` measures how fast it is, for the reports.
-=======
-//! `vitals` measures how fast it is, for the reports, and `probe` finds out whether its disk is still there.
->>>>>>> fixes
+//! reports, `probe` finds out whether its disk is still there, and `filesystem_id` ties the disk to one filesystem.
 //!
 //! A datanode decides nothing about the life of a block. It deletes a copy only when it is told to, and knows nothing
 //! of files.
@@ -24,6 +18,7 @@ mod config;
 mod fetch;
 mod filesystem_id;
 mod outbox;
+mod probe;
 mod redaction;
 mod reporter;
 mod scrub;
@@ -31,7 +26,6 @@ mod service;
 pub mod store;
 mod ticket_gate;
 mod vitals;
-mod probe;
 
 use std::io;
 use std::sync::Arc;

@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use pactfs_types::block_manager::{Check, Checked, ITEMS_MAX, News, Orders, Verdict, Probe, StoredCopy};
+use pactfs_types::block_manager::{Check, Checked, ITEMS_MAX, News, Orders, Probe, StoredCopy, Verdict};
 use pactfs_types::{BlockId, CopyId};
 
 use crate::store::{BlockStore, Condition};

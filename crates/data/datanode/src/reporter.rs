@@ -3,25 +3,26 @@
 //! A late heartbeat gets the datanode declared down, so all that may wait for a disk or a peer is left to other tasks.
 
 use std::collections::BTreeMap;
+use std::convert::Infallible;
 use std::io::ErrorKind;
 use std::sync::Arc;
 use std::time::Duration;
-use std::convert::Infallible;
 
+use futures::future::join;
 use pactfs_host::{Disk, Host, Task};
 use pactfs_net::{CoordinatorLink, LinkError};
-use pactfs_types::block_manager::{Check, Checked, Fetch, ITEMS_MAX, Location, News, Orders, Report, ReportSequence, Probe};
+use pactfs_types::block_manager::{
+    Check, Checked, Fetch, ITEMS_MAX, Location, News, Orders, Probe, Report, ReportSequence,
+};
 use pactfs_types::coordinator::{Request, Response};
-use pactfs_types::{BlockId, Era, Incarnation, CopyId, FilesystemId};
+use pactfs_types::{BlockId, CopyId, FilesystemId, Incarnation};
 use tokio::sync::{mpsc, watch};
-use futures::future::join;
 
 use crate::fetch::Fetcher;
-use crate::filesystem_id::Binding;
 use crate::outbox::{Findings, NewsOutbox};
 use crate::store::BlockStore;
 use crate::ticket_gate::TicketGate;
-use crate::{filesystem_id, scrub, probe};
+use crate::{filesystem_id, probe, scrub};
 
 /// After this long without an answer the report is written afresh.
 const REPORT_TIMEOUT: Duration = Duration::from_secs(5);
@@ -43,7 +44,7 @@ pub struct Reporter {
     pub fetcher: Arc<Fetcher>,
     pub location: Location,
     pub incarnation: Incarnation,
-    pub filesystem: Option<Binding>,
+    pub filesystem: Option<FilesystemId>,
 }
 
 /// A reason to report at once.
@@ -78,9 +79,7 @@ impl Reporter {
             join(self.link.call_each(&request, REPORT_TIMEOUT / 2), self.host.sleep(REFUSED_PAUSE)).await;
         }
     }
-}
 
-impl Reporter {
     pub async fn run(self) {
         let (events, mut inbox) = mpsc::channel(64);
         let (host, store) = (self.host.clone(), self.store.clone());
@@ -123,8 +122,7 @@ impl Reporting {
         let (overflowed, usage) = (news.has_more || news.deleted.len() == ITEMS_MAX, node.store.usage());
         let report = Report {
             sequence: self.sequence,
-            filesystem: node.filesystem.map(|(filesystem, _)| filesystem),
-            era: node.filesystem.map_or(Era(0), |(_, era)| era),
+            filesystem: node.filesystem,
             incarnation: node.incarnation,
             location: node.location.clone(),
             used_bytes: usage.used_bytes,
@@ -146,16 +144,10 @@ impl Reporting {
             Err(LinkError::Failed(error)) => return self.stop_serving(error.to_string()),
             Err(error) => return self.complain(error.to_string()),
         };
-        if let Some((ours, era)) = node.filesystem {
+        if let Some(ours) = node.filesystem.filter(|ours| *ours != orders.filesystem) {
             let theirs = orders.filesystem;
-            // A new disk is tied to the empty filesystem that namenodes make before they are given a backup.
-            let is_free = era == Era(0) && orders.era > era && node.store.last_block().is_none();
-            if ours != theirs && !is_free {
-                return self
-                    .stop_serving(format!("this disk belongs to filesystem {ours}, and the namenodes hold {theirs}"));
-            } else if era > orders.era {
-                return self.stop_serving("the namenodes are from before the filesystem was restored".to_owned());
-            }
+            return self
+                .stop_serving(format!("this disk belongs to filesystem {ours}, and the namenodes hold {theirs}"));
         }
         if orders.sequence.reign < node.gate.reign() {
             return self.complain(format!("the coordinator of reign {} has been superseded", orders.sequence.reign));
@@ -171,7 +163,7 @@ impl Reporting {
 
     async fn obey(&mut self, news: &News, mut orders: Orders) {
         let received = self.node.host.now();
-        self.record_filesystem((orders.filesystem, orders.era)).await;
+        self.record_filesystem(orders.filesystem).await;
         self.sequence = Some(orders.sequence);
         self.node.gate.open(orders.sequence.reign, orders.now_ms, &orders.revoked, received);
         if !orders.heard {
@@ -191,9 +183,9 @@ impl Reporting {
     }
 
     /// Ties the disk to `filesystem`, unless that is done already.
-    async fn record_filesystem(&mut self, filesystem: Binding) {
+    async fn record_filesystem(&mut self, filesystem: FilesystemId) {
         let host = self.node.host.clone();
-        while self.node.filesystem != Some(filesystem) {
+        while self.node.filesystem.is_none() {
             let disk = self.node.disk.clone();
             match host.blocking(move || filesystem_id::record(&*disk, filesystem)).await {
                 Ok(()) => self.node.filesystem = Some(filesystem),

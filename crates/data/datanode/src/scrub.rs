@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use pactfs_host::Host;
-use pactfs_types::datanode::Refusal;
 use pactfs_types::CopyId;
 use pactfs_types::block_manager::Check;
+use pactfs_types::datanode::Refusal;
 
 use crate::outbox::{Findings, unlisted};
 use crate::store::{BlockStore, Condition};

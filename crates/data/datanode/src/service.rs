@@ -47,7 +47,7 @@ impl BlockService {
         let block = self.gate.admit_put(&put.ticket, is_begun, bearer, self.host.now())?;
         self.received_bytes.fetch_add(body.len() as u64, Ordering::Relaxed);
         let whole = WholeBlock { block, bytes: put.block_bytes, checksum: Some(put.block_sum) };
-        let part = BlockPart::new(whole, put.offset, put.chunks, body)?.written_by(bearer).sent_by(caller).bypassing_cache(put.bypasses_cache);
+        let part = BlockPart::new(whole, put.offset, put.chunks, body)?.written_by(bearer).sent_by(caller);
         Ok(self.store.put(part).await?.map_or(Response::PartTaken, |stored| self.receipt(stored)))
     }
 

@@ -20,7 +20,7 @@ use pactfs_types::ticket::{Bearer, Key, Signed, TICKET_LIFE_MS, Validity, WriteT
 use pactfs_types::{BlockId, NodeName, Reign, TxnId};
 use parking_lot::Mutex;
 use rangemap::RangeSet;
-use rustc_hash::{FxHashSet, FxHashMap};
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::redaction::Admitted;
 

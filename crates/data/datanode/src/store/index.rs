@@ -3,12 +3,12 @@
 use std::collections::BTreeMap;
 use std::ops::Bound;
 
-use pactfs_types::block_manager::StoredCopy;
-use pactfs_types::datanode::Refusal;
-use pactfs_types::{BlockId, CopyId};
 use pactfs_host::Instant;
+use pactfs_types::block_manager::StoredCopy;
 use pactfs_types::checksum::BlockSum;
+use pactfs_types::datanode::Refusal;
 use pactfs_types::ticket::Bearer;
+use pactfs_types::{BlockId, CopyId};
 
 use super::record::{Allocation, CopyRecord, CopySize};
 

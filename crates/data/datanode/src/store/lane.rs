@@ -11,7 +11,7 @@ use std::time::Duration;
 use futures::channel::oneshot;
 use pactfs_host::{File, Instant};
 use pactfs_types::block_manager::StoredCopy;
-use pactfs_types::checksum::{self, BlockSum, PartSum};
+use pactfs_types::checksum::{BlockSum, PartSum};
 use pactfs_types::datanode::{PART_BYTES, Refusal, SMALL_BLOCK_BYTES_MAX};
 use pactfs_types::{BlockId, CopyId};
 use parking_lot::Mutex;
@@ -24,6 +24,8 @@ use super::segments::{LANES, Segments};
 use super::volume::{Volume, warn_if_unfreed};
 use crate::vitals::VitalsMeter;
 
+/// Every writer may have this many uploads, whatever the others have. One byte keeps an upload open.
+const UPLOADS_ASSURED: usize = 64;
 
 /// The copy, if the part's block is now whole and durable.
 pub type PutOutcome = Result<Option<StoredCopy>, Refusal>;
@@ -136,8 +138,6 @@ impl WriteLane {
     ) {
         let mut writer = GroupWriter { volume, lane, uploads: &mut self.uploads.lock() };
         let mut waiting = Vec::new();
-        // Such a part waits for the disk as it is written, and the others only as they are synced.
-        let began = group.iter().any(|(part, _)| part.bypasses_cache).then(|| volume.host.now());
         for (part, answer) in group {
             match if part.is_withdrawn() { Err(Refusal::Busy) } else { writer.take(&part) } {
                 Ok(Taken::Whole) => waiting.push((part.whole.block, answer)),
@@ -145,7 +145,7 @@ impl WriteLane {
                 Err(refusal) => _ = answer.send(Err(refusal)),
             }
         }
-        let began = began.or_else(|| writer.uploads.values().any(|upload| upload.unflushed).then(|| volume.host.now()));
+        let began = writer.uploads.values().any(|upload| upload.unflushed).then(|| volume.host.now());
         writer.commit(waiting);
         writer.flush_parts();
         if let Some(began) = began {
@@ -198,7 +198,7 @@ impl GroupWriter<'_> {
             return Ok(Taken::Answer(Some(stored)));
         }
         let upload = self.uploads.get_mut(&block).expect("the upload has begun");
-        self.volume.expect_more(block);
+        self.volume.index.lock().touch_upload(block, self.volume.host.now());
         if upload.is_new(part)?
             && let Err(refusal) = upload.write(part, |error| self.volume.refuse_write(error))
         {
@@ -225,7 +225,7 @@ impl GroupWriter<'_> {
         if size.footprint() > self.volume.room(&index, disk_free_bytes) {
             return Err(Refusal::Full);
         }
-        let is_crowded = index.uploads() >= self.volume.tunables.uploads_max && bytes > PART_BYTES;
+        let is_crowded = index.uploads() >= self.volume.uploads_max && bytes > PART_BYTES;
         if is_crowded && index.uploads_of(part.writer) >= UPLOADS_ASSURED {
             return Err(Refusal::Busy);
         }
@@ -310,7 +310,7 @@ impl PartialCopy {
         self.sums[number(part)] = part.sum;
         self.pages_written += pages_of(part);
         self.parts_missing &= !bit(part);
-        self.unflushed |= !part.bypasses_cache;
+        self.unflushed = true;
         let is_wrong = |checksum| checksum != BlockSum::of(self.sums.iter().copied());
         if self.parts_missing == 0 && self.whole.checksum.is_some_and(is_wrong) {
             return Err(wrong_checksum(self.whole.block));
@@ -327,4 +327,3 @@ fn bit(part: &BlockPart) -> u64 {
 fn number(part: &BlockPart) -> usize {
     (part.offset() / PART_BYTES) as usize
 }
-

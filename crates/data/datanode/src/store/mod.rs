@@ -26,7 +26,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::channel::oneshot;
-use pactfs_host::{Disk, Host, Instant, File};
+use pactfs_host::{Disk, File, Host, Instant};
 use pactfs_net::Caller;
 use pactfs_types::block_manager::StoredCopy;
 use pactfs_types::checksum::{CHUNK_BYTES, Chunk};
@@ -37,14 +37,13 @@ use tokio::sync::{Notify, Semaphore};
 pub use self::index::{Condition, HeldCopy, StoreEvents};
 use self::lane::{WriteLane, lane_of};
 pub use self::part::{BlockPart, WholeBlock};
-use self::record::ReadFrom;
+use self::record::{CopyRecord, ReadFrom};
 use self::segments::LANES;
+pub(crate) use self::segments::check_format;
 pub use self::slot::TABLE_BYTES;
-pub(crate) use crate::store::segments::check_format;
-use self::volume::{Volume, is_shortage, warn_if_unfreed};
+use self::volume::{Volume, is_full, is_shortage, warn_if_unfreed};
 use crate::config::Tunables;
 use crate::vitals::VitalsMeter;
-use crate::store::record::CopyRecord;
 
 /// Reads that wait for the disk at once. Each takes a thread.
 const DISK_READS_MAX: usize = 16;
@@ -157,22 +156,22 @@ impl BlockStore {
 
     /// Anything may have happened to a copy while no process was running. Its condition then tells.
     async fn read_if_unseen(self: &Arc<Self>, block: BlockId) -> Result<(), Refusal> {
-        let Some(copy) = self.index.lock().unseen(block) else { return Ok(()) };
+        let Some(copy) = self.volume.index.lock().unseen(block) else { return Ok(()) };
         if self.verify(copy).await == Err(Refusal::Busy) { Err(Refusal::Busy) } else { Ok(()) }
     }
 
     /// Halts if the disk is dead or has been emptied. One that is only full passes. It blocks the caller.
     pub fn try_disk(&self) {
-        if let Err(error) = self.segments.try_disk()
+        if let Err(error) = self.volume.segments.try_disk()
             && !(is_full(&error) || is_shortage(&error))
         {
-            self.or_halt("answer a probe", Err(error))
+            self.volume.or_halt("answer a probe", Err(error))
         }
     }
 
     /// Mends every copy's slot, and finds corrupt those whose segment is gone or cut short. It blocks the caller.
     pub fn check_tables(&self) -> Result<(), Refusal> {
-        let readable = |held: HeldCopy| self.index.lock().readable(held.stored.copy.block);
+        let readable = |held: HeldCopy| self.volume.index.lock().readable(held.stored.copy.block);
         let mut records = Vec::from_iter(self.copies(None).filter_map(readable));
         records.sort_unstable_by_key(|record| record.place);
         for of_segment in records.chunk_by(|a, b| a.place.segment == b.place.segment) {
@@ -191,7 +190,9 @@ impl BlockStore {
     }
 
     fn mend(&self, of_segment: &[CopyRecord]) -> io::Result<Arc<dyn File>> {
-        self.segments.mend(of_segment, |record| self.index.lock().readable(record.copy.block) == Some(*record))
+        self.volume
+            .segments
+            .mend(of_segment, |record| self.volume.index.lock().readable(record.copy.block) == Some(*record))
     }
 
     /// Reads all of a copy, as a restart would find it. One that was thought corrupt and now reads well is good again.
@@ -199,8 +200,9 @@ impl BlockStore {
         self.wait_for_disk(move |store| {
             let record = store.volume.index.lock().readable(copy.block).filter(|record| record.copy == copy);
             let record = record.ok_or(Refusal::NoCopy)?;
-            let mut _step = store.meter.checking(&store.host);
-            let next_step = || _step = store.meter.checking(&store.host);            match store.volume.mend(&[record]).and_then(|file| record.verify(&*file, next_step)) {
+            let mut _step = store.meter.checking(&store.volume.host);
+            let next_step = || _step = store.meter.checking(&store.volume.host);
+            match store.mend(&[record]).and_then(|file| record.verify(&*file, next_step)) {
                 Ok(()) => store.volume.index.lock().judge(copy, true),
                 Err(error) => Err(store.refuse_read(copy, &error)),
             }
@@ -210,12 +212,12 @@ impl BlockStore {
 
     /// Whether it has some parts of the block, and awaits the rest.
     pub fn is_uploading(&self, block: BlockId) -> bool {
-        self.index.lock().is_uploading(block)
+        self.volume.index.lock().is_uploading(block)
     }
 
     /// Keeps the parts that it has of the block, as if another had just come.
     pub fn expect_more(&self, block: BlockId) {
-        self.index.lock().touch_upload(block, self.host.now());
+        self.volume.index.lock().touch_upload(block, self.volume.host.now());
     }
 
     pub fn held(&self, block: BlockId) -> Option<HeldCopy> {
@@ -345,8 +347,4 @@ impl BlockStore {
 fn is_whole_chunks(range: &Range<u32>, block_bytes: u32) -> bool {
     let ends_well = range.end == block_bytes || range.end < block_bytes && range.end.is_multiple_of(CHUNK_BYTES);
     range.start <= range.end && range.start.is_multiple_of(CHUNK_BYTES) && ends_well
-}
-
-fn is_full(error: &io::Error) -> bool {
-    matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
 }

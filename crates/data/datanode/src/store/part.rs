@@ -4,7 +4,7 @@ use bytes::Bytes;
 use pactfs_compression::StoredChunks;
 use pactfs_net::Caller;
 use pactfs_types::BlockId;
-use pactfs_types::checksum::{self, Chunk, BlockSum, PartSum};
+use pactfs_types::checksum::{BlockSum, Chunk, PartSum};
 use pactfs_types::config::BLOCK_BYTES_MAX;
 use pactfs_types::datanode::{PART_BYTES, Refusal};
 use pactfs_types::ticket::Bearer;
@@ -26,7 +26,6 @@ pub struct BlockPart {
     pub(super) replaces_rot: bool,
     /// None for a repair or a compaction.
     pub(super) writer: Option<Bearer>,
-    pub(super) bypasses_cache: bool,
     sender: Option<Caller>,
 }
 
@@ -49,13 +48,7 @@ impl BlockPart {
         if bytes <= PART_BYTES && checksum.is_some_and(|checksum| checksum != BlockSum::of([sum])) {
             return Err(wrong_checksum(block));
         }
-<<<<<<< aside
-        Ok(Self { whole, chunks, bypasses_cache: false, sender: None })
-||||||| base
-        Ok(Self { whole, chunks, sender: None })
-=======
         Ok(Self { whole, chunks, sum, replaces_rot: false, writer: None, sender: None })
->>>>>>> fixes
     }
 
     /// As [`BlockPart::new`], for chunks that are to be stored just as they are.
@@ -78,10 +71,6 @@ impl BlockPart {
     /// new one is better.
     pub fn replacing_rot(self) -> Self {
         Self { replaces_rot: self.whole.checksum.is_some(), ..self }
-    }
-
-    pub fn bypassing_cache(self, bypasses_cache: bool) -> Self {
-        Self { bypasses_cache, ..self }
     }
 
     pub(super) fn is_withdrawn(&self) -> bool {

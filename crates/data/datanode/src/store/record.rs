@@ -14,13 +14,13 @@ use std::ops::Range;
 use pactfs_host::File;
 use pactfs_types::CopyId;
 use pactfs_types::block_manager::StoredCopy;
-use pactfs_types::checksum::{self, CHUNK_BYTES, Chunk, BlockSum, PartSum};
+use pactfs_types::checksum::{self, BlockSum, CHUNK_BYTES, Chunk, PartSum};
 use pactfs_types::datanode::PART_BYTES;
 
 use super::part::BlockPart;
 
 /// Parts start on a page of their own. So writing one never rewrites another, and a hole frees all of its space.
-pub const PAGE_BYTES: u64 = pactfs_host::PAGE_BYTES as u64;
+pub const PAGE_BYTES: u64 = 4096;
 const ENTRY_BYTES: usize = 8;
 const PART_STRIDE: u64 = PART_BYTES as u64 + PAGE_BYTES;
 
@@ -86,12 +86,8 @@ impl Allocation {
         let words = part.chunks.table().iter().flat_map(|chunk| [chunk.stored_bytes, chunk.sum]);
         let table: Vec<u8> = words.flat_map(u32::to_le_bytes).collect();
         let start = self.part_start(part.offset());
-        let pieces = [&table[..], part.chunks.body()];
-        if part.bypasses_cache {
-            file.write_pages_uncached(start, &pieces)
-        } else {
-            file.write_pieces_at(start, &pieces)
-        }
+        file.write_at(start, &table)?;
+        file.write_at(start + table.len() as u64, part.chunks.body())
     }
 
     /// Where the part that holds `offset` begins in the file.

@@ -25,8 +25,6 @@ use super::slot::{self, SLOTS, SegmentSlot, TABLE_BYTES};
 /// disk.
 pub const LANES: usize = 3;
 
-/// Every writer may have this many, whatever the others have. One byte keeps an upload open.
-pub(crate) const UPLOADS_ASSURED: usize = 64;
 const FOLDER: &str = "segments";
 const PROBE_FILE: &str = "probe";
 /// With blocks of 64 MiB, 18 TB is then 4,500 tables to read at a restart.

@@ -14,8 +14,8 @@
 
 use std::io;
 
-use pactfs_types::{BlockId, CopyId, SessionId, TxnId};
 use pactfs_types::checksum::BlockSum;
+use pactfs_types::{BlockId, CopyId, SessionId, TxnId};
 
 use super::record::{Allocation, CopyRecord, CopySize};
 

@@ -17,6 +17,7 @@ pub struct Volume {
     pub segments: Segments,
     /// Never held while waiting for the disk.
     pub index: Mutex<CopyIndex>,
+    pub uploads_max: usize,
     disk: Arc<dyn Disk>,
     capacity_bytes: u64,
     reserved_bytes: u64,
@@ -37,6 +38,7 @@ impl Volume {
             host,
             segments,
             index: Mutex::new(index),
+            uploads_max: tunables.uploads_max,
             disk,
             capacity_bytes: capacity_bytes.unwrap_or(u64::MAX),
             reserved_bytes: tunables.reserved_bytes,
@@ -46,7 +48,7 @@ impl Volume {
         Ok(volume)
     }
 
-    pub    fn refuse_write(&self, error: io::Error) -> Refusal {
+    pub fn refuse_write(&self, error: io::Error) -> Refusal {
         match error {
             _ if is_full(&error) => Refusal::Full,
             _ if is_shortage(&error) => Refusal::Busy,
@@ -59,24 +61,14 @@ impl Volume {
     }
 
     /// Measures what the disk has free beyond the reserve, which on a small disk is a twentieth of it.
-<<<<<<< aside
+    /// A folder that a restart would not find has no room.
     pub fn measure_free_bytes(&self) -> u64 {
         let free_bytes = self
             .disk
             .space()
+            .ok()
+            .filter(|_| self.disk.is_in_place())
             .map_or(0, |space| space.free_bytes.saturating_sub(self.reserved_bytes.min(space.total_bytes / 20)));
-||||||| base
-    fn disk_free_bytes(&self) -> u64 {
-        let free_bytes = self.disk.space().map_or(0, |space| {
-            space.free_bytes.saturating_sub(self.tunables.reserved_bytes.min(space.total_bytes / 20))
-        });
-=======
-    /// A folder that a restart would not find has no room.
-    fn disk_free_bytes(&self) -> u64 {
-        let free_bytes = self.disk.space().ok().filter(|_| self.disk.is_in_place()).map_or(0, |space| {
-            space.free_bytes.saturating_sub(self.tunables.reserved_bytes.min(space.total_bytes / 20))
-        });
->>>>>>> fixes
         self.disk_free_bytes.store(free_bytes, Ordering::Relaxed);
         free_bytes
     }
@@ -96,6 +88,10 @@ pub fn warn_if_unfreed(freed: io::Result<()>) {
     if let Err(error) = freed {
         tracing::warn!(%error, "cannot give space back to the disk; the next restart tries again");
     }
+}
+
+pub fn is_full(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
 }
 
 /// Whether the machine is out of memory or descriptors, which says nothing against the disk.

@@ -226,7 +226,6 @@ impl Node {
 
 pub fn put_request(block: &Block, number: usize, ticket: Signed<WriteTicket>) -> Put {
     Put {
-        bypasses_cache: number % 2 == 1,
         ticket,
         block_bytes: block.data.len() as u32,
         block_sum: block.whole().checksum.unwrap(),

@@ -3,9 +3,9 @@
 mod cluster;
 mod crashes;
 mod disk;
+mod hoarding;
+mod leftovers;
 mod orders;
 mod store;
 mod support;
 mod tickets;
-mod hoarding;
-mod leftovers;

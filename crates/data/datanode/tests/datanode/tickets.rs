@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use pactfs_datanode::Tunables;
 use pactfs_types::block_manager::{Orders, ReportSequence};
-use pactfs_types::checksum::{CHUNK_BYTES, Chunk, BlockSum};
+use pactfs_types::checksum::{BlockSum, CHUNK_BYTES, Chunk};
 use pactfs_types::datanode::{BlockRange, GET_BYTES_MAX, Put, ReadPermit, Refusal, Request, Response};
 use pactfs_types::ticket::{Bearer, Key, Signed, TICKET_LIFE_MS, Validity, WriteTicket};
 use pactfs_types::{FilesystemId, Identity, Reign, Role};
