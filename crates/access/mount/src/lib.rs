@@ -45,7 +45,7 @@ mod write_order;
 
 use pactfs_client::{Client, Files};
 
-pub use crate::data::{DataMount, DataView};
+pub use crate::data::{DataMount, DataView, Viewer};
 pub use crate::isolation::isolate_mounts;
 pub use crate::session::Mount;
 

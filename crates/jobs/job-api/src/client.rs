@@ -15,7 +15,7 @@ use crate::job::{AttemptId, JobId};
 use crate::link::SchedulerLink;
 use crate::log_follower::{LogFollower, LogNews};
 use crate::protocol::{Refusal, Request, Response, WhichJob};
-use crate::report::{AttemptOutcome, AttemptReport, JobStatus, SchedulerStatus, JobState};
+use crate::report::{AttemptOutcome, AttemptReport, JobState, JobStatus, SchedulerStatus};
 use crate::submission::Submission;
 
 /// Finds the active scheduler, and rides out a change of scheduler for up to `timeout`. Clones share connections.

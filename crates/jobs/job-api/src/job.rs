@@ -14,6 +14,7 @@
 //!     active/ID/                note: the `Job`, which only schedulers can read or change
 //!         mapping               if it has reduces: there for as long as maps may commit
 //!         seal                  takes its place: which run counts for each map, and which keys each reduce gets
+//!         warrant-HASH/         vouches for the warrant of a job that release 0.1.0 recorded
 //!         work/                 the submitter's, and closed to other users
 //!             bundle            the files that the job ships
 //!             out/              $PACTFS_OUT
@@ -35,14 +36,16 @@
 
 use std::fmt;
 
-use pactfs_types::delegation::Warrant;
-use pactfs_types::op::{SYSTEM_FOLDER, JOBS_FOLDER, REMOVED_FOLDER};
-use pactfs_types::{Era, Error, FsPath, KeyGeneration, Position, TxnId, User, check_name, Result};
+use pactfs_types::delegation::{JobSecret, Warrant};
+use pactfs_types::format::Since;
+use pactfs_types::op::{JOBS_FOLDER, REMOVED_FOLDER, SYSTEM_FOLDER};
+use pactfs_types::{Error, FsPath, Identity, KeyGeneration, Position, Result, Role, TxnId, User, check_name};
 use serde::{Deserialize, Serialize};
 
 use crate::report::Stage;
 use crate::runs::{Generation, Shuffle};
 use crate::spec::Spec;
+use crate::win::PUBLISHED_PREFIX;
 
 pub const CANCELLED: &str = "cancelled";
 pub const WINS_PREFIX: &str = "won";
@@ -50,13 +53,6 @@ pub const WINS_PREFIX: &str = "won";
 /// One scheduler's unbroken hold on the lease. Each takeover yields a larger one.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Term(pub u64);
-
-impl Term {
-    /// A restore brings back an old lease, so a term counts only in its own era.
-    pub fn era(self) -> Era {
-        Era::of(self.0)
-    }
-}
 
 /// The term in which a job was made, and its number within that term. No id is ever used twice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -82,11 +78,11 @@ pub struct Job {
     pub spec: Spec,
     /// The submitter, with whose rights everything runs.
     pub user: User,
-    /// Gives workers those rights. It names the job's *pin*: the snapshot that holds its input, which is made once
-    /// nothing is `awaited`.
-    pub warrant: Warrant,
+    /// The named snapshot that holds its input, which is made once nothing is `awaited`.
+    pub pin: String,
     pub pinned_at: Option<Position>,
     /// Publication has only the submitter's rights. So its mark is named by this, which the submitter cannot read.
+    /// The secret of its [warrant](Self::warrant) is derived from this too.
     pub secret: u64,
     /// Those of its `after` that have not published.
     pub awaited: Vec<AwaitedJob>,
@@ -96,6 +92,9 @@ pub struct Job {
     pub submitted_ms: u64,
     pub shuffle: Shuffle,
     pub generation: Generation,
+    /// Of the key that submitted it. Format 1 has no registry, so all its keys have the first.
+    #[serde(with = "Since::<2>")]
+    pub key_generation: KeyGeneration,
 }
 
 /// Whose jobs may share a session. One that was opened with other groups may lack rights, and one from before a
@@ -143,13 +142,11 @@ pub fn active_jobs() -> FsPath {
 }
 
 impl JobId {
-    pub(crate) fn parse(shown: &str) -> Option<Self> {
+    pub fn parse(shown: &str) -> Option<Self> {
         let (term, number) = shown.split_once('-')?;
         Some(Self(Term(term.parse().ok()?), number.parse().ok()?))
     }
-}
 
-impl JobId {
     pub fn folder(self) -> FsPath {
         path(format_args!("active/{self}"))
     }
@@ -186,7 +183,6 @@ impl JobId {
         path(format_args!("active/{self}/work/reads-{txn}"))
     }
 
-
     pub fn cancelled(self) -> FsPath {
         path(format_args!("active/{self}/work/{CANCELLED}"))
     }
@@ -222,7 +218,6 @@ impl JobName {
         self.below("/kept-reads")
     }
 
-
     pub fn kept(&self) -> FsPath {
         self.below("/kept")
     }
@@ -246,41 +241,50 @@ impl JobName {
 
 impl Job {
     /// A job that ships nothing, waits for nothing and is not pinned yet.
-    pub fn new(id: JobId, spec: Spec, user: User, warrant: Warrant) -> Self {
+    pub fn new(id: JobId, spec: Spec, submitter: Submitter, secret: u64) -> Self {
         // Work that is to be kept cannot rest on what workers hold.
         let shuffle = if spec.reduce.is_some() && !spec.keep_going { Shuffle::Workers } else { Shuffle::Filesystem };
         Self {
             id,
             origin: id,
             spec,
-            user,
-            warrant,
+            user: submitter.user,
+            pin: String::new(),
             pinned_at: None,
-            secret: 0,
+            secret,
             awaited: Vec::new(),
             resumed_after: None,
             ships_files: false,
             submitted_ms: 0,
             shuffle,
             generation: Generation::default(),
+            key_generation: submitter.generation,
         }
+        .with_pin_named()
     }
 
     /// This job as it goes on after a failure. `last_attempt` is the latest id that any attempt can have had.
-<<<<<<< aside
-    pub fn resumed_as(self, id: JobId, warrant: Warrant, last_attempt: AttemptId) -> Self {
-        Self { id, warrant, pinned_at: None, resumed_after: Some(last_attempt), ..self }
-||||||| base
-    pub(super) fn resumed_as(self, id: JobId, pin: String, last_attempt: AttemptId) -> Self {
-        Self { id, pin, pinned_at: None, resumed_after: Some(last_attempt), ..self }
-=======
-    pub(super) fn resumed_as(self, id: JobId, pin: String, secret: u64, last_attempt: AttemptId) -> Self {
-        Self { id, pin, secret, pinned_at: None, resumed_after: Some(last_attempt), ..self }
->>>>>>> fixes
+    pub fn resumed_as(self, id: JobId, secret: u64, last_attempt: AttemptId) -> Self {
+        Self { id, secret, pinned_at: None, resumed_after: Some(last_attempt), ..self }.with_pin_named()
     }
 
     pub fn submitter(&self) -> Submitter {
-        Submitter { user: self.user.clone(), generation: self.warrant.submitter.generation }
+        Submitter { user: self.user.clone(), generation: self.key_generation }
+    }
+
+    /// Gives workers the submitter's rights. It is derived from the record, so that a job of any format has one.
+    pub fn warrant(&self) -> Warrant {
+        let role = if self.user.superuser { Role::Admin } else { Role::User };
+        let User { name, groups, .. } = self.user.clone();
+        let submitter = Identity { role, name, groups, generation: self.key_generation };
+        let secret = blake3::derive_key("pactfs job warrant", &self.secret.to_le_bytes());
+        Warrant { pin: self.pin.clone(), submitter, secret: JobSecret(*secret.first_chunk().expect("it has 32 bytes")) }
+    }
+
+    /// Names the pin so that it proves the warrant.
+    fn with_pin_named(self) -> Self {
+        let Warrant { submitter, secret, .. } = self.warrant();
+        Self { pin: Warrant::new(self.id, submitter, secret).pin, ..self }
     }
 
     pub fn name(&self) -> JobName {
@@ -369,8 +373,4 @@ impl fmt::Display for AttemptId {
 
 fn path(below_root: fmt::Arguments) -> FsPath {
     format!("/{SYSTEM_FOLDER}/{JOBS_FOLDER}/{below_root}").parse().expect("made of plain words and numbers")
-}
-
-#[cfg(test)]
-mod tests {
 }

@@ -22,6 +22,7 @@
 //! | `client`, with `log_follower` and `cancellation` | what a user can do with jobs |
 //! | `report`, `resources` | what users are told about jobs and workers |
 //! | [`job`], [`win`], [`runs`] | what the scheduler and workers agree on: a job's folders, and its tasks' results |
+//! | [`reads`] | what tasks saw, and whether that has changed since |
 //! | [`protocol`], [`link`] | the requests that a scheduler answers, and finding the active one |
 //! | [`failpoint`] | holding a node at a chosen step, for tests |
 
@@ -34,13 +35,13 @@ pub mod job;
 pub mod link;
 mod log_follower;
 pub mod protocol;
+pub mod reads;
 mod report;
 mod resources;
 pub mod runs;
 pub mod spec;
 pub mod submission;
 pub mod win;
-mod reads;
 
 pub use cancellation::cancel_without_scheduler;
 pub use client::JobClient;

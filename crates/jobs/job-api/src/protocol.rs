@@ -24,7 +24,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use pactfs_records::Split;
 use pactfs_types::format::Since;
-use pactfs_types::{Error, FsPath, NodeName, User, wire, NAME_BYTES_MAX};
+use pactfs_types::{Error, FsPath, NAME_BYTES_MAX, NodeName, User, wire};
 use serde::{Deserialize, Serialize};
 
 use crate::job::{AttemptId, Job, JobId, JobName, TaskId, Term};
@@ -140,7 +140,7 @@ pub struct WhichJob {
 
 impl WhichJob {
     /// Every request about one job passes through here, so this is all that keeps users from each other's.
-    pub    fn resolve(self, caller: &User) -> Result<JobName, Error> {
+    pub fn resolve(self, caller: &User) -> Result<JobName, Error> {
         if self.user.iter().chain([&self.name]).any(|name| name.len() > NAME_BYTES_MAX) {
             return Err(Error::invalid(format!("no job or user has a name of more than {NAME_BYTES_MAX} bytes")));
         }
@@ -428,6 +428,4 @@ pub enum AttemptVerdict {
     NoRoom(String),
     /// By trouble on the worker.
     Interrupted(String),
-    /// The cluster's disks stayed full for as long as it waited.
-    NoRoom { why: String, may_be_cause: bool },
 }

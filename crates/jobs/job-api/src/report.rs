@@ -144,7 +144,7 @@ impl Waste {
             (AttemptOutcome::Running | AttemptOutcome::Committed, _) => return,
             (_, Some(Interruption::Memory)) => &mut self.memory,
             (_, Some(Interruption::Conflict)) => &mut self.conflicts,
-            (_, Some(Interruption::Filesystem | Interruption::FilledDisks)) => &mut self.filesystem,
+            (_, Some(Interruption::Filesystem)) => &mut self.filesystem,
             (AttemptOutcome::Failed, _) => &mut self.failures,
             (AttemptOutcome::Superseded, _) => &mut self.superseded,
             (AttemptOutcome::Interrupted | AttemptOutcome::Recomputed, _) => &mut self.workers,
@@ -233,8 +233,6 @@ pub enum Interruption {
     Shuffle,
     /// The datanodes were full.
     NoRoom,
-    /// The datanodes ran out of room after it had stored something, and stayed so for as long as it waited.
-    FilledDisks,
 }
 
 /// To whom an attempt lost a conflict.

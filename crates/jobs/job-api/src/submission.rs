@@ -6,7 +6,7 @@ use std::path::Path;
 use std::{fs, io};
 
 use bytes::Bytes;
-use pactfs_types::{Error, Result, wire, PATH_BYTES_MAX};
+use pactfs_types::{Error, PATH_BYTES_MAX, Result, wire};
 use serde::{Deserialize, Serialize};
 
 use crate::spec::{Mistake, Spec};

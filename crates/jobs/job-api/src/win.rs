@@ -12,22 +12,16 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use pactfs_records::Partition;
-use pactfs_types::{Error, FsPath, InodeId, Result, wire};
+use pactfs_types::{Error, Result, wire};
 use serde::{Deserialize, Serialize};
 
+use crate::reads::Reads;
 use crate::runs::RunId;
 use crate::runs::{Generation, RunSummary};
-use crate::reads::Reads;
 
 /// Begins the note of a [`Win`]. A job may outlive the program that began it, and a note of another format may well
 /// decode, to something else.
-<<<<<<< aside
-const WIN_FORMAT: &[u8] = b"win 4";
-||||||| base
-const WIN_FORMAT: &[u8] = b"win 3";
-=======
 const WIN_FORMAT: &[u8] = b"win 6";
->>>>>>> fixes
 
 /// Names within a job's `work`.
 pub const PUBLISHED_PREFIX: &str = "published";
@@ -45,43 +39,6 @@ pub struct Win {
     pub reads: Reads,
     /// It printed nothing, has no `outputs`, and left files in its working folder, which were thrown away.
     pub left_files: bool,
-}
-
-/// What a task looked at through `data`.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct DataRead {
-    /// The files that it opened, and the links that it read.
-    pub files: Paths,
-    /// The folders that it listed.
-    pub folders: Paths,
-}
-
-<<<<<<< aside
-/// A list of paths, each with the inode that it named.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub enum Paths {
-    All(Vec<(FsPath, InodeId)>),
-    /// Too many to record, so any change may have been to one of them.
-    TooMany,
-}
-||||||| base
-/// The files that a task opened through `data`, and the links that it read there.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub enum DataRead {
-    All(Vec<(FsPath, InodeId)>),
-    /// Too many to record, so any change may have been to one of them.
-    TooMany,
-}
-=======
->>>>>>> fixes
-
-impl Default for Paths {
-}
-
-impl From<Option<Vec<(FsPath, InodeId)>>> for Paths {
-    fn from(paths: Option<Vec<(FsPath, InodeId)>>) -> Self {
-        paths.map_or(Self::TooMany, Self::All)
-    }
 }
 
 impl Win {

@@ -1,31 +1,14 @@
 //! Leader election among schedulers, by a lease in the filesystem that also fences the former holder.
 //!
-<<<<<<< aside
 //! The lease is the folder `lease/TERM`, and a takeover renames it. Each of a scheduler's transactions reads its own
 //! term's folder first. So when a standby renames `lease/7` to `lease/8`, a transaction of term 7 that is under way
 //! loses a conflict, and a later one finds its folder gone. A deposed scheduler commits nothing, whatever it believes,
 //! and no clock is involved.
 //!
-//! A restore from a backup brings an old term's folder back. So a term also belongs to an [era](pactfs_types::Era), and
-//! counts only in transactions of that era.
-//!
 //! The rest of this module decides *when* to take over. A standby watches the holder directly, and acts at once when
-//! that process dies. If it merely cannot reach the holder, it leaves a *challenge* in the filesystem, which a working
-//! holder removes. So two schedulers that cannot see each other do not pass the lease to and fro, and nothing is
-//! written while all is well.
-||||||| base
-//! The lease is the folder `lease/TERM`, and a takeover renames it. Each of a scheduler's transactions looks at its own
-//! term's folder first, so a deposed one commits nothing, whatever it believes. All the rest is about *when* to take
-//! over. A standby watches the holder directly and acts at once when that process dies. If it merely cannot reach the
-//! holder it leaves a challenge in the filesystem, which a working holder removes; so two schedulers that cannot see each
-//! other do not pass the lease to and fro, and nothing is written while all is well.
-=======
-//! The lease is the folder `lease/TERM`, and a takeover renames it. Each of a scheduler's transactions looks at its own
-//! term's folder first, so a deposed one commits nothing, whatever it believes. All the rest is about *when* to take
-//! over. A standby watches the holder directly and acts at once when that process dies. If it merely cannot reach the
-//! holder it leaves a challenge in the filesystem, which a holder that has workers removes; so two schedulers that cannot see each
-//! other do not pass the lease to and fro, and nothing is written while all is well.
->>>>>>> fixes
+//! that process dies. If it merely cannot reach the holder, it leaves a *challenge* in the filesystem, which a holder
+//! that has workers removes. So two schedulers that cannot see each other do not pass the lease to and fro, and
+//! nothing is written while all is well.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -89,7 +72,7 @@ impl Standby<'_> {
 
     async fn try_to_acquire(&self) -> Result<Term> {
         let Some((term, holder)) = self.holder().await? else { return self.found().await };
-        let (next, mut takeover) = (self.term_after(term).await?, Vec::new());
+        let (next, mut takeover) = (Term(term.0 + 1), Vec::new());
         let absence = if holder == self.config.name { Absence::Dead } else { self.watch(holder).await };
         if absence != Absence::Dead {
             self.challenge(term, holder, absence).await?;
@@ -98,10 +81,6 @@ impl Standby<'_> {
         takeover.push(Op::Rename { from: job::lease(term), to: job::lease(next), replace: false });
         takeover.push(Op::WriteNote { path: job::lease(next), note: wire::encode(&self.config.name) });
         self.client.run(takeover).await.map(|_| next)
-    }
-
-    async fn term_after(&self, term: Term) -> Result<Term> {
-        Ok(Term(term.0.max(self.client.era().await?.start()) + 1))
     }
 
     /// Returns once the holder has had time to answer, or fails as soon as it is seen to be at work.
@@ -161,7 +140,7 @@ impl Standby<'_> {
 
     /// Makes the job system's folders in a new filesystem.
     async fn found(&self) -> Result<Term> {
-        let term = self.term_after(Term(0)).await?;
+        let term = Term(1);
         let folder = |path, mode| Op::Mkdir { path, parents: false, mode: Some(mode) };
         let step = vec![
             Op::Mkdir { path: job::leases().parent().expect("below the root"), parents: true, mode: Some(0o755) },
@@ -192,9 +171,6 @@ impl Standby<'_> {
 
 /// Whether the lease is still this term's. It also answers a challenge, if a worker has called lately.
 pub(crate) async fn check(client: &Client, term: Term, since_workers_call: Duration) -> Result<bool> {
-    if client.era().await? != term.era() {
-        return Ok(false);
-    }
     match client.list_page(&job::lease(term), None, Detail::Names).await {
         Ok(challenges) if challenges.entries.is_empty() || since_workers_call > UNCALLED_TIME_MAX => Ok(true),
         Ok(_) => client.remove(&job::challenge(term)).await.map(|()| true),

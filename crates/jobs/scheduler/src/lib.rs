@@ -51,8 +51,8 @@ use parking_lot::Mutex;
 
 use crate::active::Active;
 pub use crate::config::SchedulerConfig;
-pub(crate) use crate::ledger::decode;
 use crate::lease::Standby;
+pub(crate) use crate::ledger::decode;
 
 /// Shorter than a submitter's timeout, so that he hears why his job was refused. Running jobs try again after it.
 const ROOM_TIMEOUT: Duration = Duration::from_secs(10);

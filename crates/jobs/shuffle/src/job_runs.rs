@@ -10,17 +10,17 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use pactfs_client::Client;
 use pactfs_host::Host;
+use pactfs_job_api::failpoint::failpoint;
 use pactfs_job_api::job::Job;
-use pactfs_job_api::runs::{RunId, Generation};
+use pactfs_job_api::runs::{Generation, RunId};
 use pactfs_job_api::win::Win;
 use pactfs_records::{Partition, RunIndex};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use pactfs_job_api::failpoint::failpoint;
 
 use crate::cut::{Cut, RunSegment, SegmentSource, join, length};
-use crate::run::{Run, ENTRY_BYTES};
+use crate::run::{ENTRY_BYTES, Run};
 use crate::saving::{commit_run, load_indexes, save_run};
 
 const SAVES_AT_ONCE: usize = 8;
@@ -35,7 +35,7 @@ pub(crate) struct JobRuns {
     /// With the submitter's rights.
     client: Client,
     entries: Mutex<FxHashMap<RunId, HeldRun>>,
-    /// The indexes of saved runs that are not on the shelf, as far as `cache_memory` goes. Every cut goes through all of its
+    /// The indexes of saved runs that this worker does not hold, as far as `cache_memory` goes. Every cut goes through all of its
     /// runs, so none would be gained by evicting. Locked by whoever fetches more, since many reduces ask at once.
     saved_indexes: tokio::sync::Mutex<FxHashMap<RunId, (RunIndex, OwnedSemaphorePermit)>>,
     cache_memory: Arc<Semaphore>,
@@ -118,7 +118,7 @@ impl JobRuns {
         if in_memory { read() } else { self.host.blocking(read).await }.map_err(|error| error.to_string())
     }
 
-    /// Puts runs in the filesystem, as `job` lays it out. They stay on the shelf too.
+    /// Puts runs in the filesystem, as `job` lays it out. This worker keeps them too.
     ///
     /// The scheduler repeats an order that takes long. A repeat waits for each run that is being saved, and sends nothing twice.
     pub async fn save(&self, job: &Job, runs: &[RunId]) -> Result<(), String> {
@@ -142,9 +142,14 @@ impl JobRuns {
         if unsaved.is_empty() || !self.client.exists(&job.id.mapping()).await.is_ok_and(|is_unsealed| is_unsealed) {
             return false;
         }
-        let commit = async |(id, HeldRun { win, run }): (RunId, HeldRun)| {
+        let commit = async |(id, HeldRun { win, run, saved_in }): (RunId, HeldRun)| {
+            let mut saved_generation = saved_in.lock().await;
             match commit_run(&self.host, &self.client, &job, id, &win, &run).await {
-                Ok(true) => self.put(id, Arc::new(Win::clone(&win).saved().abridged()), run),
+                Ok(true) => {
+                    *saved_generation = Some(job.generation);
+                    let win = Arc::new(Win::clone(&win).saved().abridged());
+                    self.entries.lock().insert(id, HeldRun { win, run, saved_in: saved_in.clone() });
+                }
                 Ok(false) => _ = self.entries.lock().remove(&id),
                 Err(error) => {
                     tracing::info!(job = %job.id, map = id.map, %error, "cannot commit a map's output yet");
@@ -193,7 +198,6 @@ impl JobRuns {
         }
         Ok(located)
     }
-
 }
 
 impl LocatedRun {
@@ -213,23 +217,12 @@ fn span(index: &RunIndex, partitions: &[Partition]) -> Range<u64> {
 fn cut(runs: &[LocatedRun], partitions: &[Partition], enclose: bool) -> io::Result<Vec<Cut>> {
     let mut cuts = vec![(Vec::new(), Vec::new()); partitions.len()];
     for (run, found) in (0..).zip(runs) {
-<<<<<<< aside
-        let (index, source) = match found {
-            LocatedRun::Held(held) => {
-                (&held.index, if enclose { SegmentSource::Enclosed } else { SegmentSource::Holder })
-            }
-            LocatedRun::Saved(index) => (&**index, SegmentSource::Filesystem),
-||||||| base
-        let (index, source) = match found {
-            LocatedRun::Held(held) => (&held.index, if enclose { SegmentSource::Enclosed } else { SegmentSource::Holder }),
-            LocatedRun::Saved(index) => (&**index, SegmentSource::Filesystem),
-=======
         let (located, source) = match found {
-            LocatedRun::Held(held) => {
-                (&locate(&held.index, partitions), if enclose { SegmentSource::Enclosed } else { SegmentSource::Holder })
-            }
+            LocatedRun::Held(held) => (
+                &locate(&held.index, partitions),
+                if enclose { SegmentSource::Enclosed } else { SegmentSource::Holder },
+            ),
             LocatedRun::Saved(located) => (located, SegmentSource::Filesystem),
->>>>>>> fixes
         };
         let span = found.held().map(|held| span(&held.index, partitions)).unwrap_or_default();
         let content = found.held().filter(|_| enclose).map(|held| held.read(span.clone())).transpose()?;

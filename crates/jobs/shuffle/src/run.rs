@@ -229,7 +229,11 @@ mod tests {
                     let mut sorter = Sorter::new(partitioning, budget);
                     sorter.push(lines.as_bytes()).unwrap();
                     let bytes_max = sorter.index_bytes_max();
-                    storage.sort_into_run(sorter).unwrap().ok().inspect(|run| assert!(run.index.memory_bytes() <= bytes_max))
+                    storage
+                        .sort_into_run(sorter)
+                        .unwrap()
+                        .ok()
+                        .inspect(|run| assert!(run.index.memory_bytes() <= bytes_max))
                 };
                 let mut runs = Vec::from_iter(std::iter::from_fn(sort_into_run).take(50));
                 let bytes: usize = runs.iter().map(|run| run.index.memory_bytes()).sum();

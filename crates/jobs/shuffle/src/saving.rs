@@ -7,16 +7,16 @@ use std::sync::Arc;
 use bytes::Bytes;
 use pactfs_client::{Client, FileRange, Files, Staged, Stager};
 use pactfs_host::Host;
+use pactfs_job_api::failpoint::failpoint;
 use pactfs_job_api::job::{Job, TaskId};
 use pactfs_job_api::runs::RunId;
 use pactfs_job_api::win::Win;
-use pactfs_records::{RunIndex, Sorter, Partitioning};
+use pactfs_records::{Partitioning, RunIndex, Sorter};
 use pactfs_types::config::COPIES_MIN;
 use pactfs_types::op::{IfExists, Op, WriteAt};
 use pactfs_types::{Error, FsPath, Result, wire};
 use tokio::runtime::Handle;
 use xxhash_rust::xxh3::Xxh3Default;
-use pactfs_job_api::failpoint::failpoint;
 
 use crate::run::Run;
 
@@ -86,28 +86,8 @@ pub(crate) async fn save_run(
         if txn.exists(record).await? {
             return Ok(());
         }
-<<<<<<< aside
-        txn.commit_with(making_record(host, &txn, record, win, run).await?).await
-||||||| base
-        let unwrap = |why: io::Error| why.downcast().unwrap_or_else(|why| Error::corrupt(why.to_string()));
-        let content = store(host, &txn, run).await.map_err(unwrap)?;
-        txn.commit_with(vec![
-            Op::Create { path: record.clone(), if_exists: IfExists::Refuse, mode: None },
-            content.write_op(record, WriteAt::Offset(0)),
-            Op::WriteNote { path: record.clone(), note: note.clone() },
-        ])
-        .await
-=======
         failpoint("saving-run").await;
-        let unwrap = |why: io::Error| why.downcast().unwrap_or_else(|why| Error::corrupt(why.to_string()));
-        let content = store(host, &txn, run).await.map_err(unwrap)?;
-        txn.commit_with(vec![
-            Op::Create { path: record.clone(), if_exists: IfExists::Refuse, mode: None },
-            content.write_op(record, WriteAt::Offset(0)),
-            Op::WriteNote { path: record.clone(), note: note.clone() },
-        ])
-        .await
->>>>>>> fixes
+        txn.commit_with(making_record(host, &txn, record, win, run).await?).await
     };
     client.transact(save).await
 }

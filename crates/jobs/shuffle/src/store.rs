@@ -103,7 +103,8 @@ impl ShuffleStore {
         folder: PathBuf,
         (memory_bytes, index_bytes): (usize, usize),
     ) -> io::Result<Self> {
-        let (host, network, storage) = (host.clone(), network.clone(), RunStorage::clear(folder, memory_bytes, index_bytes)?);
+        let (host, network, storage) =
+            (host.clone(), network.clone(), RunStorage::clear(folder, memory_bytes, index_bytes)?);
         let cache_memory = Arc::new(Semaphore::new(index_bytes));
         let (detours, (held_runs, slices, channels)) = (Detours::new(&host, scheduler), Default::default());
         Ok(Self { host, network, name, storage, cache_memory, detours, held_runs, slices, channels })
@@ -190,7 +191,7 @@ impl ShuffleStore {
     }
 
     async fn answer(&self, job: JobId, secret: JobSecret, request: Request) -> Result<(CutList, Bytes), String> {
-        if secret != self.job_runs(job)?.job().warrant.secret {
+        if secret != self.job_runs(job)?.job().warrant().secret {
             return Err("only a worker that has been handed this job may read its runs".to_owned());
         }
         match request {
@@ -285,7 +286,7 @@ impl ShuffleStore {
     }
 
     async fn call(&self, holder: &Holder, job: JobId, request: Request) -> Result<(CutList, Bytes), String> {
-        let request = (job, self.job_runs(job)?.job().warrant.secret, request);
+        let request = (job, self.job_runs(job)?.job().warrant().secret, request);
         let (channel, asked) = (self.channel(&holder.addr), self.host.now());
         let mut answer = channel.call_with_body(&request, Bytes::new(), CALL_TIME_MAX).await;
         if matches!(answer, Err(CallError::Closed)) {
@@ -317,10 +318,10 @@ fn total_bytes(ranges: &[(RunId, Range<u64>)]) -> u64 {
 
 #[cfg(test)]
 mod tests {
-use pactfs_host::FRAME_BYTES_MAX;
-use pactfs_job_api::job::Term;
+    use pactfs_host::FRAME_BYTES_MAX;
+    use pactfs_job_api::job::Term;
 
-use super::*;
+    use super::*;
 
     #[test]
     fn an_inventory_fits_a_frame_and_names_every_job() {

@@ -10,12 +10,12 @@
 //! lets go last, or comes first, gets the lock alone, and removes the account's `leftovers`.
 
 use std::collections::BTreeMap;
-use std::{fs, io};
 use std::fs::{DirBuilder, File};
 use std::io::Write;
 use std::ops::Range;
 use std::os::unix::fs::{DirBuilderExt, FileExt};
 use std::path::{Path, PathBuf};
+use std::{fs, io};
 
 use pactfs_host::Host;
 use parking_lot::Mutex;
@@ -25,7 +25,7 @@ use crate::leftovers;
 
 pub(super) const TABLE: &str = "/var/lib/pactfs-accounts";
 
-pub(super) struct UserBudgets {
+pub(super) struct Accounts {
     host: Host,
     ids: Range<u32>,
     cluster: String,
@@ -40,7 +40,7 @@ pub(super) struct Tenancy {
     entry: File,
 }
 
-impl UserBudgets {
+impl Accounts {
     pub fn open(host: &Host, ids: Range<u32>, config: &WorkerConfig) -> io::Result<Self> {
         let made = DirBuilder::new().recursive(true).mode(0o700).create(TABLE);
         made.and_then(|()| File::open(Path::new(TABLE).join(".."))?.sync_all())

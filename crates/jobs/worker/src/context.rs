@@ -80,8 +80,7 @@ impl Processes {
     ) -> AttemptResult<DataView> {
         let (processes, job, runtime) = (self.clone(), job.clone(), Handle::current());
         let viewer = Viewer { account, owns_all: job.job.spec.owns_data() };
-        let view =
-            move || processes.data.view(&processes.supervisors, runtime, &job.client, &job.job.warrant.pin, viewer);
+        let view = move || processes.data.view(&processes.supervisors, runtime, &job.client, &job.job.pin, viewer);
         Ok(host.blocking(view).await?)
     }
 }

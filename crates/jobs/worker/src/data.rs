@@ -6,7 +6,6 @@ use std::path::PathBuf;
 
 use futures::FutureExt;
 use pactfs_client::Client;
-use pactfs_job_api::win::DataRead;
 use pactfs_mount::{DataMount, DataView, Viewer};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
@@ -48,7 +47,7 @@ impl Data {
 /// because of it: so after one its exit means nothing, and it is stopped.
 pub(crate) async fn watch<T>(
     view: Option<&DataView>,
-    commands: impl Future<Output = AttemptResult<T>>
+    commands: impl Future<Output = AttemptResult<T>>,
 ) -> AttemptResult<T> {
     let Some(view) = view else { return commands.await };
     let ran = tokio::select! {
@@ -57,12 +56,6 @@ pub(crate) async fn watch<T>(
     };
     match view.failure().now_or_never() {
         Some(error) => Err(error.into()),
-<<<<<<< aside
-        None => Ok((ran?, DataRead { files: view.files_read().into(), folders: view.folders_listed().into() })),
-||||||| base
-        None => Ok((ran?, view.files_read().map_or(DataRead::TooMany, DataRead::All))),
-=======
         None => ran,
->>>>>>> fixes
     }
 }

@@ -100,9 +100,9 @@ impl OrderDispatcher {
         match order {
             Order::Learn(job) => {
                 self.tidy();
-                let acting = || (self.client.acting_on(job.warrant.clone()), self.context.host.now());
+                let acting = || (self.client.acting_on(job.warrant()), self.context.host.now());
                 let client =
-                    self.submitters.entry(job.submitter()).or_insert_with(acting).0.with_warrant(job.warrant.clone());
+                    self.submitters.entry(job.submitter()).or_insert_with(acting).0.with_warrant(job.warrant());
                 self.context.shuffle_store.learn(&job, &client);
                 self.jobs.insert(job.id, Arc::new(LocalJob { job, client, folder: OnceCell::new() }));
             }

@@ -22,8 +22,6 @@ pub(crate) enum AttemptError {
     CutShort(String),
     /// On the datanodes.
     NoRoom(String),
-    /// The cluster's disks stayed full. The flag says whether its own writes may be what filled them.
-    NoRoom(String, bool),
     /// It met trouble on this worker.
     Interrupted(String),
     /// It is a reduce, and some of its input is lost.
@@ -41,16 +39,8 @@ impl From<Error> for AttemptError {
             ErrorKind::Expired | ErrorKind::Unavailable | ErrorKind::Unknown => {
                 Self::CutShort(format!("was cut short: {error}"))
             }
-<<<<<<< aside
-            _ if error.is_shortage() => {
-                Self::NoRoom(format!("waited in vain for room: {error}"), error.may_be_own_shortage())
-            }
-||||||| base
-            _ if error.is_namenodes_full() => Self::CutShort(format!("was cut short: {error}")),
-=======
             _ if error.is_namenodes_full() => Self::CutShort(format!("was cut short: {error}")),
             _ if error.is_datanodes_full() => Self::NoRoom(format!("was cut short: {error}")),
->>>>>>> fixes
             _ => Self::Failed(format!("met an error: {error}")),
         }
     }

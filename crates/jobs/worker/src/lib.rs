@@ -18,48 +18,32 @@
 //! | `streams` | a command's stdin, stdout and stderr, and its timeout |
 //! | `outputs` | the files that a task leaves for its job's output |
 //! | `data` | the read-only folder that shows a job's snapshot |
-<<<<<<< aside
-//! | `work_directory`, with `program` | local folders, and the accounts that keep users apart |
+//! | `work_directory`, with `accounts` and `program` | local folders, and the accounts that keep users apart |
+//! | `leftovers`, `solitude` | removing what an account leaves behind, and running one at a time where processes cannot be hidden |
 //! | `supervisor` | starting a command's processes, limiting them, and making sure that they end |
 //! | `config`, `error`, `script`, `trees` | settings, an attempt's errors, the simulator's stand-in for commands, and tree walks |
-||||||| base
-//! | `heartbeat` | showing that it lives, however busy it is |
-//! | `held_attempts`, `log_tails` | what the scheduler must be told, and what it is shown for people to read |
-//! | `work_directory`, with `program` and `trees` | local folders, and the accounts that keep users apart |
-//! | `supervisor`, with `process`, `launch` and `shell` | starting a command's processes |
-//! | `descendants`, `strays` | when they have ended, and making sure that they do |
-//! | `meter`, with `cgroup` and `procfs` | what they use, and their limits |
-=======
-//! | `heartbeat` | showing that it lives, however busy it is |
-//! | `held_attempts`, `log_tails` | what the scheduler must be told, and what it is shown for people to read |
-//! | `work_directory`, with `accounts`, `program` and `trees` | local folders, and the accounts that keep users apart |
-//! | `leftovers`, `solitude` | removing what an account leaves behind, and running one at a time where processes cannot be hidden |
-//! | `supervisor`, with `process`, `launch` and `shell` | starting a command's processes |
-//! | `descendants`, `strays` | when they have ended, and making sure that they do |
-//! | `meter`, with `cgroup` and `procfs` | what they use, and their limits |
->>>>>>> fixes
 
 #![deny(unsafe_code)]
 
+mod accounts;
 mod attempt;
 mod config;
 mod context;
 mod data;
 mod dispatcher;
 mod error;
+mod leftovers;
 mod outputs;
 #[expect(unsafe_code, reason = "it reads this program's ELF headers")]
 mod program;
 mod reporting;
 mod script;
+mod solitude;
 mod streams;
 #[expect(unsafe_code, reason = "it acts between fork and exec, and makes raw system calls on processes")]
 mod supervisor;
 mod trees;
 mod work_directory;
-mod accounts;
-mod leftovers;
-mod solitude;
 
 use std::io;
 use std::sync::Arc;
@@ -161,7 +145,6 @@ impl Worker {
             held_attempts: HeldAttempts::default(),
             kept_lines: KeptLines::default(),
             log_tails: LogTails::default(),
-<<<<<<< aside
             draining: SetOnce::new(),
             drained: SetOnce::new(),
             shuffle_store: Arc::new(ShuffleStore::open(
@@ -170,20 +153,8 @@ impl Worker {
                 link(),
                 config.name,
                 runs,
-                config.run_memory_bytes,
-            )?),
-||||||| base
-            shuffle_store: Arc::new(ShuffleStore::open(&host, &network, link(), config.name, runs, config.run_memory_bytes)?),
-=======
-            shuffle_store: Arc::new(ShuffleStore::open(
-                &host,
-                &network,
-                link(),
-                config.name,
-                runs,
                 (config.run_memory_bytes, config.index_bytes()),
             )?),
->>>>>>> fixes
         });
         // An attempt may hold hours of work, and nobody sits waiting for its requests.
         let options = Options {

@@ -78,7 +78,7 @@ fn now_ms() -> u64 {
 
 #[cfg(test)]
 mod tests {
-use super::*;
+    use super::*;
 
     #[test]
     fn an_account_with_a_stream_of_tasks_cannot_keep_the_machine() {

@@ -21,23 +21,23 @@ use std::io::{self, Write};
 use std::ops::Range;
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt, chown, fchown};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
-use std::sync::Arc;
 
+use crate::accounts::Accounts;
 use pactfs_host::Host;
 use pactfs_job_api::job::AttemptId;
 use pactfs_job_api::submission::{Bundle, folders_of};
 use pactfs_types::{Error, check_name};
-use pactfs_scheduler::UserBudgets;
 
+use crate::accounts::Tenancy;
 use crate::config::WorkerConfig;
 use crate::program::{self, closed_to_others};
 use crate::supervisor::launch::TaskAccount;
 use crate::supervisor::limits::Limits;
 use crate::supervisor::{cgroup, strays};
 use crate::trees;
-use crate::accounts::Tenancy;
 
 /// All that a task under another account inherits, since the rest may hold secrets.
 const HARMLESS_VARIABLES: [&str; 3] = ["LANG", "LC_ALL", "TZ"];
@@ -55,7 +55,7 @@ pub(crate) struct WorkDirectory {
     pub cgroups: Option<PathBuf>,
     pub hides_processes: bool,
     slots: u32,
-    accounts: Option<UserBudgets>,
+    accounts: Option<Accounts>,
     job_folders_made: AtomicU64,
 }
 
@@ -84,7 +84,7 @@ pub(crate) struct Scratch {
     pub path: PathBuf,
 }
 
-fn open_accounts(host: &Host, folder: &Path, ids: Range<u32>, config: &WorkerConfig) -> io::Result<UserBudgets> {
+fn open_accounts(host: &Host, folder: &Path, ids: Range<u32>, config: &WorkerConfig) -> io::Result<Accounts> {
     if !rustix::process::geteuid().is_root() || ids.start == 0 {
         return Err(io::Error::other("task accounts need a worker that runs as root, and ids above 0"));
     }
@@ -93,7 +93,7 @@ fn open_accounts(host: &Host, folder: &Path, ids: Range<u32>, config: &WorkerCon
         let closed = closed.display();
         return Err(io::Error::other(format!("task accounts cannot pass through {closed}; run `chmod o+x {closed}`")));
     }
-    UserBudgets::open(host, ids, config)
+    Accounts::open(host, ids, config)
 }
 
 impl WorkDirectory {
@@ -181,9 +181,7 @@ impl WorkDirectory {
         }
         Ok(JobFolder { folder, account, tenancy, shipped: bundle.into_keys().collect(), subfolders })
     }
-
 }
-
 
 /// Names that cannot be on a disk together are the job's fault, and anything else is the worker's.
 fn blame_name(name: &str, error: io::Error) -> io::Error {

@@ -57,6 +57,15 @@ pub struct DataView {
     serving: watch::Receiver<()>,
 }
 
+/// To whom a view is shown.
+#[derive(Clone, Copy)]
+pub struct Viewer {
+    /// The only account that may enter, if not our own.
+    pub account: Option<u32>,
+    /// Whether public files too seem to be the account's. An overlay in a user namespace can copy up no others.
+    pub owns_all: bool,
+}
+
 impl DataMount {
     /// Makes `folder` if need be, and serves it on `runtime`. Only a mount that root makes admits other accounts. It blocks.
     pub fn start(folder: &Path, runtime: Handle) -> Result<Self> {
@@ -86,12 +95,13 @@ impl DataMount {
         self.serving.has_changed().is_ok()
     }
 
-    /// Shows the named snapshot `pin` with the rights of `files`, to `account` alone, or else to our own.
-    pub fn view(&self, files: &Files, pin: &str, account: Option<u32>) -> DataView {
+    /// Shows the named snapshot `pin` with the rights of `files`.
+    pub fn view(&self, files: &Files, pin: &str, viewer: Viewer) -> DataView {
         let mut table = self.table.lock();
         let top = table.new_number();
-        let account = account.unwrap_or_else(|| Uid::effective().as_raw());
-        let view = Arc::new(SnapshotView::new(files, pin, account, self.folder.join(top.0.to_string())));
+        let account = viewer.account.unwrap_or_else(|| Uid::effective().as_raw());
+        let view =
+            Arc::new(SnapshotView::new(files, pin, account, viewer.owns_all, self.folder.join(top.0.to_string())));
         table.add_top(top, &view);
         DataView { view, table: self.table.clone(), serving: self.serving.clone() }
     }

@@ -2,7 +2,7 @@
 //!
 //! The kernel answers most lookups from its cache, so it must check permissions itself. A view's top is closed to all but
 //! its account. Below that the account seems to own everything, and the cluster decides what it may read. A file that
-//! everybody may use seems to be ours instead, so that all accounts can share its node.
+//! everybody may use seems to be ours instead, so that all accounts can share its node, unless the view is to own all.
 //!
 //! No number is used twice. So a view's own nodes are dropped when it ends, whether or not the kernel has forgotten them.
 
@@ -87,11 +87,12 @@ impl ViewNodes {
     ) -> Result<(FileAttr, NodeBody)> {
         let is_public = stat.mode & 0o004 != 0 && (stat.mode & 0o111 == 0 || stat.mode & 0o101 == 0o101);
         let content = content.filter(|_| stat.kind == Kind::File);
-        let uid = if is_public && content.is_some() { Uid::effective().as_raw() } else { view.account };
+        let uid =
+            if is_public && content.is_some() && !view.owns_all { Uid::effective().as_raw() } else { view.account };
         let perm = match stat.kind {
             Kind::File if content.is_none() => stat.mode & !0o700,
             Kind::File if stat.mode & 0o111 == 0 => stat.mode | 0o400,
-            Kind::File | Kind::Dir | Kind::Symlink => stat.mode | 0o500,
+            Kind::File | Kind::Dir | Kind::Symlink | Kind::Fifo | Kind::Socket => stat.mode | 0o500,
         };
         let identity = match content {
             Some(content) => NodeIdentity::Shared { content, owner: uid, mode: perm, mtime_ns: stat.mtime_ns },
@@ -102,7 +103,9 @@ impl ViewNodes {
         let node = self.nodes.entry(number).or_insert_with(|| {
             own_nodes.extend(content.is_none().then_some(number));
             self.numbers.insert(identity.clone(), number);
-            let (gid, blksize) = (Gid::effective().as_raw(), PREFERRED_READ_BYTES);
+            // A task's account is its group too.
+            let gid = if uid == Uid::effective().as_raw() { Gid::effective().as_raw() } else { uid };
+            let blksize = PREFERRED_READ_BYTES;
             let attributes = FileAttr { uid, gid, perm, blksize, ..OwnerIds::new(false).attributes(number, &stat) };
             let body = match attributes.kind {
                 FileType::Directory => NodeBody::Folder(view.clone(), path),

@@ -22,6 +22,7 @@ pub struct SnapshotView {
     pub files: Files,
     pin: String,
     pub account: u32,
+    pub owns_all: bool,
     pub top: PathBuf,
     found: Mutex<FxHashMap<FsPath, FoundPath>>,
     /// The kernel can show nothing of a view that it has not looked up or listed there.
@@ -42,11 +43,12 @@ pub struct FoundPath {
 pub struct ViewWait(Arc<SnapshotView>, Instant);
 
 impl SnapshotView {
-    pub fn new(files: &Files, pin: &str, account: u32, top: PathBuf) -> Self {
+    pub fn new(files: &Files, pin: &str, account: u32, owns_all: bool, top: PathBuf) -> Self {
         Self {
             files: files.at(pin),
             pin: pin.to_owned(),
             account,
+            owns_all,
             top,
             found: Mutex::default(),
             footprint: Mutex::default(),

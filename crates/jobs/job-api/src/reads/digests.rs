@@ -4,21 +4,19 @@ use std::collections::BTreeMap;
 use std::num::Wrapping;
 
 use pactfs_client::{Aspect, Files, Look};
-use pactfs_types::op::{Answer, Detail, Entry, JOB_SNAPSHOT_PREFIX, RetryCause, Op, PAGE_MAX, Stat, Step, StepResult};
+use pactfs_types::op::{Answer, Detail, Entry, JOB_SNAPSHOT_PREFIX, Kind, Op, PAGE_MAX, Stat, Step, StepResult};
 use pactfs_types::{Error, ErrorKind, FsPath, InodeId, Position, Result, TxnId, wire};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 const LOOKS_AT_ONCE: usize = 256;
-
 /// Of the folders in a tree that have been seen and not yet listed. No tree that a record holds has so many.
 const UNLISTED_BYTES_MAX: usize = 64 << 20;
 
 /// Of an answer. That of a listing is a sum, in which each name has its share.
-pub type LineDigest = Wrapping<u64>;
-
+pub type Digest = Wrapping<u64>;
 /// Of a name that nothing has, and of a listing with nothing in it.
-pub(super) const NOTHING: LineDigest = Wrapping(0);
+pub(super) const NOTHING: Digest = Wrapping(0);
 
 /// Whatever answers questions about files.
 pub trait Ask: Sync {
@@ -37,14 +35,14 @@ pub enum Thing {
     Nothing,
     Folder,
     /// With the digest of its target.
-    Link(LineDigest),
-    File(InodeId, RowVersion),
-    Refusal(LineDigest),
+    Link(Digest),
+    File(InodeId, Version),
+    Refusal(Digest),
 }
 
 /// Files are compared by version, never by time. See [`Stat`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct RowVersion {
+pub struct Version {
     pub changed_by: TxnId,
     pub changed: Position,
     pub changed_before_job: Position,
@@ -56,27 +54,27 @@ pub(super) type Found = Result<Stat, ErrorKind>;
 impl Thing {
     pub(super) fn of(found: Result<&Stat, &ErrorKind>) -> Self {
         match found {
-            Ok(&Stat { kind: RetryCause::File, inode, changed_by, changed, changed_before_job, .. }) => {
-                Self::File(inode, RowVersion { changed_by, changed, changed_before_job })
+            Ok(&Stat { kind: Kind::File, inode, changed_by, changed, changed_before_job, .. }) => {
+                Self::File(inode, Version { changed_by, changed, changed_before_job })
             }
-            Ok(Stat { kind: RetryCause::Dir, .. }) => Self::Folder,
-            Ok(Stat { kind: RetryCause::Symlink, target, .. }) => Self::Link(hash(target)),
+            Ok(Stat { kind: Kind::Dir, .. }) => Self::Folder,
+            Ok(Stat { kind: Kind::Symlink, target, .. }) => Self::Link(hash(target)),
             Err(ErrorKind::NotFound | ErrorKind::NotADirectory) => Self::Nothing,
             Err(kind) => Self::Refusal(hash(kind)),
         }
     }
 
-    pub(super) fn kind(self) -> Option<RetryCause> {
+    pub(super) fn kind(self) -> Option<Kind> {
         match self {
-            Self::Folder => Some(RetryCause::Dir),
-            Self::Link(_) => Some(RetryCause::Symlink),
-            Self::File(..) => Some(RetryCause::File),
+            Self::Folder => Some(Kind::Dir),
+            Self::Link(_) => Some(Kind::Symlink),
+            Self::File(..) => Some(Kind::File),
             Self::Nothing | Self::Refusal(_) => None,
         }
     }
 
     /// The same for every version of a file.
-    pub(super) fn identity(self) -> LineDigest {
+    pub(super) fn identity(self) -> Digest {
         match self {
             Self::Nothing => NOTHING,
             Self::File(inode, _) => hash(&("file", inode)),
@@ -85,21 +83,21 @@ impl Thing {
     }
 
     /// A file's version is a share of its own, which is the same under any name.
-    pub(super) fn version(self) -> LineDigest {
+    pub(super) fn version(self) -> Digest {
         if let Self::File(inode, version) = self { hash(&(inode, version.changed_by)) } else { NOTHING }
     }
 
-    pub(super) fn digest(self) -> LineDigest {
+    pub(super) fn digest(self) -> Digest {
         self.identity() + self.version()
     }
 
     /// In a listing of names alone, and in one with more. A note's is apart.
-    pub(super) fn shares(self, name: &str) -> [LineDigest; 2] {
+    pub(super) fn shares(self, name: &str) -> [Digest; 2] {
         self.kind().map_or([NOTHING; 2], |kind| [hash(&(name, kind)), hash(&(name, self.identity())) + self.version()])
     }
 }
 
-fn hash(value: &impl Serialize) -> LineDigest {
+fn hash(value: &impl Serialize) -> Digest {
     Wrapping(xxh3_64(&wire::encode(value)))
 }
 
@@ -142,7 +140,7 @@ pub(super) async fn find(files: &impl Ask, paths: &[FsPath], mut visit: impl FnM
 }
 
 /// The digest of each look's answer. Listings leave out `output`, and the folders that lead to it.
-pub(super) async fn answers(files: &impl Ask, looks: &[&Look], output: Option<&FsPath>) -> Result<Vec<LineDigest>> {
+pub(super) async fn answers(files: &impl Ask, looks: &[&Look], output: Option<&FsPath>) -> Result<Vec<Digest>> {
     let mut digests = Vec::with_capacity(looks.len());
     for looks in looks.chunks(LOOKS_AT_ONCE) {
         let ask = |look: &&Look| match (*look).clone() {
@@ -172,13 +170,13 @@ pub(super) async fn answers(files: &impl Ask, looks: &[&Look], output: Option<&F
     Ok(digests)
 }
 
-async fn sum_tree(files: &impl Ask, top: &FsPath, output: Option<&FsPath>) -> Result<LineDigest> {
+async fn sum_tree(files: &impl Ask, top: &FsPath, output: Option<&FsPath>) -> Result<Digest> {
     let weight = |path: &FsPath| path.as_str().len() + 2 * size_of::<FsPath>();
     let (mut folders, mut sum, mut bytes) = (vec![top.clone()], NOTHING, weight(top));
     while let Some(folder) = folders.pop() {
         bytes -= weight(&folder);
         let descend = |entry: &Entry| {
-            let below = folder.join(&entry.name).ok().filter(|_| entry.kind == RetryCause::Dir);
+            let below = folder.join(&entry.name).ok().filter(|_| entry.kind == Kind::Dir);
             if let Some(below) = below.filter(|below| Some(below) != output && bytes <= UNLISTED_BYTES_MAX) {
                 bytes += weight(&below);
                 folders.push(below);
@@ -201,7 +199,7 @@ pub(super) async fn list(
     aspect: Aspect,
     output: Option<&FsPath>,
     mut visit: impl FnMut(&Entry),
-) -> Result<LineDigest> {
+) -> Result<Digest> {
     let detail = match aspect {
         Aspect::Names => Detail::Names,
         Aspect::Entries => Detail::Stats,
@@ -236,9 +234,9 @@ pub(super) fn way_to<'a>(output: Option<&'a FsPath>, folder: &FsPath) -> Option<
 
 #[cfg(test)]
 mod tests {
-use pactfs_types::op::Listing;
+    use pactfs_types::op::Listing;
 
-use super::*;
+    use super::*;
 
     /// A folder with this many empty ones in it.
     struct Wide(FsPath, usize);
@@ -247,7 +245,7 @@ use super::*;
         async fn ask(&self, steps: Vec<Step>) -> Result<Vec<StepResult>> {
             let count = if matches!(&steps[0][0], Op::List { path, .. } if *path == self.0) { self.1 } else { 0 };
             let entry =
-                |nth| Entry { name: format!("{nth}"), kind: RetryCause::Dir, inode: InodeId::ROOT, stat: None, note: None };
+                |nth| Entry { name: format!("{nth}"), kind: Kind::Dir, inode: InodeId::ROOT, stat: None, note: None };
             Ok(vec![Ok(vec![Answer::Listing(Listing { entries: (0..count).map(entry).collect(), more: false })])])
         }
     }

@@ -9,11 +9,11 @@
 //! been at work.** The last picture is [settled](Settled::new) into questions with their answers. To tell whether a fresh run
 //! would see the same, a scheduler puts those once more.
 
-pub(crate) mod digests;
-pub(crate) mod picture;
-pub(crate) mod remains;
-pub(crate) mod retracing;
-pub(crate) mod settling;
+mod digests;
+mod picture;
+mod remains;
+mod retracing;
+mod settling;
 #[cfg(test)]
 mod tests;
 
@@ -23,20 +23,20 @@ use std::sync::Arc;
 use pactfs_client::{Aspect, Footprint, Look};
 use pactfs_types::{FsPath, InodeId, Position, Result, TxnId};
 use serde::{Deserialize, Serialize};
-use digests::{Ask, LineDigest, Thing};
-use picture::Picture;
 
-pub use crate::reads::settling::{Ending, Settled};
+use digests::{Ask, Digest, Thing};
+use picture::Picture;
+pub use settling::{Ending, Settled};
 
 /// Its paths have no link on the way, and none is [internal](Footprint::is_internal).
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Reads {
     /// What was there before the task's transaction, in order.
-    pub seen: Vec<Arc<CommandSample>>,
+    pub seen: Vec<Arc<Sighting>>,
     /// Of that transaction.
     pub snapshot: Position,
     /// What `data` showed, likewise.
-    pub pinned: Vec<Arc<CommandSample>>,
+    pub pinned: Vec<Arc<Sighting>>,
     pub pinned_at: Position,
     /// What has each name that its transaction changes, by the path that the name has afterwards.
     pub left: BTreeMap<FsPath, Left>,
@@ -51,14 +51,14 @@ pub struct Reads {
 
 /// The first two also say that each name on the way is a folder's.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub enum CommandSample {
+pub enum Sighting {
     Name(FsPath, Thing, Heed),
     /// Of one folder. A tree has one for each.
-    Listing(FsPath, Aspect, LineDigest),
+    Listing(FsPath, Aspect, Digest),
     /// One that led past a missing name, or to what the task itself had put there.
     Question(FsPath, Aspect),
     /// Of snapshots, or of the note of what another sighting has found. With [`WRITTEN`], the task changes that in place.
-    Other(Look, LineDigest),
+    Other(Look, Digest),
     /// Of each folder that it has passed, in a tree that it removes whole. These come last.
     Removed(FsPath, InodeId),
 }
@@ -95,10 +95,10 @@ impl Reads {
     }
 
     pub fn has_looked(&self) -> bool {
-        let is_look = |sample: &Arc<CommandSample>| {
+        let is_look = |sighting: &Arc<Sighting>| {
             !matches!(
-                **sample,
-                CommandSample::Name(.., Heed::Passed) | CommandSample::Removed(..) | CommandSample::Other(Look::At(_, WRITTEN), _)
+                **sighting,
+                Sighting::Name(.., Heed::Passed) | Sighting::Removed(..) | Sighting::Other(Look::At(_, WRITTEN), _)
             )
         };
         self.is_partial || self.filed.is_some() || self.seen.iter().chain(&self.pinned).any(is_look)

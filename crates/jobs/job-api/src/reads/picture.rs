@@ -9,18 +9,14 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use pactfs_client::{Aspect, Footprint, Look};
 use pactfs_types::op::SYSTEM_FOLDER;
 use pactfs_types::{FsPath, InodeId, PATH_BYTES_MAX, Position, TxnId};
-use pactfs_worker::CommandSample;
 
-use super::digests::{LineDigest, RowVersion};
-use crate::reads::digests::{NOTHING, Thing, is_listing};
-use crate::reads::{Heed, Left, Reads, WRITTEN};
+use super::digests::{Digest, NOTHING, Thing, Version, is_listing};
+use super::{Heed, Left, Reads, Sighting, WRITTEN};
 
 const BYTES_MAX: usize = 192 << 20;
-
 /// What a name or a question takes in memory beside its text.
 const NAME_OVERHEAD_BYTES: usize = 128;
 const FOLDER_BYTES: usize = 768;
-
 /// Of the names followed. Records can be forged.
 const STEPS_MAX: usize = 1 << 27;
 pub(super) const ROOT: usize = 0;
@@ -33,8 +29,8 @@ pub(super) struct Picture {
     pub questions: BTreeSet<(String, Aspect)>,
     /// Those that the job has since led to something unknown.
     pub displaced: BTreeSet<(String, Aspect)>,
-    pub notes: HashMap<Holds, LineDigest>,
-    pub snapshots: BTreeSet<(Look, LineDigest)>,
+    pub notes: HashMap<Holds, Digest>,
+    pub snapshots: BTreeSet<(Look, Digest)>,
     transactions: HashSet<TxnId>,
     /// What the job has changed in place.
     written: HashSet<Holds>,
@@ -57,11 +53,11 @@ pub(super) struct Picture {
 pub(super) struct Folder {
     pub names: BTreeMap<String, Slot>,
     /// The sums of their [shares](Thing::shares).
-    known: [LineDigest; 2],
+    known: [Digest; 2],
     /// How much of those is the job's own doing, to names that it found there. One that it adds counts if it is looked at.
-    own_change: [LineDigest; 2],
+    own_change: [Digest; 2],
     /// For each way in which it has been listed, the sum of all other names. No change of the job's alters that.
-    pub rest: BTreeMap<Aspect, LineDigest>,
+    pub rest: BTreeMap<Aspect, Digest>,
     /// What it is known by, and when it went, if a task has passed it and removed it with all that it held.
     pub removed_as: Option<(InodeId, Position)>,
     /// The folder in which it was at the job's pin, or else was first seen, and its name there.
@@ -83,7 +79,7 @@ pub(super) struct Slot {
     pub holds: Holds,
     is_looked_at: bool,
     /// Nothing, unless the job has left it with something other than it found.
-    own_change: LineDigest,
+    own_change: Digest,
     /// When the picture came to have that.
     since: Position,
     /// The last event in which it was seen.
@@ -100,8 +96,8 @@ pub(super) enum Holds {
 }
 
 struct File {
-    first: RowVersion,
-    last: RowVersion,
+    first: Version,
+    last: Version,
     is_read: bool,
     /// How many of its known names each folder has.
     homes: BTreeMap<usize, u64>,
@@ -143,11 +139,11 @@ impl Picture {
                 Event::Changed => picture.change(std::mem::take(&mut plans)).await?,
                 Event::AskedAgain => picture.ask_again(&task.left).await?,
                 Event::Seen | Event::Pinned => {
-                    for sample in if event == Event::Seen { &task.seen } else { &task.pinned } {
+                    for sighting in if event == Event::Seen { &task.seen } else { &task.pinned } {
                         if event == Event::Pinned && picture.own_change_shown.is_none() {
-                            picture.own_change_shown = picture.own_change_in(sample).cloned();
+                            picture.own_change_shown = picture.own_change_in(sighting).cloned();
                         }
-                        picture.see(sample, task);
+                        picture.see(sighting, task);
                         picture.pause().await?;
                     }
                 }
@@ -301,7 +297,7 @@ impl Picture {
     }
 
     /// The digest of each listing that has been made of a folder, as it would be now without the name `left_out`.
-    pub fn listings(&self, folder: usize, left_out: Option<&str>) -> impl Iterator<Item = (Aspect, LineDigest)> {
+    pub fn listings(&self, folder: usize, left_out: Option<&str>) -> impl Iterator<Item = (Aspect, Digest)> {
         let Folder { names, known, rest, .. } = &self.folders[folder];
         let without =
             left_out.and_then(|name| Some(self.thing(names.get(name)?.holds).shares(name))).unwrap_or_default();
@@ -354,10 +350,10 @@ impl Picture {
     }
 
     /// The path of a sighting that would be another, had the job changed nothing.
-    fn own_change_in<'s>(&self, sample: &'s CommandSample) -> Option<&'s FsPath> {
-        let (path, thing, listing) = match sample {
-            CommandSample::Name(path, thing, _) => (path, *thing, None),
-            CommandSample::Listing(path, aspect, _) => (path, Thing::Folder, Some(*aspect)),
+    fn own_change_in<'s>(&self, sighting: &'s Sighting) -> Option<&'s FsPath> {
+        let (path, thing, listing) = match sighting {
+            Sighting::Name(path, thing, _) => (path, *thing, None),
+            Sighting::Listing(path, aspect, _) => (path, Thing::Folder, Some(*aspect)),
             _ => return None,
         };
         let holds = if let Thing::File(inode, _) = thing { Some(Holds::File(inode)) } else { self.holds_at(path) };
@@ -378,23 +374,23 @@ impl Picture {
         (self.folders[folder].own_change[share(listing?)] != NOTHING).then_some(path)
     }
 
-    fn see(&mut self, sample: &CommandSample, task: &Reads) {
-        match sample {
-            CommandSample::Name(path, thing, note_answer) => {
+    fn see(&mut self, sighting: &Sighting, task: &Reads) {
+        match sighting {
+            Sighting::Name(path, thing, heed) => {
                 // A parent is merged with a folder that has come since the task began.
-                let is_parent = *note_answer == Heed::Passed && task.left.get(path) == Some(&Left::Parent);
+                let is_parent = *heed == Heed::Passed && task.left.get(path) == Some(&Left::Parent);
                 let has_come = |slot: Slot| matches!(slot.holds, Holds::Folder(_)) && slot.since > task.snapshot;
                 if !(is_parent && self.slot_at(path).is_some_and(has_come)) {
-                    self.see_at(path, *thing, *note_answer > Heed::Passed);
+                    self.see_at(path, *thing, *heed > Heed::Passed);
                 }
-                match note_answer {
+                match heed {
                     Heed::Passed => {}
                     Heed::Looked => self.ask(path, Aspect::Name),
                     Heed::Followed => self.ask(path, Aspect::Target),
                     Heed::Missed => self.ask(path, Aspect::Tree),
                 }
             }
-            CommandSample::Listing(path, aspect, sum) => {
+            Sighting::Listing(path, aspect, sum) => {
                 let Holds::Folder(folder) = self.see_at(path, Thing::Folder, true) else { return };
                 let rest = sum - self.folders[folder].known[share(*aspect)];
                 self.note_look_into(folder);
@@ -407,22 +403,22 @@ impl Picture {
                 }
                 self.ask(path, *aspect);
             }
-            CommandSample::Question(path, aspect) => self.ask(path, *aspect),
-            CommandSample::Other(Look::At(path, WRITTEN), _) => {
+            Sighting::Question(path, aspect) => self.ask(path, *aspect),
+            Sighting::Other(Look::At(path, WRITTEN), _) => {
                 self.written.extend(self.holds_at(path));
                 if let Some(folder) = path.parent().and_then(|parent| self.folder_at(&parent)) {
                     self.folders[folder].own_change[1] += 1;
                 }
             }
-            CommandSample::Other(Look::At(path, aspect), note) => {
+            Sighting::Other(Look::At(path, aspect), note) => {
                 if let Some(holds @ (Holds::Folder(_) | Holds::File(_))) = self.holds_at(path)
                     && self.notes.entry(holds).or_insert(*note) != note
                 {
                     self.note_meddling(path, *aspect, Meddled::Gravely);
                 }
             }
-            CommandSample::Other(look, digest) => _ = self.snapshots.insert((look.clone(), *digest)),
-            CommandSample::Removed(path, inode) => {
+            Sighting::Other(look, digest) => _ = self.snapshots.insert((look.clone(), *digest)),
+            Sighting::Removed(path, inode) => {
                 let Holds::Folder(folder) = self.see_at(path, Thing::Folder, false) else { return };
                 self.note_path(folder, path.as_str());
                 let Folder { names, removed_as, .. } = &mut self.folders[folder];
@@ -456,7 +452,7 @@ impl Picture {
     }
 
     /// The rest that counts is the first.
-    fn note_listing(&mut self, folder: usize, aspect: Aspect, rest: LineDigest) {
+    fn note_listing(&mut self, folder: usize, aspect: Aspect, rest: Digest) {
         let Folder { names, rest: rests, .. } = &mut self.folders[folder];
         if aspect != Aspect::Names && !rests.contains_key(&aspect) {
             for slot in names.values() {
@@ -515,7 +511,7 @@ impl Picture {
     }
 
     /// Takes in a version of a file, and says whether it follows from the first by the job's own changes alone.
-    pub fn follow(&mut self, inode: InodeId, version: RowVersion) -> bool {
+    pub fn follow(&mut self, inode: InodeId, version: Version) -> bool {
         let Some(file) = self.files.get_mut(&inode) else { return true };
         // Tasks that only write to a file do not wait for each other, so one may have seen it as it was before another.
         let is_own =
@@ -547,7 +543,7 @@ impl Picture {
         Holds::Folder(self.folders.len() - 1)
     }
 
-    fn shares(&self, folder: usize, name: &str, holds: Holds) -> [LineDigest; 2] {
+    fn shares(&self, folder: usize, name: &str, holds: Holds) -> [Digest; 2] {
         if (folder, name) == (ROOT, SYSTEM_FOLDER) { [NOTHING; 2] } else { self.thing(holds).shares(name) }
     }
 

@@ -6,11 +6,11 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use pactfs_client::{Aspect, Look};
-use pactfs_types::op::{Entry, RetryCause};
+use pactfs_types::op::{Entry, Kind};
 use pactfs_types::{FsPath, InodeId, Position, Result};
 
-use crate::reads::digests::{Ask, NOTHING, Thing, find, list};
-use crate::reads::picture::{Folder, Holds, Picture, Slot, share};
+use super::digests::{Ask, NOTHING, Thing, find, list};
+use super::picture::{Folder, Holds, Picture, Slot, share};
 
 /// What a folder takes in memory beside its path.
 const FOLDER_OVERHEAD_BYTES: usize = 64;
@@ -94,7 +94,7 @@ async fn locate(
     while let Some(folder) = folders.pop_front().filter(|_| missing > 0) {
         let Some(()) = picture.pause().await else { break };
         let note = |entry: &Entry| {
-            let Some(path) = folder.join(&entry.name).ok().filter(|_| entry.kind == RetryCause::Dir) else { return };
+            let Some(path) = folder.join(&entry.name).ok().filter(|_| entry.kind == Kind::Dir) else { return };
             if let Some(place @ None) = places.get_mut(&entry.inode) {
                 (*place, missing) = (Some(path.clone()), missing - 1);
             }

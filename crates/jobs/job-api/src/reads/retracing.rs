@@ -8,28 +8,22 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 
 use pactfs_client::{Aspect, Deed, Footprint, Look};
-use pactfs_types::op::{Entry, RetryCause, SYSTEM_FOLDER};
+use pactfs_types::op::{Entry, Kind, SYSTEM_FOLDER};
 use pactfs_types::{FsPath, Result};
-use pactfs_worker::CommandSample;
 
-use crate::reads::digests::{Ask, NOTHING, Thing, answers, find, is_listing, list};
-use crate::reads::{Heed, Left, Reads, WRITTEN};
+use super::digests::{Ask, NOTHING, Thing, answers, find, is_listing, list};
+use super::{Heed, Left, Reads, Sighting, WRITTEN};
 
 /// As in following a path.
 const LINKS_FOLLOWED_MAX: u32 = 40;
-
 /// Each gets past one more of the links that lie behind each other.
 const ROUNDS_MAX: u32 = 100;
-
 /// Of the names followed in all rounds.
 const STEPS_MAX: usize = 1 << 26;
-
 /// Of all that is learnt, and again of a sketch, and of a record.
 const BYTES_MAX: usize = 64 << 20;
-
 /// What a path takes in memory beside its text.
 const PATH_OVERHEAD_BYTES: usize = 96;
-
 /// Of the files in a task's listings that have further names. Others make the job stale if it writes to them by those.
 const LINKED_FILES_MAX: usize = 256;
 const ROOT: usize = 0;
@@ -43,7 +37,7 @@ struct Sketch {
     committed: Committed,
     /// What it has taken for folders, for want of having asked.
     unknown: BTreeSet<String>,
-    nodes: Vec<InputNode>,
+    nodes: Vec<Node>,
     /// These five go by where things were before the transaction.
     heeded: BTreeMap<String, Heed>,
     looks: BTreeSet<(String, Aspect)>,
@@ -61,9 +55,9 @@ struct Sketch {
 }
 
 #[derive(Clone)]
-struct InputNode {
+struct Node {
     /// None for a refusal.
-    kind: Option<RetryCause>,
+    kind: Option<Kind>,
     target: Option<String>,
     /// Where it, or what it is a copy of, was before the transaction.
     origin: Option<String>,
@@ -75,14 +69,14 @@ struct InputNode {
 }
 
 #[derive(Clone, Copy, PartialEq)]
-enum InputWalk {
+enum Walk {
     ToName,
     ThroughLinks,
     MakingFolders,
 }
 
 /// Where a path leads.
-struct RunContent {
+struct Place {
     path: String,
     /// The folder and the name in it, unless the walk ended early or at a folder that it did not name.
     slot: Option<(usize, String)>,
@@ -99,28 +93,28 @@ pub(super) async fn retrace(now: &impl Ask, own: &impl Ask, footprint: Footprint
 
 /// The name itself, with no link on the way to it.
 pub(super) async fn real_name(now: &impl Ask, path: &FsPath) -> Result<FsPath> {
-    real_path(now, path, Aspect::Name, InputWalk::ToName).await
+    real_path(now, path, Aspect::Name, Walk::ToName).await
 }
 
 /// What it leads to, likewise.
 pub(super) async fn real_target(now: &impl Ask, path: &FsPath) -> Result<FsPath> {
-    real_path(now, path, Aspect::Target, InputWalk::ThroughLinks).await
+    real_path(now, path, Aspect::Target, Walk::ThroughLinks).await
 }
 
-async fn real_path(now: &impl Ask, path: &FsPath, aspect: Aspect, walk: InputWalk) -> Result<FsPath> {
+async fn real_path(now: &impl Ask, path: &FsPath, aspect: Aspect, walk: Walk) -> Result<FsPath> {
     let (path, mut footprint) = (path.clone().without_final_slash(), Footprint::default());
     footprint.note_look(&path, aspect);
     let place = Sketch::of(now, &footprint).await?.map(|mut it| it.walk(&path, walk, Heed::Looked));
     Ok(place.and_then(|place| parse(&place.path)).unwrap_or(path))
 }
 
-impl InputNode {
-    fn new(kind: RetryCause, target: Option<String>) -> Self {
+impl Node {
+    fn new(kind: Kind, target: Option<String>) -> Self {
         Self { kind: Some(kind), target, origin: None, is_copy: false, is_parent: false, names: BTreeMap::new() }
     }
 
     fn is_folder(&self) -> bool {
-        self.kind == Some(RetryCause::Dir)
+        self.kind == Some(Kind::Dir)
     }
 }
 
@@ -128,7 +122,7 @@ impl Sketch {
     async fn of(now: &impl Ask, footprint: &Footprint) -> Result<Option<Self>> {
         let (mut committed, mut learnt_bytes, mut steps) = (Committed::new(), 0, 0);
         for _ in (0..ROUNDS_MAX).take_while(|_| !footprint.is_partial) {
-            let root = InputNode { origin: Some(String::new()), ..InputNode::new(RetryCause::Dir, None) };
+            let root = Node { origin: Some(String::new()), ..Node::new(Kind::Dir, None) };
             let mut sketch = Self { committed, nodes: vec![root], steps, ..Self::default() };
             for deed in &footprint.deeds {
                 sketch.redo(deed);
@@ -161,31 +155,31 @@ impl Sketch {
     }
 
     fn redo(&mut self, deed: &Deed) {
-        let to_read = |path: &FsPath| if path.must_be_folder() { InputWalk::ThroughLinks } else { InputWalk::ToName };
+        let to_read = |path: &FsPath| if path.must_be_folder() { Walk::ThroughLinks } else { Walk::ToName };
         match deed {
             Deed::Look(Look::Snapshot(_)) => {}
             Deed::Look(Look::At(path, Aspect::Name)) => self.look(path, to_read(path), Aspect::Name),
-            Deed::Look(Look::At(path, aspect)) => self.look(path, InputWalk::ThroughLinks, *aspect),
-            Deed::Write(path) => self.make_if_missing(path, InputWalk::ThroughLinks, RetryCause::File),
-            Deed::WriteNothing(path) => _ = self.walk(path, InputWalk::ThroughLinks, Heed::Passed),
-            Deed::Mkdir { path, parents: false } => self.make_if_missing(path, InputWalk::ToName, RetryCause::Dir),
-            Deed::Mkdir { path, parents: true } => _ = self.walk(path, InputWalk::MakingFolders, Heed::Passed),
+            Deed::Look(Look::At(path, aspect)) => self.look(path, Walk::ThroughLinks, *aspect),
+            Deed::Write(path) => self.make_if_missing(path, Walk::ThroughLinks, Kind::File),
+            Deed::WriteNothing(path) => _ = self.walk(path, Walk::ThroughLinks, Heed::Passed),
+            Deed::Mkdir { path, parents: false } => self.make_if_missing(path, Walk::ToName, Kind::Dir),
+            Deed::Mkdir { path, parents: true } => _ = self.walk(path, Walk::MakingFolders, Heed::Passed),
             Deed::Remove { path, is_recursive: true } => self.remove_tree(path),
             Deed::Remove { path, is_recursive: false } => {
-                let place = self.walk(path, InputWalk::ToName, Heed::Passed);
+                let place = self.walk(path, Walk::ToName, Heed::Passed);
                 self.replace(place, None);
             }
             Deed::Symlink { path, target } => {
-                let link = self.add(InputNode::new(RetryCause::Symlink, Some(target.clone())));
+                let link = self.add(Node::new(Kind::Symlink, Some(target.clone())));
                 self.put(path, Some(link));
             }
             Deed::Link { from, to } => {
-                let file = self.walk(from, InputWalk::ThroughLinks, Heed::Looked).node;
+                let file = self.walk(from, Walk::ThroughLinks, Heed::Looked).node;
                 self.put(to, file.filter(|file| !self.nodes[*file].is_folder()));
             }
             Deed::Rename { from, to } => {
                 let (from, to) =
-                    (self.walk(from, InputWalk::ToName, Heed::Looked), self.walk(to, InputWalk::ToName, Heed::Passed));
+                    (self.walk(from, Walk::ToName, Heed::Looked), self.walk(to, Walk::ToName, Heed::Passed));
                 // Between two names of one file, it does nothing.
                 if let Some(moved) = from.node.filter(|&moved| to.node.is_none_or(|it| !self.is_same(it, moved))) {
                     self.nodes[moved].is_parent = false;
@@ -194,8 +188,8 @@ impl Sketch {
                 }
             }
             Deed::Clone { from, to, follows } => {
-                let walk = if *follows { InputWalk::ThroughLinks } else { to_read(from) };
-                let RunContent { path, node: Some(original), .. } = self.walk(from, walk, Heed::Looked) else {
+                let walk = if *follows { Walk::ThroughLinks } else { to_read(from) };
+                let Place { path, node: Some(original), .. } = self.walk(from, walk, Heed::Looked) else {
                     return;
                 };
                 if self.nodes[original].is_folder() {
@@ -207,8 +201,8 @@ impl Sketch {
         }
     }
 
-    fn look(&mut self, path: &FsPath, walk: InputWalk, aspect: Aspect) {
-        let RunContent { path, slot, node } = self.walk(path, walk, Heed::Looked);
+    fn look(&mut self, path: &FsPath, walk: Walk, aspect: Aspect) {
+        let Place { path, slot, node } = self.walk(path, walk, Heed::Looked);
         // The job may put something else in a link's place.
         std::mem::take(&mut self.spellings).into_iter().for_each(|path| self.ask(path, aspect));
         if let Some(origin) = slot.and_then(|(folder, name)| self.origin(folder, &name)) {
@@ -216,8 +210,8 @@ impl Sketch {
             if is_missed && aspect == Aspect::Name {
                 *self.misses.entry(origin.clone()).or_default() += 1;
             }
-            let note_answer = if aspect == Aspect::Target { Heed::Followed } else { Heed::Looked };
-            self.heeded.entry(origin).and_modify(|it| *it = note_answer.max(*it));
+            let heed = if aspect == Aspect::Target { Heed::Followed } else { Heed::Looked };
+            self.heeded.entry(origin).and_modify(|it| *it = heed.max(*it));
         }
         match node {
             Some(node) if aspect == Aspect::Note || (is_listing(aspect) && self.nodes[node].is_folder()) => {
@@ -232,7 +226,7 @@ impl Sketch {
         // What is still where it was is a part of the tree above it.
         let mut nodes = vec![(top, true)];
         while let Some((node, has_come)) = nodes.pop() {
-            let InputNode { origin, names, .. } = &self.nodes[node];
+            let Node { origin, names, .. } = &self.nodes[node];
             if let Some(origin) = origin.as_ref().filter(|_| has_come)
                 && self.looks.insert((origin.clone(), aspect))
             {
@@ -252,19 +246,19 @@ impl Sketch {
     }
 
     fn is_same(&self, one: usize, other: usize) -> bool {
-        let inode = |node| self.committed_thing(node).filter(|it| it.kind() == Some(RetryCause::File)).map(Thing::identity);
+        let inode = |node| self.committed_thing(node).filter(|it| it.kind() == Some(Kind::File)).map(Thing::identity);
         one == other || (inode(one).is_some() && inode(one) == inode(other))
     }
 
     /// Unless the task has made it.
     fn committed_thing(&self, node: usize) -> Option<Thing> {
-        let InputNode { origin, is_copy, .. } = &self.nodes[node];
+        let Node { origin, is_copy, .. } = &self.nodes[node];
         Some(self.committed.get(origin.as_ref().filter(|_| !is_copy)?)?.0)
     }
 
     fn copy(&mut self, original: usize) -> usize {
         let add =
-            |it: &mut Self, node: usize| it.add(InputNode { is_copy: true, is_parent: false, ..it.nodes[node].clone() });
+            |it: &mut Self, node: usize| it.add(Node { is_copy: true, is_parent: false, ..it.nodes[node].clone() });
         let top = add(self, original);
         let mut folders = vec![top];
         while let Some(folder) = folders.pop() {
@@ -279,33 +273,33 @@ impl Sketch {
         top
     }
 
-    fn add(&mut self, node: InputNode) -> usize {
+    fn add(&mut self, node: Node) -> usize {
         self.bytes += weight(node.origin.as_deref().unwrap_or_default()) + node.target.as_ref().map_or(0, String::len);
         self.nodes.push(node);
         self.nodes.len() - 1
     }
 
-    fn make_if_missing(&mut self, path: &FsPath, walk: InputWalk, kind: RetryCause) {
-        let RunContent { slot, node, .. } = self.walk(path, walk, Heed::Passed);
+    fn make_if_missing(&mut self, path: &FsPath, walk: Walk, kind: Kind) {
+        let Place { slot, node, .. } = self.walk(path, walk, Heed::Passed);
         match node.map(|node| &self.nodes[node]) {
-            Some(InputNode { origin, is_copy, .. }) => self.written.extend(origin.clone().filter(|_| !is_copy)),
+            Some(Node { origin, is_copy, .. }) => self.written.extend(origin.clone().filter(|_| !is_copy)),
             None => {
-                let made = self.add(InputNode::new(kind, None));
+                let made = self.add(Node::new(kind, None));
                 self.set(slot, Some(made));
             }
         }
     }
 
     fn put(&mut self, path: &FsPath, node: Option<usize>) {
-        let place = self.walk(path, InputWalk::ToName, Heed::Passed);
+        let place = self.walk(path, Walk::ToName, Heed::Passed);
         self.set(place.slot, node);
     }
 
     fn remove_tree(&mut self, path: &FsPath) {
-        let RunContent { slot, node, .. } = self.walk(path, InputWalk::ToName, Heed::Passed);
+        let Place { slot, node, .. } = self.walk(path, Walk::ToName, Heed::Passed);
         let mut nodes = Vec::from_iter(node);
         while let Some(node) = nodes.pop() {
-            let it @ InputNode { origin, is_copy, names, .. } = &self.nodes[node];
+            let it @ Node { origin, is_copy, names, .. } = &self.nodes[node];
             self.removed.extend(origin.clone().filter(|_| it.is_folder() && !is_copy));
             self.steps += names.len();
             nodes.extend(names.values().filter_map(|&(node, _)| node));
@@ -314,7 +308,7 @@ impl Sketch {
     }
 
     /// That succeeds only if a folder there is empty, which is as good as listing it.
-    fn replace(&mut self, RunContent { path, slot, node: old }: RunContent, node: Option<usize>) {
+    fn replace(&mut self, Place { path, slot, node: old }: Place, node: Option<usize>) {
         if let Some(folder) = old.filter(|&old| self.nodes[old].is_folder() && self.nodes[old].origin.is_some()) {
             self.look_into(path, folder, Aspect::Names);
         }
@@ -332,12 +326,12 @@ impl Sketch {
     }
 
     /// What has a name, and whether the task has changed that.
-    fn enter(&mut self, folder: usize, name: &str, note_answer: Heed) -> (Option<usize>, bool) {
+    fn enter(&mut self, folder: usize, name: &str, heed: Heed) -> (Option<usize>, bool) {
         let origin = self.origin(folder, name);
         if let Some(origin) = &origin {
             self.steps += origin.len() / 256;
-            let heeded = self.heeded.entry(origin.clone()).or_insert(note_answer);
-            *heeded = note_answer.max(*heeded);
+            let heeded = self.heeded.entry(origin.clone()).or_insert(heed);
+            *heeded = heed.max(*heeded);
         }
         if let Some(known) = self.nodes[folder].names.get(name) {
             return *known;
@@ -350,13 +344,13 @@ impl Sketch {
             })
         });
         let (kind, is_copy) = (thing.kind(), self.nodes[folder].is_copy);
-        let node = InputNode { kind, origin, is_copy, ..InputNode::new(RetryCause::Dir, target) };
+        let node = Node { kind, origin, is_copy, ..Node::new(Kind::Dir, target) };
         let node = (thing != Thing::Nothing).then(|| self.add(node));
         self.nodes[folder].names.insert(name.to_owned(), (node, false));
         (node, false)
     }
 
-    fn walk(&mut self, path: &FsPath, walk: InputWalk, note_answer: Heed) -> RunContent {
+    fn walk(&mut self, path: &FsPath, walk: Walk, heed: Heed) -> Place {
         // The names still to follow, the next one last.
         let mut names = Vec::from_iter(path.names().rev().map(str::to_owned));
         let (mut folders, mut at, mut links_followed) = (vec![ROOT], String::new(), 0);
@@ -369,12 +363,12 @@ impl Sketch {
                 continue;
             }
             let folder = folders[folders.len() - 1];
-            let (mut node, is_changed) = self.enter(folder, &name, note_answer);
-            if node.is_none() && walk == InputWalk::MakingFolders {
-                node = Some(self.add(InputNode { is_parent: !is_changed, ..InputNode::new(RetryCause::Dir, None) }));
+            let (mut node, is_changed) = self.enter(folder, &name, heed);
+            if node.is_none() && walk == Walk::MakingFolders {
+                node = Some(self.add(Node { is_parent: !is_changed, ..Node::new(Kind::Dir, None) }));
                 self.set(Some((folder, name.clone())), node);
             }
-            let follows = (!names.is_empty() || walk != InputWalk::ToName) && links_followed < LINKS_FOLLOWED_MAX;
+            let follows = (!names.is_empty() || walk != Walk::ToName) && links_followed < LINKS_FOLLOWED_MAX;
             if let Some(target) = node.and_then(|node| self.nodes[node].target.as_ref()).filter(|_| follows) {
                 self.spellings.push(format!("{at}/{name}{}", rest(&names)));
                 self.steps += names.len();
@@ -388,14 +382,14 @@ impl Sketch {
             }
             at.extend(["/", &name]);
             match node {
-                _ if names.is_empty() => return RunContent { path: at, slot: Some((folder, name)), node },
+                _ if names.is_empty() => return Place { path: at, slot: Some((folder, name)), node },
                 Some(node) if self.nodes[node].is_folder() => folders.push(node),
                 _ => {
-                    return RunContent { path: at + &rest(&names), slot: None, node: None };
+                    return Place { path: at + &rest(&names), slot: None, node: None };
                 }
             }
         }
-        RunContent { path: at, slot: None, node: folders.pop() }
+        Place { path: at, slot: None, node: folders.pop() }
     }
 
     /// What the task has made is asked about in its `own` transaction, where that is no read.
@@ -425,15 +419,15 @@ impl Sketch {
                             continue;
                         }
                     },
-                    Some((_, InputNode { is_copy: true, .. })) => {
+                    Some((_, Node { is_copy: true, .. })) => {
                         copies.insert(parsed.clone());
                         Left::Folder
                     }
-                    Some((_, InputNode { origin: Some(origin), .. })) => {
+                    Some((_, Node { origin: Some(origin), .. })) => {
                         let Some(origin) = parse(origin) else { return Ok(None) };
                         Left::Moved(origin)
                     }
-                    Some((_, InputNode { is_parent: true, .. })) => Left::Parent,
+                    Some((_, Node { is_parent: true, .. })) => Left::Parent,
                     Some(_) => Left::Folder,
                 };
                 left.insert(parsed, what);
@@ -446,7 +440,7 @@ impl Sketch {
                 let Ok(path) = copy.join(&entry.name) else { return bytes += BYTES_MAX };
                 bytes += weight(path.as_str());
                 if !left.contains_key(&path) && bytes <= BYTES_MAX {
-                    let thing = entry.stat.as_ref().filter(|_| entry.kind != RetryCause::Dir).map(|it| Thing::of(Ok(it)));
+                    let thing = entry.stat.as_ref().filter(|_| entry.kind != Kind::Dir).map(|it| Thing::of(Ok(it)));
                     copies.extend(thing.is_none().then(|| path.clone()));
                     left.insert(path, thing.map_or(Left::Folder, Left::Thing));
                 }
@@ -457,7 +451,7 @@ impl Sketch {
         Ok((bytes <= BYTES_MAX).then_some(left))
     }
 
-    async fn sightings(&mut self, now: &impl Ask, footprint: &Footprint) -> Result<Option<BTreeSet<CommandSample>>> {
+    async fn sightings(&mut self, now: &impl Ask, footprint: &Footprint) -> Result<Option<BTreeSet<Sighting>>> {
         let (mut seen, mut others, mut bytes, mut linked) = (BTreeSet::new(), BTreeSet::new(), 0, 0);
         let outer = |path: &str| parse(path).filter(|_| !Footprint::is_internal(path));
         let mut filled = BTreeSet::new();
@@ -467,24 +461,24 @@ impl Sketch {
         }
         // A name in a folder says that the folder is there.
         let mut implied = BTreeMap::<&str, Heed>::new();
-        for (path, &note_answer) in self.heeded.iter().rev() {
+        for (path, &heed) in self.heeded.iter().rev() {
             let (Some(parsed), Some(&(thing, _))) = (outer(path), self.committed.get(path)) else { continue };
             let is_missed = self.misses.get(path).is_some_and(|&times| times > usize::from(filled.contains(path)));
-            let note_answer = if is_missed { Heed::Missed } else { note_answer };
-            if implied.get(&path[..]).is_none_or(|implied| *implied < note_answer) {
-                seen.insert(CommandSample::Name(parsed, thing, note_answer));
+            let heed = if is_missed { Heed::Missed } else { heed };
+            if implied.get(&path[..]).is_none_or(|implied| *implied < heed) {
+                seen.insert(Sighting::Name(parsed, thing, heed));
             }
             let above = implied.entry(&path[..path.rfind('/').unwrap_or(0)]).or_insert(Heed::Passed);
-            *above = note_answer.min(Heed::Looked).max(*above);
+            *above = heed.min(Heed::Looked).max(*above);
         }
         for (path, aspect) in &self.questions {
             let is_answered = match aspect {
-                Aspect::Target => self.heeded.get(path).is_some_and(|note_answer| *note_answer > Heed::Looked),
-                Aspect::Name | Aspect::Note => self.heeded.get(path).is_some_and(|note_answer| *note_answer > Heed::Passed),
+                Aspect::Target => self.heeded.get(path).is_some_and(|heed| *heed > Heed::Looked),
+                Aspect::Name | Aspect::Note => self.heeded.get(path).is_some_and(|heed| *heed > Heed::Passed),
                 _ => self.looks.contains(&(path.clone(), *aspect)),
             };
             let aspect = if *aspect == Aspect::Note { Aspect::Name } else { *aspect };
-            seen.extend(outer(path).filter(|_| !is_answered).map(|path| CommandSample::Question(path, aspect)));
+            seen.extend(outer(path).filter(|_| !is_answered).map(|path| Sighting::Question(path, aspect)));
         }
         let mut looks =
             BTreeSet::from_iter(self.looks.iter().filter_map(|(path, aspect)| Some((outer(path)?, *aspect))));
@@ -494,9 +488,9 @@ impl Sketch {
                 continue;
             }
             let note = |entry: &Entry| {
-                let descends = aspect == Aspect::Tree && entry.kind == RetryCause::Dir;
+                let descends = aspect == Aspect::Tree && entry.kind == Kind::Dir;
                 // The picture must know which version of a file is in a sum, if the job may have changed it.
-                let file = entry.stat.as_ref().filter(|stat| stat.kind == RetryCause::File).filter(|stat| {
+                let file = entry.stat.as_ref().filter(|stat| stat.kind == Kind::File).filter(|stat| {
                     linked += usize::from(stat.links > 1);
                     stat.changed != stat.changed_before_job || (stat.links > 1 && linked <= LINKED_FILES_MAX)
                 });
@@ -505,19 +499,19 @@ impl Sketch {
                     let Ok(path) = folder.join(&entry.name) else { return bytes += BYTES_MAX + 1 };
                     bytes += weight(path.as_str());
                     match file {
-                        Some(stat) => seen.insert(CommandSample::Name(path, Thing::of(Ok(stat)), Heed::Passed)),
+                        Some(stat) => seen.insert(Sighting::Name(path, Thing::of(Ok(stat)), Heed::Passed)),
                         None => looks.insert((path, aspect)),
                     };
                 }
             };
             let sum = list(now, &folder, aspect, None, note).await?;
-            seen.insert(CommandSample::Listing(folder, aspect, sum));
+            seen.insert(Sighting::Listing(folder, aspect, sum));
         }
         let written = self.written.iter().filter_map(|path| outer(path));
-        seen.extend(written.map(|path| CommandSample::Other(Look::At(path, WRITTEN), NOTHING)));
+        seen.extend(written.map(|path| Sighting::Other(Look::At(path, WRITTEN), NOTHING)));
         let removed = Vec::from_iter(self.removed.iter().filter_map(|path| outer(path)));
         find(now, &removed, |index, found| {
-            seen.extend(found.map(|stat| CommandSample::Removed(removed[index].clone(), stat.inode)));
+            seen.extend(found.map(|stat| Sighting::Removed(removed[index].clone(), stat.inode)));
         })
         .await?;
         others.extend(footprint.deeds.iter().filter_map(|deed| match deed {
@@ -525,7 +519,7 @@ impl Sketch {
             _ => None,
         }));
         let digests = answers(now, &Vec::from_iter(&others), None).await?;
-        seen.extend(others.into_iter().zip(digests).map(|(look, digest)| CommandSample::Other(look, digest)));
+        seen.extend(others.into_iter().zip(digests).map(|(look, digest)| Sighting::Other(look, digest)));
         Ok((bytes <= BYTES_MAX).then_some(seen))
     }
 }

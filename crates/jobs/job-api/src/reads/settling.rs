@@ -4,17 +4,15 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use pactfs_client::{Aspect, Footprint, Look};
-use pactfs_types::op::RetryCause;
+use pactfs_types::op::Kind;
 use pactfs_types::{FsPath, Position, Result};
 use serde::{Deserialize, Serialize};
-use pactfs_worker::CommandSample;
 
-use crate::reads::digests::{Ask, NOTHING, Thing, answers, find, is_listing, way_to};
-use super::digests::LineDigest;
-use crate::reads::picture::{Answer, Holds, Picture, ROOT, Slot};
-use crate::reads::remains::first_changed;
-use crate::reads::retracing::{real_name, real_target};
-use crate::reads::{Heed, Reads};
+use super::digests::{Ask, Digest, NOTHING, Thing, answers, find, is_listing, way_to};
+use super::picture::{Answer, Holds, Picture, ROOT, Slot};
+use super::remains::first_changed;
+use super::retracing::{real_name, real_target};
+use super::{Heed, Reads, Sighting};
 
 /// What a path takes in memory beside its text.
 const PATH_OVERHEAD_BYTES: usize = 64;
@@ -34,10 +32,10 @@ pub enum Ending<'a> {
 /// A job's reads when it ended.
 #[derive(Default, Serialize, Deserialize)]
 pub struct Settled {
-    expected: BTreeSet<(Look, LineDigest)>,
+    expected: BTreeSet<(Look, Digest)>,
     /// The names that were only written to, with the kind and identity of what they had. Each may lose that, or have another
     /// of its kind, but must not come to lead a fresh run's writes to something else.
-    passed: Vec<(FsPath, Option<RetryCause>, LineDigest)>,
+    passed: Vec<(FsPath, Option<Kind>, Digest)>,
     /// What somebody else changed between two tasks. No later change can mend that.
     meddled: Option<Look>,
     /// What it was about to publish, with no link on the way.
@@ -177,7 +175,7 @@ impl Settled {
         find(files, &paths, |index, found| {
             let ((path, kind, identity), thing) = (&self.passed[index], Thing::of(found.as_ref()));
             let is_plain =
-                found.is_ok_and(|stat| stat.kind == RetryCause::Dir || (stat.kind == RetryCause::File && stat.links == 1));
+                found.is_ok_and(|stat| stat.kind == Kind::Dir || (stat.kind == Kind::File && stat.links == 1));
             let is_like = thing.kind().is_none() || (is_plain && kind.is_none_or(|kind| Some(kind) == thing.kind()));
             first = first.or((!is_like && thing.identity() != *identity).then_some(path));
         })
@@ -201,9 +199,9 @@ async fn whole_picture(tasks: &[Reads], pin: (&impl Ask, Position), now: &impl A
         return Ok(Some(picture));
     }
     let Reads { seen, is_partial, .. } = Reads::of_transaction(now, now, again).await?;
-    let looks = Vec::from_iter(seen.iter().filter_map(|sample| match &**sample {
-        CommandSample::Name(path, _, note_answer) if *note_answer > Heed::Passed => Some((path, Aspect::Name)),
-        CommandSample::Listing(path, aspect, _) => Some((path, Aspect::Notes.min(*aspect))),
+    let looks = Vec::from_iter(seen.iter().filter_map(|sighting| match &**sighting {
+        Sighting::Name(path, _, heed) if *heed > Heed::Passed => Some((path, Aspect::Name)),
+        Sighting::Listing(path, aspect, _) => Some((path, Aspect::Notes.min(*aspect))),
         _ => None,
     }));
     for &(path, aspect) in &looks {
@@ -218,9 +216,9 @@ async fn whole_picture(tasks: &[Reads], pin: (&impl Ask, Position), now: &impl A
     let mut unseen = Reads { is_partial, ..Reads::default() };
     unseen.add_pinned(pin.0, pin.1, earlier).await?;
     // These questions were put whole, so nothing beyond a missing name is in doubt.
-    for sample in &mut unseen.pinned {
-        if let CommandSample::Name(.., note_answer @ Heed::Missed) = Arc::make_mut(sample) {
-            *note_answer = Heed::Looked;
+    for sighting in &mut unseen.pinned {
+        if let Sighting::Name(.., heed @ Heed::Missed) = Arc::make_mut(sighting) {
+            *heed = Heed::Looked;
         }
     }
     tasks.push(&unseen);

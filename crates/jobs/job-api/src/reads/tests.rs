@@ -14,14 +14,11 @@ use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
-use crate::reads::digests::Ask;
-use crate::reads::settling::{Ending, Settled};
-use crate::reads::Reads;
+use super::{Ask, Ending, Reads, Settled};
 
 /// Each size stands for some bytes.
 const START: &str = "put a 1; put b 2; put d/a 3; put d/b 4; put e/a 5; put d/s/a 6; \
                      symlink d l; symlink d/a k; symlink ../b e/k; ln d/a h; ln b d/h";
-
 const FILES: [&str; 14] =
     ["a", "b", "d/a", "d/b", "l/a", "e/a", "h", "k", "e/k", "d/c", "d/s/a", "f/a", "f/s/a", "d/h"];
 const KEPT: &str = "/.pactfs/removed/admin/job";
@@ -434,16 +431,14 @@ async fn missing_parents_may_be_merged_with_a_listed_folder_that_is_moved_there(
 
 /// A submitter can write her tasks' records herself.
 mod forged {
-use std::num::Wrapping;
+    use std::num::Wrapping;
 
-use pactfs_client::{Aspect, Look};
-use pactfs_types::InodeId;
-use pactfs_worker::CommandSample;
+    use pactfs_client::{Aspect, Look};
+    use pactfs_types::InodeId;
 
-use crate::reads::digests::Thing;
-use super::super::digests::RowVersion;
-use crate::reads::{Heed, Left};
-use super::*;
+    use super::super::digests::{Thing, Version};
+    use super::super::{Heed, Left, Sighting};
+    use super::*;
 
     fn any_path(rng: &mut StdRng) -> FsPath {
         let top = ["", "/top/x", "/top/x", "/.pactfs"].choose(rng).unwrap();
@@ -462,23 +457,23 @@ use super::*;
     fn any_thing(rng: &mut StdRng) -> Thing {
         let (changed_by, changed, changed_before_job) = (any_txn(rng), any_position(rng), any_position(rng));
         let file =
-            Thing::File(InodeId { txn: any_txn(rng), index: 2 }, RowVersion { changed_by, changed, changed_before_job });
+            Thing::File(InodeId { txn: any_txn(rng), index: 2 }, Version { changed_by, changed, changed_before_job });
         let digest = Wrapping(rng.random_range(0..2));
         *[Thing::Nothing, Thing::Folder, Thing::Link(digest), Thing::Refusal(digest), file, file].choose(rng).unwrap()
     }
 
-    fn any_sightings(rng: &mut StdRng) -> Vec<Arc<CommandSample>> {
+    fn any_sightings(rng: &mut StdRng) -> Vec<Arc<Sighting>> {
         use Aspect::*;
         let count = rng.random_range(0..4);
         let one = |_| {
             let (path, digest) = (any_path(rng), Wrapping(rng.random_range(0..2)));
-            let aspect = *[Name, Target, Note, Names, OutputEntries, Notes, Tree].choose(rng).unwrap();
-            let note_answer = *[Heed::Passed, Heed::Looked, Heed::Followed, Heed::Missed].choose(rng).unwrap();
+            let aspect = *[Name, Target, Note, Names, Entries, Notes, Tree].choose(rng).unwrap();
+            let heed = *[Heed::Passed, Heed::Looked, Heed::Followed, Heed::Missed].choose(rng).unwrap();
             Arc::new(match rng.random_range(0..5) {
-                0 => CommandSample::Listing(path, aspect, digest),
-                1 => CommandSample::Question(path, aspect),
-                2 => CommandSample::Other(Look::At(path, aspect), digest),
-                _ => CommandSample::Name(path, any_thing(rng), note_answer),
+                0 => Sighting::Listing(path, aspect, digest),
+                1 => Sighting::Question(path, aspect),
+                2 => Sighting::Other(Look::At(path, aspect), digest),
+                _ => Sighting::Name(path, any_thing(rng), heed),
             })
         };
         (0..count).map(one).collect()
@@ -525,7 +520,7 @@ use super::*;
             let mut tasks = Vec::from_iter((0..rng.random_range(1..4)).map(|_| any_reads(rng)));
             for task in &mut tasks {
                 let inode = InodeId { txn: any_txn(rng), index: rng.random_range(0..12) };
-                task.seen.push(CommandSample::Removed(any_path(rng), inode).into());
+                task.seen.push(Sighting::Removed(any_path(rng), inode).into());
             }
             let ending = Ending::Failed { kept: &FsPath::root(), since: Position(0) };
             _ = Settled::new(&tasks, (&now, any_position(rng)), &now, ending).await;
@@ -536,8 +531,8 @@ use super::*;
     #[tokio::test]
     async fn a_huge_name_of_a_snapshot_is_not_quoted_whole() {
         let now = World::new("").now();
-        let sample = CommandSample::Other(Look::Snapshot(Some("x".repeat(1 << 20))), Wrapping(1));
-        let tasks = [Reads { seen: vec![sample.into()], ..Reads::default() }];
+        let sighting = Sighting::Other(Look::Snapshot(Some("x".repeat(1 << 20))), Wrapping(1));
+        let tasks = [Reads { seen: vec![sighting.into()], ..Reads::default() }];
         let settled =
             Settled::new(&tasks, (&now, Position(0)), &now, Ending::Publishing { output: None }).await.unwrap();
         let bytes = settled.compare(&now).await.unwrap().unwrap().len();

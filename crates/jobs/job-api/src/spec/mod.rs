@@ -2,21 +2,21 @@
 //!
 //! The submitter parses it to find the files to ship, and the scheduler parses the same text again, trusting nobody.
 
-mod parse;
 pub(crate) mod glob;
+mod parse;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use pactfs_records::Partitioning;
 use pactfs_types::FsPath;
+use pactfs_types::format::{Format, Since};
 use serde::{Deserialize, Serialize};
 
 use crate::report::Stage;
 use crate::resources::Resources;
 
 pub use crate::spec::glob::Glob;
-
 
 /// A job's spec, after it has been checked.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -82,6 +82,7 @@ pub struct StageProgram {
     pub mount: bool,
     pub data: bool,
     /// Whether every file in `$PACTFS_DATA` seems to be the task's own. It implies `data`.
+    #[serde(with = "Since::<2>")]
     pub own_data: bool,
     pub needs: Resources,
     /// Files, folders or globs below the working folder.
@@ -147,6 +148,11 @@ impl Spec {
     /// Whether any stage asks to own all of `$PACTFS_DATA`.
     pub fn owns_data(&self) -> bool {
         self.programs().any(|program| program.own_data)
+    }
+
+    /// The oldest format that can store it.
+    pub fn oldest_format(&self) -> Format {
+        if self.owns_data() { Format(2) } else { Format::FIRST }
     }
 
     fn programs(&self) -> impl Iterator<Item = &StageProgram> {

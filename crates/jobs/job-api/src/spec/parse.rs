@@ -81,14 +81,8 @@ impl Spec {
     pub fn parse(text: &str) -> Result<(Self, Lines), Mistake> {
         // The parser would keep Windows line endings within a command of several lines.
         let text = &text.replace("\r\n", "\n");
-<<<<<<< aside
-        let source = SpecSource { newlines: text.match_indices('\n').map(|(offset, _)| offset).collect() };
-||||||| base
-        let source = Source { newlines: text.match_indices('\n').map(|(offset, _)| offset).collect() };
-=======
         let newlines = text.match_indices('\n').map(|(offset, _)| offset);
-        let source = Source { newlines: newlines.take_while(|&offset| offset < SPEC_BYTES_MAX).collect() };
->>>>>>> fixes
+        let source = SpecSource { newlines: newlines.take_while(|&offset| offset < SPEC_BYTES_MAX).collect() };
         if text.len() > SPEC_BYTES_MAX {
             let message = "the spec passes 64KiB here; match inputs with globs, and ship long scripts in `files`";
             return Err(Mistake { line: source.line_at(SPEC_BYTES_MAX), message: message.to_owned() });

@@ -9,35 +9,38 @@
 //! | failed only by waiting | makes a new one | makes a new one | resumes it | cancels it |
 //! | failed, or was cancelled | makes a new one | makes a new one | is refused | changes nothing |
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
-use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use pactfs_client::{Files, Client};
-use pactfs_job_api::job::{AwaitedJob, Job, JobName, Submitter, JobId};
-use pactfs_job_api::protocol::{HOLD_TIME, Refusal};
-use pactfs_job_api::spec::{Lines, Mistake, Spec};
-use pactfs_job_api::win::{DataRead, Paths};
-use pactfs_job_api::{JobState, JobStatus};
-use pactfs_types::{Error, Identity, Result, User, wire, FsPath};
-use pactfs_job_api::reads::Settled;
+use pactfs_client::{Client, Files};
 use pactfs_job_api::failpoint::failpoint;
+use pactfs_job_api::job::{AwaitedJob, Job, JobId, JobName, Submitter};
+use pactfs_job_api::protocol::{HOLD_TIME, Refusal};
+use pactfs_job_api::reads::Settled;
+use pactfs_job_api::spec::{Lines, Mistake, Spec};
+use pactfs_job_api::{JobState, JobStatus};
+use pactfs_types::{Error, Format, FsPath, Identity, KeyGeneration, Result};
+
+use pactfs_net::formats;
 
 use super::{Active, now};
+use crate::clock::TICK;
 use crate::ledger::name_record::{NameRecord, Remains};
-use crate::ledger::publication::{self, OutputGroup, Inherited};
+use crate::ledger::publication::{self, Inherited};
 use crate::ledger::registry::JobContents;
 use crate::planning::inputs::{self, InputFiles};
-use crate::planning::provenance::{Difference, Provenance, compare_files, compare_inputs};
+use crate::planning::provenance::{self, Difference, compare_inputs};
 use crate::progress::JobProgress;
-use crate::ledger::provenance;
 
 const JOBS_PER_USER_MAX: usize = 1000;
 /// Each has its spec in memory, and a pin.
 const JOBS_MAX: usize = 20_000;
 /// With ever longer gaps, they take half a minute.
 const SETTLING_LOOKS_MAX: u64 = 250;
+/// A scheduler that has just started may not have heard yet which format is in force.
+const FORMAT_WAIT_MAX: Duration = Duration::from_secs(6);
 
 pub(crate) struct Submitted<'a> {
     pub text: &'a str,
@@ -54,12 +57,12 @@ struct Checked {
     inherited: Inherited,
 }
 
-struct RunContent<'a> {
+struct Place<'a> {
     active: &'a Active,
     user: &'a str,
 }
 
-impl Drop for RunContent<'_> {
+impl Drop for Place<'_> {
     fn drop(&mut self) {
         *self.active.entering.lock().get_mut(self.user).expect("it was counted") -= 1;
     }
@@ -74,7 +77,10 @@ impl Active {
         let (mut spec, lines) = Spec::parse(it.text).map_err(Refusal::Mistake)?;
         let submitter = self.submitter_with(key).await?;
         let user = &submitter.user;
-        let digest: [u8; 32] = blake3::Hasher::new().update(&wire::encode(&spec)).update(&it.bundle).finalize().into();
+        // In the oldest format that holds all of it, so that it is the same to every release.
+        let format = spec.oldest_format();
+        let digest: [u8; 32] = blake3::Hasher::new().update(&format.encode(&spec)).update(&it.bundle).finalize().into();
+        self.await_format(format, "`own_data`").await?;
         let name = JobName { user: user.name.clone(), name: spec.name.clone() };
         loop {
             let holder = self.settled(&name).await?;
@@ -87,10 +93,12 @@ impl Active {
                     Err(Refusal::Mistake(Mistake { line: lines.name, message }))
                 };
                 match (holder.status.state, holder.digest == digest) {
-                    (JobState::Queued | JobState::Running, true) => match self.join_unfinished(&user, holder).await? {
-                        Some(joined) => return Ok(joined),
-                        None => continue,
-                    },
+                    (JobState::Queued | JobState::Running, true) => {
+                        match self.join_unfinished(&submitter, holder).await? {
+                            Some(joined) => return Ok(joined),
+                            None => continue,
+                        }
+                    }
                     (JobState::Queued | JobState::Running, false) => return taken("cancel it, or choose another name"),
                     _ if it.again => {}
                     (JobState::Published, true) => return Ok(self.join_published(&submitter, holder).await?),
@@ -101,7 +109,7 @@ impl Active {
                 check_meant(holder, it.holder)?;
             }
             let holder_id = holder.as_ref().map(|holder| holder.id);
-            let Checked { predecessors,awaited, inherited } = match self.check(&submitter, &spec, &lines).await {
+            let Checked { predecessors, awaited, inherited } = match self.check(&submitter, &spec, &lines).await {
                 Ok(checked) => checked,
                 // The same job, submitted at the same moment, may have published the output that is in the way.
                 Err(_) if self.ledger.named(&name).await?.map(|now| now.id) != holder_id => continue,
@@ -109,21 +117,15 @@ impl Active {
             };
             // Finished tasks are known by number, so every plan must cut alike, whatever the block size has become.
             if spec.split_bytes.is_none() {
-                spec.split_bytes = Some(self.submitter(&user).layout().await?.block_bytes.into());
-            }            let (id, warrant) = self.new_job_id(key.clone());
+                spec.split_bytes = Some(self.submitter(&submitter).layout().await?.block_bytes.into());
+            }
             let (ships_files, submitted_ms) = (!it.bundle.is_empty(), now(&self.host).wall_ms);
-<<<<<<< aside
-            let job = Job { awaited, ships_files, submitted_ms, ..Job::new(id, spec.clone(), user.clone(), warrant) };
-||||||| base
-            let job = Job { pin, awaited, ships_files, submitted_ms, ..Job::new(id, spec.clone(), user.clone()) };
-=======
-            let (job, secret) = (Job::new(id, spec.clone(), user.clone()), self.host.random());
-            let job = Job { pin, secret, awaited, ships_files, submitted_ms, ..job };
->>>>>>> fixes
+            let job = Job::new(self.new_job_id(), spec.clone(), submitter.clone(), self.host.random());
+            let (id, job) = (job.id, Job { awaited, ships_files, submitted_ms, ..job });
             let status = JobProgress::new(Arc::new(job.clone()), false, self.host.now()).status();
             let named = NameRecord::new(id, digest, it.nonce, predecessors, status, holder);
             let contents = JobContents { bundle: it.bundle.clone(), inherited };
-            let _waiter = self.take_place(&user.name)?;
+            let _place = self.take_place(&user.name)?;
             if let Some(job) = self.ledger.create(&job, &named, holder_id, &contents).await? {
                 self.admit(job);
                 return Ok(self.newest_status(&named));
@@ -132,8 +134,13 @@ impl Active {
     }
 
     /// `key` is the job's submitter's or an administrator's.
-    pub async fn resume(self: &Arc<Self>, key: &Identity, name: &JobName, nonce: u64,
-        holder: Option<JobId>,) -> Result<JobStatus, Refusal> {
+    pub async fn resume(
+        self: &Arc<Self>,
+        key: &Identity,
+        name: &JobName,
+        nonce: u64,
+        holder: Option<JobId>,
+    ) -> Result<JobStatus, Refusal> {
         let caller = &self.submitter_with(key).await?;
         loop {
             let named = self.settled(name).await?.ok_or_else(|| name.not_found())?;
@@ -159,14 +166,13 @@ impl Active {
             if let Some(why) = self.blocker(&job).await? {
                 return refused(&format!("{why}; resume that one, or submit both again"));
             }
-            if let Some(why) =            self.compare_predecessors(&named).await? {
+            if let Some(why) = self.compare_predecessors(&named).await? {
                 return refused(&format!("{why}; submit it with --again"));
             }
             check_meant(&named, holder)?;
             // Joining a group, or getting a new key, may be just what the submitter has done about the failure.
             if caller.user.name == job.user.name {
-                (
-                job.user, job.warrant.submitter) = ( caller.user.clone(), key.clone());
+                (job.user, job.key_generation) = (caller.user.clone(), caller.generation);
             }
             self.revive(&self.ledger.clerk, &named, job, nonce).await?;
         }
@@ -174,10 +180,9 @@ impl Active {
 
     /// Does nothing if the job's folder is no longer kept.
     pub async fn revive(self: &Arc<Self>, client: &Client, failed: &NameRecord, job: Job, nonce: u64) -> Result<()> {
-        let (id, warrant) = self.new_job_id(job.warrant.submitter.clone());
-        let job = job.resumed_as(id, warrant, self.host.random(), self.read(|board| board.last_attempt_id()));
-        let _waiter = self.take_place(&job.user.name)?;
-        self.ledger.resume(client,failed, &job, nonce).await?.into_iter().for_each(|job| self.admit(job));
+        let job = job.resumed_as(self.new_job_id(), self.host.random(), self.read(|board| board.last_attempt_id()));
+        let _place = self.take_place(&job.user.name)?;
+        self.ledger.resume(client, failed, &job, nonce).await?.into_iter().for_each(|job| self.admit(job));
         Ok(())
     }
 
@@ -228,12 +233,29 @@ impl Active {
     }
 
     /// The holder of `key`, with the groups that the registry has now.
-    async fn submitter_with(&self, key: &Identity) -> Result<Submitter> {
+    pub async fn submitter_with(&self, key: &Identity) -> Result<Submitter> {
+        if key.generation != KeyGeneration::default() {
+            self.await_format(Format(2), "a registered user's new key").await?;
+        }
         let user = match key.user().ok_or_else(|| Error::denied(format!("a {} may not run jobs", key.role.name())))? {
             user if user.superuser => user,
             user => self.ledger.client.acting_for(user).whoami().await?,
         };
         Ok(Submitter { user, generation: key.generation })
+    }
+
+    /// Refuses `what` unless `format` is in force, since a job's record would leave it out.
+    async fn await_format(&self, format: Format, what: &str) -> Result<()> {
+        let deadline = self.host.now() + FORMAT_WAIT_MAX;
+        while formats::in_force() < format {
+            if self.host.now() >= deadline {
+                return Err(Error::invalid(format!(
+                    "{what} needs format {format}; ask an administrator to run `pactfs admin upgrade finalize`"
+                )));
+            }
+            self.host.sleep(TICK).await;
+        }
+        Ok(())
     }
 
     /// The answer to a request that has been carried out before, if this is one.
@@ -247,15 +269,15 @@ impl Active {
     }
 
     /// Gives nothing if the job has ended meanwhile.
-    async fn join_unfinished(&self, user: &User, named: &NameRecord) -> Result<Option<JobStatus>> {
+    async fn join_unfinished(&self, caller: &Submitter, named: &NameRecord) -> Result<Option<JobStatus>> {
         let Some(job) = self.ledger.active_job(named.id).await? else { return Ok(None) };
         let mut difference = self.compare_predecessors(named).await?;
         if let Some(pinned_at) = job.pinned_at.filter(|_| difference.is_none()) {
-            let (submitter, input) = (self.submitter(user), &job.spec.input);
+            let (submitter, input) = (self.submitter(caller), &job.spec.input);
             let digest = |found| provenance::digest(&found);
-            let pinned = self.with_inputs(user, &submitter.at(&job.pin), input, digest).await?;
+            let pinned = self.with_inputs(caller, &submitter.at(&job.pin), input, digest).await?;
             let compare = |found| compare_inputs(&found, pinned.clone().unwrap_or_default(), pinned_at);
-            difference = match self.with_inputs(user, &submitter.consistent().await?, input, compare).await? {
+            difference = match self.with_inputs(caller, &submitter.consistent().await?, input, compare).await? {
                 Ok(difference) => difference,
                 // It is about to fail as a new job would.
                 Err(why) if pinned.as_ref().err() == Some(&why) => None,
@@ -273,68 +295,27 @@ impl Active {
         )))
     }
 
-<<<<<<< aside
     async fn join_published(&self, caller: &Submitter, named: &NameRecord) -> Result<JobStatus> {
-        let stale = |difference: &str| {
-            let name = &named.status.name;
-            Err(Error::exists(format!(
-                "nothing ran: job {name} was published earlier, but {difference}; \
-                 to run it afresh, submit it with --again"
-            )))
-        };
-        let Remains::Published(provenance) = &named.remains else { return stale("there is no record of what it read") };
-        let files = self.submitter(caller).consistent().await?;
-        if let Some(difference) = self.compare(&files, &caller.user, named, provenance).await? {
-            return stale(&difference);
-        }
-        let joined = self.joined(named);
-        if !provenance.publication.read_data {
-            return Ok(joined);
-        }
-        let unknown = DataRead { files: Paths::TooMany, folders: Paths::TooMany };
-        let read = self.ledger.load(&named.name().data_read()).await?.unwrap_or(unknown);
-        if let Some(difference) = compare_files(&files, &read.files, provenance.pinned_at).await? {
-            return stale(&difference);
-        }
-        // Only its user can tell whether a new name would have mattered, as to a glob. Most do not.
-        let doubt = provenance.compare_listings(&files, read.folders, &named.status.output).await?;
-        let warning = doubt.map(|doubt| format!("job {} may be stale: {doubt}", named.status.name));
-        Ok(JobStatus { warning: warning.or(joined.warning), ..joined })
-||||||| base
-    async fn join_published(&self, user: &User, named: &NameRecord) -> Result<JobStatus> {
-        let difference = match &named.remains {
-            Remains::Published(provenance) => self.compare(user, named, provenance).await?,
-            _ => Some("there is no record of what it read".to_owned()),
-        };
-        let Some(difference) = difference else { return Ok(self.joined(named)) };
+        let Some(difference) = self.compare(caller, named, false).await? else { return Ok(self.joined(named)) };
         let name = &named.status.name;
         Err(Error::exists(format!(
             "nothing ran: job {name} was published earlier, but {difference}; \
              to run it afresh, submit it with --again"
         )))
-=======
-    async fn join_published(&self, user: &User, named: &NameRecord) -> Result<JobStatus> {
-        let Some(difference) = self.compare(user, named, false).await? else { return Ok(self.joined(named)) };
-        let name = &named.status.name;
-        Err(Error::exists(format!(
-            "nothing ran: job {name} was published earlier, but {difference}; \
-             to run it afresh, submit it with --again"
-        )))
->>>>>>> fixes
     }
 
     /// Why the job with this `id` is stale, if it is published and still has its name.
     pub async fn staleness(
         self: &Arc<Self>,
-        user: &User,
+        caller: &Submitter,
         name: &JobName,
         id: &str,
         only_reads: bool,
     ) -> Result<Difference> {
         match self.settled(name).await? {
             Some(named) if named.status.id == id && named.status.state == JobState::Published => {
-                match self.compare(user, &named, only_reads).await? {
-                    None if only_reads => self.compare_chain(user, &named).await,
+                match self.compare(caller, &named, only_reads).await? {
+                    None if only_reads => self.compare_chain(caller, &named).await,
                     difference => Ok(difference),
                 }
             }
@@ -344,7 +325,7 @@ impl Active {
 
     /// Compares the reads of the jobs that `last` has waited for, directly or not. Whoever joined those with `submit`
     /// could not be told of them.
-    async fn compare_chain(&self, user: &User, last: &NameRecord) -> Result<Difference> {
+    async fn compare_chain(&self, caller: &Submitter, last: &NameRecord) -> Result<Difference> {
         let (mut unseen, mut seen) = (last.predecessors.clone(), BTreeSet::new());
         while let Some(AwaitedJob { name, id }) = unseen.pop() {
             if !seen.insert(id.clone()) {
@@ -356,7 +337,7 @@ impl Active {
             if named.status.id != id || named.status.ended_ms < Some(last.status.submitted_ms) {
                 continue;
             }
-            if let Some(why) = self.compare(user, &named, true).await? {
+            if let Some(why) = self.compare(caller, &named, true).await? {
                 return Ok(Some(format!("the job {name}, which it comes after, must run again first: {why}")));
             }
             unseen.extend(named.predecessors);
@@ -364,61 +345,16 @@ impl Active {
         Ok(None)
     }
 
-<<<<<<< aside
-    /// Of a published job's output and input.
-    async fn compare(
-        &self,
-        files: &Files,
-        user: &User,
-        named: &NameRecord,
-        provenance: &Provenance,
-    ) -> Result<Difference> {
-        if let Some(difference) = provenance.compare_output(files, &named.status.output).await? {
-            return Ok(Some(difference));
-        }
-        let (mut found, mut room) = (InputFiles::new(), self.budget.reserve(&user.name).await);
-        for input in &provenance.publication.input {
-            match inputs::expand(files, input, &mut found, &mut room).await {
-                Err(error) if error.kind.ends_transaction() => return Err(Error::unavailable(error.message)),
-                Err(error) => return Ok(Some(error.message)),
-                Ok(()) => {}
-||||||| base
-    async fn compare(&self, user: &User, named: &NameRecord, provenance: &Provenance) -> Result<Difference> {
-        let files = self.submitter(user).consistent().await?;
-        if let Some(difference) = provenance.compare_output(&files, &named.status.output).await? {
-            return Ok(Some(difference));
-        }
-        let (mut found, mut room) = (InputFiles::new(), self.budget.reserve(&user.name).await);
-        for input in &provenance.publication.input {
-            match inputs::expand(&files, input, &mut found, &mut room).await {
-                Err(error) if error.kind.ends_transaction() => return Err(Error::unavailable(error.message)),
-                Err(error) => return Ok(Some(error.message)),
-                Ok(()) => {}
-=======
-    async fn compare(&self, user: &User, named: &NameRecord, only_reads: bool) -> Result<Difference> {
+    async fn compare(&self, caller: &Submitter, named: &NameRecord, only_reads: bool) -> Result<Difference> {
         let no_record = || Ok(Some("there is no record of what it read".to_owned()));
         let Remains::Published(provenance) = &named.remains else { return no_record() };
-        let (files, publication) = (self.submitter(user).consistent().await?, &provenance.publication);
+        let (files, publication) = (self.submitter(caller).consistent().await?, &provenance.publication);
         if !only_reads {
             let mut difference = provenance.compare_output(&files, &named.status.output).await?;
             if difference.is_none() {
                 let compare = |found| compare_inputs(&found, publication.digest, provenance.pinned_at);
-                difference = self.with_inputs(user, &files, &publication.input, compare).await?.unwrap_or_else(Some);
->>>>>>> fixes
+                difference = self.with_inputs(caller, &files, &publication.input, compare).await?.unwrap_or_else(Some);
             }
-<<<<<<< aside
-        }
-        Ok(provenance.compare_inputs(&found))
-||||||| base
-        }
-        match provenance.compare_inputs(&found) {
-            None if provenance.publication.read_data => {
-                let read = self.ledger.load(&named.name().data_read()).await?.unwrap_or(DataRead::TooMany);
-                compare_files(&files, &read, provenance.pinned_at).await
-            }
-            difference => Ok(difference),
-        }
-=======
             if let Some(difference) = difference.or(self.compare_predecessors(named).await?) {
                 return Ok(Some(difference));
             }
@@ -428,7 +364,6 @@ impl Active {
         }
         let Some(reads) = self.ledger.load::<Settled>(&named.name().reads()).await? else { return no_record() };
         reads.compare(&files).await
->>>>>>> fixes
     }
 
     /// A job of the same spec that was submitted now would wait for whichever jobs have those names now.
@@ -445,12 +380,12 @@ impl Active {
     /// Gives what `judge` makes of the files that `input` matches, or else why they cannot be matched.
     async fn with_inputs<T>(
         &self,
-        user: &User,
+        caller: &Submitter,
         files: &Files,
         input: &[FsPath],
         judge: impl FnOnce(InputFiles) -> T,
     ) -> Result<Result<T, String>> {
-        let (mut found, mut room) = (InputFiles::new(), self.budget.reserve(&user.name).await);
+        let (mut found, mut room) = (InputFiles::new(), self.budget.reserve(&caller.user.name).await);
         for input in input {
             match inputs::expand(files, input, &mut found, &mut room).await {
                 Err(error) if error.kind.ends_transaction() => return Err(Error::unavailable(error.message)),
@@ -464,32 +399,10 @@ impl Active {
         Ok(Ok(judge(found)))
     }
 
-<<<<<<< aside
-    /// Finds what can be known to be wrong with a job before it is made. Returns the jobs that it must wait for, and
-    /// the group of its output if that is not the submitter's.
-    async fn check(
-        self: &Arc<Self>,
-        submitter: &Submitter,
-        spec: &Spec,
-        lines: &Lines,
-    ) -> Result<(Vec<AwaitedJob>, Option<OutputGroup>), Refusal> {
-        let user = &submitter.user;
-        self.check_job_count(&user.name)?;
-||||||| base
-    /// Finds what can be known to be wrong with a job before it is made. Returns the jobs that it must wait for, and
-    /// the group of its output if that is not the submitter's.
-    async fn check(
-        self: &Arc<Self>,
-        user: &User,
-        spec: &Spec,
-        lines: &Lines,
-    ) -> Result<(Vec<AwaitedJob>, Option<OutputGroup>), Refusal> {
-        self.check_job_count(&user.name)?;
-=======
     /// Finds what can be known to be wrong with a job before it is made.
-    async fn check(self: &Arc<Self>, user: &User, spec: &Spec, lines: &Lines) -> Result<Checked, Refusal> {
+    async fn check(self: &Arc<Self>, submitter: &Submitter, spec: &Spec, lines: &Lines) -> Result<Checked, Refusal> {
+        let user = &submitter.user;
         drop(self.take_place(&user.name)?);
->>>>>>> fixes
         self.check_resources(spec, lines).await?;
         let blame = |line: u32| {
             move |error: Error| match error.kind.ends_transaction() {
@@ -519,7 +432,7 @@ impl Active {
     }
 
     /// Counts a job against the limits until it is on the board, so that those which arrive together cannot all pass.
-    fn take_place<'a>(&'a self, user: &'a str) -> Result<RunContent<'a>> {
+    fn take_place<'a>(&'a self, user: &'a str) -> Result<Place<'a>> {
         let mut entering = self.entering.lock();
         let of_user = |job: &&JobProgress| job.job.user.name == user;
         let (own, all) = self.read(|board| (board.jobs.values().filter(of_user).count(), board.jobs.len()));
@@ -530,11 +443,10 @@ impl Active {
             (1.., all @ JOBS_MAX..) => Err(Error::denied(format!("the cluster has {all} jobs; wait for one of yours"))),
             _ => {
                 *entering.entry(user.to_owned()).or_default() += 1;
-                Ok(RunContent { active: self, user })
+                Ok(Place { active: self, user })
             }
         }
     }
-
 }
 
 fn keeps_work(name: &str) -> Error {

@@ -8,12 +8,12 @@ use futures::future::select_all;
 use pactfs_job_api::JobState;
 use pactfs_job_api::failpoint::failpoint;
 use pactfs_job_api::job::{AwaitedJob, Job};
-use pactfs_types::{Result, ErrorKind};
+use pactfs_types::{ErrorKind, Result};
 
 use super::Active;
 use crate::clock::TICK;
-use crate::ledger::{persist, await_room, encode};
 use crate::ledger::publication::{Inherited, rehearse};
+use crate::ledger::{await_room, encode, persist};
 
 impl Active {
     /// Returns the job with its input pinned, or nothing if it has ended.
@@ -49,7 +49,7 @@ impl Active {
         if job.awaited.iter().any(|awaited| awaited.id != job.awaited[0].id) {
             return None;
         }
-        let submitter = self.submitter(&job.user);
+        let submitter = self.submitter(&job.submitter());
         await_room(&self.host, || persist(&self.host, || rehearse(&submitter, &job.spec))).await.ok()
     }
 

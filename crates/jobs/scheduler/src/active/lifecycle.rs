@@ -9,28 +9,27 @@ use std::time::Duration;
 use futures::FutureExt;
 use pactfs_job_api::failpoint::failpoint;
 use pactfs_job_api::job::{Job, JobId, TaskId};
-use pactfs_job_api::win::{Win, Seal};
+use pactfs_job_api::reads::{Ending, Reads, Settled, own_change_shown};
+use pactfs_job_api::win::{Seal, Win};
 use pactfs_job_api::{JobState, JobStatus, Stage};
 use pactfs_types::op::Detail;
-use pactfs_types::{Error, Result, Position};
-use pactfs_job_api::reads::{Ending, Reads, Settled, own_change_shown};
+use pactfs_types::{Error, Position, Result};
 
 use super::{Active, Planned, now};
 use crate::board::Board;
 use crate::clock::TICK;
-use crate::ledger::{persist, await_room, both};
+use crate::ledger::win_records::with_filed_reads;
+use crate::ledger::{await_room, both, persist};
 use crate::planning::budget::TaskReservation;
 use crate::planning::inputs::InputFiles;
 use crate::planning::provenance::{self, Manifest};
 use crate::planning::splits::{MapTask, SplitPlanner};
 use crate::progress::{DeferredAction, JobProgress};
-use crate::ledger::win_records::with_filed_reads;
 
 const WAIT_FOR_LINES_MAX: Duration = Duration::from_secs(2);
 
 /// Of those that keep what earlier jobs removed.
 const FOLDERS_NAMED_MAX: usize = 5;
-const RESTORED: &str = "the filesystem has been restored from a backup that was made while this job ran";
 
 impl Active {
     /// Puts a job on the board, and starts to plan it.
@@ -58,12 +57,8 @@ impl Active {
                 if persist(&active.host, ending).await? == Some(JobState::Cancelled) {
                     return active.retire(&job, JobState::Cancelled, None).await;
                 }
-                // Workers may know of a later past than the backup's, under the same id.
-                if job.id.0.era() != active.ledger.term.era() {
-                    return active.retire(&job, JobState::Failed, Some(RESTORED.to_owned())).await;
-                }
                 let Some(job) = active.await_predecessors(job.clone()).await? else { return Ok(()) };
-                active.await_room(|| persist(&active.host, || active.prepare(&job, has_past))).await
+                await_room(&active.host, || persist(&active.host, || active.prepare(&job, has_past))).await
             };
             if let Err(error) = prepared.await {
                 let verb = if job.resumed_after.is_some() && job.awaited.is_empty() { "resume" } else { "plan" };
@@ -74,6 +69,7 @@ impl Active {
 
     async fn prepare(self: &Arc<Self>, job: &Job, has_past: bool) -> Result<()> {
         self.planned.lock().remove(&job.id);
+        self.ledger.vouch_for(job).await?;
         let Some((inputs, maps, room)) = self.plan(job).await? else { return Ok(()) };
         let (mut wins, mut seal, mut timeline) = (Vec::new(), None, Vec::new());
         // A job's past is not in its reservation, so only a few of one user's are in memory at once.
@@ -109,7 +105,7 @@ impl Active {
         let submitter = &self.submitter(&job.submitter());
         loop {
             let mut room = self.budget.reserve(&job.user.name).await;
-            let files = submitter.at(&job.warrant.pin);
+            let files = submitter.at(&job.pin);
             let mut planner = SplitPlanner { host: &self.host, submitter, files, spec: &job.spec, room: &mut room };
             let planned = async {
                 let inputs = planner.find_inputs().await?;
@@ -155,7 +151,7 @@ impl Active {
                     }
                 };
                 // A snapshot cannot tell when a file changed that has been removed since, so the present is asked too.
-                for files in [submitter.at(&job.warrant.pin), submitter.files()] {
+                for files in [submitter.at(&job.pin), submitter.files()] {
                     if difference.is_none() {
                         difference = old.compare_inputs(&files, wins).await?;
                     }
@@ -179,13 +175,7 @@ impl Active {
     /// Carries out work that the board has deferred, and retires the job if that ends it.
     pub async fn do_action(self: Arc<Self>, job: Arc<Job>, action: DeferredAction) {
         let (state, error) = match action {
-<<<<<<< aside
-            DeferredAction::Seal(wins) => match self.await_room(|| self.ledger.seal(&job, &wins)).await {
-||||||| base
-            DeferredAction::Seal(wins) => match self.ledger.seal(&job, &wins).await {
-=======
             DeferredAction::Seal(wins) => match await_room(&self.host, || self.seal(&job, &wins)).await {
->>>>>>> fixes
                 Ok(Some(seal)) => return self.step(|board| board.change_job(job.id, |job| job.install_seal(seal))),
                 Ok(None) => (JobState::Cancelled, None),
                 Err(error) => (JobState::Failed, Some(format!("cannot record the maps' output: {error}"))),
@@ -229,43 +219,8 @@ impl Active {
         let Some(inputs) = self.planned.lock().get(&job.id).map(|planned| planned.inputs) else {
             return Ok(JobState::Cancelled);
         };
-<<<<<<< aside
         // By its warrant, so that a job whose key is revoked cannot publish even if the user has a new one.
-        let submitter = self.submitter(&job.submitter()).with_warrant(job.warrant.clone());
-        if read_data {
-            let keep = async || {
-                let mut wins = self.ledger.standing_wins(&submitter, job, maps).await?;
-                let sealed = self.ledger.seal_of(job).await?.into_iter().flat_map(|seal| seal.wins);
-                wins.extend((0..).map(TaskId::map).zip(sealed));
-                let read = provenance::data_read_by(&wins);
-                self.ledger.store(job, &job.name().data_read(), &read).await
-            };
-            // Without it, nobody can join the job later. That is no reason to fail it.
-            _ = persist(&self.host, keep).await;
-        }
-        self.await_room(|| self.ledger.publish(&submitter, job, inputs, read_data)).await
-||||||| base
-        let submitter = self.submitter(&job.user);
-        if read_data {
-            let keep = async || {
-                let mut wins = self.ledger.standing_wins(&submitter, job, maps).await?;
-                let sealed = self.ledger.seal_of(job).await?.into_iter().flat_map(|seal| seal.wins);
-                wins.extend((0..).map(TaskId::map).zip(sealed));
-                let read = provenance::data_read_by(&wins);
-                self.ledger.store(job, &job.name().data_read(), &read).await
-            };
-            // Without it, nobody can join the job later. That is no reason to fail it.
-            _ = persist(&self.host, keep).await;
-        }
-        loop {
-            match self.ledger.publish(&submitter, job, inputs, read_data).await {
-                // All of its work would be thrown away. If it is cancelled meanwhile, the next try finds that out.
-                Err(error) if error.is_namenodes_full() => self.host.sleep(ROOM_LOOK_GAP).await,
-                published => return published,
-            }
-        }
-=======
-        let submitter = self.submitter(&job.user);
+        let submitter = self.submitter(&job.submitter()).with_warrant(job.warrant());
         if job.resumed_after.is_some() && job.spec.reads_data() {
             persist(&self.host, || self.check_no_own_change_shown(job)).await?;
         }
@@ -273,7 +228,6 @@ impl Active {
         _ = persist(&self.host, || self.store_reads(job, true)).await;
         // All of its work would be thrown away. If it is cancelled meanwhile, the next try finds that out.
         await_room(&self.host, || self.ledger.publish(&submitter, job, inputs, read_data)).await
->>>>>>> fixes
     }
 
     /// Gives how many of the job's tasks have records, and what all that have finished have seen. Gives nothing if there is
@@ -286,7 +240,7 @@ impl Active {
             return Ok(None);
         }
         // As with a job's past, only a few of one user's are in memory at once.
-        let (turn, submitter) = (self.budget.reserve(&job.user.name).await, self.submitter(&job.user));
+        let (turn, submitter) = (self.budget.reserve(&job.user.name).await, self.submitter(&job.submitter()));
         let wins = self.ledger.standing_wins(&submitter, job, maps).await?;
         let sealed = self.ledger.seal_of(job).await?.map(|seal| seal.wins).unwrap_or_default();
         let (finished, wins) = (wins.len(), wins.into_iter().map(|(_, win)| win).chain(sealed).collect());
@@ -303,7 +257,7 @@ impl Active {
     /// Settles what the job's tasks have seen, while it still has its pin.
     async fn store_reads(self: &Arc<Self>, job: &Job, is_publishing: bool) -> Result<()> {
         let Some((finished, tasks, _turn)) = self.reads_of(job).await? else { return Ok(()) };
-        let submitter = self.submitter(&job.user);
+        let submitter = self.submitter(&job.submitter());
         let ending = match is_publishing {
             true => Ending::Publishing { output: Some(&job.spec.output) },
             false => Ending::Failed { kept: &job.removed()?, since: job.pinned_at.unwrap_or_default() },
@@ -312,17 +266,6 @@ impl Active {
         match is_publishing {
             true => self.ledger.store(job, &job.name().reads(), &reads).await,
             false => self.ledger.store(job, &job.name().kept_reads(), &(finished, reads)).await,
-        }
-    }
-
-    /// Repeats `work` for as long as the cluster's disks are full, since a job's work would otherwise be thrown away. If
-    /// the job is cancelled meanwhile, the next try finds that out.
-    async fn await_room<T, F: Future<Output = Result<T>>>(&self, work: impl Fn() -> F) -> Result<T> {
-        loop {
-            match work().await {
-                Err(error) if error.is_shortage() => self.host.sleep(ROOM_LOOK_GAP).await,
-                settled => return settled,
-            }
         }
     }
 
@@ -338,7 +281,8 @@ impl Active {
     /// This job has taken the place of the status that told of them, and may have run without the files that they hold.
     async fn warn_of_earlier_removals(&self, job: &Job) -> Option<String> {
         let (folder, prefix, own) = (job.users_removed().ok()?, job.removed_prefix(), job.removed().ok()?);
-        let listing = self.submitter(&job.user).list_page(&folder, Some(prefix.clone()), Detail::Names).await.ok()?;
+        let listing =
+            self.submitter(&job.submitter()).list_page(&folder, Some(prefix.clone()), Detail::Names).await.ok()?;
         let entries = listing.entries.iter().take_while(|entry| entry.name.starts_with(&prefix));
         let paths = entries.filter_map(|entry| folder.join(&entry.name).ok()).filter(|path| *path != own);
         let mut paths = Vec::from_iter(paths.map(|path| path.to_string()));

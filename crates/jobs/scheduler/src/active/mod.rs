@@ -18,30 +18,29 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use futures::future::join_all;
-use pactfs_client::{Client, Aspect, Files, Footprint};
+use pactfs_client::{Aspect, Client, Files, Footprint};
 use pactfs_host::{Host, Instant};
 use pactfs_job_api::failpoint::failpoint;
-use pactfs_job_api::job::{JobId, Submitter, Term, Job, TaskId};
+use pactfs_job_api::job::{Job, JobId, Submitter, TaskId, Term};
 use pactfs_job_api::protocol::SchedulerTimeouts;
+use pactfs_job_api::reads::{Ending, Reads, Settled, own_change_shown};
+use pactfs_job_api::win::Win;
 use pactfs_job_api::{AttemptOutcome, AttemptReport, JobState};
 use pactfs_net::{Caller, RevocationList};
-use pactfs_types::delegation::{JobSecret, Warrant};
-use pactfs_types::{Identity, NodeName, Result, FsPath};
+use pactfs_types::{FsPath, NodeName, Result};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::SetOnce;
-use pactfs_job_api::win::Win;
-use pactfs_job_api::reads::{Ending, Reads, Settled, own_change_shown};
 
 use crate::board::Board;
 use crate::clock::{Now, TICK};
 use crate::config::SchedulerConfig;
 use crate::lease;
 use crate::ledger::Ledger;
+use crate::ledger::win_records::with_filed_reads;
 use crate::planning::budget::{TaskBudget, TaskReservation};
 use crate::planning::provenance::InputDigest;
 use crate::progress::{JobPhase, JobProgress};
-use crate::ledger::win_records::with_filed_reads;
 
 /// How often timelines are saved. Failures count against a task's attempts, so a successor must soon know of them.
 const SAVE_GAP: Duration = Duration::from_millis(500);
@@ -272,7 +271,7 @@ impl Active {
         loop {
             self.host.sleep(REVOKED_JOBS_LOOK_GAP).await;
             let revoked =
-                |it: &JobProgress| Some((revocations.check(&it.job.warrant.submitter).err()?, it.job.clone()));
+                |it: &JobProgress| Some((revocations.check(&it.job.warrant().submitter).err()?, it.job.clone()));
             let jobs = self.read(|board| Vec::from_iter(board.jobs.values().filter_map(revoked)));
             join_all(jobs.iter().map(|(why, job)| self.retire(job, JobState::Failed, Some(why.to_string())))).await;
         }
@@ -290,11 +289,9 @@ impl Active {
         }
     }
 
-    /// An id that no job has had, and a warrant for the job with the rights of `submitter`.
-    pub fn new_job_id(&self, submitter: Identity) -> (JobId, Warrant) {
-        let id = JobId(self.ledger.term, self.jobs_made.fetch_add(1, Ordering::Relaxed));
-        let secret = u128::from(self.host.random()) << 64 | u128::from(self.host.random());
-        (id, Warrant::new(id, submitter, JobSecret(secret.to_le_bytes())))
+    /// An id that no job has had.
+    pub fn new_job_id(&self) -> JobId {
+        JobId(self.ledger.term, self.jobs_made.fetch_add(1, Ordering::Relaxed))
     }
 
     pub fn submitter(&self, submitter: &Submitter) -> Client {

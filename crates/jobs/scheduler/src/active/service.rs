@@ -21,16 +21,19 @@ use super::Active;
 use super::admission::Submitted;
 use crate::board::Board;
 use crate::clock::TICK;
+use crate::lease;
 use crate::ledger::name_record::NameRecord;
 use crate::progress::JobProgress;
-use crate::lease;
 
 const HEARTBEAT_GAP: Duration = Duration::from_millis(250);
 
 type SchedulerAnswer = Result<Response, Refusal>;
 
 impl Active {
-    pub(crate) async fn answer(self: &Arc<Self>, Call { peer, request, body, connection }: Call<Scheduling>,) -> SchedulerAnswer {
+    pub(crate) async fn answer(
+        self: &Arc<Self>,
+        Call { peer, request, body, connection }: Call<Scheduling>,
+    ) -> SchedulerAnswer {
         if peer.role == Role::Worker {
             self.note_workers_call();
         }
@@ -79,8 +82,10 @@ impl Active {
                 overview.jobs = overview.jobs.into_iter().map(|job| shown_to(&user, job)).collect();
                 Ok(Response::Overview(overview))
             }
-            (_, Request::Submit { spec, nonce, again, holder }) =>
-                self.submit(&peer, Submitted { text: &spec, bundle: body, nonce, again, holder }).await.map(Response::Job),
+            (_, Request::Submit { spec, nonce, again, holder }) => self
+                .submit(&peer, Submitted { text: &spec, bundle: body, nonce, again, holder })
+                .await
+                .map(Response::Job),
             (_, Request::Resume { job, nonce, holder }) => {
                 Ok(Response::Job(self.resume(&peer, &job.resolve(&user()?)?, nonce, holder).await?))
             }
@@ -88,7 +93,8 @@ impl Active {
                 Ok(Response::Job(self.status(&job.resolve(&user()?)?, id.as_deref(), hold).await?))
             }
             (_, Request::Check { job, id, only_reads }) => {
-                Ok(Response::Staleness(self.staleness(&user()?, &job.resolve(&user()?)?, &id, only_reads).await?))
+                let (name, caller) = (job.resolve(&user()?)?, self.submitter_with(&peer).await?);
+                Ok(Response::Staleness(self.staleness(&caller, &name, &id, only_reads).await?))
             }
             (_, Request::Cancel { job, holder }) => {
                 Ok(Response::Job(self.cancel(&job.resolve(&user()?)?, holder).await?))

@@ -110,19 +110,8 @@ impl Board {
             {
                 AttemptFate::new(AttemptOutcome::Failed, why)
             }
-<<<<<<< aside
-            AttemptVerdict::NoRoom { why, may_be_cause: true } => {
-                AttemptFate::interrupted(Interruption::FilledDisks, why)
-            }
-            AttemptVerdict::CutShort(why) | AttemptVerdict::NoRoom { why, .. } => {
-                AttemptFate::interrupted(Interruption::Filesystem, why)
-            }
-||||||| base
-            AttemptVerdict::CutShort(why) => AttemptFate::interrupted(Interruption::Filesystem, why),
-=======
             AttemptVerdict::CutShort(why) => AttemptFate::interrupted(Interruption::Filesystem, why),
             AttemptVerdict::NoRoom(why) => AttemptFate::interrupted(Interruption::NoRoom, why),
->>>>>>> fixes
             AttemptVerdict::Interrupted(why) => AttemptFate::interrupted(Interruption::Worker, why),
             AttemptVerdict::Mismatched(why) => AttemptFate::interrupted(Interruption::Shuffle, why),
             AttemptVerdict::Starved(starved) => AttemptFate::interrupted(Interruption::Shuffle, &starved.to_string()),

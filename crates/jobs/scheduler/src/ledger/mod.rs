@@ -19,10 +19,10 @@ pub(crate) mod name_record;
 pub(crate) mod publication;
 pub(crate) mod registry;
 mod sealing;
-mod win_records;
+pub(crate) mod win_records;
 
-use std::time::Duration;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
 
 use bytes::Bytes;
 use pactfs_client::{Client, Transaction};
@@ -37,20 +37,13 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use self::name_record::{NameRecord, Remains};
-use crate::planning::provenance::Provenance;
 use crate::ledger::registry::absent_as_none;
+use crate::planning::provenance::Provenance;
 
-<<<<<<< aside
-||||||| base
-/// Begins each of the scheduler's records, since one of another form may well decode, to something else.
-const RECORD_FORMAT: &[u8] = b"jobs 2";
-=======
-/// Begins each of the scheduler's records, since one of another form may well decode, to something else.
-const RECORD_FORMAT: &[u8] = b"jobs 5";
->>>>>>> fixes
-
-/// Begins each of the scheduler's records, and is followed by the record's format.
-const RECORD_TAG: &[u8] = b"jobs";
+/// Begins each of the scheduler's records in format 1. A record of another form may well decode, to something else.
+const FIRST_RECORD_TAG: &[u8] = b"jobs 5";
+/// Begins those in later formats, and is followed by the format.
+const RECORD_TAG: &[u8] = b"jobs/";
 const RETRY_GAP: Duration = Duration::from_millis(100);
 const ROOM_LOOK_GAP: Duration = Duration::from_secs(2);
 const ROOM_WAIT_MAX: Duration = Duration::from_secs(4 * 60);
@@ -73,10 +66,8 @@ const BRIEF_ERROR_CHARS: usize = 300;
 /// What a record takes besides its own bytes.
 const RECORD_BYTES: usize = 1 << 10;
 
-/// Of one job's lines that wait for the namenodes to have room.
-const KEPT_BYTES_MAX: usize = 1 << 20;
 /// The most bytes of one job's lines that wait in memory while the namenodes have no room for them.
-const WAITING_BYTES_MAX: usize = 1 << 20;
+const KEPT_BYTES_MAX: usize = 1 << 20;
 /// The most bytes of stderr and reasons that are kept of a timeline that is read back. They only serve a failed job's
 /// message.
 const RECALLED_TEXT_BYTES_MAX: usize = 4 << 20;
@@ -111,7 +102,7 @@ fn tell_of_removed(path: &FsPath, may_resume: bool) -> String {
     )
 }
 
-pub(super) fn both(warning: Option<String>, another: Option<String>) -> Option<String> {
+pub(crate) fn both(warning: Option<String>, another: Option<String>) -> Option<String> {
     warning.into_iter().chain(another).reduce(|first, second| format!("{first}; {second}"))
 }
 
@@ -193,14 +184,6 @@ impl Ledger {
                 (_, state) => (state, Remains::Nothing),
             };
             named.end(JobStatus { state, ..status.clone() }, remains, self.resumable_for);
-<<<<<<< aside
-            // It may have had no pin yet, or an administrator may have deleted that.
-            _ = txn.run_steps(vec![vec![Op::DeleteSnapshot { name: job.warrant.pin }]]).await?;
-||||||| base
-            // It may have had no pin yet, or an administrator may have deleted that.
-            _ = txn.run_steps(vec![vec![Op::DeleteSnapshot { name: job.pin }]]).await?;
-=======
->>>>>>> fixes
             let mut step = pages(&name.timeline(), unsaved)?;
             let mut warning = None;
             match removed.map(|_| job.removed()).transpose()? {
@@ -239,6 +222,19 @@ impl Ledger {
         .await
     }
 
+    /// Makes the job's warrant good, if its pin does not prove it and the job has not ended.
+    pub async fn vouch_for(&self, job: &Job) -> Result<()> {
+        let warrant = job.warrant();
+        let Some(voucher) = &warrant.voucher().filter(|_| !warrant.matches_pin()) else { return Ok(()) };
+        self.transact(self.writer_of(0), |txn| async move {
+            let [Some(_), None] = self.look(&txn, [job.id.folder(), voucher.clone()].map(stat)).await? else {
+                return Ok(());
+            };
+            txn.commit_with(vec![folder(voucher.clone(), 0o700)]).await
+        })
+        .await
+    }
+
     /// Adds to a running job's timeline. If the namenodes have no room it fails, so that the lines are kept and tried again,
     /// unless too many have piled up.
     pub async fn save(&self, job: &Job, unsaved: &[TimelineEntry]) -> Result<()> {
@@ -247,15 +243,7 @@ impl Ledger {
             let mut step = vec![stat(job::lease(self.term)), stat(job.id.folder())];
             step.extend(pages(&job.name().timeline(), lines)?);
             match self.clerk.run(step).await {
-<<<<<<< aside
-                Err(error)
-                    if error.is_shortage() && count_within(WAITING_BYTES_MAX, unsaved.iter()) < unsaved.len() =>
-                {
-||||||| base
-                Err(error) if error.kind == ErrorKind::NoSpace => {
-=======
                 Err(error) if error.kind == ErrorKind::NoSpace && !may_keep => {
->>>>>>> fixes
                     tracing::warn!(job = job.spec.name, %error, "leaving attempts out of a job's logs");
                     break;
                 }
@@ -328,7 +316,7 @@ impl Ledger {
             Err(error) if error.kind == ErrorKind::NotFound => Ok(None),
             Err(error) => Err(error),
         });
-        if answers.next().transpose()?.flatten().is_none() || txn.id().session.era() != self.term.era() {
+        if answers.next().transpose()?.flatten().is_none() {
             // Our callers try again until the end of the term, which is about to be noticed, drops them.
             return Err(Error::unavailable("this scheduler has been deposed"));
         }
@@ -424,7 +412,7 @@ pub(crate) async fn persist<T, F: Future<Output = Result<T>>>(host: &Host, work:
 }
 
 /// Repeats `work` for as long as the namenodes have no room. It must end by itself once its job has.
-pub(super) async fn await_room<T, F: Future<Output = Result<T>>>(host: &Host, work: impl Fn() -> F) -> Result<T> {
+pub(crate) async fn await_room<T, F: Future<Output = Result<T>>>(host: &Host, work: impl Fn() -> F) -> Result<T> {
     loop {
         match work().await {
             Err(error) if error.is_namenodes_full() => host.sleep(ROOM_LOOK_GAP).await,
@@ -486,20 +474,23 @@ pub(crate) fn note_of<T: DeserializeOwned>(entry: &Entry) -> Result<T> {
 
 pub(crate) fn encode<T: Serialize + ?Sized>(value: &T) -> Bytes {
     let format = formats::in_force();
-    [RECORD_TAG, &format.0.to_le_bytes(), &format.encode(value)].concat().into()
+    match format {
+        Format::FIRST => [FIRST_RECORD_TAG, &format.encode(value)].concat().into(),
+        _ => [RECORD_TAG, &format.0.to_le_bytes(), &format.encode(value)].concat().into(),
+    }
 }
 
 pub(crate) fn decode<T: DeserializeOwned>(note: &[u8]) -> Result<T> {
-    decode_with_format(
-    note).map(|(_, record)| record)
+    decode_with_format(note).map(|(_, record)| record)
 }
 
 fn decode_with_format<T: DeserializeOwned>(note: &[u8]) -> Result<(Format, T)> {
-    let decoded = note.strip_prefix(RECORD_TAG).and_then(|rest| {
-        let (format, value) = rest.split_first_chunk()?;
-        let format = Some(Format(u16::from_le_bytes(*format))).filter(|&format| format <= formats::known().newest)?;
-        Some((format, format.decode(value).ok()?))
-    });
+    let later = || {
+        let (format, value) = note.strip_prefix(RECORD_TAG)?.split_first_chunk()?;
+        Some((Format(u16::from_le_bytes(*format)), value)).filter(|&(format, _)| format <= formats::known().newest)
+    };
+    let tagged = note.strip_prefix(FIRST_RECORD_TAG).map(|value| (Format::FIRST, value)).or_else(later);
+    let decoded = tagged.and_then(|(format, value)| Some((format, format.decode(value).ok()?)));
     decoded.ok_or_else(|| {
         Error::corrupt("a record of the job system is unreadable, as when another version of pactfs wrote it")
     })

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use pactfs_job_api::job::{JobId, JobName, AwaitedJob};
+use pactfs_job_api::job::{AwaitedJob, JobId, JobName};
 use pactfs_job_api::{JobState, JobStatus};
 use serde::{Deserialize, Serialize};
 

@@ -6,13 +6,13 @@ use pactfs_job_api::JobState;
 use pactfs_job_api::failpoint::failpoint;
 use pactfs_job_api::job::Job;
 use pactfs_job_api::spec::Spec;
-use pactfs_types::op::{Answer, AttributeChange, Kind, Op, Removal, Stat, Detail};
-use pactfs_types::{Error, Result, ErrorKind, FsPath};
+use pactfs_types::op::{Answer, AttributeChange, Detail, Kind, Op, Removal, Stat};
+use pactfs_types::{Error, ErrorKind, FsPath, Result};
 
 use super::{Ledger, encode, folder, stat};
+use crate::ledger::persist;
 use crate::planning::inputs::is_absence;
 use crate::planning::provenance::{InputDigest, Publication};
-use crate::ledger::persist;
 
 const SET_GROUP_ID: u16 = 0o2000;
 const NAMES_FOLLOWED_MAX: usize = 40;

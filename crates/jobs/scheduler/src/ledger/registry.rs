@@ -5,12 +5,12 @@
 //! decides at leisure. The transaction is then a compare-and-swap, which does nothing if the record has another job.
 
 use bytes::Bytes;
-use pactfs_client::{Transaction, Client};
+use pactfs_client::{Client, Transaction};
 use pactfs_job_api::failpoint::{barrier, failpoint};
 use pactfs_job_api::job::{self, Job, JobId, JobName};
 use pactfs_job_api::{JobState, JobStatus};
 use pactfs_types::config::COPIES_MIN;
-use pactfs_types::op::{Answer, AttributeChange, IfExists, Op, Removal, WriteAt, RetryCause};
+use pactfs_types::op::{Answer, AttributeChange, IfExists, Kind, Op, Removal, WriteAt};
 use pactfs_types::{Error, ErrorKind, FsPath, Result};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -129,7 +129,7 @@ impl Ledger {
             job.awaited.retain(|awaited| awaited.id != published);
             let (job, pinning) = pin_unless_waiting(&txn, job)?;
             // The submitter could have put something else in its place.
-            let is_own = matches!(out, Some(Answer::Stat(out)) if out.kind == RetryCause::Dir && out.owner == job.user.name);
+            let is_own = matches!(out, Some(Answer::Stat(out)) if out.kind == Kind::Dir && out.owner == job.user.name);
             let inheriting = inherited.filter(|_| is_own).map(|inherited| inherit(&job, inherited));
             let note = Op::WriteNote { path: id.folder(), note: encode(&job) };
             let step = pinning.into_iter().chain(inheriting).chain([note]);
@@ -250,7 +250,7 @@ fn pin_unless_waiting(txn: &Transaction, mut job: Job) -> Result<(Job, Option<Op
         return Ok((job, None));
     }
     job.pinned_at = Some(txn.snapshot().ok_or_else(|| Error::unavailable("a transaction has no snapshot"))?);
-    let pinning = Op::PinInput { name: job.warrant.pin.clone(), user: job.user.name.clone() };
+    let pinning = Op::PinInput { name: job.pin.clone(), user: job.user.name.clone() };
     Ok((job, Some(pinning)))
 }
 

@@ -10,8 +10,8 @@ use pactfs_job_api::failpoint::{barrier, failpoint};
 use pactfs_job_api::job::{self, Job, TaskId};
 use pactfs_job_api::runs::{Generation, Shuffle};
 use pactfs_job_api::win::{Seal, Win};
-use pactfs_types::op::{IfExists, NOTE_BYTES_MAX, Op, Removal, WriteAt, Detail};
-use pactfs_types::{ErrorKind, Result, Error};
+use pactfs_types::op::{Detail, IfExists, NOTE_BYTES_MAX, Op, Removal, WriteAt};
+use pactfs_types::{Error, ErrorKind, Result};
 
 use super::win_records::read_wins;
 use super::{Ledger, Timeline, decode, encode, note_in, pages, read_note, stat};

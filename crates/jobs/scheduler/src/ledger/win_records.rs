@@ -9,12 +9,10 @@ use std::sync::Arc;
 use pactfs_client::Files;
 use pactfs_job_api::Stage;
 use pactfs_job_api::job::{Job, TaskId};
-use pactfs_job_api::win::{DataRead, Paths, Win};
+use pactfs_job_api::reads::{Reads, Sighting};
+use pactfs_job_api::win::Win;
 use pactfs_types::op::{Answer, Detail, Entry, Kind, Listing, Op, PAGE_MAX};
-use pactfs_types::{Error, FsPath, Result, wire, Position};
-use rustc_hash::FxHashSet;
-use pactfs_job_api::reads::Reads;
-use pactfs_worker::reads::CommandSample;
+use pactfs_types::{Error, FsPath, Position, Result, wire};
 
 use super::stat;
 
@@ -58,8 +56,8 @@ pub(crate) async fn read_wins(files: &Files, job: &Job, maps: u32) -> Result<Vec
 }
 
 /// Brings in the reads that are [filed](Reads::filed). `files` must have the submitter's rights.
-pub(super) async fn with_filed_reads(files: &Files, job: &Job, wins: Vec<Win>) -> Result<Vec<Reads>> {
-    let (mut all, mut kept) = (Vec::new(), Kept::default());
+pub(crate) async fn with_filed_reads(files: &Files, job: &Job, wins: Vec<Win>) -> Result<Vec<Reads>> {
+    let (mut all, mut kept) = (Vec::new(), RetainedParts::default());
     for mut win in wins {
         if let Some((hash, (txn, _))) = win.reads.filed.zip(win.reads.commit).filter(|_| !kept.is_full()) {
             let content = match files.read_range(&job.id.filed_reads(txn), 0, FILED_BYTES_MAX).await {
@@ -102,51 +100,25 @@ fn task_of(entry: &Entry, job: &Job, maps: u32) -> Option<TaskId> {
 /// How much of the large parts of records is in memory so far.
 #[derive(Default)]
 struct RetainedParts {
-    files: KeptPaths,
-    folders: KeptPaths,
-    sample_bytes: usize,
-}
-
-#[derive(Default)]
-<<<<<<< aside
-struct KeptPaths {
-    hashes: FxHashSet<u128>,
-||||||| base
-struct Kept {
-    /// Hashes of the files.
-    files: FxHashSet<u128>,
-=======
-struct Kept {
-    known: HashSet<Arc<CommandSample>>,
+    known: HashSet<Arc<Sighting>>,
     /// Those that were made at a pin, where it does not matter by how many tasks.
-    pinned: HashSet<(Position, Arc<CommandSample>)>,
->>>>>>> fixes
+    pinned: HashSet<(Position, Arc<Sighting>)>,
     bytes: usize,
+    sample_bytes: usize,
 }
 
 impl RetainedParts {
     fn trim(&mut self, mut win: Win) -> Win {
-<<<<<<< aside
-        let DataRead { files, folders } = win.data_read;
-        win.data_read = DataRead { files: self.files.new_among(files), folders: self.folders.new_among(folders) };
-||||||| base
-        if let DataRead::All(files) = std::mem::take(&mut win.data_read) {
-            win.data_read = self.new_among(files).map_or(DataRead::TooMany, DataRead::All);
-        } else {
-            win.data_read = DataRead::TooMany;
-        }
-=======
         if self.is_full() {
             win.reads = Reads::partial();
         }
         let Reads { seen, pinned, pinned_at, left, .. } = &mut win.reads;
-        seen.iter_mut().chain(&mut *pinned).for_each(|sample| self.share(sample));
-        pinned.retain(|sample| self.pinned.insert((*pinned_at, sample.clone())));
+        seen.iter_mut().chain(&mut *pinned).for_each(|sighting| self.share(sighting));
+        pinned.retain(|sighting| self.pinned.insert((*pinned_at, sighting.clone())));
         pinned.shrink_to_fit();
         seen.shrink_to_fit();
         self.bytes += size_of_val(&seen[..]) + 3 * size_of_val(&pinned[..]);
         self.bytes += left.iter().map(|left| wire::encode(&left).len() + PATH_OVERHEAD_BYTES).sum::<usize>();
->>>>>>> fixes
         self.sample_bytes += win.run.as_ref().map_or(0, |run| run.sample.bytes());
         if self.sample_bytes > SAMPLES_BYTES_MAX { win.without_sample() } else { win }
     }
@@ -155,53 +127,29 @@ impl RetainedParts {
         self.bytes > PATHS_BYTES_MAX
     }
 
-    fn share(&mut self, sample: &mut Arc<CommandSample>) {
-        match self.known.get(sample) {
-            Some(known) => *sample = known.clone(),
+    fn share(&mut self, sighting: &mut Arc<Sighting>) {
+        match self.known.get(sighting) {
+            Some(known) => *sighting = known.clone(),
             None => {
-                self.bytes += wire::encode(sample).len() + PATH_OVERHEAD_BYTES;
-                self.known.insert(sample.clone());
+                self.bytes += wire::encode(sighting).len() + PATH_OVERHEAD_BYTES;
+                self.known.insert(sighting.clone());
             }
         }
     }
 }
 
-impl KeptPaths {
-<<<<<<< aside
-    fn new_among(&mut self, paths: Paths) -> Paths {
-        let (Paths::All(mut paths), ..=PATHS_BYTES_MAX) = (paths, self.bytes) else { return Paths::TooMany };
-        paths.retain(|path| self.hashes.insert(xxhash_rust::xxh3::xxh3_128(&wire::encode(path))));
-        paths.shrink_to_fit();
-        self.bytes += paths.iter().map(|(path, _)| path.as_str().len() + PATH_OVERHEAD_BYTES).sum::<usize>();
-        Paths::All(paths)
-    }
-||||||| base
-    /// Gives nothing once there are too many.
-    fn new_among(&mut self, mut files: Vec<(FsPath, InodeId)>) -> Option<Vec<(FsPath, InodeId)>> {
-        if self.bytes > PATHS_BYTES_MAX {
-            return None;
-        }
-        files.retain(|path| self.files.insert(xxhash_rust::xxh3::xxh3_128(&wire::encode(path))));
-        files.shrink_to_fit();
-        self.bytes += files.iter().map(|(path, _)| path.as_str().len() + PATH_OVERHEAD_BYTES).sum::<usize>();
-        Some(files)
-    }
-=======
->>>>>>> fixes
-}
-
 #[cfg(test)]
 mod tests {
-use pactfs_client::Aspect;
+    use pactfs_client::Aspect;
 
-use super::*;
+    use super::*;
 
     #[test]
     fn names_that_are_encoded_in_a_few_bytes_still_fill_what_may_be_kept() {
-        let mut kept = Kept::default();
+        let mut kept = RetainedParts::default();
         for task in 0..25 {
-            let sample = |name| CommandSample::Question(format!("/{task}/{name}").parse().unwrap(), Aspect::Name);
-            let seen = (0..100_000).map(sample).map(Arc::new).collect();
+            let sighting = |name| Sighting::Question(format!("/{task}/{name}").parse().unwrap(), Aspect::Name);
+            let seen = (0..100_000).map(sighting).map(Arc::new).collect();
             kept.trim(Win { reads: Reads { seen, ..Reads::default() }, ..Win::default() });
         }
         assert!(kept.is_full());

@@ -6,10 +6,10 @@
 use std::collections::BTreeMap;
 
 use pactfs_client::Files;
-use pactfs_types::op::{Detail, Kind, Stat, RetryCause};
+use pactfs_job_api::spec::Glob;
+use pactfs_types::op::{Detail, Kind, Stat};
 use pactfs_types::{Error, ErrorKind, FsPath, InodeId, Position, Result};
 use rustc_hash::FxHashMap;
-use pactfs_job_api::spec::Glob;
 
 use super::budget::{TaskReservation, weight};
 
@@ -22,26 +22,14 @@ pub(crate) struct InputNode {
     pub inode: InodeId,
     pub size: u64,
     pub changed: Position,
-<<<<<<< aside
     kind: Kind,
-||||||| base
-    is_folder: bool,
-=======
-    is_folder: bool,
     /// Whether its own name is a link.
     is_linked: bool,
->>>>>>> fixes
 }
 
 impl From<Stat> for InputNode {
     fn from(Stat { inode, size, changed, kind, .. }: Stat) -> Self {
-<<<<<<< aside
-        Self { inode, size, changed, kind }
-||||||| base
-        Self { inode, size, changed, is_folder: kind == RetryCause::Dir }
-=======
-        Self { inode, size, changed, is_folder: kind == RetryCause::Dir, is_linked: false }
->>>>>>> fixes
+        Self { inode, size, changed, kind, is_linked: false }
     }
 }
 
@@ -88,7 +76,11 @@ fn join(folder: &FsPath, name: &str) -> Result<FsPath> {
 }
 
 /// The first of the `found` files whose path leads through `output`, however either is spelt.
-pub(super) async fn first_within<'a>(files: &Files, found: &'a InputFiles, output: &FsPath) -> Result<Option<&'a FsPath>> {
+pub(crate) async fn first_within<'a>(
+    files: &Files,
+    found: &'a InputFiles,
+    output: &FsPath,
+) -> Result<Option<&'a FsPath>> {
     let (Some(parent), Some(name)) = (output.parent(), output.name()) else { return Ok(None) };
     match files.lstat(output).await {
         Err(error) if is_absence(&error) => return Ok(None),
@@ -162,7 +154,7 @@ impl InputWalk<'_> {
                 }
             }
         }
-        matches.retain(|(_, node)| node.is_folder || !glob.must_be_folder());
+        matches.retain(|(_, node)| node.kind == Kind::Dir || !glob.must_be_folder());
         Ok(matches)
     }
 

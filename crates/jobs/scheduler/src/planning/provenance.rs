@@ -4,14 +4,15 @@
 //! and no later batch has changed that. So a job need keep only inodes and one position, and no snapshot is pinned on
 //! behalf of a job that has ended.
 //!
-//! [`crate::reads`] covers what tasks saw beside their input. Each check returns the first difference that it finds, in words that name the path.
+//! [`pactfs_job_api::reads`] covers what tasks saw beside their input. Each check returns the first difference that it
+//! finds, in words that name the path.
 
 use std::collections::BTreeSet;
 
 use pactfs_client::Files;
 use pactfs_job_api::Stage;
 use pactfs_job_api::job::{JobId, TaskId};
-use pactfs_job_api::win::{DataRead, Paths, Win};
+use pactfs_job_api::win::Win;
 use pactfs_types::op::{Answer, Detail, Kind, Op};
 use pactfs_types::{ErrorKind, FsPath, InodeId, Position, Result, wire};
 use serde::{Deserialize, Serialize};
@@ -68,7 +69,7 @@ pub(crate) fn digest(inputs: &InputFiles) -> InputDigest {
 }
 
 /// Compares the files that a job's input matches now with those that it matched at its pin.
-pub(super) fn compare_inputs(inputs: &InputFiles, pinned: InputDigest, pinned_at: Position) -> Difference {
+pub(crate) fn compare_inputs(inputs: &InputFiles, pinned: InputDigest, pinned_at: Position) -> Difference {
     match inputs.iter().find(|(_, file)| file.changed > pinned_at) {
         Some((path, _)) => Some(format!("its input {path} has changed")),
         None if digest(inputs) == pinned => None,
@@ -76,44 +77,7 @@ pub(super) fn compare_inputs(inputs: &InputFiles, pinned: InputDigest, pinned_at
     }
 }
 
-<<<<<<< aside
-/// All that these tasks read through `data`.
-pub(crate) fn data_read_by(wins: &[(TaskId, Win)]) -> DataRead {
-    let union = |part: fn(&DataRead) -> &Paths| {
-        let mut all = BTreeSet::new();
-        for (_, win) in wins {
-            let Paths::All(paths) = part(&win.data_read) else { return Paths::TooMany };
-            all.extend(paths);
-        }
-        Paths::All(all.into_iter().cloned().collect())
-    };
-    DataRead { files: union(|read| &read.files), folders: union(|read| &read.folders) }
-}
-||||||| base
-/// All that these tasks read through `data`.
-pub(super) fn data_read_by(wins: &[(TaskId, Win)]) -> Paths {
-    let mut all = BTreeSet::new();
-    for (_, win) in wins {
-        let Paths::All(files) = &win.data_read else { return Paths::TooMany };
-        all.extend(files);
-    }
-    Paths::All(all.into_iter().cloned().collect())
-}
-=======
->>>>>>> fixes
-
 impl Provenance {
-
-    /// A folder above `output` is passed over, since publishing may itself have changed it.
-    pub async fn compare_listings(&self, files: &Files, listed: Paths, output: &FsPath) -> Result<Difference> {
-        let Paths::All(mut listed) = listed else {
-            return Ok(Some("its tasks listed too many folders through `data` to check them".to_owned()));
-        };
-        listed.retain(|(folder, _)| output.below(folder).is_none());
-        let changed = first_changed(files, &listed, false, self.pinned_at).await?;
-        Ok(changed.map(|path| format!("the names in {path} have changed since a task listed it through `data`")))
-    }
-
     pub async fn compare_output(&self, files: &Files, output: &FsPath) -> Result<Difference> {
         let changed = |path: &FsPath| Ok(Some(format!("its output {path} has changed")));
         match files.lstat(output).await {
@@ -195,41 +159,7 @@ impl Manifest {
         let changed = first_changed(files, &read, self.pinned_at).await?;
         Ok(changed.map(|path| format!("{path} has changed, and is the input of a finished task")))
     }
-
-<<<<<<< aside
-    /// Whether `files` shows all that the finished tasks read as they saw it.
-    pub async fn compare_reads(&self, files: &Files, wins: &[(TaskId, Win)]) -> Result<Difference> {
-        let maps =
-            BTreeSet::from_iter(wins.iter().filter(|(task, _)| task.stage == Stage::Map).map(|(it, _)| it.index));
-        let (mut read, mut first) = (Vec::new(), 0);
-        for file in &self.files {
-            read.extend(maps.range(first..first + file.tasks).next().map(|_| (file.path.clone(), file.inode)));
-            first += file.tasks;
-        }
-        match first_changed(files, &read, true, self.pinned_at).await? {
-            Some(path) => Ok(Some(format!("{path} has changed, and is the input of a finished task"))),
-            None => compare_files(files, &data_read_by(wins).files, self.pinned_at).await,
-        }
-    }
-||||||| base
-    /// Whether `files` shows all that the finished tasks read as they saw it.
-    pub async fn compare_reads(&self, files: &Files, wins: &[(TaskId, Win)]) -> Result<Difference> {
-        let maps =
-            BTreeSet::from_iter(wins.iter().filter(|(task, _)| task.stage == Stage::Map).map(|(it, _)| it.index));
-        let (mut read, mut first) = (Vec::new(), 0);
-        for file in &self.files {
-            read.extend(maps.range(first..first + file.tasks).next().map(|_| (file.path.clone(), file.inode)));
-            first += file.tasks;
-        }
-        match first_changed(files, &read, true, self.pinned_at).await? {
-            Some(path) => Ok(Some(format!("{path} has changed, and is the input of a finished task"))),
-            None => compare_files(files, &data_read_by(wins), self.pinned_at).await,
-        }
-    }
-=======
->>>>>>> fixes
 }
-
 
 async fn first_changed<'a>(
     files: &Files,

@@ -114,8 +114,13 @@ impl SplitPlanner<'_> {
         }
     }
 
-    async fn cut_into_splits(&mut self, found: &InputFiles, format: pactfs_records::RecordFormat) -> Result<Vec<MapTask>> {
-        let split_bytes = self.spec.split_bytes.filter(|_| format != pactfs_records::RecordFormat::Bytes).unwrap_or(u64::MAX);
+    async fn cut_into_splits(
+        &mut self,
+        found: &InputFiles,
+        format: pactfs_records::RecordFormat,
+    ) -> Result<Vec<MapTask>> {
+        let split_bytes =
+            self.spec.split_bytes.filter(|_| format != pactfs_records::RecordFormat::Bytes).unwrap_or(u64::MAX);
         let mut tasks = Vec::new();
         for files in Vec::from_iter(found).chunks(BATCH) {
             let large = files.iter().filter(|(_, file)| file.size > split_bytes);

@@ -6,7 +6,6 @@
 //! | met trouble on its worker | goes to another worker. Trouble that follows a task is its own failure | |
 //! | lost its worker | keeps to the same three workers, since it may be what kills them | 10, or if none comes back |
 //! | lost a conflict to a writer outside its job | | 20 |
-//! | stored something, and then found the datanodes full for as long as it waited | | 5 |
 //! | lost a conflict within its job | waits for the job's budget of conflicts: see `progress::queue` | never |
 //! | found the datanodes full, perhaps by its own doing | waits twice as long each time | 9, which takes over four minutes |
 //! | was interrupted in any way | waits ever longer | 100, which takes an hour or more |
@@ -34,7 +33,6 @@ const WAIT_AFTER_LOSSES: Duration = Duration::from_secs(1);
 const OUTSIDE_CONFLICTS_MAX: usize = 20;
 const SHORTAGES_MAX: usize = 9;
 const WAIT_AFTER_SHORTAGE: Duration = Duration::from_secs(1);
-const FILLED_DISKS_MAX: usize = 5;
 const INTERRUPTIONS_MAX: usize = 100;
 const INTERRUPTIONS_WITHOUT_WAIT: usize = 5;
 /// The wait grows with the square of the count, so it is always short beside the time that the trouble has lasted.
@@ -68,7 +66,6 @@ enum RetryCause {
     WorkerLost,
     OutsideConflict,
     Shortage,
-    FilledDisks,
     Other,
 }
 
@@ -113,12 +110,7 @@ impl RetryHistory {
             (AttemptOutcome::Failed, ..) => RetryCause::Failure,
             (_, Some(Interruption::Worker), _) => RetryCause::Trouble,
             (_, Some(Interruption::WorkerLost), _) => RetryCause::WorkerLost,
-<<<<<<< aside
-            (_, Some(Interruption::FilledDisks), _) => RetryCause::FilledDisks,
-||||||| base
-=======
             (_, Some(Interruption::NoRoom), _) => RetryCause::Shortage,
->>>>>>> fixes
             (.., Some(Rival::Outsider)) => RetryCause::OutsideConflict,
             _ => RetryCause::Other,
         };
@@ -164,22 +156,12 @@ impl RetryHistory {
                  results in its working folder, named in `outputs`"
             ));
         }
-<<<<<<< aside
-        if let Some(PastAttempt { reason, .. }) = reached(RetryCause::FilledDisks, FILLED_DISKS_MAX) {
-            return Some(format!(
-                "ran out of room {FILLED_DISKS_MAX} times, so it seems to write more than the cluster has free; the last \
-                 attempt {reason}"
-            ));
-        }
-||||||| base
-=======
         // If only duplicates met the shortage, and the attempt that outlasted them has ended otherwise, it may be long over.
         let is_short = self.list.iter().max_by_key(|it| it.ended_ms).is_some_and(|it| it.kind == RetryCause::Shortage);
         let has_had_enough = self.shortages().count >= SHORTAGES_MAX + usize::from(!is_short);
         if let Some(PastAttempt { reason, .. }) = self.of(RetryCause::Shortage).last().filter(|_| has_had_enough) {
             return Some(format!("found no room {SHORTAGES_MAX} times; the last attempt {reason}"));
         }
->>>>>>> fixes
         if reached(RetryCause::WorkerLost, LOSSES_MAX).is_some() {
             return Some(self.verdict_on_lost_workers());
         }

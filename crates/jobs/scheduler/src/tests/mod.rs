@@ -1,5 +1,6 @@
 //! The board's decisions, scripted with a clock that we turn by hand.
 
+pub(crate) mod backoff;
 mod crews;
 mod interleavings;
 mod lost_runs;
@@ -9,12 +10,11 @@ mod retries;
 mod sealing;
 mod silence;
 mod slowness;
-pub(crate) mod backoff;
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use pactfs_job_api::job::{AttemptId, Job, JobId, TaskId, Term};
+use pactfs_job_api::job::{AttemptId, Job, JobId, Submitter, TaskId, Term};
 use pactfs_job_api::protocol::{
     Attempt, AttemptProgress, AttemptVerdict, Ending, Enrol, EnrolId, Enrolment, Order, RunPolicy, SchedulerTimeouts,
     Update,
@@ -23,7 +23,6 @@ use pactfs_job_api::runs::{Generation, Routes, Shuffle};
 use pactfs_job_api::spec::Spec;
 use pactfs_job_api::win::Win;
 use pactfs_job_api::{Resources, Rival, Stage};
-use pactfs_types::delegation::{JobSecret, Warrant};
 use pactfs_types::{Identity, NodeName, Role};
 use rustc_hash::FxHashMap;
 
@@ -116,8 +115,8 @@ impl Scenario {
     fn admit_stages(&mut self, id: JobId, user: &str, stages: &str) {
         let text = format!("name = '{id}'\ninput = ['/in']\noutput = '/out'\nmax_attempts = 2\n{stages}");
         let (spec, key) = (Spec::parse(&text).unwrap().0, Identity::new(Role::User, user));
-        let (user, warrant) = (key.user().unwrap(), Warrant::new(id, key, JobSecret([0; 16])));
-        let job = Job { shuffle: Shuffle::Workers, ..Job::new(id, spec, user, warrant) };
+        let submitter = Submitter { user: key.user().unwrap(), generation: key.generation };
+        let job = Job { shuffle: Shuffle::Workers, ..Job::new(id, spec, submitter, 0) };
         self.step(|board| board.admit(Arc::new(job)));
     }
 
@@ -177,32 +176,18 @@ impl Scenario {
     }
 
     fn end(&mut self, attempt: Attempt, verdict: AttemptVerdict) {
-<<<<<<< aside
+        self.end_after(Duration::from_millis(50), attempt, verdict);
+    }
+
+    fn end_after(&mut self, duration: Duration, attempt: Attempt, verdict: AttemptVerdict) {
         let ending = Ending {
             stderr_lines: 0,
             verdict,
             committing: None,
-            duration: Duration::from_millis(50),
+            duration,
             usage: Default::default(),
             stderr: "oh no\n".into(),
         };
-        self.report(attempt, AttemptProgress::Ended(Arc::new(ending)));
-||||||| base
-        let ending = Ending {
-            stderr_lines: 0,
-            verdict,
-            duration: Duration::from_millis(50),
-            usage: Default::default(),
-            stderr: "oh no\n".into(),
-        };
-        self.report(attempt, AttemptProgress::Ended(Arc::new(ending)));
-=======
-        self.end_after(Duration::from_millis(50), attempt, verdict);
->>>>>>> fixes
-    }
-
-    fn end_after(&mut self, duration: Duration, attempt: Attempt, verdict: AttemptVerdict) {
-        let ending = Ending { stderr_lines: 0, verdict, duration, usage: Default::default(), stderr: "oh no\n".into() };
         self.report(attempt, AttemptProgress::Ended(Arc::new(ending)));
     }
 

@@ -201,21 +201,6 @@ fn a_task_waits_minutes_for_room_on_the_datanodes_but_not_for_ever() {
 }
 
 #[test]
-fn a_task_that_keeps_filling_the_datanodes_fails_and_one_that_only_finds_them_full_waits() {
-    for may_be_cause in [true, false] {
-        let mut scenario = Scenario::new(&[1; 3]);
-        scenario.submit(0, "ann", 1);
-        for _ in 0..20 {
-            let attempts = scenario.pass(1000, true);
-            attempts
-                .into_iter()
-                .for_each(|it| scenario.end(it, AttemptVerdict::NoRoom { why: "waited".into(), may_be_cause }));
-        }
-        assert_eq!(scenario.failure().map(|why| why.contains("ran out of room 5 times")), may_be_cause.then_some(true));
-    }
-}
-
-#[test]
 fn an_attempt_that_runs_out_of_memory_doubles_the_next_ones_up_to_the_largest_worker() {
     let mut scenario = Scenario::new(&[1, 3]);
     scenario.admit_stages(JOB, "ann", "map = { command = 'cat', memory = '1GiB' }");

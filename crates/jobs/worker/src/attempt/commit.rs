@@ -7,23 +7,22 @@ use std::sync::Arc;
 use pactfs_client::{Staged, Transaction};
 use pactfs_job_api::Stage;
 use pactfs_job_api::failpoint::failpoint;
+use pactfs_job_api::job::Job;
 use pactfs_job_api::protocol::{AttemptVerdict, Input};
+use pactfs_job_api::reads::Reads;
 use pactfs_job_api::runs::{Recipe, RunSummary, UNSAVED_WORK_MAX};
 use pactfs_job_api::win::Win;
 use pactfs_records::{RunIndex, Sorter};
 use pactfs_shuffle::{Run, StoredRun};
 use pactfs_types::op::{IfExists, Op, WriteAt};
 use pactfs_types::{FsPath, TaskLabel, wire};
-use pactfs_job_api::job::Job;
-use pactfs_job_api::reads::Reads;
 
 use super::{CommandResults, Printed, RunningAttempt};
 use crate::error::{AttemptError, AttemptResult};
 use crate::outputs::working_folder::WorkingFolder;
-use crate::outputs::{Outputs, LocalPlaces, refuse_local_links};
+use crate::outputs::{LocalPlaces, Outputs, refuse_local_links};
 use crate::streams::on_thread;
 use crate::work_directory::AttemptFolder;
-use crate::pactfs_shuffle;
 
 const NOTED_READS_BYTES_MAX: usize = 128 << 10;
 
@@ -38,8 +37,7 @@ impl RunningAttempt {
     pub(super) async fn commit(&self, ran: CommandResults) -> AttemptResult<Win> {
         let CommandResults { txn, used_txn, input_bytes, printed, reads, output_bytes, mut last_ops, folder, .. } = ran;
         let reads = self.file_if_many(reads, &txn, &mut last_ops).await?;
-        let (attempt, mut win) =
-            (self.assignment.attempt, Win { input_bytes, output_bytes, reads, ..Win::default() });
+        let (attempt, mut win) = (self.assignment.attempt, Win { input_bytes, output_bytes, reads, ..Win::default() });
         match printed {
             Printed::ForReduces(sorter) => return self.commit_run(txn, used_txn, win, sorter, last_ops).await,
             Printed::Part(staged) if staged.bytes > 0 => {
@@ -213,7 +211,8 @@ impl RunningAttempt {
                 let ((entries, folder), bytes_max) =
                     (host.blocking(find).await?, processes.work_directory.limits.scratch_bytes);
 
-                ran.output_bytes = outputs.store(host, &ran.txn, folder, entries, &mut ran.write_behind, bytes_max).await?;
+                ran.output_bytes =
+                    outputs.store(host, &ran.txn, folder, entries, &mut ran.write_behind, bytes_max).await?;
                 ran.used_txn = true;
             }
             self.commit(ran).await

@@ -19,13 +19,14 @@ mod commit;
 mod processes;
 mod scripted;
 
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
-use std::path::PathBuf;
 
 use pactfs_client::{Staged, Transaction};
 use pactfs_job_api::job::Job;
 use pactfs_job_api::protocol::{Assignment, AttemptProgress, AttemptVerdict, CommandUsage, Ending};
+use pactfs_job_api::reads::Reads;
 use pactfs_job_api::runs::Routes;
 use pactfs_job_api::win::Win;
 use pactfs_job_api::{Rival, Stage};
@@ -35,16 +36,15 @@ use pactfs_types::op::Op;
 use pactfs_types::{ErrorKind, FsPath, Writer};
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, SemaphorePermit};
-use pactfs_job_api::reads::Reads;
 
 use crate::context::{LocalJob, Runner, WorkerContext};
 use crate::error::{AttemptError, AttemptResult};
 use crate::outputs::write_behind::WriteBehind;
+use crate::solitude;
+use crate::solitude::Solitude;
 use crate::streams::StderrTail;
 use crate::streams::timeout::Timeout;
 use crate::work_directory::AttemptFolder;
-use crate::solitude;
-use crate::solitude::Solitude;
 
 /// An attempt that has waited this long for a slot goes back to the scheduler, which may know of a free one.
 const SLOT_WAIT_MAX: Duration = Duration::from_millis(400);
@@ -142,14 +142,7 @@ impl RunningAttempt {
             Err(AttemptError::NoSlot) => return None,
             Err(AttemptError::Starved(starved)) => return Some(AttemptVerdict::Starved(starved)),
             Err(AttemptError::CutShort(why)) => return Some(AttemptVerdict::CutShort(brief(why))),
-<<<<<<< aside
-            Err(AttemptError::NoRoom(why, may_be_cause)) => {
-                return Some(AttemptVerdict::NoRoom { why: brief(why), may_be_cause });
-            }
-||||||| base
-=======
             Err(AttemptError::NoRoom(why)) => return Some(AttemptVerdict::NoRoom(brief(why))),
->>>>>>> fixes
             Err(AttemptError::Interrupted(why)) => return Some(AttemptVerdict::Interrupted(brief(why))),
             Err(AttemptError::Conflicted(why, _) | AttemptError::Failed(why) | AttemptError::OutOfMemory(why))
                 if self.assignment.run.recompute.is_some() =>

@@ -10,27 +10,27 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use futures::FutureExt;
-use pactfs_client::{Sharing, TRANSACTION_VARIABLE, Transaction, TRANSACTION_CLUSTER_VARIABLE};
+use pactfs_client::{Sharing, TRANSACTION_CLUSTER_VARIABLE, TRANSACTION_VARIABLE, Transaction};
 use pactfs_job_api::Stage;
+use pactfs_job_api::job::Job;
 use pactfs_job_api::protocol::{AttemptProgress, CommandUsage, Input};
+use pactfs_job_api::reads::Reads;
 use pactfs_job_api::spec::StageProgram;
 use pactfs_mount::DataView;
 use pactfs_records::Partitioning;
 use pactfs_shuffle::ReduceInput;
-use pactfs_job_api::job::Job;
-use pactfs_job_api::reads::Reads;
 
 use super::{CommandResults, Printed, RunningAttempt};
 use crate::context::Processes;
-use crate::{data, solitude};
 use crate::error::{AttemptError, AttemptResult};
 use crate::outputs::write_behind::WriteBehind;
+use crate::solitude::Solitude;
 use crate::streams::{Feed, SplitSource, sort_all, store_all, wide_pipe};
 use crate::supervisor::launch::{Launch, withhold};
 use crate::supervisor::limits::{Excess, Limits};
 use crate::supervisor::{CommandSample, Exit};
 use crate::work_directory::AttemptFolder;
-use crate::solitude::Solitude;
+use crate::{data, solitude};
 
 /// What an attempt's commands run in.
 struct Setting<'a> {
@@ -73,8 +73,8 @@ impl RunningAttempt {
         };
         let slot = self.take_slot().await?;
         self.note_start();
-<<<<<<< aside
-        let setting = Setting { processes, txn: &txn, sharing: &sharing, folder: &folder, data: data.as_ref(), number };
+        let setting =
+            Setting { processes, txn: &txn, sharing: &sharing, folder: &folder, data: data.as_ref(), solitude, number };
         let (outputs, mut write_behind) =
             (self.job.job.spec.outputs(self.assignment.attempt.task.stage), WriteBehind::default());
         let following = write_behind.follow(
@@ -84,12 +84,6 @@ impl RunningAttempt {
             outputs,
             processes.work_directory.limits.scratch_bytes,
         );
-||||||| base
-        let setting = Setting { processes, txn: &txn, sharing: &sharing, folder: &folder, data: data.as_ref(), number };
-=======
-        let setting =
-            Setting { processes, txn: &txn, sharing: &sharing, folder: &folder, data: data.as_ref(), solitude, number };
->>>>>>> fixes
         // When a transaction ends under a command, the command fails too, and is not to blame.
         let ran = tokio::select! {
             biased;
@@ -98,20 +92,14 @@ impl RunningAttempt {
             timeout = self.time_out(&setting) => Err(timeout),
             never = following => match never {},
         };
-<<<<<<< aside
-        if ran.is_ok() && !outputs.is_empty() {
-||||||| base
-        if ran.is_ok() && !self.job.job.spec.outputs(self.assignment.attempt.task.stage).is_empty() {
-=======
         drop(setting);
-        if ran.is_ok() && !self.job.job.spec.outputs(self.assignment.attempt.task.stage).is_empty() {
->>>>>>> fixes
+        if ran.is_ok() && !outputs.is_empty() {
             let permit = self.context.uploads.clone().acquire_owned().await;
             *self.upload_permit.lock() = permit.ok();
         }
         drop(slot);
-        let ran = ran.and_then (|ran| Ok (sharing.check_finished().map(|()| ran)?));
-        let(input_bytes, printed) = ran?;
+        let ran = ran.and_then(|ran| Ok(sharing.check_finished().map(|()| ran)?));
+        let (input_bytes, printed) = ran?;
         let (footprint, used_txn) = (sharing.footprint().await, sharing.close());
         self.note_exit();
         let (client, data_folder) = (&self.job.client, data.as_ref().map(|view| view.path().to_owned()));
@@ -129,12 +117,8 @@ impl RunningAttempt {
             output_bytes: 0,
             last_ops: Vec::new(),
             folder: Some(folder),
-<<<<<<< aside
             write_behind,
-||||||| base
-=======
             data_folder,
->>>>>>> fixes
         })
     }
 
@@ -150,7 +134,7 @@ impl RunningAttempt {
         let feed = match (self.assignment.input.clone(), job.job.spec.format.records()) {
             (Input::File { path, split: Some(split) }, Some(format)) => {
                 Feed::start(move |runtime, stdin| {
-                    let pinned = job.client.at(&job.job.warrant.pin);
+                    let pinned = job.client.at(&job.job.pin);
                     let mut source = SplitSource::new(runtime, &pinned, &path, split);
                     fetching.between_writes(stdin, |stdin| split.copy_records(format, &mut source, stdin).map(drop))
                 })

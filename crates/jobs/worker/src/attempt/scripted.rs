@@ -3,11 +3,11 @@
 
 use bytes::Bytes;
 use pactfs_job_api::Stage;
-use pactfs_job_api::protocol::{Input, AttemptProgress};
+use pactfs_job_api::protocol::{AttemptProgress, Input};
+use pactfs_job_api::reads::Reads;
 use pactfs_job_api::win::DataRead;
 use pactfs_records::Sorter;
 use pactfs_shuffle::ReduceInput;
-use pactfs_job_api::reads::Reads;
 
 use super::{CommandResults, Printed, RunningAttempt};
 use crate::error::{AttemptError, AttemptResult};
@@ -38,26 +38,7 @@ impl RunningAttempt {
             _ => Printed::Part(txn.stager(None).finish_with(stdout).await?),
         };
         drop(slot);
-<<<<<<< aside
         self.note_exit();
-        let (data_read, last_ops) = (DataRead::default(), Vec::new());
-        Ok(CommandResults {
-            txn,
-            used_txn,
-            input_bytes,
-            printed,
-            data_read,
-            output_bytes: 0,
-            last_ops,
-            folder: None,
-            write_behind: Default::default(),
-        })
-||||||| base
-        self.report(AttemptProgress::Committing);
-        let (data_read, last_ops) = (DataRead::default(), Vec::new());
-        Ok(CommandResults { txn, used_txn, input_bytes, printed, data_read, output_bytes: 0, last_ops, folder: None })
-=======
-        self.report(AttemptProgress::Committing);
         let (reads, last_ops) = (Reads::default(), Vec::new());
         Ok(CommandResults {
             txn,
@@ -69,8 +50,8 @@ impl RunningAttempt {
             last_ops,
             folder: None,
             data_folder: None,
+            write_behind: Default::default(),
         })
->>>>>>> fixes
     }
 
     async fn whole_input(&self) -> AttemptResult<Bytes> {

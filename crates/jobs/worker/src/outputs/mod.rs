@@ -53,9 +53,14 @@ pub(crate) struct Outputs<'a> {
 
 /// A link to `$PWD/x` or `$PACTFS_DATA/x` looks right to its task, and the job would publish it in place of the bytes. So
 /// does one that gets there by a relative path, or that leads to a file which `outputs` leaves out. It blocks.
-pub(super) fn refuse_local_links(places: &LocalPlaces, folder: &WorkingFolder, entries: &OutputEntries) -> AttemptResult<()> {
-    let is_local =
-        |name: &&String| matches!(entries[*name], OutputEntry::Link { .. }) && leads_to_local(places, folder, entries, name);
+pub(crate) fn refuse_local_links(
+    places: &LocalPlaces,
+    folder: &WorkingFolder,
+    entries: &OutputEntries,
+) -> AttemptResult<()> {
+    let is_local = |name: &&String| {
+        matches!(entries[*name], OutputEntry::Link { .. }) && leads_to_local(places, folder, entries, name)
+    };
     let Some(name) = entries.keys().find(is_local) else { return Ok(()) };
     Err(AttemptError::Failed(format!(
         "left {name:.200} as a link into its working folder or $PACTFS_DATA, which would lead nowhere once published; \
@@ -68,7 +73,7 @@ fn mtime_ns(metadata: &Metadata) -> i64 {
 }
 
 /// Folders on the worker.
-pub(super) struct LocalPlaces {
+pub(crate) struct LocalPlaces {
     pub worker: PathBuf,
     pub working: PathBuf,
     /// Where tasks see the filesystem.
@@ -203,7 +208,6 @@ impl<'a> Outputs<'a> {
         )))
     }
 }
-
 
 /// Uploads a file's bytes, and returns the operations that make the entry.
 async fn store_entry(

@@ -5,15 +5,15 @@
 //! then used. Each is opened by `openat2`, which refuses any link on the way, and then judged by its descriptor.
 
 use std::collections::BTreeMap;
+use std::ffi::{OsStr, OsString};
 use std::fs::{File, Metadata};
 use std::io;
 use std::os::fd::OwnedFd;
+use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::ffi::{OsStr, OsString};
-use std::os::unix::ffi::OsStrExt;
 
-use pactfs_job_api::spec::{glob_parts, Glob};
+use pactfs_job_api::spec::{Glob, glob_parts};
 use pactfs_types::Error;
 use rustix::fs::{CWD, Dir, Mode, OFlags, ResolveFlags};
 
@@ -198,7 +198,6 @@ fn or_dot(path: &Path) -> &Path {
 fn into_text(path: PathBuf) -> io::Result<String> {
     path.into_os_string().into_string().map_err(|path| mistake(format!("the name {} is not UTF-8", path.display())))
 }
-
 
 /// What a task can bring about is its own fault, and anything else is the worker's.
 fn blame(path: impl AsRef<Path>, error: io::Error) -> io::Error {

@@ -14,7 +14,7 @@ use std::collections::VecDeque;
 use std::io::{self, PipeReader, PipeWriter, Read, Write};
 use std::ops::Range;
 use std::os::fd::OwnedFd;
-use std::sync::{LazyLock, Arc};
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -26,7 +26,7 @@ use pactfs_types::{Error, FsPath};
 use parking_lot::Mutex;
 use tokio::io::AsyncReadExt;
 use tokio::runtime::{Builder, Handle, Runtime};
-use tokio::sync::{oneshot, mpsc};
+use tokio::sync::{mpsc, oneshot};
 
 use self::splicing::SplicingWriter;
 use self::timeout::StreamWait;
@@ -170,15 +170,19 @@ impl ReadAt for SplitSource<'_> {
 }
 
 /// Stores a command's stdout as it comes.
-pub(crate) async fn store_all(mut stdout: PipeReader, mut stager: Stager, storing: &StreamWait) -> AttemptResult<Staged> {
-    let (sender, mut pieces) = mpsc::channel (1);
+pub(crate) async fn store_all(
+    mut stdout: PipeReader,
+    mut stager: Stager,
+    storing: &StreamWait,
+) -> AttemptResult<Staged> {
+    let (sender, mut pieces) = mpsc::channel(1);
     let last_piece = on_thread(move |_| {
         let mut piece = Vec::new();
-    loop {
+        loop {
             Read::take(&mut stdout, PIPE_BYTES as u64).read_to_end(&mut piece).map_err(pactfs_records::Error::Read)?;
             if piece.len() < PIPE_BYTES || sender.blocking_send(std::mem::take(&mut piece)).is_err() {
-            return Ok(piece);
-        }
+                return Ok(piece);
+            }
             piece.reserve_exact(PIPE_BYTES);
         }
     });

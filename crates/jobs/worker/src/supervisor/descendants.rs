@@ -260,7 +260,7 @@ fn signal_if(pid: Pid, parent: Pid, signal: Signal, is_ours: impl Fn(i32) -> boo
 
 #[cfg(test)]
 mod tests {
-use super::*;
+    use super::*;
 
     #[test]
     fn a_frozen_process_is_terminated_though_its_parent_has_died_since() {
