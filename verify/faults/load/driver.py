@@ -169,13 +169,7 @@ class Load:
     def close(self):
         self._stopping.set()
         self._given_up.set()
-<<<<<<< aside
-        unexposed: list = [*self._sleepers, self.observer, self._prober, self._administrator]
-||||||| base
-        unexposed = [*self._sleepers, self.observer, self._prober, self._administrator]
-=======
-        unexposed = [*self._sleepers, self.observer, self._prober, self.administrator]
->>>>>>> fixes
+        unexposed: list = [*self._sleepers, self.observer, self._prober, self.administrator]
         for client in [*self.clients, *self.mounts, *self.users.values(), *unexposed]:
             client.kill()  # type: ignore[attr-defined]
 

@@ -115,14 +115,8 @@ class Node:
 class Cluster:
     """Make this before any thread starts. `features` says which faults this machine can do."""
 
-<<<<<<< aside
-    def __init__(self, binary, recorder, isolate, python, racks, block_size="64KiB", disk_bytes=DISK_BYTES):
+    def __init__(self, binary, recorder, isolate, python, racks, harsh=False, block_size="64KiB", disk_bytes=DISK_BYTES):
         self._disk_bytes = disk_bytes
-||||||| base
-    def __init__(self, binary, recorder, isolate, python, racks):
-=======
-    def __init__(self, binary, recorder, isolate, python, racks, harsh, block_size):
->>>>>>> fixes
         self.features, self._recorder, self._racks = set(), recorder, RACKS if racks else {}
         self._scratch = Path(tempfile.mkdtemp(prefix="pactfs-faults-"))
         self._closed = threading.Event()

@@ -116,18 +116,11 @@ class Nemesis:
         self._faults = [fault for fault in wanted if fault.is_possible(cluster.features)]
         possible = {fault.name for fault in self._faults}
         missing = {f.kind if f.name in possible else f.name for f in wanted if f not in self._faults}
-<<<<<<< aside
         interludes, closing = (
             [it for it in scenes if (any(word in it.kind for word in only) if only else is_long)]
-            for scenes in [INTERLUDES, SICK_WORKERS]
+            for scenes in [INTERLUDES + HARSH_INTERLUDES * harsh, SICK_WORKERS]
         )
         self._closing_scenes = [it for it in closing if it.is_possible(cluster.features)]
-||||||| base
-        interludes = [it for it in INTERLUDES if (any(word in it.kind for word in only) if only else is_long)]
-=======
-        interludes = INTERLUDES + HARSH_INTERLUDES * harsh
-        interludes = [it for it in interludes if (any(word in it.kind for word in only) if only else is_long)]
->>>>>>> fixes
         self._interludes = [it for it in interludes if it.is_possible(cluster.features)]
         self._between_s = BETWEEN_HARSH_INTERLUDES_S if harsh else BETWEEN_INTERLUDES_S
         self._interlude_draw, self._next_interlude = random.Random(f"interludes {seed}"), now() + self._between_s

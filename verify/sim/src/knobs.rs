@@ -69,12 +69,8 @@ impl Knobs {
                 last_copies_grace: dice.pick(&[Duration::ZERO, Duration::from_millis(25)]),
                 buffer_bytes_max: dice.pick(&[1 << 14, 1 << 20]),
                 upload_bytes_max: dice.pick(&[1 << 16, 1 << 20]),
-<<<<<<< aside
                 cache_bytes_max: dice.pick(&[0, 1 << 21, 1 << 26]),
-||||||| base
-=======
                 snapshots_in_transactions: true,
->>>>>>> fixes
                 ..Options::default()
             },
             calm: Weather { latency_micros: dice.spread(100..=4000), ..Weather::default() },

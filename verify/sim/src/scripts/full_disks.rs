@@ -130,9 +130,20 @@ fn a_namenode_that_stays_away_does_not_open_the_reserve_of_a_full_one() {
     });
 }
 
-<<<<<<< aside
 #[test]
 fn a_task_is_not_blamed_for_full_datanodes() {
+    play_adjusted(4, with_one_task, |world| async move {
+        until(&world, || world.counted("executions") > 0).await;
+        set_datanodes_full(&world, true);
+        world.host.sleep(40 * SECOND).await;
+        set_datanodes_full(&world, false);
+        let status = world.job_client().wait("job0", |_| {}).await.unwrap();
+        assert_eq!((status.state, world.jobs.lock().told.len()), (JobState::Published, 1), "{:?}", status.error);
+    });
+}
+
+#[test]
+fn a_long_task_is_not_blamed_for_datanodes_that_stay_full_for_minutes() {
     play_adjusted(2, with_one_long_task, |world| async move {
         until(&world, || world.counted("executions") > 0).await;
         set_datanodes_full(&world, true);
@@ -141,21 +152,6 @@ fn a_task_is_not_blamed_for_full_datanodes() {
         expect_publication_once_there_is_room(&world).await;
     });
 }
-||||||| base
-=======
-#[test]
-fn a_task_is_not_blamed_for_full_datanodes() {
-    play_adjusted(4, with_one_task, |world| async move {
-        let set_full = |is_so| world.all(Role::Datanode).for_each(|machine| machine.disk().set_full(is_so));
-        until(&world, || world.counted("executions") > 0).await;
-        set_full(true);
-        world.host.sleep(40 * SECOND).await;
-        set_full(false);
-        let status = world.job_client().wait("job0", |_| {}).await.unwrap();
-        assert_eq!((status.state, world.jobs.lock().told.len()), (JobState::Published, 1), "{:?}", status.error);
-    });
-}
->>>>>>> fixes
 
 #[test]
 pub(crate) fn a_scheduler_that_no_worker_can_reach_gives_up_its_lease() {
