@@ -150,8 +150,6 @@ class Executor(RemoteExecutor):
         name = info.external_jobid
         result = json.loads((self.folder / name / "part-00000").read_text())
         self.forget(name)
-        for path in result["overwritten"]:
-            self.logger.warning(f"Job {name} replaced or removed {path}, which somebody else had written while it ran.")
         if result["succeeded"]:
             self.report_job_success(info)
         else:

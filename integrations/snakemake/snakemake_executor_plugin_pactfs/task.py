@@ -14,6 +14,7 @@ import sys
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
@@ -33,18 +34,26 @@ def main() -> None:
 
     logs, bookkeeping = in_pactfs(job["logs"]), in_pactfs([job["bookkeeping"]])
     succeeded = run(job["command"], job["environment"], job["logs"])
-    # A failure may make the folders that lead to its logs, but not remove or replace them.
-    spared = set() if succeeded else {folder for log in logs for folder in log.parents}
 
-    def is_kept(path: Path) -> bool:
-        if succeeded:
-            # The submitter keeps Snakemake's records. It needs only the local copies of outputs in remote storage.
-            return path.name == "storage" if path.parent in bookkeeping else path.name != "__pycache__"
-        return any(path.is_relative_to(log) for log in logs) or (path in spared and is_folder("upper" / path))
+    def is_result(path: Path) -> bool:
+        # The submitter keeps Snakemake's records. It needs only the local copies of outputs in remote storage.
+        return path.name == "storage" if path.parent in bookkeeping else path.name != "__pycache__"
 
-    changes = Changes(is_kept, spared)
+    def is_log(path: Path) -> bool:
+        return any(path.is_relative_to(log) for log in logs)
+
+    # Snakemake removes a rule's logs before it runs, so on a disk too the last job to write one wins.
+    changes = Changes(is_result, may_replace=is_log, spared=set())
+    if succeeded:
+        for path in changes.clashes():
+            print(f"pactfs: somebody else changed /{path} while this rule ran, and the rule changed it too", file=sys.stderr)
+            succeeded = False
+    if not succeeded:
+        # A failure may make the folders that lead to its logs, but not remove or replace them.
+        spared = {folder for log in logs for folder in log.parents}
+        changes = Changes(lambda path: is_log(path) or (path in spared and is_folder("upper" / path)), is_log, spared)
     changes.store()
-    json.dump({"succeeded": succeeded, "overwritten": changes.overwritten}, sys.stdout)
+    json.dump({"succeeded": succeeded}, sys.stdout)
 
 
 def run(command: str, environment: dict[str, str], logs: list[str]) -> bool:
@@ -103,66 +112,101 @@ def signal_group(group: int, signal: int) -> bool:
     return True
 
 
-class Changes:
-    """The overlay's upper layer. Paths are relative to the top of the filesystem."""
+@dataclass(frozen=True)
+class Entry:
+    """A name in the overlay's upper layer, relative to the top of the filesystem."""
 
-    def __init__(self, is_kept: Callable[[Path], bool], spared: set[Path]):
+    path: Path
+    new: os.stat_result
+    old: os.stat_result | None
+    """What the snapshot has there, unless the rule removed a folder above it."""
+    is_merged: bool
+    """Whether it is a folder that also shows the snapshot's names."""
+
+    def is_only_copied_up(self) -> bool:
+        """The overlay copies a file up as soon as it is opened for writing, linked to, or given another mode."""
+        if not self.old or summary(self.old) != summary(self.new) or not stat.S_ISREG(self.new.st_mode):
+            return False
+        return filecmp.cmp("lower" / self.path, "upper" / self.path, shallow=False)
+
+    def clashes(self) -> bool:
+        """Whether storing it would undo what somebody has done since the snapshot."""
+        if self.is_merged or self.is_only_copied_up():
+            return False
+        found = current(self.path)
+        if not found:
+            return bool(self.old) and (stat.S_ISREG(self.new.st_mode) or stat.S_ISLNK(self.new.st_mode))
+        if found["type"] == "dir" or (self.old and is_as_seen(found, self.path)):
+            return False
+        # Rules often make the same index of a reference, side by side.
+        if found["type"] == "file" and stat.S_ISREG(self.new.st_mode):
+            return found["size"] != self.new.st_size or not has_same_bytes(self.path)
+        return not (stat.S_ISLNK(self.new.st_mode) and found.get("target") == target_of(self.path))
+
+
+class Changes:
+    """What the rule changed, of the paths that are to be kept."""
+
+    def __init__(self, is_kept: Callable[[Path], bool], may_replace: Callable[[Path], bool], spared: set[Path]):
         self.is_kept = is_kept
+        self.may_replace = may_replace
         self.spared = spared
         """Folders whose removal is ignored."""
-        self.overwritten: list[str] = []
-        """Files that somebody else wrote too, since the job's snapshot."""
+        self.entries = list(self.walk(Path(), is_new=False))
+
+    def walk(self, folder: Path, is_new: bool) -> Iterator[Entry]:
+        """Yields each folder before what it holds."""
+        for path in filter(self.is_kept, (folder / name for name in os.listdir("upper" / folder))):
+            new = ("upper" / path).lstat()
+            old = ("lower" / path).lstat() if not is_new and os.path.lexists("lower" / path) else None
+            are_folders = stat.S_ISDIR(new.st_mode) and old is not None and stat.S_ISDIR(old.st_mode)
+            is_merged = are_folders and (path in self.spared or not is_opaque("upper" / path))
+            yield Entry(path, new, old, is_merged)
+            if stat.S_ISDIR(new.st_mode):
+                yield from self.walk(path, is_new=not is_merged)
+
+    def clashes(self) -> list[Path]:
+        entries = [entry for entry in self.entries if not self.may_replace(entry.path)]
+        with ThreadPoolExecutor(UPLOADS_AT_ONCE) as pool:
+            return [entry.path for entry, clashes in zip(entries, pool.map(Entry.clashes, entries), strict=True) if clashes]
 
     def store(self) -> None:
+        for entry in self.entries:
+            if stat.S_ISDIR(entry.new.st_mode) and not entry.is_merged:
+                self.store_folder(entry)
         with ThreadPoolExecutor(UPLOADS_AT_ONCE) as pool:
-            list(pool.map(self.store_leaf, self.store_folders(Path(), is_new=False)))
+            list(pool.map(store_leaf, (entry for entry in self.entries if not stat.S_ISDIR(entry.new.st_mode))))
 
-    def store_folders(self, folder: Path, is_new: bool) -> Iterator[tuple[Path, bool]]:
-        """Makes the folders below one, and yields all else that they hold, with whether it is in a new folder."""
-        for path in filter(self.is_kept, (folder / name for name in os.listdir("upper" / folder))):
-            mode = ("upper" / path).lstat().st_mode
-            if not stat.S_ISDIR(mode):
-                yield path, is_new
-                continue
-            existed = not is_new and os.path.lexists("lower" / path)
-            is_merged = existed and is_folder("lower" / path) and (path in self.spared or not is_opaque("upper" / path))
-            if not is_merged:
-                if existed and path not in self.spared:
-                    self.make_way(path, ("lower" / path).lstat())
-                # With -p, two jobs that make the same folder do not conflict.
-                pactfs("mkdir", "-p", f"/{path}")
-                if mode & 0o777 != 0o755:
-                    pactfs("chmod", f"{stat.S_IMODE(mode) | 0o700:o}", f"/{path}")
-            yield from self.store_folders(path, is_new=not is_merged)
+    def store_folder(self, entry: Entry) -> None:
+        if entry.old and entry.path not in self.spared:
+            make_way(entry)
+        # With -p, two jobs that make the same folder do not conflict.
+        pactfs("mkdir", "-p", f"/{entry.path}")
+        if entry.new.st_mode & 0o777 != 0o755:
+            pactfs("chmod", f"{stat.S_IMODE(entry.new.st_mode) | 0o700:o}", f"/{entry.path}")
 
-    def store_leaf(self, leaf: tuple[Path, bool]) -> None:
-        path, in_new_folder = leaf
-        upper, lower = "upper" / path, "lower" / path
-        new = upper.lstat()
-        old = lower.lstat() if not in_new_folder and os.path.lexists(lower) else None
-        # The overlay copies a file up as soon as it is opened for writing, or given another name.
-        if old and stat.S_ISREG(new.st_mode) and summary(old) == summary(new) and filecmp.cmp(lower, upper, shallow=False):
-            return
-        self.make_way(path, old)
-        # What is neither is a pipe, a socket, or the overlay's mark for a removal.
-        if stat.S_ISREG(new.st_mode):
-            pactfs("put", str(upper), f"/{path}")
-        elif stat.S_ISLNK(new.st_mode):
-            target = os.readlink(upper)
-            prefix = os.environ["PACTFS_DATA"]
-            pactfs("ln", "-s", "--", target.removeprefix(prefix) if target.startswith(prefix + "/") else target, f"/{path}")
 
-    def make_way(self, path: Path, old: os.stat_result | None) -> None:
-        """Removes what is there now, except a folder that holds others' work. Storing a file in its place then fails."""
-        found = current(path)
-        if not found:
-            return
-        if found["type"] == "dir":
-            if not (old and stat.S_ISDIR(old.st_mode) and remove_seen_entries(path)):
-                return
-        elif found["type"] == "file" and not (old and is_as_seen(found, old)):
-            self.overwritten.append(f"/{path}")
-        pactfs("rm", f"/{path}")
+def store_leaf(entry: Entry) -> None:
+    path, mode = entry.path, entry.new.st_mode
+    if entry.old and entry.is_only_copied_up():
+        if mode != entry.old.st_mode and (current(path) or {}).get("type") == "file":
+            pactfs("chmod", f"{stat.S_IMODE(mode):o}", f"/{path}")
+        return
+    make_way(entry)
+    # What is neither is a pipe, a socket, or the overlay's mark for a removal.
+    if stat.S_ISREG(mode):
+        pactfs("put", str("upper" / path), f"/{path}")
+    elif stat.S_ISLNK(mode):
+        pactfs("ln", "-s", "--", target_of(path), f"/{path}")
+
+
+def make_way(entry: Entry) -> None:
+    """Removes what is there now, except a folder that holds others' work. Storing a file in its place then fails."""
+    found = current(entry.path)
+    if not found:
+        return
+    if found["type"] != "dir" or (entry.old and stat.S_ISDIR(entry.old.st_mode) and remove_seen_entries(entry.path)):
+        pactfs("rm", f"/{entry.path}")
 
 
 def remove_seen_entries(folder: Path) -> bool:
@@ -172,10 +216,9 @@ def remove_seen_entries(folder: Path) -> bool:
         path = folder / found["name"]
         if not os.path.lexists("lower" / path):
             return False
-        old = ("lower" / path).lstat()
         if found["type"] == "dir":
-            return stat.S_ISDIR(old.st_mode) and remove_seen_entries(path)
-        return is_as_seen(found, old)
+            return is_folder("lower" / path) and remove_seen_entries(path)
+        return is_as_seen(found, path)
 
     entries = json.loads(pactfs("ls", "--json", f"/{folder}"))
     doomed = [f"/{folder / found['name']}" for found in entries if can_go(found)]
@@ -184,10 +227,25 @@ def remove_seen_entries(folder: Path) -> bool:
     return len(doomed) == len(entries)
 
 
-def is_as_seen(found: Any, old: os.stat_result) -> bool:
-    # The snapshot shows an absolute link with a longer target.
-    is_same_size = stat.S_ISLNK(old.st_mode) or found["size"] == old.st_size
-    return bool(is_same_size and abs(found["mtime"] - old.st_mtime) < 0.002)
+def is_as_seen(found: Any, path: Path) -> bool:
+    """Whether what was found is what the snapshot has at that path. Sizes and times cannot tell, since anybody may set them."""
+    lower = "lower" / path
+    if lower.is_symlink():
+        return bool(found.get("target") == target_of(path, "lower"))
+    if not lower.is_file():
+        return bool(found["type"] == {stat.S_IFIFO: "fifo", stat.S_IFSOCK: "socket"}.get(stat.S_IFMT(lower.lstat().st_mode)))
+    return bool(found["version"] == os.getxattr(lower, "user.pactfs.version").decode())
+
+
+def has_same_bytes(path: Path) -> bool:
+    with subprocess.Popen(["pactfs", "cat", f"/{path}"], stdout=subprocess.PIPE, stderr=subprocess.DEVNULL) as stored:
+        return subprocess.run(["cmp", "--quiet", "-", "upper" / path], stdin=stored.stdout).returncode == 0
+
+
+def target_of(link: Path, layer: str = "upper") -> str:
+    """The snapshot shows an absolute link with $PACTFS_DATA before its target."""
+    target, prefix = os.readlink(layer / link), os.environ["PACTFS_DATA"]
+    return target.removeprefix(prefix) if target.startswith(prefix + "/") else target
 
 
 def is_folder(path: Path) -> bool:
@@ -195,7 +253,7 @@ def is_folder(path: Path) -> bool:
 
 
 def summary(file: os.stat_result) -> tuple[int, int, int]:
-    return file.st_mode, file.st_size, file.st_mtime_ns
+    return stat.S_IFMT(file.st_mode), file.st_size, file.st_mtime_ns
 
 
 def is_opaque(folder: Path) -> bool:

@@ -261,13 +261,59 @@ rule tidy:
     snakemake = workflow.start()
     workflow.await_held(snakemake, "tidy")
     theirs = ["empty/new", "remade/new", "tree/deep/new", "tree/rewritten"]
-    for name in theirs:
+    for name in theirs[:-1]:
         (workflow / name).write_text("theirs")
+    rewrite_unnoticeably(workflow / "tree/rewritten", "new")
     workflow.free("tidy")
     finish(snakemake)
     assert workflow.names() == ["empty", "out", "remade", "tree"]
     left = {str(path.relative_to(workflow.folder)) for top in ("empty", "remade", "tree") for path in (workflow / top).rglob("*")}
     assert left == {*theirs, "remade/mine", "tree/deep"}
+
+
+def rewrite_unnoticeably(path, text):
+    """The file keeps its size and its time."""
+    before = path.stat()
+    path.write_text(text)
+    os.utime(path, ns=(before.st_atime_ns, before.st_mtime_ns))
+
+
+def test_a_chmod_does_not_put_back_the_bytes_of_the_rules_snapshot(workflow):
+    workflow.write('rule share:\n    output: "out"\n    shell: "hold share; chmod 664 rewritten removed; touch out"\n')
+    for name in "rewritten", "removed":
+        (workflow / name).write_text("old")
+        (workflow / name).chmod(0o644)
+    snakemake = workflow.start()
+    workflow.await_held(snakemake, "share")
+    (workflow / "rewritten").write_text("new")
+    (workflow / "removed").unlink()
+    workflow.free("share")
+    finish(snakemake)
+    assert workflow.names() == ["out", "rewritten"]
+    assert ((workflow / "rewritten").read_text(), (workflow / "rewritten").stat().st_mode & 0o777) == ("new", 0o664)
+
+
+@pytest.mark.parametrize("change", ["echo mine >> shared", "touch shared", "rm shared", "ln -sf out shared", "mv shared moved"])
+def test_a_rule_that_changes_what_somebody_else_has_changed_fails_and_keeps_only_its_log(workflow, change):
+    workflow.write(f'rule late:\n    output: "out"\n    log: "log"\n    shell: "hold late; {change}; touch out log"\n')
+    (workflow / "shared").write_text("old")
+    snakemake = workflow.start()
+    workflow.await_held(snakemake, "late")
+    rewrite_unnoticeably(workflow / "shared", "new")
+    workflow.free("late")
+    assert "/shared while this rule ran" in finish(snakemake, code=1)
+    assert workflow.names() == ["log", "shared"] and (workflow / "shared").read_text() == "new"
+
+
+@pytest.mark.parametrize(("theirs", "code"), [("same\n", 0), ("else\n", 1)])
+def test_making_a_file_that_somebody_else_has_made_clashes_unless_it_has_the_same_bytes(workflow, theirs, code):
+    workflow.write('rule index:\n    output: "out"\n    shell: "hold index; echo same > ref.fai; touch out"\n')
+    snakemake = workflow.start()
+    workflow.await_held(snakemake, "index")
+    (workflow / "ref.fai").write_text(theirs)
+    workflow.free("index")
+    assert ("/ref.fai while this rule ran" in finish(snakemake, code)) == bool(code)
+    assert (workflow / "ref.fai").read_text() == theirs
 
 
 @pytest.mark.parametrize("make", ["touch", "ln -s out"])
