@@ -115,15 +115,12 @@ says what was measured and what was only reasoned. Figures are of the code at th
 | [hostile-and-careless-users](reviews/hostile-and-careless-users.md) | What could a hostile user and a careless one still do, once jobs had `data`, `outputs` and `resume`? |
 | [security-fixes](reviews/security-fixes.md) | Do the fixes for hostile users hold, and what else could a request cost? |
 | [jobs-as-a-new-user](reviews/jobs-as-a-new-user.md) | Does each sentence about jobs hold for a new user, and which test did each known bug leave? |
-<<<<<<< aside
 | [operations](reviews/operations.md) | What goes wrong where backups, revocation, quotas, the audit log, formats and `import` meet? |
 | [from-the-documents](reviews/from-the-documents.md) | Can a stranger deploy the package, run a pipeline and follow the runbooks, with only the documents? |
 | [mount-and-integrations](reviews/mount-and-integrations.md) | Can the Snakemake executor, the Spark committer or the faster mount give a wrong answer? |
 | [night-speed](reviews/night-speed.md) | Did the cache, write-behind, direct writes or the wait for room cost a right answer? |
 | [following-the-code](reviews/following-the-code.md) | Can a stranger follow one write and one task through the source, from ARCHITECTURE.md alone? |
 | [upgrades](upgrades.md) | How is a cluster upgraded while it works, and rolled back, and what keeps a format from changing? |
-||||||| base
-=======
 | [blocks-fixes](reviews/blocks-fixes.md) | Do the fixes for spread, probes, rot, ids and slow links hold, and are the tests that they changed as strict? |
 | [jobs-fixes](reviews/jobs-fixes.md) | Do the fixes to jobs hold for a careless analyst, and are the tests that they changed as strict? |
 | [second-fixes-jobs](reviews/second-fixes-jobs.md) | Do the fixes that came of that review hold, and are the checks that reviewers changed as strict? |
@@ -134,6 +131,5 @@ says what was measured and what was only reasoned. Figures are of the code at th
 | [bugs/](bugs) | For each bug that was found in `e9bd3a6` or in its fixes: how did it show, what was done, and what did that cost? |
 | [cost-of-fixes](cost-of-fixes.md) | What did those fixes cost in all, in speed, formats and availability? |
 | [unreleased-work](unreleased-work.md) | What followed `e9bd3a6` and was set aside, and which of its fixes were carried over? |
->>>>>>> fixes
 | [first-use](first-use.md) | Do our own instructions work, for root and for an ordinary user? |
 | [fair-peers](fair-peers.md) | What is a fair comparison with Spark, MapReduce and HDFS? |

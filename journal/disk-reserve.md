@@ -9,13 +9,7 @@ own records commit. Notes from users and tasks are limited to 4 KiB. Quotas woul
 Four things made it more than a comparison with `statvfs`.
 
 - **Whose disk?** Going by the coordinator's own would stop the cluster when one machine's disk is filled by something else, which it used to survive.
-<<<<<<< aside
-  So the coordinator asks every member, and goes by the second roomiest of those that answer.
-||||||| base
-  So the coordinator asks every member, and goes by the second roomiest, or by the roomiest [while one is silent](fault-check.md#the-last-check).
-=======
   So the coordinator asks every member, and goes by the second roomiest, and [counts on none that is away](bugs/unequal-namenode-disks-stop-all-commits.md).
->>>>>>> fixes
 - **The database never shrinks**, so after a removal the disk looks as full as before. redb counts its free pages only by walking the file. The engine
   therefore keeps one number: how far its keys and values are below their peak.
 - **A removal takes room before it gives any**, since old versions are kept for snapshots. Taking a removed tree apart goes on only while half of the reserve is left.
@@ -40,37 +34,5 @@ little truly free for any commit, and the file never shrinks. We had charged 8 K
 Those runs waited 70 s for the room, where the test waits 120. In the last of them the second fullest database reached 99 MiB, and writes stopped from 102 on, so the margin is thin on so small a disk.
 The coordinator releases a round's charge at its own flush, though another member may not have flushed yet. That may be why followers grew most, and we have not changed it.
 
-<<<<<<< aside
-**That test was slow because room came back only at a flush**, every 5 s, and each round of upkeep waits for the room of the one before. A namenode with less than 16 MiB
-beyond its reserve now flushes each second. On a busy machine the test took 66 s before, in one run, and 18 s after, in three. Six at a time on two cores, 54 runs of 54 passed,
-in 22 to 38 s.
-
-## A shortage is a fault
-
-At first a write that found no room failed at once with `no_space`. The [fault check](fault-check.md#the-last-check) disagreed: when two of three namenodes' disks were full for a second
-or two, 22 calls on mounts got `ENOSPC`. The simulator had shown the same of datanodes, where a second without room counted as a task's own failure. We had taken
-"full" for a state that lasts until an operator acts, and our own tests of full disks expected the error. But a disk is often filled by something that goes away, and one refused commit costs a task hours of work.
-
-So the coordinator now answers "no room yet" and leaves the transaction open, and the client asks again until its timeout. Only then is it `no_space`. A limit that
-is the caller's own, such as the size of a transaction, still fails at once. The price is that on a cluster which is really full each write takes 30 s to fail.
-
-- **A waiting transaction could pin what is removed to make room for it.** One that consists of a single request therefore takes a new snapshot at each try.
-  A longer one keeps its snapshot, and can wait in vain for that reason.
-- **A task that fills the cluster must not be tried for an hour.** An attempt that had stored nothing cannot be the cause, and counts as an ordinary interruption. One that had stored
-  something counts towards a limit of five. On datanodes of 96 MiB, a task that printed 1 GiB failed after five attempts and 160 s, and said why.
-  Such a task keeps the cluster full while it waits, so others that write meanwhile wait too, and may lose an attempt.
-- **Our first mend was wrong.** `9a005d0` went by the roomiest namenode while any was silent, so with one down for long the fuller of the others could use up its reserve.
-  Now the fuller one may be overdrawn by 4 MiB, once, and after that writes wait.
-- **Timelines dropped their lines at the first refusal**, which made the fault check miscount a job's conflicts. The scheduler now keeps 1 MiB of them for each job until there is room.
-
-`sim/src/scripts/full_disks.rs` has the tests. Four of the five new ones failed with the mends taken out, and the fifth checks that a lasting shortage is still refused.
-
-**Known gaps.** Sessions, outcomes and the resuming and retiring of jobs are not charged, so a user who makes them without pause can still eat into the reserve until they are
-forgotten. And one user can still use up all the room outside the reserve, which stops everybody's writes until his files are removed.
-||||||| base
-**Known gaps.** Sessions, outcomes and the resuming and retiring of jobs are not charged, so a user who makes them without pause can still eat into the reserve until they are
-forgotten. And one user can still use up all the room outside the reserve, which stops everybody's writes until his files are removed.
-=======
 **Known gaps.** [Sessions and outcomes](bugs/renewals-fill-namenode-disks.md), and [jobs that end](bugs/resumed-jobs-use-up-reserve.md), may each take a bounded part of the reserve.
 And one user can still use up all the room outside the reserve, which stops everybody's writes until his files are removed.
->>>>>>> fixes

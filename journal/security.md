@@ -73,13 +73,7 @@ All by reading, unless a figure is given.
   snapshots that users share. There have since been bounds on [long links](removing-a-tree.md#relatives), [tasks in all](job-inputs.md) and
   [what one task uses](outputs-and-limits.md), and [users take turns](admission.md) at an overloaded coordinator.
 - **Nothing is revoked.** Certificates do not expire, and groups are written in them. To shut someone out, or to recover
-<<<<<<< aside
-  from a stolen key, takes a new authority. [That is mended](revocation.md).
-||||||| base
-  from a stolen key, takes a new authority.
-=======
-  from a stolen key, takes a new authority. [That is mended](bugs/stolen-key-cannot-be-shut-out.md).
->>>>>>> fixes
+  from a stolen key, takes a new authority. That is mended, by [a list and `rekey`](bugs/stolen-key-cannot-be-shut-out.md) and by [a registry](revocation.md).
 - **A worker's or scheduler's key is a superuser's**, and a datanode's can read every block. Without `--task-accounts`,
   as on a local cluster, a task can read its worker's key. [A worker's no longer is](revocation.md#workers-warrants).
 - A named snapshot kept the modes that it was made with, so a later `chmod` did not reach it. [That is mended](snapshot-rights.md).

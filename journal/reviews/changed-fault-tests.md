@@ -92,7 +92,6 @@ It found no test weakened. It noted these gaps:
 
 - `b8706bc` and `1d91d16` fix bugs that existing tests found only sometimes, and add no test that finds them every time.
 - `7c92860` changes the order in which the scheduler wakes, so a simulated run of jobs may differ from that of the same seed before it. The 12,000 seeds with jobs ran before it.
-<<<<<<< aside
 - A run of `verify/faults/` with interludes alone passes without the check of stalls, which covers only episodes.
 
 ## From `e9bd3a6` to `7774dd3`
@@ -163,9 +162,6 @@ Another independent reader, who wrote none of these changes, read every change t
 `a_cold_start_keeps_every_commit_although_the_first_in_line_is_empty` failed once at 4aebccc, on a busy machine: the restarted nn2 found its folder locked. Those tests run their nodes in one process.
 `kill` forgot a node's leadership and then stopped it, so a node that was elected in between left a handle in the harness, which kept its disk. With a pause of 1.5 s between those two steps the test failed in the
 same way. `kill` now stops the node first, and the test passes with that pause before it. No assertion, limit or workload changed. An independent reading agreed that the harness was at fault, and found all seven tests that use `kill` as strict.
-||||||| base
-- A run of `faults/` with interludes alone passes without the check of stalls, which covers only episodes.
-=======
 - A run of `faults/` with interludes alone passes without the check of stalls, which covers only episodes.
 
 ## Changes since `e9bd3a6`
@@ -202,4 +198,3 @@ An independent reader, who wrote neither, judged these.
 |---|---|
 | The patcher prints each line in one write (`086a1b8`). | The old rig was wrong, and this one is as strict. The bytes are the same, and no draw, limit or check changed. A line that a kill still cut short could only raise a false alarm. Its test was run, but no recorder. |
 | `runs_that_rot_on_a_workers_disk_are_recomputed` checked nothing on a disk too full for a worker to keep runs (`eca285c`). | Weaker, since it could pass unchecked, though there it had only hung. So this reader gave the worker's runs a tmpfs of their own, and the test passed on a disk that was 94% full. Its job and assertions are unchanged. It now skips only where such a disk meets a user who may not mount. Nobody else has checked that change. |
->>>>>>> fixes
