@@ -72,7 +72,9 @@ pub use api::files::Files;
 pub use api::pinned::PinnedFile;
 pub use api::reader::Reader;
 pub use api::transaction::{Commands, Transaction};
-pub use config::{CLUSTER_VARIABLE, ClientConfig, Options, TRANSACTION_CLUSTER_VARIABLE, TRANSACTION_VARIABLE, check_joinable};
+pub use config::{
+    CLUSTER_VARIABLE, ClientConfig, Options, TRANSACTION_CLUSTER_VARIABLE, TRANSACTION_VARIABLE, check_joinable,
+};
 pub use data::range::{FileRange, TO_THE_END};
 pub use join::courier::Courier;
 pub use join::protocol::JOIN_VERSION;

@@ -7,10 +7,10 @@ use std::time::Duration;
 use pactfs_host::{Host, Network};
 use pactfs_net::TlsNetwork;
 use pactfs_types::config::{Layout, Roster};
-use pactfs_types::coordinator::{OpenTransaction, Outcome, Request, Response, Status, Comparison, FileLease, Standing};
+use pactfs_types::coordinator::{Comparison, FileLease, OpenTransaction, Outcome, Request, Response, Standing, Status};
 use pactfs_types::datanode::DatanodeInfo;
 use pactfs_types::delegation::{Delegation, Warrant};
-use pactfs_types::{Error, NodeName, Result, TxnId, User, accounts, ErrorKind, FsPath, InodeId, block_manager};
+use pactfs_types::{Error, ErrorKind, FsPath, InodeId, NodeName, Result, TxnId, User, accounts, block_manager};
 
 use super::backend::{Autocommit, Backend};
 use super::files::Files;

@@ -88,7 +88,8 @@ impl Files {
     {
         match &self.0 {
             Backend::Autocommit(autocommit) => {
-                transact(&autocommit.login, autocommit.at.clone(), |txn| work(Self(Backend::Owned(txn, Power::Commit)))).await
+                transact(&autocommit.login, autocommit.at.clone(), |txn| work(Self(Backend::Owned(txn, Power::Commit))))
+                    .await
             }
             _ => work(self.clone()).await,
         }

@@ -12,8 +12,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::channel::oneshot;
 use pactfs_host::Task;
-use pactfs_types::{Error, Result, BlockId, FsPath, InodeId};
 use pactfs_types::op::{Answer, Op};
+use pactfs_types::{BlockId, Error, FsPath, InodeId, Result};
 
 use super::backend::{Backend, Power};
 use super::pinned::PinnedFile;

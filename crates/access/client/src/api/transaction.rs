@@ -101,8 +101,12 @@ impl Transaction {
 
     /// As [`Self::share`], and runs the commands that [couriers](crate::Courier) bring. `pool` has a permit for
     /// each byte that the participants of all transactions may make this process hold, beyond a little for each.
-    pub fn share_with_couriers(&self, socket: impl AsRef<Path>, commands: Commands,
-        pool: Arc<Semaphore>,) -> Result<Sharing> {
+    pub fn share_with_couriers(
+        &self,
+        socket: impl AsRef<Path>,
+        commands: Commands,
+        pool: Arc<Semaphore>,
+    ) -> Result<Sharing> {
         let run = move |courier, participant| commands(courier, Files(Backend::Joined(participant)));
         Sharing::start(self.owned.clone(), socket.as_ref(), Some(Box::new(run)), pool)
     }

@@ -10,10 +10,10 @@ use bytes::Bytes;
 use futures::{StreamExt, stream};
 use pactfs_compression::StoredChunks;
 use pactfs_host::Host;
-use pactfs_types::datanode::PART_BYTES;
 use pactfs_types::BlockId;
-use tokio::sync::Semaphore;
 use pactfs_types::checksum::BlockSum;
+use pactfs_types::datanode::PART_BYTES;
+use tokio::sync::Semaphore;
 
 /// Up to this much is done on the calling thread, since handing it to another would take as long.
 const IN_PLACE_BYTES_MAX: usize = 64 << 10;

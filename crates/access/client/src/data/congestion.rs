@@ -7,10 +7,10 @@
 
 use std::time::Duration;
 
+use pactfs_host::Host;
 use pactfs_types::datanode::PART_BYTES;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
-use pactfs_host::Host;
 
 const PART: u64 = PART_BYTES as u64;
 

@@ -16,9 +16,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use pactfs_compression::StoredChunks;
+use pactfs_host::Instant;
 use pactfs_types::datanode::{BlockRange, GET_BYTES_MAX, ReadPermit, Refusal, Request, Response};
 use pactfs_types::{BlockId, NodeName, Result, checksum};
-use pactfs_host::Instant;
 
 use super::codec::Codec;
 use super::plane::DataPlane;
@@ -114,7 +114,7 @@ pub async fn fetch(
     kept: &mut Kept,
 ) -> Result<Vec<Result<Vec<Bytes>, BlockMiss>>> {
     let host = &plane.cluster.host;
-let (began, had) = (host.now(), std::mem::take(&mut kept.had));
+    let (began, had) = (host.now(), std::mem::take(&mut kept.had));
     let lacking = Vec::from_iter(wants.iter().filter(|want| !had.contains_key(want)).cloned());
     let fetched = fetch_all(plane, sources, &lacking).await?;
     let (took, is_first) = (host.now() - began, kept.missed_min.is_none());
@@ -332,8 +332,10 @@ impl BlockFetch<'_> {
                 Err(why) => not_now(why),
             };
             span.calls_running -= 1;
-            if matches!((&span.result, &result), (_, Ok(_)) | (Err(_), Err(BlockMiss::Queued)) | (Err(BlockMiss::NoGoodCopy), _))
-            {
+            if matches!(
+                (&span.result, &result),
+                (_, Ok(_)) | (Err(_), Err(BlockMiss::Queued)) | (Err(BlockMiss::NoGoodCopy), _)
+            ) {
                 span.result = result;
             }
         }

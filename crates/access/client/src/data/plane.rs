@@ -27,7 +27,7 @@ impl DataPlane {
         Arc::new(Self {
             budgets: MemoryBudgets::new(options),
             large_uploads: CongestionWindow::new(),
-small_uploads: CongestionWindow::new(),
+            small_uploads: CongestionWindow::new(),
             codec: Codec::new(host.clone(), options.compress),
             cache: Cache::new(host.clone(), options.cache_bytes_max),
             side_reader: SideReader::new(host.clone(), coordinator.clone(), options.side_read_timeout),

@@ -138,7 +138,7 @@ impl ReadPlan {
         Ok(RangeLayout { parts, finished })
     }
 
-    pub    async fn carry_out(self, plane: &DataPlane, kept: &mut Kept) -> Result<Vec<Result<Portion, RangeFailure>>> {
+    pub async fn carry_out(self, plane: &DataPlane, kept: &mut Kept) -> Result<Vec<Result<Portion, RangeFailure>>> {
         let mut fetched = fetch(plane, &self.sources, &self.wants, kept).await?.into_iter();
         let read = self.layouts.into_iter().map(|layout| {
             let layout = layout.map_err(RangeFailure::Refused)?;

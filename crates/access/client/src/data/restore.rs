@@ -51,7 +51,12 @@ pub async fn restore_block(
         let read_back = match data.clone() {
             Some(data) => Ok(data),
             None => {
-                let source = BlockSource { bytes, datanodes: holders.clone(), unlikely: Vec::new(), permit: ReadPermit::Writer(ticket) };
+                let source = BlockSource {
+                    bytes,
+                    datanodes: holders.clone(),
+                    unlikely: Vec::new(),
+                    permit: ReadPermit::Writer(ticket),
+                };
                 let wants = Vec::from_iter(spans_of(0..bytes).map(|range| WantedRange { block: id, range }));
                 let spans = fetch(plane, &[(id, source)].into(), &wants, &mut kept).await?;
                 deadline = deadline + kept.time_well_spent();

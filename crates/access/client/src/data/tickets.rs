@@ -9,7 +9,7 @@ use std::time::Duration;
 use pactfs_host::Instant;
 use pactfs_types::coordinator::{Request, Response};
 use pactfs_types::ticket::{Signed, TICKET_LIFE_MS, WriteTicket};
-use pactfs_types::{Result, TxnId, NodeName};
+use pactfs_types::{NodeName, Result, TxnId};
 use parking_lot::Mutex;
 
 use crate::link::cluster::ClusterLink;

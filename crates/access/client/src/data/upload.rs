@@ -8,20 +8,20 @@
 //! is found to have stalled we send a copy to D too, and leave the call to B running in case it was only slow.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
-use std::time::Duration;
 use std::convert::Infallible;
+use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use pactfs_host::Instant;
 use pactfs_net::{CallError, backoff};
-use pactfs_types::config::{COPIES_MIN, COPIES_MAX};
+use pactfs_types::config::{COPIES_MAX, COPIES_MIN};
 use pactfs_types::datanode::{Put, Refusal, Request, Response, SMALL_BLOCK_BYTES_MAX};
 use pactfs_types::ticket::{Receipt, Signed, WriteTicket};
 use pactfs_types::{BlockId, Error, NodeName, Result};
-use futures::stream::FuturesUnordered;
 
 use super::codec::StoredBlock;
 use super::plane::DataPlane;
@@ -412,7 +412,7 @@ impl BlockUpload {
             self.running.insert(peer.name, true);
             self.began.insert(peer.name, self.plane.cluster.host.now());
             let sending = Sending {
-plane: self.plane.clone(),
+                plane: self.plane.clone(),
                 peer: peer.clone(),
                 ticket: ticket.clone(),
                 tickets: self.tickets.clone(),
@@ -456,4 +456,3 @@ plane: self.plane.clone(),
         Ok(())
     }
 }
-

@@ -211,7 +211,8 @@ mod tests {
 
     #[tokio::test]
     async fn of_two_logs_that_grow_together_one_gives_way_at_once() {
-        let (pool, many_steps) = (Arc::new(Semaphore::new(LOGGED_BYTES_MAX)), JoinAction::Run(vec![Vec::new(); 1 << 16]));
+        let (pool, many_steps) =
+            (Arc::new(Semaphore::new(LOGGED_BYTES_MAX)), JoinAction::Run(vec![Vec::new(); 1 << 16]));
         let both = [(); 2].map(|()| ParticipantBudget::new(pool.clone()));
         let mut answers = both.iter().cycle().map(|budget| budget.log(&many_steps).now_or_never());
         let first_without_room = answers.find(|answer| !matches!(answer, Some(Ok(())))).unwrap();

@@ -5,13 +5,13 @@
 //! passes one, and leaves all that is unread to a thread that nobody waits for. A signal ends the lingering, so that such
 //! threads do not pile up.
 
-use std::{io, thread};
 use std::io::IoSliceMut;
 use std::net::Shutdown;
 use std::os::unix::net::UnixStream;
 use std::os::unix::thread::JoinHandleExt;
 use std::sync::Once;
 use std::time::Duration;
+use std::{io, thread};
 
 use rustix::io::Errno;
 use rustix::net::{RecvAncillaryBuffer, RecvFlags, ReturnFlags, SocketFlags};

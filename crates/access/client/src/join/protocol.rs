@@ -11,7 +11,7 @@ use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
-use pactfs_types::op::{Piece, Step, StepResult, Op};
+use pactfs_types::op::{Op, Piece, Step, StepResult};
 use pactfs_types::{Result, TxnId, wire};
 use rustix::io::Errno;
 use rustix::net::{SendAncillaryBuffer, SendFlags, sendmsg, sockopt};
@@ -129,7 +129,8 @@ impl Drop for JoinConnection {
 impl JoinConnection {
     pub fn new(stream: tokio::net::UnixStream) -> io::Result<Self> {
         // The system may allow less, which only costs wake-ups.
-        _ = sockopt::set_socket_send_buffer_size(&stream, UNREAD_BYTES_MAX);        Ok(Self { socket: watch(stream.into_std()?, Interest::READABLE)?, buffer: BytesMut::new(), is_wary: false })
+        _ = sockopt::set_socket_send_buffer_size(&stream, UNREAD_BYTES_MAX);
+        Ok(Self { socket: watch(stream.into_std()?, Interest::READABLE)?, buffer: BytesMut::new(), is_wary: false })
     }
 
     pub fn with_participant(stream: tokio::net::UnixStream) -> io::Result<Self> {

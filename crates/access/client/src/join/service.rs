@@ -7,10 +7,10 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use pactfs_host::Host;
 use pactfs_types::op::{Answer, Op};
 use pactfs_types::{Error, Result};
 use parking_lot::Mutex;
-use pactfs_host::Host;
 use tokio::sync::{RwLock, Semaphore, oneshot};
 
 use super::budget::ParticipantBudget;
@@ -20,9 +20,9 @@ use super::unfinished::Unfinished;
 use crate::data::own_blocks::BlockNeed;
 use crate::data::pending_step::PendingStep;
 use crate::data::range::ROUND_RANGES_MAX;
+use crate::txn::deeds::{Footprint, Tracker, trace};
 use crate::txn::owned::OwnedTxn;
 use crate::txn::read::read_round;
-use crate::txn::deeds::{Tracker, trace, Footprint};
 
 const BUSY_AFTERWARDS: Duration = Duration::from_millis(50);
 const SNAPSHOTS_MAX: usize = 64;
@@ -30,8 +30,7 @@ const SNAPSHOTS_MAX: usize = 64;
 /// What all connections to one shared transaction use.
 pub struct JoinService {
     txn: Arc<OwnedTxn>,
-    pub
-    budget: ParticipantBudget,
+    pub budget: ParticipantBudget,
     pub places_to_stay: Semaphore,
     pub settlers: Settlers,
     pub unfinished: Unfinished,
@@ -138,7 +137,7 @@ impl JoinService {
             }
             None => self.txn.clone(),
         };
-        let driver = & txn.driver;
+        let driver = &txn.driver;
         let submit = async |pending_steps: Vec<PendingStep>| {
             let (traces, mut turn) = (pending_steps.iter().map(|step| trace(&step.ops)).collect(), None);
             let noting = self.noting.clone().read_owned().await;
@@ -186,7 +185,8 @@ impl JoinService {
                 return Err(Error::invalid("too many ranges"));
             }
             JoinAction::Read(ranges) => {
-                let _turn = tracker.map(|tracker| tracker.reading(ranges.iter().map(|range| &range.path)));                let portions = read_round(driver, &ranges).await?.into_iter().map(|portion| {
+                let _turn = tracker.map(|tracker| tracker.reading(ranges.iter().map(|range| &range.path)));
+                let portions = read_round(driver, &ranges).await?.into_iter().map(|portion| {
                     let portion = portion?;
                     let bytes = portion.parts.iter().map(Bytes::len).sum();
                     parts.extend(portion.parts);

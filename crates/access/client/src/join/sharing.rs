@@ -9,17 +9,17 @@ use futures::future::BoxFuture;
 use pactfs_host::{Host, Task};
 use pactfs_types::{Error, Result, wire};
 use tokio::net::UnixListener;
-use tokio::task::JoinSet;
 use tokio::sync::Semaphore;
+use tokio::task::JoinSet;
 
 use super::courier::Courier;
-use super::participant::Participant;
 use super::descriptors::WaryListener;
+use super::participant::Participant;
 use super::protocol::{JoinAction, JoinConnection, Reply, Request, ShortPath};
 use super::service::JoinService;
 use crate::data::pending_step::HELD_BYTES_MAX;
-use crate::txn::owned::OwnedTxn;
 use crate::txn::deeds::Footprint;
+use crate::txn::owned::OwnedTxn;
 
 /// Further participants wait in the socket's backlog.
 const CONNECTIONS_MAX: usize = 1024;
@@ -40,8 +40,12 @@ pub struct Sharing {
 }
 
 impl Sharing {
-    pub(crate) fn start(txn: Arc<OwnedTxn>, socket: &Path, commands: Option<CommandRunner>,
-        pool: Arc<Semaphore>,) -> Result<Self> {
+    pub(crate) fn start(
+        txn: Arc<OwnedTxn>,
+        socket: &Path,
+        commands: Option<CommandRunner>,
+        pool: Arc<Semaphore>,
+    ) -> Result<Self> {
         let listener = ShortPath::of(socket)
             .and_then(|short| UnixListener::bind(&short.path))
             .map_err(|error| Error::invalid(format!("cannot make the socket {}: {error}", socket.display())))?;
@@ -110,45 +114,49 @@ async fn accept(listener: WaryListener, service: Arc<JoinService>, commands: Arc
     }
 }
 
-    /// A request is acted on only when all of it has come, so a participant that dies while sending changes nothing.
-    async fn serve(process: Option<i32>, mut connection: JoinConnection, service: Arc<JoinService>, commands: Arc<Option<CommandRunner>>) -> io::Result<()> {
-        if Courier::is_on(&mut connection).await? {
-            let courier = Courier::greet(connection).await?;
-            service.settlers.settle_for(process).await;
-            // Without room, the command is left to the whole program, in the task's own memory.
-            if let Some(commands) = &*commands
-                && let Some(_room) = service.budget.room_for_command(service.describe().block_bytes)
-            {
-                commands(courier, Participant::within(service.clone())).await;
-            }
-            return Ok(());
+/// A request is acted on only when all of it has come, so a participant that dies while sending changes nothing.
+async fn serve(
+    process: Option<i32>,
+    mut connection: JoinConnection,
+    service: Arc<JoinService>,
+    commands: Arc<Option<CommandRunner>>,
+) -> io::Result<()> {
+    if Courier::is_on(&mut connection).await? {
+        let courier = Courier::greet(connection).await?;
+        service.settlers.settle_for(process).await;
+        // Without room, the command is left to the whole program, in the task's own memory.
+        if let Some(commands) = &*commands
+            && let Some(_room) = service.budget.room_for_command(service.describe().block_bytes)
+        {
+            commands(courier, Participant::within(service.clone())).await;
         }
-        let body_bytes_max = HELD_BYTES_MAX.max(service.describe().block_bytes as usize);
-        let place_to_stay = service.places_to_stay.try_acquire();
-        loop {
-            let size = connection.receive_prefix(body_bytes_max).await?;
+        return Ok(());
+    }
+    let body_bytes_max = HELD_BYTES_MAX.max(service.describe().block_bytes as usize);
+    let place_to_stay = service.places_to_stay.try_acquire();
+    loop {
+        let size = connection.receive_prefix(body_bytes_max).await?;
+        service.settlers.settle_for(process).await;
+        let request_room = service.budget.room_for_request(size).await;
+        let (request, body): (Request, _) = connection.receive_rest(size, wire::USER_VALUES_MAX).await?;
+        if matches!(request.action, JoinAction::Enlist) {
+            drop(request_room);
+            return service.settlers.serve(process, connection).await;
+        }
+        let rooms = (service.budget.room_for_answer(&request.action).await, request_room);
+        let may_write = request.action.may_write();
+        let (response, body) = match service.act(request, body).await {
+            Some(Ok((response, body))) => (Ok(response), body),
+            Some(Err(error)) => (Err(error), Vec::new()),
+            None => return Ok(()),
+        };
+        if may_write {
+            drop(rooms);
             service.settlers.settle_for(process).await;
-            let request_room = service.budget.room_for_request(size).await;
-            let (request, body): (Request, _) = connection.receive_rest(size, wire::USER_VALUES_MAX).await?;
-            if matches!(request.action, JoinAction::Enlist) {
-                drop(request_room);
-                return service.settlers.serve(process, connection).await;
-            }
-            let rooms = (service.budget.room_for_answer(&request.action).await, request_room);
-            let may_write = request.action.may_write();
-            let (response, body) = match service.act(request, body).await {
-                Some(Ok((response, body))) => (Ok(response), body),
-                Some(Err(error)) => (Err(error), Vec::new()),
-                None => return Ok(()),
-            };
-            if may_write {
-                drop(rooms);
-                service.settlers.settle_for(process).await;
-            }
-            connection.send(&Reply { response, may_stay: place_to_stay.is_ok() }, &body).await?;
-            if place_to_stay.is_err() {
-                return Ok(());
-            }
+        }
+        connection.send(&Reply { response, may_stay: place_to_stay.is_ok() }, &body).await?;
+        if place_to_stay.is_err() {
+            return Ok(());
         }
     }
 }

@@ -45,7 +45,6 @@ impl ClusterLink {
         self.host.now() >= self.host.postponed(deadline, self.options.timeout)
     }
 
-
     pub async fn ask(&self, request: &Request) -> Result<Response> {
         self.ask_until(request, self.deadline()).await
     }

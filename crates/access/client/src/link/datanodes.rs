@@ -110,7 +110,14 @@ impl Datanodes {
             Some(peer) if peer.is_at(&info) => (info.name, peer.clone()),
             _ => (
                 info.name,
-                Arc::new(DatanodePeer::new(&self.host, &self.network, &self.options, self.link.budget(), &self.paces, info)),
+                Arc::new(DatanodePeer::new(
+                    &self.host,
+                    &self.network,
+                    &self.options,
+                    self.link.budget(),
+                    &self.paces,
+                    info,
+                )),
             ),
         });
         *directory = Directory { peers: peers.collect(), several_racks, several_hosts, asked_at };

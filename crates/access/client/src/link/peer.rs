@@ -24,13 +24,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::channel::oneshot;
+use futures::future::join;
 use pactfs_host::{Host, Instant, Network};
 use pactfs_net::{CallError, Channel, RetryBudget, backoff};
 use pactfs_types::datanode::{DatanodeInfo, DatanodeProtocol, Refusal, Request, Response};
 use pactfs_types::ticket::{Signed, WriteTicket};
 use pactfs_types::{NodeName, Result, Role};
 use parking_lot::Mutex;
-use futures::future::join;
 
 use super::paces::Paces;
 use crate::config::Options;
@@ -115,7 +115,7 @@ impl DatanodePeer {
             rack: info.rack,
             host: host.clone(),
             options: options.clone(),
-            budget:budget.clone(),
+            budget: budget.clone(),
             paces: paces.clone(),
             calls_in_flight: AtomicUsize::new(0),
             health: Mutex::new(PeerHealth {
@@ -152,7 +152,7 @@ impl DatanodePeer {
         let give_up = async {
             let stands_still = self.channels[lane as usize].stands_still(self.options.datanode_timeout);
             match request {
-                Request::Put(put) => _ = join( self.put_times_out(&put.ticket), stands_still).await,
+                Request::Put(put) => _ = join(self.put_times_out(&put.ticket), stands_still).await,
                 _ => stands_still.await,
             }
         };

@@ -191,7 +191,11 @@ pub(crate) fn trace(step: &[Op]) -> Trace {
             | Op::Find { seen_at: path, .. }
             | Op::CheckRights { path, .. }
             | Op::Hold { path } => deeds.push(look(path, Name)),
-            Op::Stat { path, follow: true } | Op::Locate { path, .. } | Op::HasRead { path, .. } | Op::Revalidate { path, .. } | Op::ReadXattrs { path } => {
+            Op::Stat { path, follow: true }
+            | Op::Locate { path, .. }
+            | Op::HasRead { path, .. }
+            | Op::Revalidate { path, .. }
+            | Op::ReadXattrs { path } => {
                 deeds.push(look(path, Target));
             }
             // What is read below it has no path of its own.
@@ -206,10 +210,10 @@ pub(crate) fn trace(step: &[Op]) -> Trace {
             Op::Create { path, .. }
             | Op::Write { path, .. }
             | Op::Truncate { path, .. }
-| Op::Extend { path, .. }
-| Op::PunchHole { path, .. }
-| Op::Mknod { path, .. }
-| Op::ChangeXattr { path, .. }
+            | Op::Extend { path, .. }
+            | Op::PunchHole { path, .. }
+            | Op::Mknod { path, .. }
+            | Op::ChangeXattr { path, .. }
             | Op::SetAttributes { path, .. }
             | Op::WriteNote { path, .. } => deeds.push(Deed::Write(path.clone())),
             Op::Remove { path, what } => {
@@ -236,7 +240,7 @@ pub(crate) fn trace(step: &[Op]) -> Trace {
             | Op::DeleteSnapshot { .. }
             | Op::PinInput { .. }
             | Op::Label(_)
-| Op::SetQuota { .. }
+            | Op::SetQuota { .. }
             | Op::ExpectLasting { .. }
             | Op::KeepRemoved { .. } => {}
         }
@@ -341,7 +345,7 @@ impl Drop for Turn {
 
 #[cfg(test)]
 mod tests {
-use super::*;
+    use super::*;
 
     #[test]
     fn deeds_are_in_the_order_in_which_they_ran_and_a_read_counts_on_each_side_of_a_move() {

@@ -239,7 +239,6 @@ impl Driver {
         Ok(results)
     }
 
-
     /// Runs a `Locate` for each range.
     pub async fn locate(self: &Arc<Self>, ranges: Vec<FileRange>) -> Result<Vec<StepResult>> {
         let cluster = &self.cluster;
@@ -395,7 +394,11 @@ impl Driver {
 
     /// As [`Self::note_error`], but one that will never commit outlasts an outage: its snapshot could not be had again.
     pub fn met_reading(&self, error: Error) -> Error {
-        if error.kind == ErrorKind::Unavailable && self.state.lock().never_commits { error } else { self.note_error(error) }
+        if error.kind == ErrorKind::Unavailable && self.state.lock().never_commits {
+            error
+        } else {
+            self.note_error(error)
+        }
     }
 
     /// For an end that the coordinator knows of, or will be told of by the caller. False if it was not open.
@@ -472,7 +475,8 @@ fn check_size(pending_steps: &[PendingStep], values_max: usize) -> Result<()> {
         return Ok(());
     }
     let steps = wire::encode(&Vec::from_iter(pending_steps.iter().map(|step| &step.ops)));
-    let values_max = values_max.saturating_sub(pending_steps.iter().map(|step| step.small_writes.len() * PIECE_VALUES).sum());
+    let values_max =
+        values_max.saturating_sub(pending_steps.iter().map(|step| step.small_writes.len() * PIECE_VALUES).sum());
     let has_too_many_values = || wire::decode_within::<Vec<Step>>(&steps, values_max).is_err();
     if steps.len() > REQUEST_BYTES_MAX || (steps.len() > values_max && has_too_many_values()) {
         return Err(Error::invalid("too many operations for one request; spread them over several in one transaction"));

@@ -4,9 +4,9 @@
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use pactfs_types::{Result, SessionId};
 use pactfs_types::coordinator::{Request, Response};
 use pactfs_types::delegation::{Delegation, Warrant};
+use pactfs_types::{Result, SessionId};
 use parking_lot::Mutex;
 
 use super::session::ClientSession;
@@ -58,7 +58,11 @@ impl Login {
         if let Some(session) = usable() {
             return Ok(session);
         }
-        let request = Request::OpenSession { as_user: self.delegation.clone(), host: self.cluster.options.near.clone(), first: self.slot.first.get().copied() };
+        let request = Request::OpenSession {
+            as_user: self.delegation.clone(),
+            host: self.cluster.options.near.clone(),
+            first: self.slot.first.get().copied(),
+        };
         let Response::Session { id, layout, lease_ms } = self.cluster.ask_until(&request, deadline).await? else {
             return Err(unexpected());
         };

@@ -38,7 +38,8 @@ pub async fn read_round(driver: &Arc<Driver>, ranges: &[FileRange]) -> Result<Ve
         let read = plan.carry_out(&driver.plane, &mut kept).await.map_err(|error| driver.met_reading(error))?;
         retries.deadline = retries.deadline + kept.time_well_spent();
         tries += 1;
-        vain_locations += u32::from(read.iter().any(|read| matches!(read, Err(RangeFailure::Missed(BlockMiss::NoGoodCopy)))));
+        vain_locations +=
+            u32::from(read.iter().any(|read| matches!(read, Err(RangeFailure::Missed(BlockMiss::NoGoodCopy)))));
         for (index, read) in std::mem::take(&mut pending).into_iter().zip(read) {
             let path = &ranges[index].path;
             match read {

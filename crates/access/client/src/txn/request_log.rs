@@ -14,7 +14,7 @@ use std::collections::BTreeMap;
 use pactfs_net::{LinkError, backoff};
 use pactfs_types::coordinator::{Execute, Executed, Grant, Request, Response, Start};
 use pactfs_types::delegation::Warrant;
-use pactfs_types::op::{Step, StepResult, Op};
+use pactfs_types::op::{Op, Step, StepResult};
 use pactfs_types::ticket::{Receipt, Signed};
 use pactfs_types::{Error, TxnId};
 
@@ -80,9 +80,14 @@ impl RequestLog {
     }
 
     /// Sends the next request, and before it as much of the log as the coordinator lacks.
-    pub async fn execute(&mut self, cluster: &ClusterLink,
-        warrant: Option<&Warrant>, entry: LoggedRequest, commit: bool,) -> Result<ExecuteReply, ExecuteFailure> {
-        let ( newest, nothing) = ( self.count, LoggedRequest::default());
+    pub async fn execute(
+        &mut self,
+        cluster: &ClusterLink,
+        warrant: Option<&Warrant>,
+        entry: LoggedRequest,
+        commit: bool,
+    ) -> Result<ExecuteReply, ExecuteFailure> {
+        let (newest, nothing) = (self.count, LoggedRequest::default());
         let (mut number, mut furthest, mut deadline) = (newest, 0, cluster.deadline());
         let (room_deadline, mut shortages) = (cluster.deadline(), 0);
         let mut reign = cluster.coordinator.reign();

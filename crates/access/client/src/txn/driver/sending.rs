@@ -98,7 +98,8 @@ impl Driver {
             Ok(ExecuteReply::Unanswered(why)) => {
                 callers.into_iter().filter_map(|it| it.answer).for_each(|answer| _ = answer.send(Err(why.clone())));
                 return Ok(());
-            }            Ok(ExecuteReply::Committed(_) | ExecuteReply::NeedCopies(_)) => ExecuteFailure::GaveUp(unexpected()),
+            }
+            Ok(ExecuteReply::Committed(_) | ExecuteReply::NeedCopies(_)) => ExecuteFailure::GaveUp(unexpected()),
             Err(failure) => failure,
         };
         // These callers must find the transaction ended when they wake, and ending it is what empties the queue.
@@ -118,9 +119,12 @@ impl Driver {
             }
             match self.execute(log, LoggedRequest { steps: std::mem::take(&mut steps), receipts }, true).await? {
                 ExecuteReply::Committed(results) => {
-                    self.state.lock().last_answers = results.and_then(|mut results| results.pop()?.ok()); return Ok(());
+                    self.state.lock().last_answers = results.and_then(|mut results| results.pop()?.ok());
+                    return Ok(());
                 }
-                ExecuteReply::Open(_) | ExecuteReply::Unanswered(_) => return Err(ExecuteFailure::GaveUp(unexpected())),
+                ExecuteReply::Open(_) | ExecuteReply::Unanswered(_) => {
+                    return Err(ExecuteFailure::GaveUp(unexpected()));
+                }
                 ExecuteReply::NeedCopies(_) if cluster.host.now() >= deadline => {
                     let why = "too few datanodes are in service to hold two copies; `pactfs status` says more";
                     return Err(ExecuteFailure::GaveUp(Error::unavailable(why)));
