@@ -57,24 +57,11 @@ impl Context {
     }
 
     pub fn client(&self) -> Result<Client, Error> {
-<<<<<<< aside
-        Client::connect(&self.config()?, self.options())
-||||||| base
-        Client::connect(
-            &self.config()?,
-            Options { timeout: self.timeout, near: Some(host_name()), ..Options::from_env() },
-        )
-=======
         self.client_with(Options::from_env())
->>>>>>> fixes
     }
 
     pub fn client_with(&self, options: Options) -> Result<Client, Error> {
         Client::connect(&self.config()?, Options { timeout: self.timeout, near: Some(host_name()), ..options })
-    }
-
-    pub fn options(&self) -> Options {
-        Options { timeout: self.timeout, near: Some(host_name()), ..Options::from_env() }
     }
 
     pub fn jobs(&self, timeout: Duration) -> Result<JobClient> {
@@ -85,26 +72,12 @@ impl Context {
 
     /// Runs `work` within the transaction that this process was started under, or else on the cluster.
     pub fn with_files(&self, threads: Threads, work: impl AsyncFnOnce(&Files) -> Result<()>) -> Result<()> {
-<<<<<<< aside
-        let Some(socket) = joined_socket() else { return self.with_client(threads, async |client| work(client).await) };
-        let joined = async { work(&Files::join(socket)).await };
-        match threads {
-            Threads::One => run_on(Builder::new_current_thread(), joined),
-            // Another thread must receive what was read ahead while this one blocks on a pipe. An unread answer holds
-            // memory in the owner, for which the rest of the pipeline may be waiting.
-            Threads::Many => block_on(Threads::One, joined),
-||||||| base
-        match joined_socket() {
-            Some(socket) => run_on(Builder::new_current_thread(), async { work(&Files::join(socket)).await }),
-            None => self.with_client(threads, async |client| work(client).await),
-=======
         let Some(files) = self.joined()? else { return self.with_client(threads, async |client| work(client).await) };
         match threads {
             Threads::One => run_on(Builder::new_current_thread(), work(&files)),
             // While this thread is blocked on stdout, another must take in what we have asked for. Answers that are
             // left unread hold room at the owner, for which the rest of our pipeline may be waiting.
             Threads::Many => block_on(Threads::One, work(&files)),
->>>>>>> fixes
         }
     }
 

@@ -1,8 +1,6 @@
 //! Running as a daemon: the threads, logs, limits and ways to end that every node needs, whatever its role.
 
 use std::io::IsTerminal;
-use std::os::unix::process::CommandExt;
-use std::process::Command;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -46,15 +44,6 @@ pub fn raise_open_file_limit() {
     if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
         tracing::warn!(%error, "cannot raise the limit on open files");
     }
-}
-
-/// Replaces this process with a new run of the same command, which needs no supervisor. It returns only if that fails.
-pub fn start_again() -> anyhow::Error {
-    tracing::info!("starting again");
-    let mut words = std::env::args_os();
-    let name = words.next().unwrap_or_default();
-    let error = std::env::current_exe().map_or_else(|error| error, |it| Command::new(it).arg0(name).args(words).exec());
-    anyhow::Error::new(error).context("cannot start again; start this node by hand")
 }
 
 pub async fn told_to_stop() -> Result<()> {

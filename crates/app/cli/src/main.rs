@@ -7,7 +7,6 @@
 mod address;
 #[expect(unsafe_code, reason = "it is the global allocator")]
 mod allocator;
-mod backup_file;
 mod batch;
 mod commands;
 mod context;
@@ -22,7 +21,9 @@ mod replay;
 mod units;
 mod walk;
 mod local_tree;
+#[expect(unsafe_code, reason = "it enters a mount namespace")]
 mod seclusion;
+#[expect(unsafe_code, reason = "it runs before main")]
 mod streams;
 
 use std::process::ExitCode;

@@ -18,7 +18,7 @@ use serde::Serialize;
 
 use crate::ports::Ports;
 use crate::process::{DetachedProcess, Starting};
-use crate::{Blueprint, NodePlan, ready};
+use crate::{Blueprint, NodePlan, lock, ready};
 use crate::own_folder::{check_own, make_own_folder};
 
 /// Each role finds those that it calls already listening, and so never backs off.

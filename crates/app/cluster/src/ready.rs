@@ -9,8 +9,6 @@ use pactfs_host::{Host, Network};
 use pactfs_job_api::JobClient;
 use pactfs_net::TlsNetwork;
 use pactfs_types::Role;
-use pactfs_types::backup::{self, RestoreRequest};
-use pactfs_types::coordinator::{Request, Response};
 
 use crate::Blueprint;
 
@@ -58,21 +56,10 @@ async fn check_joined(blueprint: &Blueprint, client: &Client, jobs: &JobClient) 
     let status = client.status().await?;
     ensure!(status.writable, "writes cannot commit. {}", status.advice.join(" "));
     all_joined(Role::Namenode, status.members.len())?;
-    if awaits_restore(client).await {
-        return Ok(());
-    }
     ensure!(status.arbiter.is_some() || planned(Role::Arbiter) == 0, "no arbiter has joined");
     all_joined(Role::Datanode, status.datanodes_live as usize)?;
     if planned(Role::Scheduler) > 0 {
         all_joined(Role::Worker, jobs.scheduler_status().await?.workers.len())?;
     }
     Ok(())
-}
-
-/// Datanodes never join namenodes that have lost their disks, and those must be left running to be given a backup.
-async fn awaits_restore(client: &Client) -> bool {
-    let Ok(Response::Backup(answer)) = client.request(&Request::Restore(RestoreRequest::Inspect)).await else {
-        return false;
-    };
-    matches!(*answer, backup::Response::Holding(holding) if holding.awaits_restore())
 }

@@ -9,13 +9,13 @@ use std::time::Duration;
 
 use anyhow::{Error, Result};
 use futures::future::join_all;
-use pactfs_host::{LocalDisk, Network};
+use pactfs_host::Network;
 use pactfs_net::{TlsNetwork, formats};
 use pactfs_types::config::Roster;
 use pactfs_types::{Backoff, Format, Role};
 use tokio::time::sleep;
 
-use crate::mark;
+use crate::DataFolder;
 
 const STORE_PAUSE: Duration = Duration::from_millis(200);
 const ASKING: Backoff = Backoff { first: Duration::from_secs(2), max: Duration::from_secs(60) };
@@ -27,7 +27,7 @@ pub struct Follower {
     pub role: Role,
     pub network: Arc<TlsNetwork>,
     pub roster: Roster,
-    pub disk: Option<Arc<LocalDisk>>,
+    pub folder: Option<DataFolder>,
 }
 
 impl Follower {
@@ -64,11 +64,9 @@ impl Follower {
         let me = &self.network.identity().name;
         let others = self.roster.namenodes.iter().filter(|namenode| *namenode.name != **me);
         let answers = join_all(others.map(|namenode| self.network.about(&namenode.addr, Role::Namenode))).await;
-        // A format that one of them has heard of is final. An older one may only be stale, unless all agree.
+        // A format that one of them has heard of is final. An older one may only be stale.
         let Some(newest) = answers.iter().flatten().map(|about| about.in_force).max() else { return Ok(false) };
-        if newest >= formats::known().oldest || answers.iter().all(Result::is_ok) {
-            self.adopt(newest).await?;
-        }
+        self.adopt(newest).await?;
         Ok(true)
     }
 
@@ -78,7 +76,7 @@ impl Follower {
             return Ok(());
         }
         // On this task, since two writers of the mark would share its draft.
-        if let Some(Err(error)) = self.disk.as_deref().map(|disk| mark::write(disk, format)) {
+        if let Some(Err(error)) = self.folder.as_ref().map(|folder| folder.mark(format)) {
             tracing::warn!(%error, %format, "cannot mark the data folder with the cluster's format; trying on");
             sleep(ASKING.first).await;
             return Ok(());

@@ -20,5 +20,5 @@ mod mark;
 mod rollout;
 
 pub use follower::Follower;
-pub use mark::claim_folder;
+pub use mark::DataFolder;
 pub use rollout::{NodeRollout, Rollout};

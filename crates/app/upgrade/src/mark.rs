@@ -1,51 +1,65 @@
 //! The version mark of a data folder: a file that says which format the folder may hold. It is read before anything
-//! else, so a program that refuses a folder leaves it untouched.
+//! else and written after all else has been checked, so a program that refuses a folder leaves it untouched.
+//!
+//! A folder with no mark is of the first format, since release 0.1.0 wrote none. That release does not read the mark
+//! either, so a later format is also noted in the folder's label, which it does check.
 
 use std::path::Path;
+use std::sync::Arc;
 use std::{fs, io};
 
-use anyhow::{Context, Result, bail};
-use pactfs_host::{Disk, LocalDisk, replace_file};
+use anyhow::{Error, Result};
+use pactfs_host::{LocalDisk, replace_file};
 use pactfs_net::formats;
 use pactfs_types::Format;
 
 const FILE: &str = "format";
 /// The file has the same line over several sectors, so that rot in some leaves others.
 const LINES: usize = 128;
-/// One of these is in every folder that was used before folders were marked.
-const UNMARKED_CONTENT: [&str; 3] = ["log", "store", "segments"];
+const NOTE_IN_LABEL: &str = "finalized by a release after 0.1.0";
 
-/// Takes a namenode's or a datanode's folder as [`LocalDisk::claim`] does, unless this program does not know its
-/// format. That format is in force from then on.
-pub fn claim_folder(folder: &Path, owner: &str) -> Result<LocalDisk> {
-    let content = match fs::read(folder.join(FILE)) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => None,
-        content => Some(content?),
-    };
-    let format = match &content {
-        Some(content) => parse(content).with_context(|| {
-            format!(
-                "its file `{FILE}` is ruined; copy that file from another node of this cluster, or empty the folder"
-            )
-        })?,
-        None if UNMARKED_CONTENT.iter().any(|name| folder.join(name).exists()) => bail!(
-            "it has no file `{FILE}`, and so is older than the first stable format; run the pactfs that wrote it, and \
-             copy the files to a new cluster"
-        ),
-        None => formats::known().oldest,
-    };
-    formats::known().check("the data folder", format).map_err(anyhow::Error::msg)?;
-    let disk = LocalDisk::claim(folder, owner)?;
-    if content.is_none_or(|content| content != line(format).repeat(LINES).as_bytes()) {
-        write(&disk, format)?;
-    }
-    formats::raise_in_force(format);
-    Ok(disk)
+/// A namenode's or a datanode's folder, which this process has to itself.
+pub struct DataFolder {
+    disk: Arc<LocalDisk>,
 }
 
-/// A crash leaves the old mark or the new.
-pub(crate) fn write(disk: &dyn Disk, format: Format) -> io::Result<()> {
-    replace_file(disk, FILE, line(format).repeat(LINES).as_bytes())
+impl DataFolder {
+    /// Takes the folder, unless its format is too new or `open` refuses it. That format is in force from then on.
+    pub fn claim<T>(folder: &Path, owner: &str, open: impl FnOnce(&LocalDisk) -> Result<T>) -> Result<(Self, T)> {
+        let disk = LocalDisk::reserve(folder, owner)?;
+        let content = match fs::read(folder.join(FILE)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
+            content => content?,
+        };
+        // A ruined mark must not keep a node down. The namenodes will say which format is in force.
+        let format = parse(&content).unwrap_or(Format::FIRST);
+        formats::known().check("the data folder", format).map_err(Error::msg)?;
+        let opened = open(&disk)?;
+        disk.write_label()?;
+        let claimed = Self { disk: Arc::new(disk) };
+        // What is there says as much as a new mark would, so a full disk need not keep a node down either.
+        if let Err(error) = claimed.mark(format) {
+            tracing::warn!(%error, %format, "cannot mark the data folder with its format");
+        }
+        formats::raise_in_force(format);
+        Ok((claimed, opened))
+    }
+
+    pub fn disk(&self) -> Arc<LocalDisk> {
+        self.disk.clone()
+    }
+
+    /// A crash leaves the old mark or the new. The label comes first, so no marked folder lacks the note.
+    pub(crate) fn mark(&self, format: Format) -> io::Result<()> {
+        if format > Format::FIRST {
+            self.disk.note_in_label(NOTE_IN_LABEL)?;
+        }
+        let content = line(format).repeat(LINES).into_bytes();
+        if fs::read(self.disk.root().join(FILE)).is_ok_and(|found| found == content) {
+            return Ok(());
+        }
+        replace_file(&*self.disk, FILE, &content)
+    }
 }
 
 fn line(format: Format) -> String {

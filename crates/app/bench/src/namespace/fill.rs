@@ -65,15 +65,8 @@ impl NumberedFiles {
 
     /// Keeps a session by hand, since the client library would insist on storing the bytes.
     async fn load(self: Arc<Self>, client: Client, next: Arc<AtomicUsize>, end: usize) -> Result<()> {
-<<<<<<< aside
         let Response::Session { id: session, .. } =
-            client.request(&Request::OpenSession { as_user: None, host: None }).await?
-||||||| base
-        let Response::Session { id: session, .. } = client.request(&Request::OpenSession { as_user: None }).await?
-=======
-        let Response::Session { id: session, .. } =
-            client.request(&Request::OpenSession { as_user: None, first: None }).await?
->>>>>>> fixes
+            client.request(&Request::OpenSession { as_user: None, first: None, host: None }).await?
         else {
             bail!("the coordinator opened no session");
         };
@@ -112,11 +105,6 @@ impl NumberedFiles {
             step.push(Op::Create { path: path.clone(), if_exists: IfExists::Refuse, mode: None });
             step.push(Op::Write { path, at: WriteAt::Offset(0), pieces });
         }
-<<<<<<< aside
-        Ok(Execute { txn, start: Start::Fresh, number: 0, steps: vec![step], receipts, commit: true, warrant: None })
-||||||| base
-        Ok(Execute { txn, start: Start::Fresh, number: 0, steps: vec![step], receipts, commit: true })
-=======
         Ok(Execute {
             txn,
             start: Start::Fresh,
@@ -124,9 +112,8 @@ impl NumberedFiles {
             steps: vec![step],
             receipts,
             commit: true,
-            waits_for_room: false,
+            waits_for_room: false, warrant: None,
         })
->>>>>>> fixes
     }
 }
 

@@ -54,19 +54,7 @@ impl Notary {
         (first_rack..first_rack + COPIES).map(move |rack| {
             let (datanode, key) = &self.0[rand::random_range(0..PHANTOMS / RACKS) * RACKS + rack % RACKS];
             let copy = CopyId { block, nonce: rand::random() };
-<<<<<<< aside
             key.sign(Receipt { copy, bytes, checksum, datanode: *datanode, incarnation: INCARNATION })
-||||||| base
-            key.sign(Receipt { copy, bytes, checksum: block.index, datanode: *datanode, incarnation: INCARNATION })
-=======
-            key.sign(Receipt {
-                copy,
-                bytes,
-                checksum: Default::default(),
-                datanode: *datanode,
-                incarnation: INCARNATION,
-            })
->>>>>>> fixes
         })
     }
 }
@@ -75,7 +63,6 @@ async fn report(host: Host, link: CoordinatorLink, location: Location) {
     let (sequence, filesystem, news) = Default::default();
     let (used_bytes, free_bytes) = (1 << 42, 1 << 44);
     let mut report = Report {
-        era: Default::default(),
         sequence,
         filesystem,
         incarnation: INCARNATION,

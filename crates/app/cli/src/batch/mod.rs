@@ -32,30 +32,6 @@ const REQUEST_COST_MIN: usize = 4 << 10;
 const READS_AT_ONCE: usize = 512;
 const PIPE_BYTES: usize = 256 << 10;
 
-<<<<<<< aside
-||||||| base
-#[derive(Args)]
-#[command(after_help = r#"Example:
-  pactfs batch <<'END'
-  {"id": 1, "op": "begin", "txn": "a"}
-  {"id": 2, "op": "write", "txn": "a", "path": "/x", "offset": 0, "data": "aGk="}
-  {"id": 3, "op": "commit", "txn": "a"}
-  END
-
-Requests with the same `txn` label run in order; others run side by side, and their replies may overtake.
-A request with no label is a transaction of its own. At the end of input, open transactions abort.
-
-  begin  commit  abort  flush  outcome(txid)
-  stat(path)  list(path)  read(path, offset?, length?)
-  create(path)  write(path, offset, data)  append(path, data)  truncate(path, size)
-  mkdir(path, parents?)  rename(from, to)  clone(from, to)  remove(path, recursive?)
-
-`data` is base64. After not_found, exists, not_a_directory, is_a_directory, not_empty, invalid, denied or corrupt the
-transaction goes on. After conflict, expired, no_space or unavailable it will never commit. After unknown it may have
-committed: ask `outcome` about the reply's `txid`. Retry a conflict under the same label: work that keeps losing
-then gets a turn."#)]
-pub struct Batch {}
-=======
 #[derive(Args)]
 #[command(after_help = r#"Example:
   pactfs batch <<'END'
@@ -75,29 +51,6 @@ Under `pactfs run` or in a task, a request with no label joins that transaction,
 
 A field that no op has is refused. `data` is base64. `commit` and `abort` end the transaction, whatever the reply.
 After not_found, exists, not_a_directory, is_a_directory, not_empty, invalid, denied or corrupt the
-transaction goes on. After conflict, expired, no_space or unavailable it will never commit. After unknown it may have
-committed: ask `outcome` about the reply's `txid`. Retry a conflict under the same label: work that keeps losing
-then gets a turn."#)]
-pub struct Batch {}
->>>>>>> fixes
-
-#[derive(Args)]
-#[command(after_help = r#"Example:
-  pactfs batch <<'END'
-  {"id": 1, "op": "begin", "txn": "a"}
-  {"id": 2, "op": "write", "txn": "a", "path": "/x", "offset": 0, "data": "aGk="}
-  {"id": 3, "op": "commit", "txn": "a"}
-  END
-
-Requests with the same `txn` label run in order; others run side by side, and their replies may overtake.
-A request with no label is a transaction of its own. At the end of input, open transactions abort.
-
-  begin  commit  abort  flush  outcome(txid)
-  stat(path)  list(path)  read(path, offset?, length?)
-  create(path)  write(path, offset, data)  append(path, data)  truncate(path, size)
-  mkdir(path, parents?)  rename(from, to)  clone(from, to)  remove(path, recursive?)
-
-`data` is base64. After not_found, exists, not_a_directory, is_a_directory, not_empty, invalid, denied or corrupt the
 transaction goes on. After conflict, expired, no_space or unavailable it will never commit. After unknown it may have
 committed: ask `outcome` about the reply's `txid`. Retry a conflict under the same label: work that keeps losing
 then gets a turn."#)]

@@ -12,7 +12,7 @@ use pactfs_types::{NodeName, block_manager, Error};
 use serde_json::json;
 use pactfs_types::datanode::DatanodeInfo;
 
-use super::asking::{ask_block_manager, see_through};
+use super::asking::{UNEXPECTED, ask_block_manager, see_through};
 use crate::context::Context;
 use crate::output;
 
@@ -62,10 +62,6 @@ pub enum AdminCommand {
         #[arg(long, value_name = "PERCENT", default_value_t = 10)]
         within: u8,
     },
-    /// Write all metadata to a file, and keep the blocks that it names. It is no copy of the files' bytes
-    Backup(super::backup::BackupArgs),
-    /// After the loss of every namenode's disk, bring back the filesystem as a backup has it
-    Restore(super::restore::RestoreArgs),
 }
 
 fn is_one_machine(datanodes: &[DatanodeInfo]) -> bool {
@@ -76,14 +72,12 @@ fn is_one_machine(datanodes: &[DatanodeInfo]) -> bool {
 impl AdminCommand {
     pub async fn run(self, context: &Context, client: &Client) -> Result<()> {
         let is_wait_safe = matches!(self, Self::WaitSafe);
-        if !is_wait_safe {
+        if !is_wait_safe && !matches!(self, Self::Upgrade(super::upgrade::UpgradeCommand::Status)) {
             crate::context::refuse_under_transaction("a change to the cluster's nodes")?;
         }
         let (request, mut done) = match self {
             Self::DeclareLost { namenode, .. } => return declare_lost(context, client, namenode).await,
             Self::Upgrade(upgrade) => return upgrade.run(context, client).await,
-            Self::Backup(_) => unreachable!("it may need no cluster, so it is run without one"),
-            Self::Restore(restore) => return restore.run(context, client).await,
             Self::Drain { datanode } => {
                 ask_block_manager(client, block_manager::Request::Drain(datanode)).await?;
                 let done = format!("{datanode} is drained; stop it, then `pactfs admin forget {datanode}`");

@@ -16,17 +16,9 @@ const WATCH_PAUSE: Duration = Duration::from_millis(200);
 /// How often a script's log is told what a command waits for.
 const LOG_PAUSE: Duration = Duration::from_secs(10);
 
-<<<<<<< aside
-/// Repeats `request` until the block manager says that its work is done, and shows what it waits for.
-pub async fn see_through(client: &Client, mut request: block_manager::Request) -> Result<()> {
-||||||| base
-/// Repeats `request` until the block manager says that its work is done, and shows what it waits for.
-async fn see_through(client: &Client, mut request: block_manager::Request) -> Result<()> {
-=======
 /// Repeats `request` until the block manager says that its work is done, and shows what it waits for. `begun` tells of what
 /// would have changed even if it failed.
-async fn see_through(client: &Client, mut request: block_manager::Request, begun: &mut Option<&str>) -> Result<()> {
->>>>>>> fixes
+pub async fn see_through(client: &Client, mut request: block_manager::Request, begun: &mut Option<&str>) -> Result<()> {
     let (progress, mut logged_at) = (output::progress(None, "{spinner} {msg}"), Instant::now());
     loop {
         let why = match ask_block_manager(client, request.clone()).await? {

@@ -14,7 +14,7 @@ use indicatif::ProgressBar;
 use pactfs_client::{Files, Reader, TO_THE_END};
 use pactfs_types::{FsPath, Error, ErrorKind, InodeId};
 use pactfs_types::op::{Detail, Kind, Stat, REMOVED_FOLDER, SYSTEM_FOLDER};
-use rustix::fs::{CWD, FileType, Mode, mknodat, OFlags};
+use rustix::fs::{AtFlags, FileType, Mode, mknodat, OFlags};
 
 use super::inspect::At;
 use crate::walk::walk;
@@ -247,6 +247,7 @@ impl<'a> Stop<'a> {
                 let made = rustix::fs::symlinkat(target, &*here, name);
                 made.with_context(|| format!("cannot make the link {name} of {folder}"))?;
             }
+            Self::Other { name, stat, .. } if stat.kind.is_special() => make_special(here, name, stat)?,
             Self::Other { folder, name, stat } => {
                 let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL | OFlags::CLOEXEC;
                 let file = rustix::fs::openat(&*here, name, flags, Mode::RUSR | Mode::WUSR)?;
@@ -308,6 +309,7 @@ impl Target {
 
 /// For adding to the file of `size` that has this name in `/proc`. That must be empty, or else the descriptor must be one that
 /// would itself add to it, as a process's output does.
+#[expect(unsafe_code, reason = "it borrows a descriptor that only has a number")]
 fn open_descriptor(descriptor: &Path, size: u64) -> Result<File> {
     let (folder, number) = (folder_of(descriptor), descriptor.file_name().unwrap_or_default());
     let facts = fs::read_to_string(folder.join("../fdinfo").join(number)).unwrap_or_default();
@@ -363,36 +365,9 @@ impl GetArgs {
         let is_empty = || self.local.read_dir().is_ok_and(|mut names| names.next().is_none());
         let is_free = self.local.symlink_metadata().map_or(true, |existing| existing.is_dir() && is_empty());
         ensure!(is_free, "that exists; give a new name, or remove it first");
-<<<<<<< aside
-        let mut entries = Vec::new();
-        walk(files, &self.path, Detail::Stats, |name, entry| entries.extend(entry.stat.map(|stat| (name, stat))))
-            .await?;
-
-        let draft = draft_builder().permissions(Permissions::from_mode(0o700)).tempdir_in(self.folder())?;
-        for (name, stat) in &entries {
-            match &stat.target {
-                Some(target) => std::os::unix::fs::symlink(target, draft.path().join(name))?,
-                None if stat.kind == Kind::Dir => fs::create_dir(draft.path().join(name))?,
-                None if stat.kind.is_special() => make_special(&draft.path().join(name), stat)?,
-                None => {}
-            }
-||||||| base
-        let mut entries = Vec::new();
-        walk(files, &self.path, Detail::Stats, |name, entry| entries.extend(entry.stat.map(|stat| (name, stat))))
-            .await?;
-
-        let draft = draft_builder().permissions(Permissions::from_mode(0o700)).tempdir_in(self.folder())?;
-        for (name, stat) in &entries {
-            match &stat.target {
-                Some(target) => std::os::unix::fs::symlink(target, draft.path().join(name))?,
-                None if stat.kind == Kind::Dir => fs::create_dir(draft.path().join(name))?,
-                None => {}
-            }
-=======
         let mut tree = Tree::list(files, &self.path).await?;
         if top.inode == InodeId::ROOT {
             tree.add_kept_files(files).await?;
->>>>>>> fixes
         }
         let draft = draft_builder().permissions(Permissions::from_mode(0o700)).tempdir_in(folder_of(&self.local))?;
         let progress = output::byte_progress(Some(tree.bytes()));
@@ -426,10 +401,10 @@ fn draft_builder() -> tempfile::Builder<'static, 'static> {
     builder
 }
 
-fn make_special(local: &Path, stat: &Stat) -> io::Result<()> {
+fn make_special(here: &File, name: &str, stat: &Stat) -> io::Result<()> {
     let kind = if stat.kind == Kind::Fifo { FileType::Fifo } else { FileType::Socket };
-    mknodat(CWD, local, kind, Mode::empty(), 0)?;
-    fs::set_permissions(local, Permissions::from_mode((stat.mode & 0o777).into()))
+    mknodat(here, name, kind, Mode::empty(), 0)?;
+    Ok(rustix::fs::chmodat(here, name, Mode::from_raw_mode((stat.mode & 0o777).into()), AtFlags::empty())?)
 }
 
 fn keep_attributes(local: &File, stat: &Stat) -> io::Result<()> {

@@ -107,7 +107,8 @@ impl JobCommand {
             Self::Wait(it) => report_end(context, &of(&it).wait(&it.name, live_progress()).await?),
             Self::Submit(it) => {
                 let job = jobs.submit(&it.load()?).await?;
-                warn(&job);                context.announce(&job, || match (job.joined, job.state) {
+                pass_on_warning(&job);
+                context.announce(&job, || match (job.joined, job.state) {
                     (_, JobState::Published) => describe_publication(&job),
                     (true, state) => format!("{0} is {state} already; follow it with `pactfs job wait {0}`", job.name),
                     (false, state) => format!("{0} is {state}; follow it with `pactfs job wait {0}`", job.name),
@@ -192,24 +193,8 @@ fn live_progress() -> impl FnMut(&JobStatus) + Send {
 
 fn report_end(context: &Context, job: &JobStatus) -> Result<()> {
     let (name, published) = (&job.name, job.state == JobState::Published);
-<<<<<<< aside
-    context.report(job, || if published { describe_publication(job) } else { String::new() })?;
-    warn(job);
-||||||| base
-    context.report(job, || if published { describe_publication(job) } else { String::new() })?;
-    if let Some(warning) = &job.warning {
-        output::note(format!("pactfs: {warning}"));
-    }
-    let resuming = job.kept_until_ms.map_or(String::new(), |until_ms| {
-        format!(
-            "\n`pactfs job resume {name}` runs what is unfinished, until {}; --again starts afresh",
-            units::date(until_ms)
-        )
-    });
-=======
     context.announce(job, || if published { describe_publication(job) } else { String::new() })?;
     pass_on_warning(job);
->>>>>>> fixes
     match job.state {
         JobState::Published => Ok(()),
         JobState::Failed => bail!(
@@ -240,12 +225,6 @@ fn next_steps(job: &JobStatus) -> String {
     match job.kept_until_ms {
         Some(until_ms) => format!("{logs}\n{resuming}, until {}; --again starts afresh", units::date(until_ms)),
         None => logs,
-    }
-}
-
-fn warn(job: &JobStatus) {
-    if let Some(warning) = &job.warning {
-        output::note(format!("pactfs: {warning}"));
     }
 }
 

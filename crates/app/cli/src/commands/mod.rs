@@ -3,7 +3,6 @@
 mod admin;
 mod asking;
 mod audit;
-mod backup;
 mod by_courier;
 mod cluster;
 mod dashboard;
@@ -18,7 +17,6 @@ mod mount;
 mod node;
 mod put;
 mod quota;
-mod restore;
 mod run;
 mod setup;
 mod transactions;
@@ -138,7 +136,6 @@ impl Command {
             Self::Dashboard(dashboard) => crate::context::block_on(One, dashboard.run(context)),
             Self::Quota(quota) => context.with_client(One, async |client| quota.run(context, client).await),
             Self::Audit(audit) => context.with_client(One, async |client| audit.run(context, client).await),
-            Self::Admin(admin::AdminCommand::Backup(backup)) => backup.run(context),
             Self::Admin(admin) => context.with_client(One, async |client| admin.run(context, client).await),
             Self::Cluster(cluster) => cluster.run(context),
             Self::Init(init) => init.run(context),

@@ -11,7 +11,6 @@ use std::time::Duration;
 
 use anyhow::{Context as _, Result, bail, ensure};
 use clap::{Args, Subcommand};
-use futures::future::OptionFuture;
 use pactfs_cluster::{NodeConfig, Secrets};
 use pactfs_datanode::Datanode;
 use pactfs_host::{Host, Listener, LocalDisk, Network};
@@ -23,7 +22,7 @@ use pactfs_scheduler::{Scheduler, SchedulerConfig};
 use pactfs_store::Store;
 use pactfs_types::Role;
 use pactfs_types::ticket::Key;
-use pactfs_upgrade::{Follower, claim_folder};
+use pactfs_upgrade::{DataFolder, Follower};
 use pactfs_worker::{HeartbeatSide, Worker, WorkerConfig};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::mpsc;
@@ -189,16 +188,23 @@ impl ServeCommand {
         let _entered = runtime.enter();
         let (node, visitors) = NodeBase::load(role, flags)?;
         let mut told_to_drain = signal(SignalKind::user_defined1())?;
-        let (mut disk, mut namenode, mut worker) = (None, None, None);
+        let (mut folder, mut namenode, mut worker) = (None, None, None);
         let running: RunningNode = match &self {
             Self::Namenode { data, peer_listen, audit_size, .. } => {
-                let disk = disk.insert(node.claim(data)?).clone();
-                namenode.insert(node.start_namenode(disk, peer_listen.as_deref(), *audit_size)?).clone()
+                let (claimed, store) = node.claim(data, |disk| {
+                    pactfs_replica::check_format(disk)?;
+                    Store::open(data.join("store")).context("cannot open the store")
+                })?;
+                let disk = folder.insert(claimed).disk();
+                namenode.insert(node.start_namenode(disk, store, peer_listen.as_deref(), *audit_size)?).clone()
             }
             Self::Arbiter(_) => {
                 Arc::new(Arbiter::start(Host::current(), node.network.clone(), node.listen()?, node.replica_config()?)?)
             }
-            Self::Datanode(flags) => node.start_datanode(disk.insert(node.claim(&flags.data)?).clone(), flags)?,
+            Self::Datanode(flags) => {
+                let (claimed, ()) = node.claim(&flags.data, |disk| Ok(pactfs_datanode::check_format(disk)?))?;
+                node.start_datanode(folder.insert(claimed).disk(), flags)?
+            }
             Self::Scheduler(flags) => node.start_scheduler(flags)?,
             Self::Worker(flags) => worker.insert( node.start_worker(flags, hides_processes, context)?).clone(),
         };
@@ -217,7 +223,7 @@ impl ServeCommand {
         // `cluster up` waits for this line. Otherwise a node needs no stdout.
         _ = output::print(&format!("{} has started", node.config.name));
 
-        let follower = Follower { role, network: node.tls.clone(), roster: node.config.roster.clone(), disk };
+        let follower = Follower { role, network: node.tls.clone(), roster: node.config.roster.clone(), folder };
         let drained = async {
             told_to_drain.recv().await;
             tracing::info!("draining, as asked");
@@ -229,7 +235,6 @@ impl ServeCommand {
                 told = daemon::told_to_stop() => told,
                 _ = drained, if role == Role::Worker => Ok(()),
                 why = follower.run(|| namenode.as_ref()?.format_in_force()) => Host::current().halt(&why.to_string()),
-                Some(()) = OptionFuture::from(namenode.as_deref().map(Namenode::restored)) => Err(daemon::start_again()),
                 never = allocator::keep_spares(), if role == Role::Worker => match never {},
                 never = allocator::return_unused_memory(), if stays_small => match never {},
             }
@@ -295,26 +300,10 @@ impl NodeBase {
         format!("{} of cluster {}", self.config.name, self.config.credentials.cluster_id())
     }
 
-<<<<<<< aside
-    fn claim(&self, data: &Path) -> Result<Arc<LocalDisk>> {
-        Ok(Arc::new(claim_folder(data, &self.owner()).with_context(|| cannot_use(data))?))
-||||||| base
-    fn claim(&self, data: &Path) -> Result<Arc<LocalDisk>> {
-        let owner = format!("{} of cluster {}", self.config.name, self.config.credentials.cluster_id());
-        Ok(Arc::new(LocalDisk::claim(data, &owner).with_context(|| format!("cannot use {}", data.display()))?))
-=======
     /// Nothing is written in a folder that `open` refuses.
-    fn claim<T>(&self, data: &Path, open: impl FnOnce(&LocalDisk) -> Result<T>) -> Result<(Arc<LocalDisk>, T)> {
-        let owner = format!("{} of cluster {}", self.config.name, self.config.credentials.cluster_id());
-        let claim = || {
-            let disk = LocalDisk::reserve(data, &owner)?;
-            let opened = open(&disk)?;
-            disk.write_label()?;
-            anyhow::Ok((Arc::new(disk), opened))
-        };
-        claim().with_context(|| format!("cannot use {}", data.display()))
->>>>>>> fixes
-    }
+    fn claim<T>(&self, data: &Path, open: impl FnOnce(&LocalDisk) -> Result<T>) -> Result<(DataFolder, T)> {
+        DataFolder::claim(data, &self.owner(), open).with_context(|| cannot_use(data))
+            }
 
     fn replica_config(&self) -> Result<pactfs_replica::Config> {
         let (mut config, timeouts) = (pactfs_replica::Config::default(), self.config.timeouts.check()?);
@@ -338,25 +327,11 @@ impl NodeBase {
     fn start_namenode(
         &self,
         disk: Arc<LocalDisk>,
+        store: Store,
         peer_listen: Option<&str>,
         audit_size: Option<u64>,
     ) -> Result<Arc<Namenode>> {
         let Some(Secrets::Namenode { master_key }) = self.config.secrets.clone() else { bail!(NO_KEYS) };
-<<<<<<< aside
-        let data = disk.root();
-        pactfs_namenode::complete_restore(data).with_context(|| format!("cannot use {}/restore", data.display()))?;
-        let store =
-            Store::open(data.join("store")).with_context(|| format!("cannot open the store in {}", data.display()))?;
-||||||| base
-        let disk = self.claim(data)?;
-        let store =
-            Store::open(data.join("store")).with_context(|| format!("cannot open the store in {}", data.display()))?;
-=======
-        let (disk, store) = self.claim(data, |disk| {
-            pactfs_replica::check_format(disk)?;
-            Store::open(data.join("store")).context("cannot open the store")
-        })?;
->>>>>>> fixes
         // So that votes and heartbeats never queue behind clients.
         let peer_runtime = daemon::own_threads("replica", REPLICA_THREADS)?;
         let vital_runtime = daemon::own_threads("vital", VITAL_THREADS)?;
@@ -365,8 +340,7 @@ impl NodeBase {
         let listener = listen(&*network, peer_listen.or(next_port.as_deref()).unwrap_or_default())?;
         let revocations = self.revocations.clone();
         let peers = PeerSide { host: Host::on_tokio(peer_runtime.clone()), network, listener, revocations };
-        let mut config =
-            pactfs_namenode::Config { data_folder: Some(data.to_owned()), ..self.namenode_config(master_key)? };
+        let mut config = self.namenode_config(master_key)?;
         config.audit_bytes = audit_size.unwrap_or(config.audit_bytes);
         let lanes = self.tls.listen_in_lanes(&self.listen_addr, &vital_runtime);
         let [listener, vital_listener] = lanes.with_context(|| cannot_listen(&self.listen_addr))?;
@@ -376,12 +350,6 @@ impl NodeBase {
 
     fn start_datanode(&self, disk: Arc<LocalDisk>, flags: &DatanodeFlags) -> Result<RunningNode> {
         let Some(Secrets::Datanode { ticket_key, receipt_key }) = self.config.secrets.clone() else { bail!(NO_KEYS) };
-<<<<<<< aside
-||||||| base
-        let disk = self.claim(&flags.data)?;
-=======
-        let (disk, ()) = self.claim(&flags.data, |disk| Ok(pactfs_datanode::check_format(disk)?))?;
->>>>>>> fixes
         let listener = self.listen()?;
         let addr = match (self.advertised_addr.strip_suffix(":0"), split_addr(&listener.addr())) {
             (Some(host), Some((_, chosen_port))) => with_port(host, chosen_port),
@@ -422,17 +390,9 @@ impl NodeBase {
         )?))
     }
 
-<<<<<<< aside
-    fn start_worker(&self, flags: &WorkerFlags, context: &Context) -> Result<Arc<Worker>> {
+    fn start_worker(&self, flags: &WorkerFlags, hides_processes: bool, context: &Context) -> Result<Arc<Worker>> {
         // Nothing in it outlasts the process, so it has no format.
         let disk = LocalDisk::claim(&flags.data, &self.owner()).with_context(|| cannot_use(&flags.data))?;
-||||||| base
-    fn start_worker(&self, flags: &WorkerFlags, context: &Context) -> Result<RunningNode> {
-        let disk = self.claim(&flags.data)?;
-=======
-    fn start_worker(&self, flags: &WorkerFlags, hides_processes: bool, context: &Context) -> Result<RunningNode> {
-        let (disk, ()) = self.claim(&flags.data, |_| Ok(()))?;
->>>>>>> fixes
         if flags.task_accounts.is_some() {
             std::fs::set_permissions(&flags.data, PermissionsExt::from_mode(0o711))?;
         } else {

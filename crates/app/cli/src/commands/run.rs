@@ -16,7 +16,7 @@ use anyhow::{Context as _, Result, anyhow, bail, ensure};
 use clap::Args;
 use futures::FutureExt;
 use pactfs_client::{CLUSTER_VARIABLE, Files, TRANSACTION_VARIABLE, Transaction, TRANSACTION_CLUSTER_VARIABLE};
-use pactfs_mount::Mount;
+use pactfs_mount::{Mount, Scope};
 use pactfs_types::coordinator::Watch;
 use pactfs_types::{Error, ErrorKind};
 use pactfs_worker::{Descendants, WAITING_NAME};
@@ -153,27 +153,15 @@ impl RunArgs {
         let ended = tokio::select! {
             biased;
             () = stop_asked => Err(anyhow!("stopped by a signal, so transaction {} changed nothing", txn.id())),
-<<<<<<< aside
             first = exit_or_end(running.wait(), || txn.ended()) => match first {
-                First::Exit(status) => return Mounted::finish(mounted, status?).await,
-                First::End(ended) => ended.map_err(anyhow::Error::from),
-||||||| base
-            // News of the command's death can overtake that of the transaction's end, for which we stopped it.
-            status = running.wait() => match txn.ended().now_or_never() {
-                Some(ended) => ended.map_err(anyhow::Error::from),
-                None => return Mounted::finish(mounted, status?).await,
-=======
-            // News of the command's death can overtake that of the transaction's end, for which we stopped it.
-            status = running.wait() => match txn.ended().now_or_never() {
-                Some(ended) => ended.map_err(anyhow::Error::from),
-                None => {
+                First::Exit(status) => {
                     let status = Mounted::finish(mounted, status?).await?;
                     if status.success() && let Err(error) = sharing.check_finished() {
                         bail!("{error}, so transaction {} changed nothing", txn.id());
                     }
                     return Ok(status);
                 }
->>>>>>> fixes
+                First::End(ended) => ended.map_err(anyhow::Error::from),
             },
         };
         stop();
@@ -208,7 +196,7 @@ impl RunArgs {
                 None => private_folder().map(|folder| (folder.path().to_owned(), Some(EmptyFolder(folder.keep()))))?,
             };
             real_dir = dir.canonicalize().ok();
-            let mount = mount::start_transaction(txn, &dir).await?;
+            let mount = mount::start(Scope::Transaction(txn), &dir).await?;
             mount.settle_for_participants(socket).await?;
             mounted = Some(Mounted { mount, _temporary });
             command.env(MOUNTED_VARIABLE, mount_mark(socket, &dir)).env(MOUNT_VARIABLE, dir);

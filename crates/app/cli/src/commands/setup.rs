@@ -1,5 +1,6 @@
 //! `init` and `node`: making the nodes' files, which needs no running cluster, and revoking their keys, which does.
 
+use std::fs::File;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
@@ -12,7 +13,7 @@ use serde_json::json;
 
 use super::users;
 use crate::address::{default_port, with_port};
-use crate::context::Context;
+use crate::context::{Context, refuse_under_transaction};
 use crate::context::Threads::One;
 use crate::units;
 
@@ -110,8 +111,8 @@ fn start_command(dir: &Path, node: &NodePlan) -> String {
 #[command(after_help = "Example:\n  pactfs node add --dir keys datanode")]
 #[command(defer = true)]
 pub enum NodeCommand {
-    /// Make a new node's file. For a namenode, arbiter or scheduler, everyone else's changes too. A `mount` is a key for
-    /// `pactfs mount --all-users`
+    /// Make a new node's file. For a namenode, arbiter or scheduler, everyone else's changes too. A `mount` is a key that
+    /// may act for any user
     #[command(after_help = "Example:\n  pactfs node add --dir keys scheduler --addr f.example.org")]
     Add {
         /// The folder that `init` or `cluster up` wrote
@@ -128,14 +129,6 @@ pub enum NodeCommand {
     /// Take a stopped node out. Its key stays good unless you `revoke` it first, so destroy its file
     #[command(after_help = "Example:\n  pactfs node remove --dir keys sched3")]
     Remove {
-        /// The folder that `init` or `cluster up` wrote
-        #[arg(long)]
-        dir: PathBuf,
-        name: String,
-    },
-    /// Replace the key of a worker, scheduler or arbiter. Other nodes refuse the old one once they restart
-    #[command(after_help = "Example:\n  pactfs node revoke --dir keys worker7")]
-    Revoke {
         /// The folder that `init` or `cluster up` wrote
         #[arg(long)]
         dir: PathBuf,
@@ -158,11 +151,15 @@ pub enum NodeCommand {
         #[arg(long)]
         new_secrets: bool,
     },
-    /// Refuse a node's key for good, on every node. Its replacement needs another name
-    #[command(after_help = "Example:\n  pactfs node revoke worker7")]
+    /// Refuse a node's key for good, at once. With --dir, give the node a new key instead, which needs no cluster
+    #[command(after_help = "\
+Example:
+  pactfs node revoke worker7              # its replacement needs another name
+  pactfs node revoke --dir keys worker7   # it keeps its name")]
     Revoke {
         name: NodeName,
-        /// The folder that `init` wrote, in which to check the name [default: the one that holds --cluster, if it does]
+        /// The folder that `init` or `cluster up` wrote. For a worker, scheduler or arbiter; other nodes refuse the old
+        /// key once they restart with their new files
         #[arg(long)]
         dir: Option<PathBuf>,
     },
@@ -178,7 +175,7 @@ fn node_role() -> impl TypedValueParser<Value = Role> {
         .map(|name| ROLES.into_iter().find(|role| role.name() == name).expect("only these are possible"))
 }
 
-fn not_yet_obeyed(name: &str, first: &str) -> String {
+pub(super) fn not_yet_obeyed(name: &str, first: &str) -> String {
     format!(
         "The keys that {name} has had are revoked in every node's file, but each node takes them until it restarts. \
          Hand out the files, and restart all nodes one at a time, beginning with {first} and the schedulers."
@@ -187,168 +184,71 @@ fn not_yet_obeyed(name: &str, first: &str) -> String {
 
 impl NodeCommand {
     pub fn run(self, context: &Context) -> Result<()> {
-<<<<<<< aside
         match self {
             Self::Add { dir, role: Role::Mount, name, .. } => add_mount(context, &dir, name),
             Self::Add { dir, role, name, addr } => add(context, &dir, role, name, addr),
             Self::Remove { dir, name } => remove(context, &dir, &name),
             Self::Rewrite { dir, new_secrets } => rewrite(context, &dir, new_secrets),
-            Self::Revoke { name, dir } => revoke(context, name, dir),
+            Self::Revoke { name, dir: Some(dir) } => replace_key(context, &dir, &name),
+            Self::Revoke { name, dir: None } => revoke(context, name),
+            Self::Rekey { dir } => rekey(context, &dir),
             Self::Revoked => context.with_client(One, async |client| {
                 let names = users::revoked_nodes(client).await?;
                 context.report(&names, || names.iter().map(|name| format!("{name}\n")).collect())
             }),
-||||||| base
-        let (Self::Add { dir, .. } | Self::Remove { dir, .. } | Self::Rewrite { dir }) = &self;
-        let mut blueprint = Blueprint::load(dir)?;
-        let local = blueprint.local.then(|| LocalCluster::open(dir, &std::env::current_exe()?)).transpose()?;
-        let (node, mut advice) = match (&self, local) {
-            (Self::Add { role, name, .. }, Some(mut cluster)) => {
-                let name = cluster.add(*role, *name)?;
-                let advice =
-                    format!("Added {name}. It starts with:\n  pactfs cluster start --dir {} {name}\n", dir.display());
-                (cluster.blueprint().node(&name)?.clone(), advice)
-            }
-            (Self::Add { role, name, addr, .. }, None) => {
-                let node = blueprint
-                    .add(*role, *name, addr.as_ref().map(|addr| with_port(addr, default_port(*role))))?
-                    .clone();
-                blueprint.save(dir)?;
-                let advice = format!("Added {}. Give it its file, and run:\n{}", node.name, start_command(dir, &node));
-                (node, advice)
-            }
-            (Self::Remove { name, .. }, local) => {
-                let pid = local.map(|cluster| cluster.node(name)).transpose()?.and_then(|node| node.pid);
-                ensure!(pid.is_none(), "{name} is running; stop it first with `pactfs cluster kill`");
-                let node = blueprint.remove(name)?;
-                blueprint.save(dir)?;
-                std::fs::remove_file(Blueprint::node_file(dir, node.name))?;
-                (node, format!("Removed {name}.\n"))
-            }
-            (Self::Rewrite { .. }, _) => {
-                blueprint.save(dir)?;
-                let advice = "Hand out the namenodes' and arbiters' files, and restart those nodes one at a time.";
-                return context.report(&blueprint.nodes(), || advice.to_owned());
-            }
-        };
-        if !matches!(node.role, Role::Datanode | Role::Worker) {
-            advice += "Every node's file has changed. Hand them out, and restart the other nodes one at a time before \
-                starting a new one. Users need new files too.";
-=======
-        let (Self::Add { dir, .. }
-        | Self::Remove { dir, .. }
-        | Self::Revoke { dir, .. }
-        | Self::Rekey { dir }
-        | Self::Rewrite { dir }) = &self;
-        let local =
-            Blueprint::load(dir)?.local.then(|| LocalCluster::open(dir, &std::env::current_exe()?)).transpose()?;
-        // Adding to a local cluster takes the lock itself.
-        let _lock = (local.is_none() || !matches!(self, Self::Add { .. })).then(|| lock(dir)).transpose()?;
-        let mut blueprint = Blueprint::load(dir)?;
-        let (node, mut advice) = match (&self, local) {
-            (Self::Add { role, name, .. }, Some(mut cluster)) => {
-                let name = cluster.add(*role, *name)?;
-                let advice =
-                    format!("Added {name}. It starts with:\n  pactfs cluster start --dir {} {name}\n", dir.display());
-                (cluster.blueprint().node(&name)?.clone(), advice)
-            }
-            (Self::Add { role, name, addr, .. }, None) => {
-                let node = blueprint
-                    .add(*role, *name, addr.as_ref().map(|addr| with_port(addr, default_port(*role))))?
-                    .clone();
-                blueprint.save(dir)?;
-                let advice = format!("Added {}. Give it its file, and run:\n{}", node.name, start_command(dir, &node));
-                (node, advice)
-            }
-            (Self::Remove { name, .. }, local) => {
-                let pid = local.map(|cluster| cluster.node(name)).transpose()?.and_then(|node| node.pid);
-                ensure!(pid.is_none(), "{name} is running; stop it first with `pactfs cluster kill`");
-                let node = blueprint.remove(name)?;
-                blueprint.save(dir)?;
-                std::fs::remove_file(Blueprint::node_file(dir, node.name))?;
-                (node, format!("Removed {name}.\n"))
-            }
-            (Self::Revoke { name, .. }, _) => {
-                blueprint.revoke_node(name)?;
-                blueprint.save(dir)?;
-                return context
-                    .announce(&blueprint.node(name)?, || not_yet_obeyed(name, &format!("{name}, the namenodes")));
-            }
-            (Self::Rekey { .. }, local) => {
-                let is_up = local.is_some_and(|cluster| cluster.ps().iter().any(|node| node.pid.is_some()));
-                ensure!(!is_up, "this cluster is running; stop it first with `pactfs cluster down`");
-                blueprint.rekey()?;
-                blueprint.save(dir)?;
-                let advice = "Every key is new. Stop all nodes, hand out their files, and start them. Then make each \
-                    user a new file with `pactfs user add`.";
-                return context.announce(&blueprint.nodes(), || advice.to_owned());
-            }
-            (Self::Rewrite { .. }, _) => {
-                blueprint.save(dir)?;
-                let advice = "Hand out the namenodes' and arbiters' files, and restart those nodes one at a time.";
-                return context.announce(&blueprint.nodes(), || advice.to_owned());
-            }
-        };
-        if !matches!(node.role, Role::Datanode | Role::Worker) {
-            advice += "Every node's file has changed. Hand them out, and restart the other nodes one at a time before \
-                starting a new one. Users need new files too.";
->>>>>>> fixes
         }
-<<<<<<< aside
-||||||| base
-        context.report(&node, || advice)
-=======
-        if node.role == Role::Datanode && !blueprint.local {
-            advice += "The namenodes' files have changed. Hand them out too; nothing need be restarted.";
-        }
-        context.announce(&node, || advice)
->>>>>>> fixes
     }
+}
+
+/// Keeps other commands from changing the folder's files until the lock is dropped.
+pub(super) fn load_locked(dir: &Path) -> Result<(Blueprint, File)> {
+    // First, for what it says of a folder that holds no cluster, or that others could have changed.
+    local_cluster(&Blueprint::load(dir)?, dir)?;
+    let lock = lock(dir)?;
+    Ok((Blueprint::load(dir)?, lock))
 }
 
 fn add(context: &Context, dir: &Path, role: Role, name: Option<NodeName>, addr: Option<String>) -> Result<()> {
-    let mut blueprint = Blueprint::load(dir)?;
-    if let Some(mut cluster) = local_cluster(&blueprint, dir)? {
+    // A local cluster takes the lock itself.
+    if let Some(mut cluster) = local_cluster(&Blueprint::load(dir)?, dir)? {
         let name = cluster.add(role, name)?;
         let advice = format!("Added {name}. It starts with:\n  pactfs cluster start --dir {} {name}\n", dir.display());
-        return report_change(context, cluster.blueprint().node(&name)?, advice);
+        return announce_change(context, cluster.blueprint(), cluster.blueprint().node(&name)?, advice);
     }
+    let (mut blueprint, _lock) = load_locked(dir)?;
     let node = blueprint.add(role, name, addr.map(|addr| with_port(&addr, default_port(role))))?.clone();
     blueprint.save(dir)?;
-    report_change(
-        context,
-        &node,
-        format!("Added {}. Give it its file, and run:\n{}", node.name, start_command(dir, &node)),
-    )
+    let advice = format!("Added {}. Give it its file, and run:\n{}", node.name, start_command(dir, &node));
+    announce_change(context, &blueprint, &node, advice)
 }
 
 fn add_mount(context: &Context, dir: &Path, name: Option<NodeName>) -> Result<()> {
-    let mut blueprint = Blueprint::load(dir)?;
+    let (mut blueprint, _lock) = load_locked(dir)?;
     let name = blueprint.add_mount(name)?;
     blueprint.save(dir)?;
     let file = Blueprint::node_file(dir, name);
-    context.report(&json!({"name": name, "role": Role::Mount, "file": file}), || {
-        format!("Added {name}. Give its file to root on that machine, who runs:\n  pactfs --cluster {} mount --all-users DIR", file.display())
+    context.announce(&json!({"name": name, "role": Role::Mount, "file": file}), || {
+        format!("Added {name}. Its file, {}, may act for any user, so give it only to root", file.display())
     })
 }
 
 fn remove(context: &Context, dir: &Path, name: &str) -> Result<()> {
-    let mut blueprint = Blueprint::load(dir)?;
+    let (mut blueprint, _lock) = load_locked(dir)?;
     if let Some(name) = blueprint.remove_mount(name) {
         blueprint.save(dir)?;
         std::fs::remove_file(Blueprint::node_file(dir, name))?;
-        return context.report(&json!({"name": name, "role": Role::Mount}), || format!("Removed {name}."));
+        return context.announce(&json!({"name": name, "role": Role::Mount}), || format!("Removed {name}."));
     }
     let pid = local_cluster(&blueprint, dir)?.map(|cluster| cluster.node(name)).transpose()?.and_then(|node| node.pid);
     ensure!(pid.is_none(), "{name} is running; stop it first with `pactfs cluster kill`");
     let node = blueprint.remove(name)?;
     blueprint.save(dir)?;
     std::fs::remove_file(Blueprint::node_file(dir, node.name))?;
-    report_change(context, &node, format!("Removed {name}.\n"))
+    announce_change(context, &blueprint, &node, format!("Removed {name}.\n"))
 }
 
 fn rewrite(context: &Context, dir: &Path, new_secrets: bool) -> Result<()> {
-    let mut blueprint = Blueprint::load(dir)?;
+    let (mut blueprint, _lock) = load_locked(dir)?;
     let mut advice = "Hand out the namenodes' and arbiters' files, and restart those nodes one at a time.";
     if new_secrets {
         blueprint.renew_master_key();
@@ -356,19 +256,37 @@ fn rewrite(context: &Context, dir: &Path, new_secrets: bool) -> Result<()> {
             Old and new secrets do not work together.";
     }
     blueprint.save(dir)?;
-    context.report(&blueprint.nodes(), || advice.to_owned())
+    context.announce(&blueprint.nodes(), || advice.to_owned())
 }
 
-/// The cluster has no list of all keys, so only the folder can show that the name is mistyped.
-fn revoke(context: &Context, name: NodeName, dir: Option<PathBuf>) -> Result<()> {
-    let beside_key = || Some(context.cluster.as_ref()?.parent()?.to_owned()).filter(|dir| Blueprint::exists_in(dir));
-    let blueprint = dir.or_else(beside_key).map(|dir| Blueprint::load(&dir)).transpose()?;
-    let is_known = blueprint.map(|blueprint| blueprint.has_issued(name));
+fn replace_key(context: &Context, dir: &Path, name: &str) -> Result<()> {
+    let (mut blueprint, _lock) = load_locked(dir)?;
+    blueprint.revoke_node(name)?;
+    blueprint.save(dir)?;
+    context.announce(&blueprint.node(name)?, || not_yet_obeyed(name, &format!("{name}, the namenodes")))
+}
+
+fn rekey(context: &Context, dir: &Path) -> Result<()> {
+    let (mut blueprint, _lock) = load_locked(dir)?;
+    let is_up = local_cluster(&blueprint, dir)?.is_some_and(|it| it.ps().iter().any(|node| node.pid.is_some()));
+    ensure!(!is_up, "this cluster is running; stop it first with `pactfs cluster down`");
+    blueprint.rekey()?;
+    blueprint.save(dir)?;
+    let advice = "Every key is new. Stop all nodes, hand out their files, and start them. Then make each user a new \
+        file with `pactfs user add`.";
+    context.announce(&blueprint.nodes(), || advice.to_owned())
+}
+
+/// The cluster has no list of all keys, so only the folder that holds `--cluster` can show that the name is mistyped.
+fn revoke(context: &Context, name: NodeName) -> Result<()> {
+    refuse_under_transaction("revoking a key")?;
+    let dir = context.cluster.as_deref().and_then(Path::parent).filter(|dir| Blueprint::exists_in(dir));
+    let is_known = dir.map(Blueprint::load).transpose()?.map(|blueprint| blueprint.has_issued(name));
     ensure!(is_known != Some(false), "this cluster has never had a node called {name}; check the name");
     context.with_client(One, async |client| users::revoke_node(client, name).await)?;
-    context.report(&json!({"name": name, "revoked": true}), || {
-        let caution =
-            if is_known.is_none() { ". Without --dir, nothing has checked that it is spelled right" } else { "" };
+    context.announce(&json!({"name": name, "revoked": true}), || {
+        let unchecked = ". No cluster.toml is beside --cluster, so nothing has checked that it is spelled right";
+        let caution = if is_known.is_none() { unchecked } else { "" };
         format!("The key of {name} is revoked, and the name cannot be used again{caution}")
     })
 }
@@ -377,10 +295,13 @@ fn local_cluster(blueprint: &Blueprint, dir: &Path) -> Result<Option<LocalCluste
     blueprint.local.then(|| LocalCluster::open(dir, &std::env::current_exe()?)).transpose()
 }
 
-fn report_change(context: &Context, node: &NodePlan, mut advice: String) -> Result<()> {
+fn announce_change(context: &Context, blueprint: &Blueprint, node: &NodePlan, mut advice: String) -> Result<()> {
     if !matches!(node.role, Role::Datanode | Role::Worker) {
         advice += "Every node's file has changed. Hand them out, and restart the other nodes one at a time before \
             starting a new one. Users need new files too.";
     }
-    context.report(node, || advice)
+    if node.role == Role::Datanode && !blueprint.local {
+        advice += "The namenodes' files have changed. Hand them out too; nothing need be restarted.";
+    }
+    context.announce(node, || advice)
 }

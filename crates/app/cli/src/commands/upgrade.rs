@@ -55,7 +55,7 @@ impl UpgradeCommand {
         if !unaware.is_empty() {
             output::note(format!("these nodes have yet to hear of it, and their logs say why: {}", list(&unaware)));
         }
-        context.report(&json!({"format": target, "changed": in_force < target, "unaware": unaware}), || {
+        context.announce(&json!({"format": target, "changed": in_force < target, "unaware": unaware}), || {
             format!("format {target} is in force{}", if in_force < target { "" } else { " already" })
         })
     }

@@ -1,20 +1,25 @@
 //! `user`, and `node revoke`: issuing and revoking keys, and setting groups, in a running cluster's registry.
+//!
+//! A key states its groups too, and the nodes' files list revoked keys too. Those serve when there is no registry.
 
 use std::collections::BTreeMap;
-use std::io::Write;
-use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context as _, Result, bail, ensure};
 use clap::Subcommand;
+use futures::StreamExt;
+use futures::future::OptionFuture;
+use futures::stream::FuturesUnordered;
+use pactfs_net::TlsNetwork;
 use pactfs_client::{Client, ClientConfig};
 use pactfs_types::accounts::{self, Account, AccountChange};
 use pactfs_types::coordinator::{Request, Response};
-use pactfs_types::{Error, Identity, NodeName, Role};
+use pactfs_types::{Error, Format, Identity, NodeName, Role};
 use serde_json::{Value, json};
-use pactfs_cluster::{Blueprint, check_replaceable, lock, write_private, write_toml};
+use pactfs_cluster::{check_replaceable, write_private, write_toml};
 
-use crate::context::Context;
+use super::setup::{load_locked, not_yet_obeyed};
+use crate::context::{Context, block_on, refuse_under_transaction};
 use crate::context::Threads::One;
 use crate::output;
 
@@ -30,7 +35,8 @@ pub enum UserCommand {
 Example:
   pactfs user add ada --group genomics --out ada.toml
 
-A user who exists gets another file, and the old ones stay good. To replace a key, revoke the user first.")]
+A user who exists gets another file, and the old ones stay good, with the groups given here. To replace a key, revoke
+the user first. With no cluster running it still writes the file, but `user list` will not show the user.")]
     Add {
         name: String,
         /// A group to be in. New files get the first [default: those that the user is in]
@@ -39,14 +45,6 @@ A user who exists gets another file, and the old ones stay good. To replace a ke
         /// A new file, or one that this command wrote for this cluster
         #[arg(long, value_name = "FILE")]
         out: PathBuf,
-    },
-    /// Shut out every key that someone has been given. Nodes refuse them once they restart
-    #[command(after_help = "Example:\n  pactfs user revoke --dir keys ada")]
-    Revoke {
-        /// The folder that `init` or `cluster up` wrote
-        #[arg(long)]
-        dir: PathBuf,
-        name: String,
     },
     /// List the users, with their groups and whether they are revoked
     #[command(after_help = "Example:\n  pactfs user list")]
@@ -67,12 +65,19 @@ If the user leaves a group, their open transactions are aborted and their runnin
         no_groups: bool,
     },
     /// Refuse all of a user's keys from now on, abort their transactions and fail their jobs. Their files stay
-    #[command(after_help = "Example:\n  pactfs user revoke ada")]
+    #[command(after_help = "\
+Example:
+  pactfs user revoke ada
+  pactfs user revoke --dir keys ada   # with no cluster, or before `admin upgrade finalize`")]
     Revoke {
         name: String,
-        /// Revoke a name that the cluster does not list, as when a restore has undone adding it
+        /// Revoke a name that `user list` does not show, since its key was made without the cluster's knowledge
         #[arg(long)]
         force: bool,
+        /// Revoke the keys in the nodes' files instead, which are in the folder that `init` or `cluster up` wrote.
+        /// Nodes refuse them once they restart with those files
+        #[arg(long, conflicts_with = "force")]
+        dir: Option<PathBuf>,
     },
     /// Write your own credentials as the PEM files that Prometheus and curl take
     #[command(after_help = "Example:\n  pactfs user pem --cluster prometheus.toml --dir /etc/prometheus/pactfs")]
@@ -86,95 +91,80 @@ If the user leaves a group, their open transactions are aborted and their runnin
 impl UserCommand {
     pub fn run(self, context: &Context) -> Result<()> {
         match self {
-<<<<<<< aside
-            Self::Add { name, groups, out } => {
-                context.with_client(One, async |client| add(context, client, &name, groups, &out).await)
-            }
+            Self::Add { name, groups, out } => block_on(One, add(context, &name, groups, &out)),
             Self::List => context.with_client(One, async |client| list(context, client).await),
             Self::Set { name, groups, .. } => {
+                refuse_under_transaction("changing a user")?;
                 context.with_client(One, async |client| set(context, client, &name, groups).await)
             }
-            Self::Revoke { name, force } => {
+            Self::Revoke { name, dir: Some(dir), .. } => revoke_in_files(context, &dir, &name),
+            Self::Revoke { name, dir: None, force } => {
+                refuse_under_transaction("revoking a key")?;
                 context.with_client(One, async |client| revoke(context, client, &name, force).await)
             }
             Self::Pem { dir } => write_pem(context, &dir),
-||||||| base
-            Self::Add { name, groups, out } => Self::add(context, name, groups, out),
-            Self::Pem { dir } => Self::write_pem(context, &dir),
-=======
-            Self::Add { name, groups, out } => Self::add(context, name, groups, out),
-            Self::Revoke { dir, name } => {
-                let _lock = lock(&dir)?;
-                let mut blueprint = Blueprint::load(&dir)?;
-                blueprint.revoke_user(&name)?;
-                blueprint.save(&dir)?;
-                context.announce(&json!({"name": name}), || not_yet_obeyed(&name, "the namenodes"))
-            }
-            Self::Pem { dir } => Self::write_pem(context, &dir),
->>>>>>> fixes
         }
     }
 }
 
-<<<<<<< aside
-async fn add(context: &Context, client: &Client, name: &str, groups: Vec<String>, out: &Path) -> Result<()> {
-    let ClientConfig { roster, authority, .. } = context.config()?;
+async fn add(context: &Context, name: &str, groups: Vec<String>, out: &Path) -> Result<()> {
+    let config = context.config()?;
+    let authority = config.authority.as_ref();
     let authority = authority.context("only an administrator may add users; use the cluster's own client.toml")?;
-    let holds_authority = ClientConfig::load(out).is_ok_and(|existing| existing.authority.is_some());
-    ensure!(!holds_authority, "{} is an administrator's file; give --out another name", out.display());
-    let account = change(client, name, |account| {
-        // A revoked name may be going to someone else.
-        let kept = account.filter(|account| groups.is_empty() && !account.is_revoked);
-        Ok(AccountChange::Admit(kept.map_or(&groups, |account| &account.groups).clone()))
-    })
-    .await?;
-    let identity = Identity { generation: account.generation, ..Identity::new(Role::User, name) };
-    ClientConfig { roster, credentials: authority.issue(&identity)?, authority: None }.save(out)?;
-    context.report(&json!({"name": name, "groups": account.groups, "file": out}), || {
-        format!("Give {} to {name} (in {}), who sets PACTFS_CLUSTER to it", out.display(), groups_of(&account))
+    ensure!(
+        name != config.credentials.identity()?.name,
+        "{name} would own the administrator's files; choose another name"
+    );
+    let is_a_users = |old: ClientConfig| {
+        old.authority.is_none()
+            && old.credentials.cluster_id() == authority.cluster_id()
+            && old.credentials.identity().is_ok_and(|identity| identity.role == Role::User)
+    };
+    check_replaceable(out, |_| ClientConfig::load(out).is_ok_and(is_a_users))?;
+    let account = register(context, &config, name, &groups).await?;
+    let is_registered = account.is_some();
+    let Account { groups, generation, .. } = account.unwrap_or(Account { groups, ..Account::default() });
+    let identity = Identity { groups, generation, ..Identity::new(Role::User, name) };
+    let credentials = authority.issue(&identity)?;
+    write_toml(out, &ClientConfig { roster: config.roster, credentials, authority: None })?;
+    let groups = identity.groups;
+    context.announce(&json!({"name": name, "groups": groups, "file": out, "registered": is_registered}), || {
+        format!("Give {} to {name} (in {}), who sets PACTFS_CLUSTER to it", out.display(), describe_groups(&groups))
     })
 }
-||||||| base
-    fn add(context: &Context, name: String, groups: Vec<String>, out: PathBuf) -> Result<()> {
-        let ClientConfig { roster, authority, credentials } = context.config()?;
-        let authority = authority.context("only an administrator may add users; use the cluster's own client.toml")?;
-        ensure!(
-            name != credentials.identity()?.name,
-            "{name} would own the administrator's files; choose another name"
-        );
-        let holds_authority = ClientConfig::load(&out).is_ok_and(|existing| existing.authority.is_some());
-        ensure!(!holds_authority, "{} is an administrator's file; give --out another name", out.display());
-        let identity = Identity { role: Role::User, name, groups };
-        ClientConfig { roster, credentials: authority.issue(&identity)?, authority: None }.save(&out)?;
-        let Identity { name, groups, .. } = &identity;
-        context.report(&json!({"name": name, "groups": groups, "file": out}), || {
-            let groups = if groups.is_empty() { String::new() } else { format!(" (in {})", output::list(groups)) };
-            format!("Give {} to {name}{groups}, who sets PACTFS_CLUSTER to it", out.display())
-        })
+
+/// `None` if there is no registry to write to. The key then speaks for itself.
+async fn register(context: &Context, config: &ClientConfig, name: &str, groups: &[String]) -> Result<Option<Account>> {
+    let network = TlsNetwork::new(&config.credentials)?;
+    let asked = config.roster.namenodes.iter().map(|namenode| network.about(&namenode.addr, Role::Namenode));
+    if !FuturesUnordered::from_iter(asked).any(async |answer| answer.is_ok()).await {
+        output::note(format!(
+            "pactfs: no namenode answered, so only the key says which groups {name} is in. If `pactfs user list` shows \
+             {name}, what it says holds instead; run this again when the cluster is up"
+        ));
+        return Ok(None);
     }
-=======
-    fn add(context: &Context, name: String, groups: Vec<String>, out: PathBuf) -> Result<()> {
-        let ClientConfig { roster, authority, credentials } = context.config()?;
-        let authority = authority.context("only an administrator may add users; use the cluster's own client.toml")?;
-        ensure!(
-            name != credentials.identity()?.name,
-            "{name} would own the administrator's files; choose another name"
-        );
-        let is_a_users = |old: ClientConfig| {
-            old.authority.is_none()
-                && old.credentials.cluster_id() == authority.cluster_id()
-                && old.credentials.identity().is_ok_and(|identity| identity.role == Role::User)
-        };
-        check_replaceable(&out, |_| ClientConfig::load(&out).is_ok_and(is_a_users))?;
-        let identity = Identity { role: Role::User, name, groups };
-        write_toml(&out, &ClientConfig { roster, credentials: authority.issue(&identity)?, authority: None })?;
-        let Identity { name, groups, .. } = &identity;
-        context.announce(&json!({"name": name, "groups": groups, "file": out}), || {
-            let groups = if groups.is_empty() { String::new() } else { format!(" (in {})", output::list(groups)) };
-            format!("Give {} to {name}{groups}, who sets PACTFS_CLUSTER to it", out.display())
-        })
-    }
->>>>>>> fixes
+    let client = context.client()?;
+    let admit = |account: Option<&Account>| {
+        // A revoked name may be going to someone else.
+        let kept = account.filter(|account| groups.is_empty() && !account.is_revoked);
+        Ok(AccountChange::Admit(kept.map_or(groups, |account| &account.groups).to_vec()))
+    };
+    let registered = async {
+        let has_registry = client.status().await?.format > Format::FIRST;
+        OptionFuture::from(has_registry.then(|| change(&client, name, admit))).await.transpose()
+    };
+    let registered = registered.await;
+    client.close().await;
+    registered
+}
+
+fn revoke_in_files(context: &Context, dir: &Path, name: &str) -> Result<()> {
+    let (mut blueprint, _lock) = load_locked(dir)?;
+    blueprint.revoke_user(name)?;
+    blueprint.save(dir)?;
+    context.announce(&json!({"name": name}), || not_yet_obeyed(name, "the namenodes"))
+}
 
 async fn list(context: &Context, client: &Client) -> Result<()> {
     let users = users(client).await?;
@@ -194,16 +184,16 @@ async fn set(context: &Context, client: &Client, name: &str, groups: Vec<String>
         _ => Ok(AccountChange::Admit(groups.clone())),
     })
     .await?;
-    context.report(&describe(name, &account), || format!("{name} is now in {}", groups_of(&account)))
+    context.announce(&describe(name, &account), || format!("{name} is now in {}", describe_groups(&account.groups)))
 }
 
 async fn revoke(context: &Context, client: &Client, name: &str, force: bool) -> Result<()> {
     let account = change(client, name, |account| {
-        let hint = "If a restore has undone adding them, give --force";
+        let hint = "If their key was made with no cluster or before an upgrade, give --force";
         let unknown = || Error::not_found(format!("{}. {hint}", no_such_user(name).message));
         Ok((account.is_some() || force).then_some(AccountChange::Revoke).ok_or_else(unknown)?)
     });
-    context.report(&describe(name, &account.await?), || {
+    context.announce(&describe(name, &account.await?), || {
         format!("Every key of {name} is revoked. Their files and snapshots stay; `pactfs user add` issues a new key")
     })
 }
@@ -255,8 +245,8 @@ fn describe(name: &str, account: &Account) -> Value {
     json!({"name": name, "groups": account.groups, "revoked": account.is_revoked})
 }
 
-fn groups_of(account: &Account) -> String {
-    if account.groups.is_empty() { "no groups".to_owned() } else { output::list(&account.groups) }
+fn describe_groups(groups: &[String]) -> String {
+    if groups.is_empty() { "no groups".to_owned() } else { output::list(groups) }
 }
 
     fn write_pem(context: &Context, dir: &Path) -> Result<()> {

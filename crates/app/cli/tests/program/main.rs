@@ -1,7 +1,6 @@
 //! Drives the real program and its real processes. One binary, with a module for each topic, keeps linking cheap.
 
 mod audit;
-mod backups;
 mod bad_input;
 mod batch;
 mod benchmarks;

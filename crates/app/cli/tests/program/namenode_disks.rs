@@ -44,18 +44,8 @@ impl Drop for SmallDisks {
     }
 }
 
-<<<<<<< aside
-/// The client is told at once that there is no room, so these tests see each refusal.
-fn connect(cluster: &Cluster, user: &str) -> Client {
-    let options = Options { room_timeout: Some(Duration::ZERO), ..Options::default() };
-    Client::connect(&ClientConfig::load(cluster.add_user(user, "lab")).unwrap(), options).unwrap()
-||||||| base
-fn connect(cluster: &Cluster, user: &str) -> Client {
-    Client::connect(&ClientConfig::load(cluster.add_user(user, "lab")).unwrap(), Options::default()).unwrap()
-=======
 pub fn connect(cluster: &Cluster, user: &str) -> Client {
     Client::connect(&ClientConfig::load(cluster.add_user(user, "lab")).unwrap(), Options::default()).unwrap()
->>>>>>> fixes
 }
 
 /// Makes a folder that holds a MiB of notes.

@@ -1,6 +1,6 @@
 //! Follows "Keys" in docs/runbooks.md.
 
-use std::io::{Read, WriteArgs};
+use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::time::Duration;
 

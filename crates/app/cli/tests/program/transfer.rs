@@ -98,19 +98,6 @@ fn a_file_that_is_rewritten_during_an_export_is_copied_by_the_next() {
     assert_eq!(printed, "old\nnew\n");
 }
 
-#[test]
-fn a_backup_gives_back_the_bytes_times_and_links_of_its_day_to_administrators_alone() {
-    let cluster = cluster();
-    cluster.add_user("ada", "lab");
-    cluster.sh(&format!(
-        "{TREE}
-        pactfs import tree /data; pactfs admin backup monday
-        pactfs rm -r /data; until pactfs df --json | grep -q '\"files\":0'; do sleep 0.1; done
-        pactfs cp --at .backup-monday -r /data /data; pactfs export /data back; same tree back"
-    ));
-    cluster.try_sh("pactfs --cluster ada.toml cp --at .backup-monday /data/nothing /mine").failed(1, "administrators");
-}
-
 /// Both transactions see the time of the last write, so the file seems the same in each.
 #[test]
 fn exports_of_two_moments_differ_although_neither_knows_the_files_time() {

@@ -169,7 +169,6 @@ async fn nor_can_they_end_it_while_it_is_being_opened() {
             1 => Request::CloseSession { session: txn.session },
             _ => {
                 let (steps, receipts) = Default::default();
-<<<<<<< aside
                 Request::Execute(Execute {
                     txn,
                     start: Start::Fresh,
@@ -177,21 +176,8 @@ async fn nor_can_they_end_it_while_it_is_being_opened() {
                     steps,
                     receipts,
                     commit: false,
-                    warrant: None,
+                    waits_for_room: false, warrant: None,
                 })
-||||||| base
-                Request::Execute(Execute { txn, start: Start::Fresh, number: 0, steps, receipts, commit: false })
-=======
-                Request::Execute(Execute {
-                    txn,
-                    start: Start::Fresh,
-                    number: 0,
-                    steps,
-                    receipts,
-                    commit: false,
-                    waits_for_room: false,
-                })
->>>>>>> fixes
             }
         };
         let attacks = futures::future::join_all((0..64).map(|_| eve.ask(attack.clone())));
@@ -210,17 +196,10 @@ async fn each_role_has_only_its_own_operations() {
     for role in [Role::User, Role::Datanode, Role::Arbiter, Role::Worker, Role::Mount] {
         let peer = target.peer(role, "intruder");
         let mut requests = vec![
-<<<<<<< aside
-            Request::OpenSession { as_user: root.clone(), host: None },
-||||||| base
-            Request::OpenSession { as_user: root.clone() },
-=======
-            Request::OpenSession { as_user: root.clone(), first: None },
->>>>>>> fixes
+            Request::OpenSession { as_user: root.clone(), first: None, host: None },
             Request::Query { as_user: root.clone(), at: None, steps: vec![] },
             Request::DeclareLost { namenode: None },
             Request::CompareReplicas,
-<<<<<<< aside
             Request::Accounts(accounts::Request::Users),
             Request::Accounts(accounts::Request::ChangeUser {
                 name: "ada".into(),
@@ -228,10 +207,7 @@ async fn each_role_has_only_its_own_operations() {
                 change: fuzzer.invent(),
             }),
             Request::Accounts(accounts::Request::RevokeNode(dn1)),
-||||||| base
-=======
             Request::WorkerEnded { worker: dn1 },
->>>>>>> fixes
             Request::BlockManager(block_manager::Request::Fsck { id: 1 }),
             Request::BlockManager(block_manager::Request::Drain(dn1)),
             Request::BlockManager(block_manager::Request::Undrain(dn1)),
@@ -239,13 +215,7 @@ async fn each_role_has_only_its_own_operations() {
             Request::BlockManager(block_manager::Request::Rebalance { within_percent: 0 }),
         ];
         requests.extend((role != Role::Datanode).then(|| Request::Report(fuzzer.invent())));
-<<<<<<< aside
-        requests.extend((role != Role::User).then_some(Request::OpenSession { as_user: None, host: None }));
-||||||| base
-        requests.extend((role != Role::User).then_some(Request::OpenSession { as_user: None }));
-=======
-        requests.extend((role != Role::User).then_some(Request::OpenSession { as_user: None, first: None }));
->>>>>>> fixes
+        requests.extend((role != Role::User).then_some(Request::OpenSession { as_user: None, first: None, host: None }));
         for request in requests {
             assert_fails(ErrorKind::Denied, peer.ask(request).await);
         }

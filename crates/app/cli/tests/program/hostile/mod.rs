@@ -92,13 +92,7 @@ impl Peer<'_> {
     }
 
     async fn open_session(&self) -> SessionId {
-<<<<<<< aside
-        match self.ask(Request::OpenSession { as_user: None, host: None }).await {
-||||||| base
-        match self.ask(Request::OpenSession { as_user: None }).await {
-=======
-        match self.ask(Request::OpenSession { as_user: None, first: None }).await {
->>>>>>> fixes
+        match self.ask(Request::OpenSession { as_user: None, first: None, host: None }).await {
             Ok(Response::Session { id, .. }) => id,
             other => panic!("{other:?}"),
         }
@@ -110,12 +104,6 @@ impl Peer<'_> {
 
     /// A transaction's first request.
     async fn commit(&self, txn: TxnId, step: Step, receipts: Vec<Signed<Receipt>>) -> Result<Executed, Refusal> {
-<<<<<<< aside
-        let execute =
-            Execute { txn, start: Start::Fresh, number: 0, steps: vec![step], receipts, commit: true, warrant: None };
-||||||| base
-        let execute = Execute { txn, start: Start::Fresh, number: 0, steps: vec![step], receipts, commit: true };
-=======
         let execute = Execute {
             txn,
             start: Start::Fresh,
@@ -123,9 +111,8 @@ impl Peer<'_> {
             steps: vec![step],
             receipts,
             commit: true,
-            waits_for_room: false,
+            waits_for_room: false, warrant: None,
         };
->>>>>>> fixes
         match self.ask(Request::Execute(execute)).await? {
             Response::Executed(executed) => Ok(executed),
             other => panic!("{other:?}"),

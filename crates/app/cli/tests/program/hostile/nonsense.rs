@@ -42,7 +42,6 @@ async fn the_coordinator_takes_any_transaction() {
         for _ in 0..3 {
             let txn = TxnId { seq: fuzzer.number(64), ..eve.begin().await };
             let receipts = eve.store(&eve.ticket(txn).await, b"bytes").await;
-<<<<<<< aside
             open.push(Execute {
                 txn,
                 start: Start::Fresh,
@@ -50,21 +49,8 @@ async fn the_coordinator_takes_any_transaction() {
                 steps: vec![],
                 receipts,
                 commit: false,
-                warrant: None,
+                waits_for_room: false, warrant: None,
             });
-||||||| base
-            open.push(Execute { txn, start: Start::Fresh, number: 0, steps: vec![], receipts, commit: false });
-=======
-            open.push(Execute {
-                txn,
-                start: Start::Fresh,
-                number: 0,
-                steps: vec![],
-                receipts,
-                commit: false,
-                waits_for_room: false,
-            });
->>>>>>> fixes
         }
         while !open.is_empty() {
             let mut execute = open.swap_remove(fuzzer.number(8) as usize % open.len());
@@ -109,9 +95,9 @@ async fn the_coordinator_takes_any_report_from_a_datanode() {
     let rogue = target.peer(Role::Datanode, "rogue");
     let (mut sequence, mut heard) = (None, 0);
     for _ in rounds(500) {
-        // Nearly all of these are of another filesystem or a later era, and get no further.
+        // Nearly all of these are of another filesystem, and get no further.
         _ = rogue.ask(Request::Report(fuzzer.invent())).await;
-        let report = Report { sequence, filesystem: None, era: Default::default(), ..fuzzer.invent() };
+        let report = Report { sequence, filesystem: None, ..fuzzer.invent() };
         if let Ok(Response::Orders(orders)) = rogue.ask(Request::Report(report.into())).await {
             (sequence, heard) = (Some(orders.sequence), heard + u32::from(orders.heard));
         }

@@ -32,15 +32,8 @@ fn only_the_unfinished_tasks_run_again_and_the_jobs_that_waited_follow() {
     let first = picky_job(&rig, "first", "");
     rig.sh(&format!("pactfs job submit {first}; pactfs job submit {}", follower(&rig, "second", "first")));
     let said = rig.refused(&format!("pactfs job run {}", follower(&rig, "third", "second")));
-<<<<<<< aside
-    check_says(&said, &["waited for the job second, which failed", "on the first job that failed"]);
-    assert!(!said.contains("job resume third"), "{said}");
-||||||| base
-    check_says(&said, &["waited for the job second, which failed"]);
-=======
     check_says(&said, &["waited for the job second, which failed", "on the first job that failed"]);
     assert!(!said.contains("job resume third") && !said.contains("job logs"), "{said}");
->>>>>>> fixes
     check_says(&rig.refused("pactfs job wait first"), &["1 of 3 map tasks failed", "/first/1", "job resume first"]);
     check_says(&rig.refused(&format!("pactfs job submit {first}")), &["job resume first", "--again"]);
     check_says(&rig.refused("pactfs job resume second"), &["waited for the job first"]);
@@ -255,15 +248,7 @@ fn what_finished_tasks_read_through_data_must_be_unchanged_to_resume_or_join() {
     rig.sh("pactfs job resume job");
     assert_eq!(rig.output("job"), "one\na\none\nb\n");
 
-<<<<<<< aside
-    check_says(&rig.sh(&format!("pactfs job run {spec}")), &["nothing ran", "is up to date"]);
-    let doubted = rig.sh(&format!("pactfs rm /reads/unrelated; pactfs job run {spec} 2>&1"));
-    check_says(&doubted, &["nothing ran", "may be stale", "the names in /reads have changed"]);
-||||||| base
-    check_says(&rig.sh(&format!("pactfs rm /reads/unrelated; pactfs job run {spec}")), &["nothing ran"]);
-=======
     check_says(&rig.sh(&format!("pactfs rm /refs/unrelated; pactfs job run {spec}")), &["nothing ran"]);
->>>>>>> fixes
     rig.sh("echo A | pactfs write --offset 0 /reads/a");
     check_says(&rig.refused(&format!("pactfs job run {spec}")), &["/reads/a has changed", "--again"]);
 

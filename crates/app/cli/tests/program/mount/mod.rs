@@ -1,6 +1,5 @@
 //! Mounts, for every day and of one transaction. `scripts/test` installs the programs that these need.
 
-mod all_users;
 mod everyday;
 mod faults;
 mod growth;
