@@ -9,8 +9,6 @@ use pactfs_types::op::{Answer, Detail, Kind, Op, PAGE_MAX, Stat};
 
 use crate::tree::{Facts, FileId, SourceTree, TreeFolder, split};
 
-const SECOND_NS: i64 = 1_000_000_000;
-
 #[derive(Clone)]
 pub struct StoredTree {
     pub files: Files,
@@ -58,17 +56,15 @@ impl SourceTree for StoredTree {
 }
 
 pub fn facts(
-    Stat { kind, size, mode, mtime_ns, owner, group, target, inode, links, has_later_times, .. }: Stat,
+    Stat { kind, size, mode, mtime_ns, owner, group, target, inode, links, .. }: Stat,
 ) -> Facts {
     let size = if kind == Kind::File { size } else { 0 };
-    // A copy of older bytes must not pass for the newer ones, or the next run would skip the file.
-    let mtime_ns = mtime_ns.saturating_sub(if has_later_times { SECOND_NS } else { 0 });
     Facts {
         kind,
         size,
         mode,
         mtime_ns,
-        is_time_guessed: has_later_times,
+        is_time_guessed: false,
         owner,
         group,
         target,
