@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use super::rig::{FAILPOINT, Rig};
+use super::rig::{FAILPOINT, Rig, check_says};
 use crate::support::eventually;
 
 /// A worker once waited for all of a job's maps before it could save its runs, which took most of a night.
@@ -38,4 +38,37 @@ fn a_drained_worker_finishes_its_attempt_and_leaves_its_runs_behind() {
     assert_eq!(lines.concat(), "01234567");
     assert_eq!(fs::read(rig.local.join("maps")).unwrap().len(), 8, "no map ran twice");
     assert_eq!(rig.status("copy").counters.interrupted_attempts, 0);
+}
+
+/// The worker commits these maps by itself, and the next scheduler knows of them only by those records.
+#[test]
+fn what_a_drained_workers_maps_read_through_data_still_makes_their_job_stale() {
+    if !super::data::can_mount() {
+        return;
+    }
+    let rig = Rig::without_accounts(1, 1);
+    for number in 0..4 {
+        rig.put(&format!("/in/{number}"), format!("{number}\n"));
+        rig.put(&format!("/refs/{number}"), format!("ref{number}\n"));
+    }
+    let map = format!("{FAILPOINT}; read n; echo >> $LOCAL/maps; cat $PACTFS_DATA/refs/$n; if [ $n = 2 ]; then failpoint mapping; fi");
+    let stages = format!("duplicates = false\nmap = {{ data = true, command = '{map}' }}\nreduce.command = 'cat'");
+    let spec = rig.spec("job", "/in", &stages);
+    rig.arm("mapping");
+    rig.sh(&format!("pactfs job submit {spec}"));
+    rig.reach("mapping");
+    let worker = rig.node("worker1").unwrap();
+    rig.sh(&format!("kill -USR1 {}", worker.pid.unwrap()));
+    eventually("it waited", || fs::read_to_string(&worker.log).unwrap().contains("its attempts to end"));
+    rig.release("mapping");
+    eventually("it stopped", || rig.node("worker1").unwrap().pid.is_none());
+    rig.kill(&rig.holder_of("scheduler")).unwrap();
+    rig.restart("worker1");
+
+    rig.sh("pactfs job wait job");
+    assert_eq!(rig.output("job"), "ref0\nref1\nref2\nref3\n");
+    assert_eq!(fs::read(rig.local.join("maps")).unwrap().len(), 4, "no map ran twice");
+    check_says(&rig.sh(&format!("pactfs job run {spec}")), &["nothing ran"]);
+    rig.sh("echo R | pactfs write --offset 0 /refs/2");
+    check_says(&rig.refused(&format!("pactfs job run {spec}")), &["/refs/2 has changed"]);
 }

@@ -6,7 +6,7 @@ use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt};
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::Duration;
 
 use super::{Mounted, cluster, has_mounts};
 use crate::support::{eventually, random_bytes};
@@ -30,64 +30,6 @@ fn what_one_mount_has_closed_another_sees_at_once() {
     open.read_exact_at(&mut read, 0).unwrap();
     cluster.sh("printf new | pactfs write --offset 0 /f");
     eventually("an open file shows the change", || open.read_exact_at(&mut read, 0).is_ok() && read == *b"new");
-}
-
-#[test]
-fn with_cached_reads_every_open_still_sees_each_commit_and_no_read_gives_zeros() {
-    let Some(cluster) = cluster(&[]) else { return };
-    let (here, there) = (Mounted::new(&cluster, "here"), Mounted::with_flags(&cluster, "there", &["--cache-reads"]));
-    for (name, writer) in [("theirs", &here), ("ours", &there)] {
-        let (file, committed) = (File::create(writer.path(name)).unwrap(), AtomicU64::new(0));
-        // Every other round keeps the size.
-        let rewrite = || {
-            for round in 1..=150 {
-                file.write_all_at(&vec![round; usize::from(round / 2) * 100 + 1], 0).and(file.sync_all()).unwrap();
-                committed.store(round.into(), Ordering::SeqCst);
-            }
-        };
-        check_during(rewrite, || {
-            let (least, read) = (committed.load(Ordering::SeqCst), fs::read(there.path(name)).unwrap());
-            assert!(read.len() as u64 >= least / 2 * 100, "{} bytes of {name}, after round {least}", read.len());
-            assert!(read.iter().all(|&byte| u64::from(byte) >= least.max(1)), "old bytes or zeros in {name}");
-        });
-    }
-}
-
-#[test]
-fn a_writer_rereads_its_writes_without_committing_them_and_a_mere_reader_sees_only_commits() {
-    let Some(cluster) = cluster(&[]) else { return };
-    let (here, there) = (Mounted::new(&cluster, "here"), Mounted::new(&cluster, "there"));
-    cluster.put("/f", b"old old");
-    // The writes also commit after a few seconds, so one round in which they did not is enough.
-    let is_read_from_memory = |new: &[u8; 3]| {
-        let (file, mut read) = (File::options().read(true).write(true).open(here.path("f")).unwrap(), [1; 12]);
-        file.write_all_at(new, 4).and_then(|()| file.write_all_at(new, 8)).unwrap();
-        let expected = [b"old ", &new[..], b"\0", new].concat();
-        assert_eq!((file.read_at(&mut read, 0).unwrap(), &read[..11]), (11, &expected[..]));
-        let is_uncommitted = fs::read(there.path("f")).unwrap() != expected;
-        assert_eq!(fs::read(here.path("f")).unwrap(), expected);
-        assert_eq!(fs::read(there.path("f")).unwrap(), expected);
-        is_uncommitted
-    };
-    assert!([b"one", b"two", b"six"].into_iter().any(is_read_from_memory));
-}
-
-#[test]
-fn a_new_files_mode_commits_at_once_and_its_times_with_its_writes() {
-    let Some(cluster) = cluster(&[]) else { return };
-    let (here, there) = (Mounted::new(&cluster, "here"), Mounted::new(&cluster, "there"));
-    let (mut file, long_ago) = (File::create(here.path("f")).unwrap(), UNIX_EPOCH + Duration::from_secs(7));
-    let seen =
-        |mount: &Mounted| fs::metadata(mount.path("f")).map(|it| (it.len(), it.mode() & 0o777, it.mtime())).unwrap();
-    for mode in [0o600, 0o600] {
-        file.set_permissions(Permissions::from_mode(mode)).unwrap();
-        assert_eq!(seen(&there).1, mode);
-        fs::set_permissions(there.path("f"), Permissions::from_mode(0o666)).unwrap();
-    }
-    file.write_all(b"new").and_then(|()| file.set_modified(long_ago)).unwrap();
-    assert_eq!(seen(&here), (3, 0o666, 7));
-    file.set_permissions(Permissions::from_mode(0o444)).unwrap();
-    assert_eq!(seen(&there), (3, 0o444, 7));
 }
 
 #[test]

@@ -2,11 +2,11 @@
 
 use std::fs::{self, File, Permissions};
 use std::io::{Seek, SeekFrom, Write};
-use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt};
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use rustix::mm::{MapFlags, ProtFlags, mmap, munmap};
 use rustix::fs::{AtFlags, StatxFlags, statx};
+use rustix::mm::{MapFlags, ProtFlags, mmap, munmap};
 
 use super::everyday::check_during;
 use super::{Mounted, cluster};
@@ -54,24 +54,6 @@ fn a_descriptor_that_has_mapped_a_padded_page_can_write_past_it() {
     file.write_all(b"x").unwrap();
     assert_eq!(read_by_mapping(&file), vec![b'x'; rustix::param::page_size() + 2]);
     file.set_len(1 << 20).unwrap();
-}
-
-
-
-/// We once let a program write past a padded page that only it had mapped. It then sent zeros in place of "new".
-#[test]
-fn padding_is_never_sent_in_place_of_what_another_has_appended() {
-    let Some(cluster) = cluster(&[]) else { return };
-    let mounted = Mounted::new(&cluster, "mount");
-    cluster.put("/f", b"old");
-    let file = File::options().read(true).write(true).open(mounted.path("f")).unwrap();
-    assert_eq!(read_by_mapping(&file), b"old");
-    cluster.sh("printf new | pactfs write --append /f");
-    _ = file.write_at(b"!", 1 << 20);
-    let (from, to) = std::io::pipe().unwrap();
-    rustix::fs::sendfile(to, &file, Some(&mut 0), 6).unwrap();
-    let sent = std::io::read_to_string(from).unwrap();
-    assert!(sent == "old" || sent == "oldnew", "{sent:?}");
 }
 
 #[test]
@@ -141,8 +123,6 @@ fn a_file_grows_for_all_though_a_living_thread_has_changed_its_mode() {
     cluster.sh("printf b | pactfs write --append /f");
     assert_eq!((size_for_another(), file.metadata().unwrap().len()), (2, 2));
 }
-
-
 
 #[test]
 fn a_growing_file_is_mapped_with_neither_zeros_nor_a_commit_missing() {

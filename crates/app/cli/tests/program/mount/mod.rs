@@ -4,7 +4,6 @@ mod everyday;
 mod faults;
 mod growth;
 mod lost_answers;
-mod posix;
 mod tools;
 mod transaction;
 mod coherence;

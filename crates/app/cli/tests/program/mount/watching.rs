@@ -24,12 +24,12 @@ struct Seen {
     asked_about: usize,
 }
 
-struct WatchList<T> {
+struct Watched<T> {
     sound: T,
     seen: watch::Sender<Seen>,
 }
 
-impl Network for WatchList<TlsNetwork> {
+impl Network for Watched<TlsNetwork> {
     fn identity(&self) -> &Identity {
         self.sound.identity()
     }
@@ -40,7 +40,7 @@ impl Network for WatchList<TlsNetwork> {
             let connection = connecting.await?;
             if connection.peer.role != Role::Datanode {
                 return Ok(Connection {
-                    receiver: Box::new(WatchList { sound: connection.receiver, seen }),
+                    receiver: Box::new(Watched { sound: connection.receiver, seen }),
                     ..connection
                 });
             }
@@ -55,7 +55,7 @@ impl Network for WatchList<TlsNetwork> {
     }
 }
 
-impl FrameReceiver for WatchList<Box<dyn FrameReceiver>> {
+impl FrameReceiver for Watched<Box<dyn FrameReceiver>> {
     fn receive(&mut self) -> BoxFuture<'_, Option<Frame>> {
         Box::pin(async {
             let frame = self.sound.receive().await?;
@@ -72,7 +72,7 @@ impl FrameReceiver for WatchList<Box<dyn FrameReceiver>> {
 async fn a_file_that_is_known_to_have_grown_is_not_asked_about_while_it_commits() {
     let Some(cluster) = block_in_place(|| cluster(&["python3"])) else { return };
     let (config, seen) = (cluster.client_config().unwrap(), watch::Sender::<Seen>::default());
-    let network = WatchList { sound: TlsNetwork::new(&config.credentials).unwrap(), seen: seen.clone() };
+    let network = Watched { sound: TlsNetwork::new(&config.credentials).unwrap(), seen: seen.clone() };
     let client = Client::new(Host::current(), Arc::new(network), &config.roster, Options::default());
     block_in_place(|| cluster.sh("mkdir mount"));
     let _mount = Mount::start(Scope::Everyday(client), &cluster.scratch().join("mount")).await.unwrap();
