@@ -32,6 +32,7 @@ impl From<Error> for FuseError {
             ErrorKind::NotEmpty => return Self(Errno::ENOTEMPTY),
             ErrorKind::Denied => return Self(Errno::EACCES),
             ErrorKind::Invalid => Errno::EINVAL,
+            ErrorKind::NoSpace if error.is_over_quota() => Errno::EDQUOT,
             ErrorKind::NoSpace => Errno::ENOSPC,
             ErrorKind::Corrupt
             | ErrorKind::Conflict

@@ -22,8 +22,6 @@ use crate::context::{LocalJob, WorkerContext};
 /// A submitter's session is kept for this long after their last job here, since opening one costs a commit.
 const SESSION_KEPT: Duration = Duration::from_secs(30);
 
-/// Enough for the longest log of requests that one task may have.
-pub(crate) const REQUEST_MEMORY_MIN: u64 = 1 << 30;
 const DRAIN_PAUSE: Duration = Duration::from_millis(200);
 
 /// Takes the scheduler's orders.

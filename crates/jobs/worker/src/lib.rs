@@ -74,6 +74,8 @@ pub use crate::supervisor::launch::restore_withheld;
 pub use crate::supervisor::{WAITING_NAME, become_supervisor_if_asked};
 
 const CACHE_BYTES_PER_SLOT: u64 = 32 << 20;
+/// Enough for the longest log of requests that one task may have.
+const REQUEST_MEMORY_MIN: u64 = 1 << 30;
 
 /// Runs until dropped. Its program must call [`become_supervisor_if_asked`], and start no processes of its own.
 pub struct Worker {
