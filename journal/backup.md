@@ -51,7 +51,7 @@ is deleted, a restore of the wrong backup can be followed by one of a later back
 
 ## What was checked
 
-[`verify/restore/check`](../verify/restore/check) ran for 28 rounds on two seeds, on one busy machine, with three namenodes and seven datanodes. It made 82 backups during 134,000 transactions,
+`verify/restore/check` (in `53304d3`) ran for 28 rounds on two seeds, on one busy machine, with three namenodes and seven datanodes. It made 82 backups during 134,000 transactions,
 while datanodes were drained 36 times, emptied 29, forgotten 31 and rebalanced 30, and the coordinator was killed 29 times. Each of 60 restores matched the model in every byte (3.6 GB compared).
 The command was killed 96 times before it had ended, and a namenode 27 times. It found no fault. Its kills never left a namenode that had missed the commit.
 

@@ -29,7 +29,7 @@ index of copies is written at thousands of places at once, each of which leaves 
 | compress redb's pages beneath it | Pages would differ in size, so we would need an allocator and a map of our own, both safe against crashes (reasoned). |
 | compress rows in groups above redb | Chosen. It is below the `Engine` trait, so versions, layers and every kind of row, future ones included, are untouched. |
 
-A group has two levels. A [*bundle*](../crates/meta/store/src/engine/bundle.rs) is what one read decompresses and one edit compresses again. A [*pack*](../crates/meta/store/src/engine/packs.rs) is as many bundles as
+A group has two levels. A *bundle* (in `53304d3`) is what one read decompresses and one edit compresses again. A *pack* (in `53304d3`) is as many bundles as
 fill a page, and is one value to redb. Bundles could have been redb's values themselves, with less code, but redb would then still split its leaves in half.
 
 We converted that same database with three sizes of bundle, in one write:

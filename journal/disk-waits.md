@@ -70,7 +70,7 @@ the cursor apart. With a cheaper sequencer too, [patch commits went 2.6 times as
 
 ## A brake in place of a wall
 
-At 512 MiB unflushed a replica stopped applying until the flush in progress ended, which had stalled writes for 3.5 s at 25 million files. Now [each step earns a pause](../crates/meta/replica/src/write_throttle.rs) from half
+At 512 MiB unflushed a replica stopped applying until the flush in progress ended, which had stalled writes for 3.5 s at 25 million files. Now [each step earns a pause](../crates/meta/replica/src/brake.rs) from half
 of that on, in proportion to the last flush's cost. The wall remains behind it. `pactfs bench namespace`, with three namenodes sharing 100 MB/s, alternately on a busy machine:
 
 | | `197fb5f` | `c363d1f` |

@@ -28,7 +28,7 @@ were left out of a job's timeline, whose lines are dropped when there is no room
 `9a005d0` made the reserve go by the roomiest while a member is silent.
 
 Seed 6003 still failed after that. All 22 errors were `ENOSPC` on a mount, and all fell in two spells, of a second or two each, in which two of the three namenodes' disks were full.
-The reserve refused writes then by design, and `waits` allows no such error. We kept the rule and changed the design: since `05537ec` [a shortage is waited out](disk-reserve.md#a-shortage-is-a-fault),
+The reserve refused writes then by design, and `waits` allows no such error. We kept the rule and changed the design: since `05537ec` [a shortage is waited out](disk-reserve.md),
 and a timeline keeps its lines meanwhile. After it the simulator failed none of 1,500 seeds, nor of 1,000 with jobs, on `3a7b083`.
 
 The simulator failed none of 5,000 new seeds on each of `36be254` and `1d91d16`, nor of 2,000 with jobs on the first.

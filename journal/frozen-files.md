@@ -18,7 +18,7 @@ All but the last are reasoned, not built.
 | send [packs](bytes-a-file.md) in the order of their keys | as before | little processor time, but a random read for each 4 KiB. At the 20,000 a second that our disks give, and only with many threads, that is 2.5 s for each million |
 | freeze the file beneath redb, and send it as it lies | none | sequential reads and writes. Chosen |
 
-We had once turned the last down, because it would tie us to redb's rules for freeing pages. A [copy-on-write snapshot of the file](../crates/meta/store/src/engine/frozen_file.rs) needs none of them. Between two flushes the file is
+We had once turned the last down, because it would tie us to redb's rules for freeing pages. A copy-on-write snapshot of the file (in `53304d3`) needs none of them. Between two flushes the file is
 what a crash would leave, which redb must be able to open anyway. Before a page is first overwritten, its old content goes to a side file that has no name. So the cost is at most one page for each page, and it is given back even if the process dies.
 
 One mechanism serves all three users. Catching up reads the frozen file's bytes. `fsck` and a backup open a second redb on it, and read rows as before. That redb wants to write, and to it the frozen file is a full disk, which

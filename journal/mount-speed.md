@@ -20,7 +20,7 @@ GlusterFS sends most messages to three bricks at once, so divide its column by t
 ## What was removed
 
 **A commit before each read of a file with pending writes.** That is why SQLite had made 27,127 commits without finishing. Small writes through a descriptor that can also read now wait in an
-[interval map](../crates/access/mount/src/writable/overlay.rs), and reads lay it over the file's version. A page that is written twice is also stored once. Only descriptors that
+interval map (in `53304d3`), and reads lay it over the file's version. A page that is written twice is also stored once. Only descriptors that
 can write are served from it, since only they hear if the writes are lost. Any other reader still has them committed first, and so sees nothing that could be taken back.
 
 **A request to locate each random read.** The mount's read-ahead widened each to 32 KiB, which was too long for the client's [cache](hot-files.md). Stray reads now go to that cache as they are.

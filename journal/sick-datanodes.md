@@ -14,7 +14,7 @@ These are reasoned; only the last was built.
 | each client compares the datanodes that it uses | a task makes a handful of calls, and a command fewer |
 | clients tell the coordinator | any user could then have a datanode shunned |
 | the coordinator compares the length of queues | it accuses the popular, such as the datanode beside a heavy writer |
-| each datanode times its own work, and the coordinator compares them | chosen: [`vitals.rs`](../crates/data/datanode/src/vitals.rs) and [`health.rs`](../crates/meta/block-manager/src/registry/health.rs) |
+| each datanode times its own work, and the coordinator compares them | chosen: [`vitals.rs`](../crates/data/datanode/src/vitals.rs) and [`health.rs`](../crates/meta/block-manager/src/health.rs) |
 
 A report carries the time for each fsync or MiB written, the age of the oldest write in hand, and how late the process wakes. A datanode is sick at five times the median,
 so that one which is ten times slower is well clear of the line. The thresholds are reasoned, not tuned. **It cannot see a slow network, or a disk that is slow only to read.**

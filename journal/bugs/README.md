@@ -1,6 +1,6 @@
 # Bugs
 
-One file for each bug that was found in `e9bd3a6` or in its fixes. Each ends with who found it; for the older ones that was worked out afterwards, from the reviews that name them. Those that are still open are under the README's [known issues](../../README.md#known-issues).
+One file for each bug that was found in `e9bd3a6` or in its fixes. Each ends with who found it; for the older ones that was worked out afterwards, from the reviews that name them. Those that are still open are under the README's [known issues](../../docs/known-issues.md).
 
 | name | what went wrong |
 |---|---|

@@ -8,7 +8,7 @@ program stored `AACC` or only `CC`. So no rule at the write-back can be right. T
 [refused sound programs](idle-store-is-refused.md). Failing in both cases broke the fault tests' race `paint_beside` in five runs of five.
 
 **Fix.** No page that can be stored to is ever out of date. While a file is open for both reading and writing, a mount serves its pages only under
-[a lease](../../crates/meta/namenode/src/file_leases.rs), and [drops them all](../../crates/access/mount/src/writable/tenure.rs) before it returns that. Others' commits to the file's bytes wait, in order. A lease is a row, so it outlasts a
+[a lease](../../crates/meta/namenode/src/file_leases.rs), and [drops them all](../../crates/access/mount/src/tenure.rs) before it returns that. Others' commits to the file's bytes wait, in order. A lease is a row, so it outlasts a
 failover, and takes the right to write the file. It is broken if somebody waits while its holder has no session, or has ignored that for 20 s. After each write-back the mount asks whether
 its lease still stands, and if not `msync` fails with `ESTALE`, so nothing rests on a clock. The guessing is gone.
 

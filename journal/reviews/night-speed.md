@@ -1,7 +1,7 @@
 # Did the work for a faster night cost a right answer?
 
 This is an independent review of `e9bd3a6` to `7774dd3`: the [cache of hot files and the deferred steps](../hot-files.md), [write-behind](../write-behind.md),
-[cheaper reads](../read-path.md) and [writes](../cheaper-writes.md), [full disks that are waited out](../disk-reserve.md#a-shortage-is-a-fault),
+[cheaper reads](../read-path.md) and [writes](../cheaper-writes.md), [full disks that are waited out](../disk-reserve.md),
 [postponed timeouts](../starved-clients.md), [sick workers](../sick-workers.md) and [admission](../admission.md).
 
 We found no wrong answer, no lost data and no leak between users. We found one hang and one way to waste a task, and both are mended.

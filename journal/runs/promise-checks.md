@@ -1,6 +1,6 @@
 # Checks of every promise
 
-These are the runs behind [the list of promises](../../docs/promise-list.md), the failing ones too. They were made independently of the program's code unless it says otherwise, with release builds.
+These are the runs behind [the list of promises](../../docs/internals/promise-list.md), the failing ones too. They were made independently of the program's code unless it says otherwise, with release builds.
 All were on one machine of 32 cores that was busy with builds and tests. *Load* is its load average over a minute, lowest and highest.
 Unless a note says so, no breach below was one that starvation explains.
 

@@ -26,6 +26,7 @@ def accounts_can_run_python():
 
 def new_cluster():
     accounts = ["--task-accounts", f"{ACCOUNT}-{ACCOUNT + 99}"] if accounts_can_run_python() else []
+    assert accounts or os.environ.get("CI") != "true", "CI must run the tasks under accounts"
     return MountedCluster("--slots", "8", "--memory", "16GiB", *accounts)
 
 

@@ -33,7 +33,8 @@ MOUNTS = ["mount1", "mount2"]
 DISK_BYTES = {"namenode": 2 << 30, "datanode": 2 << 30, "worker": 256 << 20}
 RACKS = {"dn1": "a", "dn2": "a", "dn3": "b", "dn4": "b", "dn5": "c"}
 SLOTS = 4
-# A machine's workers share one table of accounts, so runs side by side would use a fixed range up. This takes nothing from the seed.
+# A machine's workers share one table of accounts, so runs side by side would use a fixed range up.
+# This takes nothing from the seed.
 FIRST_ACCOUNT = 1_200_000_000 + 1000 * random.SystemRandom().randrange(500_000)
 # Where only root may open /dev/fuse, a task under an account cannot mount. Then these workers run tasks as root, and
 # stages that mount ask for more memory than the others have.

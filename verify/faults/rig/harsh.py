@@ -216,7 +216,7 @@ def rot_each_namenode(scene, _role):
                     with open(file, "r+b", buffering=0) as rotten:
                         os.pwrite(rotten.fileno(), bytes([os.pread(rotten.fileno(), 1, at)[0] ^ 1]), at)
                 scene.victims.append(node.name)
-                if not any(_passes_fsck(scene) or time.sleep(2) for _ in range(10)):
+                if not any(_passes_fsck(scene) or time.sleep(2) for _ in range(10)):  # type: ignore[func-returns-value]
                     with dead(node):
                         node.disk.empty()
                 if not administer(scene, "wait-safe"):

@@ -22,6 +22,6 @@ class Writes(io.RawIOBase):
 class Lines(unittest.TestCase):
     def test_a_line_is_one_write_though_python_is_unbuffered(self):
         writes = Writes()
-        with contextlib.redirect_stdout(io.TextIOWrapper(writes, write_through=True)):
+        with contextlib.redirect_stdout(io.TextIOWrapper(writes, write_through=True)):  # type: ignore[type-var]
             Printer().add("txn", 1, [])
         self.assertEqual(writes.seen, [b'{"number": 1, "ops": []}\n'])
