@@ -234,7 +234,11 @@ def is_as_seen(found: Any, path: Path) -> bool:
         return bool(found.get("target") == target_of(path, "lower"))
     if not lower.is_file():
         return bool(found["type"] == {stat.S_IFIFO: "fifo", stat.S_IFSOCK: "socket"}.get(stat.S_IFMT(lower.lstat().st_mode)))
-    return bool(found["version"] == os.getxattr(lower, "user.pactfs.version").decode())
+    try:
+        return bool(found["version"] == os.getxattr(lower, "user.pactfs.version").decode())
+    except PermissionError:
+        # The snapshot tells no version of a file that the submitter may not read.
+        return False
 
 
 def has_same_bytes(path: Path) -> bool:

@@ -19,14 +19,16 @@ pub struct Description {
     pub group: String,
     pub links: u32,
     pub copies: u8,
+    pub version: String,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub target: Option<String>,
 }
 
 impl Description {
     pub fn new(name: Option<String>, stat: op::Stat) -> Self {
+        let version = stat.version();
         let op::Stat { kind, size, mode, owner, group, copies, target, mtime_ns, links, .. } = stat;
-        Self { name, kind, size, mtime: mtime_ns as f64 / 1e9, mode, owner, group, links, copies, target }
+        Self { name, kind, size, mtime: mtime_ns as f64 / 1e9, mode, owner, group, links, copies, version, target }
     }
 
     pub    fn date(&self) -> String {

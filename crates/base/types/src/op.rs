@@ -475,6 +475,13 @@ pub struct Stat {
     pub changed_before_job: Position,
 }
 
+impl Stat {
+    /// Text that differs whenever the bytes of a file may, whatever has been done to its size and its times.
+    pub fn version(&self) -> String {
+        format!("{}-{}-{}", self.inode.0, self.changed.0, self.changed_by)
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Listing {
     pub entries: Vec<Entry>,

@@ -32,6 +32,9 @@ const BACKGROUND_REQUESTS_MAX: u16 = 4096;
 /// For each view. Each holds a page of names in the worker's memory.
 const OPEN_FOLDERS_MAX: usize = 1024;
 
+/// Lets a task tell whether a file of its snapshot has changed since, by comparing with what `pactfs stat` gives.
+const VERSION_ATTRIBUTE: &str = "user.pactfs.version";
+
 type Listing = Arc<tokio::sync::Mutex<ListingPage>>;
 
 /// The part of an open folder that was read last. No more is kept, since a task could open a huge folder many times.
@@ -174,6 +177,15 @@ impl Filesystem for DataRequests {
         match self.table.lock().attributes(number) {
             Ok(attributes) => reply.attr(&FOREVER, &attributes),
             Err(fault) => reply.error(fault.into()),
+        }
+    }
+
+    fn getxattr(&self, _: &Request, number: INodeNo, name: &OsStr, size: u32, reply: ReplyXattr) {
+        match (name == VERSION_ATTRIBUTE).then(|| self.table.lock().version(number)).flatten() {
+            None => reply.error(Errno::ENODATA),
+            Some(version) if size == 0 => reply.size(version.len() as u32),
+            Some(version) if version.len() > size as usize => reply.error(Errno::ERANGE),
+            Some(version) => reply.data(version.as_bytes()),
         }
     }
 

@@ -33,7 +33,7 @@ pub enum NodeBody {
 /// All that the views which share a node must agree on.
 #[derive(Clone, PartialEq, Eq, Hash)]
 enum NodeIdentity {
-    Shared { content: blake3::Hash, owner: u32, mode: u16, mtime_ns: i64 },
+    Shared { content: blake3::Hash, owner: u32, mode: u16, mtime_ns: i64, version: Option<String> },
     Own { top: PathBuf, path: FsPath },
 }
 
@@ -95,7 +95,10 @@ impl ViewNodes {
             Kind::File | Kind::Dir | Kind::Symlink | Kind::Fifo | Kind::Socket => stat.mode | 0o500,
         };
         let identity = match content {
-            Some(content) => NodeIdentity::Shared { content, owner: uid, mode: perm, mtime_ns: stat.mtime_ns },
+            Some(content) => {
+                let version = view.owns_all.then(|| stat.version());
+                NodeIdentity::Shared { content, owner: uid, mode: perm, mtime_ns: stat.mtime_ns, version }
+            }
             None => NodeIdentity::Own { top: view.top.clone(), path: path.clone() },
         };
         let number = self.numbers.get(&identity).copied().unwrap_or_else(|| self.new_number());
@@ -137,6 +140,14 @@ impl ViewNodes {
         match number {
             INodeNo::ROOT => Ok(bare_folder(number, 0o555)),
             _ => self.nodes.get(&number).map(|node| node.attributes).ok_or(FuseError::STALE),
+        }
+    }
+
+    /// Only a view that owns all tells a file's version. The others share one node among all versions with the same bytes.
+    pub fn version(&self, number: INodeNo) -> Option<String> {
+        match &self.nodes.get(&number)?.identity {
+            NodeIdentity::Shared { version, .. } => version.clone(),
+            NodeIdentity::Own { .. } => None,
         }
     }
 
