@@ -478,7 +478,7 @@ pub struct Stat {
 impl Stat {
     /// Text that differs whenever the bytes of a file may, whatever has been done to its size and its times.
     pub fn version(&self) -> String {
-        format!("{}-{}-{}", self.inode.0, self.changed.0, self.changed_by)
+        format!("{}-{}-{}", self.inode, self.changed.0, self.changed_by)
     }
 }
 
