@@ -6,7 +6,7 @@ use std::io::Read;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
-use pactfs_records::{SortBudget, Error, Partition, Partitioning, Sorter, merge};
+use pactfs_records::{Error, Partition, Partitioning, SortBudget, Sorter, merge};
 
 fn lines() -> Vec<u8> {
     (0..20_000).flat_map(|line| format!("{line:050}\n").into_bytes()).collect()

@@ -4,7 +4,7 @@ use std::alloc::{GlobalAlloc, Layout, System};
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
-use pactfs_records::{SortBudget, Partition, merge};
+use pactfs_records::{Partition, SortBudget, merge};
 
 struct Counting;
 

@@ -10,8 +10,8 @@ use flate2::bufread::GzDecoder;
 
 use super::split::Split;
 use super::stored::StoredBytes;
-use crate::{Error, Result};
 use crate::input::text::GZIP_MAGIC;
+use crate::{Error, Result};
 
 pub const HEADER_BYTES: usize = 18;
 const BLOCK_BYTES_MAX: usize = 64 << 10;

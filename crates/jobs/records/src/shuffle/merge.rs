@@ -4,8 +4,8 @@
 //! makes a hot key cheap. When the budget cannot buffer every run, groups of them are first merged into scratch.
 //! A buffer grows to hold its run's longest lines. If that outgrows the budget, what is left is merged two runs at a time.
 
-use std::io::{self, Read, Write};
 use std::cell::Cell;
+use std::io::{self, Read, Write};
 
 use super::key::measure_line;
 use super::line_writer::LineWriter;
@@ -50,7 +50,12 @@ pub fn merge<R: Read>(
     merge(readers, partition, budget, out).map_err(blame_scratch)
 }
 
-fn merge_at_once<R: Read>(runs: Vec<R>, partition: &Partition, budget: &SortBudget, out: &mut dyn Write) -> Result<u64> {
+fn merge_at_once<R: Read>(
+    runs: Vec<R>,
+    partition: &Partition,
+    budget: &SortBudget,
+    out: &mut dyn Write,
+) -> Result<u64> {
     let (from, until) = match partition {
         Partition::Hash { .. } => (&[][..], None),
         Partition::Range { from, until } => (&from[..], until.as_deref()),
@@ -68,7 +73,12 @@ fn merge_at_once<R: Read>(runs: Vec<R>, partition: &Partition, budget: &SortBudg
         }
         if grown_bytes.get() > grown_bytes_max {
             let unopened = runs.map(|run| (Vec::new(), Some(run)));
-            return merge_in_pairs(cursors.into_iter().map(RunCursor::into_rest).chain(unopened), partition, budget, out);
+            return merge_in_pairs(
+                cursors.into_iter().map(RunCursor::into_rest).chain(unopened),
+                partition,
+                budget,
+                out,
+            );
         }
     }
     let until = until.map(|text| (LineKey { text, bytes: text.len() }.digit(0), text));

@@ -61,6 +61,20 @@ impl Partitioning {
             Partitioning::Range { .. } => 1,
         }
     }
+
+    /// No less than [`RunIndex::memory_bytes`] of a run with this many lines.
+    pub(crate) fn index_bytes_max(self, lines: u64) -> usize {
+        let samples = lines.min(self.samples_max()).min(SAMPLES_MAX) as usize;
+        lines.min(self.sections() as u64) as usize * size_of::<Section>()
+            + samples * (SAMPLE_OVERHEAD_BYTES + SAMPLE_BYTES_MAX)
+    }
+
+    pub(crate) fn samples_max(self) -> u64 {
+        match self {
+            Partitioning::Hash { .. } => 0,
+            Partitioning::Range { parts } => u64::from(parts) * SAMPLES_PER_PARTITION + 1,
+        }
+    }
 }
 
 impl Partition {
