@@ -36,6 +36,14 @@ impl Error {
         self.kind == ErrorKind::Denied && self.message.ends_with(REVOKED)
     }
 
+    /// For `what` the older program could not read, if it took over again.
+    pub fn before_finalize(what: &str) -> Self {
+        Self::invalid(format!(
+            "{what} cannot be used until the cluster's upgrade is finalized; an administrator does that with \
+             `pactfs admin upgrade finalize`"
+        ))
+    }
+
     pub fn namenodes_full() -> Self {
         Self::no_space(NAMENODES_FULL)
     }

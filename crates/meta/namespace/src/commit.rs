@@ -19,13 +19,11 @@ use crate::rows::key::{Key, Table};
 use crate::rows::quotas::subject_of;
 use crate::rows::{DirEntry, Inode, InodeActivity, add, size_key};
 use crate::sequencer::Draft;
-use crate::sequencer::balances::Charges;
 use crate::sequencer::blocks::{NewBlock, References};
 use crate::sequencer::deferred_work::DeferredWork;
-use crate::transaction::{FileEdits, Merge, Patch, Touch, Transaction};
+use crate::transaction::{Census, FileEdits, Merge, Patch, Touch, Transaction};
 use crate::rows::eras::{CHEAP_ERAS_MAX, ERAS_MAX, Shape};
 use crate::sequencer::staging::{Staged, staged_key};
-use crate::transaction::census::Census;
 
 /// A file is queued for compaction each time it gains this many fragments.
 const FRAGMENTS_MAX: u32 = 32;
@@ -68,16 +66,8 @@ impl Draft {
         self.check_unheard_of(transaction.id(), &blocks)?;
         let mut files = BTreeMap::new();
         let (mut allowance, mut cut_allowance) = (EXTENTS_REPLACED_MAX, self.thresholds.cut_extents_max);
-        let mut loan_allowance = EXTENTS_REPLACED_MAX;
         for (file, content) in transaction.contents() {
-            let mut change = self.prepare_file(transaction, file, content, allowance, cut_allowance)?;
-            if let Some(loan) = change.patch.loan() {
-                for extent in self.lent(loan, change.staged.map_or(0, |staged| staged.until)) {
-                    loan_allowance =
-                        loan_allowance.checked_sub(1).ok_or_else(|| Error::no_space(too_large(transaction.id())))?;
-                    change.borrowed.extend(change.patch.showing(extent));
-                }
-            }
+            let change = self.prepare_file(transaction, file, content, allowance, cut_allowance)?;
             self.check_blocks(transaction, &change, &blocks)?;
             let is_dear = change.era_from.is_some_and(|cut| change.old.eras_before(cut) >= CHEAP_ERAS_MAX);
             let scanned = change.replaced.len() + if is_dear { self.thresholds.cut_extents_max } else { 0 };
@@ -86,11 +76,9 @@ impl Draft {
             cut_allowance = change.era_from.map_or(cut_allowance.saturating_sub(change.replaced.len()), |_| 0);
             files.insert(file, change);
         }
-        let charges = self.charges(transaction, &merge, &files);
-        // A scheduler must be able to seal and retire any job. It makes one as its clerk, who is not exempt.
-        if !transaction.user().is_node() {
-            self.check_quotas(&charges)?;
-        }
+        let sizes = |file| files.get(&file).map(|change| (change.old.size, change.patch.size_over(change.old.size)));
+        let charges = self.charges_within_quotas(transaction, &merge, sizes)?;
+        self.fetch_loans(transaction, &mut files)?;
         let pins = self.pin_changes(transaction)?;
         let keeps_tombstones = !self.named_snapshots.is_empty() || !pins.made.is_empty();
 
@@ -143,45 +131,23 @@ impl Draft {
             self.merge_activity(transaction, inode, &touch, fragments);
         }
         if let Some(keep) = transaction.writes.revives().then(|| self.view().keep()).flatten() {
-            self.set(InodeActivity::key(keep), &InodeActivity { linked: self.position(), ..self.view().activity(keep) });
+            self.set_activity(keep, &InodeActivity { linked: self.position(), ..self.view().activity(keep) });
         }
         for file in self.settle(references) {
             self.queue_fragmented(file);
         }
     }
 
-    /// What the commit does to the usage of each user and group.
-    fn charges(&self, transaction: &Transaction, merge: &Merge, files: &BTreeMap<InodeId, FileChange<'_>>) -> Charges {
-        let mut charges = Charges::default();
-        let new_size = |inode| files.get(&inode).map(|change| change.patch.size_over(change.old_size));
-        let loses_last_name = |inode| {
-            let links = transaction.writes.touches.get(&inode).map_or(0, |touch| touch.links);
-            links < 0 && add(self.view().activity(inode).links, links) == 0
-        };
-        for (inode, row) in transaction.inodes_written(merge) {
-            let is_new = transaction.made(inode);
-            if !is_new {
-                self.refund(inode, &mut charges);
-            }
-            if !loses_last_name(inode) {
-                let size = new_size(inode).unwrap_or_else(|| if is_new { 0 } else { self.view().size(inode) });
-                charges.add(row, 1, size.into());
+    fn fetch_loans(&self, transaction: &Transaction, files: &mut BTreeMap<InodeId, FileChange<'_>>) -> Result<()> {
+        let mut allowance = EXTENTS_REPLACED_MAX;
+        for change in files.values_mut() {
+            let Some(loan) = change.patch.loan() else { continue };
+            for extent in self.lent(loan, change.staged.map_or(0, |staged| staged.until)) {
+                allowance = allowance.checked_sub(1).ok_or_else(|| Error::no_space(too_large(transaction.id())))?;
+                change.borrowed.extend(change.patch.showing(extent));
             }
         }
-        for &inode in transaction.writes.touches.keys().filter(|&&inode| !transaction.made(inode)) {
-            let growth = new_size(inode).map_or(0, |size| i128::from(size) - i128::from(files[&inode].old_size));
-            let is_discarded = loses_last_name(inode);
-            if (growth == 0 && !is_discarded) || transaction.writes.rows.rows.contains_key(&Inode::key(inode)) {
-                continue;
-            }
-            if is_discarded {
-                self.refund(inode, &mut charges);
-            } else {
-                let row = self.view().get(&Inode::key(inode)).expect("validation found a path to the file");
-                charges.add(row, 0, growth);
-            }
-        }
-        charges
+        Ok(())
     }
 
     fn note_author(&mut self, transaction: &Transaction, merge: &Merge) {
@@ -327,17 +293,10 @@ impl Draft {
         if activity.links == 0 {
             return self.discard(DirEntry { inode, kind: touch.kind });
         }
-<<<<<<< aside
-        if !is_new {
-            self.keep_past_activity(inode);
-        }
-||||||| base
-=======
         if touch.kind == Kind::File && ((touch.changed && !is_new) || touch.noted) {
             let earlier = |job| activity.job.filter(|(last, _)| *last == job).unwrap_or((job, activity.changed));
             activity.job = transaction.job().map(earlier);
         }
->>>>>>> fixes
         // Nobody can have read what this batch makes, so it needs no record of when it changed.
         if touch.changed && !is_new {
             (activity.changed, activity.mtime_ns) = (self.position(), Some(self.now_ns));
@@ -363,14 +322,9 @@ impl Draft {
         if touch.recopy && !is_new {
             self.defer(&DeferredWork::Recopy { file: inode, offset: 0 });
         }
-<<<<<<< aside
-        if !is_new || (InodeActivity { fragments: 0, ..activity }) != InodeActivity::default() {
-||||||| base
-        if !is_new || activity.links > 1 || activity.mtime_ns.is_some() {
-=======
-        if !is_new || activity.links > 1 || activity.mtime_ns.is_some() || touch.noted {
->>>>>>> fixes
-            self.set(InodeActivity::key(inode), &activity);
+        let has_times = activity.mtime_ns.or(activity.atime_ns).or(activity.ctime_ns()).is_some();
+        if !is_new || activity.links > 1 || has_times || touch.noted {
+            self.set_activity(inode, &activity);
         }
     }
 }

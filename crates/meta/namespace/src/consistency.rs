@@ -10,7 +10,6 @@ use pactfs_types::{BlockId, InodeId, Position};
 
 use crate::rows::extents::{ExtentRow, FileExtent};
 use crate::rows::key::{Key, Table};
-use crate::rows::noise::Noise;
 use crate::rows::view::{ReadView, decode};
 use crate::rows::{Counters, DirEntry, Inode, NAMED_PINS, is_size_key};
 use crate::sequencer::blocks::held_key;
@@ -85,14 +84,10 @@ fn recount_inodes(view: ReadView<'_>, totals: &mut Counters) -> Result<(), Strin
     for (&inode, &count) in &links {
         agree(&format!("links of {inode}"), count, view.activity(inode).links)?;
     }
-<<<<<<< aside
     if view.filesystem().is_some() {
-        recount_usage(view, links.keys().copied())?;
+        recount_usage(view, links.keys().copied().filter(|&inode| view.tally().counts(inode)))?;
     }
-||||||| base
-=======
     let mut removed_folders = 0;
->>>>>>> fixes
     for (_, work) in view.scan(Key::new(Table::DeferredWork).all()) {
         if let DeferredWork::DismantleFolder { folder, .. } = work {
             agree(&format!("links of removed {folder}"), 0, view.activity(folder).links)?;
@@ -194,7 +189,7 @@ fn recount_blocks(store: &Store, totals: &mut Counters) -> Result<(), String> {
         *(if live > 0 { &mut totals.live_bytes } else { &mut totals.pinned_bytes }) += u64::from(block.bytes);
         index.extend(block.uneven_key(id));
         for &(datanode, nonce) in &block.copies {
-            agree(&format!("copy of {id} on {datanode}"), Some(Noise(nonce)), view.get(&held_key(datanode, id)))?;
+            agree(&format!("copy of {id} on {datanode}"), Some(nonce), view.get(&held_key(datanode, id)))?;
             let doomed = view.is_doomed(datanode, pactfs_types::CopyId { block: id, nonce });
             agree(&format!("listed copy of {id} on {datanode} is doomed"), false, doomed)?;
             index.push(held_key(datanode, id));

@@ -12,15 +12,14 @@
 //! | `rows`, `limits` | what the rows hold, their keys, reading them through a [`ReadView`], and the size of a commit |
 //! | `sequencer` | the open batch, and the changes made without a transaction: reference counts, garbage collection, deferred work, compaction |
 //! | `transaction` | the filesystem's operations, the read set and the write set, and validation |
-//! | `commit`, `named_pins` | turning a valid transaction into changes to the open batch |
-//! | `backups` | the snapshots that keep backups' blocks, and finding the files that a restore has lost |
+//! | `charges`, `named_pins`, `commit` | turning a valid transaction into changes to the open batch |
 //! | `consistency` | checking that the rows agree with each other |
 //!
 //! Everything here is synchronous and deterministic. It reads no clock, and does no I/O but reading the store.
 
 #![forbid(unsafe_code)]
 
-mod backups;
+mod charges;
 mod commit;
 mod consistency;
 mod limits;
@@ -29,7 +28,6 @@ mod rows;
 mod sequencer;
 mod transaction;
 
-pub use backups::TreeWalk;
 pub use consistency::{ExtentCheck, ExtentCursor, recount};
 pub use limits::COMMIT_BYTES_MAX;
 pub use rows::Counters;
@@ -42,7 +40,5 @@ pub use sequencer::blocks::{Adoption, Block, Copies, NewBlock};
 pub use sequencer::compaction::{CompactionPlan, ExtentRun, Fragmented, Holes};
 pub use sequencer::garbage::Garbage;
 pub use sequencer::overwrites::Overwrites;
-pub use sequencer::{Draft, Sequencer};
+pub use sequencer::{Draft, Sequencer, Thresholds};
 pub use transaction::{Contested, NamedBlock, Trace, Transaction, answer_bytes};
-
-pub use crate::sequencer::Thresholds;

@@ -51,18 +51,12 @@ impl Draft {
         changes.made.into_iter().for_each(|pin| self.named_snapshots.add(pin));
     }
 
-    /// Names a snapshot without a transaction.
-    pub(crate) fn add_snapshot(&mut self, pin: NamedSnapshot) {
-        self.set(named_pin_key(&pin.name), &pin);
-        self.note_pin_changes(PinChanges { made: vec![pin], deleted: Vec::new() });
-    }
-
     /// Deletes a snapshot without a transaction, as when its time is up, unless another has taken its name.
     pub fn expire_snapshot(&mut self, pin: NamedSnapshot) {
         if self.view().named_pin(&pin.name).as_ref() == Some(&pin) {
             self.remove(named_pin_key(&pin.name));
-            self.set(
-                InodeActivity::key(NAMED_PINS),
+            self.set_activity(
+                NAMED_PINS,
                 &InodeActivity { changed: self.position(), ..InodeActivity::default() },
             );
             self.authors.forget(&named_pin_key(&pin.name));

@@ -2,7 +2,7 @@
 //!
 //! An extent's key has an *era*, and the row of a file's size says which era counts for the extents that end in each
 //! stretch of it. Nearly every file has only era 0. A truncation that would cut off too many extents for one commit
-//! begins a new era there instead, and a chore drops what no longer counts. A [large copy](crate::staging) does the reverse.
+//! begins a new era there instead, and deferred work drops what no longer counts. A [large copy](crate::sequencer::staging) does the reverse.
 //!
 //! A file without that row has no extents. So a reader that finds it pruned finds nothing, rather than a past era's.
 

@@ -1,7 +1,7 @@
 //! Extent maps: a file is a list of ranges, each of which points into a block. Extents never overlap, are never empty,
 //! and end within the file's size.
 //!
-//! Rows are keyed by where an extent *ends*, so one forward scan finds every extent that meets a range.
+//! Rows are keyed by where an extent *ends*, so one forward scan of each [era](super::eras) finds every extent that meets a range.
 
 use std::iter;
 use std::ops::Range;
@@ -11,7 +11,7 @@ use pactfs_types::{BlockId, InodeId, Position};
 use serde::{Deserialize, Serialize};
 
 use crate::rows::key::{Key, Table};
-use crate::rows::view::{ReadView, decode};
+use crate::rows::view::ReadView;
 use crate::rows::eras::{Shape, Stretch};
 
 /// A range of a file, and the range of a block that holds its bytes.
@@ -69,7 +69,7 @@ pub(crate) struct ExtentRow {
 }
 
 impl ExtentRow {
-    fn key(file: InodeId, shape: &Shape, end: u64) -> Key {
+    pub fn key(file: InodeId, shape: &Shape, end: u64) -> Key {
         Key::new(Table::Extent).with(file).with(shape.era_of(end)).with(end)
     }
 

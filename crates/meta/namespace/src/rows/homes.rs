@@ -65,7 +65,7 @@ impl Draft {
     }
 
     pub(crate) fn mark_removed(&mut self, folder: InodeId) {
-        self.set(InodeActivity::key(folder), &InodeActivity { links: 0, ..self.view().activity(folder) });
+        self.set_activity(folder, &InodeActivity { links: 0, ..self.view().activity(folder) });
         self.count_removed_folders(1);
     }
 

@@ -34,10 +34,10 @@ pub enum Table {
     /// (inode, root): how it last lost a name, for the readers of named snapshots. (file, folder): a further name that it
     /// lost with the same tree. Its tag was once 26.
     Tombstone = 11,
-    /// (inode): its extended attributes, if it has any.
-    Xattrs = 8,
-    /// (user or group, name): its quota, if it has one.
+    /// (user or group, name): its quota, if it has one. Since format 2.
     Quota = 12,
+    /// (inode): its extended attributes, if it has any. Since format 2.
+    Xattrs = 13,
 
     /// The one row that says which filesystem this is. This table and those below keep no history.
     Filesystem = 16,
@@ -57,21 +57,15 @@ pub enum Table {
     Surplus = 24,
     /// (file): files that may be worth compacting.
     Fragmented = 25,
-<<<<<<< aside
-    /// (inode): where it was moved or removed, for the readers of named snapshots.
-    Tombstone = 26,
-    /// (user or group, name): how much it owns, if anything.
-    Usage = 32,
-
-    /// The one row that says which format is in force.
-    Format = 63,
-||||||| base
-    /// (inode): where it was moved or removed, for the readers of named snapshots.
-    Tombstone = 26,
-=======
     /// (file, era): extents that have been written ahead of their commit.
     Staged = 27,
->>>>>>> fixes
+    /// (user or group, name): how much it owns, if anything. Since format 2.
+    Usage = 32,
+    /// The one row that says which inodes the usage counts. Since format 2.
+    Tally = 33,
+
+    /// The one row that says which format is in force, if that is not the first.
+    Format = 63,
 
     /// The namenode's: sessions that are open.
     Session = 64,
@@ -87,8 +81,6 @@ pub enum Table {
     Lost = 81,
     /// The block manager's: the one row that counts its own transactions.
     Gatherings = 82,
-    /// The one row, if any, that names the backup whose restore is unfinished.
-    Restore = 96,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]

@@ -3,26 +3,26 @@
 //! Whatever a transaction can read is in a versioned row, split so finely that reading one thing never depends on
 //! another: a file's size is not in its inode, and a folder has no row that lists its names.
 
+pub(crate) mod eras;
 pub(crate) mod extents;
+pub(crate) mod homes;
 pub(crate) mod key;
 pub(crate) mod latest;
-pub(crate) mod noise;
 pub(crate) mod quotas;
 pub(crate) mod recent_writes;
 pub(crate) mod snapshot;
 pub(crate) mod tombstones;
 pub(crate) mod view;
-pub(crate) mod eras;
-pub(crate) mod homes;
 
 use std::ops::Range;
 
+use pactfs_types::format::Since;
 use pactfs_types::op::{Kind, NamedSnapshot};
 use pactfs_types::{FilesystemId, Format, InodeId, Position, TxnId};
 use serde::{Deserialize, Serialize};
 
 use crate::rows::key::{Key, Table};
-use crate::rows::view::ReadView;
+use crate::rows::view::{ReadView, decode};
 
 pub(crate) const SET_USER_ID: u16 = 0o4000;
 pub(crate) const SET_GROUP_ID: u16 = 0o2000;
@@ -129,27 +129,25 @@ pub(crate) struct InodeActivity {
     pub job: Option<(u64, Position)>,
     /// `None` means when it was made.
     pub mtime_ns: Option<i64>,
-<<<<<<< aside
-    pub atime_ns: Option<i64>,
-    pub ctime: ChangeTime,
-    /// The entries that name it, those in removed trees that are not yet taken apart included.
-||||||| base
-    /// The entries that name it, those in removed trees that are not yet taken apart included.
-=======
     /// The entries that name it, those in removed trees that are not yet taken apart included. A folder has none
     /// while it waits to be taken apart.
->>>>>>> fixes
     pub links: u64,
     /// The last batch that gave it a further name, if any did. Of the folder of what is kept: that brought a tree back.
     pub linked: Position,
     /// Small or cut extents made since the file was last queued for compaction.
     pub fragments: u32,
+    #[serde(with = "Since::<2>")]
+    pub atime_ns: Option<i64>,
+    #[serde(with = "Since::<2>")]
+    pub ctime: ChangeTime,
 }
 
 /// An inode's ctime, which is nearly always one of its other times and then takes one byte.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum ChangeTime {
     WhenMade,
+    /// Format 1 keeps no ctime, and this is the nearest.
+    #[default]
     WhenModified,
     At(i64),
 }
@@ -216,7 +214,15 @@ impl<'a> ReadView<'a> {
 
     /// The format in which the cluster writes. `None` until there is a filesystem.
     pub fn format_in_force(self) -> Option<Format> {
-        self.get(&Key::new(Table::Format))
+        self.get(&Key::new(Table::Format)).or_else(|| self.filesystem().map(|_| Format::FIRST))
+    }
+
+    /// Whether `format` was in force at `position`. Unlike the newest format, that is the same when a transaction is replayed.
+    pub(crate) fn had_format(self, format: Format, position: Position) -> bool {
+        self.row(&Key::new(Table::Format)).is_some_and(|row| match decode::<Format>(&row.value) {
+            newest if newest == format => row.written <= position,
+            newest => newest > format,
+        })
     }
 
     /// When the store was formatted, since 1970.

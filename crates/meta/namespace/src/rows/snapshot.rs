@@ -45,6 +45,10 @@ impl Snapshot {
         ReadView::at(&self.store, self.position)
     }
 
+    /// What is decided now, which nothing pins.
+    pub(crate) fn newest(&self) -> ReadView<'_> {
+        ReadView::newest(&self.store)
+    }
 
     /// A versioned row that many others are likely to read too.
     pub(crate) fn get_cached<T: DeserializeOwned>(&self, key: &Key) -> Option<T> {

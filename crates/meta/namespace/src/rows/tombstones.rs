@@ -1,38 +1,19 @@
-<<<<<<< aside
-//! Tombstones and forwarding addresses, which record what became of the files that named snapshots still show.
-||||||| base
-//! What became of the files that named snapshots still show: forwarding addresses and tombstones.
-=======
 //! What became of the files that named snapshots still show: tombstones.
->>>>>>> fixes
 //!
 //! A named snapshot gives a user a file only if they could read it then, and can now or could just before it was
-<<<<<<< aside
-//! removed. `transaction/hindsight.rs` checks that. The newest rows cannot tell where a file has gone or who could read
-//! it last, so while any such snapshot exists, moving or removing a name leaves a [`Tombstone`]. It is forgotten once no
-//! snapshot shows the file. The pins of jobs need none.
-//!
-//! An inode's times and count of links keep no history, since they are the hottest fields. For named snapshots they are
-//! copied on write instead: the first change after a snapshot leaves the old ones behind, beside the inode's tombstone.
-||||||| base
-//! removed. `transaction/hindsight.rs` checks that. The newest rows cannot tell where a file has gone or who could read
-//! it last, so while any such snapshot exists, moving or removing a name leaves a [`Tombstone`]. It is forgotten once no
-//! snapshot shows the file. The pins of jobs need none.
-=======
-//! removed. `transaction/hindsight.rs` checks that. The newest rows tell [where a file is](crate::homes), but not who could
+//! removed. `transaction/hindsight.rs` checks that. The newest rows tell [where a file is](super::homes), but not who could
 //! reach a name that is gone, so while any such snapshot exists, removing a name leaves a [`Tombstone`]. It is forgotten once
 //! no snapshot shows the file. The pins of jobs need none.
->>>>>>> fixes
 
 use std::collections::BTreeSet;
 
-use pactfs_types::op::{BACKUP_SNAPSHOT_PREFIX, NamedSnapshot};
+use pactfs_types::op::NamedSnapshot;
 use pactfs_types::{InodeId, Position};
 use serde::{Deserialize, Serialize};
 
 use crate::rows::key::{Key, Table};
 use crate::rows::view::ReadView;
-use crate::rows::{Inode, InodeActivity};
+use crate::rows::Inode;
 
 /// More kinds of closed folder than this on one path count as one that is closed to all.
 const GATES_MAX: usize = 32;
@@ -85,18 +66,6 @@ impl Tombstone {
     }
 }
 
-/// The key of an inode's activity as it was until the batch at `until`.
-pub(crate) fn past_activity_key(inode: InodeId, until: Position) -> Key {
-    Tombstone::key(inode).with(until.0)
-}
-
-impl ReadView<'_> {
-    /// An inode's activity as a named snapshot at `position` had it, if it has changed since.
-    pub(crate) fn past_activity(self, inode: InodeId, position: Position) -> Option<InodeActivity> {
-        self.scan(Tombstone::key(inode).all_after(Some(position.0))).next().map(|(_, activity)| activity)
-    }
-}
-
 /// The folders on a path that not everyone could search, as they were then.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct GuardedPath {
@@ -118,7 +87,7 @@ impl GuardedPath {
             .any(|gate| (gate.mode, &gate.owner, &gate.group) == (folder.mode, &folder.owner, &folder.group))
     }
 
-    fn is_as_open_as(&self, other: &Self) -> bool {
+    pub fn is_as_open_as(&self, other: &Self) -> bool {
         self.gates.iter().all(|gate| other.has_gate_like(gate))
     }
 }
@@ -126,10 +95,10 @@ impl GuardedPath {
 /// The named snapshots that are not jobs' pins, as the sequencer keeps them in memory.
 #[derive(Default)]
 pub(crate) struct NamedSnapshots {
-    snapshots: BTreeSet<(Position, String)>,
-    sweep: TombstoneSweep,
+    pub snapshots: BTreeSet<(Position, String)>,
+    pub sweep: TombstoneSweep,
     /// How many removals it has witnessed in this reign.
-    removals: u64,
+    pub removals: u64,
 }
 
 /// Whether deferred work is looking for tombstones to forget. One at a time is enough, however many snapshots are deleted.
@@ -150,7 +119,7 @@ impl NamedSnapshots {
     }
 
     pub fn add(&mut self, pin: NamedSnapshot) {
-        if pin.only_for.is_none() || pin.name.starts_with(BACKUP_SNAPSHOT_PREFIX) {
+        if pin.only_for.is_none() {
             self.snapshots.insert((pin.position, pin.name));
         }
     }

@@ -19,7 +19,6 @@ use pactfs_types::checksum::BlockSum;
 use crate::rows::add;
 use crate::rows::extents::ExtentRow;
 use crate::rows::key::{Key, Table};
-use crate::rows::noise::{self, Noise};
 use crate::rows::view::{ReadView, decode};
 use crate::sequencer::Draft;
 
@@ -40,28 +39,17 @@ pub struct NewBlock {
     pub copies: Copies,
 }
 
-/// The fields that are the same in most rows are side by side, where they compress best.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Block {
-<<<<<<< aside
-    #[serde(with = "noise")]
-    pub checksum: u32,
-    pub bytes: u32,
-    live_bytes: u64,
-||||||| base
-    pub bytes: u32,
-    pub checksum: u32,
-=======
     pub bytes: u32,
     pub checksum: BlockSum,
->>>>>>> fixes
     /// The most copies that any file using the block wants; once none uses it, what the last one wanted.
     pub wanted: u8,
+    pub copies: Copies,
     /// Newest extents that refer to the block, by the copies that their files want. Clones may differ in that.
     live: [u64; SETTINGS],
+    live_bytes: u64,
     superseded: u64,
-    #[serde(with = "noise::copies")]
-    pub copies: Copies,
 }
 
 impl Block {
@@ -133,7 +121,7 @@ impl<'a> ReadView<'a> {
     /// The copies that blocks list on a datanode, in order of block.
     pub fn copies_on(self, datanode: NodeName, after: Option<BlockId>) -> impl Iterator<Item = CopyId> + 'a {
         self.scan(Key::new(Table::Held).with(datanode).all_after(after))
-            .map(|(key, Noise(nonce))| CopyId { block: key.parts().skip::<NodeName>().take(), nonce })
+            .map(|(key, nonce)| CopyId { block: key.parts().skip::<NodeName>().take(), nonce })
     }
 
     pub fn is_doomed(self, datanode: NodeName, copy: CopyId) -> bool {
@@ -221,14 +209,6 @@ impl Draft {
         }
     }
 
-    /// Takes back up to `limit` orders to delete copies, and returns how many. Only a restore may, before it is served.
-    pub fn reprieve_doomed(&mut self, limit: usize) -> usize {
-        let doomed = self.view().rows(Key::new(Table::Doomed).all()).take(limit);
-        let doomed: Vec<(NodeName, CopyId)> = doomed.map(|(key, _)| key.parts().take()).collect();
-        doomed.iter().for_each(|&(datanode, copy)| self.clear_doomed(datanode, copy));
-        doomed.len()
-    }
-
     /// Dooms a copy that is not doomed yet, as none is that a block lists.
     fn doom_new(&mut self, datanode: NodeName, copy: CopyId, bytes: u32) {
         self.counters.doomed_bytes += u64::from(bytes);
@@ -274,7 +254,7 @@ impl Draft {
             self.remove(held_key(datanode, id));
         }
         for &(datanode, nonce) in new_copies.iter().filter(|copy| !old_copies.contains(copy)) {
-            self.set(held_key(datanode, id), &Noise(nonce));
+            self.set(held_key(datanode, id), &nonce);
         }
         let [was_uneven, is_uneven] = [old, new].map(|block| block?.uneven_key(id));
         if was_uneven != is_uneven {

@@ -33,7 +33,7 @@ pub(crate) enum DeferredWork {
         file: InodeId,
         offset: u64,
     },
-    /// Those of an [era](crate::eras) that end beyond `after`, and count no more. The file may be gone.
+    /// Those of an [era](crate::rows::eras) that end beyond `after`, and count no more. The file may be gone.
     DropExtents {
         file: InodeId,
         era: u64,
@@ -48,6 +48,8 @@ pub(crate) enum DeferredWork {
     ForgetTombstones {
         after: Option<(InodeId, InodeId)>,
     },
+    /// Adds the inodes of format 1 to the usage. Since format 2.
+    CountUsage,
 }
 
 pub(crate) fn work_key(number: u64) -> Key {
@@ -81,6 +83,7 @@ impl Draft {
                 DeferredWork::DropExtents { file, era, after } => self.drop_extents(file, era, after, budget),
                 DeferredWork::Recopy { file, offset } => self.recopy(file, offset, budget),
                 DeferredWork::ForgetTombstones { after } => self.forget_tombstones(after, budget),
+                DeferredWork::CountUsage => self.count_usage(budget),
             };
             // What is left goes to the back, so that one huge tree does not hold up everyone else's space.
             rest.into_iter().for_each(|rest| self.defer(&rest));
@@ -89,6 +92,9 @@ impl Draft {
     }
 
     pub(crate) fn defer(&mut self, work: &DeferredWork) {
+        if let DeferredWork::DismantleFile { file, .. } = *work {
+            self.hide_from_tally(file);
+        }
         self.set(work_key(self.counters.work_queued), work);
         self.counters.work_queued += 1;
     }
@@ -129,8 +135,7 @@ impl Draft {
                     self.discard(*entry);
                 }
                 linked => {
-                    self.keep_past_activity(entry.inode);
-                    self.set(InodeActivity::key(entry.inode), &InodeActivity { links: linked.links - 1, ..linked })
+                    self.set_activity(entry.inode, &InodeActivity { links: linked.links - 1, ..linked })
                 }
             }
         }
@@ -159,7 +164,6 @@ impl Draft {
     /// Returns how many KiB its note and extended attributes had.
     fn remove_inode(&mut self, inode: InodeId) -> usize {
         self.seal_tombstone(inode);
-        self.keep_past_activity(inode);
         self.remove(Inode::key(inode));
         let mut kib = 0;
         for key in [size_key(inode), InodeActivity::key(inode)].into_iter().chain(attachment_keys(inode)) {

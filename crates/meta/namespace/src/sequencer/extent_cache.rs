@@ -8,7 +8,7 @@
 //! each extent that it adds or removes. Extents never overlap, so one that holds an offset is the whole answer for that
 //! offset. Absence means nothing, which makes it safe to drop anything at any time.
 //!
-//! It also knows the last gap that a scan has crossed. That can take a seek in each of a file's [eras](crate::eras), and a
+//! It also knows the last gap that a scan has crossed. That can take a seek in each of a file's [eras](crate::rows::eras), and a
 //! commit's next range may well lie there too.
 
 use std::collections::{BTreeMap, VecDeque};

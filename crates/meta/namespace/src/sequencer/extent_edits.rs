@@ -1,13 +1,6 @@
 //! Changing a file's extent map in the open batch: adding extents, removing them, and punching holes in them.
 //!
-<<<<<<< aside
 //! Each change also adjusts the reference counts of the blocks, and keeps the extent cache in step.
-||||||| base
-//! Rows are keyed by where an extent *ends*, so one forward scan finds every extent that meets a range.
-=======
-//! Rows are keyed by where an extent *ends*, so one forward scan of each [era](crate::eras) finds every extent that meets a
-//! range.
->>>>>>> fixes
 
 use crate::sequencer::Draft;
 use crate::sequencer::blocks::References;

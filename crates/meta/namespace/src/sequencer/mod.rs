@@ -6,6 +6,7 @@
 //! applied a batch of another.
 
 pub(crate) mod authors;
+mod backfill;
 pub(crate) mod balances;
 pub(crate) mod blocks;
 pub(crate) mod compaction;
@@ -15,9 +16,9 @@ mod extent_edits;
 pub(crate) mod garbage;
 pub(crate) mod overwrites;
 pub(crate) mod removers;
+pub(crate) mod staging;
 mod tombstone_gc;
 mod usage;
-pub(crate) mod staging;
 
 use std::cell::RefCell;
 use std::collections::BTreeSet;
@@ -27,16 +28,17 @@ use pactfs_store::Store;
 use pactfs_types::batch::RowValue;
 use pactfs_types::batch::{Batch, Mutation};
 use pactfs_types::op::{Kind, PAGE_MAX};
-use pactfs_types::{FilesystemId, InodeId, Position};
+use pactfs_types::{FilesystemId, Format, InodeId, Position};
 use serde::Serialize;
 
 use crate::rows::extents::StoredExtent;
 use crate::rows::key::{Key, Table};
 use crate::rows::latest::{DecidedRows, Latest};
+use crate::rows::quotas::Tally;
 use crate::rows::recent_writes::RecentWrites;
 use crate::rows::tombstones::NamedSnapshots;
 use crate::rows::view::{Overlay, ReadView, Undo};
-use crate::rows::{Counters, Inode};
+use crate::rows::{Counters, Inode, InodeActivity};
 use crate::sequencer::authors::Authors;
 use crate::sequencer::balances::{Balances, Charges};
 use crate::sequencer::extent_cache::ExtentCache;
@@ -80,8 +82,12 @@ impl Sequencer {
         let applied = store.applied();
         let counters = ReadView::newest(&store).counters();
         let named_snapshots = NamedSnapshots::of(ReadView::newest(&store));
+        let format = ReadView::newest(&store).format_in_force().unwrap_or(Format::FIRST);
+        let tally = ReadView::newest(&store).tally();
         let draft = Draft {
             store,
+            format,
+            tally,
             layers: vec![Overlay::new(applied.next())],
             forgotten: Vec::new(),
             last_forgot: applied,
@@ -171,6 +177,9 @@ pub struct Draft {
     pub(crate) extent_cache: RefCell<ExtentCache>,
     pub(crate) named_snapshots: NamedSnapshots,
     pub(crate) counters: Counters,
+    /// The one in force.
+    format: Format,
+    pub(crate) tally: Tally,
     balances: Balances,
     pub(crate) now_ns: i64,
     pub thresholds: Thresholds,
@@ -212,8 +221,11 @@ impl Draft {
 
     /// As [`Self::set`], for a row with fields that the first format lacks.
     pub fn set_in_force<T: Serialize + ?Sized>(&mut self, key: Key, value: &T) {
-        let format = self.view().format_in_force().unwrap_or(pactfs_types::Format::FIRST);
-        format.apply(|| self.set(key, value));
+        self.format.apply(|| self.set(key, value));
+    }
+
+    pub(crate) fn set_activity(&mut self, inode: InodeId, activity: &InodeActivity) {
+        self.set_in_force(InodeActivity::key(inode), activity);
     }
 
     pub fn remove(&mut self, key: Key) {
@@ -221,9 +233,13 @@ impl Draft {
     }
 
     /// Puts `format` in force, unless a later one is.
-    pub fn raise_format(&mut self, format: pactfs_types::Format) {
-        if self.view().format_in_force() < Some(format) {
-            self.set(Key::new(Table::Format), &format);
+    pub fn raise_format(&mut self, format: Format) {
+        if format <= self.format {
+            return;
+        }
+        self.set(Key::new(Table::Format), &format);
+        if std::mem::replace(&mut self.format, format) == Format::FIRST {
+            self.begin_tally();
         }
     }
 
@@ -251,9 +267,11 @@ impl Draft {
             parent: None,
         };
         self.set(Inode::key(InodeId::ROOT), &root);
-        let mut charges = Charges::default();
-        charges.add(root, 1, 0);
-        self.charge(charges);
+        if self.tally.counts(InodeId::ROOT) {
+            let mut charges = Charges::default();
+            charges.add(root, 1, 0);
+            self.charge(charges);
+        }
         self.set(Key::new(Table::Filesystem), &id);
         id
     }

@@ -1,6 +1,6 @@
 //! Writing a large copy's extents ahead of its commit, a few in each batch.
 //!
-//! They go into an [era](crate::eras) of a file that does not exist yet, so nobody can see them, and the commit adopts
+//! They go into an [era](crate::rows::eras) of a file that does not exist yet, so nobody can see them, and the commit adopts
 //! them all by naming that era. Until then a row says that they are staged. Whoever removes that row has the last word:
 //! either the commit, or an abandonment, which leaves them to a chore. So it is always safe to abandon them.
 //!
@@ -18,8 +18,7 @@ use crate::rows::eras::Shape;
 use crate::rows::extents::{FileExtent, ExtentRow};
 use crate::rows::key::{Key, Table};
 use crate::sequencer::Draft;
-use crate::transaction::content::Loan;
-use crate::transaction::{Patch, Transaction};
+use crate::transaction::{Loan, Patch, Transaction};
 
 /// What a transaction has staged, by file.
 pub(crate) type Staging = BTreeMap<InodeId, Staged>;
@@ -51,7 +50,7 @@ impl Draft {
         self.view().extents(loan.lender, range.clone()).filter_map(move |extent| extent.cut_to(range.clone()))
     }
 
-    /// Stages some more of a transaction's large copies, unless it would conflict, and returns whether it did. If so, call it
+    /// Stages some more of a transaction's large copies, unless it would conflict or pass a quota, and returns whether it did. If so, call it
     /// again in a later batch. The transaction must run no step between the first call and [`Self::unstage`].
     pub fn stage(&mut self, transaction: &mut Transaction) -> bool {
         // Staging takes many batches, and a change to the original in any is a conflict.
@@ -61,7 +60,7 @@ impl Draft {
         let Position(era) = self.position();
         let staged_of = |file| transaction.staging.get(&file).copied().unwrap_or(Staged { era, ..Staged::default() });
         let next = transaction.loans().find(|&(file, _, loan)| staged_of(file).until < loan.until);
-        let Some((file, patch, loan)) = next.filter(|_| transaction.conflict(self).is_none()) else { return false };
+        let Some((file, patch, loan)) = next.filter(|_| self.would_admit(transaction)) else { return false };
         let mut staged = staged_of(file);
         let key = staged_key(file, staged.era);
         if !transaction.staging.contains_key(&file) {

@@ -1,15 +1,14 @@
 //! Garbage collection of tombstones: each is kept only for as long as a named snapshot shows its file.
 
 use crate::rows::key::{Key, Table};
-use crate::rows::tombstones::TombstoneSweep;
-use crate::rows::view::{ReadView, decode};
-use crate::rows::{Inode, InodeActivity};
+use crate::rows::tombstones::{Loss, Tombstone, TombstoneSweep, Turn};
+use crate::rows::view::ReadView;
+use crate::rows::Inode;
 use crate::sequencer::Draft;
 use crate::sequencer::deferred_work::DeferredWork;
 use pactfs_types::op::{Kind, NamedSnapshot};
 use pactfs_types::{InodeId, Position};
 
-use crate::rows::tombstones::{Tombstone, past_activity_key};
 use crate::transaction::Transaction;
 
 impl Draft {
@@ -51,6 +50,7 @@ impl Draft {
         }
         self.set(Tombstone::key(inode), &Tombstone { loss, is_left_to_owner, remains: None });
     }
+
     /// A named snapshot is gone.
     pub(crate) fn note_snapshot_deleted(&mut self, pin: NamedSnapshot) {
         let was_listed = self.named_snapshots.snapshots.remove(&(pin.position, pin.name));
@@ -71,16 +71,6 @@ impl Draft {
         Some(loss)
     }
 
-
-    /// Call this before an inode's activity is changed or removed.
-    pub(crate) fn keep_past_activity(&mut self, id: InodeId) {
-        let Some(&(last_snapshot, _)) = self.named_snapshots.snapshots.last() else { return };
-        let row = self.view().row(&InodeActivity::key(id));
-        if row.is_none_or(|row| row.written <= last_snapshot) && self.is_shown(id, self.position()) {
-            self.set(past_activity_key(id, self.position()), &self.view().activity(id));
-        }
-    }
-
     /// Call this before an inode's row is removed.
     pub(crate) fn seal_tombstone(&mut self, id: InodeId) {
         let Some(tombstone) = self.view().tombstone(id) else { return };
@@ -91,69 +81,25 @@ impl Draft {
         }
     }
 
-<<<<<<< aside
-    pub(crate) fn forget_tombstones(&mut self, after: Option<InodeId>, budget: usize) -> (usize, Option<DeferredWork>) {
-        let mut tombstones: Vec<_> =
-            self.view().rows(Key::new(Table::Tombstone).all_after(after)).take(budget).collect();
-        let last = tombstones.get(budget - 1).map(|(last, _)| last.clone());
-        let after = last.as_ref().map(|last| last.parts().take());
-        // The next page begins with the next inode.
-        if let Some((last, id)) = last.zip(after) {
-            tombstones.extend(self.view().rows(last.clone()..Tombstone::key(id).all().end).skip(1));
-        }
-        let mut last_kept = None;
-||||||| base
-    pub(crate) fn forget_tombstones(&mut self, after: Option<InodeId>, budget: usize) -> (usize, Option<DeferredWork>) {
-        let tombstones: Vec<_> = self.view().rows(Key::new(Table::Tombstone).all_after(after)).take(budget).collect();
-=======
     pub(crate) fn forget_tombstones(&mut self, after: Option<(InodeId, InodeId)>, budget: usize) -> (usize, Option<DeferredWork>) {
         let tombstones: Vec<_> = self.view().rows(Key::new(Table::Tombstone).all_after(after)).take(budget).collect();
->>>>>>> fixes
         for (key, row) in &tombstones {
             let id = key.parts().take();
-<<<<<<< aside
-            if *key != Tombstone::key(id) {
-                // It serves the snapshots that were made since the one before it was.
-                let since = last_kept.filter(|&(of, _)| of == id).map_or(Position(0), |(_, until)| until);
-                let mut served =
-                    self.named_snapshots.snapshots.range((since, String::new())..(row.written, String::new()));
-                match served.next().is_some() && self.is_shown(id, row.written) {
-                    true => last_kept = Some((id, row.written)),
-                    false => self.remove(key.clone()),
-                }
-                continue;
-            }
-            // What is in a removed folder gets its tombstone from the folder's.
-            let is_folder = || self.view().get::<Inode>(&Inode::key(id)).is_some_and(|inode| inode.kind == Kind::Dir);
-            let has_heirs = matches!(decode(&row.value), Tombstone::Removed(_)) && is_folder();
-||||||| base
-            // What is in a removed folder gets its fate from the folder's.
-            let is_folder = || self.view().get::<Inode>(&Inode::key(id)).is_some_and(|inode| inode.kind == Kind::Dir);
-            let has_heirs = matches!(decode(&row.value), Tombstone::Removed(_)) && is_folder();
-=======
             // What is in a removed folder gets its fate from the folder's.
             let has_heirs = self.view().get::<Inode>(&Inode::key(id)).is_some_and(|inode| inode.kind == Kind::Dir);
->>>>>>> fixes
             if !has_heirs && !self.is_shown(id, row.written) {
                 self.remove(key.clone());
             }
         }
-        let sweep = &mut self.named_snapshots.sweep;
+        let after = tombstones.get(budget - 1).map(|(last, _)| last.parts().take());
         if after.is_none() {
-<<<<<<< aside
-            *sweep =
-                if *sweep == TombstoneSweep::MustRunAgain { TombstoneSweep::Running } else { TombstoneSweep::Idle };
-||||||| base
-            self.named_snapshots.sweep = if self.named_snapshots.sweep == TombstoneSweep::MustRunAgain { TombstoneSweep::Running } else { TombstoneSweep::Idle };
-=======
-            self.named_snapshots.sweep = match self.named_snapshots.sweep {
+        self.named_snapshots.sweep = match self.named_snapshots.sweep {
                 TombstoneSweep::MustRunAgain | TombstoneSweep::Unknown => TombstoneSweep::Running,
                 TombstoneSweep::Running | TombstoneSweep::Idle => TombstoneSweep::Idle,
             };
->>>>>>> fixes
         }
-        let goes_on = after.is_some() || *sweep == TombstoneSweep::Running;
-        (tombstones.len().min(budget), goes_on.then_some(DeferredWork::ForgetTombstones { after }))
+        let goes_on = after.is_some() || self.named_snapshots.sweep == TombstoneSweep::Running;
+        (tombstones.len(), goes_on.then_some(DeferredWork::ForgetTombstones { after }))
     }
 
     /// Whether a snapshot from before `until` shows an inode that lived that long. If any does, the last one does.

@@ -84,7 +84,9 @@ impl Draft {
 
     /// Takes all of an inode, as the newest rows have it, off its owner and its group.
     pub(crate) fn refund(&self, inode: InodeId, charges: &mut Charges) {
-        let row = self.view().get(&Inode::key(inode)).expect("an inode that has a name has a row");
-        charges.add(row, -1, -i128::from(self.view().size(inode)));
+        if self.tally.counts(inode) {
+            let row = self.view().get(&Inode::key(inode)).expect("an inode that has a name has a row");
+            charges.add(row, -1, -i128::from(self.view().size(inode)));
+        }
     }
 }

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use pactfs_types::batch::RowValue;
 use pactfs_types::config::check_copies;
-use pactfs_types::op::{AttributeChange, BACKUP_SNAPSHOT_PREFIX, Kind, NOTE_BYTES_MAX, NamedSnapshot};
+use pactfs_types::op::{AttributeChange, Kind, NOTE_BYTES_MAX, NamedSnapshot};
 use pactfs_types::quota::{Limit, Quota, QuotaSubject};
 use pactfs_types::{Error, FsPath, InodeId, Result, check_name};
 
@@ -126,7 +126,7 @@ impl Transaction {
     pub(super) fn list_snapshots(&mut self) -> Vec<NamedSnapshot> {
         self.reads.about(SNAPSHOTS_SUBJECT);
         self.reads.listing(NAMED_PINS);
-        self.view().named_pins().filter(|pin| !pin.name.starts_with(BACKUP_SNAPSHOT_PREFIX)).collect()
+        self.view().named_pins().collect()
     }
 
     pub(super) fn create_snapshot(&mut self, name: &str, only_for: Option<&String>) -> Result<()> {
@@ -138,7 +138,7 @@ impl Transaction {
             return Err(Error::denied(format!("the name {name} is kept for a job's snapshot; choose another")));
         }
         only_for.map(|user| check_name(user)).transpose()?;
-        if self.read_to_change(name)?.is_some() {
+        if self.read_snapshot(name)?.is_some() {
             return Err(Error::exists(format!("a snapshot named {name} exists already")));
         }
         let (owner, created_ms) = (self.user.name.clone(), u64::try_from(self.now_ns / 1_000_000).unwrap_or(0));
@@ -151,7 +151,7 @@ impl Transaction {
     }
 
     pub(super) fn delete_snapshot(&mut self, name: &str) -> Result<()> {
-        let pin = self.read_to_change(name)?.ok_or_else(|| Error::not_found(format!("no snapshot is named {name}")))?;
+        let pin = self.read_snapshot(name)?.ok_or_else(|| Error::not_found(format!("no snapshot is named {name}")))?;
         if pin.owner != self.user.name && !self.user.superuser {
             return Err(Error::denied(format!("only {} or an administrator may delete snapshot {name}", pin.owner)));
         }
@@ -170,6 +170,7 @@ impl Transaction {
         if !self.user.superuser {
             return Err(Error::denied(format!("only an administrator may set the quota of {subject}")));
         }
+        self.view().check_usage_is_counted(self.snapshot())?;
         self.reads.about("the quotas");
         let old: Quota = self.read(quota_key(subject)).unwrap_or_default();
         match (Quota { bytes: bytes.unwrap_or(old.bytes), files: files.unwrap_or(old.files) }) {
@@ -177,16 +178,6 @@ impl Transaction {
             new => self.put(quota_key(subject), &new),
         }
         Ok(())
-    }
-
-    /// A named snapshot that is about to be made or deleted.
-    fn read_to_change(&mut self, name: &str) -> Result<Option<NamedSnapshot>> {
-        if name.starts_with(BACKUP_SNAPSHOT_PREFIX) {
-            return Err(Error::denied(format!(
-                "the name {name} is kept for a backup; see `pactfs admin backup --help`"
-            )));
-        }
-        self.read_snapshot(name)
     }
 
     pub(super) fn read_snapshot(&mut self, name: &str) -> Result<Option<NamedSnapshot>> {

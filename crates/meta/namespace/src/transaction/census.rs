@@ -1,4 +1,4 @@
-//! Counting a file's links, without those in removed trees. [`crate::homes`] has the rows.
+//! Counting a file's links, without those in removed trees. [`crate::rows::homes`] has the rows.
 //!
 //! Counts are not validated, so nothing here is noted as read.
 

@@ -10,7 +10,7 @@ use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::ops::Bound::{Excluded, Unbounded};
 use std::ops::Range;
-use std::iter;
+use std::{iter, mem};
 
 use pactfs_types::op::FILE_BYTES_MAX;
 use rangemap::RangeSet;
@@ -73,7 +73,6 @@ pub(super) enum SizeNeed {
 
 impl Patch {
     pub(super) fn new(base_size: u64) -> Self {
-<<<<<<< aside
         Self {
             base_size,
             size: base_size,
@@ -82,20 +81,8 @@ impl Patch {
             punched: RangeSet::new(),
             written_to: 0,
             floats: false,
-        }
-||||||| base
-        Self { base_size, size: base_size, extents: BTreeMap::new(), cut: None, written_to: 0, floats: false }
-=======
-        Self {
-            base_size,
-            size: base_size,
-            extents: BTreeMap::new(),
-            cut: None,
-            written_to: 0,
-            floats: false,
             loan: None,
         }
->>>>>>> fixes
     }
 
     fn replay(base_size: u64, edits: &[FileEdit]) -> Result<Self, TooLarge> {
@@ -127,8 +114,11 @@ impl Patch {
     }
 
     /// The parts of `range` in which no hole was punched.
-    pub(super) fn unpunched<'a>(&'a self, range: &'a Range<u64>) -> impl Iterator<Item = Range<u64>> {
-        (!range.is_empty()).then(|| self.punched.gaps(range)).into_iter().flatten()
+    pub(super) fn unpunched(&self, range: Range<u64>) -> impl Iterator<Item = Range<u64>> {
+        let holes = (!range.is_empty()).then(|| self.punched.overlapping(range.clone())).into_iter().flatten();
+        let mut start = range.start;
+        let gaps = holes.cloned().chain(iter::once(range.end..range.end));
+        gaps.map(move |hole| mem::replace(&mut start, hole.end)..hole.start).filter(|gap| !gap.is_empty())
     }
 
     pub fn cut(&self) -> Option<u64> {
@@ -148,12 +138,19 @@ impl Patch {
         self.loan
     }
 
-    /// The parts of `beneath` that none of its own extents cover.
+    /// The parts of `beneath` that none of its own extents cover, and in which no hole was punched.
     pub fn showing(&self, beneath: FileExtent) -> impl Iterator<Item = FileExtent> {
         let covers = move || self.meeting(beneath.offset..beneath.end());
         let starts = iter::once(0).chain(covers().map(|cover| cover.end()));
         let ends = covers().map(|cover| cover.offset).chain([u64::MAX]);
-        starts.zip(ends).filter_map(move |(start, end)| beneath.cut_to(start..end))
+        let uncovered = starts.zip(ends).filter_map(move |(start, end)| beneath.cut_to(start..end));
+        uncovered.flat_map(|part| self.unpunched(part.offset..part.end()).filter_map(move |range| part.cut_to(range)))
+    }
+
+    /// The edits that lay this over a loan of its base.
+    pub(super) fn edits_over_loan(&self) -> impl Iterator<Item = FileEdit> {
+        let holes = self.punched.iter().map(|hole| FileEdit::Punch { start: hole.start, end: hole.end });
+        holes.chain(self.extents().map(FileEdit::Write))
     }
 
     /// The extents that meet `range`, uncut.
@@ -277,13 +274,7 @@ impl FileEdits {
         let (fixed, floating) = if self.patch.floats { (None, &self.edits[..]) } else { (Some(&self.patch), &[][..]) };
         fixed.into_iter().flat_map(Patch::extents).chain(floating.iter().filter_map(|edit| match *edit {
             FileEdit::Write(extent) | FileEdit::Append(extent) => Some(extent),
-<<<<<<< aside
-            FileEdit::Truncate(_) | FileEdit::Extend(_) | FileEdit::Punch { .. } => None,
-||||||| base
-            FileEdit::Truncate(_) => None,
-=======
-            FileEdit::Truncate(_) | FileEdit::Borrow(_) => None,
->>>>>>> fixes
+            FileEdit::Truncate(_) | FileEdit::Borrow(_) | FileEdit::Extend(_) | FileEdit::Punch { .. } => None,
         }))
     }
 }

@@ -9,12 +9,11 @@ use pactfs_types::{BlockId, Error, FsPath, InodeId, Position, Result};
 use rustc_hash::FxHashMap;
 
 use super::Transaction;
-use super::content::{FileEdit, Patch, SizeNeed};
+use super::content::{FileEdit, Loan, Patch, SizeNeed};
 use super::resolve::{READ, WRITE};
 use crate::rows::extents::FileExtent;
 use crate::rows::view::decode;
 use crate::rows::{Inode, size_key};
-use crate::transaction::content::Loan;
 use crate::rows::eras::Shape;
 
 /// Looking through the whole invalidation log takes about as long as looking up this many rows.
@@ -94,50 +93,6 @@ impl Transaction {
         Err(Error::invalid(format!("{path} would reach past {FILE_BYTES_MAX} bytes, the most that a file can hold")))
     }
 
-<<<<<<< aside
-||||||| base
-    pub(super) fn clone_bytes(&mut self, original: InodeId, copy: InodeId, from: &FsPath) -> Result<()> {
-        let size = self.read_size(original);
-        let mut offset = 0;
-        let mut stored_to = 0;
-        while offset < size {
-            let page = self.read_page(original, offset..size);
-            for extent in page.extents {
-                self.edit(copy, FileEdit::Write(extent), from)?;
-                stored_to = extent.end();
-            }
-            offset = page.end;
-        }
-        if stored_to < size { self.edit(copy, FileEdit::Truncate(size), from) } else { Ok(()) }
-    }
-=======
-    pub(super) fn clone_bytes(&mut self, original: InodeId, copy: InodeId, from: &FsPath) -> Result<()> {
-        let size = self.read_size(original);
-        let beneath = self.beneath(original);
-        let loan = Loan { until: beneath.until.min(size), ..beneath };
-        let count = self.snapshot.view().extents(loan.lender, 0..loan.until).count();
-        if count > self.unborrowed_extents_max {
-            let own = self.writes.contents.get(&original).map(|content| Vec::from_iter(content.patch().extents()));
-            self.reads.whole(loan.lender);
-            self.writes.borrowed += count;
-            let edits = [FileEdit::Truncate(size), FileEdit::Borrow(loan)].into_iter();
-            return edits
-                .chain(own.into_iter().flatten().map(FileEdit::Write))
-                .try_for_each(|it| self.edit(copy, it, from));
-        }
-        let mut offset = 0;
-        let mut stored_to = 0;
-        while offset < size {
-            let page = self.read_page(original, offset..size);
-            for extent in page.extents {
-                self.edit(copy, FileEdit::Write(extent), from)?;
-                stored_to = extent.end();
-            }
-            offset = page.end;
-        }
-        if stored_to < size { self.edit(copy, FileEdit::Truncate(size), from) } else { Ok(()) }
-    }
->>>>>>> fixes
 
     /// What of the snapshot shows through this transaction's writes to a file.
     fn beneath(&self, file: InodeId) -> Loan {
@@ -149,6 +104,15 @@ impl Transaction {
     /// The edits that would give an empty file the same bytes.
     pub(super) fn edits_that_make(&mut self, original: InodeId, from: &FsPath) -> Result<Vec<FileEdit>> {
         let size = self.read_size(original);
+        let beneath = self.beneath(original);
+        let loan = Loan { until: beneath.until.min(size), ..beneath };
+        let count = self.snapshot.view().extents(loan.lender, 0..loan.until).count();
+        if count > self.unborrowed_extents_max {
+            self.reads.whole(loan.lender);
+            self.writes.borrowed += count;
+            let own = self.writes.contents.get(&original).into_iter().flat_map(|it| it.patch().edits_over_loan());
+            return Ok([FileEdit::Truncate(size), FileEdit::Borrow(loan)].into_iter().chain(own).collect());
+        }
         let (mut edits, mut offset, mut stored_to) = (Vec::new(), 0, 0);
         while offset < size {
             let page = self.read_page(original, offset..size);
@@ -258,36 +222,20 @@ impl Transaction {
         let mut gap_start = within.start;
         for own in own_extents.map(Some).chain([None]) {
             let gap = gap_start..own.map_or(within.end, |own| own.offset).min(shown_to);
-<<<<<<< aside
-            for part in patch.unpunched(&gap) {
+            for part in patch.unpunched(gap) {
                 if part.start >= page.end {
                     break;
                 }
-                let shown = snapshot.extents(file, part.clone()).filter_map(|extent| extent.cut_to(part.clone()));
-                let stored_bytes =
-                    shown.take_while(|&extent| page.add(extent)).map(|extent| u64::from(extent.bytes)).sum();
+                let extents_in = |range: Range<u64>| {
+                    snapshot.extents(lender, range.clone()).filter_map(move |extent| extent.cut_to(range.clone()))
+                };
+                let bytes_of = |extent: FileExtent| u64::from(extent.bytes);
+                let stored_bytes = extents_in(part.clone()).take_while(|&extent| page.add(extent)).map(bytes_of).sum();
                 let read = part.start..part.end.min(page.end);
-                if !read.is_empty() {
-                    self.reads.range(file, read, stored_bytes);
-                }
+                self.reads.range(lender, read.clone(), |new| {
+                    if new == read { stored_bytes } else { extents_in(new).map(bytes_of).sum() }
+                });
             }
-||||||| base
-            let shown = snapshot.extents(file, gap.clone()).filter_map(|extent| extent.cut_to(gap.clone()));
-            let stored_bytes = shown.take_while(|&extent| page.add(extent)).map(|extent| u64::from(extent.bytes)).sum();
-            let read = gap.start..gap.end.min(page.end);
-            if !read.is_empty() {
-                self.reads.range(file, read, stored_bytes);
-            }
-=======
-            let shown = snapshot.extents(lender, gap.clone()).filter_map(|extent| extent.cut_to(gap.clone()));
-            let stored_bytes = shown.take_while(|&extent| page.add(extent)).map(|extent| u64::from(extent.bytes)).sum();
-            let read = gap.start..gap.end.min(page.end);
-            self.reads.range(lender, read.clone(), |part| {
-                let extents =
-                    || snapshot.extents(lender, part.clone()).filter_map(|extent| extent.cut_to(part.clone()));
-                if part == read { stored_bytes } else { extents().map(|extent| u64::from(extent.bytes)).sum() }
-            });
->>>>>>> fixes
             match own {
                 Some(own) if page.end == within.end && page.add(own) => gap_start = own.end(),
                 _ => break,

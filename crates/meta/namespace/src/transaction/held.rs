@@ -19,18 +19,28 @@ const HELD_PATH_NAMES: usize = 3;
 
 #[derive(Default)]
 pub(super) struct Held {
-    /// By held path. Each has the path by which it was found, for the messages of conflicts.
-    files: BTreeMap<FsPath, (InodeId, FsPath)>,
+    /// By held path.
+    files: BTreeMap<FsPath, HeldFile>,
     /// Those of the running step, which may have made them and may yet be undone.
-    asked: Vec<(InodeId, FsPath)>,
+    asked: Vec<HeldFile>,
     folders: BTreeMap<FsPath, HeldFolder>,
     folders_asked: Vec<HeldFolder>,
     pub bytes: usize,
 }
 
+struct HeldFile {
+    id: InodeId,
+    /// For the messages of conflicts.
+    found_at: FsPath,
+    /// Where that path led, if through a symbolic link.
+    detour: Option<String>,
+}
+
 #[derive(Clone)]
 struct HeldFolder {
     id: InodeId,
+    /// Where it was, by no link, for the trace.
+    path: String,
     /// Of the links by which it was found.
     link_owners: Vec<String>,
 }
@@ -41,15 +51,15 @@ impl Held {
     }
 
     pub fn keep_step(&mut self) {
-        for (file, path) in self.asked.drain(..) {
-            self.files.entry(held_path(file)).or_insert_with(|| {
-                self.bytes += HOLD_BYTES + path.as_str().len();
-                (file, path)
+        for file in self.asked.drain(..) {
+            self.files.entry(held_path(file.id)).or_insert_with(|| {
+                self.bytes += HOLD_BYTES + file.found_at.as_str().len() + file.detour.as_ref().map_or(0, String::len);
+                file
             });
         }
         for folder in self.folders_asked.drain(..) {
             self.folders.entry(held_path(folder.id)).or_insert_with(|| {
-                self.bytes += HOLD_BYTES * (1 + folder.link_owners.len());
+                self.bytes += HOLD_BYTES * (1 + folder.link_owners.len()) + folder.path.len();
                 folder
             });
         }
@@ -75,7 +85,10 @@ impl Transaction {
             return Err(Error::invalid(format!("{path} cannot be held at a named snapshot")));
         }
         let entry = self.reach(path, Resolution::ToName)?.found()?;
-        self.held.asked.extend((entry.kind == Kind::File).then(|| (entry.inode, path.clone())));
+        if entry.kind == Kind::File {
+            let detour = self.trace.detour(path).map(str::to_owned);
+            self.held.asked.push(HeldFile { id: entry.inode, found_at: path.clone(), detour });
+        }
         Ok(())
     }
 
@@ -83,17 +96,18 @@ impl Transaction {
         let place = self.reach_to_read(path)?;
         let DirEntry { inode: id, kind: Kind::Dir } = place.found()? else { return Err(not_a_folder(path)) };
         self.check_not_misled(&place, id, Some(SEARCH))?;
-        self.held.folders_asked.push(HeldFolder { id, link_owners: place.link_owners });
+        self.held.folders_asked.push(HeldFolder { id, path: self.trace.resolved(path).to_owned(), link_owners: place.link_owners });
         self.read_inode(id).and_then(|inode| self.describe(id, inode, &mut Census::default()))
     }
 
     /// As `reach`, but also at and below a held folder. There the place lacks the ancestors of that folder, which a
     /// change would need, and so would a link to `..`.
     pub(super) fn reach_to_read<'p>(&mut self, path: &'p FsPath) -> Result<Resolved<'p>> {
-        let Some((HeldFolder { id, link_owners }, way)) = self.held.folder_above(path) else {
+        let Some((HeldFolder { id, path: top, link_owners }, way)) = self.held.folder_above(path) else {
             return self.reach(path, Resolution::ThroughLinks);
         };
         self.reads.about(path.as_str());
+        self.trace.note_detour(path, names_of(&top).chain(names_of(way)));
         let entry = DirEntry { inode: id, kind: Kind::Dir };
         self.require_reachable_now(entry, path)?;
         let mut place = Resolved { link_owners, ..self.nameless(path, entry)? };
@@ -119,9 +133,10 @@ impl Transaction {
 
     /// As `resolve`, but also for a held path. Its place says nothing of any name, so none may be made or taken there.
     pub(super) fn reach<'p>(&mut self, path: &'p FsPath, walk: Resolution) -> Result<Resolved<'p>> {
-        let Some((file, found_at)) = self.held.files.get(path) else { return self.resolve(path, walk) };
-        let entry = DirEntry { inode: *file, kind: Kind::File };
+        let Some(HeldFile { id, found_at, detour }) = self.held.files.get(path) else { return self.resolve(path, walk) };
+        let entry = DirEntry { inode: *id, kind: Kind::File };
         self.reads.about(found_at.as_str());
+        self.trace.note_detour(path, names_of(detour.as_deref().unwrap_or(found_at.as_str())));
         self.nameless(path, entry)
     }
 
@@ -137,6 +152,11 @@ impl Transaction {
             is_first_look: false,
             link_owners: Vec::new(),
             chosen: Vec::new(),
+            detour: None,
         })
     }
+}
+
+fn names_of(path: &str) -> impl Iterator<Item = &str> {
+    path.split('/').filter(|name| !name.is_empty())
 }

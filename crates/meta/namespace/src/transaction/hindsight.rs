@@ -2,7 +2,7 @@
 //!
 //! Otherwise a snapshot would keep a file open to everybody who could once read it. Each name on a path must therefore
 //! still be within the user's reach, wherever it has been moved, and each inode must still allow what is asked of it. For
-//! what has been removed, the moment before counts as now. [Fates](crate::fates) record what the newest rows lack.
+//! what has been removed, the moment before counts as now. [Tombstones](crate::rows::tombstones) record what the newest rows lack.
 //!
 //! A file is judged by the names that have lasted longest, and one of those that is open is enough. So removing an open name
 //! does not reopen a file that lives on in a closed folder.

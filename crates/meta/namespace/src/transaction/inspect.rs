@@ -6,7 +6,7 @@ use pactfs_types::{Error, FsPath, InodeId, NAME_BYTES_MAX, Result};
 use super::Transaction;
 use super::resolve::{READ, Resolution, SEARCH, WRITE, is_system_folder, not_a_folder};
 use super::xattrs::xattr_bytes;
-use crate::rows::{DirEntry, Inode, InodeActivity, Entry};
+use crate::rows::{DirEntry, Inode, InodeActivity};
 use crate::transaction::census::Census;
 
 /// A page of a listing ends early once it has grown to this, as notes and long targets can make it.
@@ -23,7 +23,8 @@ impl Transaction {
     }
 
     pub(super) fn check_rights(&mut self, path: &FsPath, Rights { read, write, execute, own }: Rights) -> Result<()> {
-        let (id, inode) = self.open(path, Resolution::ToName)?;
+        let id = self.reach(path, Resolution::to_read(path))?.found()?.inode;
+        let inode = self.read_inode(id)?;
         let access = (u16::from(read) * READ) | (u16::from(write) * WRITE) | (u16::from(execute) * SEARCH);
         // Not even a superuser may run what nobody may.
         let runs_data = execute && inode.kind != Kind::Dir && inode.mode & 0o111 == 0;
@@ -37,25 +38,18 @@ impl Transaction {
     pub(super) fn describe(&mut self, id: InodeId, inode: Inode, census: &mut Census) -> Result<Stat> {
         let activity = self.activity(id);
         let (mtime_ns, changed) = (self.mtime_ns(id, &inode, &activity), activity.changed);
-        let Inode { kind, mode, owner, group, copies, target, .. } = inode;
+        let Inode { kind, mode, owner, group, copies, target, created_ns, .. } = inode;
         let size = if kind == Kind::File { self.read_size(id) } else { target.as_ref().map_or(0, String::len) as u64 };
-<<<<<<< aside
-        let activity = if self.made(id) { InodeActivity::default() } else { self.view().activity(id) };
-        let changed = activity.changed;
-        let past = self.is_on_named_snapshot.then(|| self.view().past_activity(id, self.snapshot())).flatten();
-        let activity = past.unwrap_or(activity);
-        let has_later_times = activity.changed > self.snapshot();
+        let may_be_linked = activity.links > 1 || self.writes.touches.get(&id).is_some_and(|touch| touch.links > 0);
+        // A held file may have none.
+        let links = if may_be_linked { self.count_links(id, census)?.clamp(1, u32::MAX.into()) as u32 } else { 1 };
+        let changed_by = activity.changed_by.unwrap_or(id.txn);
+        let changed_before_job = activity.job.map_or(changed, |(_, before)| before);
         let touch = self.writes.touches.get(&id);
-        let own_mtime_ns = touch.and_then(|touch| touch.mtime_ns.or(touch.changed.then_some(self.now_ns)));
-        let mtime_ns = own_mtime_ns.or(activity.mtime_ns).unwrap_or(created_ns);
         let own_ctime_ns = touch.map(|touch| touch.ctime_ns.unwrap_or(self.now_ns));
         let ctime_ns = own_ctime_ns.or(activity.ctime_ns()).unwrap_or(created_ns);
         let atime_ns = touch.and_then(|touch| touch.atime_ns).or(activity.atime_ns).unwrap_or(created_ns);
-        // The count may be the newest, not the snapshot's, and a path has just led here.
-        let links =
-            activity.links.saturating_add_signed(touch.map_or(0, |touch| touch.links)).clamp(1, u32::MAX.into());
-        let links = links as u32;
-        Stat {
+        Ok(Stat {
             inode: id,
             kind,
             size,
@@ -69,40 +63,9 @@ impl Transaction {
             atime_ns,
             links,
             changed,
-            has_later_times,
-        }
-||||||| base
-        let activity = if self.made(id) { InodeActivity::default() } else { self.view().activity(id) };
-        let touch = self.writes.touches.get(&id);
-        let own_mtime_ns = touch.and_then(|touch| touch.mtime_ns.or(touch.changed.then_some(self.now_ns)));
-        let mtime_ns = own_mtime_ns.or(activity.mtime_ns).unwrap_or(created_ns);
-        // The count is the newest, not the snapshot's, and a path has just led here.
-        let links =
-            activity.links.saturating_add_signed(touch.map_or(0, |touch| touch.links)).clamp(1, u32::MAX.into());
-        let (links, changed) = (links as u32, activity.changed);
-        Stat { inode: id, kind, size, mode, owner, group, copies, target, mtime_ns, links, changed }
-=======
-        let may_be_linked = activity.links > 1 || self.writes.touches.get(&id).is_some_and(|touch| touch.links > 0);
-        // A held file may have none.
-        let links = if may_be_linked { self.count_links(id, census)?.clamp(1, u32::MAX.into()) as u32 } else { 1 };
-        let changed_by = activity.changed_by.unwrap_or(id.txn);
-        let changed_before_job = activity.job.map_or(changed, |(_, before)| before);
-        Ok(Stat {
-            inode: id,
-            kind,
-            size,
-            mode,
-            owner,
-            group,
-            copies,
-            target,
-            mtime_ns,
-            links,
-            changed,
             changed_by,
             changed_before_job,
         })
->>>>>>> fixes
     }
 
     pub(super) fn activity(&self, id: InodeId) -> InodeActivity {
@@ -128,7 +91,7 @@ impl Transaction {
             return Err(Error::invalid(format!("a listing of {path} asks for no names, or for those after no name")));
         }
         let place = self.reach_to_read(path)?;
-        let Entry { inode: folder, kind: Kind::Dir } = place.found()? else {
+        let DirEntry { inode: folder, kind: Kind::Dir } = place.found()? else {
             return Err(not_a_folder(path));
         };
         self.check_not_misled(&place, folder, Some(READ))?;
@@ -171,9 +134,9 @@ impl Transaction {
         let page = Vec::from_iter(
         named.filter(|(name, _)| !is_system_folder(folder, name)).take(limit));
         // The scan has also passed every name that this transaction has removed there.
-        let mut scanned = Entry::after(folder, after);
+        let mut scanned = DirEntry::after(folder, after);
         if let Some((last, _)) = page.last().filter(|_| page.len() == limit) {
-            scanned.end = Entry::key(folder, last).successor();
+            scanned.end = DirEntry::key(folder, last).successor();
         }
         self.owe(self.writes.rows.rows.range(scanned).filter(|(_, row)| row.is_none()).count());
         page
@@ -189,12 +152,8 @@ pub fn answer_bytes(answer: &Answer) -> usize {
         Answer::Located(located) => located.extents.len() * 36 + located.blocks.len() * 160,
         Answer::Revalidation(revalidation) => 48 + revalidation.overwritten.len() * 16,
         Answer::Note(note) => note.len(),
-<<<<<<< aside
         Answer::Xattrs(xattrs) => xattr_bytes(xattrs),
-||||||| base
-=======
         Answer::Path(path) => path.as_str().len(),
->>>>>>> fixes
         Answer::Snapshots(pins) => pins.iter().map(|pin| 24 + pin.name.len() + pin.owner.len()).sum(),
     }
 }

@@ -5,12 +5,13 @@
 //! matter: that may be in the output, or be removed by another task at the same moment.
 //!
 //! To named snapshots, and to counts of links, it has been removed all the same. So a name that is taken there is no new
-//! loss: what had it keeps its [fate](crate::fates), or shares that of the tree which it was removed with.
+//! loss: what had it keeps its [tombstone](crate::rows::tombstones), or shares that of the tree which it was removed with.
 
 use pactfs_types::op::{JOBS_FOLDER, Kind, REMOVED_FOLDER};
 use pactfs_types::{Error, FsPath, InodeId, PATH_BYTES_MAX, Result};
 
-use crate::transaction::Transaction;
+use super::writes::Removed;
+use super::{FIRST_INODE_INDEX, Transaction};
 use crate::transaction::resolve::{Resolved, Resolution};
 use crate::rows::tombstones::Turn;
 use crate::rows::{DirEntry, Inode};
@@ -21,17 +22,24 @@ impl Transaction {
     /// Call this for a name that is removed or replaced, unless it is an empty folder's.
     pub(super) fn note_removed(&mut self, entry: DirEntry, place: &Resolved<'_>) {
         if (entry.kind == Kind::Dir || !self.made(entry.inode)) && !self.is_in_system(JOBS_FOLDER, place) {
-            self.writes.note_removed(entry, place.path);
+            let detour = self.trace.detour(place.path).map(str::to_owned);
+            self.writes.note_removed(Removed { entry, path: place.path.clone(), detour });
         }
     }
 
     pub(super) fn keep_removed(&mut self, folder: &FsPath) -> Result<()> {
         for index in 0..self.writes.removed.len() {
-            let (entry, path) = self.writes.removed[index].clone();
+            let Removed { entry, path, detour } = self.writes.removed[index].clone();
             self.spend(1)?;
             if !self.writes.touch(entry).is_kept && !self.is_all_new(entry)? {
+                let made_before = self.inodes_made;
                 let kept_as = self.make_room(folder, &path, index)?;
+                for nth in made_before..self.inodes_made {
+                    let inode = InodeId { txn: self.id, index: FIRST_INODE_INDEX + nth };
+                    self.writes.touch(DirEntry { inode, kind: Kind::Dir }).only_keeps = true;
+                }
                 self.keep(entry, &kept_as)?;
+                self.trace.note_kept(detour.as_deref().unwrap_or(path.as_str()), &kept_as);
             }
         }
         Ok(())

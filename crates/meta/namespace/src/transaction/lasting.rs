@@ -116,10 +116,10 @@ impl Transaction {
 
     /// The names of what is older and has been given other attributes or a further link, by which a later task could write it.
     fn altered_in_place(&mut self) -> Result<Vec<(Key, DirEntry)>> {
-        let rows = self.writes.rows.rows.keys().filter(|key| key.is_in(Table::Inode) || key.is_in(Table::Note));
-        let touched = self.writes.touches.iter().filter(|(_, touch)| touch.links > 0 || touch.mtime_ns.is_some());
+        let rows = self.writes.rows.rows.keys().filter(|key| [Table::Inode, Table::Note, Table::Xattrs].into_iter().any(|table| key.is_in(table)));
+        let touched = self.writes.touches.iter().filter(|(_, touch)| touch.links > 0 || touch.mtime_ns.or(touch.atime_ns).or(touch.ctime_ns).is_some());
         // A link that was made and removed again is about to be kept.
-        let removed = self.writes.removed.iter().map(|(entry, _)| entry.inode);
+        let removed = self.writes.removed.iter().map(|removed| removed.entry.inode);
         let inodes = rows.map(|key| key.parts().take()).chain(touched.map(|(&inode, _)| inode)).chain(removed);
         self.names_of_older(inodes.collect())
     }

@@ -1,22 +1,12 @@
 //! An open transaction: one snapshot, a private write set over it, and a read set.
 //!
-<<<<<<< aside
 //! Serializability rests on one rule, which every operation must keep. Each answer, errors included, must follow from
 //! the transaction's own writes and from what its read set records. Then, if those reads still hold at commit, running
-//! the transaction at that moment would have given the same answers. Only times and link counts are exempt.
+//! the transaction at that moment would have given the same answers. Only times and link counts are exempt:
+//! they are the snapshot's too, but are not validated.
 //!
 //! [`run`] carries out its steps, with the operations in [`names`], [`files`], [`attributes`], [`xattrs`] and
 //! [`inspect`]. [`validate`] checks the read set at commit.
-||||||| base
-//! Every answer, an error included, must follow from the transaction's own writes and from what its reads record.
-//! That is the whole of serializability here: if the reads still hold at commit, running the transaction at that
-//! moment would have given the same answers. Times and link counts alone are exempt.
-=======
-//! Every answer, an error included, must follow from the transaction's own writes and from what its reads record.
-//! That is the whole of serializability here: if the reads still hold at commit, running the transaction at that
-//! moment would have given the same answers. Times and link counts alone are exempt: they are the
-//! snapshot's too, but are not validated.
->>>>>>> fixes
 
 mod attributes;
 mod content;
@@ -36,24 +26,23 @@ mod trail;
 mod validate;
 mod writes;
 mod xattrs;
-pub(crate) mod census;
-pub(crate) mod finding;
-pub(crate) mod held;
-pub(crate) mod keeping;
-pub(crate) mod lasting;
-pub(crate) mod system;
+mod census;
+mod finding;
+mod held;
+mod keeping;
+mod lasting;
+mod system;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::hash::BuildHasher;
 
 use pactfs_types::batch::RowValue;
 use pactfs_types::op::Kind;
-use pactfs_types::{Error, InodeId, Position, Result, TaskLabel, TxnId, User, Writer};
+use pactfs_types::{Error, Format, InodeId, Position, Result, TaskLabel, TxnId, User, Writer};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-pub(crate) use self::content::{FileEdits, Patch};
+pub(crate) use self::content::{FileEdits, Loan, Patch};
 pub use self::inspect::answer_bytes;
 pub(crate) use self::merge::Merge;
 use self::merge::Parents;
@@ -61,22 +50,21 @@ pub use self::reads::Contested;
 use self::reads::{CheckedPrefix, ReadSet};
 pub use self::trace::Trace;
 pub(crate) use self::writes::Touch;
-pub(crate) use crate::transaction::census::Census;
-pub(crate) use crate::transaction::content::Loan;
-use self::writes::WriteSet;
+pub(crate) use self::census::Census;
+use self::writes::{EDIT_BYTES, WriteSet};
 use crate::rows::{Inode, DirEntry};
 use crate::rows::key::{Key, Table};
 use crate::rows::snapshot::Snapshot;
 use crate::rows::view::{ReadView, decode};
 use crate::sequencer::overwrites::Overwrites;
-use crate::transaction::held::Held;
-use crate::transaction::writes::EDIT_BYTES;
+use self::held::Held;
 use crate::rows::homes::home_key;
 use crate::sequencer::Thresholds;
 use crate::sequencer::staging::Staging;
 
 /// Lower indexes are the root's and the list of named pins', which even a transaction with the id 0-0 did not make.
 const FIRST_INODE_INDEX: u32 = 2;
+
 pub struct Transaction {
     id: TxnId,
     user: Arc<User>,
@@ -95,7 +83,6 @@ pub struct Transaction {
     superuser_of: Option<pactfs_types::Role>,
     /// What hindsight goes by.
     present: Option<Arc<Snapshot>>,
-    is_on_named_snapshot: bool,
     overwrites: Option<Overwrites>,
     label: Option<TaskLabel>,
     held: Held,
@@ -133,14 +120,9 @@ impl Transaction {
             work_left: Some(usize::MAX),
             unborrowed_extents_max: Thresholds::USUAL.round_extents_max,
             hindsight: false,
-<<<<<<< aside
-            is_on_named_snapshot: false,
-            overwrites: None,
-||||||| base
-=======
             superuser_of: None,
             present: None,
->>>>>>> fixes
+            overwrites: None,
             label: None,
             held: Held::default(),
             parents: Parents::default(),
@@ -148,12 +130,8 @@ impl Transaction {
             reads: ReadSet::default(),
             checked: CheckedPrefix::default(),
             writes: WriteSet::new(),
-<<<<<<< aside
-            trace: Trace::default(),
-||||||| base
-=======
             staging: Staging::new(),
->>>>>>> fixes
+            trace: Trace::default(),
         }
     }
 
@@ -164,11 +142,6 @@ impl Transaction {
 
     pub fn with_thresholds(self, thresholds: Thresholds) -> Self {
         Self { unborrowed_extents_max: thresholds.round_extents_max, ..self }
-    }
-
-    /// Makes it show times and counts of links as they were, which only named snapshots keep.
-    pub fn on_named_snapshot(self, is_on_named_snapshot: bool) -> Self {
-        Self { is_on_named_snapshot, ..self }
     }
 
     /// Lets it answer `Op::Revalidate` with more than that it cannot tell.
@@ -194,13 +167,7 @@ impl Transaction {
 
     /// About how much memory it holds.
     pub fn bytes(&self) -> usize {
-<<<<<<< aside
-        self.writes.bytes() + self.reads.bytes() + self.trace.bytes()
-||||||| base
-        self.writes.bytes() + self.reads.bytes()
-=======
-        self.writes.bytes() + self.writes.removed_bytes + self.reads.bytes() + self.held.bytes
->>>>>>> fixes
+        self.writes.bytes() + self.writes.removed_bytes + self.reads.bytes() + self.held.bytes + self.trace.bytes()
     }
 
     /// Whether all that it changes, if anything, is to remove or truncate.
@@ -312,6 +279,11 @@ impl Transaction {
         } else {
             self.writes.put(key, None);
         }
+    }
+
+    /// For `what` the program of format 1 cannot read.
+    fn require_format_2(&self, what: &str) -> Result<()> {
+        if self.view().had_format(Format(2), self.snapshot()) { Ok(()) } else { Err(Error::before_finalize(what)) }
     }
 
     /// A row that must exist is missing, which can happen only to a snapshot that is not pinned.

@@ -9,7 +9,7 @@ use super::content::FileEdit;
 use super::resolve::{READ, Resolution, Resolved, SEARCH, WRITE, is_a_folder, not_a_file, not_a_folder};
 use super::{FIRST_INODE_INDEX, Transaction};
 use crate::rows::tombstones::{GuardedPath, Turn};
-use crate::rows::{DirEntry, Inode, SET_GROUP_ID, attachment_keys, note_key};
+use crate::rows::{DirEntry, Inode, SET_GROUP_ID, attachment_keys};
 use crate::sequencer::removers::Removers;
 use crate::transaction::census::Census;
 
@@ -62,12 +62,8 @@ impl Transaction {
             (Some(DirEntry { inode: file, .. }), IfExists::Truncate) => {
                 let inode = self.read_inode(file)?;
                 self.require(&inode, WRITE, path)?;
-<<<<<<< aside
-                self.disarm(file, inode);
-||||||| base
-=======
                 self.check_not_misled(&place, file, Some(WRITE))?;
->>>>>>> fixes
+                self.disarm(file, inode);
                 self.edit(file, FileEdit::Truncate(0), path)
             }
             (Some(DirEntry { inode: file, .. }), IfExists::Overwrite) => self.overwrite(file, &place, mode),
@@ -92,9 +88,10 @@ impl Transaction {
             )));
         }
         match mode.filter(|&mode| mode != inode.mode && self.owns(&inode)) {
-            Some(mode) =>
-            self.check_not_misled(place, file, None)?;
-            self.put(Inode::key(file), &Inode { mode, ..inode }),
+            Some(mode) => {
+                self.check_not_misled(place, file, None)?;
+                self.put(Inode::key(file), &Inode { mode, ..inode });
+            }
             None => self.disarm(file, inode),
         }
         self.expected = Some(file);
@@ -117,25 +114,18 @@ impl Transaction {
         if !kind.is_special() {
             return Err(Error::invalid(format!("{path} can be made this way only as a FIFO or a socket")));
         }
+        self.require_format_2("FIFOs and sockets")?;
         let place = self.resolve(path, Resolution::ToName)?;
         self.make_at(&place, kind, Some(mode), None).map(drop)
     }
 
     pub(super) fn link(&mut self, target: &FsPath, path: &FsPath) -> Result<()> {
-<<<<<<< aside
-        let (file, inode) = match self.open(target, Resolution::ToName)? {
-            (link, inode) if inode.kind == Kind::Symlink && self.expected != Some(link) => {
-                self.open(target, Resolution::ThroughLinks)?
-            }
-            found => found,
-        };
-||||||| base
-        let (file, inode) = self.open(target, Resolution::ThroughLinks)?;
-=======
-        let source = self.resolve(target, Resolution::ThroughLinks)?;
+        let named = self.resolve(target, Resolution::to_read(target))?;
+        let DirEntry { inode: link, kind } = named.found()?;
+        let follows = kind == Kind::Symlink && self.expected != Some(link);
+        let source = if follows { self.resolve(target, Resolution::ThroughLinks)? } else { named };
         let file = source.found()?.inode;
         let inode = self.read_inode(file)?;
->>>>>>> fixes
         if inode.kind == Kind::Dir {
             return Err(is_a_folder(target));
         }
@@ -344,51 +334,17 @@ impl Transaction {
         from: &FsPath,
         times: &mut Vec<(DirEntry, i64)>,
     ) -> Result<(DirEntry, Inode)> {
-<<<<<<< aside
         let original = self.read_original(original, from)?;
-        let (copy, made) = self.make_copy(&original, into, from)?;
+        let (copy, made) = self.make_copy(&original, into, copies_min, from)?;
         times.push((copy, original.mtime_ns));
         Ok((copy, made))
-||||||| base
-        let inode = self.read_inode(original.inode)?;
-        self.require(&inode, if inode.kind == Kind::Dir { READ | SEARCH } else { READ }, from)?;
-        let mtime_ns = self.describe(original.inode, inode.clone()).mtime_ns;
-        // Another user's program must not come to run with our rights.
-        let is_foreign_file = inode.kind == Kind::File && inode.owner != self.user.name;
-        let mode = if is_foreign_file { inode.mode & 0o1777 } else { inode.mode };
-        let (copy, made) = self.make(into, inode.kind, mode, inode.copies, inode.target)?;
-        if let Some(note) = self.read_bytes(note_key(original.inode)) {
-            self.writes.put(note_key(copy.inode), Some(note));
-        }
-        if inode.kind == Kind::File {
-            self.clone_bytes(original.inode, copy.inode, from)?;
-        }
-        times.push((copy, mtime_ns));
-        self.check_size().map(|()| (copy, made))
-=======
-        let inode = self.read_inode(original.inode)?;
-        self.require(&inode, access_to_copy(inode.kind), from)?;
-        let mtime_ns = self.mtime_ns(original.inode, &inode, &self.activity(original.inode));
-        // Another user's program must not come to run with our rights.
-        let is_foreign_file = inode.kind == Kind::File && inode.owner != self.user.name;
-        let mode = if is_foreign_file { inode.mode & 0o1777 } else { inode.mode };
-        let (copy, made) = self.make(into, inode.kind, mode, inode.copies.max(copies_min), inode.target)?;
-        if let Some(note) = self.read_bytes(note_key(original.inode)) {
-            self.writes.put(note_key(copy.inode), Some(note));
-        }
-        if inode.kind == Kind::File {
-            self.clone_bytes(original.inode, copy.inode, from)?;
-        }
-        times.push((copy, mtime_ns));
-        self.check_size().map(|()| (copy, made))
->>>>>>> fixes
     }
 
     pub(super) fn read_original(&mut self, DirEntry { inode: id, kind }: DirEntry, from: &FsPath) -> Result<Original> {
-        let (inode, access) = (self.read_inode(id)?, if kind == Kind::Dir { READ | SEARCH } else { READ });
+        let (inode, access) = (self.read_inode(id)?, access_to_copy(kind));
         self.require(&inode, access, from)?;
         self.require_still(id, access, from)?;
-        let mtime_ns = self.describe(id, inode.clone()).mtime_ns;
+        let mtime_ns = self.mtime_ns(id, &inode, &self.activity(id));
         let attachments = attachment_keys(id).into_iter().map(|key| self.read_bytes(key)).collect();
         let bytes = if kind == Kind::File { self.edits_that_make(id, from)? } else { Vec::new() };
         Ok(Original { inode, mtime_ns, attachments, bytes })
@@ -398,12 +354,13 @@ impl Transaction {
         &mut self,
         Original { inode, attachments, bytes, .. }: &Original,
         into: (InodeId, &Inode),
+        copies_min: u8,
         from: &FsPath,
     ) -> Result<(DirEntry, Inode)> {
         // Another user's program must not come to run with our rights.
         let is_foreign_file = inode.kind == Kind::File && inode.owner != self.user.name;
         let mode = if is_foreign_file { inode.mode & 0o1777 } else { inode.mode };
-        let (copy, made) = self.make(into, inode.kind, mode, inode.copies, inode.target.clone())?;
+        let (copy, made) = self.make(into, inode.kind, mode, inode.copies.max(copies_min), inode.target.clone())?;
         for (key, attached) in attachment_keys(copy.inode).into_iter().zip(attachments).filter(|(_, it)| it.is_some()) {
             self.writes.put(key, attached.clone());
         }
@@ -478,19 +435,11 @@ impl Transaction {
         self.writes.touch(entry).links -= 1;
         self.writes.shift(entry, place.folder_id(), -1);
         if self.discarded(entry.inode) {
-<<<<<<< aside
-            self.writes.withdraw(Inode::key(entry.inode));
-            attachment_keys(entry.inode).into_iter().for_each(|key| self.writes.withdraw(key));
-||||||| base
-            self.writes.withdraw(Inode::key(entry.inode));
-            self.writes.withdraw(note_key(entry.inode));
-=======
             // A held file still needs its row, which the commit leaves out.
             if !self.held.has(entry.inode) {
                 self.writes.withdraw(Inode::key(entry.inode));
             }
-            self.writes.withdraw(note_key(entry.inode));
->>>>>>> fixes
+            attachment_keys(entry.inode).into_iter().for_each(|key| self.writes.withdraw(key));
             return Ok(());
         }
         if !self.is_in_system(REMOVED_FOLDER, place) {

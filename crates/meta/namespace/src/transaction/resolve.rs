@@ -58,7 +58,7 @@ pub(super) struct Resolved<'p> {
     /// The folders above the first link of another user's, which are the user's own choice.
     pub chosen: Vec<InodeId>,
     /// If a link was followed: the names of the ancestors below the root, and perhaps stale ones after them.
-    detour: Option<Vec<Cow<'p, str>>>,
+    pub detour: Option<Vec<Cow<'p, str>>>,
 }
 
 impl Resolved<'_> {
@@ -126,16 +126,12 @@ impl ReadView<'_> {
 impl Transaction {
     pub(super) fn resolve<'p>(&mut self, path: &'p FsPath, walk: Resolution) -> Result<Resolved<'p>> {
         let place = self.follow(path, walk)?;
-<<<<<<< aside
         if let Some(folders) = &place.detour {
             self.trace.note_detour(path, folders[..place.ancestors.len() - 1].iter().chain(&place.name));
         }
-||||||| base
-=======
         if place.must_be_folder && place.entry.is_some_and(|entry| entry.kind != Kind::Dir) {
             return Err(not_a_folder(path));
         }
->>>>>>> fixes
         if let Some(entry) = place.entry.filter(|_| walk != Resolution::MakingFolders) {
             self.parents.observed(entry.inode);
         }
@@ -147,12 +143,6 @@ impl Transaction {
         let ancestors: SmallVec<_> = iter::once(InodeId::ROOT).chain(self.writes.trail.along(path)).collect();
         let (mut links_followed, mut names_followed) = (0, ancestors.len() - 1);
         let folder = self.read_folder(ancestors[names_followed])?;
-<<<<<<< aside
-        let mut place =
-            Resolved { path, ancestors, folder, name: None, entry: None, is_first_look: false, detour: None };
-||||||| base
-        let mut place = Resolved { path, ancestors, folder, name: None, entry: None, is_first_look: false };
-=======
         let (link_owners, chosen) = (Vec::new(), Vec::new());
         let mut place = Resolved {
             path,
@@ -164,8 +154,8 @@ impl Transaction {
             is_first_look: false,
             link_owners,
             chosen,
+            detour: None,
         };
->>>>>>> fixes
         // The names still to follow, the next one last.
         let mut names: SmallVec<[Cow<'p, str>; 8]> = path.names().rev().map(Cow::Borrowed).collect();
         names.truncate(names.len() - names_followed);
@@ -194,15 +184,9 @@ impl Transaction {
             let next = match place.entry {
                 Some(DirEntry { inode, kind: Kind::Symlink }) if !last || walk != Resolution::ToName => {
                     links_followed += 1;
-<<<<<<< aside
                     place.detour.get_or_insert_with(|| path.names().map(Cow::Borrowed).collect());
-                    let target = self.read_link(inode, &place)?;
-||||||| base
-                    let target = self.read_link(inode, &place)?;
-=======
                     let target = self.read_link(inode, &mut place)?;
                     place.must_be_folder |= last && (target.ends_with('/') || target.ends_with("/."));
->>>>>>> fixes
                     let parts = target.rsplit('/').filter(|part| !matches!(*part, "" | "."));
                     names.extend(parts.map(|part| Cow::Owned(part.to_owned())));
                     if links_followed > LINKS_FOLLOWED_MAX || names_followed + names.len() > NAMES_FOLLOWED_MAX {
@@ -309,7 +293,7 @@ impl Transaction {
         Ok(())
     }
 
-    /// What exists at a path, for reading its note.
+    /// What exists at a path, for reading its note or its extended attributes.
     pub(super) fn open(&mut self, path: &FsPath) -> Result<(InodeId, Inode)> {
         let place = self.reach_to_read(path)?;
         let id = place.found()?.inode;

@@ -8,7 +8,7 @@ use pactfs_types::{Error, FsPath, Result};
 
 use super::Transaction;
 use super::names::Original;
-use super::resolve::{Resolution, is_a_folder};
+use super::resolve::{READ, Resolution, is_a_folder};
 
 impl Transaction {
     pub(super) fn clone_at(&mut self, snapshot: &str, from: &FsPath, to: &FsPath) -> Result<()> {
@@ -17,10 +17,14 @@ impl Transaction {
         if target.entry.is_some_and(|entry| entry.kind == Kind::Dir) {
             return Err(is_a_folder(to));
         }
+        target.check_suits(Kind::File)?;
         let name = self.require_rename(&target)?;
-        let (copy, _) = self.make_copy(&original, (target.folder_id(), &target.folder), from)?;
+        let (copy, _) = self.make_copy(&original, (target.folder_id(), &target.folder), target.folder.copies, from)?;
         self.writes.touch(copy).mtime_ns = Some(original.mtime_ns);
-        target.entry.into_iter().try_for_each(|replaced| self.release(replaced, &target))?;
+        if let Some(replaced) = target.entry {
+            self.note_removed(replaced, &target);
+            self.release(replaced, &target)?;
+        }
         self.set_name(target.folder_id(), name, Some(copy));
         Ok(())
     }
@@ -31,13 +35,17 @@ impl Transaction {
             || Error::not_found(format!("no snapshot is named {snapshot}; `pactfs snapshot list` shows them"));
         let pin = self.read_snapshot(snapshot)?.ok_or_else(missing)?;
         pin.check_open_to(&self.user)?;
-        let mut past = Self::for_query(self.user.clone(), self.snapshot.at(pin.position))
-            .on_named_snapshot(true)
-            .with_hindsight(pin.only_for.is_none() && !self.user.superuser);
-        past.work_left = self.work_left;
-        let original = past.resolve(from, Resolution::ToName).and_then(|place| match place.found()? {
+        let mut past = Self {
+            work_left: self.work_left,
+            // A loan is of the newest rows, which may hold other bytes than the snapshot's.
+            unborrowed_extents_max: usize::MAX,
+            hindsight: pin.only_for.is_none() && !self.user.superuser,
+            present: Some(self.snapshot.clone()),
+            ..Self::for_query(self.user.clone(), self.snapshot.at(pin.position))
+        };
+        let original = past.resolve(from, Resolution::to_read(from)).and_then(|place| match place.found()? {
             entry if entry.kind == Kind::Dir => Err(is_a_folder(from)),
-            entry => past.read_original(entry, from),
+            entry => past.check_not_misled(&place, entry.inode, Some(READ)).and_then(|()| past.read_original(entry, from)),
         });
         self.work_left = past.work_left;
         self.trace.note_past_detour(&past.trace, from);

@@ -1,5 +1,7 @@
 //! Running a transaction's steps. A step is a list of operations that succeed or fail together, as behind a savepoint.
 
+use std::hash::BuildHasher;
+
 use super::reads::READS_MAX;
 use super::trace::OpEffect;
 use crate::limits::too_large;
@@ -7,7 +9,7 @@ use pactfs_types::op::{Answer, Op, StepResult};
 use pactfs_types::{Error, NAME_BYTES_MAX, Result, TaskLabel, InodeId};
 use rustc_hash::FxBuildHasher;
 
-use super::Transaction;
+use super::{FIRST_INODE_INDEX, Transaction};
 
 use super::content::FileEdit;
 use super::inspect;
@@ -46,20 +48,14 @@ impl Transaction {
             self.writes.keep_step();
             self.held.keep_step();
         } else {
-<<<<<<< aside
-            self.writes.undo_step();
-            self.trace.undo_step();
-||||||| base
-            self.writes.undo_step();
-=======
             let replayed = self.writes.undo_step();
             self.owe(replayed);
             self.held.undo_step();
+            self.trace.undo_step();
         }
         // A step that is to run again will find its names already looked up, so what it noted of them must stay.
         if result.is_err() && self.work_left.is_some() {
             self.parents.undo_from(InodeId { txn: self.id, index: inodes_made.saturating_add(FIRST_INODE_INDEX) });
->>>>>>> fixes
         }
         match self.work_left {
             Some(left) => *budget = left,
@@ -102,15 +98,11 @@ impl Transaction {
             Op::Find { inode, seen_at } => return self.find(*inode, seen_at).map(Answer::Path),
             Op::ListSnapshots => return Ok(Answer::Snapshots(self.list_snapshots())),
             Op::Expect { path, inode } => return self.expect(path, *inode).map(|()| Answer::Done),
-<<<<<<< aside
             Op::Revalidate { path, since } => return self.revalidate(path, *since).map(Answer::Revalidation),
             Op::ReadXattrs { path } => return self.read_xattrs(path).map(Answer::Xattrs),
             Op::CheckRights { path, rights } => return self.check_rights(path, *rights).map(|()| Answer::Done),
-||||||| base
-=======
             Op::Hold { path } => return self.hold(path).map(|()| Answer::Done),
             Op::HoldFolder { path } => return self.hold_folder(path).map(Answer::Stat),
->>>>>>> fixes
             Op::HasRead { path, offset, length } => {
                 return self.has_read(path, *offset, *length).map(|()| Answer::Done);
             }
@@ -137,15 +129,11 @@ impl Transaction {
             Op::PinInput { name, user } => self.create_snapshot(name, Some(user))?,
             Op::DeleteSnapshot { name } => self.delete_snapshot(name)?,
             Op::ExpectLastLink { path } => self.expect_last_link(path)?,
-<<<<<<< aside
             Op::SetQuota { subject, bytes, files } => self.set_quota(subject, *bytes, *files)?,
-||||||| base
-=======
             Op::KeepRemoved { folder } => self.keep_removed(folder)?,
             Op::ExpectLasting { unpublished, replaced, transient } => {
                 self.expect_lasting(unpublished, replaced.as_ref(), transient)?
             }
->>>>>>> fixes
             Op::Label(label) => self.set_label(label)?,
         }
         self.check_size().map(|()| Answer::Done)

@@ -1,6 +1,6 @@
 //! The trace for the audit log: what a transaction has read, changed and been refused, by path.
 //!
-//! It is kept here, where paths are resolved, so that a symbolic link cannot hide what it led to. Whoever runs the steps
+//! It is kept here, where paths are resolved, so that no symbolic link or held path can hide what it led to. Whoever runs the steps
 //! takes the reads and the refusals after each request, and the changes once they are committed.
 
 use pactfs_types::audit::{Access, AuditAction};
@@ -26,7 +26,7 @@ pub struct Trace {
     changes_told: usize,
     /// How many reads, changes, bytes of changes and bytes of reads there were before the running step.
     step: (usize, usize, usize, usize),
-    /// Where the paths of the running operation have led, if through a symbolic link.
+    /// Where the paths of the running operation have led, if through a symbolic link or a hold.
     detours: Vec<(FsPath, String)>,
     /// Where the running operation's path in a named snapshot has led. The same path may lead elsewhere today.
     past_detour: Option<String>,
@@ -86,7 +86,7 @@ impl Trace {
         (self.changes_bytes, self.read_bytes) = (self.step.2, self.step.3);
     }
 
-    /// `given` has led through a symbolic link to the path of these `names`, of which only so many are kept.
+    /// `given` has led through a symbolic link or a hold to the path of these `names`, of which only so many are kept.
     pub(super) fn note_detour(&mut self, given: &FsPath, names: impl Iterator<Item = impl AsRef<str>>) {
         let mut resolved = String::new();
         for name in names {
@@ -102,6 +102,13 @@ impl Trace {
         self.past_detour = Some(past.resolved(given).to_owned());
     }
 
+    /// What was removed at `path` has been given a name among what is kept. A read of that name reads the same file.
+    pub(super) fn note_kept(&mut self, path: &str, kept_as: &FsPath) {
+        let (path, to) = (Some(path.to_owned()), Some(self.resolved(kept_as).to_owned()));
+        self.note_change(Access { path, to, detail: Some("kept".to_owned()), ..Access::new(AuditAction::Link) });
+        self.detours.clear();
+    }
+
     pub(super) fn note(&mut self, op: &Op, result: Result<OpEffect, &Error>) {
         match (op, result) {
             (_, Err(error)) if error.kind == ErrorKind::Denied => {
@@ -113,7 +120,7 @@ impl Trace {
             (Op::Locate { offset, .. }, _) => self.note_read(op, *offset == 0),
             // What the client then reads from its cache reaches no namenode until it commits.
             (Op::Revalidate { .. }, _) => self.note_read(op, false),
-            (Op::ExpectLastLink { .. }, _) | (_, Ok(OpEffect::Nothing)) => {}
+            (Op::ExpectLastLink { .. } | Op::KeepRemoved { .. }, _) | (_, Ok(OpEffect::Nothing)) => {}
             (Op::Write { path, .. } | Op::Extend { path, .. } | Op::PunchHole { path, .. }, _)
             | (Op::Create { path, .. }, Ok(OpEffect::Changed)) => self.note_write(path),
             (_, Ok(_)) => self.note_change(self.describe(op)),
@@ -142,8 +149,13 @@ impl Trace {
         self.changes.push(change);
     }
 
-    fn resolved<'a>(&'a self, path: &'a FsPath) -> &'a str {
-        self.detours.iter().rfind(|(given, _)| given == path).map_or(path.as_str(), |(_, resolved)| resolved)
+    /// Where a path of the running operation has led, if elsewhere than it says.
+    pub(super) fn detour(&self, path: &FsPath) -> Option<&str> {
+        self.detours.iter().rfind(|(given, _)| given == path).map(|(_, resolved)| resolved.as_str())
+    }
+
+    pub(super) fn resolved<'a>(&'a self, path: &'a FsPath) -> &'a str {
+        self.detour(path).unwrap_or(path.as_str())
     }
 
     fn describe(&self, op: &Op) -> Access {
@@ -160,9 +172,13 @@ impl Trace {
             | Op::ReadXattrs { path }
             | Op::CheckRights { path, .. }
             | Op::Expect { path, .. }
+            | Op::Hold { path }
+            | Op::HoldFolder { path }
+            | Op::Find { seen_at: path, .. }
+            | Op::ExpectLasting { unpublished: path, .. }
             | Op::ExpectLastLink { path } => on(Action::Inspect, path),
             Op::ListSnapshots | Op::Label(_) => Access::new(Action::Inspect),
-            Op::Mkdir { path, .. } => on(Action::Mkdir, path),
+            Op::Mkdir { path, .. } | Op::KeepRemoved { folder: path } => on(Action::Mkdir, path),
             Op::Create { path, .. } | Op::Mknod { path, .. } => on(Action::Create, path),
             Op::Write { path, .. } | Op::Extend { path, .. } | Op::PunchHole { path, .. } => on(Action::Write, path),
             Op::Truncate { path, size } => with(on(Action::Truncate, path), &format!("size {size}")),

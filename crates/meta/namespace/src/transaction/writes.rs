@@ -48,6 +48,22 @@ pub(crate) struct Touch {
     pub noted: bool,
     /// Whether one of `links` only [keeps what was removed](super::keeping).
     pub is_kept: bool,
+    /// Whether it is a new folder, made only to hold what is kept.
+    pub only_keeps: bool,
+}
+
+#[derive(Clone)]
+pub(super) struct Removed {
+    pub entry: DirEntry,
+    pub path: FsPath,
+    /// Where that path led, if through a symbolic link.
+    pub detour: Option<String>,
+}
+
+impl Removed {
+    fn bytes(&self) -> usize {
+        self.path.as_str().len() + self.detour.as_ref().map_or(0, String::len)
+    }
 }
 
 pub(crate) struct WriteSet {
@@ -58,8 +74,8 @@ pub(crate) struct WriteSet {
     pub touches: BTreeMap<InodeId, Touch>,
     /// Folders whose summaries may have to narrow, with who could empty each before its permissions were changed.
     pub regraded: BTreeMap<InodeId, Option<Removers>>,
-    /// What might have to be [kept](super::keeping), each with the path by which it was removed.
-    pub(super) removed: Vec<(DirEntry, FsPath)>,
+    /// What might have to be [kept](super::keeping).
+    pub(super) removed: Vec<Removed>,
     /// What that takes in memory. It adds nothing to a batch.
     pub(super) removed_bytes: usize,
     /// By file and folder.
@@ -166,6 +182,7 @@ impl WriteSet {
             recopy: false,
             noted: false,
             is_kept: false,
+            only_keeps: false,
         })
     }
 
@@ -222,9 +239,9 @@ impl WriteSet {
         self.turns.push((inode, turn));
     }
 
-    pub(super) fn note_removed(&mut self, entry: DirEntry, path: &FsPath) {
-        self.removed_bytes += path.as_str().len();
-        self.removed.push((entry, path.clone()));
+    pub(super) fn note_removed(&mut self, removed: Removed) {
+        self.removed_bytes += removed.bytes();
+        self.removed.push(removed);
     }
 
 
@@ -275,7 +292,7 @@ impl WriteSet {
         for (folder, before) in step.regraded.into_iter().rev() {
             set(&mut self.regraded, folder, before);
         }
-        self.removed_bytes -= self.removed.drain(step.removed..).map(|(_, path)| path.as_str().len()).sum::<usize>();
+        self.removed_bytes -= self.removed.drain(step.removed..).map(|removed| removed.bytes()).sum::<usize>();
         for (home, before) in step.shifts.into_iter().rev() {
             set(&mut self.shifts, home, before);
         }

@@ -16,7 +16,7 @@ pub(super) fn xattr_bytes(xattrs: &Xattrs) -> usize {
 
 impl Transaction {
     pub(super) fn read_xattrs(&mut self, path: &FsPath) -> Result<Xattrs> {
-        let (id, inode) = self.open(path, Resolution::ThroughLinks)?;
+        let (id, inode) = self.open(path)?;
         self.require(&inode, READ, path)?;
         self.require_still(id, READ, path)?;
         Ok(self.read(xattrs_key(id)).unwrap_or_default())
@@ -29,7 +29,11 @@ impl Transaction {
                 "the name of an extended attribute must begin with {XATTR_PREFIX:?}, and have at most {NAME_BYTES_MAX} bytes"
             )));
         }
-        let (id, inode) = self.open(path, Resolution::ThroughLinks)?;
+        self.require_format_2("extended attributes")?;
+        let place = self.resolve(path, Resolution::ThroughLinks)?;
+        let id = place.found()?.inode;
+        self.check_not_misled(&place, id, Some(WRITE))?;
+        let inode = self.read_inode(id)?;
         // As on Linux, where the right to write to these is not meant as a right to store anything on them.
         let is_shared_folder = inode.kind == Kind::Dir && inode.mode & STICKY != 0 && !self.owns(&inode);
         if inode.kind.is_special() || is_shared_folder {
