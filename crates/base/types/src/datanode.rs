@@ -14,19 +14,6 @@ pub const SMALL_BLOCK_BYTES_MAX: u32 = 256 << 10;
 /// The most bytes that the ranges of one `Get` may add up to.
 pub const GET_BYTES_MAX: u32 = 4 << 20;
 
-/// Smaller blocks are cached with every copy.
-const CACHED_ONCE_BLOCK_BYTES_MIN: u32 = 8 << 20;
-
-/// Which of a large block's holders keeps the part at `offset` in its page cache. The others write it straight to their
-/// disks, for a tenth of the CPU, and readers prefer this one. Holders take turns, so a long read still uses them all.
-///
-/// It is only advice: a reader that knows of other holders than the writer did waits for a disk.
-pub fn caching_holder(holders: &[NodeName], block: BlockId, block_bytes: u32, offset: u32) -> Option<NodeName> {
-    let turn = (block.index as usize + (offset / PART_BYTES) as usize).checked_rem(holders.len())?;
-    let has_turn = |name: &NodeName| holders.iter().filter(|&other| other < name).count() == turn;
-    holders.iter().copied().find(has_turn).filter(|_| block_bytes >= CACHED_ONCE_BLOCK_BYTES_MIN)
-}
-
 pub struct DatanodeProtocol;
 
 impl wire::Protocol for DatanodeProtocol {
@@ -60,8 +47,6 @@ pub struct Put {
     pub block_sum: BlockSum,
     pub offset: u32,
     pub chunks: Vec<Chunk>,
-    /// Another datanode is this part's [`caching_holder`].
-    pub bypasses_cache: bool,
 }
 
 /// Whole chunks of a block; see [`crate::checksum::whole_chunks`].
@@ -153,24 +138,5 @@ impl Sickness {
                 format!("{name} keeps being held up, so it is avoided; check its machine's load and memory.")
             }
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::{SessionId, TxnId};
-
-    #[test]
-    fn holders_of_a_large_block_take_turns_to_cache_it_in_whatever_order_they_are_named() {
-        let block = BlockId { txn: TxnId { session: SessionId(1), seq: 2 }, index: 0 };
-        let turns = |holders: &[NodeName], bytes| {
-            [0, 1, 2, 3].map(|part| caching_holder(holders, block, bytes, part * PART_BYTES + part))
-        };
-        let [a, b, c] = ["dn1", "dn2", "dn3"].map(|name| name.parse().unwrap());
-        assert_eq!(turns(&[a, b, c], 64 << 20), [a, b, c, a].map(Some));
-        assert_eq!(turns(&[c, a, b], 64 << 20), [a, b, c, a].map(Some));
-        assert_eq!(turns(&[a, b, c], 4 << 20), [None; 4]);
-        assert_eq!(turns(&[], 64 << 20), [None; 4]);
     }
 }

@@ -36,7 +36,6 @@ pub fn orders() -> Orders {
         ..Orders::unheard(
             ReportSequence { reign: NOW.reign, number: 0 },
             FilesystemId(42),
-            Default::default(),
             NOW.issued_ms,
         )
     }
