@@ -1,7 +1,7 @@
 //! Per-user bounds on what sessions, renewals, outcomes and long commits cost the sequencer and the disks.
 //!
-//! Even a removal needs a session and an outcome, so the [ledger](crate::ledger) may use the
-//! [reserve](crate::reserve). But clients choose how many rows it gets, and nobody can remove those. So each user may
+//! Even a removal needs a session and an outcome, so the [transaction table](crate::txn_table) may use the
+//! [reserve](crate::disk_reserve). But clients choose how many rows it gets, and nobody can remove those. So each user may
 //! have only so many in the reserve. The last of them come slowly, so that whoever has been trying again and again can
 //! still remove something.
 //!

@@ -12,7 +12,7 @@ use pactfs_types::accounts::AccountChange;
 use pactfs_types::audit::{Access, Actor, AuditAction, AuditOutcome, is_within};
 use pactfs_types::coordinator::Request;
 use pactfs_types::op::{JOB_SNAPSHOT_PREFIX, SYSTEM_FOLDER};
-use pactfs_types::{Error, Identity, PATH_BYTES_MAX, TxnId, User, accounts, backup, block_manager};
+use pactfs_types::{Error, Identity, PATH_BYTES_MAX, TxnId, User, accounts, block_manager};
 
 #[derive(Clone)]
 pub(crate) struct Auditor {
@@ -116,10 +116,6 @@ pub(crate) fn describe_administration(request: &Request) -> Option<String> {
             format!("user set {name}{}", String::from_iter(groups.iter().map(|group| format!(" --group {group}"))))
         }
         Request::Accounts(RevokeNode(node)) => format!("node revoke {node}"),
-        Request::Backup(backup::Request::Begin { name, .. }) => format!("admin backup {name}"),
-        Request::Backup(backup::Request::Delete { name }) => format!("admin backup delete {name}"),
-        Request::Backup(backup::Request::FinishRestore) => "admin restore --finish".to_owned(),
-        Request::Restore(backup::RestoreRequest::Begin { .. }) => "admin restore".to_owned(),
         Request::Finalize(_) => "admin upgrade finalize".to_owned(),
         _ => return None,
     })

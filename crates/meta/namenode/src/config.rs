@@ -1,6 +1,5 @@
 //! A namenode's settings: leases, limits for each user, and the sizes of batches.
 
-use std::path::PathBuf;
 use std::time::Duration;
 
 use pactfs_types::config::{Layout, Roster};
@@ -13,8 +12,6 @@ pub struct Config {
     /// The namenodes' master key, from which those of tickets and receipts derive.
     pub key: Key,
     pub layout: Layout,
-    /// The folder of the real machine that holds `store` and `log`. Without one, no backup can be restored.
-    pub data_folder: Option<PathBuf>,
     pub replica: pactfs_replica::Config,
     pub block_manager: pactfs_block_manager::Config,
     pub lease: Duration,
@@ -54,7 +51,6 @@ impl Config {
         Self {
             key,
             layout,
-            data_folder: None,
             replica: pactfs_replica::Config { roster, ..Default::default() },
             block_manager: pactfs_block_manager::Config::default(),
             lease: Duration::from_millis(LEASE_MS),
@@ -71,12 +67,8 @@ impl Config {
             read_permits_max: 4096,
             upkeep_pause: Duration::from_millis(100),
             upkeep_rows: 1024,
-<<<<<<< aside
-            audit_bytes: 1 << 30,
-||||||| base
-=======
             thresholds: Thresholds::USUAL,
->>>>>>> fixes
+            audit_bytes: 1 << 30,
         }
     }
 }

@@ -18,7 +18,6 @@ use pactfs_types::{TxnId, User, FilesystemId};
 use crate::Config;
 use crate::admission::{Admission, Applicant, Permit};
 use crate::auditor::Auditor;
-use crate::backup::Exports;
 use crate::disk_reserve::DiskReserve;
 use crate::pins::{Inheritance, Pins};
 use crate::pipeline::Pipeline;
@@ -49,17 +48,16 @@ pub(crate) struct Coordinator {
     pub ticket_key: Key,
     pub turns: Turns,
     pub file_leases: Arc<FileLeases>,
-    pub exports: Exports,
     /// Where losers wait to run alone, so that only one at a time holds up the pipeline.
     pub alone: tokio::sync::Mutex<()>,
     pub commits: parking_lot::Mutex<Commits>,
     /// Each session that this reign has yet to hear from in full holds a share of it.
-    inheritance: Weak<Inheritance>,
-    took_over: Instant,
-    served_before: ServedTime,
-    filesystem: FilesystemId,
+    pub inheritance: Weak<Inheritance>,
+    pub took_over: Instant,
+    pub served_before: ServedTime,
+    pub filesystem: FilesystemId,
     /// The datanodes whose last reports came from another filesystem's disks.
-    foreign_datanodes: parking_lot::Mutex<BTreeSet<String>>,
+    pub foreign_datanodes: parking_lot::Mutex<BTreeSet<String>>,
 }
 
 impl Coordinator {

@@ -3,37 +3,27 @@
 //! A removal is a commit like any other, so on a full disk it could not be made, and nobody could free anything. The
 //! coordinator therefore asks the members each second how much room they have, and charges each commit against that
 //! until it asks again. It goes by the second roomiest, since two members can go on alone: one whose disk is smaller, or
-<<<<<<< aside
-//! is filled by something else, is evicted as before and stops nobody. While a member does not answer, the fuller of
-//! the others may be overdrawn by a little, once, so that a short absence costs no wait.
-//!
-//! A commit that finds no room stays open, and its client asks again until its timeout.
-||||||| base
-//! is filled by something else, is evicted as before and stops nobody. While a member does not answer it goes by the
-//! roomiest, since the silent one may have room.
-=======
 //! is filled by something else, is evicted as before and stops nobody. A namenode that is silent, or is no member, lends
 //! no room. But if it may have some, a commit waits for it before it is refused.
 //!
 //! A removal of what a pin still sees frees nothing, and takes room for the old versions. It may use half of the reserve,
 //! which leaves the rest for deleting the snapshot.
->>>>>>> fixes
 
-use std::sync::Arc;
-use std::sync::atomic::{AtomicI64, Ordering, AtomicBool};
-use std::time::Duration;
 use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicI64, Ordering};
+use std::time::Duration;
 
 use futures::future::{join, join_all};
 use pactfs_host::{Disk, Host, Instant, Network};
 use pactfs_namespace::{Transaction, ReadView};
 use pactfs_net::Channel;
+use pactfs_replica::Leadership;
 use pactfs_store::Store;
 use pactfs_types::config::Roster;
 use pactfs_types::coordinator::{CoordinatorProtocol, Request, Response, Room};
-use pactfs_types::{NodeName, Position, Role, Error};
+use pactfs_types::{Error, NodeName, Position, Role};
 use parking_lot::Mutex;
-use pactfs_replica::Leadership;
 
 use crate::pins::Pins;
 
@@ -43,14 +33,9 @@ const RESERVE_BYTES_MAX: i64 = 1 << 30;
 const DISK_BYTES_PER_BYTE: i64 = 4;
 /// What removing a row may take while its old version is kept: a new copy of its page. Each KiB of a note counts as a row.
 const REMOVED_ROW_BYTES: i64 = 4 << 10;
-
 /// What the log takes at a time, which upkeep must always leave it.
 const LOG_BYTES: i64 = 1 << 20;
-/// A few thousand small commits.
-const OVERDRAFT_BYTES: i64 = 4 << 20;
-/// With less room than this, a large commit may have to wait.
-pub(crate) const SHORT_BYTES: i64 = 16 << 20;
-pub(crate) const MEASURE_EVERY: Duration = Duration::from_secs(1);
+const MEASURE_EVERY: Duration = Duration::from_secs(1);
 const UNLIMITED: i64 = i64::MAX / 2;
 
 pub(crate) struct DiskReserve {
@@ -65,8 +50,6 @@ pub(crate) struct DiskReserve {
     charged_max: AtomicI64,
     /// Whether there could be room, if those that are silent or no members were to take part.
     may_find_room: AtomicBool,
-    /// How far `charged` may go while a member is silent. It is fixed when first needed, until there is room again.
-    overdrawn_max: Mutex<Option<i64>>,
     upkeep: Mutex<Upkeep>,
     /// Held during a measurement.
     measured: tokio::sync::Mutex<Measured>,
@@ -79,6 +62,7 @@ struct Measured {
     answers: BTreeMap<NodeName, (Room, i64)>,
 }
 
+#[derive(Default)]
 struct Upkeep {
     room_bytes: i64,
     /// For removals that free nothing. It is no more than `room_bytes`.
@@ -96,21 +80,22 @@ impl Upkeep {
         self.unpinned_room_bytes -= bytes;
         self.unflushed.push((applied, bytes));
     }
-}
 
-impl Upkeep {
-    fn admit(&mut self, rows_max: usize, applied: Position) -> Option<usize> {
-        let rows = (self.room_bytes / REMOVED_ROW_BYTES).min(rows_max as i64);
+    /// Takes as many rows as `room_bytes` allows, up to `rows_max`.
+    fn admit(&mut self, room_bytes: i64, rows_max: usize, applied: Position) -> Option<usize> {
+        let rows = (room_bytes / REMOVED_ROW_BYTES).min(rows_max as i64);
         (rows > 0).then(|| {
-            self.room_bytes -= rows * REMOVED_ROW_BYTES;
-            self.unflushed.push((applied, rows * REMOVED_ROW_BYTES));
+            self.take(rows * REMOVED_ROW_BYTES, applied);
             rows as usize
         })
     }
 
-    fn note_room(&mut self, measured_bytes: i64, flushed: Position) {
+    fn note_room(&mut self, measured: impl Fn(fn(&Room) -> i64) -> i64, flushed: Position) {
         self.unflushed.retain(|&(before, _)| before >= flushed);
-        self.room_bytes = measured_bytes - self.unflushed.iter().map(|(_, bytes)| bytes).sum::<i64>();
+        let unflushed_bytes: i64 = self.unflushed.iter().map(|(_, bytes)| bytes).sum();
+        self.room_bytes = measured(|room| room.upkeep_bytes) - unflushed_bytes;
+        self.pinned_room_bytes = measured(|room| room.pinned_bytes) - unflushed_bytes;
+        self.unpinned_room_bytes = measured(|room| room.unpinned_bytes) - unflushed_bytes;
     }
 }
 
@@ -134,14 +119,6 @@ impl DiskReserve {
                 .collect(),
             charged: AtomicI64::new(0),
             charged_max: AtomicI64::new(UNLIMITED),
-<<<<<<< aside
-            overdrawn_max: Mutex::default(),
-            upkeep: Mutex::new(Upkeep { room_bytes: UNLIMITED, unflushed: Vec::new() }),
-            measured_at: Default::default(),
-||||||| base
-            upkeep: Mutex::new(Upkeep { room_bytes: UNLIMITED, unflushed: Vec::new() }),
-            measured_at: Default::default(),
-=======
             may_find_room: AtomicBool::new(false),
             upkeep: Mutex::new(Upkeep {
                 room_bytes: UNLIMITED,
@@ -150,7 +127,6 @@ impl DiskReserve {
                 unflushed: Vec::new(),
             }),
             measured: Default::default(),
->>>>>>> fixes
         }
     }
 
@@ -165,23 +141,13 @@ impl DiskReserve {
     }
 
     /// Call this in the sequencer, for a transaction that is about to commit.
-<<<<<<< aside
-    pub fn try_charge(&self, transaction: &Transaction) -> bool {
-        let has_room = !self.is_short_for(transaction);
-        if has_room {
-            self.charged.fetch_add(cost(transaction), Ordering::Relaxed);
-||||||| base
-    pub fn charge(&self, transaction: &Transaction) -> Result<(), Error> {
-        if self.is_short_for(transaction) {
-            return Err(Error::namenodes_full());
-=======
     pub fn charge(&self, transaction: &Transaction, pins: &Pins) -> Result<(), Error> {
         let pinned_bytes = self.need(transaction, pins)?;
         if pinned_bytes > 0 {
             self.upkeep.lock().take(pinned_bytes, self.store.applied());
->>>>>>> fixes
         }
-        has_room
+        self.charged.fetch_add(cost(transaction), Ordering::Relaxed);
+        Ok(())
     }
 
     /// What it takes of the room for removals that free nothing, unless it must be refused.
@@ -223,31 +189,13 @@ impl DiskReserve {
     /// Taking a removed tree apart frees nothing while a snapshot sees it, and takes room for its old versions.
     /// Says how many rows the next round may take, if any. The database never gives back what it has grown by, so a
     /// round that went beyond the room could leave too little for any commit, for good.
-<<<<<<< aside
-    pub fn admit_upkeep(&self, rows_max: usize) -> Option<usize> {
-        self.upkeep.lock().admit(rows_max, self.store.applied())
-||||||| base
-    pub fn admit_upkeep(&self, rows_max: usize) -> Option<usize> {
-        let mut upkeep = self.upkeep.lock();
-        let rows = (upkeep.room_bytes / REMOVED_ROW_BYTES).min(rows_max as i64);
-        (rows > 0).then(|| {
-            upkeep.room_bytes -= rows * REMOVED_ROW_BYTES;
-            upkeep.unflushed.push((self.store.applied(), rows * REMOVED_ROW_BYTES));
-            rows as usize
-        })
-=======
     pub fn admit_upkeep(&self, rows_max: usize, pins: &Pins) -> Option<usize> {
         let is_short = self.upkeep.lock().room_bytes < REMOVED_ROW_BYTES;
         // The rest of the reserve is kept for deleting a snapshot, so with none it may be used.
         let may_use_rest = is_short && self.newest_pin(pins, Position::NEWEST).is_none();
         let mut upkeep = self.upkeep.lock();
         let room_bytes = if may_use_rest { upkeep.unpinned_room_bytes } else { upkeep.room_bytes };
-        let rows = (room_bytes / REMOVED_ROW_BYTES).min(rows_max as i64);
-        (rows > 0).then(|| {
-            upkeep.take(rows * REMOVED_ROW_BYTES, self.store.applied());
-            rows as usize
-        })
->>>>>>> fixes
+        upkeep.admit(room_bytes, rows_max, self.store.applied())
     }
 
     pub async fn measure_forever(self: Arc<Self>, leadership: Leadership) {
@@ -274,22 +222,6 @@ impl DiskReserve {
             let answer = other.call(&Request::Room, MEASURE_EVERY).await;
             (*name, if let Ok(Ok(Response::Room(room))) = answer { room } else { None })
         };
-<<<<<<< aside
-        let (own, others) = join(self.own_room(), join_all(self.others.iter().map(ask))).await;
-        let rooms = Vec::from_iter(own.into_iter().chain(others.into_iter().flatten()));
-        let nth_best = |nth: usize, bytes: fn(&Room) -> i64| {
-            let mut all = Vec::from_iter(rooms.iter().map(bytes));
-            all.sort_unstable();
-            all.get(all.len().saturating_sub(nth)).map_or(UNLIMITED, |&bytes| bytes.min(UNLIMITED))
-||||||| base
-        let (own, others) = join(self.own_room(), join_all(self.others.iter().map(ask))).await;
-        let second_best = |bytes: fn(&Room) -> i64| {
-            let mut all = Vec::from_iter(own.iter().chain(others.iter().flatten()).map(bytes));
-            all.sort_unstable();
-            // One that is away may have room, and may be back in a moment.
-            let rank = if all.len() > self.others.len() { 2 } else { 1 };
-            all.get(all.len().saturating_sub(rank)).map_or(UNLIMITED, |&bytes| bytes.min(UNLIMITED))
-=======
         let (own, mut rooms) = join(self.own_room(), join_all(self.others.iter().map(ask))).await;
         rooms.push((self.me, own));
         // A member that was slow to answer still has what it had, less all that has been charged since.
@@ -298,36 +230,12 @@ impl DiskReserve {
         measured.answers.retain(|name, _| members.contains(name));
         let known = |bytes: fn(&Room) -> i64| {
             second_best(measured.answers.values().map(|(room, charged_then)| bytes(room) - (charged - charged_then)))
->>>>>>> fixes
         };
-<<<<<<< aside
-        let mut growth_bytes = nth_best(2, |room| room.growth_bytes);
-        if growth_bytes >= OVERDRAFT_BYTES {
-            *self.overdrawn_max.lock() = None;
-        } else if rooms.len() <= self.others.len() {
-            let overdraft_bytes = *self.overdrawn_max.lock().get_or_insert(charged + OVERDRAFT_BYTES) - charged;
-            growth_bytes = overdraft_bytes.clamp(growth_bytes, nth_best(1, |room| room.growth_bytes));
-        }
-        self.charged_max.store(charged + growth_bytes, Ordering::Relaxed);
-        self.upkeep.lock().note_room(nth_best(2, |room| room.upkeep_bytes), flushed);
-||||||| base
-        self.charged_max.store(charged + second_best(|room| room.growth_bytes), Ordering::Relaxed);
-        let mut upkeep = self.upkeep.lock();
-        upkeep.unflushed.retain(|&(before, _)| before >= flushed);
-        let unflushed_bytes: i64 = upkeep.unflushed.iter().map(|(_, bytes)| bytes).sum();
-        upkeep.room_bytes = second_best(|room| room.upkeep_bytes) - unflushed_bytes;
-=======
         let growth_bytes = known(|room| room.growth_bytes);
         let hoped = second_best(rooms.iter().map(|(_, room)| room.map_or(UNLIMITED, |room| room.growth_bytes)));
         self.may_find_room.store(hoped > growth_bytes.max(0), Ordering::Relaxed);
         self.charged_max.store(charged + growth_bytes, Ordering::Relaxed);
-        let mut upkeep = self.upkeep.lock();
-        upkeep.unflushed.retain(|&(before, _)| before >= flushed);
-        let unflushed_bytes: i64 = upkeep.unflushed.iter().map(|(_, bytes)| bytes).sum();
-        upkeep.room_bytes = known(|room| room.upkeep_bytes) - unflushed_bytes;
-        upkeep.pinned_room_bytes = known(|room| room.pinned_bytes) - unflushed_bytes;
-        upkeep.unpinned_room_bytes = known(|room| room.unpinned_bytes) - unflushed_bytes;
->>>>>>> fixes
+        self.upkeep.lock().note_room(known, flushed);
     }
 
     pub async fn own_room(&self) -> Option<Room> {
@@ -365,12 +273,13 @@ mod tests {
 
     #[test]
     fn a_round_of_upkeep_is_cut_to_the_room_that_earlier_ones_have_left_until_they_are_flushed() {
-        let (mut upkeep, measured) = (Upkeep { room_bytes: 0, unflushed: Vec::new() }, 1100 * REMOVED_ROW_BYTES + 1);
+        let (mut upkeep, measured) = (Upkeep::default(), |_| 1100 * REMOVED_ROW_BYTES + 1);
+        let admit = |upkeep: &mut Upkeep, applied| upkeep.admit(upkeep.room_bytes, 1024, Position(applied));
         upkeep.note_room(measured, Position(0));
-        assert_eq!([5, 6, 7].map(|applied| upkeep.admit(1024, Position(applied))), [Some(1024), Some(76), None]);
+        assert_eq!([5, 6, 7].map(|applied| admit(&mut upkeep, applied)), [Some(1024), Some(76), None]);
         upkeep.note_room(measured, Position(5));
-        assert_eq!(upkeep.admit(1024, Position(7)), None);
+        assert_eq!(admit(&mut upkeep, 7), None);
         upkeep.note_room(measured, Position(7));
-        assert_eq!(upkeep.admit(1024, Position(7)), Some(1024));
+        assert_eq!(admit(&mut upkeep, 7), Some(1024));
     }
 }

@@ -30,14 +30,8 @@ use tokio::sync::watch;
 use crate::admission::Applicant;
 use crate::coordinator::Coordinator;
 use crate::txn_table::file_leases_key;
-use crate::sessions::Session;
-
-/// A client, through all its sessions.
-#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Holder {
-    pub client: SessionId,
-    pub opener: Bearer,
-}
+use crate::rights::check_still_acts_for;
+use crate::sessions::{Holder, Session};
 
 #[derive(Serialize, Deserialize)]
 struct LeaseRow {
@@ -196,6 +190,8 @@ impl Coordinator {
             self.change_for(peer, |_, _| ()).await?;
             return Err(Error::expired(format!("session {session} has expired")).into());
         };
+        // It carries no warrant, so a worker is refused.
+        check_still_acts_for(ReadView::newest(&self.store), peer, &session.user, None)?;
         let _waiter = self.admit_lease_request(&session.user.name)?;
         self.check_ledger_room(&session.user, 1)?;
         self.check_may_write(&session, applicant, &path, inode).await?;

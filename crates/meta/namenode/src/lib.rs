@@ -2,8 +2,8 @@
 //! coordinator.
 //!
 //! Everything that a coordinator holds in memory lasts for one *reign*, its unbroken time in office. What must outlast
-//! that is either in replicated rows (sessions, outcomes, named snapshots) or comes back from clients (open
-//! transactions and their snapshots). So the cost of a failover does not grow with the namespace.
+//! that is either in replicated rows (sessions, outcomes, named snapshots, file leases) or comes back from clients
+//! (open transactions and their snapshots). So the cost of a failover does not grow with the namespace.
 //!
 //! To follow a commit, read `requests/execute.rs` from top to bottom, and then `pipeline/mod.rs`. Each of these parts
 //! imports only those below it:
@@ -14,7 +14,7 @@
 //! | `takeover` | building a coordinator when this namenode is elected |
 //! | `requests`, `upkeep` | what a coordinator does when asked, and unasked |
 //! | `coordinator` | the parts that one reign consists of |
-//! | `backup` | reading the rows into a backup, and loading one |
+//! | `file_leases`, `allowance` | leases on mapped files, and what one user may cost the sequencer and the disks |
 //! | `sessions`, `progress` | open sessions and transactions, in memory |
 //! | `pipeline` | group commit |
 //! | `admission`, `disk_reserve`, `quotas`, `turns`, `pins`, `txn_table`, `rights` | overload, full disks, uncommitted blocks, starvation, snapshots in use, outcomes, roles |
@@ -25,7 +25,6 @@
 
 mod admission;
 mod auditor;
-mod backup;
 mod config;
 mod coordinator;
 mod disk_reserve;
@@ -46,7 +45,6 @@ mod upkeep;
 mod allowance;
 mod file_leases;
 
-pub use backup::complete_restore;
 pub use config::Config;
 pub use node::{Namenode, PeerSide, VitalSide};
 pub use txn_table::has_ended;

@@ -16,9 +16,6 @@ use crate::turns::{ConflictHistory, Turn};
 
 /// 256 TiB in blocks of 64 MiB.
 const BLOCKS_MAX: usize = 1 << 22;
-
-/// Going through a transaction of this size takes the sequencer well under a millisecond.
-pub(crate) const REPEATED_BRIEFLY_BYTES_MAX: usize = 256 << 10;
 /// About what the receipts of one block take.
 const BLOCK_RECEIPTS_BYTES: usize = 512;
 
@@ -34,34 +31,20 @@ pub(crate) struct TxnProgress {
     pub receipts: BTreeMap<u32, Vec<Authentic>>,
     /// Of the transactions that this one retries, and the turn that they have earned it.
     pub losses: ConflictHistory,
-<<<<<<< aside
     pub turn: Option<Turn>,
-    /// Of the next request, if that was a commit which found no room.
-    pub postponed: Option<Postponed>,
-||||||| base
-    _turn: Option<Turn>,
-=======
-    _turn: Option<Turn>,
     /// The commit that was last told `NoRoom`. Its steps have run, so a repeat of its request goes on from here.
-    awaiting_room: Option<Committing>,
+    pub awaiting_room: Option<Committing>,
     /// Whether it has asked to commit before.
-    has_asked: bool,
->>>>>>> fixes
+    pub has_asked: bool,
 }
 
-/// A commit whose steps have run.
+/// What a commit keeps of its steps, once they have run.
 pub(crate) struct Committing {
-    results: Vec<StepResult>,
+    pub results: Vec<StepResult>,
     /// The transaction's only steps, if we may run them again on a newer snapshot after a conflict.
-    again: Option<Arc<[Step]>>,
-    was_brief: bool,
-}
-
-pub(crate) enum Postponed {
-    /// Its steps are in the transaction, and had these results.
-    Ran(Vec<StepResult>),
-    /// Nobody has seen its snapshot, so each try takes a new one. An old one would pin what is removed to make room.
-    Unseen,
+    pub rerunnable: Option<Arc<[Step]>>,
+    /// Whether its steps were short enough to be run where others wait.
+    pub was_brief: bool,
 }
 
 impl TxnProgress {

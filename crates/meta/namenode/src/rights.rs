@@ -2,7 +2,7 @@
 //!
 //! | key | its own rights | may act for |
 //! |---|---|---|
-//! | a user's | that user's, with the groups in the [registry] | nobody |
+//! | a user's | that user's, with the groups in the [registry], or else the key's | nobody |
 //! | the administrator's, a scheduler's | a superuser's | anybody who is not revoked |
 //! | a mount's | none | any registered user who is not revoked |
 //! | a worker's | none | the submitter of a running job whose [`Warrant`] it shows |
@@ -75,7 +75,7 @@ pub(crate) fn may_not(peer: &Identity) -> Error {
     Error::denied(format!("{} {} may not do this", peer.role.name(), peer.name))
 }
 
-/// A user who is not registered, as after a restore from an older backup, has a key all the same but no groups.
+/// A user who is not registered has the groups that the key states.
 fn own_rights(view: ReadView, holder: &Identity) -> Result<User, Error> {
     let user = holder.user().ok_or_else(|| may_not(holder))?;
     match (!user.superuser).then(|| registry::account(view, &user.name)).flatten() {

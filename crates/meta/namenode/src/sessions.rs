@@ -18,6 +18,7 @@ use pactfs_types::ticket::{Bearer, Signed};
 use pactfs_types::{Error, Identity, Position, SessionId, TxnId, User, Role};
 use parking_lot::{Mutex, RwLock};
 use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
 use tokio::sync::{OwnedMutexGuard, OwnedSemaphorePermit, Semaphore};
 
 use crate::admission::Permit;
@@ -25,7 +26,6 @@ use crate::pins::{Inheritance, Pin};
 use crate::progress::TxnProgress;
 use crate::txn_table::{self, Marks, ServedTime, SessionRow};
 use crate::Config;
-use crate::file_leases::Holder;
 
 /// Each takes a thread, and may build tens of MiB. A user's further ones wait.
 const LONG_REQUESTS_MAX: usize = 8;
@@ -66,7 +66,7 @@ pub(crate) struct Session {
     usage: Arc<UserUsage>,
     state: Mutex<SessionState>,
     /// Held during a renewal, since what one costs depends on the one before it.
-    renewing: tokio::sync::Mutex<()>,
+    pub renewing: tokio::sync::Mutex<()>,
 }
 
 struct SessionState {
@@ -102,15 +102,32 @@ pub(crate) struct Granted {
     pub pin: Pin,
 }
 
-/// What a renewal did.
-struct Narrowed {
-    /// Those that it lists, and that someone else has aborted.
-    aborted: Vec<u64>,
-    /// Those that it ended.
-    abandoned: Vec<TxnId>,
+/// A client, through all its sessions.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Holder {
+    pub client: SessionId,
+    pub opener: Bearer,
 }
 
-fn too_many_open(user: &User) -> Refusal {
+/// What one user's renewals may cost.
+pub(crate) struct RenewalBounds<'a> {
+    /// The most transactions that they may list as open, in all sessions.
+    pub listed_max: usize,
+    /// Refuses if there is no room for so many more rows in the transaction table.
+    pub check_room: &'a dyn Fn(usize) -> Result<(), Refusal>,
+}
+
+/// What a renewal did.
+pub(crate) struct Narrowed {
+    /// Those that it lists, and that someone else has aborted.
+    pub aborted: Vec<u64>,
+    /// Those that it ended.
+    pub abandoned: Vec<TxnId>,
+    /// To the transaction table.
+    pub rows_added: usize,
+}
+
+pub(crate) fn too_many_open(user: &User) -> Refusal {
     Refusal::Busy(format!("{} has too many transactions open", user.name))
 }
 
@@ -118,29 +135,6 @@ impl Sessions {
     pub fn add(&self, id: SessionId, row: SessionRow, inheritance: Option<Arc<Inheritance>>) -> Arc<Session> {
         let usage = self.usage_of(&row.user);
         usage.sessions.fetch_add(1, Ordering::Relaxed);
-<<<<<<< aside
-        let state = SessionState {
-            marks: row.marks,
-            ended: false,
-            silence: Duration::ZERO,
-            inheritance,
-            txns: FxHashMap::default(),
-        };
-        let session = Session {
-            id,
-            user: Arc::new(row.user),
-            opener: row.opener,
-            host: row.host,
-            usage,
-            state: Mutex::new(state),
-        };
-        self.open.write().insert(id, Arc::new(session));
-||||||| base
-        let state =
-            SessionState { marks: row.marks, ended: false, silence: Duration::ZERO, inheritance, txns: FxHashMap::default() };
-        let session = Session { id, user: Arc::new(row.user), opener: row.opener, usage, state: Mutex::new(state) };
-        self.open.write().insert(id, Arc::new(session));
-=======
         usage.listed.fetch_add(row.marks.still_open.len(), Ordering::Relaxed);
         let state = SessionState {
             inherited_quarters: row.marks.silent_quarters,
@@ -159,13 +153,13 @@ impl Sessions {
             opener: row.opener,
             first: row.first,
             role: row.role,
+            host: row.host,
             usage,
             state,
             renewing,
         });
         self.open.write().insert(id, session.clone());
         session
->>>>>>> fixes
     }
 
     pub fn get(&self, id: SessionId) -> Option<Arc<Session>> {
@@ -232,6 +226,7 @@ impl Sessions {
         let mut state = session.state.lock();
         txn_table::end_session(draft, id, state.marks.forgotten_below, now);
         session.usage.sessions.fetch_sub(1, Ordering::Relaxed);
+        session.usage.listed.fetch_sub(state.marks.still_open.len(), Ordering::Relaxed);
         (state.ended, state.inheritance) = (true, None);
         state.txns.drain().map(|(_, open)| open.id).collect()
     }
@@ -287,7 +282,7 @@ impl Session {
     }
 
     /// How many transactions a renewal has to look at, besides those that it lists.
-    fn weight(&self) -> usize {
+    pub fn weight(&self) -> usize {
         let state = self.state.lock();
         state.txns.len() + state.marks.still_open.len()
     }
@@ -364,53 +359,35 @@ impl Session {
         self.state.lock().txns.remove(&seq);
     }
 
-    /// Ends the transactions that a renewal leaves out. Returns those of `open` that have been aborted, and those
-    /// that this ended; or nothing, if the session has ended.
+    /// Ends the transactions that a renewal leaves out. Returns nothing if the session has ended.
     pub fn narrow(
         &self,
         draft: &mut Draft,
         next_seq: u64,
         mut open: Vec<u64>,
         complete: bool,
-        now: ServedTime,    ) -> Result< Option<Narrowed>, Refusal> {
+        now: ServedTime,
+        bounds: RenewalBounds<'_>,
+    ) -> Result<Option<Narrowed>, Refusal> {
         let mut state = self.state.lock();
         if state.ended {
             return Ok(None);
         }
         let txn = |seq| TxnId { session: self.id, seq };
         let marks = state.marks.narrowed(next_seq, &open);
-<<<<<<< aside
-        let mut abandoned = Vec::new();
-        for &seq in state.txns.keys().chain(&state.marks.still_open).filter(|&&seq| !marks.allow(seq)) {
-            // The marks alone would end it, but the bit restarts the time for which its outcome is kept.
-            if txn_table::recorded(draft.view(), txn(seq)).is_none() {
-                txn_table::record(draft, txn(seq), false, now);
-                abandoned.push(txn(seq));
-            }
-||||||| base
-        let mut abandoned = Vec::new();
-        for &seq in state.txns.keys().chain(&state.marks.still_open).filter(|&&seq| !marks.allow(seq)) {
-            // The marks alone would end it, but the bit restarts the time for which its outcome is kept.
-            if txn_table::recorded(draft.view(), txn(seq)).is_none() {
-                txn_table::record(draft, txn(seq), false, self.served_time());
-                abandoned.push(txn(seq));
-            }
-=======
-        let listed = &session.usage.listed;
+        let listed = &self.usage.listed;
         let user_lists = listed.load(Ordering::Relaxed) - state.marks.still_open.len() + marks.still_open.len();
-        if user_lists > self.listed_max() {
-            return Err(too_many_open(&session.user));
->>>>>>> fixes
+        if user_lists > bounds.listed_max {
+            return Err(too_many_open(&self.user));
         }
         let left_out = state.txns.keys().chain(&state.marks.still_open).copied().filter(|&seq| !marks.allow(seq));
         let mut abandoned = Vec::from_iter(left_out.filter(|&seq| txn_table::recorded(draft.view(), txn(seq)).is_none()));
         abandoned.sort_unstable();
         abandoned.dedup();
-        self.check_ledger_room(&session.user, txn_table::rows_for(&abandoned))?;
+        (bounds.check_room)(txn_table::rows_for(&abandoned))?;
 
         // The marks alone would end them, but the bit restarts the time for which an outcome is kept.
-        let added = abandoned.iter().map(|&seq| txn_table::record(draft, txn(seq), false, self.served_time())).sum();
-        self.charge_ledger(session, added);
+        let rows_added = abandoned.iter().map(|&seq| txn_table::record(draft, txn(seq), false, now)).sum();
         listed.store(user_lists, Ordering::Relaxed);
         if marks != state.marks {
             self.write_row(draft, &marks);
@@ -424,7 +401,7 @@ impl Session {
         open.retain(|&seq| {
             !state.txns.contains_key(&seq) && txn_table::recorded(draft.view(), txn(seq)) == Some(Outcome::Aborted)
         });
-        Ok(Some(Narrowed { aborted: open, abandoned: abandoned.into_iter().map(txn).collect() }))
+        Ok(Some(Narrowed { aborted: open, abandoned: abandoned.into_iter().map(txn).collect(), rows_added }))
     }
 
     /// Lets the outcomes below `seq` be forgotten, if all those transactions have ended.
@@ -440,24 +417,14 @@ impl Session {
     }
 
     fn write_row(&self, draft: &mut Draft, marks: &Marks) {
-<<<<<<< aside
-        let row = SessionRow {
-            opener: self.opener,
-            user: (*self.user).clone(),
-            marks: marks.clone(),
-            host: self.host.clone(),
-        };
-||||||| base
-        let row = SessionRow { opener: self.opener, user: (*self.user).clone(), marks: marks.clone() };
-=======
         let row = SessionRow {
             opener: self.opener,
             first: self.first,
             role: self.role,
             user: (*self.user).clone(),
             marks: marks.clone(),
+            host: self.host.clone(),
         };
->>>>>>> fixes
         txn_table::put_session(draft, self.id, &row);
     }
 }

@@ -9,7 +9,7 @@ use pactfs_namespace::{Draft, ReadView};
 use pactfs_replica::{Deposed, Leadership};
 use pactfs_store::Store;
 use pactfs_types::coordinator::Refusal;
-use pactfs_types::{FilesystemId, Position, TxnId};
+use pactfs_types::{FilesystemId, Format, Position, TxnId};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -39,16 +39,12 @@ impl Coordinator {
         auditor: Auditor,
         config: Arc<Config>,
     ) -> Result<(Arc<Self>, Vec<Task>), Deposed> {
-<<<<<<< aside
+        let store = &leadership.store()?;
         let known = pactfs_net::formats::known();
         if let Some(Err(why)) = ReadView::newest(store).format_in_force().map(|it| known.check("the cluster", it)) {
             host.halt(&why);
         }
         revocations.catch_up();
-||||||| base
-=======
-        let store = &leadership.store()?;
->>>>>>> fixes
         let (pins, inheritance) = Pins::inherit(store);
         let (pipeline, batcher) = Pipeline::start(host, store, leadership.clone(), pins.clone(), config.clone());
         let filesystem = match ReadView::newest(store).filesystem() {
@@ -62,9 +58,9 @@ impl Coordinator {
                 making.await?
             }
         };
-        // A restore brings back the row of its backup, but the nodes' folders keep their marks.
+        // Namenodes may go back to older rows, but the other nodes' folders keep their marks.
         let marked = pactfs_net::formats::in_force();
-        if ReadView::newest(store).format_in_force() < Some(marked) {
+        if ReadView::newest(store).format_in_force().unwrap_or(Format::FIRST) < marked {
             pipeline.submit(move |draft| draft.raise_format(marked)).await?;
         }
 
@@ -108,12 +104,7 @@ impl Coordinator {
                 read_admission: Admission::new(host, ServiceTarget::of_reads( config.read_permits_max)),
                 allowances: Allowances::default(),
                 turns: Turns::default(),
-<<<<<<< aside
-                exports: Default::default(),
-||||||| base
-=======
                 file_leases: FileLeases::inherit(ReadView::newest(store)),
->>>>>>> fixes
                 alone: tokio::sync::Mutex::new(()),
                 overdrafts: Default::default(),
                 commits: Default::default(),

@@ -51,7 +51,7 @@ pub(crate) struct ConflictHistory {
     count: u32,
     rows: ContestedRows,
     /// Some of those that it edits.
-    files: BTreeSet<InodeId>,
+    pub files: BTreeSet<InodeId>,
 }
 
 #[derive(Default)]
@@ -161,10 +161,10 @@ impl Turns {
         Some(Gate { barrier, waiters })
     }
 
-    /// Ends a reservation, and waits until the commits that it held back have been sequenced.
-    pub async fn release(&self, Gate { barrier, waiters }: Gate) {
+    /// Ends a reservation at once. The future resolves when the commits that it held back have been sequenced.
+    pub fn release(&self, Gate { barrier, waiters }: Gate) -> impl Future<Output = ()> + use<> {
         self.reservations.lock().retain(|reserved| !Arc::ptr_eq(&reserved.barrier, &barrier));
         barrier.close();
-        waiters.closed().await;
+        async move { waiters.closed().await }
     }
 }

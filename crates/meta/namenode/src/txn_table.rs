@@ -10,7 +10,7 @@ use pactfs_namespace::{Draft, Key, ReadView, Table};
 use pactfs_types::coordinator::Outcome;
 use pactfs_types::format::Since;
 use pactfs_types::ticket::Bearer;
-use pactfs_types::{Era, SessionId, TxnId, User, Role};
+use pactfs_types::{SessionId, TxnId, User, Role};
 use serde::{Deserialize, Serialize};
 use pactfs_host::Host;
 
@@ -157,14 +157,6 @@ pub(crate) fn new_session_id(draft: &mut Draft, first: SessionId) -> SessionId {
     id
 }
 
-/// Forgets a backup's sessions and outcomes, since it does not know how its open transactions ended, and moves the ids of
-/// sessions on. It removes up to `limit` rows, and returns whether it must be called again.
-pub(crate) fn enter_era(draft: &mut Draft, era: Era, limit: usize) -> bool {
-    draft.set(Own::LastSession.key(), &SessionId(era.start()));
-    let records = [Key::new(Table::Session), Key::new(Table::Outcome), Own::EndedSession.key()];
-    records.into_iter().any(|records| draft.remove_some(records.all(), limit) > 0)
-}
-
 pub(crate) fn put_session(draft: &mut Draft, id: SessionId, row: &SessionRow) {
     draft.set_in_force(session_key(id), row);
 }
@@ -299,20 +291,14 @@ mod tests {
         let ada = Identity::new(Role::User, "ada");
         let session = new_session_id(draft, SessionId(1));
         let txn = |seq| TxnId { session, seq };
-<<<<<<< aside
-        let row =
-            SessionRow { opener: Bearer::of(&ada), user: ada.user().unwrap(), marks: Marks::default(), host: None };
-||||||| base
-        let row = SessionRow { opener: Bearer::of(&ada), user: ada.user().unwrap(), marks: Marks::default() };
-=======
         let row = SessionRow {
             opener: Bearer::of(&ada),
             first: None,
             role: ada.role,
             user: ada.user().unwrap(),
             marks: Marks::default(),
+            host: None,
         };
->>>>>>> fixes
         put_session(draft, session, &row);
         record(draft, txn(1), true, ServedTime(1));
         let states = |draft: &Draft| [1, 2].map(|seq| outcome(draft.view(), txn(seq)));

@@ -1,28 +1,11 @@
 //! The namenode's server: it listens for calls, and takes office as coordinator whenever its replica is elected.
 //!
-<<<<<<< aside
 //! Any namenode answers some requests itself, such as `status` and side reads. It passes the rest to the
 //! [`Coordinator`] if it has one, and otherwise tells the caller to look elsewhere.
-||||||| base
-//! Everything that a coordinator holds in memory lasts one reign. What must outlast it is either in replicated rows
-//! (sessions, outcomes, named pins) or comes back from clients (open transactions and their snapshots), so taking
-//! over costs nothing in proportion to the namespace.
-//!
-//! A commit passes through `admission` (wait for a permit), `execute` (run the steps, validate), `pipeline` (batch, replicate) and `txn_table` (record
-//! the outcome), in that order.
-=======
-//! Everything that a coordinator holds in memory lasts one reign. What must outlast it is either in replicated rows
-//! (sessions, outcomes, named pins, file leases) or comes back from clients (open transactions and their snapshots), so taking
-//! over costs nothing in proportion to the namespace.
-//!
-//! A commit passes through `admission` (wait for a permit), `execute` (run the steps, validate), `pipeline` (batch, replicate) and `txn_table` (record
-//! the outcome), in that order.
->>>>>>> fixes
 
 mod audit;
 mod callers;
 mod health;
-mod restoring;
 mod side_reads;
 
 use std::io;
@@ -39,16 +22,15 @@ use pactfs_types::coordinator::{self as protocol, Refusal, Request, Response, St
 use pactfs_types::figures::Auditing;
 use pactfs_types::ticket::Key;
 use pactfs_types::{Error, NodeName, Reign, Role};
-use parking_lot::{Mutex, RwLock};
-use tokio::sync::{Notify, SetOnce};
+use parking_lot::RwLock;
+use tokio::sync::Notify;
 
 use self::callers::Callers;
 use crate::Config;
 use crate::admission::{Applicant, ArrivalLane, Class};
 use crate::auditor::Auditor;
-use crate::backup::Staging;
 use crate::coordinator::Coordinator;
-use crate::disk_reserve::{DiskReserve, MEASURE_EVERY, SHORT_BYTES};
+use crate::disk_reserve::DiskReserve;
 use crate::revocations::StoredRevocations;
 use crate::rights::{may_not, require_admin};
 
@@ -77,9 +59,7 @@ pub struct Namenode {
     node: Arc<NamenodeState>,
     _reigns: Task,
     _counting: Task,
-    _flushing: Task,
     _revoking: Task,
-    _fencing: Task,
     _auditing: Task,
     _server: Task,
     _vital_server: Option<Task>,
@@ -98,8 +78,6 @@ struct NamenodeState {
     coordinator: RwLock<Option<Arc<Coordinator>>>,
     took_over: Notify,
     callers: Callers,
-    staging: Option<Arc<Mutex<Staging>>>,
-    restored: Arc<SetOnce<()>>,
 }
 
 impl Namenode {
@@ -121,9 +99,7 @@ impl Namenode {
         let reserve =
             DiskReserve::new(&vital.host, &vital_lane, &config.replica.roster, name, disk.clone(), store.clone());
         let auditor = Auditor { log: Arc::new(AuditLog::new(&host, disk.clone(), config.audit_bytes)) };
-        let filesystem_of = |store: &Store| pactfs_namespace::ReadView::newest(store).filesystem();
-        let replica_config = pactfs_replica::Config { filesystem_of, ..config.replica.clone() };
-        let replica = Replica::start(peers.host, peer_network, peer_listener, disk, store.clone(), replica_config)?;
+        let replica = Replica::start(peers.host, peer_network, peer_listener, disk, store.clone(), config.replica.clone())?;
         revocations.catch_up();
         let node = Arc::new(NamenodeState {
             name,
@@ -134,8 +110,6 @@ impl Namenode {
             revocations,
             auditor,
             ticket_key: config.key.for_tickets(),
-            staging: config.data_folder.clone().map(|data| Arc::new(Mutex::new(Staging::new(data)))),
-            restored: Arc::default(),
             config: Arc::new(config),
             coordinator: RwLock::new(None),
             took_over: Notify::new(),
@@ -143,9 +117,7 @@ impl Namenode {
         });
         let reigns = vital.host.spawn(node.clone().reign_whenever_elected());
         let counting = vital.host.spawn(node.clone().count_callers());
-        let flushing = vital.host.spawn(node.clone().flush_while_short_of_room());
         let revoking = vital.host.spawn(node.clone().watch_for_revocations());
-        let fencing = vital.host.spawn(node.clone().await_later_era());
         let auditing = host.spawn(node.auditor.log.clone().flush_forever());
         let server = node.serve(&host, listener, ArrivalLane::Ordinary);
         let vital_server = vital.listener.map(|listener| node.serve(&vital.host, listener, ArrivalLane::Vital));
@@ -153,9 +125,7 @@ impl Namenode {
             node,
             _reigns: reigns,
             _counting: counting,
-            _flushing: flushing,
             _revoking: revoking,
-            _fencing: fencing,
             _auditing: auditing,
             _server: server,
             _vital_server: vital_server,
@@ -169,11 +139,6 @@ impl Namenode {
     /// As far as its own store says.
     pub fn format_in_force(&self) -> Option<pactfs_types::Format> {
         pactfs_namespace::ReadView::newest(&self.node.store).format_in_force()
-    }
-
-    /// Resolves when a restore has been committed. The process must then start again, and call [`crate::complete_restore`].
-    pub async fn restored(&self) {
-        self.node.restored.wait().await;
     }
 
     pub fn auditing(&self) -> Auditing {
@@ -228,16 +193,6 @@ impl NamenodeState {
         }
     }
 
-    /// What a removal has freed can be used only after a flush, and the next round of upkeep waits for that too.
-    async fn flush_while_short_of_room(self: Arc<Self>) {
-        loop {
-            self.host.sleep(MEASURE_EVERY).await;
-            if self.reserve.own_room().await.is_some_and(|room| room.growth_bytes < SHORT_BYTES) {
-                self.replica.flush_soon();
-            }
-        }
-    }
-
     async fn watch_for_revocations(self: Arc<Self>) {
         loop {
             self.host.sleep(REVOCATIONS_LOOK_GAP).await;
@@ -256,7 +211,7 @@ impl NamenodeState {
             Err(revoked) => return Err(revoked.into()),
             // Datanodes ask this of every namenode, whether or not they can reach the coordinator.
             Ok(()) if matches!(call.request, Request::Revocations { .. }) => {}
-            Ok(()) => self.callers.note(&call.peer, &call.request, || self.host.now()),
+            Ok(()) => self.callers.note(&call.peer, || self.host.now()),
         }
         let class = Class::of(call.peer.role, &call.request, lane)?;
         match call.request {
@@ -273,21 +228,11 @@ impl NamenodeState {
                 require_admin(&call.peer)?;
                 Ok(Response::Declared(self.replica.declare_lost(namenode)?))
             }
-            Request::Restore(request) => {
-                require_admin(&call.peer)?;
-                Ok(Response::Backup(Box::new(Box::pin(self.restore(request)).await?)))
-            }
             Request::Query { as_user, at, steps } => {
                 let (coordinator, applicant) = (self.coordinator(), Applicant { class, caller: &call.connection });
                 coordinator.ok_or(Refusal::NotCoordinator)?.query(&call.peer, applicant, as_user, at, steps).await
             }
             Request::Room if call.peer.role != Role::Namenode => Err(Error::denied("only a namenode may ask").into()),
-<<<<<<< aside
-            Request::Room => Ok(Response::Room(self.reserve.own_room().await.filter(|_| self.replica.is_member()))),
-            Request::Audit(search) => Box::pin(self.search_audit_log(&call.peer, *search)).await.map(Response::Audit),
-||||||| base
-            Request::Room => Ok(Response::Room(self.reserve.own_room().await.filter(|_| self.replica.is_member()))),
-=======
             Request::Room => Ok(Response::Room(self.reserve.own_room().await)),
             Request::Allegiance { has_filesystem } => {
                 let name = call.peer.name.parse().ok().filter(|_| call.peer.role == Role::Datanode);
@@ -295,7 +240,7 @@ impl NamenodeState {
                     .hear_datanode(name.ok_or_else(|| Error::denied("only a datanode may say"))?, has_filesystem);
                 Ok(Response::Done)
             }
->>>>>>> fixes
+            Request::Audit(search) => Box::pin(self.search_audit_log(&call.peer, *search)).await.map(Response::Audit),
             Request::SideRead(request) => self.side_read(&call.peer, &request).map(Response::Located),
             Request::Revocations { .. } if call.peer.role == Role::User => Err(may_not(&call.peer).into()),
             Request::Revocations { other_than } => {
@@ -347,7 +292,6 @@ impl NamenodeState {
         if let Some(coordinator) = self.coordinator() {
             status.writable = replica.writable;
             coordinator.add_figures(&mut status);
-            status.advice.extend(self.advice_on_restoring());
         }
         status
     }

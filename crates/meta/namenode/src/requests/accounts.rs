@@ -88,7 +88,7 @@ impl Coordinator {
     /// Returns the transactions that end with them.
     fn end_sessions(&self, draft: &mut Draft, is_meant: impl Fn(&Session) -> bool) -> Vec<TxnId> {
         let sessions = self.sessions.all().into_iter().filter(|session| is_meant(session));
-        sessions.flat_map(|session| self.sessions.end(draft, session.id, self.served_time())).collect()
+        sessions.flat_map(|session| self.remove_session(draft, session.id)).collect()
     }
 }
 

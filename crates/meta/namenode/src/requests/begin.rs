@@ -3,19 +3,17 @@
 //! Beginning writes no row. After a failover the client shows its grant to the new coordinator, which pins the same
 //! snapshot again.
 
-use pactfs_namespace::{Transaction, Draft};
-use pactfs_types::coordinator::{Grant, Start};
-use pactfs_types::{Error, TxnId, check_name};
 use std::sync::Arc;
 
-use pactfs_types::User;
+use pactfs_namespace::{Transaction};
+use pactfs_types::coordinator::{Grant, Start};
+use pactfs_types::{Error, TxnId, User, check_name};
 use pactfs_types::ticket::Signed;
 
 use super::end::expired;
 use crate::coordinator::Coordinator;
 use crate::pins::Pin;
 use crate::sessions::{Granted, OpenTxn, Session};
-use crate::txn_table;
 
 /// A snapshot, as one user may read it.
 pub(crate) struct PinnedSnapshot {
@@ -88,15 +86,10 @@ impl Coordinator {
     pub(crate) fn new_transaction(&self, open: &OpenTxn) -> Transaction {
         let (granted, now_ns) = (open.snapshot.lock(), self.host.wall_clock().as_nanos() as i64);
         Transaction::new(open.id, open.session.user.clone(), granted.pin.snapshot.clone(), now_ns)
-            .on_named_snapshot(granted.grant.claim.read_only)
             .with_hindsight(granted.grant.claim.hindsight)
-<<<<<<< aside
             .with_overwrites(self.pipeline.overwrites.clone())
-||||||| base
-=======
             .opened_by(open.session.role)
             .with_thresholds(self.config.thresholds)
->>>>>>> fixes
     }
 
     /// Moves a transaction whose client has seen nothing to the newest snapshot.
@@ -104,15 +97,5 @@ impl Coordinator {
         *open.snapshot.lock() =
             self.grant(open.id, PinnedSnapshot { pin: self.pins.newest(), hindsight: false }, false);
         self.new_transaction(open)
-    }
-
-    /// Writes some more of its large copies ahead, unless there are none left or its commit would be refused anyway.
-    pub(crate) fn stage(&self, draft: &mut Draft, open: &OpenTxn, progress: &mut TxnProgress) -> bool {
-        let Some(transaction) = &mut progress.transaction else { return false };
-        let is_open = open.session.allows(open.id.seq) && txn_table::recorded(draft.view(), open.id).is_none();
-        let bytes_before = draft.bytes();
-        let has_staged = is_open && !self.reserve.is_short_for(transaction, &self.pins) && draft.stage(transaction);
-        self.reserve.charge_bytes(draft.bytes().saturating_sub(bytes_before));
-        has_staged
     }
 }

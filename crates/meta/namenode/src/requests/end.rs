@@ -23,11 +23,16 @@ impl Coordinator {
         txn_table::outcome(draft.view(), txn)
     }
 
+    pub(crate) async fn abort(self: &Arc<Self>, txn: TxnId) -> Result<Outcome, Refusal> {
+        self.announced(txn, self.change(move |this, draft| this.end(draft, txn)).await?)
+    }
+
+    /// As [`Self::abort`], for a request that has passed no admission.
     pub(crate) async fn abort_for(self: &Arc<Self>, peer: &Identity, txn: TxnId) -> Result<Outcome, Refusal> {
         self.announced(txn, self.change_for(peer, move |this, draft| this.end(draft, txn)).await?)
     }
 
-    pub(crate) fn announced(&self, txn: TxnId, outcome: Option<Outcome>) -> Result<Outcome, Refusal> {
+    fn announced(&self, txn: TxnId, outcome: Option<Outcome>) -> Result<Outcome, Refusal> {
         let outcome = outcome.ok_or_else(|| forgotten(txn))?;
         self.announce_end(txn, outcome);
         Ok(outcome)
@@ -46,9 +51,8 @@ impl Coordinator {
     }
 
     /// Aborts a transaction that cannot go on, and says why; unless it turns out to have committed.
-    pub(super)    async fn refuse(self: &Arc<Self>, txn: TxnId, why: Error) -> Result<Executed, Refusal> {
-        let outcome = self.change(move |this, draft| this.end(draft, txn)).await?;
-        self.answer_for(txn, Some(self.announced(txn, outcome)?), why)
+    pub(super) async fn refuse(self: &Arc<Self>, txn: TxnId, why: Error) -> Result<Executed, Refusal> {
+        self.answer_for(txn, Some(self.abort(txn).await?), why)
     }
 
     /// The answer to a request for a transaction whose end has been decided.

@@ -7,13 +7,13 @@ use pactfs_namespace::{Draft, ReadView};
 use pactfs_types::coordinator::{Held, Outcome, Refusal, Renewal, Response};
 use pactfs_types::delegation::Delegation;
 use pactfs_types::ticket::Bearer;
-use pactfs_types::{Error, Identity, Role, SessionId, TxnId, User};
+use pactfs_types::{Error, Identity, Role, SessionId, TxnId};
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 
 use crate::coordinator::Coordinator;
 use crate::registry;
 use crate::rights::rights_of;
+use crate::sessions::{Narrowed, RenewalBounds, Session, too_many_open};
 use crate::txn_table::{self, Marks, SessionRow};
 
 /// The kernel's limit on a machine's name.
@@ -23,55 +23,15 @@ impl Coordinator {
     pub(crate) async fn open_session(
         self: &Arc<Self>,
         peer: &Identity,
-<<<<<<< aside
         as_user: Option<Delegation>,
-        host: Option<String>,
-||||||| base
-        as_user: Option<User>,
-=======
-        as_user: Option<User>,
         first: Option<SessionId>,
->>>>>>> fixes
+        host: Option<String>,
     ) -> Result<Response, Refusal> {
-<<<<<<< aside
         let peer = peer.clone();
         // It ends up in a row, and on an administrator's terminal.
         let host = host.filter(|host| host.len() <= HOST_BYTES_MAX && host.bytes().all(|byte| byte.is_ascii_graphic()));
-        let id = self.change(move |this, draft| this.add_session(draft, &peer, as_user.as_ref(), host)).await??;
+        let id = self.change(move |this, draft| this.add_session(draft, &peer, as_user.as_ref(), first, host)).await??;
         Ok(Response::Session { id, layout: self.config.layout, lease_ms: self.config.lease.as_millis() as u64 })
-||||||| base
-        let row = SessionRow { opener: Bearer::of(peer), user: rights_of(peer, as_user)?, marks: Marks::default() };
-        if self.sessions.usage_of(&row.user).sessions.load(Ordering::Relaxed) >= self.config.user_transactions_max {
-            return Err(Refusal::Busy(format!("{} has too many clients connected", row.user.name)));
-        }
-        let id = self.change(move |this, draft| {
-            let id = txn_table::new_session_id(draft);
-            txn_table::put_session(draft, id, &row);
-            this.sessions.add(id, row, None);
-            id
-        });
-        Ok(Response::Session { id: id.await?, layout: self.config.layout })
-=======
-        let row = SessionRow {
-            opener: Bearer::of(peer),
-            first,
-            role: peer.role,
-            user: rights_of(peer, as_user)?,
-            marks: Marks::default(),
-        };
-        if self.sessions.usage_of(&row.user).sessions.load(Ordering::Relaxed) >= self.config.user_transactions_max {
-            return Err(Refusal::Busy(format!("{} has too many clients connected", row.user.name)));
-        }
-        self.check_ledger_room(&row.user, 1)?;
-        let id = self.change(move |this, draft| {
-            let first = this.sessions.leap.get_or_init(|| txn_table::leap(draft.view(), &this.host)).end;
-            let id = txn_table::new_session_id(draft, first);
-            txn_table::put_session(draft, id, &row);
-            this.charge_ledger(&this.sessions.add(id, row, None), 1);
-            id
-        });
-        Ok(Response::Session { id: id.await?, layout: self.config.layout })
->>>>>>> fixes
     }
 
     /// Runs inside the sequencer, so that a change to the registry either comes first or finds this session.
@@ -80,6 +40,7 @@ impl Coordinator {
         draft: &mut Draft,
         peer: &Identity,
         as_user: Option<&Delegation>,
+        first: Option<SessionId>,
         host: Option<String>,
     ) -> Result<SessionId, Refusal> {
         let user = rights_of(draft.view(), peer, as_user)?;
@@ -89,10 +50,12 @@ impl Coordinator {
         if self.sessions.count_of(&user) >= self.config.user_transactions_max {
             return Err(Refusal::Busy(format!("{} has too many clients connected", user.name)));
         }
-        let row = SessionRow { opener: Bearer::of(peer), user, marks: Marks::default(), host };
-        let id = txn_table::new_session_id(draft);
+        self.check_ledger_room(&user, 1)?;
+        let row = SessionRow { opener: Bearer::of(peer), first, role: peer.role, user, marks: Marks::default(), host };
+        let leap = self.sessions.leap.get_or_init(|| txn_table::leap(draft.view(), &self.host));
+        let id = txn_table::new_session_id(draft, leap.end);
         txn_table::put_session(draft, id, &row);
-        self.sessions.add(id, row, None);
+        self.charge_ledger(&self.sessions.add(id, row, None), 1);
         Ok(id)
     }
 
@@ -121,53 +84,44 @@ impl Coordinator {
             }
         }
         let open: Vec<u64> = renewal.open.iter().map(|&(seq, _)| seq).collect();
-<<<<<<< aside
         let account = registry::account(ReadView::newest(&self.store), &session.user.name);
         let is_outdated =
             account.is_some_and(|account| !session.user.superuser && account.groups != session.user.groups);
-        let renewed =
-            self.change(move |this, draft| session.narrow(draft, renewal.next_seq, open, complete, this.served_time()));
-        let (aborted, abandoned) = renewed.await?.ok_or(expired)?;
-||||||| base
-        let renewed = self.change(move |this, draft| this.narrow(draft, &session, renewal.next_seq, open, complete));
-        let (aborted, abandoned) = renewed.await?.ok_or(expired)?;
-=======
         let renewed = session.clone();
         // The share goes with the change, which runs even if its caller hangs up.
         let narrowed =
             self.change(move |this, draft| (this.narrow(draft, &renewed, renewal.next_seq, open, complete), share));
-        let Narrowed { aborted, abandoned } = narrowed.await?.0?.ok_or(expired)?;
->>>>>>> fixes
+        let Narrowed { aborted, abandoned, .. } = narrowed.await?.0?.ok_or(expired)?;
         abandoned.into_iter().for_each(|txn| self.announce_end(txn, Outcome::Aborted));
         Ok(Response::Renewed { aborted, is_outdated })
     }
 
+    fn narrow(
+        &self,
+        draft: &mut Draft,
+        session: &Session,
+        next_seq: u64,
+        open: Vec<u64>,
+        complete: bool,
+    ) -> Result<Option<Narrowed>, Refusal> {
+        let check_room = &|rows| self.check_ledger_room(&session.user, rows);
+        let bounds = RenewalBounds { listed_max: self.listed_max(), check_room };
+        let narrowed = session.narrow(draft, next_seq, open, complete, self.served_time(), bounds)?;
+        Ok(narrowed.inspect(|narrowed| self.charge_ledger(session, narrowed.rows_added)))
+    }
+
+    /// Runs inside the sequencer. Returns the transactions that end with the session.
+    pub(super) fn remove_session(&self, draft: &mut Draft, id: SessionId) -> Vec<TxnId> {
+        if let Some(session) = self.sessions.get(id) {
+            self.charge_ledger(&session, 1);
+            self.refund_ledger_later(&session);
+        }
+        self.sessions.end(draft, id, self.served_time())
+    }
+
     /// Ends a session, and with it all its transactions.
     pub(crate) async fn end_session(self: Arc<Self>, id: SessionId) -> Result<(), Refusal> {
-<<<<<<< aside
-        let ended = self.change(move |this, draft| this.sessions.end(draft, id, this.served_time()));
-||||||| base
-        let ended = self.change(move |this, draft| {
-            let Some(session) = this.sessions.open.write().remove(&id) else { return Vec::new() };
-            let mut state = session.state.lock();
-            txn_table::end_session(draft, id, state.marks.forgotten_below, this.served_time());
-            session.usage.sessions.fetch_sub(1, Ordering::Relaxed);
-            (state.ended, state.inheritance) = (true, None);
-            state.txns.drain().map(|(_, open)| open.id).collect()
-        });
-=======
-        let ended = self.change(move |this, draft| {
-            let Some(session) = this.sessions.open.write().remove(&id) else { return Vec::new() };
-            let mut state = session.state.lock();
-            txn_table::end_session(draft, id, state.marks.forgotten_below, this.served_time());
-            this.charge_ledger(&session, 1);
-            this.refund_ledger_later(&session);
-            session.usage.sessions.fetch_sub(1, Ordering::Relaxed);
-            session.usage.listed.fetch_sub(state.marks.still_open.len(), Ordering::Relaxed);
-            (state.ended, state.inheritance) = (true, None);
-            state.txns.drain().map(|(_, open)| open.id).collect()
-        });
->>>>>>> fixes
+        let ended = self.change(move |this, draft| this.remove_session(draft, id));
         ended.await?.into_iter().for_each(|txn| self.announce_end(txn, Outcome::Aborted));
         Ok(())
     }

@@ -3,7 +3,6 @@
 //! Start with [`execute`], which follows a transaction from its first request to its commit.
 
 mod accounts;
-mod backups;
 mod begin;
 mod early_validation;
 mod end;
@@ -36,21 +35,9 @@ impl Coordinator {
     ) -> Result<Response, Refusal> {
         let (peer, applicant) = (&*call.peer, Applicant { class, caller: &call.connection });
         match call.request {
-<<<<<<< aside
-            Request::OpenSession { as_user, host } => {
-||||||| base
-            Request::OpenSession { as_user } => {
-=======
-            Request::OpenSession { as_user, first } => {
->>>>>>> fixes
+            Request::OpenSession { as_user, first, host } => {
                 let _permit = self.commit_admission.admit(applicant, &peer.name).await?;
-<<<<<<< aside
-                self.open_session(peer, as_user, host).await
-||||||| base
-                self.open_session(peer, as_user).await
-=======
-                self.open_session(peer, as_user, first).await
->>>>>>> fixes
+                self.open_session(peer, as_user, first, host).await
             }
             Request::Renew(renewal) => self.renew(peer, renewal).await,
             Request::CloseSession { session } => {
@@ -90,7 +77,7 @@ impl Coordinator {
                 require_client(peer)?;
                 let outcome = match self.sessions.get(txn.session) {
                     Some(session) if may_abort(& session) => {
-                        if session.txn(txn.seq).is_none() { self.check_ledger_room(&user, 1)?;
+                        if session.txn(txn.seq).is_none() { self.check_ledger_room(peer.user().as_ref().unwrap_or(&session.user), 1)?;
                         }
                         self.abort_for(peer,txn).await?
                     }
@@ -106,22 +93,16 @@ impl Coordinator {
                 Ok(Response::Outcome(outcome.ok_or_else(|| forgotten(txn))?))
             }
             Request::CheckReads { session, watched } => self.check_reads(peer, session, watched).await,
-<<<<<<< aside
-            Request::Transactions => {
-                let user = peer.user().ok_or_else(|| may_not(peer))?;
-                Ok(Response::Transactions(self.sessions.transactions_seen_by(&user, self.host.now())))
-            }
-            Request::Quotas => self.quotas(peer).await,
-||||||| base
-            Request::Transactions => Ok(Response::Transactions(self.transactions_seen_by(&rights_of(peer, None)?))),
-=======
             Request::TakeLease { session, path, inode } => {
                 self.take_lease(peer, applicant, session, path, inode).await.map(Response::Leased)
             }
             Request::CheckLease(lease) => self.check_lease(peer, lease).await.map(Response::Standing),
             Request::ReturnLease(lease) => self.return_lease(peer, lease).await.map(|()| Response::Done),
-            Request::Transactions => Ok(Response::Transactions(self.transactions_seen_by(&rights_of(peer, None)?))),
->>>>>>> fixes
+            Request::Transactions => {
+                let user = peer.user().ok_or_else(|| may_not(peer))?;
+                Ok(Response::Transactions(self.sessions.transactions_seen_by(&user, self.host.now())))
+            }
+            Request::Quotas => self.quotas(peer).await,
             Request::Datanodes => Ok(Response::Datanodes(self.block_manager.datanodes())),
             Request::Report(report) => {
                 self.note_allegiance(peer, report.filesystem);
@@ -144,12 +125,7 @@ impl Coordinator {
                 comparison.map(Response::Compared).map_err(|error| Refusal::Busy(error.message))
             }
             Request::Accounts(request) => self.serve_accounts(peer, request).await.map(Response::Accounts),
-            Request::Backup(request) => {
-                require_admin(peer)?;
-                Ok(Response::Backup(Box::new(self.serve_backup(request).await?)))
-            }
             Request::Query { .. }
-            | Request::Restore(_)
             | Request::Revocations { .. }
             | Request::Audit(_)
             | Request::Room

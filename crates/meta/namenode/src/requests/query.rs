@@ -45,21 +45,10 @@ impl Coordinator {
         let confirming = self.leadership.confirm();
         let running = async {
             let PinnedSnapshot { pin, hindsight } = pin?;
-<<<<<<< aside
-            let mut transaction = Transaction::for_query(Arc::new(user), pin.snapshot.clone())
-                .on_named_snapshot(at.is_some())
-                .with_hindsight(hindsight);
-            let mut results = run_briefly(&mut transaction, &steps, true);
-||||||| base
-            let mut transaction =
-                Transaction::for_query(Arc::new(user), pin.snapshot.clone()).with_hindsight(hindsight);
-            let results = run_briefly(&mut transaction, &steps, true);
-=======
             let mut transaction =
                 Transaction::for_query(Arc::new(user), pin.snapshot.clone()).with_hindsight(hindsight);
             let _present = self.pin_present(&mut transaction);
-            let results = run_briefly(&mut transaction, &steps, true);
->>>>>>> fixes
+            let mut results = run_briefly(&mut transaction, &steps, true);
             drop(permit.take());
             if results.len() < steps.len() {
                 StepsRun { transaction, results, .. } =

@@ -8,23 +8,32 @@
 //! - If it has, only the client can run the work again. After a few losses its retry gets a [turn](crate::turns), and
 //!   commits that would spoil that turn wait here.
 //!
+//! A commit may also need more passes through the sequencer without having lost: see [`Wait`].
+//!
 //! None of this bears on correctness, since every commit is validated in the same way in the end.
 
-use pactfs_namespace::Draft;
-use pactfs_types::TxnId;
-use pactfs_types::op::{Step, StepResult};
 use std::sync::Arc;
-use tokio::sync::OwnedMutexGuard;
+use std::time::Duration;
 
+use pactfs_namespace::{Draft, Transaction};
 use pactfs_replica::Deposed;
+use pactfs_types::TxnId;
+use tokio::sync::OwnedMutexGuard;
 
 use super::steps::{StepsRun, run_briefly};
 use crate::admission::Permit;
 use crate::coordinator::Coordinator;
-use crate::progress::TxnProgress;
+use crate::file_leases::Claim;
+use crate::progress::{Committing, TxnProgress};
 use crate::sessions::OpenTxn;
 use crate::turns::{ConflictHistory, HeldBack, Turn};
+use crate::txn_table;
 
+/// For a namenode that may have room. It is less than a client's usual timeout, so that the client hears why.
+const ROOM_WAIT_MAX: Duration = Duration::from_secs(20);
+const ROOM_LOOK_GAP: Duration = Duration::from_millis(250);
+/// Going through a transaction of this size takes the sequencer well under a millisecond.
+const REPEATED_BRIEFLY_BYTES_MAX: usize = 256 << 10;
 /// How often a transaction that we may run again loses before it runs alone, where it cannot.
 const LOSSES_BEFORE_ALONE: u32 = 3;
 /// How often a transaction that is too large to run alone is run again, before its client is told of the conflict.
@@ -34,11 +43,9 @@ const LOSSES_MAX: u32 = 8;
 pub(super) struct PendingCommit {
     pub open: Arc<OpenTxn>,
     pub progress: OwnedMutexGuard<TxnProgress>,
-    pub results: Vec<StepResult>,
-    /// The transaction's only steps, if we may run them again on a newer snapshot after a conflict.
-    pub rerunnable: Option<Arc<[Step]>>,
-    /// Whether its steps were short enough to be run where others wait.
-    pub was_brief: bool,
+    pub steps: Committing,
+    /// Whether its client would rather ask again than be refused, if the namenodes have no room.
+    pub waits_for_room: bool,
 }
 
 /// Settles a commit inside the sequencer. If its last argument is true, it may return `None` for a lost conflict.
@@ -49,8 +56,30 @@ enum PassResult<T> {
     Decided(T),
     /// It conflicted, and is still open.
     Lost,
-    /// It must wait for somebody's turn to end.
-    HeldBack(HeldBack),
+    Waits(Wait),
+}
+
+/// Why a commit needs another pass, though it has lost nothing.
+enum Wait {
+    /// It would keep the sequencer for long, and must wait for its user's others of that kind.
+    Long,
+    /// The members have no room for it, but a namenode that is away may have.
+    Room,
+    /// Some of its large copies' extents have been written ahead, and more may be left.
+    Staging,
+    /// Another client has a lease on a file that it edits.
+    Lease(Claim),
+    /// It would spoil somebody's turn.
+    Turn(HeldBack),
+}
+
+/// What a commit has waited for already.
+struct Waited {
+    /// Its user's other long commits, so that it may take long itself.
+    to_be_long: bool,
+    enough_for_room: bool,
+    /// It keeps its place behind that turn until this pass is over.
+    for_turn: Option<HeldBack>,
 }
 
 impl Coordinator {
@@ -61,18 +90,29 @@ impl Coordinator {
         mut permit: Option<Permit>,
         decide: Decide<T>,
     ) -> Result<(T, PendingCommit), Deposed> {
-        let (mut losses, mut waited) = (0, None);
+        let (asked, mut losses, mut held_back) = (self.host.now(), 0, None);
+        // A repeat takes a few bytes to ask for, and costs the sequencer as much as all the transaction's requests did.
+        let is_large = pending.progress.transaction.as_ref().is_some_and(|it| it.bytes() > REPEATED_BRIEFLY_BYTES_MAX);
+        let mut is_long = std::mem::replace(&mut pending.progress.has_asked, true) && is_large;
+        // The first keeps its place, so that it waits again only for those who came before it.
+        let mut claims = Vec::new();
         loop {
-            let may_lose = pending.rerunnable.is_some() && losses < LOSSES_MAX;
-            let runs_alone = may_lose && pending.was_brief && losses >= LOSSES_BEFORE_ALONE;
-            let (this, waited_before) = (self.clone(), waited.take());
+            let long_commit =
+                if is_long { Some(self.admit_long_commit(&pending.open.session.user).await) } else { None };
+            let may_lose = pending.steps.rerunnable.is_some() && losses < LOSSES_MAX;
+            let runs_alone = may_lose && pending.steps.was_brief && losses >= LOSSES_BEFORE_ALONE;
+            let enough_for_room = self.host.now() - asked >= ROOM_WAIT_MAX;
+            let (this, waited) =
+                (self.clone(), Waited { to_be_long: is_long, enough_for_room, for_turn: held_back.take() });
             let run_pass = move |draft: &mut Draft| {
                 let pass = if runs_alone && !this.rerun_alone(&mut pending) {
                     PassResult::Lost
-                } else if let Some(held_back) = waited_before.is_none().then(|| this.hold_back(&pending)).flatten() {
-                    PassResult::HeldBack(held_back)
+                } else if let Some(wait) = this.next_wait(draft, &mut pending, &waited) {
+                    PassResult::Waits(wait)
                 } else {
-                    decide(&this, draft, &pending, may_lose).map_or(PassResult::Lost, PassResult::Decided)
+                    let decision = decide(&this, draft, &pending, may_lose);
+                    pending.progress.transaction.iter_mut().for_each(|transaction| draft.unstage(transaction));
+                    decision.map_or(PassResult::Lost, PassResult::Decided)
                 };
                 (pass, pending)
             };
@@ -83,10 +123,16 @@ impl Coordinator {
             } else {
                 self.pipeline.submit(run_pass).await?
             };
-            drop(permit.take());
+            drop((permit.take(), long_commit));
             match pass {
                 PassResult::Decided(decision) => return Ok((decision, pending)),
-                PassResult::HeldBack(held_back) => waited.insert(held_back).turn_is_over().await,
+                PassResult::Waits(Wait::Long | Wait::Staging) => is_long = true,
+                PassResult::Waits(Wait::Room) => self.host.sleep(ROOM_LOOK_GAP).await,
+                PassResult::Waits(Wait::Lease(claim)) => {
+                    self.unless_deposed(claim.files_are_free()).await?;
+                    claims.push(claim);
+                }
+                PassResult::Waits(Wait::Turn(place)) => held_back.insert(place).turn_is_over().await,
                 PassResult::Lost => {
                     losses += 1;
                     self.rerun(&mut pending).await;
@@ -95,23 +141,48 @@ impl Coordinator {
         }
     }
 
-    fn hold_back(&self, pending: &PendingCommit) -> Option<HeldBack> {
-        self.turns.hold_back(pending.progress.transaction.as_ref()?)
+    /// Runs inside the sequencer. Returns nothing if the commit can be decided now.
+    fn next_wait(&self, draft: &mut Draft, pending: &mut PendingCommit, waited: &Waited) -> Option<Wait> {
+        let (open, transaction) = (&pending.open, pending.progress.transaction.as_mut()?);
+        if !waited.to_be_long && transaction.has_writes() && draft.would_take_long(transaction) {
+            return Some(Wait::Long);
+        }
+        if !waited.enough_for_room && self.reserve.is_worth_waiting_for(transaction, &self.pins) {
+            return Some(Wait::Room);
+        }
+        if pending.steps.results.iter().all(Result::is_ok) {
+            if waited.to_be_long && self.stage(draft, open, transaction) {
+                return Some(Wait::Staging);
+            }
+            if let Some(claim) = self.file_leases.claim_for(transaction, open.session.holder()) {
+                return Some(Wait::Lease(claim));
+            }
+        }
+        waited.for_turn.is_none().then(|| self.turns.hold_back(transaction)).flatten().map(Wait::Turn)
+    }
+
+    /// Writes some more of its large copies ahead, unless there are none left or its commit would be refused anyway.
+    fn stage(&self, draft: &mut Draft, open: &OpenTxn, transaction: &mut Transaction) -> bool {
+        let is_open = open.session.allows(open.id.seq) && txn_table::recorded(draft.view(), open.id).is_none();
+        let bytes_before = draft.bytes();
+        let has_staged = is_open && !self.reserve.is_short_for(transaction, &self.pins) && draft.stage(transaction);
+        self.reserve.charge_bytes(draft.bytes().saturating_sub(bytes_before));
+        has_staged
     }
 
     async fn rerun(&self, pending: &mut PendingCommit) {
-        let steps = pending.rerunnable.clone().expect("only what can be run again may lose");
+        let steps = pending.steps.rerunnable.clone().expect("only what can be run again may lose");
         let StepsRun { transaction, results, was_brief } =
             self.run_steps(self.start_over(&pending.open), steps, false, &mut None).await;
-        (pending.progress.transaction, pending.results, pending.was_brief) = (Some(transaction), results, was_brief);
+        (pending.progress.transaction, pending.steps.results, pending.steps.was_brief) = (Some(transaction), results, was_brief);
     }
 
     /// Runs the steps again inside the sequencer. Returns false if they have become too long for that.
     fn rerun_alone(&self, pending: &mut PendingCommit) -> bool {
-        let steps = pending.rerunnable.as_ref().expect("only what can be run again runs alone");
+        let steps = pending.steps.rerunnable.as_ref().expect("only what can be run again runs alone");
         let transaction = pending.progress.transaction.insert(self.start_over(&pending.open));
-        pending.results = run_briefly(transaction, steps, false);
-        pending.results.len() == steps.len()
+        pending.steps.results = run_briefly(transaction, steps, false);
+        pending.steps.results.len() == steps.len()
     }
 
     /// Begins a client's retry of its transaction `lost_seq`, in a turn if the work has lost often enough.
@@ -145,18 +216,9 @@ impl Coordinator {
         let (this, (turn, ended)) = (self.clone(), Turn::new());
         self.host.detach(async move {
             let ran_out = this.host.timeout(turn_max, ended).await.is_err();
-<<<<<<< aside
-            this.turns.release(gate).await;
-||||||| base
-            this.turns.reservations.lock().retain(|reserved| !Arc::ptr_eq(&reserved.barrier, &barrier));
-            barrier.close();
-            waiters.closed().await;
-=======
-            this.turns.reservations.lock().retain(|reserved| !Arc::ptr_eq(&reserved.barrier, &barrier));
-            barrier.close();
+            let held_back_are_sequenced = this.turns.release(gate);
             drop(claim);
-            waiters.closed().await;
->>>>>>> fixes
+            held_back_are_sequenced.await;
             if ran_out {
                 this.host.sleep(turn_max).await;
             }
