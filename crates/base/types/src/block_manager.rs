@@ -275,8 +275,6 @@ pub enum Request {
     /// Moves copies from the fullest datanodes until none is more than `within_percent` of its disk above the mean. The
     /// moving stops soon after the asking does. Answered by `Rebalancing` or `Waiting`, and in the end by `Done`.
     Rebalance { within_percent: u8 },
-    /// Whether the rows list exactly the copies that the live datanodes hold. Answered as `Survey` is.
-    AwaitInventories { so_far: Option<Survey> },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -115,7 +115,7 @@ pub enum Request {
     Allegiance { has_filesystem: bool },
 
     /// Waits until the client of `session` can have the file to itself. It takes the right to write. Answered by `Leased`.
-    TakeLease { session: SessionId, path: FsPath, inode: InodeId },
+    TakeLease { session: SessionId, path: FsPath, inode: InodeId, warrant: Option<Box<Warrant>> },
     /// Answered by `Standing`.
     CheckLease(FileLease),
     /// Answered by `Done`.

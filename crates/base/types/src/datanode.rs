@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::checksum::{Chunk, BlockSum};
 use crate::ticket::{ReadTicket, Receipt, Signed, WriteTicket};
-use crate::{BlockId, NodeName, wire};
+use crate::{NodeName, wire};
 
 /// The most bytes of a block in one `Put`. A larger block goes in parts, at multiples of this.
 pub const PART_BYTES: u32 = 1 << 20;

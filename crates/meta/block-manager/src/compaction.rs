@@ -12,7 +12,7 @@ use std::sync::Arc;
 
 use futures::stream::{self, FuturesUnordered, StreamExt};
 use pactfs_host::Host;
-use pactfs_namespace::{Draft, Fragmented, Key, ReadView, Run, Table};
+use pactfs_namespace::{Draft, ExtentRun, Fragmented, Key, ReadView, Table};
 use pactfs_types::block_manager::{Fetch, SourceRange};
 use pactfs_types::ticket::Receipt;
 use pactfs_types::{BlockId, NodeName, Position, SessionId, TxnId};
@@ -122,7 +122,7 @@ impl Shared {
         }
     }
 
-    async fn rewrite(self: &Arc<Self>, run: Run) -> bool {
+    async fn rewrite(self: &Arc<Self>, run: ExtentRun) -> bool {
         let Ok(txn) = self.sequence(|shared, draft| shared.gatherings.lock().begin(draft)).await else { return false };
         self.gather(BlockId { txn, index: 0 }, &run).await;
         // This looks at every open transaction, which the sequencer has no time for. An older answer is as good.
@@ -143,7 +143,7 @@ impl Shared {
 
     /// Whether `holders` are as many, and as far apart, as those of each fragment. A commit settles for the datanodes that
     /// have room, since its bytes have nowhere else to be. These have.
-    fn keeps_spread(&self, view: ReadView, run: &Run, holders: impl Iterator<Item = NodeName>) -> bool {
+    fn keeps_spread(&self, view: ReadView, run: &ExtentRun, holders: impl Iterator<Item = NodeName>) -> bool {
         let (registry, holders, wanted) = (self.registry.read(), Vec::from_iter(holders), run.copies_wanted());
         let breadth = Breadth::of_holders(&registry, &holders);
         let fragments = BTreeSet::from_iter(run.extents().map(|extent| extent.block));
@@ -155,7 +155,7 @@ impl Shared {
     }
 
     /// Has datanodes store `run` as `block`, and returns when each has done so or failed.
-    async fn gather(&self, block: BlockId, run: &Run) {
+    async fn gather(&self, block: BlockId, run: &ExtentRun) {
         let wish = PlacementRequest { copies: run.copies_wanted(), spares: 0, near: None, avoid: &[] };
         let Ok(targets) = placement::place(&self.registry.read(), &wish, &mut self.rng()) else { return };
         if !self.keeps_spread(self.view(), run, targets.iter().copied()) {
@@ -176,7 +176,7 @@ impl Shared {
     }
 
     /// `None` if some fragment is gone, or out of reach.
-    fn gathering_order(&self, block: BlockId, run: &Run, target: NodeName) -> Option<Fetch> {
+    fn gathering_order(&self, block: BlockId, run: &ExtentRun, target: NodeName) -> Option<Fetch> {
         let (mut sources, mut ranges, mut indexes, rng) = (Vec::new(), Vec::new(), BTreeMap::new(), &mut self.rng());
         for (extent, zeros_after) in run.extents().zip(run.zeros_after()) {
             let source = *indexes.entry(extent.block).or_insert(sources.len() as u32);

@@ -159,10 +159,10 @@ impl BlockManager {
         receipts::judge(&self.shared.registry.read(), &self.shared.bad_copies.lock(), of_block)
     }
 
-    /// Moves the datanodes that are thought to be down to the end.
-    pub fn live_first(&self, datanodes: &mut [NodeName]) {
+    /// Those of these datanodes that are thought to be down.
+    pub fn down_among(&self, datanodes: &[NodeName]) -> Vec<NodeName> {
         let registry = self.shared.registry.read();
-        datanodes.sort_by_key(|&name| !registry.is(name, |datanode| datanode.is_live()));
+        datanodes.iter().copied().filter(|&name| !registry.is(name, |datanode| datanode.is_live())).collect()
     }
 
     /// Where else a block that lists only these datanodes may be. A written-off datanode's copies leave the rows, and
@@ -186,6 +186,11 @@ impl BlockManager {
 
     pub fn sick_datanodes(&self) -> Vec<(NodeName, Sickness)> {
         self.shared.registry.read().all().filter_map(|it| Some((it.name, it.sickness()?))).collect()
+    }
+
+    /// How much each open transaction has stored, by the datanodes' reports.
+    pub fn uncommitted_bytes(&self) -> Vec<(TxnId, u64)> {
+        self.shared.uncommitted.lock().bytes_by_txn.iter().map(|(&txn, &bytes)| (txn, bytes)).collect()
     }
 
     pub fn space(&self) -> pactfs_types::block_manager::Space {

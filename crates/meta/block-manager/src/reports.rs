@@ -68,7 +68,7 @@ impl Shared {
         let name = self.admit(from, &report)?;
         let dialogue = self.states.lock().entry(name).or_default().clone();
         let mut dialogue = dialogue.lock().await;
-        if report.cue != Some(ReportSequence { reign: self.reign, number: dialogue.cue }) {
+        if report.sequence != Some(ReportSequence { reign: self.reign, number: dialogue.cue }) {
             // The last orders may never have arrived.
             self.fetches.lock().abandon_all_on(name);
             self.inventories.lock().entry(name).and_modify(|inventory| inventory.abandon_slice());

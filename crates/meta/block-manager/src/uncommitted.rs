@@ -29,6 +29,8 @@ pub struct Uncommitted {
     blocks: BTreeMap<BlockId, OpenBlock>,
     /// Transactions with blocks that did not fit. Nothing makes those safe but the transaction's end.
     overflowed: BTreeSet<TxnId>,
+    /// The sizes of each transaction's `blocks`, summed.
+    pub bytes_by_txn: BTreeMap<TxnId, u64>,
 }
 
 #[derive(Clone)]
@@ -47,7 +49,10 @@ impl Uncommitted {
             self.overflowed.insert(id.txn);
             return;
         }
-        let block = self.blocks.entry(id).or_insert(OpenBlock { heard_at, heard_in, copies: SmallVec::new() });
+        let block = self.blocks.entry(id).or_insert_with(|| {
+            *self.bytes_by_txn.entry(id.txn).or_default() += u64::from(copy.bytes);
+            OpenBlock { heard_at, heard_in, copies: SmallVec::new() }
+        });
         // Only a faulty writer stores different bytes under one id, and it cannot commit them.
         if block.copies.iter().all(|known| (known.bytes, known.checksum) == (copy.bytes, copy.checksum)) {
             block.copies.retain(|known| known.datanode != copy.datanode);
@@ -61,6 +66,7 @@ impl Uncommitted {
             self.blocks.remove(&id);
         }
         self.overflowed.remove(&txn);
+        self.bytes_by_txn.remove(&txn);
     }
 
     pub fn page(&self, after: Option<BlockId>, blocks: usize) -> Vec<(BlockId, OpenBlock)> {

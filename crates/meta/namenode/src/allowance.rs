@@ -168,7 +168,7 @@ impl Coordinator {
 
 #[cfg(test)]
 mod tests {
-use super::*;
+    use super::*;
 
     #[test]
     fn a_user_who_has_had_his_share_is_slowed_down_but_can_still_remove() {

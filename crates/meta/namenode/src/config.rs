@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
+use pactfs_namespace::Thresholds;
 use pactfs_types::config::{Layout, Roster};
 use pactfs_types::coordinator::LEASE_MS;
 use pactfs_types::ticket::Key;
-use pactfs_namespace::Thresholds;
 
 #[derive(Clone, Debug)]
 pub struct Config {

@@ -2,8 +2,8 @@
 //!
 //! `takeover.rs` builds it. It is dropped when this namenode is deposed.
 
-use std::sync::{Arc, Weak};
 use std::collections::BTreeSet;
+use std::sync::{Arc, Weak};
 
 use pactfs_block_manager::BlockManager;
 use pactfs_host::{Host, Instant};
@@ -13,12 +13,14 @@ use pactfs_store::Store;
 use pactfs_types::coordinator::{Outcome, Refusal, Status};
 use pactfs_types::figures::Commits;
 use pactfs_types::ticket::{Key, Validity};
-use pactfs_types::{TxnId, User, FilesystemId};
+use pactfs_types::{FilesystemId, TxnId, User};
 
 use crate::Config;
 use crate::admission::{Admission, Applicant, Permit};
+use crate::allowance::Allowances;
 use crate::auditor::Auditor;
 use crate::disk_reserve::DiskReserve;
+use crate::file_leases::FileLeases;
 use crate::pins::{Inheritance, Pins};
 use crate::pipeline::Pipeline;
 use crate::quotas::Overdrafts;
@@ -26,8 +28,6 @@ use crate::revocations::StoredRevocations;
 use crate::sessions::Sessions;
 use crate::turns::Turns;
 use crate::txn_table::{self, ServedTime};
-use crate::allowance::Allowances;
-use crate::file_leases::FileLeases;
 
 pub(crate) struct Coordinator {
     pub host: Host,

@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use futures::future::{join, join_all};
 use pactfs_host::{Disk, Host, Instant, Network};
-use pactfs_namespace::{Transaction, ReadView};
+use pactfs_namespace::{ReadView, Transaction};
 use pactfs_net::Channel;
 use pactfs_replica::Leadership;
 use pactfs_store::Store;

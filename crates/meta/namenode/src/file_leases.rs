@@ -17,9 +17,10 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::join_all;
-use pactfs_namespace::{Draft, Transaction, ReadView};
+use pactfs_namespace::{Draft, ReadView, Transaction};
 use pactfs_replica::Deposed;
 use pactfs_types::coordinator::{FileLease, Refusal, Standing};
+use pactfs_types::delegation::Warrant;
 use pactfs_types::op::{Op, WriteAt};
 use pactfs_types::ticket::Bearer;
 use pactfs_types::{Error, FsPath, Identity, InodeId, Position, SessionId, TxnId};
@@ -29,9 +30,9 @@ use tokio::sync::watch;
 
 use crate::admission::Applicant;
 use crate::coordinator::Coordinator;
-use crate::txn_table::file_leases_key;
 use crate::rights::check_still_acts_for;
 use crate::sessions::{Holder, Session};
+use crate::txn_table::file_leases_key;
 
 #[derive(Serialize, Deserialize)]
 struct LeaseRow {
@@ -184,14 +185,17 @@ impl Coordinator {
         session: SessionId,
         path: FsPath,
         inode: InodeId,
+        warrant: Option<&Warrant>,
     ) -> Result<FileLease, Refusal> {
         let Some(session) = self.sessions.get_own(session, peer)? else {
             // Its end may still be on its way to the members.
             self.change_for(peer, |_, _| ()).await?;
             return Err(Error::expired(format!("session {session} has expired")).into());
         };
-        // It carries no warrant, so a worker is refused.
-        check_still_acts_for(ReadView::newest(&self.store), peer, &session.user, None)?;
+        if let Err(refusal) = check_still_acts_for(ReadView::newest(&self.store), peer, &session.user, warrant) {
+            self.leadership.confirm().await?;
+            return Err(refusal.into());
+        }
         let _waiter = self.admit_lease_request(&session.user.name)?;
         self.check_ledger_room(&session.user, 1)?;
         self.check_may_write(&session, applicant, &path, inode).await?;

@@ -24,10 +24,12 @@
 #![forbid(unsafe_code)]
 
 mod admission;
+mod allowance;
 mod auditor;
 mod config;
 mod coordinator;
 mod disk_reserve;
+mod file_leases;
 mod node;
 mod pins;
 mod pipeline;
@@ -42,8 +44,6 @@ mod takeover;
 mod turns;
 mod txn_table;
 mod upkeep;
-mod allowance;
-mod file_leases;
 
 pub use config::Config;
 pub use node::{Namenode, PeerSide, VitalSide};

@@ -7,7 +7,7 @@ use pactfs_block_manager::Authentic;
 use pactfs_namespace::Transaction;
 use pactfs_types::config::COPIES_MAX;
 use pactfs_types::coordinator::Executed;
-use pactfs_types::op::{StepResult, Step};
+use pactfs_types::op::{Step, StepResult};
 use pactfs_types::{Error, TxnId};
 use std::collections::BTreeMap;
 use std::sync::Arc;

@@ -15,17 +15,17 @@ use pactfs_host::{Host, Instant};
 use pactfs_namespace::Draft;
 use pactfs_types::coordinator::{Grant, OpenTransaction, Outcome, Refusal};
 use pactfs_types::ticket::{Bearer, Signed};
-use pactfs_types::{Error, Identity, Position, SessionId, TxnId, User, Role};
+use pactfs_types::{Error, Identity, Position, Role, SessionId, TxnId, User};
 use parking_lot::{Mutex, RwLock};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{OwnedMutexGuard, OwnedSemaphorePermit, Semaphore};
 
+use crate::Config;
 use crate::admission::Permit;
 use crate::pins::{Inheritance, Pin};
 use crate::progress::TxnProgress;
 use crate::txn_table::{self, Marks, ServedTime, SessionRow};
-use crate::Config;
 
 /// Each takes a thread, and may build tens of MiB. A user's further ones wait.
 const LONG_REQUESTS_MAX: usize = 8;
@@ -381,7 +381,8 @@ impl Session {
             return Err(too_many_open(&self.user));
         }
         let left_out = state.txns.keys().chain(&state.marks.still_open).copied().filter(|&seq| !marks.allow(seq));
-        let mut abandoned = Vec::from_iter(left_out.filter(|&seq| txn_table::recorded(draft.view(), txn(seq)).is_none()));
+        let mut abandoned =
+            Vec::from_iter(left_out.filter(|&seq| txn_table::recorded(draft.view(), txn(seq)).is_none()));
         abandoned.sort_unstable();
         abandoned.dedup();
         (bounds.check_room)(txn_table::rows_for(&abandoned))?;

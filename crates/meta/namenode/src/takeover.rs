@@ -7,24 +7,23 @@ use pactfs_block_manager::BlockManager;
 use pactfs_host::{BoxFuture, Host, Instant, Task};
 use pactfs_namespace::{Draft, ReadView};
 use pactfs_replica::{Deposed, Leadership};
-use pactfs_store::Store;
 use pactfs_types::coordinator::Refusal;
-use pactfs_types::{FilesystemId, Format, Position, TxnId};
+use pactfs_types::{FilesystemId, Position, TxnId};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use crate::admission::{Admission, ServiceTarget};
+use crate::allowance::Allowances;
 use crate::auditor::Auditor;
 use crate::coordinator::{Coordinator, reign_ms};
 use crate::disk_reserve::DiskReserve;
+use crate::file_leases::FileLeases;
 use crate::pins::Pins;
 use crate::pipeline::Pipeline;
 use crate::revocations::StoredRevocations;
 use crate::sessions::Sessions;
 use crate::turns::Turns;
 use crate::{Config, txn_table};
-use crate::allowance::Allowances;
-use crate::file_leases::FileLeases;
 
 /// Less than the time after which a report is sent again, so that reports do not pile up during an outage.
 const CONFIRMATION_TIME_MAX: Duration = Duration::from_secs(2);
@@ -60,7 +59,7 @@ impl Coordinator {
         };
         // Namenodes may go back to older rows, but the other nodes' folders keep their marks.
         let marked = pactfs_net::formats::in_force();
-        if ReadView::newest(store).format_in_force().unwrap_or(Format::FIRST) < marked {
+        if ReadView::newest(store).format_in_force() < Some(marked) {
             pipeline.submit(move |draft| draft.raise_format(marked)).await?;
         }
 
@@ -100,8 +99,8 @@ impl Coordinator {
                 ),
                 ticket_key: config.key.for_tickets(),
                 served_before: txn_table::served_time(ReadView::newest(store)),
-                commit_admission: Admission::new(host, ServiceTarget::of_commits( config.commit_permits_max)),
-                read_admission: Admission::new(host, ServiceTarget::of_reads( config.read_permits_max)),
+                commit_admission: Admission::new(host, ServiceTarget::of_commits(config.commit_permits_max)),
+                read_admission: Admission::new(host, ServiceTarget::of_reads(config.read_permits_max)),
                 allowances: Allowances::default(),
                 turns: Turns::default(),
                 file_leases: FileLeases::inherit(ReadView::newest(store)),
@@ -139,7 +138,7 @@ struct ForBlockManager {
     took_over: Instant,
 }
 
-impl pactfs_block_manager::CoordinatorHandle for ForBlockManager {
+impl pactfs_block_manager::Coordinator for ForBlockManager {
     fn sequence(&self, change: Box<dyn FnOnce(&mut Draft) + Send>) -> BoxFuture<'static, Result<(), Refusal>> {
         let submitted = self.pipeline.submit(change);
         Box::pin(async move { Ok(submitted.await?) })

@@ -13,13 +13,13 @@
 //!
 //! Validation knows nothing of turns, so no answer depends on them. They are forgotten at a failover.
 
-use std::collections::{BTreeMap, VecDeque, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::hash::BuildHasher;
 use std::sync::Arc;
 
 use futures::channel::oneshot;
 use pactfs_namespace::{Contested, Draft, Transaction};
-use pactfs_types::{TxnId, User, InodeId};
+use pactfs_types::{InodeId, TxnId, User};
 use parking_lot::Mutex;
 use rustc_hash::{FxBuildHasher, FxHashMap};
 use tokio::sync::{Semaphore, watch};

@@ -6,13 +6,13 @@
 
 use std::ops::Range;
 
+use pactfs_host::Host;
 use pactfs_namespace::{Draft, Key, ReadView, Table};
 use pactfs_types::coordinator::Outcome;
 use pactfs_types::format::Since;
 use pactfs_types::ticket::Bearer;
-use pactfs_types::{SessionId, TxnId, User, Role};
+use pactfs_types::{Role, SessionId, TxnId, User};
 use serde::{Deserialize, Serialize};
-use pactfs_host::Host;
 
 const TXNS_PER_ROW: u64 = u64::BITS as u64;
 

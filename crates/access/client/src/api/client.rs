@@ -138,7 +138,8 @@ impl Client {
     pub async fn take_lease(&self, path: &FsPath, inode: InodeId) -> Result<FileLease> {
         loop {
             let session = self.login.session().await?;
-            match self.request(&Request::TakeLease { session: session.id, path: path.clone(), inode }).await {
+            let warrant = self.login.warrant().cloned().map(Box::new);
+            match self.request(&Request::TakeLease { session: session.id, path: path.clone(), inode, warrant }).await {
                 Ok(Response::Leased(lease)) => return Ok(lease),
                 Ok(_) => return Err(unexpected()),
                 Err(error) if error.kind == ErrorKind::Expired && session.has_expired().await => {}

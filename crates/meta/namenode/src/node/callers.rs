@@ -26,18 +26,9 @@ impl Callers {
         }
     }
 
-    fn count(&self, now: Instant) -> u32 {
+    pub fn count(&self, now: Instant) -> u32 {
         let mut callers = self.0.lock();
         callers.retain(|_, called_at| now - *called_at < MEMORY);
         callers.len() as u32
-    }
-}
-
-impl Node {
-    pub(crate) async fn count_callers(self: Arc<Self>) {
-        loop {
-            self.host.sleep(COUNT_EVERY).await;
-            self.replica.set_datanodes_in_touch(self.callers.count(self.host.now()));
-        }
     }
 }

@@ -99,7 +99,8 @@ impl Namenode {
         let reserve =
             DiskReserve::new(&vital.host, &vital_lane, &config.replica.roster, name, disk.clone(), store.clone());
         let auditor = Auditor { log: Arc::new(AuditLog::new(&host, disk.clone(), config.audit_bytes)) };
-        let replica = Replica::start(peers.host, peer_network, peer_listener, disk, store.clone(), config.replica.clone())?;
+        let replica =
+            Replica::start(peers.host, peer_network, peer_listener, disk, store.clone(), config.replica.clone())?;
         revocations.catch_up();
         let node = Arc::new(NamenodeState {
             name,
@@ -174,7 +175,7 @@ impl NamenodeState {
                 self.reserve.clone(),
                 self.revocations.clone(),
                 self.auditor.clone(),
-                self.config.clone()
+                self.config.clone(),
             );
             let Ok((coordinator, _upkeep)) = taking_over.await else { continue };
             tracing::info!(reign = %leadership.reign(), position = %self.store.applied(), "serving as coordinator");

@@ -91,8 +91,12 @@ impl Pipeline {
             figures: figures.clone(),
             counted_until: host.now(),
         };
-        batcher.sequencer.draft(0).thresholds = batcher.config.thresholds;        let ( decided_rows, overwrites) = ( batcher.sequencer.decided_rows(), batcher.sequencer.overwrites());
-        (Self { decided_rows, overwrites, changes, backlog, figures }, host.spawn(async move { _ = batcher.run(queue).await }),)
+        batcher.sequencer.draft(0).thresholds = batcher.config.thresholds;
+        let (decided_rows, overwrites) = (batcher.sequencer.decided_rows(), batcher.sequencer.overwrites());
+        (
+            Self { decided_rows, overwrites, changes, backlog, figures },
+            host.spawn(async move { _ = batcher.run(queue).await }),
+        )
     }
 
     /// Queues `change` now. It runs even if the returned future is dropped.

@@ -5,10 +5,10 @@
 
 use std::sync::Arc;
 
-use pactfs_namespace::{Transaction};
+use pactfs_namespace::Transaction;
 use pactfs_types::coordinator::{Grant, Start};
-use pactfs_types::{Error, TxnId, User, check_name};
 use pactfs_types::ticket::Signed;
+use pactfs_types::{Error, TxnId, User, check_name};
 
 use super::end::expired;
 use crate::coordinator::Coordinator;

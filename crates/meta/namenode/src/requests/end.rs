@@ -5,7 +5,7 @@
 
 use pactfs_namespace::{Draft, ReadView};
 use pactfs_types::coordinator::{Executed, Outcome, Refusal};
-use pactfs_types::{Error, TxnId, Identity};
+use pactfs_types::{Error, Identity, TxnId};
 use std::sync::Arc;
 
 use crate::coordinator::Coordinator;
@@ -37,7 +37,6 @@ impl Coordinator {
         self.announce_end(txn, outcome);
         Ok(outcome)
     }
-
 
     /// For a session that was not open when we looked for its owner. It ends nothing: by the time this is sequenced, the
     /// id may have been given to another user.

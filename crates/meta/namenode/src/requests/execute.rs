@@ -158,7 +158,12 @@ impl Coordinator {
         mut permit: Option<Permit>,
     ) -> Result<Executed, Refusal> {
         // Nobody is refused on an old measurement, since space may just have been freed.
-        if pending. progress.transaction.as_ref().is_some_and(|transaction| self.reserve.is_short_for(transaction, &self.pins)) {
+        if pending
+            .progress
+            .transaction
+            .as_ref()
+            .is_some_and(|transaction| self.reserve.is_short_for(transaction, &self.pins))
+        {
             drop(permit.take());
             self.reserve.measure(&self.leadership).await;
         }
@@ -191,9 +196,11 @@ impl Coordinator {
                 ended(&mut progress, Outcome::Aborted);
                 Err(error.into())
             }
-            Decision::NeedCopies(block_indexes) => {
-                Ok(progress.answered(Executed::NeedCopies { grant: open.grant(), results: steps.results, block_indexes }))
-            }
+            Decision::NeedCopies(block_indexes) => Ok(progress.answered(Executed::NeedCopies {
+                grant: open.grant(),
+                results: steps.results,
+                block_indexes,
+            })),
             Decision::NoRoom => {
                 progress.awaiting_room = Some(steps);
                 Ok(Executed::NoRoom)

@@ -30,7 +30,8 @@ impl Coordinator {
         let peer = peer.clone();
         // It ends up in a row, and on an administrator's terminal.
         let host = host.filter(|host| host.len() <= HOST_BYTES_MAX && host.bytes().all(|byte| byte.is_ascii_graphic()));
-        let id = self.change(move |this, draft| this.add_session(draft, &peer, as_user.as_ref(), first, host)).await??;
+        let id =
+            self.change(move |this, draft| this.add_session(draft, &peer, as_user.as_ref(), first, host)).await??;
         Ok(Response::Session { id, layout: self.config.layout, lease_ms: self.config.lease.as_millis() as u64 })
     }
 

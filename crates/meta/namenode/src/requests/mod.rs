@@ -76,10 +76,11 @@ impl Coordinator {
                 };
                 require_client(peer)?;
                 let outcome = match self.sessions.get(txn.session) {
-                    Some(session) if may_abort(& session) => {
-                        if session.txn(txn.seq).is_none() { self.check_ledger_room(peer.user().as_ref().unwrap_or(&session.user), 1)?;
+                    Some(session) if may_abort(&session) => {
+                        if session.txn(txn.seq).is_none() {
+                            self.check_ledger_room(peer.user().as_ref().unwrap_or(&session.user), 1)?;
                         }
-                        self.abort_for(peer,txn).await?
+                        self.abort_for(peer, txn).await?
                     }
                     Some(_) => return Err(Error::denied(format!("transaction {txn} is another user's")).into()),
                     None => self.outcome_without_session(peer, txn).await?,
@@ -93,8 +94,8 @@ impl Coordinator {
                 Ok(Response::Outcome(outcome.ok_or_else(|| forgotten(txn))?))
             }
             Request::CheckReads { session, watched } => self.check_reads(peer, session, watched).await,
-            Request::TakeLease { session, path, inode } => {
-                self.take_lease(peer, applicant, session, path, inode).await.map(Response::Leased)
+            Request::TakeLease { session, path, inode, warrant } => {
+                self.take_lease(peer, applicant, session, path, inode, warrant.as_deref()).await.map(Response::Leased)
             }
             Request::CheckLease(lease) => self.check_lease(peer, lease).await.map(Response::Standing),
             Request::ReturnLease(lease) => self.return_lease(peer, lease).await.map(|()| Response::Done),

@@ -3,7 +3,7 @@
 use pactfs_namespace::ReadView;
 use pactfs_types::coordinator::{Refusal, Response};
 use pactfs_types::quota::QuotaSubject;
-use pactfs_types::{Error, Identity, TxnId};
+use pactfs_types::{Error, Identity, Position, TxnId};
 
 use crate::coordinator::Coordinator;
 use crate::quotas::check_uncommitted;
@@ -14,6 +14,7 @@ impl Coordinator {
         self.leadership.confirm().await?;
         let view = ReadView::newest(&self.store);
         let user = rights_of(view, peer, None)?;
+        view.check_usage_is_counted(Position::NEWEST)?;
         if user.superuser {
             return Ok(Response::Quotas(view.quota_reports()));
         }

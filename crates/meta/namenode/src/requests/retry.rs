@@ -174,7 +174,8 @@ impl Coordinator {
         let steps = pending.steps.rerunnable.clone().expect("only what can be run again may lose");
         let StepsRun { transaction, results, was_brief } =
             self.run_steps(self.start_over(&pending.open), steps, false, &mut None).await;
-        (pending.progress.transaction, pending.steps.results, pending.steps.was_brief) = (Some(transaction), results, was_brief);
+        (pending.progress.transaction, pending.steps.results, pending.steps.was_brief) =
+            (Some(transaction), results, was_brief);
     }
 
     /// Runs the steps again inside the sequencer. Returns false if they have become too long for that.
@@ -205,8 +206,9 @@ impl Coordinator {
         holder: &OpenTxn,
         losses: &mut ConflictHistory,
     ) -> Result<Option<Turn>, Deposed> {
-        let client = holder.session.holder();        let ( user, turn_max) = ( holder.session.user.clone(), self.config.turn_max);
-        let Some( queue) = self.turns.queue_for(losses, &user) else { return Ok(None) };
+        let client = holder.session.holder();
+        let (user, turn_max) = (holder.session.user.clone(), self.config.turn_max);
+        let Some(queue) = self.turns.queue_for(losses, &user) else { return Ok(None) };
         // Or it could spend its turn waiting for a lease, whose holder's own commit it holds back.
         let claim = self.file_leases.claim(losses.files.iter().copied(), client);
         self.unless_deposed(claim.files_are_free()).await?;

@@ -3,7 +3,7 @@
 use pactfs_types::config::check_copies;
 use pactfs_types::coordinator::{Refusal, Response};
 use pactfs_types::ticket::{Bearer, WriteTicket};
-use pactfs_types::{BlockId, Error, Identity, NAME_BYTES_MAX, NodeName, TxnId, FilesystemId, Role};
+use pactfs_types::{BlockId, Error, FilesystemId, Identity, NAME_BYTES_MAX, NodeName, Role, TxnId};
 use std::sync::Arc;
 
 use pactfs_types::op::{Answer, StepResult};
