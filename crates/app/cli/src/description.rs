@@ -31,10 +31,9 @@ impl Description {
         Self { name, kind, size, mtime: mtime_ns as f64 / 1e9, mode, owner, group, links, copies, version, target }
     }
 
-    pub    fn date(&self) -> String {
+    pub fn date(&self) -> String {
         // As `date -d` takes it.
-        if self.mtime < 0.0 { format!("@{}", self.mtime.floor()) } else {
-        units::date((self.mtime * 1000.0) as u64) }
+        if self.mtime < 0.0 { format!("@{}", self.mtime.floor()) } else { units::date((self.mtime * 1000.0) as u64) }
     }
 
     /// As `ls -l` has it.

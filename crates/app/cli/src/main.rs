@@ -13,18 +13,18 @@ mod context;
 mod daemon;
 mod description;
 mod failure;
+mod local_tree;
 mod output;
 mod panics;
 #[cfg(test)]
 mod reference;
 mod replay;
-mod units;
-mod walk;
-mod local_tree;
 #[expect(unsafe_code, reason = "it enters a mount namespace")]
 mod seclusion;
 #[expect(unsafe_code, reason = "it runs before main")]
 mod streams;
+mod units;
+mod walk;
 
 use std::process::ExitCode;
 

@@ -1,8 +1,8 @@
 //! What commands show: reports on stdout; notes, and progress for a terminal, on stderr.
 
-use std::fmt::{Display, Write as _};
-use std::io::{self, Write, IsTerminal};
 use std::borrow::Cow;
+use std::fmt::{Display, Write as _};
+use std::io::{self, IsTerminal, Write};
 
 use anyhow::{Context, Result};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};

@@ -11,7 +11,7 @@ use std::os::unix::fs::{FileExt, FileTypeExt};
 use std::process::Stdio;
 use std::thread::JoinHandle;
 
-use rustix::event::{PollFd, PollFlags, poll, Timespec};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::retry_on_intr;
 use rustix::net::RecvFlags;
 use rustix::pipe::SpliceFlags;

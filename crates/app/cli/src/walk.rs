@@ -4,7 +4,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use pactfs_client::Files;
 use pactfs_types::op::{Detail, Entry, Kind};
-use pactfs_types::{FsPath, Result, NAME_BYTES_MAX, PATH_BYTES_MAX};
+use pactfs_types::{FsPath, NAME_BYTES_MAX, PATH_BYTES_MAX, Result};
 
 const PAGES_AT_ONCE: usize = 32;
 

@@ -1,8 +1,8 @@
 //! The administrator's record of a cluster, from which every other configuration file is made.
 
+use std::fs;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
-use std::fs;
 
 use anyhow::{Context, Result, bail, ensure};
 use pactfs_client::ClientConfig;
@@ -12,10 +12,11 @@ use pactfs_types::ticket::Key;
 use pactfs_types::{Identity, NodeName, Role};
 use serde::{Deserialize, Serialize};
 
-use crate::files::{read_toml, sync_folder, write_toml, check_replaceable};
+use crate::files::{check_replaceable, read_toml, sync_folder, write_toml};
 use crate::{NodeConfig, Secrets, TimeoutsTable};
 
 const FILE: &str = "cluster.toml";
+const OTHER_NAMES_FILE: &str = "other-names.toml";
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -27,14 +28,20 @@ pub struct Blueprint {
     master_key: Key,
     authority: Authority,
     nodes: Vec<NodePlan>,
-    /// The machines that have a key for `mount --all-users`.
-    #[serde(default)]
-    mounts: Vec<NodeName>,
-    /// Their keys may still exist, or may be revoked, so these names are not chosen again.
-    #[serde(default)]
-    removed: Vec<NodeName>,
     #[serde(default)]
     timeouts: TimeoutsTable,
+    #[serde(skip)]
+    others: OtherNames,
+}
+
+/// In a file of their own, since release 0.1.0 refuses a `cluster.toml` with fields that it does not know.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct OtherNames {
+    /// The machines that have a key which may act for any user.
+    mounts: Vec<NodeName>,
+    /// Their keys may still exist, or may be revoked, so these names are not chosen again.
+    removed: Vec<NodeName>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -57,8 +64,8 @@ impl Blueprint {
     /// A cluster with fresh keys and no nodes yet.
     pub fn new(layout: Layout) -> Result<Self> {
         let (master_key, authority) = (Key(rand::random()), Authority::generate()?);
-        let (nodes, mounts, removed, timeouts) = Default::default();
-        Ok(Self { local: false, layout: layout.check()?, master_key, authority, nodes, mounts, removed, timeouts })
+        let (nodes, timeouts, others) = Default::default();
+        Ok(Self { local: false, layout: layout.check()?, master_key, authority, nodes, timeouts, others })
     }
 
     pub fn exists_in(dir: &Path) -> bool {
@@ -71,7 +78,9 @@ impl Blueprint {
             "{} holds no cluster; give the folder that `pactfs cluster up` or `pactfs init` was given",
             dir.display()
         );
-        read_toml(&dir.join(FILE))
+        let others = Some(dir.join(OTHER_NAMES_FILE)).filter(|file| file.exists());
+        let others = others.map(|file| read_toml(&file)).transpose()?.unwrap_or_default();
+        Ok(Self { others, ..read_toml(&dir.join(FILE))? })
     }
 
     pub(crate) fn file(dir: &Path) -> PathBuf {
@@ -127,7 +136,7 @@ impl Blueprint {
     pub fn remove(&mut self, name: &str) -> Result<NodePlan> {
         let removed = self.node(name)?.clone();
         self.nodes.retain(|node| node.name != removed.name);
-        self.removed.push(removed.name);
+        self.others.removed.push(removed.name);
         Ok(removed)
     }
 
@@ -155,29 +164,29 @@ impl Blueprint {
 
     pub fn add_mount(&mut self, name: Option<NodeName>) -> Result<NodeName> {
         let name = self.new_name("mount", name)?;
-        self.mounts.push(name);
+        self.others.mounts.push(name);
         Ok(name)
     }
 
     /// `None` if no mount has this name.
     pub fn remove_mount(&mut self, name: &str) -> Option<NodeName> {
-        let removed = self.mounts.remove(self.mounts.iter().position(|mount| **mount == *name)?);
-        self.removed.push(removed);
+        let removed = self.others.mounts.remove(self.others.mounts.iter().position(|mount| **mount == *name)?);
+        self.others.removed.push(removed);
         Some(removed)
     }
 
     /// Whether a key was ever made for a node or mount of this name.
     pub fn has_issued(&self, name: NodeName) -> bool {
-        self.names().chain(&self.removed).any(|issued| *issued == name)
+        self.names().chain(&self.others.removed).any(|issued| *issued == name)
     }
 
     fn names(&self) -> impl Iterator<Item = &NodeName> {
-        self.nodes.iter().map(|node| &node.name).chain(&self.mounts)
+        self.nodes.iter().map(|node| &node.name).chain(&self.others.mounts)
     }
 
     fn new_name(&self, prefix: &str, wanted: Option<NodeName>) -> Result<NodeName> {
         let numbers =
-            self.names().chain(&self.removed).filter_map(|name| name.strip_prefix(prefix)?.parse::<u32>().ok());
+            self.names().chain(&self.others.removed).filter_map(|name| name.strip_prefix(prefix)?.parse::<u32>().ok());
         let name =
             wanted.map_or_else(|| format!("{prefix}{}", u64::from(numbers.max().unwrap_or(0)) + 1).parse(), Ok)?;
         ensure!(
@@ -223,7 +232,7 @@ impl Blueprint {
         for node in &self.nodes {
             write_toml(&Self::node_file(dir, node.name), &self.config_of(node, &roster)?)?;
         }
-        for &name in &self.mounts {
+        for &name in &self.others.mounts {
             let credentials = self.authority.issue(&Identity::new(Role::Mount, &name))?;
             write_toml(
                 &Self::node_file(dir, name),
@@ -234,6 +243,9 @@ impl Blueprint {
         let credentials = self.authority.issue(&Identity::new(Role::Admin, "admin"))?;
         let administrator = ClientConfig { roster, credentials, authority: Some(self.authority.clone()) };
         write_toml(&Self::client_file(dir), &administrator)?;
+        if self.others != OtherNames::default() {
+            write_toml(&dir.join(OTHER_NAMES_FILE), &self.others)?;
+        }
         sync_folder(dir)?;
         // This comes last, so a crash in the first save leaves a folder that holds no cluster.
         write_toml(&dir.join(FILE), self)?;
@@ -247,7 +259,7 @@ impl Blueprint {
             files.push(dir.join(FILE));
             files.extend(fs::read_dir(dir.join("nodes")).into_iter().flatten().flatten().map(|entry| entry.path()));
         } else {
-            files.extend(self.nodes.iter().map(|node| Self::node_file(dir, node.name)));
+            files.extend(self.names().map(|&name| Self::node_file(dir, name)));
         }
         // A node's file reads as a client's too. One that is damaged is ours to mend, if the folder is.
         let is_ours =

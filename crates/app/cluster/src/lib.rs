@@ -1,10 +1,11 @@
 //! A cluster's configuration and keys, and whole clusters of processes on one machine.
 //!
-//! Both live in one folder. A [`Blueprint`] writes the first three entries, and a [`LocalCluster`] the rest:
+//! Both live in one folder. A [`Blueprint`] writes the first four entries, and a [`LocalCluster`] the rest:
 //!
 //! | entry | what | who may have it |
 //! |---|---|---|
 //! | `cluster.toml` | every node, and the keys from which all others are made | the administrator |
+//! | `other-names.toml` | mounts' keys and removed nodes, once there are any | the administrator |
 //! | `client.toml` | the administrator's credentials | the administrator |
 //! | `nodes/NAME.toml` | one node's [`NodeConfig`], with only the keys that it needs | that node |
 //! | `logs/NAME.log`, `run/NAME.pid` | what a local node printed, and its process | |
@@ -18,12 +19,12 @@ mod blueprint;
 mod files;
 mod local;
 mod node_config;
+mod own_folder;
 mod ports;
 #[expect(unsafe_code, reason = "it starts a session between fork and exec")]
 mod process;
 mod ready;
 mod timeouts;
-mod own_folder;
 
 pub use blueprint::{Blueprint, NodePlan};
 pub use local::{ClusterShape, LocalCluster, NodeStatus};

@@ -16,10 +16,10 @@ use pactfs_types::{NodeName, Role};
 use rustix::process::Signal;
 use serde::Serialize;
 
+use crate::own_folder::{check_own, make_own_folder};
 use crate::ports::Ports;
 use crate::process::{DetachedProcess, Starting};
 use crate::{Blueprint, NodePlan, lock, ready};
-use crate::own_folder::{check_own, make_own_folder};
 
 /// Each role finds those that it calls already listening, and so never backs off.
 const START_ORDER: [Role; 5] = [Role::Arbiter, Role::Namenode, Role::Datanode, Role::Scheduler, Role::Worker];
@@ -320,7 +320,6 @@ fn share_accounts(ids: Option<Range<u32>>, workers: u32) -> Result<impl Iterator
 fn ports_of(role: Role) -> u16 {
     if role == Role::Namenode { 2 } else { 1 }
 }
-
 
 fn end(processes: &[DetachedProcess]) -> Result<()> {
     let running: Vec<_> = processes.iter().filter(|process| process.is_running()).collect();

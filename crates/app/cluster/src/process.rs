@@ -3,16 +3,16 @@
 //! A pid alone may have been reused, so the file also holds when the process started, and in which boot. A copy of the file
 //! must not pass for it, so it holds its own path too.
 
+use std::ffi::OsStr;
 use std::fs::{self, File};
 use std::io::{self, BufRead, BufReader};
 use std::os::fd::OwnedFd;
+use std::os::unix::ffi::OsStrExt;
 use std::os::unix::net::UnixStream;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
-use std::ffi::OsStr;
-use std::os::unix::ffi::OsStrExt;
 
 use rustix::process::{Pid, Signal, WaitOptions};
 

@@ -4,18 +4,19 @@
 //! A folder with no mark is of the first format, since release 0.1.0 wrote none. That release does not read the mark
 //! either, so a later format is also noted in the folder's label, which it does check.
 
+use std::io;
 use std::path::Path;
 use std::sync::Arc;
-use std::{fs, io};
 
 use anyhow::{Error, Result};
-use pactfs_host::{LocalDisk, replace_file};
+use pactfs_host::{Disk, LocalDisk, replace_file};
 use pactfs_net::formats;
 use pactfs_types::Format;
 
 const FILE: &str = "format";
 /// The file has the same line over several sectors, so that rot in some leaves others.
 const LINES: usize = 128;
+const BYTES_READ_MAX: u64 = 64 << 10;
 const NOTE_IN_LABEL: &str = "finalized by a release after 0.1.0";
 
 /// A namenode's or a datanode's folder, which this process has to itself.
@@ -27,7 +28,7 @@ impl DataFolder {
     /// Takes the folder, unless its format is too new or `open` refuses it. That format is in force from then on.
     pub fn claim<T>(folder: &Path, owner: &str, open: impl FnOnce(&LocalDisk) -> Result<T>) -> Result<(Self, T)> {
         let disk = LocalDisk::reserve(folder, owner)?;
-        let content = match fs::read(folder.join(FILE)) {
+        let content = match read(&disk) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
             content => content?,
         };
@@ -55,11 +56,17 @@ impl DataFolder {
             self.disk.note_in_label(NOTE_IN_LABEL)?;
         }
         let content = line(format).repeat(LINES).into_bytes();
-        if fs::read(self.disk.root().join(FILE)).is_ok_and(|found| found == content) {
+        if read(&self.disk).is_ok_and(|found| found == content) {
             return Ok(());
         }
         replace_file(&*self.disk, FILE, &content)
     }
+}
+
+fn read(disk: &LocalDisk) -> io::Result<Vec<u8>> {
+    let file = disk.open(FILE)?;
+    let mut content = vec![0; file.size()?.min(BYTES_READ_MAX) as usize];
+    file.read_at(0, &mut content).map(|()| content)
 }
 
 fn line(format: Format) -> String {

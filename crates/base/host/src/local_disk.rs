@@ -25,6 +25,7 @@ pub struct LocalDisk {
     root: PathBuf,
     /// It also holds the lock that keeps a second process out.
     folder: fs::File,
+    owner: String,
     /// What its file `owner` should say, if that was missing or rotten.
     lacking_label: Option<String>,
 }
@@ -46,11 +47,10 @@ impl LocalDisk {
             TryLockError::WouldBlock => refuse("is in use by another process; stop it, or give another folder".into()),
             TryLockError::Error(error) => error,
         })?;
-        let mut disk = Self { root: root.to_owned(), folder, lacking_label: None };
-        let label = |owner: &str| format!("{owner}\n{:08x}\n", crc32fast::hash(owner.as_bytes()));
-        let found = disk.open_with(OWNER_FILE, OFlags::RDONLY).and_then(io::read_to_string).unwrap_or_default();
+        let mut disk = Self { root: root.to_owned(), folder, owner: owner.to_owned(), lacking_label: None };
+        let found = disk.read_label();
         match found.lines().next().filter(|named| label(named) == found) {
-            Some(named) if named == owner => {}
+            Some(named) if named.split_once(" (").map_or(named, |(owner, _note)| owner) == owner => {}
             Some(named) => return Err(refuse(format!("belongs to {named}, not to {owner}; give another folder"))),
             // A rotten label must not keep a node down. What the folder holds is checked again by its reader.
             None => disk.lacking_label = Some(label(owner)),
@@ -62,6 +62,16 @@ impl LocalDisk {
         self.lacking_label.as_ref().map_or(Ok(()), |label| replace_file(self, OWNER_FILE, label.as_bytes()))
     }
 
+    /// Adds a note to the label. Release 0.1.0 takes that for another owner's, and so refuses the folder.
+    pub fn note_in_label(&self, note: &str) -> io::Result<()> {
+        let noted = label(&format!("{} ({note})", self.owner));
+        if self.read_label() == noted { Ok(()) } else { replace_file(self, OWNER_FILE, noted.as_bytes()) }
+    }
+
+    fn read_label(&self) -> String {
+        self.open_with(OWNER_FILE, OFlags::RDONLY).and_then(io::read_to_string).unwrap_or_default()
+    }
+
     fn open_with(&self, name: &str, flags: OFlags) -> io::Result<fs::File> {
         let name = if name.is_empty() { "." } else { name };
         Ok(rustix::fs::openat(&self.folder, name, flags | OFlags::CLOEXEC, Mode::RUSR | Mode::WUSR)?.into())
@@ -69,6 +79,10 @@ impl LocalDisk {
 
 }
 
+
+fn label(owner: &str) -> String {
+    format!("{owner}\n{:08x}\n", crc32fast::hash(owner.as_bytes()))
+}
 
 impl Disk for LocalDisk {
     fn open(&self, name: &str) -> io::Result<Arc<dyn File>> {

@@ -23,7 +23,7 @@ static KNOWN: LazyLock<Formats> = LazyLock::new(|| {
     let newest = newest.filter(|&newest| Formats::KNOWN.contains(newest));
     Formats { newest: newest.unwrap_or(Formats::KNOWN.newest), ..Formats::KNOWN }
 });
-static IN_FORCE: AtomicU16 = AtomicU16::new(Formats::KNOWN.oldest.0);
+static IN_FORCE: AtomicU16 = AtomicU16::new(Format::FIRST.0);
 static ASKED_BY_ADMIN: Notify = Notify::const_new();
 
 /// What any node tells any peer, whatever formats the two know. Fields may be added at its end.

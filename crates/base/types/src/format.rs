@@ -1,6 +1,7 @@
 //! Versioned serialization: one number, the *format*, names everything that pactfs writes to a disk or sends to a peer.
 //!
-//! A program knows its own format and its predecessor's. Each connection uses the newest that both ends know. What is
+//! A program speaks its own format and its predecessor's, and opens what any release has stored.
+//! Each connection uses the newest that both ends know. What is
 //! stored uses the cluster's *format in force*, which rises only when an operator finalizes an upgrade, so until then
 //! the older program can take over again. docs/internals/formats.md says how to change a format.
 //!
@@ -64,7 +65,7 @@ impl Format {
     }
 }
 
-/// The formats that a program reads, writes and speaks.
+/// The formats that a program speaks. It also reads and writes every earlier one on a disk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Formats {
     pub oldest: Format,
@@ -83,13 +84,12 @@ impl Formats {
         (self.oldest.0..=self.newest.0).rev().map(Format)
     }
 
-    /// Refuses a format that is not among these. `holder` is what has it, such as "the cluster".
+    /// Refuses what is stored in a format that is too new. None is too old. `holder` is what has it, such as "the cluster".
     pub fn check(self, holder: &str, format: Format) -> Result<(), String> {
-        let advice = match format {
-            _ if format > self.newest => "install a newer pactfs, since an upgrade that is finalized cannot be undone",
-            _ if format < self.oldest => "upgrade through each release in between, and finalize each time",
-            _ => return Ok(()),
-        };
+        if format <= self.newest {
+            return Ok(());
+        }
+        let advice = "install a newer pactfs, since an upgrade that is finalized cannot be undone";
         Err(format!("{holder} is in format {format}, and this program knows only {self}; {advice}"))
     }
 }

@@ -112,7 +112,8 @@ impl NumberedFiles {
             steps: vec![step],
             receipts,
             commit: true,
-            waits_for_room: false, warrant: None,
+            waits_for_room: false,
+            warrant: None,
         })
     }
 }

@@ -10,8 +10,8 @@ use pactfs_client::TO_THE_END;
 use pactfs_types::op::{IfExists, Op, Removal, WriteAt};
 use pactfs_types::{Error, FsPath, Result, TxnId};
 use serde::Deserialize;
-use serde_json::Value;
 use serde::de::{DeserializeOwned, IgnoredAny};
+use serde_json::Value;
 
 /// Room for 96 MiB of data.
 const LINE_BYTES_MAX: usize = 128 << 20;
@@ -97,9 +97,11 @@ impl BatchRequest {
 
     fn parse(line: &[u8]) -> BatchRequest {
         match serde_json::from_slice::<Fields>(line) {
-            Ok(fields) => {
-                BatchRequest { id: exact(&fields.id, line, "id"), label: label(&fields.txn, line), action: fields.action() }
-            }
+            Ok(fields) => BatchRequest {
+                id: exact(&fields.id, line, "id"),
+                label: label(&fields.txn, line),
+                action: fields.action(),
+            },
             // The error may quote a value of any length.
             Err(error) => Self::refuse(line, format!("{:.300}; see `pactfs batch --help`", error.to_string())),
         }

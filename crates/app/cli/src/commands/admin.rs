@@ -8,9 +8,9 @@ use anyhow::{Result, bail};
 use clap::Subcommand;
 use pactfs_client::Client;
 use pactfs_types::coordinator::{Request, Response};
-use pactfs_types::{NodeName, block_manager, Error};
-use serde_json::json;
 use pactfs_types::datanode::DatanodeInfo;
+use pactfs_types::{Error, NodeName, block_manager};
+use serde_json::json;
 
 use super::asking::{UNEXPECTED, ask_block_manager, see_through};
 use crate::context::Context;

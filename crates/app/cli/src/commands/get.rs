@@ -3,18 +3,18 @@
 use std::fs::{self, File, Permissions};
 use std::io::{self, Write};
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, RawFd};
-use std::os::unix::fs::{PermissionsExt, MetadataExt};
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, UNIX_EPOCH};
 
-use anyhow::{Context, Result, ensure, bail};
+use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use futures::{StreamExt, TryStreamExt};
 use indicatif::ProgressBar;
 use pactfs_client::{Files, Reader, TO_THE_END};
-use pactfs_types::{FsPath, Error, ErrorKind, InodeId};
-use pactfs_types::op::{Detail, Kind, Stat, REMOVED_FOLDER, SYSTEM_FOLDER};
-use rustix::fs::{AtFlags, FileType, Mode, mknodat, OFlags};
+use pactfs_types::op::{Detail, Kind, REMOVED_FOLDER, SYSTEM_FOLDER, Stat};
+use pactfs_types::{Error, ErrorKind, FsPath, InodeId};
+use rustix::fs::{AtFlags, FileType, Mode, OFlags, mknodat};
 
 use super::inspect::At;
 use crate::walk::walk;
@@ -392,7 +392,6 @@ impl GetArgs {
         }
         Ok(named.and_then(|()| sync_name(&self.local, &root))?)
     }
-
 }
 
 fn draft_builder() -> tempfile::Builder<'static, 'static> {

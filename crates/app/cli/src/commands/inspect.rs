@@ -4,7 +4,7 @@ use anyhow::{Result, ensure};
 use clap::Args;
 use pactfs_client::Files;
 use pactfs_types::op::{self, Detail, Kind};
-use pactfs_types::{ErrorKind, FsPath, Error};
+use pactfs_types::{Error, ErrorKind, FsPath};
 use rustc_hash::FxHashSet;
 use serde_json::json;
 

@@ -4,12 +4,12 @@ use std::path::PathBuf;
 
 use anyhow::{Result, bail, ensure};
 use clap::{Args, Subcommand};
+use pactfs_job_api::job::JobId;
 use pactfs_job_api::{
     AttemptOutcome, AttemptReport, JobState, JobStatus, LogNews, Submission, cancel_without_scheduler,
 };
 use pactfs_types::{Error, ErrorKind};
 use serde_json::json;
-use pactfs_job_api::job::JobId;
 
 use crate::context::{Context, refuse_under_transaction};
 use crate::output::{self, list, row, table};

@@ -30,7 +30,7 @@ use tokio::sync::mpsc;
 use super::figures::Measured;
 use crate::address::{default_port, split_addr, with_port};
 use crate::context::{Context, cores, host_name};
-use crate::{allocator, daemon, output, units, seclusion};
+use crate::{allocator, daemon, output, seclusion, units};
 
 const BALLAST_BYTES: u64 = 32 << 20;
 
@@ -206,7 +206,7 @@ impl ServeCommand {
                 node.start_datanode(folder.insert(claimed).disk(), flags)?
             }
             Self::Scheduler(flags) => node.start_scheduler(flags)?,
-            Self::Worker(flags) => worker.insert( node.start_worker(flags, hides_processes, context)?).clone(),
+            Self::Worker(flags) => worker.insert(node.start_worker(flags, hides_processes, context)?).clone(),
         };
         let dashboard = (role == Role::Scheduler)
             .then(|| Dashboard::start(Host::current(), node.network.clone(), node.config.roster.clone()));
@@ -303,7 +303,7 @@ impl NodeBase {
     /// Nothing is written in a folder that `open` refuses.
     fn claim<T>(&self, data: &Path, open: impl FnOnce(&LocalDisk) -> Result<T>) -> Result<(DataFolder, T)> {
         DataFolder::claim(data, &self.owner(), open).with_context(|| cannot_use(data))
-            }
+    }
 
     fn replica_config(&self) -> Result<pactfs_replica::Config> {
         let (mut config, timeouts) = (pactfs_replica::Config::default(), self.config.timeouts.check()?);
@@ -319,7 +319,8 @@ impl NodeBase {
         (config.replica, config.lease) = (self.replica_config()?, timeouts.session_lease);
         (config.replica.ballast_bytes_max, config.replica.settings.datanodes) =
             (BALLAST_BYTES, Some(self.config.datanodes.clone()));
-        (config.block_manager.silence_max, config.block_manager.grace) = (timeouts.datanode_silence, timeouts.repair_grace);
+        (config.block_manager.silence_max, config.block_manager.grace) =
+            (timeouts.datanode_silence, timeouts.repair_grace);
         config.block_manager.fetch_bytes_per_second = timeouts.repair_bytes_per_second;
         Ok(config)
     }

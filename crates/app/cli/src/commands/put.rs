@@ -19,8 +19,8 @@ use pactfs_types::{Error, FsPath};
 use rustix::fs::FileType;
 
 use crate::context::joined_socket;
-use crate::{output, units, streams};
 use crate::local_tree::{LocalTree, names_in, read_link_in, stat_in};
+use crate::{output, streams, units};
 
 const CHUNK_BYTES: usize = 1 << 20;
 /// A tree goes to the coordinator in steps of this many entries, unless the transaction is someone else's.

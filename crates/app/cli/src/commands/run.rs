@@ -7,7 +7,7 @@ use std::io;
 use std::os::fd::AsFd;
 use std::os::unix::fs::PermissionsExt;
 use std::os::unix::process::ExitStatusExt;
-use std::path::{PathBuf, Path};
+use std::path::{Path, PathBuf};
 use std::process::{Command, ExitStatus};
 use std::sync::{Arc, Once};
 use std::time::{Duration, Instant};
@@ -15,7 +15,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context as _, Result, anyhow, bail, ensure};
 use clap::Args;
 use futures::FutureExt;
-use pactfs_client::{CLUSTER_VARIABLE, Files, TRANSACTION_VARIABLE, Transaction, TRANSACTION_CLUSTER_VARIABLE};
+use pactfs_client::{CLUSTER_VARIABLE, Files, TRANSACTION_CLUSTER_VARIABLE, TRANSACTION_VARIABLE, Transaction};
 use pactfs_mount::{Mount, Scope};
 use pactfs_types::coordinator::Watch;
 use pactfs_types::{Error, ErrorKind};
@@ -174,7 +174,8 @@ impl RunArgs {
     async fn mount_joined(&self, txn: Files) -> Result<()> {
         let mut command = self.command();
         pactfs_worker::restore_withheld(&mut command);
-        let (mut running, mounted) = self.spawn(command, txn, &joined_socket().context("no transaction has been joined")?).await?;
+        let (mut running, mounted) =
+            self.spawn(command, txn, &joined_socket().context("no transaction has been joined")?).await?;
         let status = Mounted::finish(mounted, running.wait().await?).await?;
         std::process::exit(status.code().unwrap_or_else(|| 128 + status.signal().unwrap_or(0)))
     }
@@ -185,7 +186,12 @@ impl RunArgs {
         command
     }
 
-    async fn spawn(&self, mut command: Command, txn: Files, socket: &Path) -> Result<(RunningCommand, Option<Mounted>)> {
+    async fn spawn(
+        &self,
+        mut command: Command,
+        txn: Files,
+        socket: &Path,
+    ) -> Result<(RunningCommand, Option<Mounted>)> {
         let (mut mounted, mut real_dir) = (None, None);
         if let Some(dir) = inherited_mount(socket).filter(|_| self.mount && self.mount_at.is_none()) {
             // A second mount would not see what has been written to the first one's open files.

@@ -13,8 +13,8 @@ use serde_json::json;
 
 use super::users;
 use crate::address::{default_port, with_port};
-use crate::context::{Context, refuse_under_transaction};
 use crate::context::Threads::One;
+use crate::context::{Context, refuse_under_transaction};
 use crate::units;
 
 #[derive(Args)]

@@ -10,17 +10,17 @@ use clap::Subcommand;
 use futures::StreamExt;
 use futures::future::OptionFuture;
 use futures::stream::FuturesUnordered;
-use pactfs_net::TlsNetwork;
 use pactfs_client::{Client, ClientConfig};
+use pactfs_cluster::{check_replaceable, write_private, write_toml};
+use pactfs_net::TlsNetwork;
 use pactfs_types::accounts::{self, Account, AccountChange};
 use pactfs_types::coordinator::{Request, Response};
 use pactfs_types::{Error, Format, Identity, NodeName, Role};
 use serde_json::{Value, json};
-use pactfs_cluster::{check_replaceable, write_private, write_toml};
 
 use super::setup::{load_locked, not_yet_obeyed};
-use crate::context::{Context, block_on, refuse_under_transaction};
 use crate::context::Threads::One;
+use crate::context::{Context, block_on, refuse_under_transaction};
 use crate::output;
 
 const UNEXPECTED: &str = "the coordinator gave an answer of the wrong kind";
@@ -249,10 +249,10 @@ fn describe_groups(groups: &[String]) -> String {
     if groups.is_empty() { "no groups".to_owned() } else { output::list(groups) }
 }
 
-    fn write_pem(context: &Context, dir: &Path) -> Result<()> {
-        let files = ["authority.pem", "certificate.pem", "key.pem"].map(|name| dir.join(name));
-        let texts = context.config()?.credentials.pem()?;
-        files.iter().zip(&texts).try_for_each(|(file, text)| check_replaceable(file, |old| old == text))?;
-        files.iter().zip(&texts).try_for_each(|(file, text)| write_private(file, text))?;
-        context.announce(&files, || format!("Wrote {}", output::list(files.iter().map(|file| file.display()))))
-    }
+fn write_pem(context: &Context, dir: &Path) -> Result<()> {
+    let files = ["authority.pem", "certificate.pem", "key.pem"].map(|name| dir.join(name));
+    let texts = context.config()?.credentials.pem()?;
+    files.iter().zip(&texts).try_for_each(|(file, text)| check_replaceable(file, |old| old == text))?;
+    files.iter().zip(&texts).try_for_each(|(file, text)| write_private(file, text))?;
+    context.announce(&files, || format!("Wrote {}", output::list(files.iter().map(|file| file.display()))))
+}

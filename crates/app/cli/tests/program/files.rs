@@ -4,8 +4,8 @@ use std::fs;
 
 use serde_json::json;
 
-use crate::support::{Cluster, finish, random_bytes};
 use crate::namenode_disks::SmallDisks;
+use crate::support::{Cluster, finish, random_bytes};
 
 #[test]
 fn bytes_come_back_at_every_size_and_offset() {

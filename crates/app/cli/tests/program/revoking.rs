@@ -5,7 +5,7 @@ use std::net::TcpStream;
 use std::time::Duration;
 
 use pactfs_client::ClientConfig;
-use pactfs_cluster::{NodeConfig, NodeStatus, ClusterShape};
+use pactfs_cluster::{ClusterShape, NodeConfig, NodeStatus};
 use pactfs_host::Network;
 use pactfs_net::{Credentials, TlsNetwork};
 use pactfs_types::Role;

@@ -10,7 +10,7 @@ use std::sync::mpsc;
 
 use futures::stream::{FuturesUnordered, StreamExt};
 use pactfs_client::Client;
-use pactfs_job_api::job::self as jobs;
+use pactfs_job_api::job as jobs;
 use pactfs_job_api::protocol::Scheduling;
 use pactfs_types::ErrorKind;
 use rustix::net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags};

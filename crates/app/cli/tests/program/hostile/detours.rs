@@ -6,7 +6,7 @@ use std::net::TcpListener;
 use futures::future::join_all;
 use pactfs_client::Client;
 use pactfs_host::Frame;
-use pactfs_job_api::job::self as jobs;
+use pactfs_job_api::job as jobs;
 use pactfs_job_api::protocol::Scheduling;
 use pactfs_types::coordinator::{Renewal, SIDE_READ_BYTES_MAX, Watch};
 use pactfs_types::op::{Removal, StepResult};

@@ -2,8 +2,8 @@
 
 use pactfs_host::Frame;
 use pactfs_job_api::protocol::{self as jobs, Scheduling};
-use pactfs_types::wire;
 use pactfs_types::op::Answer;
+use pactfs_types::wire;
 
 use super::*;
 

@@ -176,7 +176,8 @@ async fn nor_can_they_end_it_while_it_is_being_opened() {
                     steps,
                     receipts,
                     commit: false,
-                    waits_for_room: false, warrant: None,
+                    waits_for_room: false,
+                    warrant: None,
                 })
             }
         };
@@ -215,7 +216,11 @@ async fn each_role_has_only_its_own_operations() {
             Request::BlockManager(block_manager::Request::Rebalance { within_percent: 0 }),
         ];
         requests.extend((role != Role::Datanode).then(|| Request::Report(fuzzer.invent())));
-        requests.extend((role != Role::User).then_some(Request::OpenSession { as_user: None, first: None, host: None }));
+        requests.extend((role != Role::User).then_some(Request::OpenSession {
+            as_user: None,
+            first: None,
+            host: None,
+        }));
         for request in requests {
             assert_fails(ErrorKind::Denied, peer.ask(request).await);
         }

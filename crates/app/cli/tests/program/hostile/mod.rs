@@ -1,19 +1,19 @@
 //! Peers that hold good credentials and mean harm. They speak the protocols directly, as our own client never would.
 
-mod decoders;
-mod exhaustion;
-mod forgery;
-mod nonsense;
-mod revocation;
-mod side_reads;
-mod warrants;
 mod crowding;
+mod decoders;
 mod detours;
+mod exhaustion;
 mod forged_records;
+mod forgery;
 mod leases;
 mod ledger;
+mod nonsense;
 mod repeats;
+mod revocation;
+mod side_reads;
 mod twins;
+mod warrants;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -111,7 +111,8 @@ impl Peer<'_> {
             steps: vec![step],
             receipts,
             commit: true,
-            waits_for_room: false, warrant: None,
+            waits_for_room: false,
+            warrant: None,
         };
         match self.ask(Request::Execute(execute)).await? {
             Response::Executed(executed) => Ok(executed),
@@ -155,8 +156,14 @@ impl Peer<'_> {
 fn put(ticket: &Signed<WriteTicket>, data: &[u8]) -> datanode::Request {
     let chunks = StoredChunks::uncompressed(ticket.claim.block, 0, data.to_vec().into()).table().to_vec();
     let (block_bytes, block_sum) = (data.len() as u32, checksum::BlockSum::of([checksum::PartSum::of(&chunks, data)]));
-    datanode::Request::Put(Put { ticket: ticket.clone(), block_bytes, block_sum, offset: 0, chunks,
-        bypasses_cache: false, })
+    datanode::Request::Put(Put {
+        ticket: ticket.clone(),
+        block_bytes,
+        block_sum,
+        offset: 0,
+        chunks,
+        bypasses_cache: false,
+    })
 }
 
 fn path(text: &str) -> FsPath {

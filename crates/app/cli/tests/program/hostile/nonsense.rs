@@ -49,7 +49,8 @@ async fn the_coordinator_takes_any_transaction() {
                 steps: vec![],
                 receipts,
                 commit: false,
-                waits_for_room: false, warrant: None,
+                waits_for_room: false,
+                warrant: None,
             });
         }
         while !open.is_empty() {

@@ -1,7 +1,7 @@
 //! Requests that are put again, as a client does when an answer is lost.
 
 use pactfs_job_api::JobState;
-use pactfs_job_api::job::self as jobs;
+use pactfs_job_api::job as jobs;
 use pactfs_job_api::protocol::Scheduling;
 
 use super::*;

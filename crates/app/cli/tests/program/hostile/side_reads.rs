@@ -19,7 +19,8 @@ impl Peer<'_> {
             steps,
             receipts: vec![],
             commit: false,
-            waits_for_room: false, warrant: None,
+            waits_for_room: false,
+            warrant: None,
         };
         let answer = self.ask(Request::Execute(execute)).await;
         let Ok(Response::Executed(Executed::Open { grant, mut results })) = answer else { panic!("{answer:?}") };
