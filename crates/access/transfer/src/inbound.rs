@@ -11,10 +11,11 @@ use pactfs_client::{Change, Files, Staged};
 use pactfs_types::op::{AttributeChange, IfExists, Kind, NamedSnapshot, Op, Removal, Stat, WriteAt};
 use pactfs_types::{Error, FsPath, User};
 
+use crate::compare::have_same_bytes;
 use crate::local::LocalTree;
 use crate::stored::StoredTree;
 use crate::tree::{
-    CopyAttributes, Deed, DestinationTree, Facts, NameChange, Seen, SourceTree, TreeFolder, join, split,
+    CopyAttributes, Deed, DestinationTree, Facts, Lookalike, NameChange, Seen, SourceTree, TreeFolder, join, split,
 };
 
 /// A file up to this long is read in one piece, together with the others of its batch.
@@ -48,6 +49,17 @@ impl DestinationTree for StoredDestination {
 
     fn stamp_for(&self, original: &Facts) -> CopyAttributes {
         stamp_by(&self.user, original)
+    }
+
+    async fn have_same_bytes(&self, folder: &str, files: Vec<Lookalike>) -> Result<Vec<bool>> {
+        match &self.origin {
+            Origin::Local(local) => {
+                let files = files.into_iter().map(|file| (file.name, file.original)).collect();
+                have_same_bytes(local, &self.tree, folder, files).await
+            }
+            // Sharing a file's blocks again costs less than reading them.
+            Origin::Snapshot { .. } => Ok(vec![false; files.len()]),
+        }
     }
 
     async fn perform(&self, folder: &Seen, tasks: Vec<NameChange>) -> Result<()> {

@@ -1,21 +1,25 @@
 //! One-way synchronisation of trees, as rsync does it: into pactfs, out of it, and back from a named snapshot.
 //!
-//! There is no journal of progress. The destination is compared with the source, and a file is copied if its size or
-//! time differs. A file appears with its bytes and its time together, so running again after a kill is all that resuming takes.
+//! There is no journal of progress. The destination is compared with the source, and a file is copied if its size,
+//! time or bytes differ. A file appears whole, so running again after a kill is all that resuming takes.
 //!
 //! | module | owns |
 //! |---|---|
 //! | `tree` | what a source and a destination must be able to do |
 //! | `mirror` | comparing them, many folders at once |
+//! | `compare` | comparing the bytes of files whose sizes and times are equal |
 //! | `local`, `accounts` | a tree on this machine, and the names of its owners |
 //! | `stored` | a tree in pactfs |
+//! | `kept` | the files that failed jobs have kept, which a copy of the root includes |
 //! | `inbound`, `outbound` | changing a tree in pactfs, and one on this machine |
 //! | `staging` | making a new tree appear whole |
 
 #![forbid(unsafe_code)]
 
 mod accounts;
+mod compare;
 mod inbound;
+mod kept;
 mod local;
 mod mirror;
 mod outbound;
@@ -28,27 +32,41 @@ use std::path::Path;
 use anyhow::{Context, Result, ensure};
 use indicatif::ProgressBar;
 use pactfs_client::{Client, Files};
-use pactfs_types::FsPath;
-use pactfs_types::op::{Kind, Op, Stat};
+use pactfs_types::op::{Kind, Op, SYSTEM_FOLDER, Stat};
+use pactfs_types::{FsPath, InodeId};
 
 use crate::inbound::{Origin, StoredDestination, attribute_change, stamp_by};
+use crate::kept::WithKeptFiles;
+pub use crate::kept::folders_of_kept_files;
 use crate::local::LocalTree;
-pub use crate::mirror::Tally;
 use crate::mirror::mirror;
+pub use crate::mirror::{Tally, Unchanged};
 use crate::outbound::LocalDestination;
 use crate::staging::StagedTree;
 use crate::stored::{StoredTree, facts};
 use crate::tree::{SourceTree, TreeFolder};
 
 /// Copies a local folder to `path`. If that is new, it appears whole. Otherwise what differs is replaced, file by file.
-pub async fn import(client: &Client, local: &Path, path: &FsPath, progress: &ProgressBar) -> Result<Tally> {
+pub async fn import(
+    client: &Client,
+    local: &Path,
+    path: &FsPath,
+    unchanged: Unchanged,
+    progress: &ProgressBar,
+) -> Result<Tally> {
     let source = LocalTree::open(local)?;
+    let kept = local.join(SYSTEM_FOLDER);
+    ensure!(
+        *path != FsPath::root() || kept.symlink_metadata().is_err(),
+        "{} cannot be imported to /, where the cluster keeps that name for itself; rename it, and run this again",
+        kept.display()
+    );
     let (user, origin) = (client.whoami().await?, Origin::Local(source.clone()));
     let inbound =
         StoredDestination { tree: StoredTree::new(client, path.clone()), origin, user, progress: progress.clone() };
     match client.exists(path).await? {
-        true => mirror(&source, &inbound, false, progress).await,
-        false => stage(&source, inbound, progress).await,
+        true => mirror(&source, &inbound, false, unchanged, progress).await,
+        false => stage(&source, inbound, unchanged, progress).await,
     }
 }
 
@@ -65,7 +83,7 @@ pub async fn revive_tree(
     let origin = Origin::Snapshot { name: snapshot.to_owned(), top: from.clone() };
     let (tree, user) = (StoredTree::new(client, to.clone()), client.whoami().await?);
     let inbound = StoredDestination { tree, origin, user, progress: progress.clone() };
-    stage(&source, inbound, progress).await
+    stage(&source, inbound, Unchanged::SameBytes, progress).await
 }
 
 /// The same for anything but a folder. It may replace a file.
@@ -83,24 +101,32 @@ pub async fn export(
     path: &FsPath,
     local: &Path,
     keeps_owners: bool,
+    unchanged: Unchanged,
     progress: &ProgressBar,
 ) -> Result<Tally> {
     let source = StoredTree::new(files, path.clone());
-    ensure!(files.lstat(path).await?.kind == Kind::Dir, "{path} is not a folder; `get` copies one file");
+    let top = files.lstat(path).await?;
+    ensure!(top.kind == Kind::Dir, "{path} is not a folder; `get` copies one file");
     let tree = LocalTree::open_or_make(local)?;
     let outbound =
         LocalDestination { tree: tree.clone(), source: source.clone(), keeps_owners, progress: progress.clone() };
-    let tally = mirror(&source, &outbound, false, progress).await?;
+    let source = WithKeptFiles::new(source, top.inode == InodeId::ROOT).await?;
+    let tally = mirror(&source, &outbound, false, unchanged, progress).await?;
     tree.sync().with_context(|| format!("cannot sync {}", local.display()))?;
     Ok(Tally { unknown_owners: tree.accounts.unknown(), ..tally })
 }
 
-async fn stage(source: &impl SourceTree, inbound: StoredDestination, progress: &ProgressBar) -> Result<Tally> {
+async fn stage(
+    source: &impl SourceTree,
+    inbound: StoredDestination,
+    unchanged: Unchanged,
+    progress: &ProgressBar,
+) -> Result<Tally> {
     let snapshot = inbound.snapshot().await?;
     let (top, _) = source.list(&TreeFolder::TOP).await?;
     let staging = StagedTree::claim(&inbound.tree.files, &inbound.tree.top, &inbound.user).await?;
     let inbound = StoredDestination { tree: StoredTree::new(&inbound.tree.files, staging.draft.clone()), ..inbound };
-    let tally = mirror(source, &inbound, true, progress).await?;
+    let tally = mirror(source, &inbound, true, unchanged, progress).await?;
     // Each request has found the snapshot by its name, so the draft may be a mixture of two.
     ensure!(inbound.snapshot().await? == snapshot, "the snapshot was deleted or replaced meanwhile; run this again");
     staging.publish(attribute_change(stamp_by(&inbound.user, &top))).await?;

@@ -70,7 +70,7 @@ impl LocalTree {
 
     pub fn check_unchanged(&self, file: &File, path: &str, listed: &Facts) -> Result<()> {
         let now = self.facts(&fstat(file)?, None)?;
-        let is_same = now.id == listed.id && now.has_content_of(listed);
+        let is_same = (now.id, now.ctime_ns) == (listed.id, listed.ctime_ns) && now.looks_like(listed);
         ensure!(is_same, "{} changed while it was being copied; run the command again to go on", self.shown(path));
         Ok(())
     }
@@ -114,7 +114,7 @@ impl LocalTree {
             size: if kind == Kind::File { stat.st_size as u64 } else { 0 },
             mode: stat.st_mode as u16 & 0o7777,
             mtime_ns: stat.st_mtime.saturating_mul(1_000_000_000).saturating_add(stat.st_mtime_nsec as i64),
-            is_time_guessed: false,
+            ctime_ns: stat.st_ctime.saturating_mul(1_000_000_000).saturating_add(stat.st_ctime_nsec as i64),
             owner: self.accounts.name(Database::Users, stat.st_uid),
             group: self.accounts.name(Database::Groups, stat.st_gid),
             target,

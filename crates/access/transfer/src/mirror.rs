@@ -3,19 +3,20 @@
 //! Folders are stamped last, from the bottom up: filling one changes its time, and its mode might keep us out. So memory
 //! grows with the number of folders and of hard links, but not with that of other files.
 
-use std::collections::HashMap;
 use std::collections::hash_map::Entry;
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 use anyhow::{Result, ensure};
-use futures::StreamExt;
-use futures::stream::FuturesUnordered;
+use futures::stream::{self, FuturesUnordered};
+use futures::{StreamExt, TryStreamExt};
 use indicatif::ProgressBar;
 use pactfs_types::op::Kind;
 use parking_lot::Mutex;
 use serde::Serialize;
+use tokio::sync::Semaphore;
 
 use crate::tree::{
-    CopyAttributes, Deed, DestinationTree, Facts, FileId, NameChange, Seen, SourceTree, TreeFolder, join,
+    CopyAttributes, Deed, DestinationTree, Facts, FileId, Lookalike, NameChange, Seen, SourceTree, TreeFolder, join,
 };
 
 /// Each may hold a block of a large file.
@@ -32,6 +33,15 @@ pub struct Tally {
     pub copied_bytes: u64,
     /// The users and groups that this machine does not know.
     pub unknown_owners: Vec<String>,
+}
+
+/// When a file that the destination has already is left as it is.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Unchanged {
+    /// It has the original's size, time and bytes.
+    SameBytes,
+    /// It has the original's size and time. Neither is read, so a change that keeps both is missed.
+    SameSizeAndTime,
 }
 
 enum Work {
@@ -60,6 +70,9 @@ struct Mirror<'a, S, D> {
     source: &'a S,
     destination: &'a D,
     is_draft: bool,
+    unchanged: Unchanged,
+    /// One permit for each batch of files whose bytes may be compared at once.
+    comparing: Semaphore,
     progress: &'a ProgressBar,
     findings: Mutex<MirrorFindings>,
 }
@@ -69,9 +82,11 @@ pub async fn mirror(
     source: &impl SourceTree,
     destination: &impl DestinationTree,
     is_draft: bool,
+    unchanged: Unchanged,
     progress: &ProgressBar,
 ) -> Result<Tally> {
-    let mirror = Mirror { source, destination, is_draft, progress, findings: Mutex::default() };
+    let comparing = Semaphore::new(BATCHES_AT_ONCE);
+    let mirror = Mirror { source, destination, is_draft, unchanged, comparing, progress, findings: Mutex::default() };
     mirror.work_off(vec![Work::Compare(TreeFolder::TOP)]).await?;
     let links = std::mem::take(&mut mirror.findings.lock().links);
     mirror.work_off(links).await?;
@@ -115,6 +130,7 @@ impl<S: SourceTree, D: DestinationTree> Mirror<'_, S, D> {
         let ((original, originals), (copy, mut copies)) =
             futures::try_join!(self.source.list(&in_source), self.destination.list(&folder))?;
         let folder = Seen { path: folder.path, id: copy.id };
+        let differing = self.differing_lookalikes(&folder.path, &originals, &copies).await?;
         let (mut next, mut tasks) = (Vec::new(), Vec::new());
         for (name, original) in originals {
             let (path, copy) = (join(&folder.path, &name), copies.remove(&name));
@@ -126,7 +142,8 @@ impl<S: SourceTree, D: DestinationTree> Mirror<'_, S, D> {
                 }
                 ensure!(self.is_draft, "{path} is a folder in the copy, but not in the original; remove one of them");
             }
-            tasks.extend(self.decide(&folder, &name, original, copy.as_ref()).map(|deed| NameChange {
+            let same = copy.as_ref().filter(|copy| copy.looks_like(&original) && !differing.contains(&name));
+            tasks.extend(self.decide(&folder, &name, original, same).map(|deed| NameChange {
                 name,
                 replaces: copy.map(|copy| copy.kind).filter(|_| !matches!(deed, Deed::Restamp(..))),
                 deed,
@@ -157,11 +174,47 @@ impl<S: SourceTree, D: DestinationTree> Mirror<'_, S, D> {
         Ok(next)
     }
 
+    /// The names of the files whose copies look like them, and yet have other bytes.
+    async fn differing_lookalikes(
+        &self,
+        folder: &str,
+        originals: &BTreeMap<String, Facts>,
+        copies: &BTreeMap<String, Facts>,
+    ) -> Result<HashSet<String>> {
+        if self.unchanged == Unchanged::SameSizeAndTime {
+            return Ok(HashSet::new());
+        }
+        let lookalikes = originals.iter().filter_map(|(name, original)| {
+            let copy = copies
+                .get(name)
+                .filter(|copy| copy.kind == Kind::File && copy.size > 0 && copy.looks_like(original))?;
+            // The two may have been compared under another of their names.
+            let is_known =
+                self.findings.lock().first_names.get(&original.id).is_some_and(|it| it.kept == Some(copy.id));
+            (!is_known).then(|| Lookalike { name: name.clone(), original: original.clone(), copy: copy.clone() })
+        });
+        let compare_batch = async |files: Vec<Lookalike>| {
+            let names = Vec::from_iter(files.iter().map(|file| file.name.clone()));
+            let bytes = files.iter().fold(0, |sum: u64, file| sum.saturating_add(file.original.size));
+            self.progress.inc_length(bytes);
+            let _turn = self.comparing.acquire().await?;
+            let are_same = self.destination.have_same_bytes(folder, files).await?;
+            self.progress.inc(bytes);
+            anyhow::Ok(Vec::from_iter(
+                names.into_iter().zip(are_same).filter(|(_, is_same)| !is_same).map(|(name, _)| name),
+            ))
+        };
+        let batches = stream::iter(in_batches(lookalikes, |file| file.original.size));
+        let differing: Vec<String> = batches.map(compare_batch).buffer_unordered(BATCHES_AT_ONCE).try_concat().await?;
+        Ok(differing.into_iter().collect())
+    }
+
+    /// `copy` is what has the name in the destination, if that has the original's content.
     fn decide(&self, folder: &Seen, name: &str, original: Facts, copy: Option<&Facts>) -> Option<Deed> {
         let is_stamped = copy.is_some_and(|copy| self.destination.stamp_for(&original).is_on(copy));
         // Stamping a copy would stamp its other names too.
         let may_keep = |copy: &&Facts| is_stamped || !copy.may_have_other_names || copy.kind != Kind::File;
-        let kept = copy.filter(|copy| copy.has_content_of(&original)).filter(may_keep).map(|copy| copy.id);
+        let kept = copy.filter(may_keep).map(|copy| copy.id);
         let findings = &mut *self.findings.lock();
         let is_linked = original.kind == Kind::File && original.may_have_other_names;
         let deed = match is_linked.then(|| findings.first_names.entry(original.id)) {
@@ -196,16 +249,20 @@ fn bytes_of(deed: &Deed) -> u64 {
 }
 
 fn batches(folder: &Seen, tasks: Vec<NameChange>) -> impl Iterator<Item = Work> {
-    let (mut batches, mut bytes) = (Vec::<Vec<NameChange>>::new(), 0_u64);
-    for task in tasks {
-        bytes = bytes.saturating_add(bytes_of(&task.deed));
+    in_batches(tasks, |task| bytes_of(&task.deed)).into_iter().map(|tasks| Work::Perform(folder.clone(), tasks))
+}
+
+fn in_batches<T>(items: impl IntoIterator<Item = T>, bytes_of: impl Fn(&T) -> u64) -> Vec<Vec<T>> {
+    let (mut batches, mut bytes) = (Vec::<Vec<T>>::new(), 0_u64);
+    for item in items {
+        bytes = bytes.saturating_add(bytes_of(&item));
         match batches.last_mut() {
-            Some(batch) if batch.len() < BATCH_TASKS_MAX && bytes <= BATCH_BYTES_MAX => batch.push(task),
+            Some(batch) if batch.len() < BATCH_TASKS_MAX && bytes <= BATCH_BYTES_MAX => batch.push(item),
             _ => {
-                bytes = bytes_of(&task.deed);
-                batches.push(vec![task]);
+                bytes = bytes_of(&item);
+                batches.push(vec![item]);
             }
         }
     }
-    batches.into_iter().map(|tasks| Work::Perform(folder.clone(), tasks))
+    batches
 }

@@ -14,10 +14,11 @@ use rustix::fs::{self, AtFlags, FileType, Gid, Mode, OFlags, Timespec, Timestamp
 use rustix::io::Errno;
 
 use crate::accounts::Database;
+use crate::compare::have_same_bytes;
 use crate::local::LocalTree;
 use crate::stored::StoredTree;
 use crate::tree::{
-    CopyAttributes, Deed, DestinationTree, Facts, NameChange, Seen, SourceTree, TreeFolder, join, split,
+    CopyAttributes, Deed, DestinationTree, Facts, Lookalike, NameChange, Seen, SourceTree, TreeFolder, join, split,
 };
 
 /// A file up to this long is fetched in one request with the others of its batch.
@@ -39,6 +40,11 @@ impl DestinationTree for LocalDestination {
     fn stamp_for(&self, original: &Facts) -> CopyAttributes {
         let keeps = |database, name| self.keeps_owners && self.tree.accounts.id(database, name).is_some();
         CopyAttributes::new(original, keeps(Database::Users, &original.owner), keeps(Database::Groups, &original.group))
+    }
+
+    async fn have_same_bytes(&self, folder: &str, files: Vec<Lookalike>) -> Result<Vec<bool>> {
+        let files = files.into_iter().map(|file| (file.name, file.copy)).collect();
+        have_same_bytes(&self.tree, &self.source, folder, files).await
     }
 
     async fn perform(&self, folder: &Seen, tasks: Vec<NameChange>) -> Result<()> {

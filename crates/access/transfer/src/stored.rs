@@ -55,16 +55,14 @@ impl SourceTree for StoredTree {
     }
 }
 
-pub fn facts(
-    Stat { kind, size, mode, mtime_ns, owner, group, target, inode, links, .. }: Stat,
-) -> Facts {
+pub fn facts(Stat { kind, size, mode, mtime_ns, ctime_ns, owner, group, target, inode, links, .. }: Stat) -> Facts {
     let size = if kind == Kind::File { size } else { 0 };
     Facts {
         kind,
         size,
         mode,
         mtime_ns,
-        is_time_guessed: false,
+        ctime_ns,
         owner,
         group,
         target,

@@ -14,8 +14,8 @@ pub struct Facts {
     pub size: u64,
     pub mode: u16,
     pub mtime_ns: i64,
-    /// Whether the time is a guess, as when a file has been written since the snapshot that shows it.
-    pub is_time_guessed: bool,
+    /// When it was last changed in any way. Nobody can set that back.
+    pub ctime_ns: i64,
     pub owner: String,
     pub group: String,
     pub target: Option<String>,
@@ -30,10 +30,10 @@ pub enum FileId {
 }
 
 impl Facts {
-    pub fn has_content_of(&self, other: &Self) -> bool {
-        let has_same_time = self.mtime_ns == other.mtime_ns && !self.is_time_guessed && !other.is_time_guessed;
-        let has_same_bytes = self.kind != Kind::File || (self.size == other.size && has_same_time);
-        self.kind == other.kind && self.target == other.target && has_same_bytes
+    /// For a file this goes by size and time, which do not prove that the bytes are the same.
+    pub fn looks_like(&self, other: &Self) -> bool {
+        let may_have_same_bytes = self.kind != Kind::File || (self.size, self.mtime_ns) == (other.size, other.mtime_ns);
+        self.kind == other.kind && self.target == other.target && may_have_same_bytes
     }
 }
 
@@ -124,6 +124,13 @@ impl Deed {
     }
 }
 
+/// A file whose copy has its size and time.
+pub struct Lookalike {
+    pub name: String,
+    pub original: Facts,
+    pub copy: Facts,
+}
+
 pub trait SourceTree {
     /// The folder itself, and what it holds.
     async fn list(&self, folder: &TreeFolder) -> Result<(Facts, BTreeMap<String, Facts>)>;
@@ -133,6 +140,8 @@ pub trait DestinationTree {
     /// As [`SourceTree::list`].
     async fn list(&self, folder: &TreeFolder) -> Result<(Facts, BTreeMap<String, Facts>)>;
     fn stamp_for(&self, original: &Facts) -> CopyAttributes;
+    /// For each of these files in `folder`, whether it is known to have its original's bytes.
+    async fn have_same_bytes(&self, folder: &str, files: Vec<Lookalike>) -> Result<Vec<bool>>;
     /// Each file must appear whole and stamped, or not at all.
     async fn perform(&self, folder: &Seen, tasks: Vec<NameChange>) -> Result<()>;
     /// In the order given.

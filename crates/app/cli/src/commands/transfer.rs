@@ -6,7 +6,7 @@ use anyhow::{Result, ensure};
 use clap::Args;
 use indicatif::HumanBytes;
 use pactfs_client::{Client, Files};
-use pactfs_transfer::Tally;
+use pactfs_transfer::{Tally, Unchanged};
 use pactfs_types::FsPath;
 use pactfs_types::op::Kind;
 
@@ -16,8 +16,23 @@ use crate::context::{Context, joined_socket};
 use crate::output;
 
 #[derive(Args)]
+struct Comparison {
+    /// Skip files of equal size and time without comparing their bytes; this can miss a change
+    #[arg(long)]
+    trust_times: bool,
+}
+
+impl Comparison {
+    fn rule(&self) -> Unchanged {
+        if self.trust_times { Unchanged::SameSizeAndTime } else { Unchanged::SameBytes }
+    }
+}
+
+#[derive(Args)]
 #[command(after_help = "Example:\n  pactfs import /old/projects /projects")]
 pub struct ImportArgs {
+    #[command(flatten)]
+    comparison: Comparison,
     /// A folder on this machine
     local: PathBuf,
     /// The folder's name in pactfs, never a folder to copy into
@@ -29,7 +44,8 @@ impl ImportArgs {
         ensure!(joined_socket().is_none(), "`import` takes many transactions, and cannot be part of one; use `put -r`");
         context.with_client(Many, async |client| {
             let progress = output::byte_progress(Some(0));
-            let tally = pactfs_transfer::import(client, &self.local, &self.path, &progress).await?;
+            let tally =
+                pactfs_transfer::import(client, &self.local, &self.path, self.comparison.rule(), &progress).await?;
             progress.finish_and_clear();
             report(context, &tally)
         })
@@ -41,6 +57,8 @@ impl ImportArgs {
 pub struct ExportArgs {
     #[command(flatten)]
     at: At,
+    #[command(flatten)]
+    comparison: Comparison,
     /// A folder in pactfs
     path: FsPath,
     /// The folder's name on this machine, never a folder to copy into
@@ -60,7 +78,9 @@ impl ExportArgs {
 
     async fn export(&self, context: &Context, files: &Files, keeps_owners: bool) -> Result<()> {
         let (files, progress) = (self.at.of(files).consistent().await?, output::byte_progress(Some(0)));
-        let tally = pactfs_transfer::export(&files, &self.path, &self.local, keeps_owners, &progress).await?;
+        let tally =
+            pactfs_transfer::export(&files, &self.path, &self.local, keeps_owners, self.comparison.rule(), &progress)
+                .await?;
         progress.finish_and_clear();
         report(context, &tally)
     }
