@@ -77,7 +77,7 @@ async fn a_participant_of_another_version_is_told_so_and_changes_nothing() {
     let (no_snapshot, run) = (None::<String>, 1_u8);
     let mkdir = Op::Mkdir { path: path("/a"), parents: false, mode: None };
     let request = pactfs_types::wire::encode(&(no_snapshot, run, vec![vec![mkdir]]));
-    for version in [1, 9] {
+    for version in [1, 2, 9] {
         let mut socket = UnixStream::connect(sharing.socket()).await.unwrap();
         let prefix = [version, request.len() as u32, 0].map(u32::to_le_bytes);
         socket.write_all(&[prefix.as_flattened(), &request].concat()).await.unwrap();

@@ -43,8 +43,6 @@ pub enum Mood {
         still_ms: u32,
     },
     Full,
-    /// Takes each block's first ticket to have expired.
-    Late,
     /// Has not heard from the coordinator.
     Unready,
     /// Takes the first ticket for each block to have expired.
@@ -74,7 +72,6 @@ pub struct Disk {
     pub ranges_served: usize,
     /// How long a put takes to reach it.
     pub put_time: Duration,
-    refused: BTreeSet<BlockId>,
 }
 
 #[derive(Default)]
@@ -253,6 +250,7 @@ impl Disk {
             _ => Duration::ZERO,
         }
     }
+
     fn sign(&self, datanode: NodeName, block: BlockId) -> Result<datanode::Response, datanode::Refusal> {
         let stored = self.blocks.get(&block).ok_or(datanode::Refusal::NoCopy)?;
         let checksum = checksum::BlockSum::of([checksum::PartSum::of(&stored.table, &stored.body)]);

@@ -145,28 +145,15 @@ async fn two_copies_in_one_rack_are_not_enough_where_there_are_two_racks() {
 
 #[tokio::test]
 async fn with_room_on_one_datanode_only_nothing_is_committed() {
-    let stage = Stage::new("aaa", Options { room_timeout: Some(Duration::from_secs(1)), ..patient() });
+    let stage = Stage::new("aaa", patient());
     stage.world().disks[1..].iter_mut().for_each(|disk| disk.mood = Mood::Full);
     assert_eq!(stage.client.put(&path("/a"), noise(10)).await.unwrap_err().kind, ErrorKind::NoSpace);
     assert!(stage.world().executed.is_empty());
 }
 
 #[tokio::test]
-async fn a_shortage_is_laid_at_a_transactions_door_only_if_it_has_stored_something() {
-    let stage = Stage::new("aaa", Options { room_timeout: Some(Duration::ZERO), ..patient() });
-    let txn = stage.client.begin().await.unwrap();
-    txn.put(&path("/a"), noise(10)).await.unwrap();
-    txn.flush().await.unwrap();
-    stage.world().disks.iter_mut().for_each(|disk| disk.mood = Mood::Full);
-    txn.put(&path("/b"), noise(10)).await.unwrap();
-    assert!(txn.flush().await.unwrap_err().may_be_own_shortage());
-    let innocent = stage.client.put(&path("/c"), noise(10)).await.unwrap_err();
-    assert!(innocent.is_shortage() && !innocent.may_be_own_shortage());
-}
-
-#[tokio::test]
 async fn a_tentative_upload_that_fails_does_not_cost_its_transaction() {
-    let stage = Stage::new("aaa", Options { room_timeout: Some(Duration::ZERO), ..patient() });
+    let stage = Stage::new("aaa", patient());
     let txn = stage.client.begin().await.unwrap();
     for (mood, is_stored) in [(Mood::Full, false), (Mood::Well, true)] {
         stage.world().disks.iter_mut().for_each(|disk| disk.mood = mood);
