@@ -63,7 +63,7 @@ impl OwnerIds {
                 TimeOrNow::SpecificTime(time) => to_ns(time),
                 TimeOrNow::Now => now_ns(),
             }),
-            copies: None,
+            ..AttributeChange::default()
         }
     }
 
@@ -109,6 +109,8 @@ pub fn file_type(kind: Kind) -> FileType {
         Kind::File => FileType::RegularFile,
         Kind::Dir => FileType::Directory,
         Kind::Symlink => FileType::Symlink,
+        Kind::Fifo => FileType::NamedPipe,
+        Kind::Socket => FileType::Socket,
     }
 }
 

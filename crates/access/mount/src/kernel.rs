@@ -163,7 +163,7 @@ impl KernelRequests {
     ) -> fault::Result<(EntryResponse, OpenResponse)> {
         let opened = match stat.kind {
             Kind::File => self.open_node(&node, opening, thread).await,
-            Kind::Dir | Kind::Symlink => Err(FuseError(Errno::EEXIST)),
+            Kind::Dir | Kind::Symlink | Kind::Fifo | Kind::Socket => Err(FuseError(Errno::EEXIST)),
         };
         let (opened, stat) = opened.inspect_err(|_| self.tree.give_back(&node))?;
         Ok((self.entry((node, stat)), opened))

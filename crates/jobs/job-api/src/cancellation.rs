@@ -6,11 +6,11 @@
 //! The submitter could undo that. So an administrator sets all of `work` aside, and leaves the mark in a new one.
 
 use pactfs_client::{Client, Transaction};
-use pactfs_scheduler::scheduler::decode;
 use pactfs_types::op::{AttributeChange, Detail, Op};
 use pactfs_types::{Error, ErrorKind, FsPath, Result};
 
 use crate::job::{CANCELLED, Job, JobId, JobName, WINS_PREFIX};
+use crate::record::decode;
 use crate::report::JobState;
 use crate::win::PUBLISHED_PREFIX;
 

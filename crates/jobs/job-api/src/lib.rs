@@ -22,6 +22,7 @@
 //! | `client`, with `log_follower` and `cancellation` | what a user can do with jobs |
 //! | `report`, `resources` | what users are told about jobs and workers |
 //! | [`job`], [`win`], [`runs`] | what the scheduler and workers agree on: a job's folders, and its tasks' results |
+//! | [`record`] | the format of the scheduler's records |
 //! | [`reads`] | what tasks saw, and whether that has changed since |
 //! | [`protocol`], [`link`] | the requests that a scheduler answers, and finding the active one |
 //! | [`failpoint`] | holding a node at a chosen step, for tests |
@@ -36,6 +37,7 @@ pub mod link;
 mod log_follower;
 pub mod protocol;
 pub mod reads;
+pub mod record;
 mod report;
 mod resources;
 pub mod runs;

@@ -40,7 +40,6 @@ mod tests;
 
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
 
 use pactfs_client::{Client, Options};
 use pactfs_host::{Host, Listener, Network, Task};
@@ -52,10 +51,6 @@ use parking_lot::Mutex;
 use crate::active::Active;
 pub use crate::config::SchedulerConfig;
 use crate::lease::Standby;
-pub(crate) use crate::ledger::decode;
-
-/// Shorter than a submitter's timeout, so that he hears why his job was refused. Running jobs try again after it.
-const ROOM_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Runs until dropped.
 pub struct Scheduler {
@@ -90,9 +85,8 @@ impl Scheduler {
         });
         let scheduling = host.clone().spawn(async move {
             // The lease has a client of its own, so that a look at it never waits behind other requests.
-            let options = Options { room_timeout: Some(ROOM_TIMEOUT), ..Options::from_env() };
             let [client, lease_client] = [network.clone(), pactfs_net::vital(&network)]
-                .map(|network| Client::new(host.clone(), network, &config.roster, options.clone()));
+                .map(|network| Client::new(host.clone(), network, &config.roster, Options::from_env()));
             loop {
                 let (host, network, config, lateness) = (&host, &network, &config, Mutex::default());
                 let term = Standby { host, network, client: &lease_client, config, lateness }.acquire().await;

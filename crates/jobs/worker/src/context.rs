@@ -47,13 +47,13 @@ pub(crate) enum Runner {
 }
 
 /// All that real commands need of the machine.
-struct Processes {
-    commands: Commands,
+pub(crate) struct Processes {
+    pub commands: Commands,
     /// A permit for each byte that all tasks together may make the worker hold for their requests.
-    request_memory: Arc<Semaphore>,
-    work_directory: WorkDirectory,
-    data: Data,
-    supervisors: SupervisorPool,
+    pub request_memory: Arc<Semaphore>,
+    pub work_directory: WorkDirectory,
+    pub data: Data,
+    pub supervisors: SupervisorPool,
 }
 
 /// A job that has attempts on this worker.

@@ -32,6 +32,7 @@ mod context;
 mod data;
 mod dispatcher;
 mod error;
+#[expect(unsafe_code, reason = "it removes System V objects with raw calls")]
 mod leftovers;
 mod outputs;
 #[expect(unsafe_code, reason = "it reads this program's ELF headers")]

@@ -38,6 +38,9 @@ pub enum Thing {
     Link(Digest),
     File(InodeId, Version),
     Refusal(Digest),
+    /// Format 1 has neither of these.
+    Fifo,
+    Socket,
 }
 
 /// Files are compared by version, never by time. See [`Stat`].
@@ -59,6 +62,8 @@ impl Thing {
             }
             Ok(Stat { kind: Kind::Dir, .. }) => Self::Folder,
             Ok(Stat { kind: Kind::Symlink, target, .. }) => Self::Link(hash(target)),
+            Ok(Stat { kind: Kind::Fifo, .. }) => Self::Fifo,
+            Ok(Stat { kind: Kind::Socket, .. }) => Self::Socket,
             Err(ErrorKind::NotFound | ErrorKind::NotADirectory) => Self::Nothing,
             Err(kind) => Self::Refusal(hash(kind)),
         }
@@ -69,6 +74,8 @@ impl Thing {
             Self::Folder => Some(Kind::Dir),
             Self::Link(_) => Some(Kind::Symlink),
             Self::File(..) => Some(Kind::File),
+            Self::Fifo => Some(Kind::Fifo),
+            Self::Socket => Some(Kind::Socket),
             Self::Nothing | Self::Refusal(_) => None,
         }
     }

@@ -8,12 +8,13 @@ use futures::future::select_all;
 use pactfs_job_api::JobState;
 use pactfs_job_api::failpoint::failpoint;
 use pactfs_job_api::job::{AwaitedJob, Job};
+use pactfs_job_api::record::encode;
 use pactfs_types::{ErrorKind, Result};
 
 use super::Active;
 use crate::clock::TICK;
 use crate::ledger::publication::{Inherited, rehearse};
-use crate::ledger::{await_room, encode, persist};
+use crate::ledger::{await_room, persist};
 
 impl Active {
     /// Returns the job with its input pinned, or nothing if it has ended.

@@ -7,13 +7,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
+use pactfs_client::{Aspect, Files, Footprint};
 use pactfs_job_api::failpoint::failpoint;
 use pactfs_job_api::job::{Job, JobId, TaskId};
 use pactfs_job_api::reads::{Ending, Reads, Settled, own_change_shown};
 use pactfs_job_api::win::{Seal, Win};
 use pactfs_job_api::{JobState, JobStatus, Stage};
 use pactfs_types::op::Detail;
-use pactfs_types::{Error, Position, Result};
+use pactfs_types::{Error, FsPath, Position, Result};
 
 use super::{Active, Planned, now};
 use crate::board::Board;
@@ -327,4 +328,27 @@ impl Active {
         });
         Ok(())
     }
+}
+
+async fn settle(submitter: &Files, job: &Job, tasks: &[Reads], ending: Ending<'_>) -> Result<Settled> {
+    let pin = (&submitter.at(&job.pin), job.pinned_at.unwrap_or_default());
+    Settled::new(tasks, pin, &submitter.consistent().await?, ending).await
+}
+
+/// Whether it was one of the job's own finished tasks that changed any of these inputs.
+async fn own_change_among(
+    submitter: &Files,
+    job: &Job,
+    changed: impl Iterator<Item = &FsPath>,
+    wins: &[(TaskId, Win)],
+) -> Result<Option<String>> {
+    let (pin, mut looks, mut reader) = (job.pinned_at.unwrap_or_default(), Footprint::default(), Reads::default());
+    changed.for_each(|path| looks.note_look(path, Aspect::Target));
+    if looks.deeds.is_empty() {
+        return Ok(None);
+    }
+    reader.add_pinned(&submitter.at(&job.pin), pin, looks).await?;
+    let mut tasks = with_filed_reads(submitter, job, wins.iter().map(|(_, win)| win.clone()).collect()).await?;
+    tasks.push(reader);
+    Ok(own_change_shown(&tasks, pin).await)
 }

@@ -18,16 +18,14 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use futures::future::join_all;
-use pactfs_client::{Aspect, Client, Files, Footprint};
+use pactfs_client::Client;
 use pactfs_host::{Host, Instant};
 use pactfs_job_api::failpoint::failpoint;
-use pactfs_job_api::job::{Job, JobId, Submitter, TaskId, Term};
+use pactfs_job_api::job::{JobId, Submitter, Term};
 use pactfs_job_api::protocol::SchedulerTimeouts;
-use pactfs_job_api::reads::{Ending, Reads, Settled, own_change_shown};
-use pactfs_job_api::win::Win;
 use pactfs_job_api::{AttemptOutcome, AttemptReport, JobState};
 use pactfs_net::{Caller, RevocationList};
-use pactfs_types::{FsPath, NodeName, Result};
+use pactfs_types::{NodeName, Result};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::SetOnce;
@@ -37,7 +35,6 @@ use crate::clock::{Now, TICK};
 use crate::config::SchedulerConfig;
 use crate::lease;
 use crate::ledger::Ledger;
-use crate::ledger::win_records::with_filed_reads;
 use crate::planning::budget::{TaskBudget, TaskReservation};
 use crate::planning::provenance::InputDigest;
 use crate::progress::{JobPhase, JobProgress};
@@ -81,29 +78,6 @@ pub(crate) struct Active {
 pub(crate) struct Planned {
     pub inputs: InputDigest,
     pub _room: TaskReservation,
-}
-
-pub(crate) async fn settle(submitter: &Files, job: &Job, tasks: &[Reads], ending: Ending<'_>) -> Result<Settled> {
-    let pin = (&submitter.at(&job.pin), job.pinned_at.unwrap_or_default());
-    Settled::new(tasks, pin, &submitter.consistent().await?, ending).await
-}
-
-/// Whether it was one of the job's own finished tasks that changed any of these inputs.
-pub(crate) async fn own_change_among(
-    submitter: &Files,
-    job: &Job,
-    changed: impl Iterator<Item = &FsPath>,
-    wins: &[(TaskId, Win)],
-) -> Result<Option<String>> {
-    let (pin, mut looks, mut reader) = (job.pinned_at.unwrap_or_default(), Footprint::default(), Reads::default());
-    changed.for_each(|path| looks.note_look(path, Aspect::Target));
-    if looks.deeds.is_empty() {
-        return Ok(None);
-    }
-    reader.add_pinned(&submitter.at(&job.pin), pin, looks).await?;
-    let mut tasks = with_filed_reads(submitter, job, wins.iter().map(|(_, win)| win.clone()).collect()).await?;
-    tasks.push(reader);
-    Ok(own_change_shown(&tasks, pin).await)
 }
 
 /// Dropping it ends the term.

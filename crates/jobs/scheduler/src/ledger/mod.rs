@@ -24,26 +24,21 @@ pub(crate) mod win_records;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
-use bytes::Bytes;
 use pactfs_client::{Client, Transaction};
 use pactfs_host::Host;
 use pactfs_job_api::failpoint::failpoint;
 use pactfs_job_api::job::{self, AttemptId, Job, JobId, JobName, Term};
+use pactfs_job_api::record::{decode, decode_with_format, encode};
 use pactfs_job_api::{AttemptOutcome, AttemptReport, JobState, JobStatus};
 use pactfs_net::formats;
 use pactfs_types::op::{Answer, Detail, Entry, Kind, Listing, NOTE_BYTES_MAX, Op, Removal};
-use pactfs_types::{Error, ErrorKind, Format, FsPath, Result, User};
-use serde::Serialize;
+use pactfs_types::{Error, ErrorKind, FsPath, Result, User};
 use serde::de::DeserializeOwned;
 
 use self::name_record::{NameRecord, Remains};
 use crate::ledger::registry::absent_as_none;
 use crate::planning::provenance::Provenance;
 
-/// Begins each of the scheduler's records in format 1. A record of another form may well decode, to something else.
-const FIRST_RECORD_TAG: &[u8] = b"jobs 5";
-/// Begins those in later formats, and is followed by the format.
-const RECORD_TAG: &[u8] = b"jobs/";
 const RETRY_GAP: Duration = Duration::from_millis(100);
 const ROOM_LOOK_GAP: Duration = Duration::from_secs(2);
 const ROOM_WAIT_MAX: Duration = Duration::from_secs(4 * 60);
@@ -470,28 +465,4 @@ fn bytes_in(answer: &Answer) -> &[u8] {
 
 pub(crate) fn note_of<T: DeserializeOwned>(entry: &Entry) -> Result<T> {
     decode(entry.note.as_deref().unwrap_or_default())
-}
-
-pub(crate) fn encode<T: Serialize + ?Sized>(value: &T) -> Bytes {
-    let format = formats::in_force();
-    match format {
-        Format::FIRST => [FIRST_RECORD_TAG, &format.encode(value)].concat().into(),
-        _ => [RECORD_TAG, &format.0.to_le_bytes(), &format.encode(value)].concat().into(),
-    }
-}
-
-pub(crate) fn decode<T: DeserializeOwned>(note: &[u8]) -> Result<T> {
-    decode_with_format(note).map(|(_, record)| record)
-}
-
-fn decode_with_format<T: DeserializeOwned>(note: &[u8]) -> Result<(Format, T)> {
-    let later = || {
-        let (format, value) = note.strip_prefix(RECORD_TAG)?.split_first_chunk()?;
-        Some((Format(u16::from_le_bytes(*format)), value)).filter(|&(format, _)| format <= formats::known().newest)
-    };
-    let tagged = note.strip_prefix(FIRST_RECORD_TAG).map(|value| (Format::FIRST, value)).or_else(later);
-    let decoded = tagged.and_then(|(format, value)| Some((format, format.decode(value).ok()?)));
-    decoded.ok_or_else(|| {
-        Error::corrupt("a record of the job system is unreadable, as when another version of pactfs wrote it")
-    })
 }

@@ -14,10 +14,6 @@ const FORMER_JOBS_MAX: usize = 8;
 
 const FORMER_ERROR_CHARS_MAX: usize = 2000;
 
-/// A stored value up to this size takes no block, which would outlast all of its user's files.
-pub(crate) const NOTED_BYTES_MAX: usize = 16 << 10;
-pub(crate) const LARGE_VALUE: &str = "value";
-
 /// The record of a name.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct NameRecord {

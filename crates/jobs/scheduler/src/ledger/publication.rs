@@ -21,7 +21,7 @@ const NAMES_FOLLOWED_MAX: usize = 40;
 pub(crate) struct OutputGroup(pub String);
 
 /// What the output would have taken from the folder that it is published in, or from the output that it replaces.
-pub(super) struct Inherited {
+pub(crate) struct Inherited {
     pub group: Option<OutputGroup>,
     pub copies: u8,
 }

@@ -22,6 +22,9 @@ use super::{Ledger, decode, encode, folder, note_in, note_of, read_note, stat};
 use crate::ledger::publication::Inherited;
 
 const NAMES_AT_ONCE: u32 = 512;
+/// A stored value up to this size takes no block, which would outlast all of its user's files.
+const NOTED_BYTES_MAX: usize = 16 << 10;
+const LARGE_VALUE: &str = "value";
 
 /// What a new job's folder is made of.
 pub(crate) struct JobContents {

@@ -22,6 +22,7 @@ use pactfs_shuffle::ReduceInput;
 
 use super::{CommandResults, Printed, RunningAttempt};
 use crate::context::Processes;
+use crate::data;
 use crate::error::{AttemptError, AttemptResult};
 use crate::outputs::write_behind::WriteBehind;
 use crate::solitude::Solitude;
@@ -30,7 +31,6 @@ use crate::supervisor::launch::{Launch, withhold};
 use crate::supervisor::limits::{Excess, Limits};
 use crate::supervisor::{CommandSample, Exit};
 use crate::work_directory::AttemptFolder;
-use crate::{data, solitude};
 
 /// What an attempt's commands run in.
 struct Setting<'a> {

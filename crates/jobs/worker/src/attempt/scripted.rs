@@ -3,9 +3,8 @@
 
 use bytes::Bytes;
 use pactfs_job_api::Stage;
-use pactfs_job_api::protocol::{AttemptProgress, Input};
+use pactfs_job_api::protocol::Input;
 use pactfs_job_api::reads::Reads;
-use pactfs_job_api::win::DataRead;
 use pactfs_records::Sorter;
 use pactfs_shuffle::ReduceInput;
 

@@ -24,7 +24,6 @@ use tokio::task::JoinHandle;
 
 use super::launch::{Launch, TaskAccount};
 use super::{CommandSample, Exit, PROGRAM_NAME, SupervisorMessage, frame, procfs};
-use crate::supervisor;
 
 /// A supervisor with nothing to do for this long is let go, so that an idle worker is one small process.
 const UNUSED_TIME_MAX: Duration = Duration::from_secs(10);
