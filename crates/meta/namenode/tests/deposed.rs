@@ -13,7 +13,7 @@ use pactfs_namenode::{Config, Namenode, PeerSide, VitalSide};
 use pactfs_namespace::{Table, ReadView};
 use pactfs_net::{Authority, TlsNetwork};
 use pactfs_store::Store;
-use pactfs_store::engine::{Edit, Engine, Entries, ImageEngine, Opened, Snapshot, PruneRange};
+use pactfs_store::engine::{Edit, Engine, Entries, ImageEngine, Opened, Snapshot, Span};
 use pactfs_types::config::{Layout, NamenodeAddress, Roster};
 use pactfs_types::ticket::Key;
 use pactfs_types::{FsPath, Identity, Role};
@@ -70,7 +70,7 @@ impl Snapshot for Hanging<Arc<dyn Snapshot>> {
         self.inner.get(key)
     }
 
-    fn scan(&self, span: PruneRange) -> Entries<'_> {
+    fn scan(&self, span: Span) -> Entries<'_> {
         let is_meant = span.start.starts_with(&ENTRIES) && std::thread::current().name() == Some(SEQUENCER);
         if is_meant && IS_ARMED.load(SeqCst) && HUNG.set(self.node).is_ok() {
             until("the read is let go", || IS_LET_GO.load(SeqCst));

@@ -61,13 +61,7 @@ impl Namenodes {
     async fn session(&self, role: Role, name: &str) -> Session {
         let link = CoordinatorLink::new(&Host::current(), &network(&self.authority, role, name), &self.roster);
         let mut session = Session { link, id: SessionId(0) };
-<<<<<<< aside
-        match session.ask(Request::OpenSession { as_user: None, host: None }).await {
-||||||| base
-        match session.ask(Request::OpenSession { as_user: None }).await {
-=======
-        match session.ask(Request::OpenSession { as_user: None, first: None }).await {
->>>>>>> fixes
+        match session.ask(Request::OpenSession { as_user: None, first: None, host: None }).await {
             Ok(Response::Session { id, .. }) => session.id = id,
             other => panic!("{other:?}"),
         }
@@ -100,13 +94,7 @@ impl Session {
     /// Sends a transaction's first request or, with a grant, its second.
     async fn execute(&self, seq: u64, start: Start, step: Step, commit: bool) -> Result<Executed, ErrorKind> {
         let (txn, steps, number) = (self.txn(seq), vec![step], matches!(start, Start::Granted(_)).into());
-<<<<<<< aside
-        let execute = Execute { txn, start, number, steps, receipts: vec![], commit, warrant: None };
-||||||| base
-        let execute = Execute { txn, start, number, steps, receipts: vec![], commit };
-=======
-        let execute = Execute { txn, start, number, steps, receipts: vec![], commit, waits_for_room: false };
->>>>>>> fixes
+        let execute = Execute { txn, start, number, steps, receipts: vec![], commit, waits_for_room: false, warrant: None };
         match self.ask(Request::Execute(execute)).await? {
             Response::Executed(executed) => Ok(executed),
             other => panic!("{other:?}"),
@@ -202,7 +190,6 @@ async fn a_request_that_turns_out_long_runs_each_step_once() {
     let link = Op::Symlink { target: "d/../".repeat(800), path: path("/long") };
     eve.begin(0, vec![mkdir("/d"), link], true).await.unwrap();
     let steps = (0..20).map(|n| vec![mkdir(&format!("/d/{n}")), mkdir(&format!("/long/d/{n}/e"))]).collect();
-<<<<<<< aside
     let execute = Execute {
         txn: eve.txn(1),
         start: Start::Fresh,
@@ -210,21 +197,8 @@ async fn a_request_that_turns_out_long_runs_each_step_once() {
         steps,
         receipts: vec![],
         commit: true,
-        warrant: None,
+        waits_for_room: false, warrant: None,
     };
-||||||| base
-    let execute = Execute { txn: eve.txn(1), start: Start::Fresh, number: 0, steps, receipts: vec![], commit: true };
-=======
-    let execute = Execute {
-        txn: eve.txn(1),
-        start: Start::Fresh,
-        number: 0,
-        steps,
-        receipts: vec![],
-        commit: true,
-        waits_for_room: false,
-    };
->>>>>>> fixes
     let answer = eve.ask(Request::Execute(execute)).await;
     assert!(matches!(answer, Ok(Response::Executed(Executed::Committed { .. }))), "{answer:?}");
     eve.begin(2, vec![Op::Stat { path: path("/d/19/e"), follow: false }], true).await.unwrap();
@@ -273,7 +247,6 @@ async fn every_copy_of_a_commit_that_lost_is_told_of_the_conflict() {
     ada.begin(1, vec![mkdir("/won")], true).await.unwrap();
 
     let (txn, start) = (ada.txn(0), Start::Granted(grant));
-<<<<<<< aside
     let commit = Request::Execute(Execute {
         txn,
         start,
@@ -281,21 +254,8 @@ async fn every_copy_of_a_commit_that_lost_is_told_of_the_conflict() {
         steps: vec![],
         receipts: vec![],
         commit: true,
-        warrant: None,
+        waits_for_room: false, warrant: None,
     });
-||||||| base
-    let commit = Request::Execute(Execute { txn, start, number: 1, steps: vec![], receipts: vec![], commit: true });
-=======
-    let commit = Request::Execute(Execute {
-        txn,
-        start,
-        number: 1,
-        steps: vec![],
-        receipts: vec![],
-        commit: true,
-        waits_for_room: false,
-    });
->>>>>>> fixes
     for copies in [3, 1] {
         for answer in join_all((0..copies).map(|_| ada.ask(commit.clone()))).await {
             assert_eq!(answer.unwrap_err(), ErrorKind::Conflict);
@@ -336,19 +296,9 @@ async fn users_cannot_take_the_snapshots_that_jobs_need() {
 #[tokio::test]
 async fn nobody_acts_for_a_user_whose_name_would_overfill_a_batch() {
     let namenodes = Namenodes::start(|_| ());
-<<<<<<< aside
     let as_user = Some(Delegation::Trusted(User { name: "x".repeat(40 << 20), groups: vec![], superuser: false }));
     let scheduler = namenodes.session(Role::Scheduler, "s").await;
-    assert_eq!(scheduler.ask(Request::OpenSession { as_user, host: None }).await.unwrap_err(), ErrorKind::Invalid);
-||||||| base
-    let as_user = Some(User { name: "x".repeat(40 << 20), groups: vec![], superuser: false });
-    let worker = namenodes.session(Role::Worker, "worker").await;
-    assert_eq!(worker.ask(Request::OpenSession { as_user }).await.unwrap_err(), ErrorKind::Invalid);
-=======
-    let as_user = Some(User { name: "x".repeat(40 << 20), groups: vec![], superuser: false });
-    let worker = namenodes.session(Role::Worker, "worker").await;
-    assert_eq!(worker.ask(Request::OpenSession { as_user, first: None }).await.unwrap_err(), ErrorKind::Invalid);
->>>>>>> fixes
+    assert_eq!(scheduler.ask(Request::OpenSession { as_user, first: None, host: None }).await.unwrap_err(), ErrorKind::Invalid);
 }
 
 /// This thread runs the client's ordinary work, and here gets to none of it for longer than a lease.
@@ -433,7 +383,7 @@ async fn one_who_loses_the_right_to_write_while_he_waits_gets_no_lease() {
 async fn a_lease_holds_back_all_commits_but_its_clients_and_never_stands_again() {
     let namenodes = Namenodes::start(|_| ());
     let (ada, other) = (namenodes.session(Role::User, "ada").await, namenodes.session(Role::User, "ada").await);
-    let Ok(Response::Session { id, .. }) = ada.ask(Request::OpenSession { as_user: None, first: Some(ada.id) }).await
+    let Ok(Response::Session { id, .. }) = ada.ask(Request::OpenSession { as_user: None, first: Some(ada.id), host: None }).await
     else {
         panic!("no session")
     };
@@ -484,7 +434,7 @@ async fn only_so_many_of_a_users_requests_wait_for_leases() {
     let (ada, eve) = (namenodes.session(Role::User, "ada").await, namenodes.session(Role::User, "eve").await);
     let inode = ada.make_file(0o666).await;
     let lease = ada.take_lease(inode).await.unwrap();
-    let request = Request::TakeLease { session: eve.id, path: path("/f"), inode };
+    let request = Request::TakeLease { session: eve.id, path: path("/f"), inode, warrant: None };
     let ask = || eve.link.call_each(&request, Duration::from_secs(600));
     let mut requests = FuturesUnordered::from_iter((0..1025).map(|_| ask()));
     // On a busy machine some are turned away for overload.

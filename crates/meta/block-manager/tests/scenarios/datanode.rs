@@ -112,7 +112,7 @@ impl Datanode {
         let stored = new.map(|copy| StoredCopy { copy, bytes: BLOCK_BYTES, checksum: CHECKSUM }).collect();
         let used_bytes = self.copies.len() as u64 * u64::from(BLOCK_BYTES);
         Report {
-            cue: self.cue,
+            sequence: self.cue,
             filesystem: None,
             incarnation: self.incarnation,
             location: self.location.clone(),
@@ -127,7 +127,7 @@ impl Datanode {
 
     /// Obeys all but the fetches, which need other datanodes.
     pub fn obey(&mut self, report: &Report, orders: &Orders) {
-        self.cue = Some(orders.cue);
+        self.cue = Some(orders.sequence);
         if !orders.heard {
             let waiting = self.copies.values_mut().filter(|(_, state)| *state == State::Waiting);
             waiting.for_each(|(_, state)| *state = State::New);
