@@ -1,4 +1,4 @@
-//! The filesystem as a folder, through FUSE. docs/mount.md says what programs may expect of it.
+//! The filesystem as a folder, through FUSE. docs/guides/mount.md says what programs may expect of it.
 //!
 //! One implementation serves both [`Scope`]s, since a `Files` is either a client or a transaction. The kernel names
 //! files by number and the cluster by path, so every step begins with an `Op::Expect` that its path still leads to the

@@ -1,4 +1,4 @@
-//! Follows "Keys" in docs/runbooks.md.
+//! Follows "Keys" in docs/operating/runbooks.md.
 
 use std::io::{Read, Write};
 use std::net::TcpStream;

@@ -124,13 +124,13 @@ impl NamenodeMachine {
             [] if disks.clone().any(|(_, disk)| disk.standing != Standing::default()) => None,
             [] if self.election.has_heard_of_a_view => Some(
                 "Writes wait: every namenode's folder is empty, but this cluster has had a filesystem. Stop them and \
-                 put their folders back; see \"More than one disk is damaged\" in docs/runbooks.md."
+                 put their folders back; see \"More than one disk is damaged\" in docs/operating/runbooks.md."
                     .into(),
             ),
             [] => self.objection_to_founding(),
             objectors => Some(format!(
                 "Writes wait: {objectors:?} had commits that no namenode can now supply, so more than one disk has been \
-                 damaged or restored. Delete nothing; see \"More than one disk is damaged\" in docs/runbooks.md."
+                 damaged or restored. Delete nothing; see \"More than one disk is damaged\" in docs/operating/runbooks.md."
             )),
         }
     }
@@ -178,7 +178,7 @@ impl NamenodeMachine {
             )),
             _ if is_outside && (is_ahead || disk.is_apart) => Some(format!(
                 "{name} had commits that the others lack, and does not join them. Delete nothing; see \"More than one \
-                 disk is damaged\" in docs/runbooks.md."
+                 disk is damaged\" in docs/operating/runbooks.md."
             )),
             _ if disk.damage.is_some() => Some(format!(
                 "{name} has found damage on its disk. It mends that from the others, if they can do without it \

@@ -19,7 +19,7 @@ pub(crate) fn second_loss(emptied: NodeName, lost: NodeName) -> String {
     format!(
         "{emptied} has not been a member since its folder was empty or damaged, so {lost} may hold the only copy of \
          some commits. Start {lost}, or put {emptied}'s own folder back: its disk may not be mounted. If both are gone, \
-         see \"Only one namenode is left\" in docs/runbooks.md."
+         see \"Only one namenode is left\" in docs/operating/runbooks.md."
     )
 }
 

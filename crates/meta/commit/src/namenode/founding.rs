@@ -31,7 +31,7 @@ impl NamenodeMachine {
         if let Some((name, _)) = heard.iter().find(|(_, has_filesystem)| **has_filesystem) {
             return Some(format!(
                 "Writes wait: every namenode's folder is empty, but {name} holds blocks of a filesystem. Stop the \
-                 namenodes and put their folders back; see \"More than one disk is damaged\" in docs/runbooks.md."
+                 namenodes and put their folders back; see \"More than one disk is damaged\" in docs/operating/runbooks.md."
             ));
         }
         if planned.is_empty() && self.cx.now < HEARING_TIME {
