@@ -313,6 +313,8 @@ mod tests {
             copies: 0,
             target: None,
             mtime_ns: 0,
+            ctime_ns: 0,
+            atime_ns: 0,
             links: 1,
             changed,
             changed_by,

@@ -37,3 +37,45 @@ pub fn decode_with_format<T: DeserializeOwned>(note: &[u8]) -> Result<(Format, T
         Error::corrupt("a record of the job system is unreadable, as when another version of pactfs wrote it")
     })
 }
+
+#[cfg(test)]
+mod tests {
+    use pactfs_types::{KeyGeneration, User, wire};
+
+    use super::*;
+    use crate::job::{Job, JobId, Submitter, Term};
+    use crate::spec::Spec;
+
+    fn job(generation: KeyGeneration) -> Job {
+        let (spec, _) = Spec::parse("name = 'j'\ninput = ['/in']\noutput = '/out'\nmap.command = 'cat'").unwrap();
+        let user = User { name: "ann".into(), groups: vec!["lab".into()], superuser: false };
+        Job::new(JobId(Term(1), 2), spec, Submitter { user, generation }, 77)
+    }
+
+    #[test]
+    fn a_job_in_format_1_has_the_released_tag_and_keeps_its_warrant() {
+        let job = job(KeyGeneration::default());
+        let note = encode_in(Format::FIRST, &job);
+        assert_eq!(note, [b"jobs 5", &wire::encode(&job)[..]].concat());
+        let (format, read) = decode_with_format::<Job>(&note).unwrap();
+        assert_eq!(format, Format::FIRST);
+        assert!(read.warrant().matches_pin());
+        assert_eq!(read.warrant().submitter.groups, ["lab"]);
+    }
+
+    #[test]
+    fn a_job_in_format_2_keeps_the_generation_of_its_key() {
+        let generation = KeyGeneration { number: 3, ..Default::default() };
+        let (format, read) = decode_with_format::<Job>(&encode_in(Format(2), &job(generation))).unwrap();
+        assert_eq!((format, read.warrant().submitter.generation), (Format(2), generation));
+        assert!(read.warrant().matches_pin());
+    }
+
+    #[test]
+    fn a_record_of_an_unknown_format_is_refused() {
+        let later = Format(formats::known().newest.0 + 1);
+        for note in [encode_in(later, &7_u8), Bytes::from_static(b"jobs 4\x07")] {
+            assert!(decode::<u8>(&note).unwrap_err().message.contains("another version"));
+        }
+    }
+}

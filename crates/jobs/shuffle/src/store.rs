@@ -326,7 +326,7 @@ mod tests {
     #[test]
     fn an_inventory_fits_a_frame_and_names_every_job() {
         let mut win = Win::default();
-        win.reads.left.insert("/xxx".repeat(250).parse().unwrap(), crate::reads::Left::Folder);
+        win.reads.left.insert("/xxx".repeat(250).parse().unwrap(), pactfs_job_api::reads::Left::Folder);
         let win = Arc::new(win);
         let job_runs = |job| (JobId(Term(1), job), Vec::from_iter((0..30_000).map(|map| (map, win.clone()))));
         let inventory = fit(Vec::from_iter((0..3).map(job_runs)));

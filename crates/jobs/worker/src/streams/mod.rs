@@ -24,7 +24,6 @@ use pactfs_client::{Files, Reader, Staged, Stager};
 use pactfs_records::{Partitioning, ReadAt, SortBudget, Sorter, Split};
 use pactfs_types::{Error, FsPath};
 use parking_lot::Mutex;
-use tokio::io::AsyncReadExt;
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::sync::{mpsc, oneshot};
 
