@@ -359,6 +359,8 @@ pub struct Status {
     /// What is missing and what to do about it, a sentence each.
     pub advice: Vec<String>,
     pub layout: Layout,
+    /// The one in force, as far as the store of `from` says.
+    pub format: Format,
     pub reign: Reign,
     pub position: Position,
     pub in_doubt_batches: u64,

@@ -98,7 +98,12 @@ const NODE_USER_PREFIX: &str = "node:";
 impl User {
     /// Whether this is a scheduler acting for itself.
     pub fn is_node(&self) -> bool {
-        self.superuser && self.name.starts_with(NODE_USER_PREFIX)
+        self.superuser && Self::names_a_node(&self.name)
+    }
+
+    /// Whether `name` is the one under which a scheduler owns files.
+    pub fn names_a_node(name: &str) -> bool {
+        name.starts_with(NODE_USER_PREFIX)
     }
 
     /// The group that this user's new files get.

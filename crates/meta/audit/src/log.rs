@@ -11,7 +11,7 @@ use pactfs_types::figures::Auditing;
 use parking_lot::Mutex;
 
 use crate::repeats::RecentRecords;
-use crate::segments::LogSegments;
+use crate::segments::{LogSegments, bound_on};
 use crate::{frame, search};
 
 const FLUSH_EVERY: Duration = Duration::from_secs(1);
@@ -22,6 +22,7 @@ const RECORD_ACCESSES_MAX: usize = 256;
 
 pub struct AuditLog {
     host: Host,
+    bytes_max: u64,
     repeats: RecentRecords,
     buffer: Mutex<WriteBuffer>,
     writer: Arc<tokio::sync::Mutex<SegmentWriter>>,
@@ -50,7 +51,7 @@ impl AuditLog {
     pub fn new(host: &Host, disk: Arc<dyn Disk>, bytes_max: u64) -> Self {
         let writer = SegmentWriter { disk, bytes_max, started_ms: now_ms(host), segments: None, unwritten: Vec::new() };
         let (repeats, writer) = (RecentRecords::new(host.random()), Arc::new(writer.into()));
-        Self { host: host.clone(), repeats, buffer: Mutex::default(), writer }
+        Self { host: host.clone(), bytes_max, repeats, buffer: Mutex::default(), writer }
     }
 
     /// It never waits.
@@ -78,6 +79,11 @@ impl AuditLog {
 
     pub fn figures(&self) -> Auditing {
         self.buffer.lock().figures
+    }
+
+    /// How much more it may yet take of its disk, which has `disk_bytes` in all. It asks nobody before it grows.
+    pub fn bytes_to_come(&self, disk_bytes: u64) -> u64 {
+        bound_on(disk_bytes, self.bytes_max).saturating_sub(self.figures().disk_bytes)
     }
 
     pub async fn flush_forever(self: Arc<Self>) {

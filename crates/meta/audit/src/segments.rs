@@ -56,7 +56,7 @@ impl LogSegments {
             .filter_map(|name| Segment::named(name))
             .map(measure)
             .collect::<io::Result<_>>()?;
-        let bytes_max = disk.space().map_or(bytes_max, |space| bytes_max.min(space.total_bytes / DISK_SHARE));
+        let bytes_max = disk.space().map_or(bytes_max, |space| bound_on(space.total_bytes, bytes_max));
         let open = begin_segment(&*disk, &mut all, started_ms)?;
         Ok(Self { disk, bytes_max, all, open })
     }
@@ -118,6 +118,11 @@ impl LogSegments {
         }
         Ok(())
     }
+}
+
+/// The most that a log which is allowed `bytes_max` takes of a disk of this size.
+pub fn bound_on(disk_bytes: u64, bytes_max: u64) -> u64 {
+    bytes_max.min(disk_bytes / DISK_SHARE)
 }
 
 fn begin_segment(disk: &dyn Disk, all: &mut VecDeque<Segment>, begun_ms: u64) -> io::Result<Arc<dyn File>> {

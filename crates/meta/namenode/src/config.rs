@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use pactfs_namespace::Thresholds;
+use pactfs_types::Format;
 use pactfs_types::config::{Layout, Roster};
 use pactfs_types::coordinator::LEASE_MS;
 use pactfs_types::ticket::Key;
@@ -12,6 +13,8 @@ pub struct Config {
     /// The namenodes' master key, from which those of tickets and receipts derive.
     pub key: Key,
     pub layout: Layout,
+    /// The format of a filesystem that these namenodes found. One that exists keeps its own.
+    pub new_filesystem_format: Format,
     pub replica: pactfs_replica::Config,
     pub block_manager: pactfs_block_manager::Config,
     pub lease: Duration,
@@ -51,6 +54,7 @@ impl Config {
         Self {
             key,
             layout,
+            new_filesystem_format: pactfs_net::formats::known().newest,
             replica: pactfs_replica::Config { roster, ..Default::default() },
             block_manager: pactfs_block_manager::Config::default(),
             lease: Duration::from_millis(LEASE_MS),

@@ -15,6 +15,7 @@ use std::sync::atomic::{AtomicBool, AtomicI64, Ordering};
 use std::time::Duration;
 
 use futures::future::{join, join_all};
+use pactfs_audit::AuditLog;
 use pactfs_host::{Disk, Host, Instant, Network};
 use pactfs_namespace::{ReadView, Transaction};
 use pactfs_net::Channel;
@@ -43,6 +44,7 @@ pub(crate) struct DiskReserve {
     me: NodeName,
     disk: Arc<dyn Disk>,
     store: Store,
+    audit_log: Arc<AuditLog>,
     others: Vec<(NodeName, Channel<CoordinatorProtocol>)>,
     /// All that commits have ever been charged.
     charged: AtomicI64,
@@ -107,6 +109,7 @@ impl DiskReserve {
         me: NodeName,
         disk: Arc<dyn Disk>,
         store: Store,
+        audit_log: Arc<AuditLog>,
     ) -> Self {
         let others = roster.namenodes.iter().filter(|namenode| namenode.name != me);
         Self {
@@ -114,6 +117,7 @@ impl DiskReserve {
             me,
             disk,
             store,
+            audit_log,
             others: others
                 .map(|other| (other.name, Channel::new(host, network, &other.addr, Role::Namenode)))
                 .collect(),
@@ -239,7 +243,7 @@ impl DiskReserve {
     }
 
     pub async fn own_room(&self) -> Option<Room> {
-        let (disk, store) = (self.disk.clone(), self.store.clone());
+        let (disk, store, audit_log) = (self.disk.clone(), self.store.clone(), self.audit_log.clone());
         let measure = move || {
             let unflushed = store.unflushed_bytes() as i64 * (DISK_BYTES_PER_BYTE - 1);
             let space = disk.space().ok()?;
@@ -250,6 +254,8 @@ impl DiskReserve {
             let (growth_bytes, upkeep_bytes) = ((usable - reserve).min(free - reserve / 4), usable - reserve / 2);
             let (pinned_bytes, unpinned_bytes) =
                 (upkeep_bytes.min(free - reserve / 8), (free - unflushed - LOG_BYTES) / 2);
+            // Even reads make the audit log grow, so it would use up the reserve unless its room were kept too.
+            let growth_bytes = growth_bytes - audit_log.bytes_to_come(space.total_bytes) as i64;
             Some(Room { growth_bytes, upkeep_bytes, pinned_bytes, unpinned_bytes })
         };
         self.host.blocking(measure).await

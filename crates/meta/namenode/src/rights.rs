@@ -12,7 +12,7 @@
 use pactfs_namespace::ReadView;
 use pactfs_types::accounts::check_account_name;
 use pactfs_types::delegation::{Delegation, Warrant};
-use pactfs_types::{Error, Identity, Role, User, check_name};
+use pactfs_types::{Error, Format, Identity, Role, User, check_name};
 
 use crate::registry;
 
@@ -30,6 +30,7 @@ pub(crate) fn rights_of(view: ReadView, peer: &Identity, delegation: Option<&Del
             Ok(registered.unwrap_or_else(|| user.clone()))
         }
         (Role::Admin | Role::Mount, Some(Delegation::Registered(name))) => {
+            require_registry(view, "a mount for all users")?;
             let registered = if check_account_name(name).is_ok() { registered_rights(view, name)? } else { None };
             registered.ok_or_else(|| Error::denied(format!("there is no user called {name:.80}")))
         }
@@ -67,6 +68,11 @@ pub(crate) fn require_admin(peer: &Identity) -> Result<(), Error> {
     }
 }
 
+/// The first format has no registry, and its release cannot read the session of a mount.
+pub(crate) fn require_registry(view: ReadView, what: &str) -> Result<(), Error> {
+    if view.format_in_force() > Some(Format::FIRST) { Ok(()) } else { Err(Error::before_finalize(what)) }
+}
+
 pub(crate) fn check_group_count(groups: &[String]) -> Result<(), Error> {
     if groups.len() > GROUPS_MAX { Err(Error::invalid("a user is in too many groups")) } else { Ok(()) }
 }
@@ -94,7 +100,9 @@ fn registered_rights(view: ReadView, name: &str) -> Result<Option<User>, Error> 
 
 fn submitter_of(view: ReadView, warrant: &Warrant) -> Result<User, Error> {
     let is_pinned = || view.named_pin(&warrant.pin).is_some_and(|pin| pin.only_for.is_some());
-    if check_name(&warrant.pin).is_ok() && warrant.matches_pin() && is_pinned() {
+    let is_vouched_for =
+        || warrant.voucher().and_then(|it| view.owner_at(&it)).is_some_and(|it| User::names_a_node(&it));
+    if check_name(&warrant.pin).is_ok() && is_pinned() && (warrant.matches_pin() || is_vouched_for()) {
         own_rights(view, &warrant.submitter)
     } else {
         Err(Error::denied("this job has ended or its snapshot was deleted, or this worker was never handed it"))

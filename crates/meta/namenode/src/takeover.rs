@@ -49,9 +49,10 @@ impl Coordinator {
         let filesystem = match ReadView::newest(store).filesystem() {
             Some(filesystem) => filesystem,
             None => {
-                let (id, copies) = (FilesystemId(host.random()), config.layout.copies);
+                let (id, copies, format) =
+                    (FilesystemId(host.random()), config.layout.copies, config.new_filesystem_format);
                 let making = pipeline.submit(move |draft| {
-                    draft.raise_format(known.newest);
+                    draft.raise_format(format);
                     draft.format(id, copies)
                 });
                 making.await?

@@ -14,6 +14,7 @@ use std::time::Duration;
 
 use pactfs_audit::AuditLog;
 use pactfs_host::{Disk, Host, Listener, Network, Task};
+use pactfs_namespace::ReadView;
 use pactfs_net::{Call, REVOCATIONS_HOLD_TIME, Reply, RevocationList, serve};
 use pactfs_replica::Replica;
 use pactfs_store::Store;
@@ -96,9 +97,9 @@ impl Namenode {
         let peer_listener = revocations.list.guard_listener(peers.listener, peers.network.identity(), |_| true);
         let peer_network = revocations.list.guard(peers.network);
         let vital_lane = pactfs_net::vital(&peer_network);
-        let reserve =
-            DiskReserve::new(&vital.host, &vital_lane, &config.replica.roster, name, disk.clone(), store.clone());
         let auditor = Auditor { log: Arc::new(AuditLog::new(&host, disk.clone(), config.audit_bytes)) };
+        let (roster, audit_log) = (&config.replica.roster, auditor.log.clone());
+        let reserve = DiskReserve::new(&vital.host, &vital_lane, roster, name, disk.clone(), store.clone(), audit_log);
         let replica =
             Replica::start(peers.host, peer_network, peer_listener, disk, store.clone(), config.replica.clone())?;
         revocations.catch_up();
@@ -139,7 +140,7 @@ impl Namenode {
 
     /// As far as its own store says.
     pub fn format_in_force(&self) -> Option<pactfs_types::Format> {
-        pactfs_namespace::ReadView::newest(&self.node.store).format_in_force()
+        ReadView::newest(&self.node.store).format_in_force()
     }
 
     pub fn auditing(&self) -> Auditing {
@@ -274,6 +275,7 @@ impl NamenodeState {
             is_confirmed: false,
             advice: replica.advice,
             layout: self.config.layout,
+            format: ReadView::newest(&self.store).format_in_force().unwrap_or(self.config.new_filesystem_format),
             reign: Reign::default(),
             position: self.store.applied(),
             in_doubt_batches: replica.in_doubt_batches,

@@ -13,7 +13,7 @@ use pactfs_types::{Error, Identity, NodeName, Role, TxnId, User};
 
 use crate::coordinator::Coordinator;
 use crate::registry;
-use crate::rights::{check_group_count, require_admin, rights_of};
+use crate::rights::{check_group_count, require_admin, require_registry, rights_of};
 use crate::sessions::Session;
 
 impl Coordinator {
@@ -36,7 +36,7 @@ impl Coordinator {
             }
             Request::ChangeUser { name, version, change } => {
                 check_user(peer, &name, &change)?;
-                self.change(move |this, draft| this.change_user(draft, &name, version, change)).await?
+                self.change(move |this, draft| this.change_user(draft, &name, version, change)).await??
             }
             Request::RevokeNode(name) => self.change(move |this, draft| this.revoke_node(draft, name)).await??,
         };
@@ -51,10 +51,11 @@ impl Coordinator {
         name: &str,
         version: u64,
         change: AccountChange,
-    ) -> (Response, Vec<TxnId>) {
+    ) -> Result<(Response, Vec<TxnId>), Error> {
+        require_registry(draft.view(), "the registry of users")?;
         let before = registry::account(draft.view(), name).unwrap_or_default();
         if before.version != version {
-            return (Response::Changed(None), Vec::new());
+            return Ok((Response::Changed(None), Vec::new()));
         }
         let account = match change {
             AccountChange::Admit(groups) => Account { groups, is_revoked: false, version: version + 1, ..before },
@@ -68,10 +69,11 @@ impl Coordinator {
         let aborted = self.end_sessions(draft, |session| {
             session.user.name == name && !session.user.superuser && (account.is_revoked || !now.covers(&session.user))
         });
-        (Response::Changed(Some(account)), aborted)
+        Ok((Response::Changed(Some(account)), aborted))
     }
 
     fn revoke_node(&self, draft: &mut Draft, name: NodeName) -> Result<(Response, Vec<TxnId>), Error> {
+        require_registry(draft.view(), "revocation in a running cluster")?;
         let namenodes = &self.config.replica.roster.namenodes;
         let left = namenodes.iter().filter(|it| it.name != name && !registry::is_node_revoked(draft.view(), &it.name));
         if left.count() < 2 {

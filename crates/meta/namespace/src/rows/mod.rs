@@ -235,6 +235,12 @@ impl<'a> ReadView<'a> {
         self.get(&Key::new(Table::Counters)).unwrap_or_default()
     }
 
+    /// Who owns what is at `path`. It follows no link, and checks no permission.
+    pub fn owner_at(self, path: &pactfs_types::FsPath) -> Option<String> {
+        let child = |folder, name| Some(self.get::<DirEntry>(&DirEntry::key(folder, name))?.inode);
+        Some(self.get::<Inode>(&Inode::key(path.names().try_fold(InodeId::ROOT, child)?))?.owner)
+    }
+
     pub fn named_pin(self, name: &str) -> Option<NamedSnapshot> {
         self.get(&named_pin_key(name))
     }
