@@ -380,7 +380,10 @@ impl Nemesis {
 
     async fn inspect(&self) {
         use pactfs_types::coordinator::Response::Compared;
-        _ = self.operator.request(&Request::BlockManager(block_manager::Request::Rebalance { within_percent: 0 })).await;
+        _ = self
+            .operator
+            .request(&Request::BlockManager(block_manager::Request::Rebalance { within_percent: 0 }))
+            .await;
         if let Ok(Compared(found)) = self.operator.request(&Request::CompareReplicas).await
             && found != Default::default()
         {

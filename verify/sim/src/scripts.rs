@@ -3,12 +3,12 @@
 //!
 //! A script runs on a calm cluster. It is still run from several seeds, for their shapes, settings and schedules.
 
-mod full_disks;
-mod sick;
-pub(crate) mod jobs;
 pub(crate) mod failovers;
+mod full_disks;
+pub(crate) mod jobs;
 pub(crate) mod latecomers;
 pub(crate) mod repair;
+mod sick;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};

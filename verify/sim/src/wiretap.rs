@@ -154,8 +154,7 @@ impl Wiretap {
 
     /// For a step of a view change, also the epoch.
     fn hear_peer(&mut self, passage: &Passage<'_>) -> Result<(Option<Moment>, Option<Epoch>), String> {
-        let (_, incarnation, message): (pactfs_replica::Lineage, _, _) =
-            wire::decode(&passage.frame.head).expect("peers send messages");
+        let (incarnation, message) = wire::decode(&passage.frame.head).expect("peers send messages");
         self.decisions.hear(Process { name: passage.from, incarnation }, &message)?;
         let (moment, epoch) = match message {
             Message::Heartbeat { .. } => (Moment::Heartbeat, None),

@@ -7,9 +7,9 @@ use pactfs_client::{Client, Options};
 use pactfs_types::coordinator::Outcome;
 use pactfs_types::{Identity, Role};
 
-use crate::scripts::{SECOND, path, play_adjusted, replace_coordinator};
 use crate::knobs::Knobs;
 use crate::machine::Process;
+use crate::scripts::{SECOND, path, play_adjusted, replace_coordinator};
 
 fn with_default_timeouts(knobs: &mut Knobs) {
     knobs.namenode.replica.settings = Default::default();

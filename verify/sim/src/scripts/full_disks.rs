@@ -9,8 +9,8 @@ use super::{SECOND, path, play, play_adjusted, until};
 use crate::dice::Dice;
 use crate::jobs::{Habits, JobPlan};
 use crate::knobs::Knobs;
-use crate::world::World;
 use crate::machine::LinkCut;
+use crate::world::World;
 
 fn with_one_task(knobs: &mut Knobs) {
     knobs.add_jobs(&Dice::new(0));

@@ -8,11 +8,11 @@ use pactfs_job_api::{JobState, JobStatus, Stage, Submission};
 use pactfs_types::Role;
 use pactfs_types::coordinator::Request;
 
-use crate::scripts::{SECOND, path, play_adjusted, until};
 use crate::dice::Dice;
 use crate::jobs::{Habits, JobPlan};
 use crate::knobs::Knobs;
 use crate::machine::Weather;
+use crate::scripts::{SECOND, path, play_adjusted, until};
 use crate::world::World;
 
 /// By then every repeat has arrived.

@@ -10,8 +10,8 @@ use pactfs_types::{NodeName, Role};
 use super::{SECOND, path, play_adjusted, replace_coordinator};
 use crate::knobs::{BLOCK_SERVICE, Knobs};
 use crate::machine::LinkCut;
-use crate::world::World;
 use crate::scripts::until;
+use crate::world::World;
 
 fn with_default_timeouts(knobs: &mut Knobs) {
     knobs.namenode.replica.settings = Default::default();
@@ -211,4 +211,3 @@ fn a_silent_namenode_delays_no_write_once_the_others_have_room_again() {
         assert!(longest < SECOND / 2, "a write took {longest:?}");
     });
 }
-

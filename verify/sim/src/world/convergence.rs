@@ -25,7 +25,8 @@ impl World {
         if let Some(old) = old.iter().find(|old| !pins.iter().any(|pin| (old.from..old.until).contains(pin))) {
             return Err(format!("none of {named_pins} snapshots can see {old:?}, and it is kept"));
         }
-        if let Some((id, block)) = view.blocks(None).find(|(_, block)| block.copies.len() != block.wanted.into()) {
+        if let Some((id, block)) = view.blocks(None).find(|(_, block)| block.copies.len() != usize::from(block.wanted))
+        {
             return Err(format!("block {id} wants {} copies, and has {:?}", block.wanted, block.copies));
         }
         for machine in self.all(Role::Datanode) {
