@@ -7,7 +7,7 @@
 use std::io;
 use std::sync::Arc;
 
-/// What [`File::write_pages_uncached`] writes whole.
+/// A file takes room on its disk in these.
 pub const PAGE_BYTES: usize = 4096;
 
 /// Names are relative to the data folder, with `/` between their parts. The data folder itself is `""`.
@@ -66,12 +66,6 @@ pub trait File: Send + Sync + 'static {
             offset += piece.len() as u64;
         }
         Ok(())
-    }
-
-    /// As `write_pieces_at`, but past the page cache where that is possible. It still needs a `sync`. `offset` is the
-    /// start of a page, and the rest of the last page may be zeroed.
-    fn write_pages_uncached(&self, offset: u64, pieces: &[&[u8]]) -> io::Result<()> {
-        self.write_pieces_at(offset, pieces)
     }
 
     /// Has the disk take what was written to a range, and waits for that. It promises nothing, but leaves less for the

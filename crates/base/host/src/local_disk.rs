@@ -6,18 +6,18 @@
 //! Every name is looked up from the folder that was claimed, and not by its path. So a disk that is mounted on that path
 //! later is never touched by a process that has not read it.
 
-use std::fs::{self, OpenOptions, TryLockError};
+use std::fs::{self, TryLockError};
 use std::io;
+use std::num::NonZeroU64;
 use std::os::fd::AsRawFd;
-use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt, MetadataExt};
+use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::num::NonZeroU64;
 
-use rustix::fs::{FallocateFlags, Advice, AtFlags, Dir, Mode, OFlags};
+use rustix::fs::{Advice, AtFlags, Dir, FallocateFlags, Mode, OFlags};
 use rustix::io::Errno;
 
-use crate::{Disk, DiskSpace, File, PAGE_BYTES, replace_file};
+use crate::{Disk, DiskSpace, File, replace_file};
 
 const OWNER_FILE: &str = "owner";
 
@@ -76,9 +76,7 @@ impl LocalDisk {
         let name = if name.is_empty() { "." } else { name };
         Ok(rustix::fs::openat(&self.folder, name, flags | OFlags::CLOEXEC, Mode::RUSR | Mode::WUSR)?.into())
     }
-
 }
-
 
 fn label(owner: &str) -> String {
     format!("{owner}\n{:08x}\n", crc32fast::hash(owner.as_bytes()))
@@ -150,18 +148,6 @@ impl File for fs::File {
         self.write_all_at(data, offset)
     }
 
-    fn write_pages_uncached(&self, offset: u64, pieces: &[&[u8]]) -> io::Result<()> {
-        // The flag belongs to a descriptor, and readers share ours. Opening another takes microseconds.
-        let same_file = format!("/proc/self/fd/{}", self.as_raw_fd());
-        let direct = OpenOptions::new().write(true).custom_flags(libc::O_DIRECT).open(same_file);
-        match direct.map(|direct| write_from_aligned_copy(&direct, offset, pieces)) {
-            Ok(Err(error)) if error.kind() != io::ErrorKind::InvalidInput => Err(error),
-            Ok(Ok(())) => Ok(()),
-            // This filesystem has no direct writes, or wants larger pages for them.
-            Ok(Err(_)) | Err(_) => self.write_pieces_at(offset, pieces),
-        }
-    }
-
     fn set_size(&self, size: u64) -> io::Result<()> {
         self.set_len(size)
     }
@@ -212,16 +198,6 @@ impl File for fs::File {
     fn read_cached_onto(&self, offset: u64, bytes: usize, out: &mut Vec<u8>) -> io::Result<()> {
         read_without_zeroing(self, offset, bytes, out, libc::RWF_NOWAIT)
     }
-}
-
-fn write_from_aligned_copy(file: &fs::File, offset: u64, pieces: &[&[u8]]) -> io::Result<()> {
-    let bytes = pieces.iter().map(|piece| piece.len()).sum::<usize>().next_multiple_of(PAGE_BYTES);
-    let mut copy = Vec::<u8>::with_capacity(PAGE_BYTES + bytes);
-    let start = copy.as_ptr().addr().wrapping_neg() % PAGE_BYTES;
-    copy.resize(start, 0);
-    pieces.iter().for_each(|piece| copy.extend_from_slice(piece));
-    copy.resize(start + bytes, 0);
-    file.write_all_at(&copy[start..], offset)
 }
 
 fn read_without_zeroing(file: &fs::File, offset: u64, bytes: usize, out: &mut Vec<u8>, flags: i32) -> io::Result<()> {
@@ -284,18 +260,6 @@ mod tests {
         assert!(precious.iter().all(|file| fs::read(file).is_ok_and(|content| content == b"precious")));
         assert_eq!(disk.list("segments").unwrap(), ["3"]);
         assert!(!disk.is_in_place());
-    }
-
-    #[test]
-    fn pages_written_past_the_cache_replace_those_in_it_and_leave_their_neighbours() {
-        let (file, page) = (tempfile::tempfile().unwrap(), PAGE_BYTES as u64);
-        File::write_at(&file, 0, &[1; 4 * PAGE_BYTES]).unwrap();
-        file.write_pages_uncached(page, &[&[2; 100], &[3; PAGE_BYTES]]).unwrap();
-        // No disk takes this one directly.
-        file.write_pages_uncached(4 * page + 1, &[&[4]]).unwrap();
-        let found = file.read_all().unwrap();
-        assert!(found.starts_with(&[&[1; PAGE_BYTES][..], &[2; 100], &[3; PAGE_BYTES]].concat()));
-        assert!(found[3 * PAGE_BYTES..].starts_with(&[&[1; PAGE_BYTES][..], &[0, 4]].concat()));
     }
 
     #[test]

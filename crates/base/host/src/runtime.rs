@@ -189,10 +189,10 @@ impl Host {
 
 #[cfg(test)]
 mod tests {
-use std::sync::atomic::AtomicU64;
-use std::sync::atomic::Ordering::Relaxed;
+    use std::sync::atomic::AtomicU64;
+    use std::sync::atomic::Ordering::Relaxed;
 
-use super::*;
+    use super::*;
 
     /// Its wall clock stands still, and its random numbers are the same in each run.
     struct Stopped(Duration, AtomicU64);

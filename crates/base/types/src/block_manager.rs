@@ -29,9 +29,9 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::checksum::BlockSum;
 use crate::ticket::{ReadTicket, Signed};
 use crate::{BlockId, CopyId, FilesystemId, Incarnation, NodeName, Position, Reign, TxnId};
-use crate::checksum::BlockSum;
 
 /// The most items in any one list of a report or of orders.
 pub const ITEMS_MAX: usize = 4096;

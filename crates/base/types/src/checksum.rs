@@ -8,10 +8,10 @@
 //! Those sums are CRCs, which find accidents. A writer can give any two texts the same CRC, so whether two copies hold
 //! the same bytes is told by a [`BlockSum`], which is cryptographic.
 
-use std::ops::Range;
 use std::fmt;
+use std::ops::Range;
 
-use serde::{Deserialize, Serialize, Deserializer, Serializer, de};
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
 use crate::BlockId;
 
@@ -118,7 +118,6 @@ impl de::Visitor<'_> for BlockSum {
         Ok(self)
     }
 }
-
 
 /// The whole chunks that hold `range` of a block of `block_bytes`.
 pub fn whole_chunks(range: Range<u32>, block_bytes: u32) -> Range<u32> {

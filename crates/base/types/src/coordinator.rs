@@ -12,7 +12,7 @@ use crate::format::Since;
 use crate::op::{Located, Step, StepResult};
 use crate::quota::QuotaReport;
 use crate::ticket::{Claim, ReadTicket, Receipt, Signed, WriteTicket};
-use crate::{Error, Format, FsPath, NodeName, Position, Reign, SessionId, TxnId, block_manager, wire, InodeId};
+use crate::{Error, Format, FsPath, InodeId, NodeName, Position, Reign, SessionId, TxnId, block_manager, wire};
 
 /// A session ends, and its transactions with it, when the coordinator has heard no renewal or other request of it for this long.
 /// A worker's lasts longer.

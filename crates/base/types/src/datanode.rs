@@ -3,7 +3,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::checksum::{Chunk, BlockSum};
+use crate::checksum::{BlockSum, Chunk};
 use crate::ticket::{ReadTicket, Receipt, Signed, WriteTicket};
 use crate::{NodeName, wire};
 

@@ -294,10 +294,13 @@ impl Op {
         step.iter().any(|op| op.may_add() && !times_truncation(op))
     }
 
- fn may_add(&self) -> bool {
+    fn may_add(&self) -> bool {
         use Op::{DeleteSnapshot, ExpectLastLink, Label, Remove, SetQuota, Truncate};
         let frees = matches!(self, Remove { .. } | DeleteSnapshot { .. } | Truncate { .. } | ExpectLastLink { .. });
-        let adds_nothing = matches!(self, Label(_) | Self::ExpectLasting { .. } | Self::ChangeXattr { change: XattrChange::Remove, .. });
+        let adds_nothing = matches!(
+            self,
+            Label(_) | Self::ExpectLasting { .. } | Self::ChangeXattr { change: XattrChange::Remove, .. }
+        );
         // A quota is how an administrator stops whoever is filling the disks.
         !(frees || self.only_reads() || adds_nothing || matches!(self, SetQuota { .. }))
     }

@@ -9,8 +9,8 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{BlockId, CopyId, Incarnation, NodeName, Reign, wire};
 use crate::checksum::BlockSum;
+use crate::{BlockId, CopyId, Incarnation, NodeName, Reign, wire};
 
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Key(#[serde(with = "hex")] pub [u8; 32]);

@@ -35,7 +35,6 @@ pub fn parse_duration(text: &str) -> Result<Duration, String> {
     parsed.map(|time| time.min(YEAR)).ok_or_else(|| TIME_ADVICE.to_owned())
 }
 
-
 /// The same, but a bare number is seconds, as it is for `sleep` and `timeout`. Flags take this form. Files do not, because
 /// the reader of `worker_silence = "800"` could not tell what it means.
 pub fn parse_duration_or_seconds(text: &str) -> Result<Duration, String> {

@@ -19,10 +19,10 @@ use crate::acceptor::Acceptor;
 use crate::context::MachineContext;
 use crate::log::MemoryLog;
 use crate::message::{DiskReport, Fitness, SealReply};
-use crate::outliers::Peak;
-use crate::{Effect, Epoch, LogEntry, LogWrite, Mark, Message, Splice, Standing, Tail, View};
 use crate::namenode::damage::Damage;
 use crate::namenode::past::Past;
+use crate::outliers::Peak;
+use crate::{Effect, Epoch, LogEntry, LogWrite, Mark, Message, Splice, Standing, Tail, View};
 
 /// What a namenode finds on its disk. Its store has applied everything before `undecided`.
 #[derive(Clone, Debug, Default)]

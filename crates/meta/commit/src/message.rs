@@ -6,10 +6,10 @@ use bytes::Bytes;
 use pactfs_types::{Incarnation, NodeName, Position};
 use serde::{Deserialize, Serialize};
 
-use crate::view::ViewHistory;
-use crate::{Epoch, Standing, Tail, View};
 use crate::namenode::damage::Damage;
 use crate::namenode::past::Past;
+use crate::view::ViewHistory;
+use crate::{Epoch, Standing, Tail, View};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Message {

@@ -9,9 +9,9 @@ use crate::context::MachineContext;
 use crate::detector::{Detector, Heard};
 use crate::log::MemoryLog;
 use crate::message::{DiskReport, Fitness, PeerReport};
+use crate::namenode::damage::Damage;
 use crate::rejoin_backoff::RejoinBackoff;
 use crate::{MEMBERS_MIN, Process, View};
-use crate::namenode::damage::Damage;
 
 #[derive(Clone, Debug)]
 pub struct ViewPlan {

@@ -38,9 +38,9 @@ use crate::context::MachineContext;
 use crate::detector::Detector;
 use crate::log::MemoryLog;
 use crate::message::{ProbeReply, SealReply};
+use crate::namenode::past;
 use crate::plan::ViewPlan;
 use crate::{Epoch, MEMBERS_MIN, Message, Process, Standing, Tail, View, cover};
-use crate::namenode::past;
 
 /// A namenode's record of its attempts to form a view, and the one that is under way.
 #[derive(Default)]

@@ -4,26 +4,26 @@
 //! the quotas, and writes the resulting rows. If any of that fails, the batch is left as it was.
 
 use std::borrow::Cow;
+use std::cell::LazyCell;
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
-use std::cell::LazyCell;
 
 use pactfs_types::config::COPIES_MIN;
 use pactfs_types::op::Kind;
 use pactfs_types::{BlockId, Error, InodeId, Result, TxnId};
 
 use crate::limits::{COMMIT_BYTES_MAX, too_large};
-use crate::rows::extents::{ExtentRow, StoredExtent, FileExtent};
+use crate::rows::eras::{CHEAP_ERAS_MAX, ERAS_MAX, Shape};
+use crate::rows::extents::{ExtentRow, FileExtent, StoredExtent};
 use crate::rows::key::{Key, Table};
 use crate::rows::quotas::subject_of;
 use crate::rows::{DirEntry, Inode, InodeActivity, add, size_key};
 use crate::sequencer::Draft;
 use crate::sequencer::blocks::{NewBlock, References};
 use crate::sequencer::deferred_work::DeferredWork;
-use crate::transaction::{Census, FileEdits, Merge, Patch, Touch, Transaction};
-use crate::rows::eras::{CHEAP_ERAS_MAX, ERAS_MAX, Shape};
 use crate::sequencer::staging::{Staged, staged_key};
+use crate::transaction::{Census, FileEdits, Merge, Patch, Touch, Transaction};
 
 /// A file is queued for compaction each time it gains this many fragments.
 const FRAGMENTS_MAX: u32 = 32;

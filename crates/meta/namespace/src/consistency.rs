@@ -93,7 +93,9 @@ fn recount_inodes(view: ReadView<'_>, totals: &mut Counters) -> Result<(), Strin
             agree(&format!("links of removed {folder}"), 0, view.activity(folder).links)?;
             removed_folders += 1;
         }
-        if let DeferredWork::DismantleFolder { folder: inode, .. } | DeferredWork::DismantleFile { file: inode, .. } = work {
+        if let DeferredWork::DismantleFolder { folder: inode, .. } | DeferredWork::DismantleFile { file: inode, .. } =
+            work
+        {
             agree(&format!("links of discarded {inode}"), links.insert(inode, 0), None)?;
         }
     }
@@ -102,7 +104,8 @@ fn recount_inodes(view: ReadView<'_>, totals: &mut Counters) -> Result<(), Strin
         let inodes = rows_in(view, Table::Inode).filter(|key| !is_size_key(key)).map(|key| key.parts().take());
         agree("inodes", links.keys().copied().collect::<Vec<InodeId>>(), inodes.collect())?;
     }
-    for table in [Table::Entry, Table::Inode, Table::Note, Table::Xattrs, Table::Activity, Table::Removers, Table::Home] {
+    for table in [Table::Entry, Table::Inode, Table::Note, Table::Xattrs, Table::Activity, Table::Removers, Table::Home]
+    {
         for inode in rows_in(view, table).map(|key| key.parts().take()).filter(|&inode| inode != NAMED_PINS) {
             agree(&format!("{table:?} row's inode {inode} exists"), true, view.row(&Inode::key(inode)).is_some())?;
         }

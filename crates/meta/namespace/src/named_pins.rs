@@ -55,10 +55,7 @@ impl Draft {
     pub fn expire_snapshot(&mut self, pin: NamedSnapshot) {
         if self.view().named_pin(&pin.name).as_ref() == Some(&pin) {
             self.remove(named_pin_key(&pin.name));
-            self.set_activity(
-                NAMED_PINS,
-                &InodeActivity { changed: self.position(), ..InodeActivity::default() },
-            );
+            self.set_activity(NAMED_PINS, &InodeActivity { changed: self.position(), ..InodeActivity::default() });
             self.authors.forget(&named_pin_key(&pin.name));
             self.note_pin_changes(PinChanges { made: Vec::new(), deleted: vec![pin] });
         }

@@ -31,7 +31,8 @@ impl Arbiter {
         config: Config,
     ) -> io::Result<Self> {
         let peers = Peers::new(&host, network, Role::Arbiter, &config)?;
-        let arbiter = Mutex::new(pactfs_commit::ArbiterMachine::new(peers.me, Names::of(&config.roster), config.settings));
+        let arbiter =
+            Mutex::new(pactfs_commit::ArbiterMachine::new(peers.me, Names::of(&config.roster), config.settings));
         let (links, dialers) = peers.links();
         let linked = Arc::new(Linked { arbiter, links });
         let namenodes = config.roster.namenodes.iter().map(|namenode| namenode.name).collect();

@@ -37,7 +37,7 @@ use pactfs_types::{NodeName, Role};
 pub use arbiter::Arbiter;
 pub use config::Config;
 pub use leadership::{Deposed, Leadership};
-pub use pactfs_commit::{BATCH_BYTES_MAX, Settings, ReplicaStatus};
+pub use pactfs_commit::{BATCH_BYTES_MAX, ReplicaStatus, Settings};
 
 use crate::log::DiskLog;
 use crate::peers::Peers;

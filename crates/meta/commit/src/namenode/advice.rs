@@ -8,11 +8,11 @@ use std::time::Duration;
 use pactfs_types::NodeName;
 
 use crate::message::{DiskReport, Fitness};
-use crate::{MEMBERS_MIN, NamenodeMachine, Process, View, Standing};
-use crate::namenode::declaration::second_loss;
 use crate::namenode::damage::Damage;
-use crate::namenode::past::Past;
+use crate::namenode::declaration::second_loss;
 use crate::namenode::past;
+use crate::namenode::past::Past;
+use crate::{MEMBERS_MIN, NamenodeMachine, Process, Standing, View};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct ReplicaStatus {

@@ -12,12 +12,12 @@ use pactfs_types::NodeName;
 
 use crate::coordinator::{Breakage, CommitCoordinator};
 use crate::message::{Fitness, PeerReport, ProbeReply, SealReply};
+use crate::namenode::past;
 use crate::outliers::{Slowness, stall_limit};
 use crate::plan::ViewPlanner;
 use crate::proposer::{Installing, Probing, Proposal, ProposalPhase, Sealing};
 use crate::view::newest_active;
-use crate::{Effect, Epoch, NamenodeMachine, Process, View, cover, Standing};
-use crate::namenode::past;
+use crate::{Effect, Epoch, NamenodeMachine, Process, Standing, View, cover};
 
 impl NamenodeMachine {
     fn is_broken(&self, coordinator: &CommitCoordinator) -> bool {
@@ -124,7 +124,9 @@ impl NamenodeMachine {
             ProposalPhase::Probing(probing) if waited >= self.patience_with(&probing) => {
                 return self.seal_if_promising(&probing);
             }
-            ProposalPhase::Sealing(mut sealing) if awaited.is_empty() && sealing.is_covered(declared_lost, &self.cx) => {
+            ProposalPhase::Sealing(mut sealing)
+                if awaited.is_empty() && sealing.is_covered(declared_lost, &self.cx) =>
+            {
                 sealing.leave_out(|name| self.is_shunned(name), declared_lost, &self.cx);
                 return self.install(&sealing);
             }

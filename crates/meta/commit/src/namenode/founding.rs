@@ -55,17 +55,18 @@ impl NamenodeMachine {
 
 #[cfg(test)]
 mod tests {
-use pactfs_types::Incarnation;
+    use pactfs_types::Incarnation;
 
-use super::*;
-use crate::{Names, Process, Settings, Recovered};
+    use super::*;
+    use crate::{Names, Process, Recovered, Settings};
 
     #[test]
     fn namenodes_that_were_told_of_no_datanodes_give_any_that_run_time_to_speak() {
         let namenodes: Vec<NodeName> = ["nn1", "nn2", "nn3"].map(|name| name.parse().unwrap()).into();
         let me = Process { name: namenodes[0], incarnation: Incarnation(1) };
         let settings = Settings { datanodes: Some(Vec::new()), ..Settings::default() };
-        let mut node = NamenodeMachine::new(me, Names { namenodes, arbiters: Vec::new() }, settings, Recovered::default());
+        let mut node =
+            NamenodeMachine::new(me, Names { namenodes, arbiters: Vec::new() }, settings, Recovered::default());
         assert!(node.objection_to_founding().is_some());
         node.cx.now += HEARING_TIME;
         assert!(node.objection_to_founding().is_none());

@@ -4,16 +4,16 @@
 //! the coordinator. This file routes each event to the right role. The rules themselves are in the roles' own modules.
 
 mod advice;
-mod election;
-mod self_checks;
 pub(crate) mod damage;
 pub(crate) mod declaration;
+mod election;
 pub(crate) mod founding;
 pub(crate) mod past;
+mod self_checks;
 
+use std::collections::BTreeMap;
 use std::fmt::Display;
 use std::time::Duration;
-use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use pactfs_types::{Incarnation, NodeName, Position};
@@ -27,16 +27,16 @@ use crate::handover::Handover;
 use crate::log::weight;
 use crate::member::Member;
 use crate::message::{DiskReport, Fitness, PeerReport, ProbeReply};
+use crate::namenode::damage::Damage;
+use crate::namenode::declaration::Declaration;
+use crate::namenode::founding::Founding;
+use crate::namenode::past::Past;
 use crate::proposer::Election;
 use crate::rejoin_backoff::RejoinBackoff;
 use crate::starvation::Starvation;
 use crate::{
     BATCH_BYTES_MAX, Effect, Event, LogEntry, Mark, Message, Names, Process, Recovered, Settings, Standing, Tail, View,
 };
-use crate::namenode::declaration::Declaration;
-use crate::namenode::founding::Founding;
-use crate::namenode::damage::Damage;
-use crate::namenode::past::Past;
 
 const STAND_DOWN_TIME: Duration = Duration::from_secs(3);
 
@@ -158,7 +158,6 @@ impl NamenodeMachine {
         self.detector.heard().any(|heard| heard.process.name == name)
     }
 
-
     /// Whom to ask for decided batches, and the log to ask with, if we are behind and free to catch up.
     pub fn catch_up_source(&self) -> Option<(NodeName, Standing)> {
         let promise = self.acceptor.promise();
@@ -216,7 +215,8 @@ impl NamenodeMachine {
         })
     }
 
- fn sources_ahead_of(&self, ours: Standing) -> impl Iterator<Item = (&Heard, DiskReport)> { self.sources_for( ours).filter(move |(_, DiskReport { standing: theirs, .. })| {
+    fn sources_ahead_of(&self, ours: Standing) -> impl Iterator<Item = (&Heard, DiskReport)> {
+        self.sources_for(ours).filter(move |(_, DiskReport { standing: theirs, .. })| {
             // With a later log epoch and no more decided, it may be that our store has lost its log.
             theirs.decided.position > ours.decided.position
                 || (theirs.log_epoch > ours.log_epoch && theirs.decided != ours.decided)

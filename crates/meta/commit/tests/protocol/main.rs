@@ -1,5 +1,6 @@
 //! The state machines alone, on a pretended network and disks: races that we can name, and random ones.
 
+mod disks;
 mod joining;
 mod node;
 mod promises;
@@ -7,4 +8,3 @@ mod races;
 mod random;
 mod sick;
 mod world;
-mod disks;

@@ -11,12 +11,12 @@ use std::iter;
 use pactfs_types::{InodeId, Position};
 use serde::{Deserialize, Serialize};
 
-use crate::sequencer::blocks::References;
-use crate::sequencer::deferred_work::DeferredWork;
 use crate::rows::extents::{ExtentRow, StoredExtent};
 use crate::rows::size_key;
-use crate::sequencer::Draft;
 use crate::rows::view::ReadView;
+use crate::sequencer::Draft;
+use crate::sequencer::blocks::References;
+use crate::sequencer::deferred_work::DeferredWork;
 
 /// Every read of the file decodes them all. Only a truncation further out than all the others adds to them.
 pub(crate) const ERAS_MAX: usize = 64;
@@ -100,7 +100,8 @@ impl Draft {
         if !self.settle(references).is_empty() && self.view().size(file) > 0 {
             self.queue_fragmented(file);
         }
-        let rest = extents.get(budget - 1).map(|last| DeferredWork::DropExtents { file, era, after: last.row.extent.end() });
+        let rest =
+            extents.get(budget - 1).map(|last| DeferredWork::DropExtents { file, era, after: last.row.extent.end() });
         (extents.len(), rest)
     }
 }

@@ -10,9 +10,9 @@ use pactfs_types::config::BLOCK_BYTES_MIN;
 use pactfs_types::{BlockId, InodeId, Position};
 use serde::{Deserialize, Serialize};
 
+use crate::rows::eras::{Shape, Stretch};
 use crate::rows::key::{Key, Table};
 use crate::rows::view::ReadView;
-use crate::rows::eras::{Shape, Stretch};
 
 /// A range of a file, and the range of a block that holds its bytes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -11,9 +11,9 @@ use pactfs_types::InodeId;
 use pactfs_types::op::{REMOVED_FOLDER, SYSTEM_FOLDER};
 
 use crate::rows::key::{Key, Table};
-use crate::rows::{InodeActivity, DirEntry, add};
-use crate::sequencer::Draft;
 use crate::rows::view::ReadView;
+use crate::rows::{DirEntry, InodeActivity, add};
+use crate::sequencer::Draft;
 
 /// What a transaction does to the names that one file has in one folder.
 #[derive(Clone, Copy, Debug)]

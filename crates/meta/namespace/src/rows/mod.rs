@@ -154,12 +154,17 @@ pub(crate) enum ChangeTime {
 
 impl Default for InodeActivity {
     fn default() -> Self {
-        Self { changed: Position(0),
+        Self {
+            changed: Position(0),
             changed_by: None,
-            job: None, mtime_ns: None,
+            job: None,
+            mtime_ns: None,
             atime_ns: None,
-            ctime: ChangeTime::WhenMade, links: 1,
-            linked: Position(0), fragments: 0, }
+            ctime: ChangeTime::WhenMade,
+            links: 1,
+            linked: Position(0),
+            fragments: 0,
+        }
     }
 }
 

@@ -11,9 +11,9 @@ use pactfs_types::op::NamedSnapshot;
 use pactfs_types::{InodeId, Position};
 use serde::{Deserialize, Serialize};
 
+use crate::rows::Inode;
 use crate::rows::key::{Key, Table};
 use crate::rows::view::ReadView;
-use crate::rows::Inode;
 
 /// More kinds of closed folder than this on one path count as one that is closed to all.
 const GATES_MAX: usize = 32;
@@ -58,7 +58,6 @@ impl<'a> ReadView<'a> {
         self.scan(Key::new(Table::Tombstone).with(file).all_after(Some(InodeId::ROOT))).map(|(_, loss)| loss)
     }
 }
-
 
 impl Tombstone {
     pub fn key(inode: InodeId) -> Key {

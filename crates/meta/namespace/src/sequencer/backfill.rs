@@ -28,7 +28,8 @@ impl Draft {
     pub(super) fn count_usage(&mut self, budget: usize) -> (usize, Option<DeferredWork>) {
         let Tally::Below(next) = self.tally else { return (0, None) };
         let view = self.view();
-        let mut inodes = view.rows(Inode::key(next)..Key::new(Table::Inode).all().end).filter(|(key, _)| !is_size_key(key));
+        let mut inodes =
+            view.rows(Inode::key(next)..Key::new(Table::Inode).all().end).filter(|(key, _)| !is_size_key(key));
         let (mut charges, mut spent) = (Charges::default(), 0);
         for (key, row) in inodes.by_ref().take(budget) {
             let (id, inode): (InodeId, Inode) = (key.parts().take(), decode(&row.value));

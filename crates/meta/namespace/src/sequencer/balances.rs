@@ -6,9 +6,10 @@ use pactfs_types::quota::{Quota, QuotaSubject, QuotaUsage};
 use rustc_hash::FxHashMap;
 
 use crate::rows::{Inode, add};
+use crate::sequencer::MUTATION_OVERHEAD_BYTES;
 
-/// What a row of usage takes in a batch beyond its subject's name, at most.
-pub(super) const USAGE_ROW_BYTES: usize = 48;
+/// What a row of usage takes in a batch beyond its subject's name, at most: two tags, and varints of 128 and 64 bits.
+pub(super) const USAGE_ROW_BYTES: usize = MUTATION_OVERHEAD_BYTES + 2 + 19 + 10;
 
 /// The newest quota and usage of each subject that this reign has charged.
 #[derive(Default)]

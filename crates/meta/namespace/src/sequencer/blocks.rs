@@ -9,12 +9,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
+use pactfs_store::Row;
+use pactfs_types::checksum::BlockSum;
 use pactfs_types::config::{COPIES_MAX, COPIES_MIN};
 use pactfs_types::{BlockId, CopyId, InodeId, NodeName, Position};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
-use pactfs_store::Row;
-use pactfs_types::checksum::BlockSum;
 
 use crate::rows::add;
 use crate::rows::extents::ExtentRow;

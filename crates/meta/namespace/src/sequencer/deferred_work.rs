@@ -13,13 +13,13 @@ use pactfs_types::op::Kind;
 use serde::{Deserialize, Serialize};
 
 use crate::rows::extents::{ExtentRow, StoredExtent};
+use crate::rows::homes::Shift;
 use crate::rows::key::{Key, Table};
 use crate::rows::{DirEntry, Inode, InodeActivity, attachment_keys, size_key};
 use crate::sequencer::Draft;
 use crate::sequencer::balances::Charges;
 use crate::sequencer::blocks::References;
 use crate::sequencer::removers::Removers;
-use crate::rows::homes::Shift;
 
 /// Each resumes where it stopped, rather than scan again past the rows that it has removed.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -134,9 +134,7 @@ impl Draft {
                     self.refund(entry.inode, &mut refunds);
                     self.discard(*entry);
                 }
-                linked => {
-                    self.set_activity(entry.inode, &InodeActivity { links: linked.links - 1, ..linked })
-                }
+                linked => self.set_activity(entry.inode, &InodeActivity { links: linked.links - 1, ..linked }),
             }
         }
         self.charge(refunds);

@@ -4,13 +4,13 @@
 
 use crate::sequencer::Draft;
 use crate::sequencer::blocks::References;
-use pactfs_types::InodeId;
 use pactfs_store::Row;
+use pactfs_types::InodeId;
 use std::iter;
 use std::ops::Range;
 
-use crate::rows::extents::{ExtentRow, StoredExtent};
 use crate::rows::eras::Shape;
+use crate::rows::extents::{ExtentRow, StoredExtent};
 use crate::rows::view::decode;
 
 /// Of one scan. A longer one is a read or a truncate of a whole file, whose extents nobody is likely to want again.

@@ -31,6 +31,7 @@ use pactfs_types::op::{Kind, PAGE_MAX};
 use pactfs_types::{FilesystemId, Format, InodeId, Position};
 use serde::Serialize;
 
+use crate::limits::COMMIT_BYTES_MAX;
 use crate::rows::extents::StoredExtent;
 use crate::rows::key::{Key, Table};
 use crate::rows::latest::{DecidedRows, Latest};
@@ -43,7 +44,6 @@ use crate::sequencer::authors::Authors;
 use crate::sequencer::balances::{Balances, Charges};
 use crate::sequencer::extent_cache::ExtentCache;
 use crate::sequencer::overwrites::Overwrites;
-use crate::limits::COMMIT_BYTES_MAX;
 
 /// Owns the root folder, and is the name of a cluster's first administrator.
 const ROOT_OWNER: &str = "admin";

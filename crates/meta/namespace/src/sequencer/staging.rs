@@ -12,12 +12,12 @@ use std::collections::BTreeMap;
 
 use pactfs_types::{InodeId, Position};
 
-use crate::sequencer::blocks::References;
-use crate::sequencer::deferred_work::DeferredWork;
 use crate::rows::eras::Shape;
-use crate::rows::extents::{FileExtent, ExtentRow};
+use crate::rows::extents::{ExtentRow, FileExtent};
 use crate::rows::key::{Key, Table};
 use crate::sequencer::Draft;
+use crate::sequencer::blocks::References;
+use crate::sequencer::deferred_work::DeferredWork;
 use crate::transaction::{Loan, Patch, Transaction};
 
 /// What a transaction has staged, by file.

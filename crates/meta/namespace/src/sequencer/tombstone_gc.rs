@@ -1,9 +1,9 @@
 //! Garbage collection of tombstones: each is kept only for as long as a named snapshot shows its file.
 
+use crate::rows::Inode;
 use crate::rows::key::{Key, Table};
 use crate::rows::tombstones::{Loss, Tombstone, TombstoneSweep, Turn};
 use crate::rows::view::ReadView;
-use crate::rows::Inode;
 use crate::sequencer::Draft;
 use crate::sequencer::deferred_work::DeferredWork;
 use pactfs_types::op::{Kind, NamedSnapshot};
@@ -81,7 +81,11 @@ impl Draft {
         }
     }
 
-    pub(crate) fn forget_tombstones(&mut self, after: Option<(InodeId, InodeId)>, budget: usize) -> (usize, Option<DeferredWork>) {
+    pub(crate) fn forget_tombstones(
+        &mut self,
+        after: Option<(InodeId, InodeId)>,
+        budget: usize,
+    ) -> (usize, Option<DeferredWork>) {
         let tombstones: Vec<_> = self.view().rows(Key::new(Table::Tombstone).all_after(after)).take(budget).collect();
         for (key, row) in &tombstones {
             let id = key.parts().take();
@@ -93,7 +97,7 @@ impl Draft {
         }
         let after = tombstones.get(budget - 1).map(|(last, _)| last.parts().take());
         if after.is_none() {
-        self.named_snapshots.sweep = match self.named_snapshots.sweep {
+            self.named_snapshots.sweep = match self.named_snapshots.sweep {
                 TombstoneSweep::MustRunAgain | TombstoneSweep::Unknown => TombstoneSweep::Running,
                 TombstoneSweep::Running | TombstoneSweep::Idle => TombstoneSweep::Idle,
             };

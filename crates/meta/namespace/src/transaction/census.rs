@@ -5,10 +5,10 @@
 use pactfs_types::InodeId;
 use rustc_hash::FxHashMap;
 
-use crate::transaction::Transaction;
 use crate::rows::homes::home_key;
-use crate::rows::{DirEntry, Inode};
 use crate::rows::view::ReadView;
+use crate::rows::{DirEntry, Inode};
+use crate::transaction::Transaction;
 
 /// Counting so few takes no longer than finding out that there is no need.
 const ALWAYS_COUNTED_MAX: u64 = 8;
@@ -26,7 +26,13 @@ pub(crate) struct Census {
 
 impl Census {
     /// The names that `file` has with the changes of `transaction` over `view`, unless `work` would pass `work_max`.
-    pub fn links(&mut self, transaction: &Transaction, view: ReadView<'_>, file: InodeId, work_max: usize) -> Option<u64> {
+    pub fn links(
+        &mut self,
+        transaction: &Transaction,
+        view: ReadView<'_>,
+        file: InodeId,
+        work_max: usize,
+    ) -> Option<u64> {
         let writes = &transaction.writes;
         let stored = if transaction.made(file) { 1 } else { view.activity(file).links };
         let entries = stored.saturating_add_signed(writes.touches.get(&file).map_or(0, |touch| touch.links));
@@ -69,7 +75,13 @@ impl Census {
         self.is_tidy
     }
 
-    fn is_removed(&mut self, txn: &Transaction, view: ReadView<'_>, mut folder: InodeId, work_max: usize) -> Option<bool> {
+    fn is_removed(
+        &mut self,
+        txn: &Transaction,
+        view: ReadView<'_>,
+        mut folder: InodeId,
+        work_max: usize,
+    ) -> Option<bool> {
         let mut climbed = Vec::new();
         let is_removed = loop {
             if let Some(&known) = self.is_removed.get(&folder) {

@@ -12,9 +12,9 @@ use std::ops::Bound::{Excluded, Unbounded};
 use std::ops::Range;
 use std::{iter, mem};
 
+use pactfs_types::InodeId;
 use pactfs_types::op::FILE_BYTES_MAX;
 use rangemap::RangeSet;
-use pactfs_types::InodeId;
 
 use crate::rows::extents::FileExtent;
 

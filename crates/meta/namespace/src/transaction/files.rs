@@ -11,10 +11,10 @@ use rustc_hash::FxHashMap;
 use super::Transaction;
 use super::content::{FileEdit, Loan, Patch, SizeNeed};
 use super::resolve::{READ, WRITE};
+use crate::rows::eras::Shape;
 use crate::rows::extents::FileExtent;
 use crate::rows::view::decode;
 use crate::rows::{Inode, size_key};
-use crate::rows::eras::Shape;
 
 /// Looking through the whole invalidation log takes about as long as looking up this many rows.
 const REVALIDATION_ROWS: usize = 64;
@@ -92,7 +92,6 @@ impl Transaction {
         }
         Err(Error::invalid(format!("{path} would reach past {FILE_BYTES_MAX} bytes, the most that a file can hold")))
     }
-
 
     /// What of the snapshot shows through this transaction's writes to a file.
     fn beneath(&self, file: InodeId) -> Loan {

@@ -6,9 +6,9 @@
 use pactfs_types::op::PAGE_MAX;
 use pactfs_types::{Error, FsPath, InodeId, Result};
 
+use crate::rows::{DirEntry, Inode};
 use crate::transaction::Transaction;
 use crate::transaction::resolve::{NAMES_FOLLOWED_MAX, READ, SEARCH};
-use crate::rows::{DirEntry, Inode};
 
 /// Each can take as long as listing every folder above it.
 const HOMES_TRIED_MAX: usize = 16;

@@ -8,10 +8,10 @@ use pactfs_types::op::{Kind, Stat, held_path, is_held_path};
 use pactfs_types::{Error, FsPath, InodeId, Result};
 use smallvec::smallvec;
 
-use crate::transaction::resolve::{Resolved, SEARCH, Resolution, not_a_folder};
-use crate::transaction::census::Census;
-use crate::transaction::Transaction;
 use crate::rows::DirEntry;
+use crate::transaction::Transaction;
+use crate::transaction::census::Census;
+use crate::transaction::resolve::{Resolution, Resolved, SEARCH, not_a_folder};
 
 /// About what one takes, besides its path.
 const HOLD_BYTES: usize = 128;
@@ -96,7 +96,11 @@ impl Transaction {
         let place = self.reach_to_read(path)?;
         let DirEntry { inode: id, kind: Kind::Dir } = place.found()? else { return Err(not_a_folder(path)) };
         self.check_not_misled(&place, id, Some(SEARCH))?;
-        self.held.folders_asked.push(HeldFolder { id, path: self.trace.resolved(path).to_owned(), link_owners: place.link_owners });
+        self.held.folders_asked.push(HeldFolder {
+            id,
+            path: self.trace.resolved(path).to_owned(),
+            link_owners: place.link_owners,
+        });
         self.read_inode(id).and_then(|inode| self.describe(id, inode, &mut Census::default()))
     }
 
@@ -133,7 +137,9 @@ impl Transaction {
 
     /// As `resolve`, but also for a held path. Its place says nothing of any name, so none may be made or taken there.
     pub(super) fn reach<'p>(&mut self, path: &'p FsPath, walk: Resolution) -> Result<Resolved<'p>> {
-        let Some(HeldFile { id, found_at, detour }) = self.held.files.get(path) else { return self.resolve(path, walk) };
+        let Some(HeldFile { id, found_at, detour }) = self.held.files.get(path) else {
+            return self.resolve(path, walk);
+        };
         let entry = DirEntry { inode: *id, kind: Kind::File };
         self.reads.about(found_at.as_str());
         self.trace.note_detour(path, names_of(detour.as_deref().unwrap_or(found_at.as_str())));

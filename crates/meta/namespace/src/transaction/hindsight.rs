@@ -17,12 +17,12 @@ use rustc_hash::FxHashMap;
 
 use super::Transaction;
 use super::resolve::{READ, SEARCH};
-use crate::rows::key::Key;
-use crate::rows::{DirEntry, Inode};
-use crate::rows::tombstones::{Loss, Moment};
 use crate::rows::homes::home_key;
+use crate::rows::key::Key;
 use crate::rows::snapshot::Snapshot;
+use crate::rows::tombstones::{Loss, Moment};
 use crate::rows::view::ReadView;
+use crate::rows::{DirEntry, Inode};
 
 /// How long a name has lasted.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -177,7 +177,6 @@ impl Transaction {
             UNKNOWN
         }
     }
-
 
     /// Nothing is known of what was removed while the snapshot was being made. Then only its owner may have it.
     fn judge(&self, id: InodeId, allowed: Option<bool>, path: &FsPath) -> Result<()> {

@@ -17,7 +17,8 @@ const PAGE_CENSUS_WORK_MAX: usize = 1 << 16;
 
 impl Transaction {
     pub(super) fn stat(&mut self, path: &FsPath, follow: bool) -> Result<Stat> {
-        let id = self.reach(path, if follow { Resolution::ThroughLinks } else { Resolution::to_read(path) })?.found()?.inode;
+        let id =
+            self.reach(path, if follow { Resolution::ThroughLinks } else { Resolution::to_read(path) })?.found()?.inode;
         let inode = self.read_inode(id)?;
         self.describe(id, inode, &mut Census::default())
     }
@@ -131,8 +132,7 @@ impl Transaction {
         }
         let entries = self.view().scan(DirEntry::after(folder, after));
         let named = entries.map(|(key, entry)| (DirEntry::name(&key).to_owned(), entry));
-        let page = Vec::from_iter(
-        named.filter(|(name, _)| !is_system_folder(folder, name)).take(limit));
+        let page = Vec::from_iter(named.filter(|(name, _)| !is_system_folder(folder, name)).take(limit));
         // The scan has also passed every name that this transaction has removed there.
         let mut scanned = DirEntry::after(folder, after);
         if let Some((last, _)) = page.last().filter(|_| page.len() == limit) {

@@ -12,9 +12,9 @@ use pactfs_types::{Error, FsPath, InodeId, PATH_BYTES_MAX, Result};
 
 use super::writes::Removed;
 use super::{FIRST_INODE_INDEX, Transaction};
-use crate::transaction::resolve::{Resolved, Resolution};
 use crate::rows::tombstones::Turn;
 use crate::rows::{DirEntry, Inode};
+use crate::transaction::resolve::{Resolution, Resolved};
 
 const CLOSED: Option<u16> = Some(0o700);
 

@@ -11,12 +11,12 @@ use pactfs_types::op::{JOBS_FOLDER, Kind, SYSTEM_FOLDER};
 use pactfs_types::{Error, FsPath, InodeId, PATH_BYTES_MAX, Result};
 use rustc_hash::FxHashSet;
 
+use crate::rows::key::{Key, Table};
+use crate::rows::view::ReadView;
+use crate::rows::{DirEntry, Inode};
 use crate::transaction::Transaction;
 use crate::transaction::reads::ReadSet;
 use crate::transaction::resolve::Resolution;
-use crate::rows::key::{Key, Table};
-use crate::rows::{DirEntry, Inode};
-use crate::rows::view::ReadView;
 
 const TRANSIENT_FOLDERS_MAX: usize = 16;
 
@@ -116,8 +116,17 @@ impl Transaction {
 
     /// The names of what is older and has been given other attributes or a further link, by which a later task could write it.
     fn altered_in_place(&mut self) -> Result<Vec<(Key, DirEntry)>> {
-        let rows = self.writes.rows.rows.keys().filter(|key| [Table::Inode, Table::Note, Table::Xattrs].into_iter().any(|table| key.is_in(table)));
-        let touched = self.writes.touches.iter().filter(|(_, touch)| touch.links > 0 || touch.mtime_ns.or(touch.atime_ns).or(touch.ctime_ns).is_some());
+        let rows = self
+            .writes
+            .rows
+            .rows
+            .keys()
+            .filter(|key| [Table::Inode, Table::Note, Table::Xattrs].into_iter().any(|table| key.is_in(table)));
+        let touched = self
+            .writes
+            .touches
+            .iter()
+            .filter(|(_, touch)| touch.links > 0 || touch.mtime_ns.or(touch.atime_ns).or(touch.ctime_ns).is_some());
         // A link that was made and removed again is about to be kept.
         let removed = self.writes.removed.iter().map(|removed| removed.entry.inode);
         let inodes = rows.map(|key| key.parts().take()).chain(touched.map(|(&inode, _)| inode)).chain(removed);
@@ -135,7 +144,12 @@ impl Transaction {
         Ok(reached)
     }
 
-    fn check_nothing_put(&mut self, given: Vec<(Key, DirEntry)>, written: Vec<(Key, DirEntry)>, path: &FsPath) -> Result<()> {
+    fn check_nothing_put(
+        &mut self,
+        given: Vec<(Key, DirEntry)>,
+        written: Vec<(Key, DirEntry)>,
+        path: &FsPath,
+    ) -> Result<()> {
         let mut before =
             Self { work_left: self.work_left, ..Self::for_query(self.user.clone(), self.snapshot.clone()) };
         let former = before.glance_at(path).map(|(_, former)| former);

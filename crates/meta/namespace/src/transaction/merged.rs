@@ -65,7 +65,6 @@ impl Transaction {
         shifts.map(|(&(file, folder), &shift)| (file, merge.inode(folder), shift))
     }
 
-
     /// What the commit does to the hot fields of each inode.
     pub(crate) fn touches(&self, merge: &Merge) -> impl Iterator<Item = (InodeId, Touch)> {
         self.writes.touches.iter().filter(|(inode, _)| !self.discarded(**inode)).map(|(&inode, &touch)| {
@@ -82,15 +81,15 @@ impl Transaction {
 
 #[cfg(test)]
 mod tests {
-use std::sync::Arc;
+    use std::sync::Arc;
 
-use pactfs_store::Store;
-use pactfs_types::op::Op;
-use pactfs_types::{FilesystemId, TxnId, User};
+    use pactfs_store::Store;
+    use pactfs_types::op::Op;
+    use pactfs_types::{FilesystemId, TxnId, User};
 
-use super::*;
-use crate::sequencer::Sequencer;
-use crate::rows::snapshot::Snapshot;
+    use super::*;
+    use crate::rows::snapshot::Snapshot;
+    use crate::sequencer::Sequencer;
 
     #[test]
     fn the_folders_of_a_step_that_fails_are_not_remembered() {

@@ -9,10 +9,15 @@
 //! [`inspect`]. [`validate`] checks the read set at commit.
 
 mod attributes;
+mod census;
 mod content;
 mod files;
+mod finding;
+mod held;
 mod hindsight;
 mod inspect;
+mod keeping;
+mod lasting;
 mod merge;
 mod merged;
 mod names;
@@ -21,17 +26,12 @@ mod removal;
 mod resolve;
 mod revive;
 mod run;
+mod system;
 mod trace;
 mod trail;
 mod validate;
 mod writes;
 mod xattrs;
-mod census;
-mod finding;
-mod held;
-mod keeping;
-mod lasting;
-mod system;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -42,7 +42,9 @@ use pactfs_types::{Error, Format, InodeId, Position, Result, TaskLabel, TxnId, U
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+pub(crate) use self::census::Census;
 pub(crate) use self::content::{FileEdits, Loan, Patch};
+use self::held::Held;
 pub use self::inspect::answer_bytes;
 pub(crate) use self::merge::Merge;
 use self::merge::Parents;
@@ -50,16 +52,14 @@ pub use self::reads::Contested;
 use self::reads::{CheckedPrefix, ReadSet};
 pub use self::trace::Trace;
 pub(crate) use self::writes::Touch;
-pub(crate) use self::census::Census;
 use self::writes::{EDIT_BYTES, WriteSet};
-use crate::rows::{Inode, DirEntry};
+use crate::rows::homes::home_key;
 use crate::rows::key::{Key, Table};
 use crate::rows::snapshot::Snapshot;
 use crate::rows::view::{ReadView, decode};
-use crate::sequencer::overwrites::Overwrites;
-use self::held::Held;
-use crate::rows::homes::home_key;
+use crate::rows::{DirEntry, Inode};
 use crate::sequencer::Thresholds;
+use crate::sequencer::overwrites::Overwrites;
 use crate::sequencer::staging::Staging;
 
 /// Lower indexes are the root's and the list of named pins', which even a transaction with the id 0-0 did not make.

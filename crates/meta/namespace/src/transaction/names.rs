@@ -1,7 +1,7 @@
 //! The operations that make, move and remove names. All but a clone write a few rows, whatever lies below the name.
 
 use pactfs_types::batch::RowValue;
-use pactfs_types::op::{IfExists, Kind, Removal, REMOVED_FOLDER};
+use pactfs_types::op::{IfExists, Kind, REMOVED_FOLDER, Removal};
 use pactfs_types::{Error, ErrorKind, FsPath, InodeId, NAME_BYTES_MAX, PATH_BYTES_MAX, Result};
 
 use super::attributes::check_mode;
@@ -214,7 +214,6 @@ impl Transaction {
         self.regrade(folder, None, &place.ancestors);
         Ok(())
     }
-
 
     pub(super) fn remove(&mut self, path: &FsPath, what: Removal) -> Result<()> {
         path.check_removable()?;
@@ -430,7 +429,7 @@ impl Transaction {
     }
 
     /// Gives up one link. Only the commit can tell whether it was the last, unless this transaction made the inode.
-    pub(super)    fn release(&mut self, entry: DirEntry, place: &Resolved<'_>) -> Result<()> {
+    pub(super) fn release(&mut self, entry: DirEntry, place: &Resolved<'_>) -> Result<()> {
         self.check_jobs_can_spare(place, None)?;
         self.writes.touch(entry).links -= 1;
         self.writes.shift(entry, place.folder_id(), -1);

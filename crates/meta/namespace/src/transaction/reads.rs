@@ -4,19 +4,19 @@
 //! The test compares the snapshot with the versions in the rows themselves, and not with a log of recent commits. So it
 //! is as exact after an hour as after a millisecond.
 
+use std::collections::BTreeMap;
 use std::collections::hash_map::Entry::Vacant;
 use std::ops::Range;
 use std::sync::Arc;
-use std::collections::BTreeMap;
 
 use pactfs_types::{InodeId, Position, Read};
 use rustc_hash::FxHashMap;
 
 use super::merge::Merge;
+use crate::rows::extents::StoredExtent;
 use crate::rows::key::{Key, Table};
 use crate::rows::latest::Latest;
 use crate::rows::{Inode, InodeActivity, is_size_key};
-use crate::rows::extents::StoredExtent;
 
 /// A transaction that has read more rows, listings and ranges than this can go on reading, but cannot write.
 pub(super) const READS_MAX: usize = 1 << 20;

@@ -11,8 +11,8 @@ use pactfs_types::{Error, FsPath, InodeId, PATH_BYTES_MAX, Result, User};
 use smallvec::SmallVec;
 
 use super::Transaction;
-use crate::rows::{DirEntry, Inode};
 use crate::rows::view::ReadView;
+use crate::rows::{DirEntry, Inode};
 
 pub(super) const READ: u16 = 4;
 pub(super) const WRITE: u16 = 2;
@@ -302,14 +302,16 @@ impl Transaction {
     }
 
     pub(super) fn open_file(&mut self, path: &FsPath, access: u16) -> Result<(InodeId, Inode)> {
-        let place = if access == READ { self.reach_to_read(path)? } else { self.reach(path, Resolution::ThroughLinks)? };
+        let place =
+            if access == READ { self.reach_to_read(path)? } else { self.reach(path, Resolution::ThroughLinks)? };
         let file = place.found()?.inode;
         let inode = self.read_inode(file)?;
         if inode.kind != Kind::File {
-            return Err(not_a_file(inode.kind,path));
+            return Err(not_a_file(inode.kind, path));
         }
         self.require_still(file, access, path)?;
-        self.check_not_misled(&place, file, Some(access))?;        if self.expected != Some(file) || ! self.owns(&inode) {
+        self.check_not_misled(&place, file, Some(access))?;
+        if self.expected != Some(file) || !self.owns(&inode) {
             self.require(&inode, access, path)?;
         }
         Ok((file, inode))

@@ -45,7 +45,9 @@ impl Transaction {
         };
         let original = past.resolve(from, Resolution::to_read(from)).and_then(|place| match place.found()? {
             entry if entry.kind == Kind::Dir => Err(is_a_folder(from)),
-            entry => past.check_not_misled(&place, entry.inode, Some(READ)).and_then(|()| past.read_original(entry, from)),
+            entry => {
+                past.check_not_misled(&place, entry.inode, Some(READ)).and_then(|()| past.read_original(entry, from))
+            }
         });
         self.work_left = past.work_left;
         self.trace.note_past_detour(&past.trace, from);

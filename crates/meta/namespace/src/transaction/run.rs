@@ -6,7 +6,7 @@ use super::reads::READS_MAX;
 use super::trace::OpEffect;
 use crate::limits::too_large;
 use pactfs_types::op::{Answer, Op, StepResult};
-use pactfs_types::{Error, NAME_BYTES_MAX, Result, TaskLabel, InodeId};
+use pactfs_types::{Error, InodeId, NAME_BYTES_MAX, Result, TaskLabel};
 use rustc_hash::FxBuildHasher;
 
 use super::{FIRST_INODE_INDEX, Transaction};

@@ -7,9 +7,9 @@
 use pactfs_types::op::{JOBS_FOLDER, SYSTEM_FOLDER};
 use pactfs_types::{Error, Result, Role};
 
+use crate::rows::DirEntry;
 use crate::transaction::Transaction;
 use crate::transaction::resolve::{Resolved, is_system_folder};
-use crate::rows::DirEntry;
 
 /// How many ancestors a name in a running job's own folder has.
 const IN_JOBS_OWN_FOLDER: usize = 5;

@@ -28,7 +28,7 @@ use crate::rows::key::Table;
 use crate::rows::latest::DecidedRows;
 use crate::rows::{Inode, is_size_key};
 use crate::sequencer::Draft;
-use pactfs_types::{Conflict, Error, Read, Result, InodeId};
+use pactfs_types::{Conflict, Error, InodeId, Read, Result};
 
 use super::Transaction;
 

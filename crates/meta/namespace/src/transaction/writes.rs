@@ -5,18 +5,18 @@ use std::slice;
 
 use pactfs_types::batch::RowValue;
 use pactfs_types::op::Kind;
-use pactfs_types::{InodeId, Position, wire, FsPath};
+use pactfs_types::{FsPath, InodeId, Position, wire};
 
 use super::content::{FileEdit, FileEdits, TooLarge};
 use super::trail::Trail;
 use crate::limits::COMMIT_BYTES_MAX;
 use crate::rows::DirEntry;
+use crate::rows::homes::Shift;
 use crate::rows::key::Key;
+use crate::rows::tombstones::Turn;
 use crate::rows::view::{Overlay, Undo, set};
 use crate::sequencer::MUTATION_OVERHEAD_BYTES;
 use crate::sequencer::removers::Removers;
-use crate::rows::tombstones::Turn;
-use crate::rows::homes::Shift;
 
 /// An extent, its block's row and that block's index rows.
 pub(super) const EDIT_BYTES: usize = 256;
@@ -243,7 +243,6 @@ impl WriteSet {
         self.removed_bytes += removed.bytes();
         self.removed.push(removed);
     }
-
 
     pub(super) fn edit(
         &mut self,

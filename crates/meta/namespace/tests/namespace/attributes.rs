@@ -69,3 +69,34 @@ fn every_change_moves_the_ctime_and_reading_moves_no_time() {
     }
     assert_eq!(times_after("now cat /f"), (ctime_ns, 1, made_ns));
 }
+
+#[test]
+fn a_users_link_cannot_lead_an_administrator_to_extended_attributes_that_are_closed_to_him() {
+    check(
+        "
+        now/ann put /secret x; chmod /secret 600; xattr /secret user.a 1; put /open y; xattr /open user.a 2
+        now/eve mkdir /eve; ln-s /secret /eve/secret; ln-s /open /eve/open; create /eve/own; ln-s own /eve/mine
+        now xattrs /eve/secret => denied
+        now xattrs /eve/open => user.a=2
+        now xattr /eve/open user.a 3 => denied
+        now xattr-rm /eve/secret user.a => denied
+        now xattr /eve/mine user.a 4
+    ",
+    );
+}
+
+#[test]
+fn a_copy_that_borrows_its_originals_extents_shows_none_through_a_hole() {
+    let mut script = Script::new();
+    script.fs.thresholds = pactfs_namespace::Thresholds::LEAST;
+    script.play(
+        "
+        now write /f 0 abc; write /f 4 def; write /f 8 ghi
+        t cp /f /after; punch /after 1 4; punch /f 9 1; cp /f /before
+        t cat /after => a....ef.ghi
+        t commit
+        now cat /after => a....ef.ghi
+        now cat /before => abc.def.g.i
+    ",
+    );
+}

@@ -169,7 +169,6 @@ fn too_fragmented() -> Script {
     script
 }
 
-
 #[test]
 fn a_commit_that_would_overfill_a_batch_is_taken_back() {
     let mut fs = Filesystem::new();

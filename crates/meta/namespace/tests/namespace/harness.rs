@@ -3,12 +3,15 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use pactfs_namespace::{Copies, DecidedRows, Draft, ExtentRun, Garbage, NewBlock, ReadView, Sequencer, Snapshot, Transaction, recount, Thresholds};
+use pactfs_namespace::{
+    Copies, DecidedRows, Draft, ExtentRun, Garbage, NewBlock, ReadView, Sequencer, Snapshot, Thresholds, Transaction,
+    recount,
+};
 use pactfs_store::{Store, Superseded};
 use pactfs_types::batch::Batch;
 use pactfs_types::op::{Answer, Kind, Located, Op, Piece, Stat, WriteAt, Xattrs};
 use pactfs_types::{BlockId, CopyId, ErrorKind, FilesystemId, FsPath, InodeId, NodeName, Position, Result};
-use pactfs_types::{SessionId, TxnId, User};
+use pactfs_types::{Format, Formats, SessionId, TxnId, User};
 
 pub const BLOCK_BYTES: u32 = 1 << 20;
 
@@ -69,6 +72,10 @@ pub struct Filesystem {
 
 impl Filesystem {
     pub fn new() -> Self {
+        Self::in_format(Formats::KNOWN.newest)
+    }
+
+    pub fn in_format(format: Format) -> Self {
         let store = Store::in_memory();
         let sequencer = Sequencer::new(store.clone());
         let mut fs = Self {
@@ -80,6 +87,7 @@ impl Filesystem {
             now_ns: 0,
             thresholds: Thresholds::USUAL,
         };
+        fs.draft().raise_format(format);
         fs.draft().format(FilesystemId(1), 3);
         fs.decide_all();
         fs
@@ -147,13 +155,7 @@ impl Filesystem {
             (Answer::Located(located), Op::Locate { offset, .. }) => {
                 Seen::Bytes { data: self.fetch(txn, *offset, &located), end_of_file: located.end_of_file }
             }
-<<<<<<< aside
-            (Answer::Located(_) | Answer::Revalidation(_), _) => unreachable!(),
-||||||| base
-            (Answer::Located(_), _) => unreachable!(),
-=======
-            (Answer::Located(_) | Answer::Path(_), _) => unreachable!(),
->>>>>>> fixes
+            (Answer::Located(_) | Answer::Path(_) | Answer::Revalidation(_), _) => unreachable!(),
             (Answer::Note(note), _) => Seen::Note(note.to_vec()),
             (Answer::Xattrs(xattrs), _) => Seen::Xattrs(xattrs),
             (Answer::Snapshots(pins), _) => Seen::Snapshots(pins.into_iter().map(|pin| pin.name).collect()),

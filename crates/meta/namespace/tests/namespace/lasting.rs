@@ -164,3 +164,20 @@ fn a_task_may_neither_link_to_another_jobs_part_nor_change_its_attributes() {
         play(step, "\nt commit");
     }
 }
+
+#[test]
+fn holes_extended_attributes_and_copies_from_snapshots_are_held_to_the_same_rules() {
+    let play = |step: &str, end: &str| {
+        let script =
+            format!("{BEFORE}now mkdirs OTHER; put OTHER/part x\nnow snapshot s\nt {step}\nt lasting /p/out => {end}");
+        check(&script.replace("OTHER", "/.pactfs/jobs/active/1/work/out"));
+    };
+    for step in
+        ["xattr OTHER/part user.a 1", "punch OTHER/part 0 1", "extend OTHER/part 9", "cp-at s /raw/f OTHER/part"]
+    {
+        play(step, "denied");
+    }
+    for step in ["punch /way/old 0 1", "extend /way/old 9", "mkfifo /way/p", "cp-at s /raw/f /way/f"] {
+        play(step, "invalid");
+    }
+}

@@ -1,7 +1,10 @@
 //! Quotas, which are set here as `quota NAME BYTES FILES`. The harness recounts all usage after every batch. `ann` and
 //! `amy` are in group `a`.
 
-use crate::script::{Script, check};
+use pactfs_namespace::Thresholds;
+use pactfs_types::quota::{QuotaSubject, QuotaUsage};
+
+use crate::script::{Script, check, parse};
 
 #[test]
 fn commits_that_share_a_quota_never_conflict_and_the_one_that_would_pass_it_changes_nothing() {
@@ -65,4 +68,35 @@ fn whoever_is_over_a_quota_can_still_remove_and_rewrite() {
     script.fs.fail_over();
     script.play("now/ann put /new 123 => no_space").tidy();
     script.play("now/ann put /new 1234 => no_space \n now/ann put /new 123");
+}
+
+#[test]
+fn a_task_that_only_removes_commits_for_a_user_who_is_over_a_quota() {
+    let mut script = Script::new();
+    script.play(
+        "
+        now mkdirs /.pactfs/removed/ann 700; chown /.pactfs/removed/ann ann
+        now/ann mkdirs /d/e; put /d/e/f 1234; put /d/g 1234
+        now quota ann 1 1
+        now/ann rm /d/g; create /new; keep /.pactfs/removed/ann/job/0 => no_space
+        now/ann rm /d/e/f; keep /.pactfs/removed/ann/job/0
+    ",
+    );
+    let usage = |script: &mut Script| script.tidy().fs.view().usage(&QuotaSubject::User("ann".into()));
+    assert_eq!(usage(&mut script), QuotaUsage { bytes: 8, files: 9 });
+    assert_eq!(usage(script.play("now/ann rm-r /.pactfs/removed/ann/job")), QuotaUsage { bytes: 4, files: 4 });
+}
+
+#[test]
+fn a_large_copy_that_would_pass_a_quota_stages_nothing() {
+    for (bytes, fits) in [(9, false), (10, true)] {
+        let mut script = Script::new();
+        script.fs.thresholds = Thresholds::LEAST;
+        script.play(&format!("now/ann write /f 0 a; write /f 2 b; write /f 4 c \n now quota ann {bytes} 100"));
+        let (mut txn, fs) = (script.fs.begin("ann"), &mut script.fs);
+        fs.run(&mut txn, &parse("cp /f /copy")).unwrap();
+        assert_eq!(fs.draft().stage(&mut txn), fits);
+        assert_eq!(fs.draft().is_empty(), !fits);
+        assert_eq!(fs.commit(&txn).map_err(|error| error.is_over_quota()), if fits { Ok(()) } else { Err(true) });
+    }
 }

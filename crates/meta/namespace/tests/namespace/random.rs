@@ -6,10 +6,10 @@
 
 use std::collections::BTreeMap;
 
-use pactfs_namespace::{Counters, ExtentRun, Garbage, Holes, Key, Table, Transaction, Thresholds};
+use pactfs_namespace::{Counters, ExtentRun, Garbage, Holes, Key, Table, Thresholds, Transaction};
 use pactfs_store::Superseded;
 use pactfs_types::op::{Detail, Kind, Op, WriteAt};
-use pactfs_types::{ErrorKind, Position};
+use pactfs_types::{ErrorKind, Format, Formats, Position};
 use rand::prelude::*;
 
 use crate::harness::{Action, BLOCK_BYTES, Filesystem, Outcome, Seen};
@@ -61,6 +61,8 @@ struct World {
     unseen: (Position, Vec<Superseded>),
     planned: Option<ExtentRun>,
     tally: Tally,
+    /// It began in format 1, and so keeps to the operations which that has.
+    is_upgraded: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -74,11 +76,23 @@ struct Tally {
 }
 
 impl World {
-    fn new(workload: Workload, seed: u64, tally: Tally) -> Self {
-        let fs = Filesystem::new();
+    fn new(workload: Workload, seed: u64, tally: Tally, format: Format) -> Self {
+        let (fs, is_upgraded) = (Filesystem::in_format(format), format == Format::FIRST);
         let models = BTreeMap::from([(fs.store.applied(), Model::new())]);
         let (rng, model, twin) = (StdRng::seed_from_u64(seed), Model::new(), Filesystem::new());
-        Self { workload, rng, fs, model, models, twin, open: vec![], unseen: Default::default(), planned: None, tally }
+        Self {
+            workload,
+            rng,
+            fs,
+            model,
+            models,
+            twin,
+            open: vec![],
+            unseen: Default::default(),
+            planned: None,
+            tally,
+            is_upgraded,
+        }
     }
 
     fn pick<T: Copy>(&mut self, choices: &[T]) -> T {
@@ -99,24 +113,16 @@ impl World {
         let (path, other) = (self.path(), self.path());
         let (offset, length) = (self.rng.random_range(0..40), self.rng.random_range(0..12));
         let data: String = (0..self.rng.random_range(1..9)).map(|_| self.rng.random_range('a'..='z')).collect();
-<<<<<<< aside
         let choices = if self.workload == Workload::Bytes { 20 } else { 51 };
-        parse(&match self.rng.random_range(-2..choices) {
-            -2 => format!("punch {path} {offset} {length}"),
-            -1 => format!("extend {path} {offset}"),
-||||||| base
-        let choices = if self.workload == Workload::Bytes { 20 } else { 46 };
-        parse(&match self.rng.random_range(0..choices) {
-=======
-        let choices = if self.workload == Workload::Bytes { 20 } else { 46 };
         let choice = match self.workload {
-            Workload::Copies => self.pick(&[0, 0, 0, 0, 6, 9, 11, 18, 19, 19, 19, 23, 26, 30, 38, 42]),
-            Workload::Loans => self.pick(&[0, 0, 6, 9, 11, 11, 17, 19, 19, 38]),
-            _ => self.rng.random_range(0..choices),
+            Workload::Copies => self.pick(&[-2, 0, 0, 0, 0, 6, 9, 11, 18, 19, 19, 19, 23, 26, 30, 38, 42]),
+            Workload::Loans => self.pick(&[-2, -1, 0, 0, 6, 9, 11, 11, 17, 19, 19, 38]),
+            _ => self.rng.random_range(-2..choices),
         };
         parse(&match choice {
             23 if self.workload == Workload::Copies => format!("create {path}"),
->>>>>>> fixes
+            -2 => format!("punch {path} {offset} {length}"),
+            -1 => format!("extend {path} {offset}"),
             0..6 => format!("write {path} {offset} {data}"),
             6..9 => format!("append {path} {data}"),
             9..11 => format!("truncate {path} {offset}"),
@@ -134,8 +140,8 @@ impl World {
             41 => format!("note {path} {}", self.pick(&["", &data])),
             42 => format!("{} {}", self.pick(&["snapshot", "unsnapshot", "snapshots"]), self.pick(&["x", "y"])),
             43 => format!("touch {path} {offset}"),
-            44 => format!("mkfifo {path}"),
-            45..48 => {
+            44 if !self.is_upgraded => format!("mkfifo {path}"),
+            45..48 if !self.is_upgraded => {
                 let verb = self.pick(&["xattr", "xattr", "xattr-rm", "xattrs"]);
                 format!("{verb} {path} {} {data}", self.pick(&["user.a", "user.b"]))
             }
@@ -181,7 +187,8 @@ impl World {
             _ => {
                 let mut lines = Vec::from_iter((0..self.pick(&[0, 1, 2, 4])).map(|_| {
                     let (file, offset) = (self.pick(&[copy, copy, copy, &original]), self.rng.random_range(0..70));
-                    match self.rng.random_range(0..6) {
+                    match self.rng.random_range(-1..6) {
+                        -1 => format!("punch {file} {offset} 9"),
                         0 => format!("truncate {file} {offset}"),
                         1 => format!("append {file} END"),
                         2 => format!("cp {file} /f"),
@@ -368,15 +375,19 @@ fn walk(folder: &str, run: &mut impl FnMut(&[Action]) -> Outcome) -> Vec<Outcome
     found
 }
 
+fn seeds() -> std::ops::Range<u64> {
+    0..std::env::var("SEEDS").map_or(60, |seeds| seeds.parse().unwrap())
+}
+
 fn check(workload: Workload) {
     check_with(workload, Thresholds::USUAL);
 }
 
 fn check_with(workload: Workload, thresholds: Thresholds) -> Tally {
     let mut tally = Tally::default();
-    for seed in 0..std::env::var("SEEDS").map_or(60, |seeds| seeds.parse().unwrap()) {
+    for seed in seeds() {
         println!("{workload:?}, seed {seed}");
-        let mut world = World::new(workload, seed, tally);
+        let mut world = World::new(workload, seed, tally, Formats::KNOWN.newest);
         world.fs.thresholds = thresholds;
         for _ in 0..4 {
             (0..250).for_each(|_| world.act());
@@ -432,6 +443,33 @@ fn changes_of_permissions_are_serializable_in_commit_order() {
 #[test]
 fn merged_parents_are_serializable_in_commit_order() {
     check(Workload::Parents);
+}
+
+/// The harness recounts the usage after every batch, for as far as the count has got.
+#[test]
+fn usage_is_counted_exactly_after_an_upgrade_while_all_else_goes_on() {
+    let mut acts_while_counting = 0;
+    for (seed, workload) in
+        seeds().flat_map(|seed| [Workload::Users, Workload::Parents, Workload::Copies].map(|it| (seed, it)))
+    {
+        println!("{workload:?}, seed {seed}");
+        let mut world = World::new(workload, seed, Tally::default(), Format::FIRST);
+        world.fs.thresholds = Thresholds::LEAST;
+        (0..500).for_each(|_| world.act());
+        assert_eq!(world.fs.view().quota_reports(), []);
+        world.fs.draft().raise_format(Format(2));
+        while world.fs.view().check_usage_is_counted(Position::NEWEST).is_err() {
+            world.act();
+            acts_while_counting += 1;
+        }
+        (0..100).for_each(|_| world.act());
+        world.check_contents();
+        world.check_everything_is_freed();
+        assert!(
+            world.fs.view().quota_reports().iter().all(|report| report.usage.files == 1 && report.usage.bytes == 0)
+        );
+    }
+    assert!(acts_while_counting > 300 * seeds().end, "{acts_while_counting}");
 }
 
 /// The other tests here would pass if everything conflicted. Every byte written here is new, so a range has changed

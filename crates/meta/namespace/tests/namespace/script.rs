@@ -6,10 +6,10 @@
 
 use std::collections::BTreeMap;
 
-use pactfs_namespace::{Transaction, Snapshot};
+use pactfs_namespace::{Snapshot, Transaction};
 use pactfs_types::op::{AttributeChange, Detail, IfExists, Kind, Op, Removal, Rights, WriteAt, XattrChange};
 use pactfs_types::quota::{Limit, QuotaSubject};
-use pactfs_types::{FsPath, Position};
+use pactfs_types::{Format, FsPath, Position};
 
 use crate::harness::{Action, Filesystem, Outcome, Seen};
 
@@ -31,6 +31,10 @@ pub fn check(text: &str) {
 impl Script {
     pub fn new() -> Self {
         Self { fs: Filesystem::new(), open: BTreeMap::new(), decides: true }
+    }
+
+    pub fn in_format(format: Format) -> Self {
+        Self { fs: Filesystem::in_format(format), ..Self::new() }
     }
 
     #[track_caller]
@@ -140,6 +144,7 @@ pub fn parse(text: &str) -> Vec<Action> {
         "read" => Op::Locate { path: path(1), offset: number(2), length: number(3) },
         "mv" | "mv-n" => Op::Rename { from: path(1), to: path(2), replace: words[0] == "mv" },
         "cp" | "cp-r" => Op::Clone { from: path(1), to: path(2), recursive: words[0] == "cp-r" },
+        "cp-at" => Op::CloneAt { snapshot: words[1].into(), from: path(2), to: path(3) },
         "unlink" => remove(Removal::File),
         "rmdir" => remove(Removal::EmptyFolder),
         "rm" => remove(Removal::FileOrEmptyFolder),

@@ -3,7 +3,7 @@
 use std::sync::Barrier;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use pactfs_namespace::{Key, Table, Snapshot};
+use pactfs_namespace::{Key, Snapshot, Table};
 use pactfs_types::op::Op;
 
 use crate::script::Script;

@@ -21,7 +21,7 @@ use pactfs_host::{Disk, File, is_named};
 use parking_lot::Mutex;
 use redb::{BackendError, StorageBackend};
 
-use super::expected::{Expectations, Expected, pages_claimed};
+use super::expected::{Expectations, Expected, check_file_format, pages_claimed};
 use super::{Scrub, damage, is_damage};
 
 const PAGE: u64 = 4096;
@@ -72,6 +72,7 @@ impl CheckedFile {
         let source: Source = &|offset, out| file.read_at(offset, out);
         // redb would take a file without a header for a new database.
         let (header, sum) = header_from(source)?;
+        check_file_format(&header)?;
         file.expected.lock().start_from(&header).ok_or_else(|| damage("its header makes no sense"))?;
         file.expected.lock().note_written(0, sum);
         *file.changing.lock() = pages_claimed(&header);

@@ -15,6 +15,9 @@ use xxhash_rust::xxh3::xxh3_128;
 use super::checked_file::{PAGES_PER_STRIPE, Sum};
 use super::damage;
 
+/// The version of that layout, which each of the header's two slots names in its first byte.
+const FILE_FORMAT: u8 = 3;
+const SLOTS_AT: [usize; 2] = [64, 192];
 const LEAF: u8 = 1;
 const BRANCH: u8 = 2;
 
@@ -78,7 +81,7 @@ impl Expectations {
     /// Notes the roots that the header of the last commit names.
     pub fn start_from(&mut self, header: &[u8]) -> Option<()> {
         (self.region_header_pages, self.region_data_pages) = (word(header, 16)? as u64, word(header, 20)? as u64);
-        let slot = header.get(64 + 128 * usize::from(header[9] & 1)..)?;
+        let slot = header.get(SLOTS_AT[usize::from(header[9] & 1)]..)?;
         for (is_there, root) in [(slot[1], &slot[8..]), (slot[2], &slot[40..])] {
             if is_there != 0 {
                 self.name(root, &root[8..], CATALOGUE)?;
@@ -166,6 +169,20 @@ impl Expectations {
             (first + 1..first + node.pages()).for_each(|number| self.set(number, Expected::Within));
         }
         Some(())
+    }
+}
+
+/// For a header that has passed its checksum. redb would call a newer format corrupt, and the store would be set aside.
+pub(super) fn check_file_format(header: &[u8]) -> io::Result<()> {
+    match SLOTS_AT.into_iter().map(|at| header[at]).find(|&format| format != FILE_FORMAT) {
+        None => Ok(()),
+        Some(format) => Err(io::Error::new(
+            io::ErrorKind::Unsupported,
+            format!(
+                "the database has redb's file format {format} and this program reads {FILE_FORMAT}; run the release that \
+                 wrote it"
+            ),
+        )),
     }
 }
 

@@ -72,6 +72,25 @@ fn a_database_of_another_format_is_not_written_to() {
 }
 
 #[test]
+fn a_database_that_a_newer_redb_wrote_is_refused_and_not_set_aside() {
+    let disk = FaultyDisk::default();
+    fill(&BTREE(disk.shared()).unwrap(), "value");
+    for slots in [&[64][..], &[192], &[64, 192]] {
+        let newer = disk.wreck();
+        newer.edit("rows", |content| {
+            let (header, sum) = content[PAGE..][..512].split_at_mut(508);
+            slots.iter().for_each(|&slot| header[slot] += 1);
+            sum.copy_from_slice(&crc32fast::hash(header).to_le_bytes());
+        });
+        let before = newer.content("rows");
+        let refusal = BTREE(newer.shared()).err().expect("it is refused").to_string();
+        assert!(refusal.contains("file format 4"), "{refusal}");
+        assert_eq!(newer.shared().list("").unwrap(), ["rows"]);
+        assert!(newer.content("rows") == before);
+    }
+}
+
+#[test]
 fn a_page_whose_write_was_lost_with_its_checksum_is_never_served() {
     let disk = FaultyDisk::default();
     let store = BTREE(disk.shared()).unwrap();
