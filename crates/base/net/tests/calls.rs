@@ -157,6 +157,35 @@ async fn a_call_that_times_out_leaves_a_slow_transfer_alone() {
     assert_eq!(tokio::join!(transfer, probe).0.map(|(_, body)| body.len()), Ok(4 << 20));
 }
 
+/// The kernel is told not to wake the reader of a large frame for less than half a MiB, which a slow link may never bring.
+#[tokio::test]
+async fn a_sender_hears_of_a_slow_frames_progress_long_before_half_a_mebibyte_has_arrived() {
+    let authority = Authority::generate().unwrap();
+    let ((addr, _server), relay) = (echo(&authority, Role::Datanode), TcpListener::bind("127.0.0.1:0").await.unwrap());
+    let channel = channel(&authority, &relay.local_addr().unwrap().to_string());
+    tokio::spawn(async move {
+        let (mut from_caller, mut to_caller) = relay.accept().await?.0.into_split();
+        let (mut from_server, mut to_server) = TcpStream::connect(addr).await?.into_split();
+        tokio::spawn(async move { copy(&mut from_server, &mut to_caller).await });
+        let mut piece = [0; 4096];
+        for _ in 0..100 {
+            let bytes = from_caller.read(&mut piece).await?;
+            to_server.write_all(&piece[..bytes]).await?;
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+        std::future::pending::<std::io::Result<()>>().await
+    });
+    let is_heard = async {
+        while !channel.is_slow() {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    };
+    tokio::select! {
+        answer = channel.call_with_body(&false, vec![7; 4 << 20].into(), LONG) => panic!("{:?}", answer.map(drop)),
+        () = is_heard => {}
+    }
+}
+
 /// A session once expired on a crowded machine while its client read an answer of 24 MiB.
 #[tokio::test]
 async fn a_renewal_shares_its_connection_with_no_other_call() {

@@ -10,10 +10,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use pactfs_host::{Host, LocalDisk};
 use pactfs_namenode::{Config, Namenode, PeerSide, VitalSide};
-use pactfs_namespace::{Table, ReadView};
+use pactfs_namespace::{ReadView, Table};
 use pactfs_net::{Authority, TlsNetwork};
 use pactfs_store::Store;
-use pactfs_store::engine::{Edit, Engine, Entries, ImageEngine, Opened, Snapshot, Span};
+use pactfs_store::engine::{Engine, EngineEntries, EngineSnapshot, EngineWrite, ImageEngine, KeyRange, Opened};
 use pactfs_types::config::{Layout, NamenodeAddress, Roster};
 use pactfs_types::ticket::Key;
 use pactfs_types::{FsPath, Identity, Role};
@@ -47,11 +47,11 @@ impl<T> Hanging<T> {
 }
 
 impl Engine for Hanging<Box<dyn Engine>> {
-    fn snapshot(&self) -> Arc<dyn Snapshot> {
+    fn snapshot(&self) -> Arc<dyn EngineSnapshot> {
         Arc::new(self.around(self.inner.snapshot()))
     }
 
-    fn write(&mut self, edits: &[Edit]) -> io::Result<()> {
+    fn write(&mut self, edits: &[EngineWrite]) -> io::Result<()> {
         self.inner.write(edits)
     }
 
@@ -65,12 +65,12 @@ impl Engine for Hanging<Box<dyn Engine>> {
     }
 }
 
-impl Snapshot for Hanging<Arc<dyn Snapshot>> {
+impl EngineSnapshot for Hanging<Arc<dyn EngineSnapshot>> {
     fn get(&self, key: &[u8]) -> io::Result<Option<Bytes>> {
         self.inner.get(key)
     }
 
-    fn scan(&self, span: Span) -> Entries<'_> {
+    fn scan(&self, span: KeyRange) -> EngineEntries<'_> {
         let is_meant = span.start.starts_with(&ENTRIES) && std::thread::current().name() == Some(SEQUENCER);
         if is_meant && IS_ARMED.load(SeqCst) && HUNG.set(self.node).is_ok() {
             until("the read is let go", || IS_LET_GO.load(SeqCst));

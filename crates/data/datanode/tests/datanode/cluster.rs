@@ -33,11 +33,7 @@ pub fn alice() -> Identity {
 pub fn orders() -> Orders {
     Orders {
         heard: true,
-        ..Orders::unheard(
-            ReportSequence { reign: NOW.reign, number: 0 },
-            FilesystemId(42),
-            NOW.issued_ms,
-        )
+        ..Orders::unheard(ReportSequence { reign: NOW.reign, number: 0 }, FilesystemId(42), NOW.issued_ms)
     }
 }
 

@@ -1,21 +1,24 @@
 //! The coordinator's service under limits that are small enough to reach.
 
+mod rights;
+mod room;
+
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use pactfs_host::{Host, LocalDisk, Network};
+use futures::stream::{FuturesUnordered, StreamExt};
+use pactfs_host::{Disk, Host, LocalDisk, Network};
 use pactfs_namenode::{Config, Namenode, PeerSide, VitalSide};
 use pactfs_net::{Authority, CoordinatorLink, LinkError, TlsNetwork};
 use pactfs_store::Store;
 use pactfs_types::config::{Layout, NamenodeAddress, Roster};
-use pactfs_types::coordinator::{Execute, Executed, Outcome, Request, Response, Start, FileLease, Renewal, Standing};
-use pactfs_types::delegation::Delegation;
-use pactfs_types::op::{Answer, AttributeChange, Detail, Op, Step, IfExists};
+use pactfs_types::coordinator::{Execute, Executed, FileLease, Outcome, Renewal, Request, Response, Standing, Start};
+use pactfs_types::delegation::{Delegation, Warrant};
+use pactfs_types::op::{Answer, AttributeChange, Detail, IfExists, Op, Step};
 use pactfs_types::ticket::Key;
-use pactfs_types::{ErrorKind, FsPath, Identity, Role, SessionId, TxnId, User, InodeId, Reign};
+use pactfs_types::{Error, ErrorKind, FsPath, Identity, InodeId, Reign, Role, SessionId, TxnId, User};
 use tempfile::TempDir;
-use futures::stream::{FuturesUnordered, StreamExt};
 
 struct Namenodes {
     authority: Authority,
@@ -30,6 +33,10 @@ fn network(authority: &Authority, role: Role, name: &str) -> Arc<dyn Network> {
 
 impl Namenodes {
     fn start(adjust: impl Fn(&mut Config)) -> Self {
+        Self::start_on(|disk| Arc::new(disk), adjust)
+    }
+
+    fn start_on(wrap: impl Fn(LocalDisk) -> Arc<dyn Disk>, adjust: impl Fn(&mut Config)) -> Self {
         let (authority, folder, mut roster) =
             (Authority::generate().unwrap(), TempDir::new().unwrap(), Roster::default());
         let sockets = ["nn1", "nn2"].map(|name| {
@@ -51,36 +58,49 @@ impl Namenodes {
             // These tests neither renew sessions nor expect a failover, however busy the machine is.
             (config.lease, config.replica.settings.silence) = (Duration::from_secs(600), Duration::from_secs(30));
             adjust(&mut config);
-            let disk = Arc::new(LocalDisk::claim(&folder.path().join(name), name).unwrap());
+            let disk = wrap(LocalDisk::claim(&folder.path().join(name), name).unwrap());
             let vital = VitalSide { host: Host::current(), listener: None };
             Namenode::start(Host::current(), clients, vital, peers, disk, Store::in_memory(), config).unwrap()
         });
         Self { authority, roster, _running: running.into(), _folder: folder }
     }
 
+    fn link(&self, key: &Identity) -> CoordinatorLink {
+        let network: Arc<dyn Network> = Arc::new(TlsNetwork::new(&self.authority.issue(key).unwrap()).unwrap());
+        CoordinatorLink::new(&Host::current(), &network, &self.roster)
+    }
+
     async fn session(&self, role: Role, name: &str) -> Session {
-        let link = CoordinatorLink::new(&Host::current(), &network(&self.authority, role, name), &self.roster);
-        let mut session = Session { link, id: SessionId(0) };
-        match session.ask(Request::OpenSession { as_user: None, first: None, host: None }).await {
-            Ok(Response::Session { id, .. }) => session.id = id,
+        self.session_of(&Identity::new(role, name), None).await.unwrap()
+    }
+
+    async fn session_of(&self, key: &Identity, as_user: Option<Delegation>) -> Result<Session, Error> {
+        let warrant = if let Some(Delegation::Job(warrant)) = &as_user { Some(warrant.clone().into()) } else { None };
+        let unopened = Session { link: self.link(key), id: SessionId(0), warrant };
+        match unopened.call(Request::OpenSession { as_user, first: None, host: None }).await? {
+            Response::Session { id, .. } => Ok(Session { id, ..unopened }),
             other => panic!("{other:?}"),
         }
-        session
     }
 }
 
 struct Session {
     link: CoordinatorLink,
     id: SessionId,
+    warrant: Option<Box<Warrant>>,
 }
 
 impl Session {
-    async fn ask(&self, request: Request) -> Result<Response, ErrorKind> {
+    async fn call(&self, request: Request) -> Result<Response, Error> {
         match self.link.call(&request, Host::current().now() + Duration::from_secs(120)).await {
             Ok((_, response)) => Ok(response),
-            Err(LinkError::Failed(error)) => Err(error.kind),
+            Err(LinkError::Failed(error)) => Err(error),
             Err(gave_up) => panic!("{gave_up}"),
         }
+    }
+
+    async fn ask(&self, request: Request) -> Result<Response, ErrorKind> {
+        self.call(request).await.map_err(|error| error.kind)
     }
 
     fn txn(&self, seq: u64) -> TxnId {
@@ -94,7 +114,16 @@ impl Session {
     /// Sends a transaction's first request or, with a grant, its second.
     async fn execute(&self, seq: u64, start: Start, step: Step, commit: bool) -> Result<Executed, ErrorKind> {
         let (txn, steps, number) = (self.txn(seq), vec![step], matches!(start, Start::Granted(_)).into());
-        let execute = Execute { txn, start, number, steps, receipts: vec![], commit, waits_for_room: false, warrant: None };
+        let execute = Execute {
+            txn,
+            start,
+            number,
+            steps,
+            receipts: vec![],
+            commit,
+            waits_for_room: false,
+            warrant: self.warrant.clone(),
+        };
         match self.ask(Request::Execute(execute)).await? {
             Response::Executed(executed) => Ok(executed),
             other => panic!("{other:?}"),
@@ -197,7 +226,8 @@ async fn a_request_that_turns_out_long_runs_each_step_once() {
         steps,
         receipts: vec![],
         commit: true,
-        waits_for_room: false, warrant: None,
+        waits_for_room: false,
+        warrant: None,
     };
     let answer = eve.ask(Request::Execute(execute)).await;
     assert!(matches!(answer, Ok(Response::Executed(Executed::Committed { .. }))), "{answer:?}");
@@ -254,7 +284,8 @@ async fn every_copy_of_a_commit_that_lost_is_told_of_the_conflict() {
         steps: vec![],
         receipts: vec![],
         commit: true,
-        waits_for_room: false, warrant: None,
+        waits_for_room: false,
+        warrant: None,
     });
     for copies in [3, 1] {
         for answer in join_all((0..copies).map(|_| ada.ask(commit.clone()))).await {
@@ -298,7 +329,10 @@ async fn nobody_acts_for_a_user_whose_name_would_overfill_a_batch() {
     let namenodes = Namenodes::start(|_| ());
     let as_user = Some(Delegation::Trusted(User { name: "x".repeat(40 << 20), groups: vec![], superuser: false }));
     let scheduler = namenodes.session(Role::Scheduler, "s").await;
-    assert_eq!(scheduler.ask(Request::OpenSession { as_user, first: None, host: None }).await.unwrap_err(), ErrorKind::Invalid);
+    assert_eq!(
+        scheduler.ask(Request::OpenSession { as_user, first: None, host: None }).await.unwrap_err(),
+        ErrorKind::Invalid
+    );
 }
 
 /// This thread runs the client's ordinary work, and here gets to none of it for longer than a lease.
@@ -333,7 +367,10 @@ impl Session {
     }
 
     async fn take_lease(&self, inode: InodeId) -> Result<FileLease, ErrorKind> {
-        match self.ask(Request::TakeLease { session: self.id, path: path("/f"), inode }).await? {
+        match self
+            .ask(Request::TakeLease { session: self.id, path: path("/f"), inode, warrant: self.warrant.clone() })
+            .await?
+        {
             Response::Leased(lease) => Ok(lease),
             other => panic!("{other:?}"),
         }
@@ -383,11 +420,12 @@ async fn one_who_loses_the_right_to_write_while_he_waits_gets_no_lease() {
 async fn a_lease_holds_back_all_commits_but_its_clients_and_never_stands_again() {
     let namenodes = Namenodes::start(|_| ());
     let (ada, other) = (namenodes.session(Role::User, "ada").await, namenodes.session(Role::User, "ada").await);
-    let Ok(Response::Session { id, .. }) = ada.ask(Request::OpenSession { as_user: None, first: Some(ada.id), host: None }).await
+    let Ok(Response::Session { id, .. }) =
+        ada.ask(Request::OpenSession { as_user: None, first: Some(ada.id), host: None }).await
     else {
         panic!("no session")
     };
-    let later = Session { link: ada.link.clone(), id };
+    let later = Session { link: ada.link.clone(), id, warrant: None };
     let inode = ada.make_file(0o644).await;
     let lease = ada.take_lease(inode).await.unwrap();
     assert_eq!(later.take_lease(inode).await, Ok(lease));
@@ -412,16 +450,8 @@ async fn a_lease_holds_back_all_commits_but_its_clients_and_never_stands_again()
 async fn a_lease_whose_recall_is_ignored_is_broken() {
     let namenodes =
         Namenodes::start(|config| (config.worker_lease_min, config.lease) = (config.lease, Duration::from_secs(1)));
-    let session = async || {
-        let network = network(&namenodes.authority, Role::Worker, "w1");
-        let link = CoordinatorLink::new(&Host::current(), &network, &namenodes.roster);
-        let (unopened, as_user) = (Session { link, id: SessionId(0) }, Identity::new(Role::User, "ada").user());
-        match unopened.ask(Request::OpenSession { as_user, first: None }).await {
-            Ok(Response::Session { id, .. }) => Session { id, ..unopened },
-            other => panic!("{other:?}"),
-        }
-    };
-    let (holder, writer) = (session().await, session().await);
+    let warrant = namenodes.start_job().await;
+    let (holder, writer) = (namenodes.worker(&warrant).await.unwrap(), namenodes.worker(&warrant).await.unwrap());
     let lease = holder.take_lease(holder.make_file(0o644).await).await.unwrap();
     writer.truncate(0).await.unwrap();
     assert_eq!(holder.standing(lease).await, Standing::Ended);
