@@ -54,7 +54,8 @@ impl Warrant {
     /// by making this folder, in the job's own, where only superusers write. The pin must still exist.
     pub fn voucher(&self) -> Option<FsPath> {
         let (job, _) = self.pin.strip_prefix(JOB_SNAPSHOT_PREFIX)?.rsplit_once('-')?;
-        let hash = commitment(&self.submitter, self.secret).to_hex();
+        // The pin is in the hash, since a job that is resumed takes its folder along.
+        let hash = blake3::hash(&wire::encode(self)).to_hex();
         format!("/{SYSTEM_FOLDER}/{JOBS_FOLDER}/active/{job}/warrant-{}", &hash[..32]).parse().ok()
     }
 }

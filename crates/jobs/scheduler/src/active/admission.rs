@@ -249,9 +249,7 @@ impl Active {
         let deadline = self.host.now() + FORMAT_WAIT_MAX;
         while formats::in_force() < format {
             if self.host.now() >= deadline {
-                return Err(Error::invalid(format!(
-                    "{what} needs format {format}; ask an administrator to run `pactfs admin upgrade finalize`"
-                )));
+                return Err(Error::before_finalize(what));
             }
             self.host.sleep(TICK).await;
         }

@@ -15,7 +15,7 @@ fn a_setting_that_format_1_cannot_store_is_refused_until_the_upgrade_is_finalize
         let spec = format!("name = 'job'\ninput = ['/in']\noutput = '/out'\nmap = {{ {setting} = true, command = 'cat' }}");
         std::fs::write(cluster.scratch().join(name), spec).unwrap();
     }
-    cluster.try_sh("pactfs job run owning").failed(1, "`own_data` needs format 2");
+    cluster.try_sh("pactfs job run owning").failed(1, "admin upgrade finalize");
     cluster.sh("pactfs job run plain; pactfs admin upgrade finalize");
 
     check_says(&cluster.sh("pactfs job run plain"), &["nothing ran"]);
