@@ -261,6 +261,14 @@ pub struct Grant {
     pub read_only: bool,
     /// Whether it is also held to the newest permissions, as an ordinary user's on a named snapshot is.
     pub hindsight: bool,
+    /// Whether it began as a [`Start::Reader`].
+    pub never_commits: bool,
+}
+
+impl Grant {
+    pub fn may_commit_changes(&self) -> bool {
+        !self.read_only && !self.never_commits
+    }
 }
 
 impl Claim for Grant {
@@ -298,6 +306,8 @@ pub enum Start {
     Retry {
         lost_seq: u64,
     },
+    /// As `Fresh`, for a transaction whose commit is refused. It may still write, for its own reads to see.
+    Reader,
 }
 
 /// An `Execute` that is refused with `Failed` has ended its transaction for good. If that is because the key has been

@@ -510,6 +510,30 @@ pub struct Located {
     /// In order, and cut to the range.
     pub extents: Vec<Extent>,
     pub blocks: Vec<LocatedBlock>,
+    pub version: ReadVersion,
+}
+
+/// Which file a read has found, and how far its transaction had edited that. Nothing else can change what a
+/// transaction reads, so this tells whether two of its reads are of one version.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReadVersion {
+    pub inode: InodeId,
+    /// How many edits the transaction has made to the file.
+    pub edits: u32,
+    /// The last of them, from 1, that overwrote or cut off any of the range that was read. Zero if none did.
+    pub last_rewrite: u32,
+}
+
+impl ReadVersion {
+    /// Of a file that the transaction has not edited.
+    pub fn unedited(inode: InodeId) -> Self {
+        Self { inode, edits: 0, last_rewrite: 0 }
+    }
+
+    /// Whether this read has found the bytes that the file had at an earlier one, or bytes that were appended to them.
+    pub fn continues(self, earlier: Self) -> bool {
+        self.inode == earlier.inode && self.last_rewrite <= earlier.edits
+    }
 }
 
 impl Located {

@@ -196,7 +196,7 @@ impl Sessions {
             let state = session.state.lock();
             let unknown = state.inheritance.as_ref().map(|_| Position(0));
             let grants = state.txns.values().map(|open| open.snapshot.lock().grant.claim.clone());
-            grants.filter(|grant| !grant.read_only).map(|grant| grant.snapshot).chain(unknown).min()
+            grants.filter(Grant::may_commit_changes).map(|grant| grant.snapshot).chain(unknown).min()
         };
         self.all().iter().filter_map(oldest_of).fold(newest, Position::min)
     }
@@ -205,7 +205,7 @@ impl Sessions {
     pub fn has_inherited_writers(&self) -> bool {
         self.all().iter().any(|session| {
             let state = session.state.lock();
-            let may_write = |seq| state.txns.get(seq).is_none_or(|open| !open.snapshot.lock().grant.claim.read_only);
+            let may_write = |seq| state.txns.get(seq).is_none_or(|open| open.snapshot.lock().grant.claim.may_commit_changes());
             let mut inherited = state.marks.still_open.iter().take_while(|&&seq| seq < state.inherited_below);
             state.inheritance.is_some() || inherited.any(may_write)
         })

@@ -132,6 +132,11 @@ impl Autocommit {
         OwnedTxn::begin(&self.login, self.at.clone(), None).await
     }
 
+    /// A snapshot that lasts, in a transaction that will never commit.
+    pub async fn begin_reader(&self) -> Result<Backend> {
+        Ok(Backend::Owned(OwnedTxn::begin_reader(&self.login, self.at.clone()).await?, Power::Work))
+    }
+
     /// Runs steps that only read, with no session and no pin.
     pub async fn query(&self, steps: Vec<Step>) -> Result<Vec<StepResult>> {
         let count = steps.len();

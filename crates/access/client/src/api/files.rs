@@ -4,8 +4,8 @@ use std::path::Path;
 
 use bytes::Bytes;
 use pactfs_types::op::{
-    Answer, AttributeChange, Detail, Entry, IfExists, Listing, NamedSnapshot, Op, PAGE_MAX, Removal, Stat, Step,
-    StepResult, WriteAt, XattrChange, Xattrs,
+    Answer, AttributeChange, Detail, Entry, IfExists, Listing, NamedSnapshot, Op, PAGE_MAX, ReadVersion, Removal, Stat,
+    Step, StepResult, WriteAt, XattrChange, Xattrs,
 };
 use pactfs_types::{Error, ErrorKind, FsPath, Result, TxnId};
 
@@ -54,12 +54,7 @@ impl Files {
     /// is never committed.
     pub async fn consistent(&self) -> Result<Self> {
         match &self.0 {
-            Backend::Autocommit(autocommit) => {
-                let reader = autocommit.begin().await?;
-                reader.driver.never_commit();
-                reader.session.add_reader(&reader.driver);
-                Ok(Self(Backend::Owned(reader, Power::Work)))
-            }
+            Backend::Autocommit(autocommit) => autocommit.begin_reader().await.map(Self),
             _ => Ok(self.clone()),
         }
     }
@@ -250,7 +245,17 @@ impl Files {
         Ok(read_whole(&self.0, ranges).await?.into_iter().map(|parts| parts.map(concatenate)).collect())
     }
 
-    /// Streams a range of any length at one snapshot, reading ahead in bounded memory.
+    /// The version of a file that this transaction sees now, for [`Reader::of_version`]. It reads none of its bytes, nor
+    /// its size.
+    pub async fn version(&self, path: &FsPath) -> Result<ReadVersion> {
+        match self.ask(Op::Locate { path: path.clone(), offset: 0, length: 0 }).await? {
+            Answer::Located(located) => Ok(located.version),
+            _ => Err(unexpected()),
+        }
+    }
+
+    /// Streams a range of any length at one snapshot, reading ahead in bounded memory. It gives one version of the file,
+    /// and what is appended to that. If its own transaction renames the file, or rewrites what is yet to be read, it fails.
     pub fn reader(&self, path: &FsPath, offset: u64, length: u64) -> Reader {
         Reader::new(self.0.clone(), FileRange { path: path.clone(), offset, length })
     }

@@ -7,9 +7,10 @@
 
 use bytes::Bytes;
 use pactfs_net::backoff;
+use pactfs_types::op::ReadVersion;
 use pactfs_types::{Error, Result};
 
-use super::backend::{Autocommit, Backend, Power};
+use super::backend::{Autocommit, Backend};
 use crate::data::fetch::{BlockMiss, Kept};
 use crate::data::range::{FileRange, ROUND_BYTES_MAX, ROUND_RANGES_MAX, cut_to, locate_step};
 use crate::data::read_plan::{RangeFailure, ReadPlan, out_of_reach};
@@ -20,13 +21,22 @@ const READ_BYTES_MAX: u64 = 1 << 30;
 
 /// All of each range, at one snapshot, in parts that are never empty.
 pub async fn read_whole(backend: &Backend, ranges: &[FileRange]) -> Result<Vec<Result<Vec<Bytes>>>> {
+    read_versions(backend, ranges, &mut vec![None; ranges.len()]).await
+}
+
+/// As [`read_whole`]. Within a transaction each range must continue its version in `opened`, and sets that if it is the first.
+pub async fn read_versions(
+    backend: &Backend,
+    ranges: &[FileRange],
+    opened: &mut [Option<ReadVersion>],
+) -> Result<Vec<Result<Vec<Bytes>>>> {
     let pinned;
     let mut backend = backend;
     if let Backend::Autocommit(autocommit) = backend {
         if let Some(read) = read_unpinned(autocommit, ranges, ROUND_BYTES_MAX).await? {
             return Ok(read);
         }
-        pinned = Backend::Owned(autocommit.begin().await?, Power::Work);
+        pinned = autocommit.begin_reader().await?;
         backend = &pinned;
     }
     let mut results: Vec<Result<Vec<Bytes>>> = vec![Ok(Vec::new()); ranges.len()];
@@ -37,6 +47,15 @@ pub async fn read_whole(backend: &Backend, ranges: &[FileRange]) -> Result<Vec<R
         let (indexes, rests): (Vec<usize>, Vec<FileRange>) = unfinished.drain(taken..).rev().unzip();
         let portions = backend.read_round(&rests).await?;
         for ((index, mut rest), portion) in indexes.into_iter().zip(rests).zip(portions).rev() {
+            let portion = portion.and_then(|portion| match portion.version {
+                Some(version) if !version.continues(*opened[index].get_or_insert(version)) => {
+                    Err(Error::invalid(format!(
+                        "{} was rewritten, renamed or replaced while it was being read; finish reading it first",
+                        rest.path
+                    )))
+                }
+                _ => Ok(portion),
+            });
             match (portion, &mut results[index]) {
                 (Ok(portion), Ok(parts)) => {
                     let bytes: u64 = portion.parts.iter().map(|part| part.len() as u64).sum();

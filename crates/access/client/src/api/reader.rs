@@ -2,9 +2,10 @@
 //!
 //! The range is read as a row of windows, several at once. Each is located just before it is fetched, so no ticket
 //! expires however slowly the caller reads. A small file is read with no session. A larger one is read in a
-//! transaction, whose snapshot keeps its blocks from being freed. In a joined transaction others may give its name to
-//! another file between two windows. So there each window checks that the name still leads to the same inode, and that
-//! this has not been written afresh.
+//! transaction, whose snapshot keeps its blocks from being freed.
+//!
+//! Only that transaction itself can change the file between two windows. So the first window tells which
+//! [version](ReadVersion) has been opened, and a later one fails if its bytes are no longer of that version.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -12,16 +13,19 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::channel::oneshot;
 use pactfs_host::Task;
-use pactfs_types::op::{Answer, Op};
-use pactfs_types::{BlockId, Error, FsPath, InodeId, Result};
+use pactfs_types::coordinator::SIDE_READ_BYTES_MAX;
+use pactfs_types::op::ReadVersion;
+use pactfs_types::{Error, Result};
 
-use super::backend::{Backend, Power};
+use super::backend::Backend;
 use super::pinned::PinnedFile;
-use super::read::{read_unpinned, read_whole};
+use super::read::{read_unpinned, read_versions};
 use crate::data::range::FileRange;
 use crate::link::errors::unexpected;
 
 const WINDOW_BYTES: u64 = 2 << 20;
+// The first window must come from the coordinator, which alone knows how far the transaction has edited the file.
+const _: () = assert!(WINDOW_BYTES > SIDE_READ_BYTES_MAX);
 const WINDOWS_AHEAD_MAX: usize = 8;
 /// The most that is read in one go rather than by opening a transaction.
 const UNPINNED_BYTES_MAX: u64 = 8 << 20;
@@ -38,47 +42,14 @@ pub struct Reader {
     failure: Option<Error>,
     /// If set, no transaction is needed, and one answer locates many windows.
     pinned: Option<Arc<PinnedFile>>,
-    /// What the name must lead to, where that can change.
-    identity: Option<Identity>,
-}
-
-/// A file's inode, and where the first byte that was read of it lies. `put` keeps the one and changes the other.
-#[derive(Clone, Copy, PartialEq)]
-struct Identity {
-    inode: InodeId,
-    offset: u64,
-    place: Option<(BlockId, u32)>,
-}
-
-impl Identity {
-    async fn of(backend: &Backend, path: &FsPath, offset: u64) -> Result<Self> {
-        let step =
-            vec![Op::Stat { path: path.clone(), follow: true }, Op::Locate { path: path.clone(), offset, length: 1 }];
-        let answers = backend.run(vec![step]).await?.pop().ok_or_else(unexpected)??;
-        let [Answer::Stat(stat), Answer::Located(located)] = &answers[..] else { return Err(unexpected()) };
-        let first = located.extents.first();
-        let place = first.and_then(|it| Some((located.blocks.get(it.block as usize)?.id, it.block_offset)));
-        Ok(Self { inode: stat.inode, offset, place })
-    }
+    opened: Option<ReadVersion>,
 }
 
 struct ReadWindow {
     bytes: u64,
-    parts: oneshot::Receiver<Result<Vec<Bytes>>>,
+    /// With the version that was opened.
+    parts: oneshot::Receiver<Result<(Vec<Bytes>, Option<ReadVersion>)>>,
     _reading: Task,
-}
-
-async fn read_window(backend: &Backend, range: FileRange, identity: Option<Identity>) -> Result<Vec<Bytes>> {
-    let parts = read_whole(backend, std::slice::from_ref(&range)).await?.pop().ok_or_else(unexpected)??;
-    match identity {
-        Some(identity) if Identity::of(backend, &range.path, identity.offset).await? != identity => {
-            Err(Error::invalid(format!(
-                "{} was renamed or replaced while it was being read; finish reading it first",
-                range.path
-            )))
-        }
-        _ => Ok(parts),
-    }
 }
 
 fn bytes_in(parts: &[Bytes]) -> u64 {
@@ -104,8 +75,15 @@ impl Reader {
             ready: VecDeque::new(),
             failure: None,
             pinned: None,
-            identity: None,
+            opened: None,
         }
+    }
+
+    /// Makes it fail unless it finds the version that [`Files::version`](crate::Files::version) gave earlier in the
+    /// same transaction. That is for an open file which is read by many readers.
+    #[must_use]
+    pub fn of_version(self, opened: ReadVersion) -> Self {
+        Self { opened: Some(opened), ..self }
     }
 
     fn through(self, file: PinnedFile) -> Self {
@@ -127,7 +105,8 @@ impl Reader {
 
     async fn advance(&mut self) -> Result<()> {
         let Some(window) = self.windows.front_mut() else { return self.start().await };
-        let parts = (&mut window.parts).await.map_err(|_| Error::unavailable("the process is ending"))??;
+        let parts;
+        (parts, self.opened) = (&mut window.parts).await.map_err(|_| Error::unavailable("the process is ending"))??;
         if bytes_in(&parts) < window.bytes {
             self.windows.clear();
         } else {
@@ -151,19 +130,8 @@ impl Reader {
                 return Ok(());
             }
             if self.pinned.is_none() {
-                self.backend = Backend::Owned(autocommit.begin().await?, Power::Work);
+                self.backend = autocommit.begin_reader().await?;
             }
-        }
-        if matches!(&self.backend, Backend::Joined(participant) if participant.sees_changes()) {
-            // A stat reads the size too, so a range that fits in one window is spared it.
-            let first = FileRange { length: self.rest.length.min(WINDOW_BYTES), ..self.rest.clone() };
-            let parts = read_window(&self.backend, first, None).await?;
-            if self.rest.length <= WINDOW_BYTES || bytes_in(&parts) < WINDOW_BYTES {
-                self.ready.extend(parts);
-                self.windows_ahead = 1;
-                return Ok(());
-            }
-            self.identity = Some(Identity::of(&self.backend, &self.rest.path, self.rest.offset).await?);
         }
         self.windows_ahead = 1;
         self.start_window();
@@ -171,19 +139,23 @@ impl Reader {
     }
 
     fn start_window(&mut self) {
-        // Windows end at multiples of their size, so that few blocks are fetched in two halves.
-        let bytes = self.rest.length.min(WINDOW_BYTES - self.rest.offset % WINDOW_BYTES);
+        // Windows end at multiples of their size, so that few blocks are fetched in two halves. Only the last is shorter.
+        let to_boundary = WINDOW_BYTES - self.rest.offset % WINDOW_BYTES;
+        let bytes = self.rest.length.min(to_boundary + if to_boundary < WINDOW_BYTES { WINDOW_BYTES } else { 0 });
         let range = FileRange { length: bytes, ..self.rest.clone() };
         self.rest.offset = self.rest.offset.saturating_add(bytes);
         self.rest.length -= bytes;
 
         let (done, parts) = oneshot::channel();
-        let (backend, pinned, identity) = (self.backend.clone(), self.pinned.clone(), self.identity);
+        let (backend, pinned, mut opened) = (self.backend.clone(), self.pinned.clone(), [self.opened]);
         let reading = self.backend.host().spawn(async move {
-            _ = done.send(match pinned {
+            let read = match pinned {
                 Some(file) => file.read(range.offset..range.offset.saturating_add(range.length)).await,
-                None => read_window(&backend, range, identity).await,
-            });
+                None => read_versions(&backend, &[range], &mut opened)
+                    .await
+                    .and_then(|mut read| read.pop().ok_or_else(unexpected)?),
+            };
+            _ = done.send(read.map(|parts| (parts, opened[0])));
         });
         self.windows.push_back(ReadWindow { bytes, parts, _reading: reading });
     }

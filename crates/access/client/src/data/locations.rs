@@ -4,7 +4,7 @@
 use std::ops::Range;
 
 use pactfs_host::Instant;
-use pactfs_types::op::{Answer, Extent, Located, StepResult};
+use pactfs_types::op::{Answer, Extent, Located, ReadVersion, StepResult};
 use pactfs_types::{FsPath, Result};
 use tokio::sync::Mutex;
 
@@ -89,5 +89,7 @@ fn cut(located: &Located, range: Range<u64>) -> Option<Located> {
         let block_offset = extent.block_offset + (file_offset - extent.file_offset) as u32;
         extents.push(Extent { file_offset, bytes: (end - file_offset) as u32, block: block as u32, block_offset });
     }
-    Some(Located { end: located.end.min(range.end), end_of_file, extents, blocks })
+    // Only ranges that the reader has not edited are served from here.
+    let version = ReadVersion::unedited(located.version.inode);
+    Some(Located { end: located.end.min(range.end), end_of_file, extents, blocks, version })
 }

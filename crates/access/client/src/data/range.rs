@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use pactfs_types::FsPath;
-use pactfs_types::op::{FILE_BYTES_MAX, Op, Step};
+use pactfs_types::op::{FILE_BYTES_MAX, Op, ReadVersion, Step};
 use serde::{Deserialize, Serialize};
 
 /// A length that reaches the end of any file.
@@ -26,6 +26,8 @@ pub const ROUND_RANGES_MAX: usize = 1024;
 pub struct Portion {
     pub parts: Vec<Bytes>,
     pub finished: bool,
+    /// `None` if nothing was read.
+    pub version: Option<ReadVersion>,
 }
 
 pub fn concatenate(mut parts: Vec<Bytes>) -> Bytes {

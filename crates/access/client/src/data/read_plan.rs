@@ -8,7 +8,7 @@ use std::collections::btree_map::Entry;
 
 use bytes::Bytes;
 use pactfs_types::datanode::ReadPermit;
-use pactfs_types::op::{Answer, Located, Piece, StepResult};
+use pactfs_types::op::{Answer, Located, Piece, ReadVersion, StepResult};
 use pactfs_types::{BlockId, Error, ErrorKind, Result};
 
 use super::fetch::{BlockMiss, BlockSource, Kept, WantedRange, fetch, spans_of};
@@ -50,6 +50,7 @@ pub struct ReadPlan {
 struct RangeLayout {
     parts: Vec<RangePart>,
     finished: bool,
+    version: Option<ReadVersion>,
 }
 
 enum RangePart {
@@ -82,7 +83,7 @@ impl ReadPlan {
             // The answers before it may have been all that fit. If it is invalid itself, that shows when it comes
             // first.
             Err(error) if error.kind == ErrorKind::Invalid && !self.layouts.is_empty() => {
-                Ok(RangeLayout { parts: Vec::new(), finished: false })
+                Ok(RangeLayout { parts: Vec::new(), finished: false, version: None })
             }
             Err(error) => Err(error),
         };
@@ -135,7 +136,7 @@ impl ReadPlan {
             }
         }
         push_zeros(&mut parts, end - at);
-        Ok(RangeLayout { parts, finished })
+        Ok(RangeLayout { parts, finished, version: Some(located.version) })
     }
 
     pub async fn carry_out(self, plane: &DataPlane, kept: &mut Kept) -> Result<Vec<Result<Portion, RangeFailure>>> {
@@ -154,7 +155,9 @@ impl ReadPlan {
                     },
                 }
             }
-            worst.map_or(Ok(Portion { parts, finished: layout.finished }), |miss| Err(RangeFailure::Missed(miss)))
+            worst.map_or(Ok(Portion { parts, finished: layout.finished, version: layout.version }), |miss| {
+                Err(RangeFailure::Missed(miss))
+            })
         });
         Ok(read.collect())
     }

@@ -59,11 +59,6 @@ impl Participant {
         Self { owner: self.owner.clone(), at: Some(snapshot.to_owned()) }
     }
 
-    /// Whether it sees the changes of other participants, as it does not at a named snapshot.
-    pub fn sees_changes(&self) -> bool {
-        self.at.is_none()
-    }
-
     pub async fn describe(&self) -> Result<TxnDescription> {
         let asking = || async {
             match self.call(JoinAction::Describe, &[]).await? {
@@ -115,9 +110,9 @@ impl Participant {
             _ => return Err(unexpected()),
         };
         let portions = portions.into_iter().map(|portion| {
-            let (bytes, finished) = portion?;
+            let (bytes, finished, version) = portion?;
             let data = take(&mut body, bytes).ok_or_else(unexpected)?;
-            Ok(Portion { parts: if data.is_empty() { Vec::new() } else { vec![data] }, finished })
+            Ok(Portion { parts: if data.is_empty() { Vec::new() } else { vec![data] }, finished, version })
         });
         Ok(portions.collect())
     }

@@ -11,7 +11,7 @@ use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
-use pactfs_types::op::{Op, Piece, Step, StepResult};
+use pactfs_types::op::{Op, Piece, ReadVersion, Step, StepResult};
 use pactfs_types::{Result, TxnId, wire};
 use rustix::io::Errno;
 use rustix::net::{SendAncillaryBuffer, SendFlags, sendmsg, sockopt};
@@ -68,11 +68,10 @@ pub enum JoinAction {
 }
 
 impl JoinAction {
-    /// Whether it can change a file's bytes.
+    /// Whether it may change anything.
     pub fn may_write(&self) -> bool {
-        let writes = |op: &Op| matches!(op, Op::Truncate { .. } | Op::Create { .. });
         match self {
-            Self::Run(steps) => steps.iter().flatten().any(writes),
+            Self::Run(steps) => !steps.iter().flatten().all(Op::only_reads),
             action => matches!(action, Self::Apply { .. }),
         }
     }
@@ -91,8 +90,8 @@ pub enum Response {
     Description(TxnDescription),
     Results(Vec<StepResult>),
     Piece(Piece),
-    /// For each range, how much of the body is its own, and whether that is all of it.
-    Portions(Vec<Result<(usize, bool)>>),
+    /// For each range, how much of the body is its own, whether that is all of it, and of which version it is.
+    Portions(Vec<Result<(usize, bool, Option<ReadVersion>)>>),
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]

@@ -122,8 +122,8 @@ impl JoinService {
 
     async fn answer(&self, Request { at, action }: Request, mut body: Bytes) -> Result<(Response, Vec<Bytes>)> {
         match &action {
-            JoinAction::Run(steps) => steps.iter().flatten().try_for_each(Op::check_user_note)?,
-            JoinAction::Apply { ops, .. } => ops.iter().try_for_each(Op::check_user_note)?,
+            JoinAction::Run(steps) => steps.iter().flatten().try_for_each(check_allowed)?,
+            JoinAction::Apply { ops, .. } => ops.iter().try_for_each(check_allowed)?,
             _ => {}
         }
         at.as_deref().map(pactfs_types::check_name).transpose()?;
@@ -190,7 +190,7 @@ impl JoinService {
                     let portion = portion?;
                     let bytes = portion.parts.iter().map(Bytes::len).sum();
                     parts.extend(portion.parts);
-                    Ok((bytes, portion.finished))
+                    Ok((bytes, portion.finished, portion.version))
                 });
                 Response::Portions(portions.collect())
             }
@@ -210,6 +210,16 @@ impl JoinService {
         }
         Ok(snapshots.entry(snapshot).or_insert(txn).clone())
     }
+}
+
+fn check_allowed(op: &Op) -> Result<()> {
+    if let Op::CloneAt { to, .. } = op {
+        // It is sound only in the request that commits, which a participant never makes.
+        return Err(Error::invalid(format!(
+            "{to} cannot be copied from a snapshot inside another process's transaction"
+        )));
+    }
+    op.check_user_note()
 }
 
 /// Tickets carry the owner's identity, so a participant must not see them.

@@ -180,6 +180,7 @@ pub(crate) struct Trace {
     must_be_empty: Vec<FsPath>,
 }
 
+#[deny(clippy::wildcard_enum_match_arm, reason = "a job would not be stale when what a new operation has read changes")]
 pub(crate) fn trace(step: &[Op]) -> Trace {
     use Aspect::{Entries, Name, Names, Note, Notes, Target, Tree};
     let Trace { mut deeds, mut must_be_empty } = Trace::default();
@@ -212,10 +213,10 @@ pub(crate) fn trace(step: &[Op]) -> Trace {
             | Op::Truncate { path, .. }
             | Op::Extend { path, .. }
             | Op::PunchHole { path, .. }
-            | Op::Mknod { path, .. }
             | Op::ChangeXattr { path, .. }
             | Op::SetAttributes { path, .. }
             | Op::WriteNote { path, .. } => deeds.push(Deed::Write(path.clone())),
+            Op::Mknod { path, .. } => deeds.extend([look(path, Name), Deed::Write(path.clone())]),
             Op::Remove { path, what } => {
                 deeds.push(Deed::Remove { path: path.clone(), is_recursive: matches!(what, Removal::Tree) });
                 must_be_empty
@@ -230,16 +231,15 @@ pub(crate) fn trace(step: &[Op]) -> Trace {
                 let copy = Deed::Clone { from: from.clone(), to: to.clone(), follows: !recursive };
                 deeds.extend([look(from, if *recursive { Name } else { Target }), copy]);
             }
-            Op::CloneAt { snapshot, to, .. } => {
-                deeds.extend([Deed::Look(Look::Snapshot(Some(snapshot.clone()))), Deed::Write(to.clone())]);
-            }
             Op::Link { target, path } => {
                 deeds.extend([look(target, Target), Deed::Link { from: target.clone(), to: path.clone() }]);
             }
             Op::CreateSnapshot { .. }
             | Op::DeleteSnapshot { .. }
             | Op::PinInput { .. }
-            | Op::Label(_)
+            // A participant may not send it.
+| Op::CloneAt { .. }
+| Op::Label(_)
             | Op::SetQuota { .. }
             | Op::ExpectLasting { .. }
             | Op::KeepRemoved { .. } => {}

@@ -73,7 +73,7 @@ struct State {
     phase: TxnPhase,
     /// The earliest reign that the first request can have reached.
     first_sent_in: Option<Reign>,
-    /// Whether it is only there for its snapshot, so that nobody waits to hear of its end.
+    /// Whether it will never commit. It then needs no read set, and nobody waits to hear of its end.
     is_reader: bool,
     grant: Option<Signed<Grant>>,
     queue: VecDeque<QueuedSteps>,
@@ -81,7 +81,6 @@ struct State {
     footprint: WriteFootprint,
     /// Whether it has been asked for anything but its commit.
     has_begun: bool,
-    never_commits: bool,
     /// The commit's step, until nobody waits in the queue before it.
     last_step: Option<Step>,
     /// The answers to that step, if they came with the news of the commit.
@@ -127,7 +126,6 @@ impl Driver {
             deferred: DeferredWrites::default(),
             footprint: WriteFootprint::default(),
             has_begun: false,
-            never_commits: false,
             before_failing: None,
             last_step: None,
             last_answers: None,
@@ -147,15 +145,11 @@ impl Driver {
         })
     }
 
-    /// Lets it forget its reads. Call this before its first request, and only if nobody can ever commit it.
-    pub fn never_commit(&self) {
-        let mut state = self.state.lock();
-        state.never_commits = true;
-        state.idle_log.iter_mut().for_each(|log| log.never_commits = true);
-    }
-
+    /// Call this before its first request, and only if nobody can ever commit it.
     pub fn mark_as_reader(&self) {
-        self.state.lock().is_reader = true;
+        let mut state = self.state.lock();
+        state.is_reader = true;
+        state.idle_log.iter_mut().for_each(|log| log.never_commits = true);
     }
 
     pub fn is_reader(&self) -> bool {
@@ -394,11 +388,7 @@ impl Driver {
 
     /// As [`Self::note_error`], but one that will never commit outlasts an outage: its snapshot could not be had again.
     pub fn met_reading(&self, error: Error) -> Error {
-        if error.kind == ErrorKind::Unavailable && self.state.lock().never_commits {
-            error
-        } else {
-            self.note_error(error)
-        }
+        if error.kind == ErrorKind::Unavailable && self.is_reader() { error } else { self.note_error(error) }
     }
 
     /// For an end that the coordinator knows of, or will be told of by the caller. False if it was not open.

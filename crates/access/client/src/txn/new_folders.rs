@@ -53,7 +53,7 @@ impl NewFolders {
     pub fn trial(&self, steps: &[Step]) -> Option<MkdirTrial> {
         let [step] = steps else { return None };
         let [Op::Mkdir { path, parents: false, mode }] = &step[..] else { return None };
-        gives_owner(*mode, 0o700).then(|| MkdirTrial { folder: path.clone(), work: self.work })
+        gives_owner(*mode, 0o700).then(|| MkdirTrial { folder: path.clone().without_final_slash(), work: self.work })
     }
 
     pub fn confirm(&mut self, trial: MkdirTrial) {
@@ -96,8 +96,10 @@ impl NewFolders {
         self.known.get(path) == Some(&Kind::File)
     }
 
+    /// A path with a final slash is never known, since it is a second key for one name, and cannot be a file's.
     fn is_vacant(&self, path: &FsPath) -> bool {
-        !self.known.contains_key(path)
+        !path.must_be_folder()
+            && !self.known.contains_key(path)
             && path.parent().is_some_and(|parent| self.known.get(&parent) == Some(&Kind::Dir))
     }
 
@@ -125,7 +127,8 @@ mod tests {
     use super::*;
 
     /// `/l` is often a link to `/d`, so that one folder has two paths.
-    const PATHS: [&str; 10] = ["/d", "/d", "/d/a", "/d/a", "/d/a", "/d/b", "/d/b", "/d/a/c", "/l", "/l/a"];
+    const PATHS: [&str; 13] =
+        ["/d/", "/d/a/", "/d/a/.", "/d", "/d", "/d/a", "/d/a", "/d/a", "/d/b", "/d/b", "/d/a/c", "/l", "/l/a"];
 
     fn random_op(random: &mut SmallRng) -> Op {
         let [path, to] = [(); 2].map(|()| PATHS.choose(random).unwrap().parse::<FsPath>().unwrap());
@@ -158,7 +161,7 @@ mod tests {
         let user = Arc::new(User { name: "ada".into(), groups: Vec::new(), superuser: false });
 
         let (mut random, mut certain) = (SmallRng::seed_from_u64(1), 0);
-        for _ in 0..50_000 {
+        for _ in 0..80_000 {
             let mut real = Transaction::new(TxnId::default(), user.clone(), Snapshot::new(store.clone(), position), 0);
             let (mut folders, mut history) = (NewFolders::default(), Vec::new());
             let (mut step, mut unconfirmed) =

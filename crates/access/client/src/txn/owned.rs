@@ -25,11 +25,19 @@ impl OwnedTxn {
             (None, Some(lost)) if lost.session == session.id => Start::Retry { lost_seq: lost.seq },
             (None, _) => Start::Fresh,
         };
-        Ok(Arc::new(Self {
-            driver: session.begin(&login.plane, start, login.warrant().cloned()),
-            session,
-            login: login.clone(),
-        }))
+        Ok(Self::new(login, session, start))
+    }
+
+    /// Begins a transaction that will never commit. The coordinator knows that, and does not wait for it as for a writer.
+    pub async fn begin_reader(login: &Arc<Login>, at: Option<String>) -> Result<Arc<Self>> {
+        let reader = Self::new(login, login.session().await?, at.map_or(Start::Reader, Start::Named));
+        reader.session.add_reader(&reader.driver);
+        Ok(reader)
+    }
+
+    fn new(login: &Arc<Login>, session: Arc<ClientSession>, start: Start) -> Arc<Self> {
+        let driver = session.begin(&login.plane, start, login.warrant().cloned());
+        Arc::new(Self { driver, session, login: login.clone() })
     }
 }
 

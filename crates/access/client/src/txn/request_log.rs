@@ -70,7 +70,7 @@ impl RequestLog {
     pub fn grant(&self) -> Option<&Signed<Grant>> {
         match &self.start {
             Start::Granted(grant) => Some(grant),
-            Start::Fresh | Start::Named(_) | Start::Retry { .. } => None,
+            Start::Fresh | Start::Named(_) | Start::Retry { .. } | Start::Reader => None,
         }
     }
 

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use pactfs_types::coordinator::Grant;
 use pactfs_types::delegation::Warrant;
-use pactfs_types::op::{Answer, Extent, Located, Op};
+use pactfs_types::op::{Answer, Extent, Located, Op, ReadVersion};
 use pactfs_types::ticket::Signed;
 use pactfs_types::{FsPath, Result, checksum};
 
@@ -26,9 +26,11 @@ const FETCHED_PER_KEPT_MAX: u64 = 4;
 pub async fn try_short_read(driver: &Arc<Driver>, range: &FileRange) -> Result<Option<Portion>> {
     let plane = &driver.plane;
     if Cache::suits(range) && driver.is_untouched(range) {
-        match plane.cache.read(range, version(driver, &range.path).await?) {
+        let cached = version(driver, &range.path).await?;
+        match plane.cache.read(range, cached) {
             CacheLookup::Hit(bytes) if driver.note_side_read(range) => {
-                return Ok(Some(Portion { parts: vec![bytes], finished: true }));
+                let version = cached.map(|cached| ReadVersion::unedited(cached.inode));
+                return Ok(Some(Portion { parts: vec![bytes], finished: true, version }));
             }
             CacheLookup::Hit(_) | CacheLookup::Miss => {}
             CacheLookup::Fill(fill) => {
@@ -93,7 +95,7 @@ async fn fetch_region(plane: Arc<DataPlane>, grant: Signed<Grant>, warrant: Opti
     let Some(mut located) = plane.side_reader.locate(grant, warrant, &fill.range).await else { return };
     keep_dense_blocks(&mut located);
     let valid = located.extents.iter().map(|it| it.file_offset..it.file_offset + u64::from(it.bytes)).collect();
-    if let Ok(Some(Portion { parts, finished: true })) = read_as_located(&plane, &fill.range, located).await {
+    if let Ok(Some(Portion { parts, finished: true, .. })) = read_as_located(&plane, &fill.range, located).await {
         plane.cache.fill(fill, concatenate(parts), valid);
     }
 }

@@ -17,10 +17,10 @@ use pactfs_types::coordinator::{
     CoordinatorProtocol, Execute, Executed, Grant, LEASE_MS, Outcome, Refusal, Request, Response,
 };
 use pactfs_types::datanode::{self, DatanodeInfo, DatanodeProtocol, ReadPermit};
-use pactfs_types::op::{Answer, Extent, Located, LocatedBlock, Op, Piece, StepResult};
+use pactfs_types::op::{Answer, Extent, Located, LocatedBlock, Op, Piece, ReadVersion, StepResult};
 use pactfs_types::ticket::{Bearer, Key, Receipt, Validity, WriteTicket};
 use pactfs_types::{
-    BlockId, CopyId, Error, FsPath, Identity, Incarnation, NodeName, Position, Reign, Role, SessionId, TxnId,
+    BlockId, CopyId, Error, FsPath, Identity, Incarnation, InodeId, NodeName, Position, Reign, Role, SessionId, TxnId,
     block_manager, checksum,
 };
 use parking_lot::{Mutex, MutexGuard};
@@ -348,7 +348,8 @@ impl World {
             let place = self.datanodes.iter().position(|info| info.name == receipt.claim.datanode).unwrap();
             self.receipts.push((place, receipt.claim));
         }
-        let grant = KEY.sign(Grant { txn, snapshot: Position(1), read_only: false, hindsight: false });
+        let grant =
+            KEY.sign(Grant { txn, snapshot: Position(1), read_only: false, hindsight: false, never_commits: false });
         let results = execute.steps.iter().map(|step| self.run(txn, step, bearer)).collect();
         let named = self.files.values().flatten().filter(|(of, _)| *of == txn).map(|(_, piece)| piece.block_index);
         let lacking: BTreeSet<u32> = named.filter(|&index| self.holders(BlockId { txn, index }).len() < 2).collect();
@@ -396,8 +397,13 @@ impl World {
             }
             size += u64::from(piece.bytes);
         }
-        let mut located =
-            Located { end: size.clamp(offset, offset + length), end_of_file: size < offset + length, extents, blocks };
+        let mut located = Located {
+            end: size.clamp(offset, offset + length),
+            end_of_file: size < offset + length,
+            extents,
+            blocks,
+            version: ReadVersion::unedited(InodeId::ROOT),
+        };
         located.sign_tickets(&KEY, bearer, VALIDITY);
         located
     }

@@ -36,7 +36,7 @@ impl Coordinator {
                 return resumed.map(|open| (open, false)).ok_or_else(|| expired(txn));
             }
             Start::Named(name) => Some(name.as_str()),
-            Start::Fresh | Start::Retry { .. } => None,
+            Start::Fresh | Start::Retry { .. } | Start::Reader => None,
         };
         if let Some(open) = session.txn(txn.seq) {
             return Ok((open, false));
@@ -45,13 +45,14 @@ impl Coordinator {
             let (user, most) = (&session.user.name, self.config.user_transactions_max);
             return Err(Error::unavailable(format!("{user} has {most} transactions open, the most allowed; end some")));
         }
-        let snapshot = self.grant(txn, self.pin(name, &session.user)?, name.is_some());
+        let snapshot = self.grant(txn, self.pin(name, &session.user)?, start);
         let open = (!self.has_outcome(txn)).then(|| session.begin(snapshot, self.host.now())).flatten();
         open.map(|open| (open, name.is_none())).ok_or_else(|| expired(txn))
     }
 
-    fn grant(&self, txn: TxnId, PinnedSnapshot { pin, hindsight }: PinnedSnapshot, read_only: bool) -> Granted {
-        Granted { grant: self.config.key.sign(Grant { txn, snapshot: pin.position(), read_only, hindsight }), pin }
+    fn grant(&self, txn: TxnId, PinnedSnapshot { pin, hindsight }: PinnedSnapshot, start: &Start) -> Granted {
+        let (read_only, never_commits) = (matches!(start, Start::Named(_)), matches!(start, Start::Reader));
+        Granted { grant: self.config.key.sign(Grant { txn, snapshot: pin.position(), read_only, hindsight, never_commits }), pin }
     }
 
     /// The transaction that holds `grant`, which an earlier reign may have given.
@@ -95,7 +96,7 @@ impl Coordinator {
     /// Moves a transaction whose client has seen nothing to the newest snapshot.
     pub(super) fn start_over(&self, open: &OpenTxn) -> Transaction {
         *open.snapshot.lock() =
-            self.grant(open.id, PinnedSnapshot { pin: self.pins.newest(), hindsight: false }, false);
+            self.grant(open.id, PinnedSnapshot { pin: self.pins.newest(), hindsight: false }, &Start::Fresh);
         self.new_transaction(open)
     }
 }

@@ -114,6 +114,10 @@ impl Coordinator {
             self.begin_retry(&open, &mut progress, lost_seq).await?;
         }
         let grant = open.grant();
+        if request.commit && grant.claim.never_commits {
+            let why = format!("transaction {} was begun only to read, and cannot commit", open.id);
+            return self.refuse(open.id, Error::invalid(why)).await;
+        }
         let transaction = match progress.transaction.take() {
             Some(transaction) => transaction,
             None if progress.next == 0 => self.new_transaction(&open),

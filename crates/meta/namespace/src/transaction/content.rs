@@ -13,8 +13,8 @@ use std::ops::Range;
 use std::{iter, mem};
 
 use pactfs_types::InodeId;
-use pactfs_types::op::FILE_BYTES_MAX;
-use rangemap::RangeSet;
+use pactfs_types::op::{FILE_BYTES_MAX, ReadVersion};
+use rangemap::{RangeMap, RangeSet};
 
 use crate::rows::extents::FileExtent;
 
@@ -234,11 +234,13 @@ impl Patch {
 pub(crate) struct FileEdits {
     edits: Vec<FileEdit>,
     patch: Patch,
+    /// For the bytes that edits have overwritten or cut off, the number of the last to do so, from 1.
+    rewrites: RangeMap<u64, u32>,
 }
 
 impl FileEdits {
     pub(super) fn new(snapshot_size: u64) -> Self {
-        Self { edits: Vec::new(), patch: Patch::new(snapshot_size) }
+        Self { edits: Vec::new(), patch: Patch::new(snapshot_size), rewrites: RangeMap::new() }
     }
 
     pub fn patch(&self) -> &Patch {
@@ -250,14 +252,31 @@ impl FileEdits {
     }
 
     pub(super) fn edit(&mut self, edit: FileEdit) -> Result<(), TooLarge> {
+        let size = self.patch.size;
         self.patch.apply(edit)?;
         self.edits.push(edit);
+        let rewritten = match edit {
+            FileEdit::Write(extent) => extent.offset..extent.end().min(size),
+            FileEdit::Punch { start, end } => start..end.min(size),
+            // What is written there afterwards does not continue the older bytes either.
+            FileEdit::Truncate(cut) if cut < size => cut..u64::MAX,
+            FileEdit::Truncate(_) | FileEdit::Append(_) | FileEdit::Borrow(_) | FileEdit::Extend(_) => 0..0,
+        };
+        if !rewritten.is_empty() {
+            self.rewrites.insert(rewritten, self.edits.len() as u32);
+        }
         Ok(())
     }
 
     pub(super) fn roll_back(&mut self, edit_count: usize) {
-        self.edits.truncate(edit_count);
-        self.patch = Patch::replay(self.patch.base_size, &self.edits).expect("these edits applied before");
+        let edits = mem::replace(self, Self::new(self.patch.base_size)).edits;
+        edits.into_iter().take(edit_count).for_each(|edit| self.edit(edit).expect("these edits applied before"));
+    }
+
+    /// What a read of `range` finds.
+    pub(super) fn version(&self, inode: InodeId, range: Range<u64>) -> ReadVersion {
+        let last_rewrite = self.rewrites.overlapping(range).map(|(_, &number)| number).max().unwrap_or(0);
+        ReadVersion { inode, edits: self.edits.len() as u32, last_rewrite }
     }
 
     /// The patch for a file that has `size` now.
