@@ -50,7 +50,7 @@ pub fn start(keys: &Path, config: &ClientConfig) -> Result<(Notary, Vec<Task>)> 
 impl Notary {
     /// From phantoms drawn at random, in different racks.
     pub fn receipts(&self, block: BlockId, bytes: u32) -> impl Iterator<Item = Signed<Receipt>> {
-        let (first_rack, checksum) = (rand::random_range(0..RACKS), rand::random());
+        let (first_rack, checksum) = (rand::random_range(0..RACKS), Default::default());
         (first_rack..first_rack + COPIES).map(move |rack| {
             let (datanode, key) = &self.0[rand::random_range(0..PHANTOMS / RACKS) * RACKS + rack % RACKS];
             let copy = CopyId { block, nonce: rand::random() };

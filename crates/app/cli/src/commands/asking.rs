@@ -28,9 +28,6 @@ pub async fn see_through(client: &Client, mut request: block_manager::Request, b
             block_manager::Response::Surveying { hazard, so_far } => {
                 request = match request {
                     block_manager::Request::Survey { only, .. } => block_manager::Request::Survey { only, so_far },
-                    block_manager::Request::AwaitInventories { .. } => {
-                        block_manager::Request::AwaitInventories { so_far }
-                    }
                     _ => bail!(UNEXPECTED),
                 };
                 hazard
