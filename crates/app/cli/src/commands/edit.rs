@@ -135,7 +135,7 @@ impl EditCommand {
 async fn change_tree(files: Files, root: &FsPath, change: &AttributeChange) -> pactfs_types::Result<()> {
     let mut paths = vec![Ok(root.clone())];
     if files.lstat(root).await?.kind == Kind::Dir {
-        walk(&files, root, Detail::Names, |relative, _| paths.push(root.join(&relative))).await?;
+        walk(&files, root, Detail::Names, |folder, entry| paths.push(folder.path.join(&entry.name))).await?;
     }
     for paths in paths.chunks(CHANGES_AT_ONCE) {
         let step = paths.iter().map(|path| Ok(Op::SetAttributes { path: path.clone()?, change: change.clone() }));

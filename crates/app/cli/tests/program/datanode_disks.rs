@@ -144,7 +144,7 @@ fn it_is_not_safe_while_a_datanode_would_restart_on_another_folder() {
 
 #[test]
 fn disks_that_were_not_mounted_are_put_back_as_the_runbook_says() {
-    let runbooks = include_str!("../../../../docs/operating/runbooks.md");
+    let runbooks = include_str!("../../../../../docs/operating/runbooks.md");
     let section = runbooks.split("\n### ").find(|it| it.starts_with("`fsck` finds missing blocks")).unwrap();
     let runbook = String::from_iter(section.lines().filter(|it| it.starts_with("       ")).map(|it| format!("{it}\n")));
     assert!(runbook.contains("systemctl"), "the runbook shows no commands");

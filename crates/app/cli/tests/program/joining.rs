@@ -1,6 +1,6 @@
 //! Under `pactfs run`, everything either joins the transaction or is refused.
 
-use std::io::{BufRead, BufReader, WriteArgs};
+use std::io::{BufRead, BufReader, Write};
 use std::process::Stdio;
 
 use crate::support::Cluster;

@@ -22,7 +22,7 @@ fn wait_and_then_publish(count: usize, half: usize, input_folder: &str, rest: &s
     cluster.add_user("ada", "lab");
     let as_ada = |script: &str| cluster.sh(&format!("export PACTFS_CLUSTER=ada.toml; {script}"));
     cluster.kill("sched1").unwrap();
-    cluster.sh("touch published; PACTFS_WAYPOINTS=$PWD pactfs cluster start --dir cluster sched1");
+    cluster.sh("touch published; PACTFS_FAILPOINTS=$PWD pactfs cluster start --dir cluster sched1");
     as_ada(&format!(
         "pactfs mkdir -p {input_folder}; for n in 1 2 3 4; do echo $n | pactfs put - {input_folder}/$n; done"
     ));

@@ -31,9 +31,10 @@ fn a_joined_command_needs_no_configuration() {
 async fn a_pipeline_ends_though_other_transactions_have_taken_their_owners_memory() {
     let cluster = Cluster::new();
     cluster.sh("{ yes $(printf %01023d 0) || true; } | head -c 24M | pactfs put - /a");
-    let options = Options { participants_pool_bytes: 0, ..Options::default() };
-    let owner = Client::connect(&cluster.client_config().unwrap(), options).unwrap();
-    let sharing = owner.begin().await.unwrap().share(cluster.scratch().join("txn")).unwrap();
+    let owner = Client::connect(&cluster.client_config().unwrap(), Options::default()).unwrap();
+    let (txn, empty_pool) = (owner.begin().await.unwrap(), std::sync::Arc::new(tokio::sync::Semaphore::new(0)));
+    let no_commands: pactfs_client::Commands = std::sync::Arc::new(|_, _| Box::pin(async {}));
+    let sharing = txn.share_with_couriers(cluster.scratch().join("txn"), no_commands, empty_pool).unwrap();
     let pasted = cluster.sh(&format!(
         "export {TRANSACTION_VARIABLE}={}
          timeout 60 bash -c 'paste <(pactfs cat /a) <(pactfs cat /a | tail -n +5000) <(pactfs cat /a)' | wc -l",

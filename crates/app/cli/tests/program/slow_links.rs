@@ -1,6 +1,6 @@
 //! A transfer that is making progress is never given up, however long it takes. But nobody waits for it needlessly.
 
-use std::io::{Read, WriteArgs};
+use std::io::{Read, Write};
 use std::net::{Shutdown, TcpListener, TcpStream};
 use std::process::{Child, Stdio};
 use std::sync::atomic::Ordering::Relaxed;

@@ -1,6 +1,6 @@
 //! One user taking what all of them need: a worker's threads and its connection, the sequencer, or the scheduler's places for jobs.
 
-use std::io::{IoSlice, WriteArgs};
+use std::io::{IoSlice, Write};
 use std::mem::MaybeUninit;
 use std::net::{TcpListener, TcpStream};
 use std::os::fd::AsFd;
@@ -10,8 +10,7 @@ use std::sync::mpsc;
 
 use futures::stream::{FuturesUnordered, StreamExt};
 use pactfs_client::Client;
-use pactfs_job_api::job as jobs;
-use pactfs_job_api::protocol::Scheduling;
+use pactfs_job_api::protocol::{self as jobs, Scheduling};
 use pactfs_types::ErrorKind;
 use rustix::net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -117,6 +116,7 @@ async fn repeats_of_commits_that_lack_receipts_do_not_fill_the_sequencers_queue(
             receipts,
             commit: true,
             waits_for_room: false,
+            warrant: None,
         }))
     }));
     let mut longest = 0;

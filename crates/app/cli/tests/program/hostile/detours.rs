@@ -6,8 +6,7 @@ use std::net::TcpListener;
 use futures::future::join_all;
 use pactfs_client::Client;
 use pactfs_host::Frame;
-use pactfs_job_api::job as jobs;
-use pactfs_job_api::protocol::Scheduling;
+use pactfs_job_api::protocol::{self as jobs, Scheduling};
 use pactfs_types::coordinator::{Renewal, SIDE_READ_BYTES_MAX, Watch};
 use pactfs_types::op::{Removal, StepResult};
 use pactfs_types::{ErrorKind, Reign, wire};
@@ -18,8 +17,16 @@ use super::*;
 
 /// A transaction's first request, which leaves it open.
 async fn run(peer: &Peer<'_>, txn: TxnId, steps: Vec<Step>) -> Vec<StepResult> {
-    let execute =
-        Execute { txn, start: Start::Fresh, number: 0, steps, receipts: vec![], commit: false, waits_for_room: false };
+    let execute = Execute {
+        txn,
+        start: Start::Fresh,
+        number: 0,
+        steps,
+        receipts: vec![],
+        commit: false,
+        waits_for_room: false,
+        warrant: None,
+    };
     match peer.coordinator.call(&Request::Execute(execute), LONG).await.expect("it is answered") {
         Ok(Response::Executed(Executed::Open { results, .. })) => results,
         other => panic!("{other:?}"),
@@ -147,8 +154,9 @@ async fn requests_about_no_session_do_not_fill_the_sequencers_queue() {
         receipts: vec![],
         commit: false,
         waits_for_room: false,
+        warrant: None,
     };
-    let allocate = Request::Allocate { txn, first: 0, count: 1, copies: 2, near: None, avoid: vec![] };
+    let allocate = Request::Allocate { txn, first: 0, count: 1, copies: 2, near: None, avoid: vec![], stored_bytes: 0 };
     for request in [Request::CloseSession { session }, Request::Renew(renewal), Request::Execute(execute), allocate] {
         let head = wire::encode(&request);
         let flood = async |_| {

@@ -139,12 +139,17 @@ async fn requests_that_wait_count_for_what_they_take() {
     let answer = eve.ask(query(vec![vec![Op::Stat { path: path("/f"), follow: true }]])).await;
     let Ok(Response::Results(results)) = answer else { panic!("{answer:?}") };
     let Ok([Answer::Stat(stat)]) = results[0].as_deref() else { panic!("{results:?}") };
-    eve.ask(Request::TakeLease { session: eve.open_session().await, path: path("/f"), inode: stat.inode })
-        .await
-        .unwrap();
+    eve.ask(Request::TakeLease {
+        session: eve.open_session().await,
+        path: path("/f"),
+        inode: stat.inode,
+        warrant: None,
+    })
+    .await
+    .unwrap();
     let (txn, steps) = (eve.begin().await, vec![vec![Op::Truncate { path: path("/f"), size: 0 }]]);
     let (start, receipts) = (Start::Fresh, vec![]);
-    let commit = Execute { txn, start, number: 0, steps, receipts, commit: true, waits_for_room: false };
+    let commit = Execute { txn, start, number: 0, steps, receipts, commit: true, waits_for_room: false, warrant: None };
     let head = wire::encode(&Request::Execute(commit));
     let mut connections = Vec::new();
     for _ in 0..14 {
@@ -165,7 +170,8 @@ async fn a_deeply_nested_spec_does_not_overflow_a_schedulers_stack() {
     let scheduler = target.channel::<Scheduling>(&target.peer(Role::User, "eve").network, "sched1");
     target.cluster.sh("pactfs job list");
     let spec = format!("split={}1{}", format!("{{{}=", ["a"; 79].join(".")).repeat(79), "}".repeat(79));
-    let answer = scheduler.call(&jobs::Request::Submit { spec, nonce: 0, again: false }, LONG).await.unwrap();
+    let answer =
+        scheduler.call(&jobs::Request::Submit { spec, nonce: 0, again: false, holder: None }, LONG).await.unwrap();
     assert!(matches!(&answer, Err(jobs::Refusal::Mistake(it)) if it.message.contains("nested")), "{answer:?}");
     target.assert_unharmed();
 }

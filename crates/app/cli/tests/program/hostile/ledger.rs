@@ -73,7 +73,7 @@ impl Flooder {
     }
 
     async fn open_session(&self) -> Result<SessionId, HeldBack> {
-        match self.ask(Request::OpenSession { as_user: None, first: None }).await? {
+        match self.ask(Request::OpenSession { as_user: None, first: None, host: None }).await? {
             Some(Response::Session { id, .. }) => Ok(id),
             other => panic!("{other:?}"),
         }

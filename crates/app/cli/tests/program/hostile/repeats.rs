@@ -1,8 +1,7 @@
 //! Requests that are put again, as a client does when an answer is lost.
 
 use pactfs_job_api::JobState;
-use pactfs_job_api::job as jobs;
-use pactfs_job_api::protocol::Scheduling;
+use pactfs_job_api::protocol::{self as jobs, Scheduling};
 
 use super::*;
 

@@ -85,7 +85,9 @@ async fn revoked_nodes_are_cut_off_while_they_run_and_the_cluster_goes_on() {
 
     let thief = target.peer(Role::Scheduler, scheduler);
     let namenode = target.channel::<CoordinatorProtocol>(&thief.network, &successor);
-    assert_revoked(namenode.call(&Request::OpenSession { as_user: None, host: None }, LONG).await.unwrap());
+    assert_revoked(
+        namenode.call(&Request::OpenSession { as_user: None, host: None, first: None }, LONG).await.unwrap(),
+    );
     let thief = target.peer(Role::Datanode, "dn1");
     let datanode = target.channel::<DatanodeProtocol>(&thief.network, "dn2");
     assert!(datanode.call(&datanode::Request::Get(Vec::new()), LONG).await.is_err());

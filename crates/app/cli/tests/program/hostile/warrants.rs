@@ -34,7 +34,7 @@ async fn await_warrant(scheduler: &Channel<Scheduling>) -> Warrant {
             scheduler.call(&jobs::Request::Poll { enrolment, received: 0 }, LONG).await
             && let Some(Order::Learn(job)) = orders.first()
         {
-            return job.warrant.clone();
+            return job.warrant();
         }
     }
 }
@@ -86,12 +86,23 @@ async fn a_worker_has_the_rights_of_a_job_that_it_was_handed_and_only_while_that
     }
 
     // It keeps a session and a transaction open beyond the job's end.
-    let opened = thief.ask(Request::OpenSession { as_user: Some(Delegation::Job(warrant.clone())), host: None }).await;
+    let opened = thief
+        .ask(Request::OpenSession { as_user: Some(Delegation::Job(warrant.clone())), host: None, first: None })
+        .await;
     let Ok(Response::Session { id: session, .. }) = opened else { panic!("{opened:?}") };
     let execute = async |seq, start, number, warrant: Option<&Warrant>| {
         let (txn, steps, warrant) = (TxnId { session, seq }, locate("/ada"), warrant.cloned().map(Box::new));
         thief
-            .ask(Request::Execute(Execute { txn, start, number, steps, receipts: vec![], commit: false, warrant }))
+            .ask(Request::Execute(Execute {
+                txn,
+                start,
+                number,
+                steps,
+                receipts: vec![],
+                commit: false,
+                warrant,
+                waits_for_room: false,
+            }))
             .await
     };
     assert_denied(execute(0, Start::Fresh, 0, None).await);

@@ -8,7 +8,7 @@ use std::process::{Child, Command, Stdio};
 use pactfs_cluster::ClusterShape;
 use pactfs_types::Role;
 
-use super::rig::{Rig, WAYPOINT};
+use super::rig::{FAILPOINT, Rig};
 use crate::support::{Cluster, eventually, fresh_accounts, small};
 
 /// Workers that are started by hand, as their unit starts them: all with the same accounts.
@@ -277,7 +277,7 @@ fn leave_things(machine: &Machine) -> impl Fn() -> usize + use<> {
     let [file, folder] = ["/dev/shm", "/tmp"].map(|place| format!("{place}/pactfs-test-{account}"));
     let leave =
         format!("echo x > {file}; mkdir -p {folder}; ln -sf $LOCAL {folder}; ipcmk -M 4096; ipcmk -S 1; ipcmk -Q");
-    let held = format!("duplicates = false\nmap.command = '''{leave}; {WAYPOINT}; waypoint held'''");
+    let held = format!("duplicates = false\nmap.command = '''{leave}; {FAILPOINT}; failpoint held'''");
     rig.arm("held");
     rig.sh(&format!("pactfs --cluster ann.toml job submit {}", rig.spec("leaver", "/in", &held)));
     rig.reach("held");
@@ -325,7 +325,7 @@ fn workers_that_cannot_hide_processes_run_one_users_tasks_at_a_time() {
     }
     let (rig, bobs) = (&machine.rig, machine.accounts.start + 1);
     eventually("both work", || rig.json("status")["workers"]["live"] == 2);
-    let held = format!("duplicates = false\nmap.command = '''{WAYPOINT}; waypoint held; : anns-{bobs}'''");
+    let held = format!("duplicates = false\nmap.command = '''{FAILPOINT}; failpoint held; : anns-{bobs}'''");
     rig.arm("held");
     rig.sh(&format!("pactfs --cluster ann.toml job submit {}", rig.spec("anns", "/in", &held)));
     rig.reach("held");
@@ -368,7 +368,7 @@ fn a_task_sees_only_its_own_accounts_processes() {
     }
     rig.put("/in", "x\n");
     rig.sh("pactfs mkdir /out; pactfs chmod 777 /out; pactfs user add ann --out ann.toml");
-    let held = format!("duplicates = false\nmap.command = '''{WAYPOINT}; waypoint held; : anns-sample'''");
+    let held = format!("duplicates = false\nmap.command = '''{FAILPOINT}; failpoint held; : anns-sample'''");
     rig.arm("held");
     rig.sh(&format!("pactfs --cluster ann.toml job submit {}", rig.spec("anns", "/in", &held)));
     rig.reach("held");

@@ -1,7 +1,7 @@
 //! A job's own writes are told from those of others by who made them, however either spells the path.
 
 use super::data::can_mount;
-use super::rig::{Rig, WAYPOINT, check_says};
+use super::rig::{FAILPOINT, Rig, check_says};
 
 #[test]
 fn a_name_that_a_task_listed_beside_its_jobs_own_is_missed_once_it_has_gone() {
@@ -12,7 +12,7 @@ fn a_name_that_a_task_listed_beside_its_jobs_own_is_missed_once_it_has_gone() {
         ("writing", "/logs", "pactfs put /dev/null /logs/own; pactfs ls /logs"),
         ("copying", "/tree/deep", "pactfs put /dev/null /tree/own; pactfs cp -r /tree $PACTFS_OUT/tree"),
     ] {
-        let stages = format!("setup.command = '''{WAYPOINT}; waypoint {name}'''\nmap.command = 'set -e; {command}'");
+        let stages = format!("setup.command = '''{FAILPOINT}; failpoint {name}'''\nmap.command = 'set -e; {command}'");
         let spec = rig.spec(name, "/in", &format!("duplicates = false\n{stages}"));
         rig.arm(name);
         rig.sh(&format!("pactfs mkdir -p {folder}; pactfs job submit {spec}"));
@@ -33,7 +33,7 @@ fn a_name_that_one_task_listed_and_another_did_not_makes_the_job_stale() {
     let list = "pactfs ls /logs; pactfs put /dev/null /logs/$PACTFS_JOB";
     let stages = format!(
         "duplicates = false\nsetup.command = '{list}-setup'\n\
-         map.command = '''{WAYPOINT}; waypoint mapping'''\nreduce.command = '{list}-reduce'"
+         map.command = '''{FAILPOINT}; failpoint mapping'''\nreduce.command = '{list}-reduce'"
     );
     let spec = rig.spec("job", "/in", &stages);
     rig.arm("mapping");
@@ -188,7 +188,7 @@ fn a_change_to_what_a_task_has_read_is_not_hidden_by_a_later_tasks_write() {
             rig.put(&format!("/{name}"), "old\n");
             let stages = format!(
                 "duplicates = false\nenv.F = '/{name}'\nsetup.command = 'set -e; pactfs cat $F; {write}'\n\
-                 map.command = '''set -e; {WAYPOINT}; waypoint {name}; {write}'''"
+                 map.command = '''set -e; {FAILPOINT}; failpoint {name}; {write}'''"
             );
             let spec = rig.spec(&name, "/in", &stages);
             rig.arm(&name);
@@ -212,7 +212,7 @@ fn the_removal_of_what_a_task_has_read_is_not_hidden_by_a_later_task_that_append
     rig.put("/table", "old\n");
     let stages = format!(
         "duplicates = false\nsetup.command = 'pactfs cat /table'\n\
-         map.command = '''{WAYPOINT}; waypoint mapping; echo own | pactfs write --append /table'''"
+         map.command = '''{FAILPOINT}; failpoint mapping; echo own | pactfs write --append /table'''"
     );
     let spec = rig.spec("job", "/in", &stages);
     rig.arm("mapping");
@@ -239,7 +239,7 @@ fn a_change_to_what_a_task_has_read_is_not_hidden_by_a_later_task_that_moves_it(
             rig.put(&format!("/{name}"), "old\n");
             let stages = format!(
                 "duplicates = false\nenv.F = '/{name}'\nsetup.command = 'pactfs cat $F'\n\
-                 map.command = '''set -e; {WAYPOINT}; waypoint {name}; pactfs mv $F $F.moved; {then}'''\n\
+                 map.command = '''set -e; {FAILPOINT}; failpoint {name}; pactfs mv $F $F.moved; {then}'''\n\
                  reduce.command = 'pactfs cat $F.moved'"
             );
             let spec = rig.spec(&name, "/in", &stages);
@@ -271,7 +271,7 @@ fn nor_by_tasks_that_move_it_both_before_and_after() {
         let stages = format!(
             "duplicates = false\nenv.D = '/{name}'\nenv.F = '{file}'\n\
              setup.command = 'pactfs mv $D/a $D/b && pactfs cat $D/b$F'\n\
-             map.command = '''set -e; {WAYPOINT}; waypoint {name}; pactfs mv $D/b $D/c'''\n\
+             map.command = '''set -e; {FAILPOINT}; failpoint {name}; pactfs mv $D/b $D/c'''\n\
              reduce.command = 'pactfs cat $D/c$F'"
         );
         let spec = rig.spec(&name, "/in", &stages);
@@ -295,7 +295,7 @@ fn nor_is_the_removal_of_a_link_that_a_task_has_read_through() {
     rig.sh("echo old | pactfs put - /table; pactfs ln -s table /link");
     let stages = format!(
         "duplicates = false\nsetup.command = 'pactfs cat /link'\n\
-         map.command = '''{WAYPOINT}; waypoint mapping; echo own | pactfs write --append /link'''"
+         map.command = '''{FAILPOINT}; failpoint mapping; echo own | pactfs write --append /link'''"
     );
     let spec = rig.spec("job", "/in", &stages);
     rig.arm("mapping");

@@ -4,14 +4,14 @@ use pactfs_job_api::JobState;
 use pactfs_types::Role;
 
 use super::data::can_mount;
-use super::rig::{Rig, WAYPOINT, check_says, succeeded};
+use super::rig::{FAILPOINT, Rig, check_says, succeeded};
 use crate::support::eventually;
 
 #[test]
 fn a_job_keeps_its_splits_when_the_block_size_changes() {
     let rig = Rig::new(1, 1);
     rig.sh("seq 100000 | pactfs put - /in");
-    let command = format!("{WAYPOINT}; [ $PACTFS_TASK != 2 ] || waypoint third; cat");
+    let command = format!("{FAILPOINT}; [ $PACTFS_TASK != 2 ] || failpoint third; cat");
     rig.arm("third");
     let spec = rig.spec("job", "/in", &format!("duplicates = false\nmap.command = '''{command}'''"));
     rig.sh(&format!("pactfs job submit {spec}"));
@@ -34,12 +34,12 @@ fn a_task_that_holds_too_many_folders_of_data_open_fails_alone() {
     rig.put("/calls/a", "");
     let spec = |name: &str, command: &str| {
         let rest = "duplicates = false\nmax_attempts = 1\n[map]\ndata = true";
-        rig.spec(name, "/calls", &format!("{rest}\ncommand = '''{WAYPOINT}; shopt -s nullglob; {command}'''"))
+        rig.spec(name, "/calls", &format!("{rest}\ncommand = '''{FAILPOINT}; shopt -s nullglob; {command}'''"))
     };
     let hold = |count| format!("ulimit -n 2000; for _ in $(seq {count}); do exec {{fd}}<$PACTFS_DATA/calls; done");
     let list = "cd $PACTFS_DATA; echo calls/*";
     rig.arm("holding");
-    rig.sh(&format!("pactfs job submit {}", spec("leaky", &format!("{}; waypoint holding", hold(1024)))));
+    rig.sh(&format!("pactfs job submit {}", spec("leaky", &format!("{}; failpoint holding", hold(1024)))));
     rig.reach("holding");
     rig.sh(&format!("pactfs job run {}", spec("beside", list)));
     assert_eq!(rig.output("beside"), "calls/a\n");
@@ -84,7 +84,7 @@ fn a_job_that_ships_too_many_folders_is_refused() {
 fn a_waiting_job_is_kept_for_as_long_as_the_one_that_it_waits_for() {
     let rig = Rig::new(1, 1);
     rig.put("/in", "bad\n");
-    let command = format!("{WAYPOINT}; waypoint running; grep good");
+    let command = format!("{FAILPOINT}; failpoint running; grep good");
     let first =
         rig.spec("first", "/in", &format!("keep_going = true\nmax_attempts = 1\nmap.command = '''{command}'''"));
     let second = rig.spec("second", "/out/first", "after = ['first']\nmap.command = 'cat'");

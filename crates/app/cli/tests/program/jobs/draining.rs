@@ -51,7 +51,9 @@ fn what_a_drained_workers_maps_read_through_data_still_makes_their_job_stale() {
         rig.put(&format!("/in/{number}"), format!("{number}\n"));
         rig.put(&format!("/refs/{number}"), format!("ref{number}\n"));
     }
-    let map = format!("{FAILPOINT}; read n; echo >> $LOCAL/maps; cat $PACTFS_DATA/refs/$n; if [ $n = 2 ]; then failpoint mapping; fi");
+    let map = format!(
+        "{FAILPOINT}; read n; echo >> $LOCAL/maps; cat $PACTFS_DATA/refs/$n; if [ $n = 2 ]; then failpoint mapping; fi"
+    );
     let stages = format!("duplicates = false\nmap = {{ data = true, command = '{map}' }}\nreduce.command = 'cat'");
     let spec = rig.spec("job", "/in", &stages);
     rig.arm("mapping");

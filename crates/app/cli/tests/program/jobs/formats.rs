@@ -12,7 +12,8 @@ fn a_setting_that_format_1_cannot_store_is_refused_until_the_upgrade_is_finalize
     cluster.sh("PACTFS_NEWEST_FORMAT=1 pactfs cluster up --dir cluster; pactfs cluster down --dir cluster");
     cluster.sh("pactfs cluster up --dir cluster; echo x | pactfs put - /in");
     for (name, setting) in [("plain", "data"), ("owning", "own_data")] {
-        let spec = format!("name = 'job'\ninput = ['/in']\noutput = '/out'\nmap = {{ {setting} = true, command = 'cat' }}");
+        let spec =
+            format!("name = 'job'\ninput = ['/in']\noutput = '/out'\nmap = {{ {setting} = true, command = 'cat' }}");
         std::fs::write(cluster.scratch().join(name), spec).unwrap();
     }
     cluster.try_sh("pactfs job run owning").failed(1, "admin upgrade finalize");

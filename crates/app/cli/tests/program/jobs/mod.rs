@@ -1,6 +1,10 @@
 //! Jobs, run by the real program on clusters of real processes.
 
+mod accounts;
 mod answers;
+mod authorship;
+mod blocking;
+mod bounds;
 #[cfg(target_arch = "x86_64")]
 mod courier;
 mod crashes;
@@ -11,30 +15,26 @@ mod draining;
 mod endings;
 mod formats;
 mod inputs;
+mod joining;
+mod lasting;
+mod late_cancelling;
 mod limits;
 mod long_sessions;
 mod lost_runs;
+mod moves;
 mod names;
 mod outputs;
 mod processes;
+mod removals;
 mod resuming;
 mod revoking;
+mod rewriting;
 mod rig;
 mod rights;
 mod scheduling;
 mod sealing;
-mod tampering;
-mod accounts;
-mod authorship;
-mod blocking;
-mod bounds;
-mod joining;
-mod lasting;
-mod late_cancelling;
-mod moves;
-mod removals;
-mod rewriting;
 mod staleness;
 mod system_folder;
+mod tampering;
 mod wakeful;
 mod wholeness;

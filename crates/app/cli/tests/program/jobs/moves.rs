@@ -1,7 +1,7 @@
 //! Tasks that move folders and make links: what they have seen is known by what it is, and not by where it was.
 
 use super::data::can_mount;
-use super::rig::{Rig, WAYPOINT, check_says};
+use super::rig::{FAILPOINT, Rig, check_says};
 
 /// Says whether a job is up to date, if somebody runs `during` after its `setup`, and `after` when it has ended.
 fn is_up_to_date(rig: &Rig, name: &str, [setup, during, map, reduce, after]: [&str; 5]) -> bool {
@@ -9,7 +9,7 @@ fn is_up_to_date(rig: &Rig, name: &str, [setup, during, map, reduce, after]: [&s
     sh("for file in old/f other; do echo $file | pactfs put - $D/$file; done");
     let stages = format!(
         "duplicates = false\nenv.D = '/{name}'\nsetup.command = 'set -e; {setup}'\n\
-         map.command = '''set -e; {WAYPOINT}; waypoint {name}; {map}'''\nreduce.command = 'set -e; {reduce}'"
+         map.command = '''set -e; {FAILPOINT}; failpoint {name}; {map}'''\nreduce.command = 'set -e; {reduce}'"
     );
     let spec = rig.spec(name, "/in", &stages);
     rig.arm(name);
@@ -139,7 +139,7 @@ fn a_job_is_not_resumed_if_others_changed_what_it_had_read_in_a_folder_that_it_t
         sh("for file in old/sub/f other; do echo $file | pactfs put - $D/$file; done");
         let stages = format!(
             "duplicates = false\nkeep_going = true\nmax_attempts = 1\nenv.D = '/{name}'\nsetup.command = '{setup}'\n\
-             map.command = '''set -e; {WAYPOINT}; waypoint {name}; {map}'''\nreduce.command = 'pactfs cat $D/mended'"
+             map.command = '''set -e; {FAILPOINT}; failpoint {name}; {map}'''\nreduce.command = 'pactfs cat $D/mended'"
         );
         rig.arm(name);
         sh(&format!("pactfs job submit {}", rig.spec(name, "/in", &stages)));

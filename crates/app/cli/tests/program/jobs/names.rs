@@ -3,7 +3,7 @@
 use pactfs_job_api::JobState;
 use pactfs_types::Role;
 
-use super::rig::{FAILPOINT, Rig, check_says, WAYPOINT};
+use super::rig::{FAILPOINT, Rig, check_says};
 use crate::support::eventually;
 
 const ANN: &str = "pactfs --cluster ann.toml";
@@ -167,7 +167,7 @@ fn a_job_can_be_cancelled_while_no_scheduler_runs() {
 #[test]
 fn an_administrator_can_cancel_a_users_job_while_no_scheduler_runs() {
     let rig = rig_with_users();
-    let stages = format!("duplicates = false\nmap.command = '''{WAYPOINT}; waypoint running'''");
+    let stages = format!("duplicates = false\nmap.command = '''{FAILPOINT}; failpoint running'''");
     rig.arm("running");
     rig.sh(&format!("{ANN} job submit {}", rig.spec("job", "/in", &stages)));
     rig.reach("running");
@@ -185,7 +185,7 @@ fn an_administrator_can_cancel_a_users_job_while_no_scheduler_runs() {
 #[test]
 fn a_submitter_cannot_undo_or_forestall_an_administrators_cancellation() {
     let rig = rig_with_users();
-    let command = format!("{WAYPOINT}; waypoint running; echo late | pactfs put - /late");
+    let command = format!("{FAILPOINT}; failpoint running; echo late | pactfs put - /late");
     let stages = format!("duplicates = false\nmap.command = '''{command}'''");
     rig.arm("running");
     rig.sh(&format!("{ANN} job submit {}", rig.spec("job", "/in", &stages)));
@@ -213,7 +213,7 @@ fn a_submitter_cannot_undo_or_forestall_an_administrators_cancellation() {
 fn a_submitter_cannot_pass_a_job_off_as_published_to_escape_its_cancellation() {
     let rig = rig_with_users();
     let submit_and_forge = |name: &str| {
-        let command = format!("{WAYPOINT}; waypoint {name}; echo late | pactfs put - /late");
+        let command = format!("{FAILPOINT}; failpoint {name}; echo late | pactfs put - /late");
         let stages = format!("duplicates = false\nmap.command = '''{command}'''");
         rig.arm(name);
         rig.sh(&format!("{ANN} job submit {}", rig.spec(name, "/in", &stages)));

@@ -1,7 +1,7 @@
 //! What tasks remove may live on only in their job's output, so it is kept until that has been published.
 
 use super::data::can_mount;
-use super::rig::{Rig, WAYPOINT, check_says};
+use super::rig::{FAILPOINT, Rig, check_says};
 use crate::support::eventually;
 
 const ANN: &str = "pactfs --cluster ann.toml";
@@ -82,9 +82,9 @@ fn a_task_may_remove_a_file_of_which_it_leaves_a_copy_and_its_own_after_a_refuse
 #[test]
 fn a_file_that_is_newer_than_the_job_outlasts_its_cancellation_and_the_next_job_of_that_name() {
     let rig = rig();
-    let setup = format!("setup.command = '''{WAYPOINT}; waypoint early'''");
+    let setup = format!("setup.command = '''{FAILPOINT}; failpoint early'''");
     let map = "map.command = 'pactfs cat /late && pactfs rm /late; echo'";
-    let reduce = format!("reduce.command = '''{WAYPOINT}; waypoint reducing'''");
+    let reduce = format!("reduce.command = '''{FAILPOINT}; failpoint reducing'''");
     let spec = rig.spec("job", "/in", &format!("duplicates = false\n{setup}\n{map}\n{reduce}"));
     rig.arm("early");
     rig.arm("reducing");

@@ -248,7 +248,10 @@ fn what_finished_tasks_read_through_data_must_be_unchanged_to_resume_or_join() {
     rig.sh("pactfs job resume job");
     assert_eq!(rig.output("job"), "one\na\none\nb\n");
 
-    check_says(&rig.sh(&format!("pactfs rm /refs/unrelated; pactfs job run {spec}")), &["nothing ran", "is up to date"]);
+    check_says(
+        &rig.sh(&format!("pactfs rm /refs/unrelated; pactfs job run {spec}")),
+        &["nothing ran", "is up to date"],
+    );
     rig.sh("echo A | pactfs write --offset 0 /reads/a");
     check_says(&rig.refused(&format!("pactfs job run {spec}")), &["/reads/a has changed", "--again"]);
 

@@ -1,7 +1,7 @@
 //! Tasks that change older files: their writes do not hide those of others.
 
 use super::data::can_mount;
-use super::rig::{Rig, WAYPOINT, check_says};
+use super::rig::{FAILPOINT, Rig, check_says};
 
 /// How `setup` changes `/DIR/a`, having looked at it.
 const REWRITES: [(&str, bool, &str); 7] = [
@@ -24,7 +24,7 @@ fn a_change_to_what_a_job_has_rewritten_is_noticed_though_it_comes_before_the_jo
             let name = format!("{how}-{number}");
             rig.sh(&format!("for file in a b older; do echo old | pactfs put - /{name}/$file; done"));
             let setup = format!("setup = {{ mount = {mount}, command = '{}' }}", command.replace("DIR", &name));
-            let map = format!("map.command = '''{WAYPOINT}; waypoint {name}'''");
+            let map = format!("map.command = '''{FAILPOINT}; failpoint {name}'''");
             let spec = rig.spec(&name, "/in", &format!("duplicates = false\n{setup}\n{map}"));
             rig.arm(&name);
             rig.sh(&format!("pactfs job submit {spec}"));

@@ -115,8 +115,8 @@ fn runs_whose_indexes_do_not_fit_in_memory_are_saved_and_read_all_the_same() {
     for partition in ["range", "hash"] {
         let stages = format!(
             "format = 'each-line'\nduplicates = false\nmap.command = 'seq -f \"%02.0f\t$PACTFS_LINE\" 0 49'\n\
-             reduce = {{ command = '''{}; waypoint reducing; cat''', tasks = 5, partition = '{partition}' }}",
-            super::rig::WAYPOINT
+             reduce = {{ command = '''{}; failpoint reducing; cat''', tasks = 5, partition = '{partition}' }}",
+            super::rig::FAILPOINT
         );
         rig.arm("reducing");
         rig.sh(&format!("pactfs job submit {}", rig.spec(partition, "/in", &stages)));

@@ -1,7 +1,7 @@
 //! A job is called up to date, joined or resumed only if a fresh run would read the same.
 
 use super::data::can_mount;
-use super::rig::{Rig, WAYPOINT, check_says, succeeded};
+use super::rig::{FAILPOINT, Rig, check_says, succeeded};
 
 /// A name, the stage's keys, a command that reads below `/DIR`, and the file there that is then written.
 const ROUTES: [(&str, &str, &str, &str); 12] = [
@@ -111,7 +111,7 @@ fn a_snapshot_that_is_made_anew_makes_its_readers_stale() {
 fn a_job_is_not_joined_once_the_job_before_it_has_been_submitted_again() {
     let rig = Rig::new(1, 2);
     rig.put("/in", "monday\n");
-    let stage = |name| format!("duplicates = false\nmap.command = '''{WAYPOINT}; waypoint {name}; cat'''");
+    let stage = |name| format!("duplicates = false\nmap.command = '''{FAILPOINT}; failpoint {name}; cat'''");
     let align = rig.spec("align", "/in", &format!("replace = true\n{}", stage("aligning")));
     let call = rig.spec("call", "/out/align", &format!("replace = true\nafter = ['align']\n{}", stage("calling")));
     rig.sh(&format!("pactfs job submit {align}; pactfs job run {call}"));

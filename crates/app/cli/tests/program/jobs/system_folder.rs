@@ -1,6 +1,6 @@
 //! An administrator who tidies up cannot pull the job system's folders from under it.
 
-use super::rig::{Rig, WAYPOINT, check_says};
+use super::rig::{FAILPOINT, Rig, check_says};
 use crate::support::eventually;
 
 /// Ids would start again from the first, and a job could publish without the parts that had gone.
@@ -9,8 +9,9 @@ fn an_administrator_can_neither_remove_nor_move_what_jobs_rest_on() {
     let rig = Rig::new(1, 2);
     rig.put("/in", "a\nb\n");
     rig.arm("b");
-    let map =
-        format!("format = 'each-line'\nduplicates = false\nmap.command = '''{WAYPOINT}; waypoint $PACTFS_LINE; cat'''");
+    let map = format!(
+        "format = 'each-line'\nduplicates = false\nmap.command = '''{FAILPOINT}; failpoint $PACTFS_LINE; cat'''"
+    );
     rig.sh(&format!("pactfs job submit {}", rig.spec("job", "/in", &map)));
     rig.reach("b");
     let only = |folder: &str| format!("{folder}/{}", rig.sh(&format!("pactfs ls {folder}")).trim());
@@ -51,8 +52,9 @@ fn an_administrators_task_cannot_take_a_part_from_another_job() {
     let rig = Rig::new(1, 2);
     rig.put("/in", "a\nb\n");
     rig.arm("b");
-    let map =
-        format!("format = 'each-line'\nduplicates = false\nmap.command = '''{WAYPOINT}; waypoint $PACTFS_LINE; cat'''");
+    let map = format!(
+        "format = 'each-line'\nduplicates = false\nmap.command = '''{FAILPOINT}; failpoint $PACTFS_LINE; cat'''"
+    );
     rig.sh(&format!("pactfs job submit {}", rig.spec("job", "/in", &map)));
     rig.reach("b");
     let part = format!("/.pactfs/jobs/active/{}/work/out/part-00000", rig.sh("pactfs ls /.pactfs/jobs/active").trim());

@@ -2,7 +2,7 @@
 
 use std::fs;
 use std::fs::File;
-use std::io::{IoSlice, Read, Seek, SeekFrom, WriteArgs};
+use std::io::{IoSlice, Read, Seek, SeekFrom, Write};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::time::SystemTime;

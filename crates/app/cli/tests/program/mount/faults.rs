@@ -3,15 +3,15 @@
 use std::fs::{self, File};
 use std::io::{Read, Write};
 use std::os::unix::fs::FileExt;
+use std::process::Stdio;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
-use std::process::Stdio;
 
 use pactfs_cluster::ClusterShape;
 use pactfs_types::Role;
 use rustix::process::Signal;
 
-use super::{Mounted, cluster, cluster_with, has_mounts, skip, python};
+use super::{Mounted, cluster, cluster_with, has_mounts, python, skip};
 use crate::support::{Cluster, eventually, random_bytes, small};
 
 fn coordinator(cluster: &Cluster) -> String {

@@ -70,8 +70,8 @@ impl Network for Late<TlsNetwork> {
     fn connect(&self, addr: &str) -> BoxFuture<'static, io::Result<Connection>> {
         let (connecting, rival) = (self.sound.connect(addr), self.rival.clone());
         Box::pin(async {
-            let Connection { peer, sender, receiver, detects_cuts } = connecting.await?;
-            Ok(Connection { peer, sender, receiver: Box::new(Late { sound: (receiver, None), rival }), detects_cuts })
+            let sound = connecting.await?;
+            Ok(Connection { receiver: Box::new(Late { sound: (sound.receiver, None), rival }), ..sound })
         })
     }
 

@@ -31,7 +31,13 @@ impl Network for Lossy<TlsNetwork> {
         let (connecting, mentions) = (self.sound.connect(addr), self.mentions.clone());
         Box::pin(async {
             let Connection { peer, format, sender, receiver, detects_cuts } = connecting.await?;
-            Ok(Connection { peer, format, sender, receiver: Box::new(Lossy { sound: receiver, mentions }), detects_cuts })
+            Ok(Connection {
+                peer,
+                format,
+                sender,
+                receiver: Box::new(Lossy { sound: receiver, mentions }),
+                detects_cuts,
+            })
         })
     }
 

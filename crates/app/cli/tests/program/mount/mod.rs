@@ -1,19 +1,19 @@
 //! Mounts, for every day and of one transaction. `scripts/test` installs the programs that these need.
 
-mod everyday;
-mod faults;
-mod growth;
-mod lost_answers;
-mod tools;
-mod transaction;
 mod coherence;
 mod commands_beside;
 mod durability;
+mod everyday;
+mod faults;
+mod growth;
 mod late_answers;
+mod lost_answers;
 mod moved_folders;
 mod open_files;
 mod outdated_pages;
 mod shared_transaction;
+mod tools;
+mod transaction;
 mod watching;
 
 use std::io::{BufRead, BufReader, Write};

@@ -2,7 +2,7 @@
 
 use std::fs;
 use std::fs::File;
-use std::io::WriteArgs;
+use std::io::Write;
 use std::os::unix::fs::FileExt;
 
 use super::everyday::check_during;
