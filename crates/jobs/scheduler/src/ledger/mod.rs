@@ -221,7 +221,8 @@ impl Ledger {
     pub async fn vouch_for(&self, job: &Job) -> Result<()> {
         let warrant = job.warrant();
         let Some(voucher) = &warrant.voucher().filter(|_| !warrant.matches_pin()) else { return Ok(()) };
-        self.transact(self.writer_of(0), |txn| async move {
+        // Never the clerk: a voucher counts only if a scheduler owns it.
+        self.transact(&self.client, |txn| async move {
             let [Some(_), None] = self.look(&txn, [job.id.folder(), voucher.clone()].map(stat)).await? else {
                 return Ok(());
             };
