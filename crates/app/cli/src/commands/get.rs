@@ -13,7 +13,7 @@ use futures::{StreamExt, TryStreamExt};
 use indicatif::ProgressBar;
 use pactfs_client::{Files, Reader, TO_THE_END};
 use pactfs_types::op::{Detail, Kind, REMOVED_FOLDER, SYSTEM_FOLDER, Stat};
-use pactfs_types::{Error, ErrorKind, FsPath, InodeId};
+use pactfs_types::{FsPath, InodeId};
 use rustix::fs::{AtFlags, FileType, Mode, OFlags, mknodat};
 
 use super::inspect::At;
@@ -139,21 +139,10 @@ impl Tree {
     async fn add_kept_files(&mut self, files: &Files) -> Result<()> {
         let system = FsPath::root().join(SYSTEM_FOLDER)?;
         let removed = system.join(REMOVED_FOLDER)?;
-        let is_out_of_reach = |error: &Error| matches!(error.kind, ErrorKind::NotFound | ErrorKind::Denied);
-        let users = match files.list(&removed, Detail::Stats).await {
-            Err(error) if is_out_of_reach(&error) => return Ok(()),
-            users => users?,
-        };
         let mut entries = Vec::new();
-        for user in users.into_iter().filter(|user| user.kind == Kind::Dir) {
-            let path = removed.join(&user.name)?;
-            match files.list_page(&path, None, Detail::Stats).await {
-                Err(error) if is_out_of_reach(&error) => continue,
-                Ok(page) if page.entries.is_empty() => continue,
-                page => page?,
-            };
-            let number = self.append(Self::list(files, &path).await?);
-            entries.extend(user.stat.map(|stat| (user.name, stat, Some(number))));
+        for (user, stat) in pactfs_transfer::folders_of_kept_files(files).await? {
+            let number = self.append(Self::list(files, &removed.join(&user)?).await?);
+            entries.push((user, stat, Some(number)));
         }
         if !entries.is_empty() {
             for (name, path) in [(REMOVED_FOLDER, removed), (SYSTEM_FOLDER, system)] {

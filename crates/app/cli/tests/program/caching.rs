@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use pactfs_client::{Client, Files, Options};
-use pactfs_types::op::AttributeChange;
+use pactfs_client::{Aspect, Client, Deed, Files, Look, Options};
+use pactfs_types::op::{AttributeChange, Kind, Op};
 use pactfs_types::{ErrorKind, FsPath, Result, User};
 
 use crate::support::Cluster;
@@ -83,4 +83,43 @@ async fn cached_bytes_serve_only_those_who_may_read_them_at_snapshots_that_have_
     other.write(file, 7000, filled(4, 1)).await.unwrap();
     cluster.kill(&client.status().await.unwrap().coordinator.unwrap()).unwrap();
     assert_eq!(byte_at(&client.begin().await.unwrap(), 7000).await.unwrap(), Some(4));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_tasks_record_has_the_reads_that_the_cache_served_and_the_steps_that_were_deferred() {
+    let cluster = &Cluster::new();
+    let client = &Client::connect(&cluster.client_config().unwrap(), Options::default()).unwrap();
+    client.put(&path("/f"), vec![1; FILE_BYTES].into()).await.unwrap();
+    tokio::time::timeout(Duration::from_secs(60), warm(client, cluster, 1)).await.unwrap();
+    let datanodes = client.datanodes().await.unwrap();
+    let txn = client.begin_now().await.unwrap();
+    let sharing = txn.share(cluster.scratch().join("txn")).unwrap();
+    let task = Files::join(sharing.socket());
+    datanodes.iter().for_each(|it| cluster.pause(&it.name).unwrap());
+    assert_eq!(byte_at(&task, 5000).await.unwrap(), Some(1));
+    datanodes.iter().for_each(|it| cluster.resume(&it.name).unwrap());
+
+    let [folder, file, fifo] = ["/new", "/new/file", "/new/fifo"].map(path);
+    task.mkdir(&folder).await.unwrap();
+    task.create(&file).await.unwrap();
+    // A step that will fail is not deferred, so the task hears why and the transaction goes on.
+    assert_eq!(task.create(&path("/new/other/")).await.unwrap_err().kind, ErrorKind::NotADirectory);
+    let copy = Op::CloneAt { snapshot: "monday".into(), from: path("/f"), to: path("/g") };
+    assert!(task.run(vec![copy]).await.unwrap_err().message.contains("inside another process's transaction"));
+    task.run(vec![Op::Mknod { path: fifo.clone(), kind: Kind::Fifo, mode: 0o600 }]).await.unwrap();
+    task.run(vec![Op::PunchHole { path: path("/f"), range: 0..1 }]).await.unwrap();
+
+    let footprint = sharing.footprint().await;
+    let look = |at: &str, aspect| Deed::Look(Look::At(path(at), aspect));
+    let expected = [
+        look("/f", Aspect::Target),
+        Deed::Mkdir { path: folder, parents: false },
+        Deed::Write(file),
+        look("/new/other/", Aspect::Target),
+        look("/new/fifo", Aspect::Name),
+        Deed::Write(fifo),
+        Deed::Write(path("/f")),
+    ];
+    assert_eq!((&footprint.deeds[..], footprint.is_partial), (&expected[..], false));
+    txn.commit().await.unwrap();
 }

@@ -2,8 +2,8 @@
 
 use bytes::Bytes;
 use futures::future::{join_all, try_join_all};
-use pactfs_client::{Client, Files, Options, TO_THE_END};
-use pactfs_types::coordinator::Outcome;
+use pactfs_client::{Client, Files, Options, Reader, TO_THE_END};
+use pactfs_types::coordinator::{Execute, Outcome, Request, Start};
 use pactfs_types::op::{Detail, IfExists, Op, PAGE_MAX};
 use pactfs_types::{ErrorKind, FsPath, NodeName};
 use rand::rngs::SmallRng;
@@ -206,4 +206,97 @@ async fn a_named_snapshot_is_read_alike_from_a_client_and_a_participant() {
         assert!(files.at("monday").remove(file).await.is_err());
         assert_eq!(files.read(file).await.unwrap(), "now");
     }
+}
+
+async fn rest_of(mut reader: Reader) -> pactfs_types::Result<Vec<u8>> {
+    let mut read = Vec::new();
+    while let Some(part) = reader.next().await? {
+        read.extend_from_slice(&part);
+    }
+    Ok(read)
+}
+
+/// The file begins with a hole, so where its first byte lies tells nothing.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_stream_never_mixes_two_versions_that_its_own_transaction_has_made() {
+    const SIZE: u64 = 40 << 20;
+    let (cluster, client) = &start();
+    let (file, other) = (&path("/a"), &path("/b"));
+    for name in [file, other] {
+        client.write(name, SIZE - 3, "old".into()).await.unwrap();
+    }
+    for (number, change) in ["rewrite", "patch", "cut", "replace"].repeat(2).into_iter().enumerate() {
+        let txn = client.begin().await.unwrap();
+        let sharing = txn.share(cluster.scratch().join(number.to_string())).unwrap();
+        let files = if number < 4 { txn.files() } else { Files::join(sharing.socket()) };
+        let (opened, mut reader) = (files.version(file).await.unwrap(), files.reader(file, 0, TO_THE_END));
+        reader.next().await.unwrap();
+        match change {
+            "rewrite" => txn.truncate(file, 0).await.and(txn.write(file, SIZE - 3, "new".into()).await),
+            "patch" => txn.write(file, SIZE - 3, "new".into()).await,
+            "cut" => txn.truncate(file, SIZE / 2).await,
+            _ => txn.rename(other, file).await,
+        }
+        .unwrap();
+        for reader in [reader, files.reader(file, SIZE - 3, 3).of_version(opened)] {
+            let refusal = rest_of(reader).await.map(|read| read.len()).unwrap_err();
+            assert!(
+                refusal.kind == ErrorKind::Invalid && refusal.message.contains("while it was being read"),
+                "{refusal}"
+            );
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_stream_has_what_came_before_it_and_goes_on_past_appends_and_writes_behind_it() {
+    const SIZE: usize = 40 << 20;
+    let (_cluster, client) = &start();
+    let file = &path("/a");
+    client.put(file, vec![1; SIZE].into()).await.unwrap();
+    let txn = client.begin().await.unwrap();
+    // This lets short reads pass the coordinator by, and the stream starts just short of a window's end.
+    txn.read_range(file, 0, 1).await.unwrap();
+    txn.write(file, SIZE as u64 - 1, vec![2].into()).await.unwrap();
+    let start = (2 << 20) - 10;
+    let mut reader = txn.reader(file, start as u64, TO_THE_END);
+    let mut read = reader.next().await.unwrap().unwrap().to_vec();
+    txn.write(file, start as u64, vec![3].into()).await.unwrap();
+    txn.append(file, vec![4].into()).await.unwrap();
+    txn.write(file, SIZE as u64 + 1, vec![5].into()).await.unwrap();
+    read.extend(rest_of(reader).await.unwrap());
+    assert!(read == [&vec![1; SIZE - 1 - start][..], &[2, 4, 5]].concat());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_reader_from_before_a_failover_does_not_hold_up_forgetting_a_datanode() {
+    let cluster = Cluster::with(pactfs_cluster::ClusterShape { datanodes: 5, ..crate::support::small() });
+    let client = &Client::connect(&cluster.client_config().unwrap(), Options::default()).unwrap();
+    cluster.kill("dn1").unwrap();
+    client.put(&path("/a"), "kept".into()).await.unwrap();
+    let reader = client.consistent().await.unwrap();
+    reader.stat(&path("/a")).await.unwrap();
+    cluster.kill(&coordinator(client).await).unwrap();
+    client.remove(&path("/a")).await.unwrap();
+    tokio::task::block_in_place(|| cluster.sh("pactfs admin forget dn1 --timeout 100s"));
+    assert_eq!(reader.read(&path("/a")).await.unwrap(), "kept");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_coordinator_refuses_a_readers_commit() {
+    let (_cluster, client) = &start();
+    let unused = client.begin().await.unwrap();
+    let commit = Execute {
+        txn: unused.id(),
+        start: Start::Reader,
+        number: 0,
+        steps: vec![vec![Op::Mkdir { path: path("/a"), parents: false, mode: None }]],
+        receipts: Vec::new(),
+        commit: true,
+        warrant: None,
+        waits_for_room: false,
+    };
+    let refusal = client.request(&Request::Execute(commit)).await.unwrap_err();
+    assert!(refusal.kind == ErrorKind::Invalid && refusal.message.contains("only to read"), "{refusal}");
+    assert!(!client.exists(&path("/a")).await.unwrap());
 }

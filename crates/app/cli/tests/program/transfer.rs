@@ -89,7 +89,6 @@ fn a_link_in_the_destination_is_replaced_and_never_followed() {
         [ $(cat elsewhere/file) = old ] && [ $(pactfs cat /elsewhere/file) = old ]");
 }
 
-/// Times keep no history but for named snapshots, so a transaction may see old bytes with a new time.
 #[test]
 fn a_file_that_is_rewritten_during_an_export_is_copied_by_the_next() {
     let printed = Cluster::new().sh("echo old | pactfs put - /data/file
@@ -98,9 +97,8 @@ fn a_file_that_is_rewritten_during_an_export_is_copied_by_the_next() {
     assert_eq!(printed, "old\nnew\n");
 }
 
-/// Both transactions see the time of the last write, so the file seems the same in each.
 #[test]
-fn exports_of_two_moments_differ_although_neither_knows_the_files_time() {
+fn exports_of_two_moments_differ() {
     let printed = Cluster::new().sh(r#"echo 1 | pactfs put - /data/file
         export WRITE='env PACTFS_TXN= pactfs write --offset 0 /data/file'
         pactfs run -- sh -ec 'pactfs ls /; echo 2 | $WRITE; FIRST=$PACTFS_TXN PACTFS_TXN= pactfs run -- sh -ec "
@@ -150,4 +148,33 @@ fn a_tree_is_never_made_of_two_snapshots_that_had_one_name() {
         wait $copying || pactfs cp --at latest -r /data /copy
         pactfs export /copy back >&2; find back -type f | xargs cat | uniq");
     assert!(printed == "old\n" || printed == "new\n", "{printed}");
+}
+
+/// All files of one commit have one time, and any time can be set.
+#[test]
+fn files_of_equal_size_and_time_are_told_apart_by_their_bytes_unless_times_are_trusted() {
+    let cluster = cluster();
+    let printed =
+        cluster.sh("mkdir tree; echo tumour > tree/a; echo normal > tree/b; echo same > tree/same; cp large tree
+        cp large tree/large-same; touch -d 2001-02-03 tree/*; pactfs import tree /data >&2; pactfs export /data back >&2
+        mv tree/a t; mv tree/b tree/a; mv t tree/b; printf changed | dd of=tree/large bs=1 seek=9000000 conv=notrunc
+        touch -d 2001-02-03 tree/*
+        count() { \"$@\" | sed 's/ (.*)//'; }
+        count pactfs import --trust-times tree /data; count pactfs import tree /data
+        count pactfs export --trust-times /data back; count pactfs export /data back; diff -r tree back");
+    assert_eq!(printed, "0 copied, 5 unchanged\n3 copied, 2 unchanged\n".repeat(2));
+}
+
+#[test]
+fn a_draft_that_another_snapshot_has_left_gives_none_of_its_bytes() {
+    let cluster = Cluster::new();
+    cluster.add_user("ada", "lab");
+    let printed = cluster.sh("mkdir -p tree/below; : > tree/below/many
+        for day in monday sunday; do
+            echo $day > tree/file; touch -d 2001-02-03 tree/file; pactfs import tree /data >&2; pactfs snapshot create $day
+        done
+        pactfs quota set --user ada --files 4 >&2; if pactfs --cluster ada.toml cp --at monday -r /data /copy; then exit 1; fi
+        pactfs cat /$(pactfs ls -R / | grep 'draft.*/file')
+        pactfs quota set --user ada --files 100 >&2; pactfs --cluster ada.toml cp --at sunday -r /data /copy; pactfs cat /copy/file");
+    assert_eq!(printed, "monday\nsunday\n");
 }

@@ -177,4 +177,9 @@ fn a_copy_of_the_root_has_what_is_kept_for_whoever_may_read_it() {
     let kept = format!("{}/map-00000/reads/a", folder_in(&said));
     let copies = format!("pactfs get -r / all; {ANN} get -r / anns; {BOB} get -r / bobs; [ ! -e bobs/.pactfs ]");
     assert_eq!(rig.sh(&format!("{copies}; cat all{kept} anns{kept} all/in")), "precious\nprecious\nx\n");
+    let exports = copies.replace("get -r", "export");
+    let printed =
+        rig.sh(&format!("rm -r all anns bobs; ({exports}) >&2; cat all{kept} anns{kept} all/in; ls all/.pactfs"));
+    assert_eq!(printed, "precious\nprecious\nx\nremoved\n");
+    check_says(&rig.refused("pactfs import all /"), &["all/.pactfs cannot be imported to /"]);
 }
