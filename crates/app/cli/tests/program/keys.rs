@@ -2,13 +2,18 @@
 
 use crate::support::{Cluster, small};
 
-const INIT: &str = "pactfs init --namenode a,b,c --dir";
+/// For another cluster at the addresses of this one, which is stopped: `user add` asks whether the namenodes are up.
+fn init_beside(cluster: &Cluster) -> String {
+    let addresses = cluster.client_config().unwrap().roster.namenodes.into_iter().map(|namenode| namenode.addr);
+    format!("pactfs init --namenode {} --dir", Vec::from_iter(addresses).join(","))
+}
 
 #[test]
 fn no_command_replaces_other_keys() {
     let cluster = Cluster::stopped(small());
+    let init = init_beside(&cluster);
     cluster.sh(&format!(
-        "mkdir k; cd k; {INIT} keys; pactfs --cluster keys/client.toml user add ada --out theirs.toml
+        "mkdir k; cd k; {init} keys; pactfs --cluster keys/client.toml user add ada --out theirs.toml
         mkdir admin nodes; cp keys/client.toml admin; cp -r keys/nodes nodes; cp -r ../cluster ours; echo text > notes
         cp -r keys mixed; cp ours/client.toml mixed; pactfs --cluster theirs.toml user pem --dir pem"
     ));
@@ -16,8 +21,8 @@ fn no_command_replaces_other_keys() {
     let before = everything();
     let outs = ["ours/cluster.toml", "ours/client.toml", "ours/nodes/nn1.toml", "theirs.toml", "notes"];
     let others = [
-        format!("{INIT} admin"),
-        format!("{INIT} nodes"),
+        format!("{init} admin"),
+        format!("{init} nodes"),
         "pactfs node rewrite --dir mixed".to_owned(),
         "pactfs user pem --dir pem".to_owned(),
     ];
@@ -35,7 +40,8 @@ fn no_command_replaces_other_keys() {
 #[test]
 fn nodes_that_are_added_at_once_get_different_names() {
     let cluster = Cluster::stopped(small());
-    cluster.sh(&format!("{INIT} keys --datanodes 30"));
+    let init = init_beside(&cluster);
+    cluster.sh(&format!("{init} keys --datanodes 30"));
     let added = "for n in 1 2 3 4 5 6; do pactfs node add --dir keys datanode --json & done | sort -u | wc -l";
     assert_eq!(cluster.sh(added), "6\n");
 }
