@@ -31,6 +31,7 @@ mod namesakes;
 mod old_folders;
 mod operations;
 mod quotas;
+mod recorded_folders;
 mod revoking;
 mod run;
 mod slow_links;

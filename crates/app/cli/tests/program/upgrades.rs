@@ -4,50 +4,9 @@ use std::fs;
 
 use pactfs_cluster::ClusterShape;
 use pactfs_types::Formats;
-use pactfs_types::config::Layout;
-use serde_json::{Map, Value, json};
+use serde_json::{Value, json};
 
 use crate::support::{Cluster, eventually, small};
-
-/// Whether `now` says all that `then` did. A later release may add fields.
-fn says_all(now: &Value, then: &Value) -> bool {
-    match (now, then) {
-        (Value::Object(now), Value::Object(then)) => {
-            then.iter().all(|(key, then)| now.get(key).is_some_and(|now| says_all(now, then)))
-        }
-        (Value::Array(now), Value::Array(then)) => {
-            now.len() == then.len() && now.iter().zip(then).all(|(now, then)| says_all(now, then))
-        }
-        _ => now == then,
-    }
-}
-
-/// `scripts/record-format` made these folders. They hold files, a snapshot, and jobs that ended, failed and still ran.
-#[test]
-fn the_recorded_folders_of_each_format_are_read() {
-    for format in Formats::KNOWN.newest_first() {
-        let recorded = format!("{}/../../../verify/formats/{format}", env!("CARGO_MANIFEST_DIR"));
-        let layout = Layout { block_bytes: 2 << 20, copies: 3 };
-        let cluster = Cluster::stopped(ClusterShape {
-            datanodes: 3,
-            schedulers: 1,
-            workers: 1,
-            slots: Some(2),
-            layout,
-            ..small()
-        });
-        cluster.sh(&format!("tar --extract --no-same-owner --file {recorded}/folders.tar.gz --directory cluster"));
-        cluster.sh("PACTFS_JOB_HISTORY=36500d pactfs cluster up --dir cluster");
-        assert_eq!(cluster.json("admin upgrade status")["format"], format.0);
-
-        let answers = fs::read(format!("{recorded}/answers.json")).unwrap();
-        for (question, then) in serde_json::from_slice::<Map<String, Value>>(&answers).unwrap() {
-            let (now, then) = (cluster.sh(&question), then.as_str().unwrap());
-            let parse = |text: &str| serde_json::from_str(text).unwrap_or_else(|_| Value::from(text));
-            assert!(says_all(&parse(&now), &parse(then)), "format {format}, {question}:\n{now}\nand not\n{then}");
-        }
-    }
-}
 
 /// One program plays both releases here. What the second format added is the host of a session, and `commit_ms`.
 #[test]
@@ -102,27 +61,76 @@ fn fingerprint(cluster: &Cluster, folder: &str) -> String {
 }
 
 #[test]
-fn a_folder_that_is_too_old_or_too_new_is_refused_and_left_untouched() {
+fn a_folder_that_is_too_new_or_anothers_is_refused_and_left_untouched() {
     let cluster = Cluster::new();
     cluster.put("/kept", b"words");
     cluster.down().unwrap();
-    let Formats { oldest, newest } = Formats::KNOWN;
-    let mark = |format: u16| format!("{format} {:08x}\n", crc32fast::hash(format.to_string().as_bytes()));
-    for node in ["nn1", "dn1"] {
+    let too_new = Formats::KNOWN.newest.0 + 1;
+    let mark = format!("{too_new} {:08x}\n", crc32fast::hash(too_new.to_string().as_bytes()));
+    for (role, node, other) in [("namenode", "nn1", "nn2"), ("datanode", "dn1", "dn2")] {
         let (folder, file) = (format!("cluster/{node}"), cluster.dir().join(node).join("format"));
-        let own = fs::read(&file).unwrap();
-        for (content, words) in [
-            (Some(mark(newest.0 + 1)), "install a newer pactfs"),
-            (Some(mark(oldest.0 - 1)), "upgrade through each release in between"),
-            (None, "older than the first stable format"),
-        ] {
-            content.map_or_else(|| fs::remove_file(&file), |content| fs::write(&file, content)).unwrap();
+        let is_refused = |script: String, words| {
             let before = fingerprint(&cluster, &folder);
-            cluster.try_sh(&format!("pactfs cluster start --dir cluster {node}")).failed(1, words);
+            cluster.try_sh(&script).failed(1, words);
             assert_eq!(fingerprint(&cluster, &folder), before);
-        }
+        };
+        let own = fs::read(&file).unwrap();
+        fs::remove_file(&file).unwrap();
+        is_refused(format!("timeout 60 pactfs {role} --config cluster/nodes/{other}.toml --data {folder}"), "belongs to");
+        // With no label either, which a folder that is taken gets again.
+        fs::remove_file(file.with_file_name("owner")).unwrap();
+        fs::write(&file, &mark).unwrap();
+        is_refused(format!("pactfs cluster start --dir cluster {node}"), "install a newer pactfs");
         fs::write(&file, own).unwrap();
     }
     cluster.up().unwrap();
     assert_eq!(cluster.cat("/kept"), b"words");
+}
+
+#[test]
+fn a_folder_whose_mark_is_lost_or_ruined_is_opened_and_marked_again() {
+    let cluster = Cluster::new();
+    cluster.put("/kept", b"words");
+    cluster.sh("pactfs admin upgrade finalize; pactfs cluster down --dir cluster
+        mv cluster/nn1/format mark; rm cluster/dn1/format; echo rot | tee cluster/{nn2,dn2}/format");
+    cluster.up().unwrap();
+    assert_eq!(cluster.cat("/kept"), b"words");
+    let compare = "for node in nn1 nn2 dn1 dn2; do cmp mark cluster/$node/format; done";
+    eventually("they were marked", || cluster.try_sh(compare).code == Some(0));
+}
+
+/// That release reads no mark. It refuses a folder whose label is not exactly its own, and a `cluster.toml` with a field
+/// that it does not know. `verify/first-upgrade` runs the release itself.
+#[test]
+fn the_first_release_could_use_the_folders_until_they_are_finalized_and_no_longer() {
+    let cluster = Cluster::stopped(small());
+    cluster.sh("PACTFS_NEWEST_FORMAT=1 pactfs cluster up --dir cluster; pactfs cluster down --dir cluster
+        pactfs cluster up --dir cluster; pactfs node add --dir cluster mount
+        pactfs node add --dir cluster worker; pactfs node remove --dir cluster worker1");
+    assert_eq!(cluster.sh("sed '/^\\[/q' cluster/cluster.toml | grep -o '^[a-z_]* ='"), "local =\nmaster_key =\n");
+    assert_eq!(cluster.json("node add --dir cluster mount")["name"], "mount2");
+
+    let id = cluster.client_config().unwrap().credentials.cluster_id();
+    let plain_labels = || cluster.sh(&format!("cat cluster/*/owner | grep -c ' of cluster {id}$' || true"));
+    assert_eq!(plain_labels(), "7\n");
+    cluster.sh("pactfs admin upgrade finalize");
+    assert_eq!(plain_labels(), "0\n");
+}
+
+#[test]
+fn a_user_who_is_added_with_no_cluster_or_before_finalizing_has_the_groups_in_the_key() {
+    let cluster = Cluster::stopped(small());
+    let offline = cluster.try_sh("pactfs user add ada --group lab --out ada.toml");
+    assert!(offline.code == Some(0) && offline.stderr.contains("no namenode answered"), "{offline:?}");
+    cluster.sh("PACTFS_NEWEST_FORMAT=1 pactfs cluster up --dir cluster; pactfs cluster down --dir cluster
+        pactfs cluster up --dir cluster; echo ours | pactfs put - /lab; pactfs chown :lab /lab; pactfs chmod 640 /lab");
+    assert_eq!(cluster.json("user add bob --group lab --out bob.toml")["registered"], false);
+    cluster.try_sh("pactfs user revoke --force bob").failed(1, "finalize");
+    cluster.sh("pactfs admin upgrade finalize");
+    assert_eq!(cluster.json("user add eve --group lab --out eve.toml")["registered"], true);
+    assert_eq!(cluster.sh("for user in ada bob eve; do pactfs --cluster $user.toml cat /lab; done"), "ours\n".repeat(3));
+
+    cluster.try_sh("pactfs user revoke bob").failed(1, "--force");
+    cluster.sh("pactfs user revoke --force bob");
+    cluster.try_sh("pactfs --cluster bob.toml cat /lab").failed(1, "revoked");
 }
