@@ -39,7 +39,7 @@ use crate::rows::quotas::Tally;
 use crate::rows::recent_writes::RecentWrites;
 use crate::rows::tombstones::NamedSnapshots;
 use crate::rows::view::{Overlay, ReadView, Undo};
-use crate::rows::{Counters, Inode, InodeActivity};
+use crate::rows::{ChangeTime, Counters, Inode, InodeActivity};
 use crate::sequencer::authors::Authors;
 use crate::sequencer::balances::{Balances, Charges};
 use crate::sequencer::extent_cache::ExtentCache;
@@ -225,7 +225,9 @@ impl Draft {
     }
 
     pub(crate) fn set_activity(&mut self, inode: InodeId, activity: &InodeActivity) {
-        self.set_in_force(InodeActivity::key(inode), activity);
+        // These are the hottest rows, and most have nothing to say that the shorter row of format 1 does not.
+        let is_plain = activity.atime_ns.is_none() && activity.ctime == ChangeTime::default();
+        (if is_plain { Format::FIRST } else { self.format }).apply(|| self.set(InodeActivity::key(inode), activity));
     }
 
     pub fn remove(&mut self, key: Key) {

@@ -460,6 +460,11 @@ fn usage_is_counted_exactly_after_an_upgrade_while_all_else_goes_on() {
         world.fs.draft().raise_format(Format(2));
         while world.fs.view().check_usage_is_counted(Position::NEWEST).is_err() {
             world.act();
+            // The count ends only if upkeep outruns the making of files, as a namenode's does.
+            if world.rng.random_ratio(1, 4) {
+                world.fs.draft().do_deferred_work(world.rng.random_range(1..4));
+            }
+            assert!(acts_while_counting < 3000 * seeds().end, "the count does not end");
             acts_while_counting += 1;
         }
         (0..100).for_each(|_| world.act());
@@ -469,7 +474,7 @@ fn usage_is_counted_exactly_after_an_upgrade_while_all_else_goes_on() {
             world.fs.view().quota_reports().iter().all(|report| report.usage.files == 1 && report.usage.bytes == 0)
         );
     }
-    assert!(acts_while_counting > 300 * seeds().end, "{acts_while_counting}");
+    assert!(acts_while_counting > 100 * seeds().end, "{acts_while_counting}");
 }
 
 /// The other tests here would pass if everything conflicted. Every byte written here is new, so a range has changed
