@@ -43,6 +43,24 @@ async fn after_an_operator_has_emptied_it() {
     rejoins_and_flushes(cluster);
 }
 
+/// The registry's rows come with the rest, and the list of revoked keys is read again from the store that they make.
+#[tokio::test]
+async fn and_then_refuses_a_revoked_key_with_nobody_left_to_ask() {
+    let Some(SmallDisks(cluster)) = &SmallDisks::new(small()) else { return };
+    cluster.kill("nn1").unwrap();
+    cluster.add_user("ada", "lab");
+    cluster.sh("pactfs user revoke ada; rm -r cluster/nn1/{log,store}");
+    add_junk(cluster, JUNK_MIB).await;
+    leave_free(cluster, "nn1", store_mib(cluster) + 6);
+    cluster.start("nn1").unwrap();
+    rejoins_and_flushes(cluster);
+    cluster.sh("grep 'fetching a checkpoint' cluster/logs/nn1.log");
+
+    cluster.down().unwrap();
+    cluster.start("nn1").unwrap();
+    cluster.try_sh("pactfs --cluster ada.toml status").failed(1, "the key of ada has been revoked");
+}
+
 #[tokio::test]
 async fn after_its_store_was_set_aside() {
     let Some(SmallDisks(cluster)) = &SmallDisks::new(small()) else { return };

@@ -18,7 +18,7 @@ const INLINE_OPS_MAX: usize = 256;
 const INLINE_ROWS_MAX: usize = 8192;
 /// Past this many bytes of answers a request's steps read no more. With the step that passes it, they fit in a frame.
 const ANSWER_BYTES_MAX: usize = 24 << 20;
-/// Nor does any step run past this many bytes of reads and refusals, which must fit in the audit log's buffer.
+/// Nor do they past this many bytes of traced reads and refusals, which must fit in the audit log's buffer.
 const TRACE_BYTES_MAX: usize = 16 << 20;
 const STEPS_MAX: usize = 1 << 16;
 const STEP_READS_MAX: usize = 4096;
@@ -105,8 +105,8 @@ fn run_within(
         // A side read has been answered already, and to refuse its record would cost the transaction.
         let wants_answer = reads > 0 && !matches!(step[..], [Op::HasRead { .. }]);
         let is_full =
-            (wants_answer && answered_bytes > ANSWER_BYTES_MAX) || transaction.trace.untaken_bytes() > TRACE_BYTES_MAX;
-        if reads > STEP_READS_MAX || is_full {
+            answered_bytes > ANSWER_BYTES_MAX || transaction.trace.untaken_bytes() > TRACE_BYTES_MAX;
+        if reads > STEP_READS_MAX || (wants_answer && is_full) {
             return Some(Err(Error::invalid("one request asks for too much; ask for less at a time")));
         }
         let mut result = transaction.run_within(step, &mut budget)?;

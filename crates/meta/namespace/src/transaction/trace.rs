@@ -10,6 +10,8 @@ use pactfs_types::{Error, ErrorKind, FsPath, PATH_BYTES_MAX};
 
 /// Few enough for the audit log's buffer. It is reached before the limit on a commit only if paths are very long.
 const CHANGES_BYTES_MAX: usize = 48 << 20;
+/// Further refusals in one request are only counted, since no change may be refused for what earlier ones have cost.
+const REFUSALS_BYTES_MAX: usize = 8 << 20;
 /// How far back a further write looks for an earlier one to the same file.
 const WRITES_COMPARED_MAX: usize = 16;
 
@@ -20,6 +22,7 @@ pub struct Trace {
     refusals: Vec<(Access, String)>,
     read_bytes: usize,
     refusal_bytes: usize,
+    refusals_unlisted: usize,
     changes: Vec<Access>,
     changes_bytes: usize,
     /// So many of the changes have been through [`Self::take_new_names`].
@@ -48,6 +51,10 @@ impl Trace {
 
     pub fn take_refusals(&mut self) -> Vec<(Access, String)> {
         self.refusal_bytes = 0;
+        if let unlisted @ 1.. = std::mem::take(&mut self.refusals_unlisted) {
+            let why = format!("{unlisted} more operations of the same request were refused");
+            self.refusals.push((Access::new(AuditAction::Request), why));
+        }
         std::mem::take(&mut self.refusals)
     }
 
@@ -111,6 +118,9 @@ impl Trace {
 
     pub(super) fn note(&mut self, op: &Op, result: Result<OpEffect, &Error>) {
         match (op, result) {
+            (_, Err(error)) if error.kind == ErrorKind::Denied && self.refusal_bytes > REFUSALS_BYTES_MAX => {
+                self.refusals_unlisted += 1;
+            }
             (_, Err(error)) if error.kind == ErrorKind::Denied => {
                 let refused = self.describe(op);
                 self.refusal_bytes += bytes_of(&refused) + error.message.len();

@@ -33,13 +33,14 @@ impl Forger {
 
     /// Gives the first `maps` one record. `more` is done in the same transaction, whose id it is told.
     async fn forge(&self, work: &str, maps: usize, note: Bytes, more: impl FnOnce(TxnId) -> Step) {
-        // She may write only a small note, but can copy the large one of a task that has really run.
-        let (worker, original) = (self.target.peer(Role::Worker, "worker1"), path("/record"));
+        // She may write only a small note, but can copy the large one of a task that has really run. The administrator
+        // stands in for that task's worker, whose key has no rights without a warrant.
+        let (admin, original) = (self.target.peer(Role::Admin, "admin"), path("/record"));
         let step = vec![
             Op::Create { path: original.clone(), if_exists: IfExists::Keep, mode: None },
             Op::WriteNote { path: original.clone(), note },
         ];
-        worker.commit(worker.begin().await, step, Vec::new()).await.unwrap();
+        admin.commit(admin.begin().await, step, Vec::new()).await.unwrap();
 
         let (eve, record) = (self.target.peer(Role::User, "eve"), |map| path(&format!("{work}/won-0/map-{map:05}")));
         let txn = eve.begin().await;
