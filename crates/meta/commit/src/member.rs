@@ -24,6 +24,9 @@ use crate::namenode::past::Past;
 use crate::outliers::Peak;
 use crate::{Effect, Epoch, LogEntry, LogWrite, Mark, Message, Splice, Standing, Tail, View};
 
+/// A sick disk is quick now and then, so one quick write does not show that it has recovered.
+const QUICK_WRITES_OF_A_MENDED_DISK: u32 = 3;
+
 /// What a namenode finds on its disk. Its store has applied everything before `undecided`.
 #[derive(Clone, Debug, Default)]
 pub struct Recovered {
@@ -40,8 +43,9 @@ pub struct Member {
     /// Not yet durable, and when each was begun.
     writes: VecDeque<(LogWrite, Duration)>,
     write_time: Peak,
-    /// When the last write ended, if it was slow.
+    /// When the last slow write ended, until enough quick ones have followed it.
     slow_write_ended: Option<Duration>,
+    quick_writes_in_a_row: u32,
     tried_disk_at: Duration,
     /// The highest promise that is durable or among `writes`.
     promise_written: Epoch,
@@ -76,6 +80,7 @@ impl Member {
             writes: VecDeque::new(),
             write_time: Peak::default(),
             slow_write_ended: None,
+            quick_writes_in_a_row: 0,
             tried_disk_at: Duration::ZERO,
             promise_written: stored.promise,
             seat: None,
@@ -226,7 +231,12 @@ impl Member {
         for _ in 0..count {
             let (write, began) = self.writes.pop_front().expect("only a write that was begun can end");
             self.write_time.note(cx.since(began), cx);
-            self.slow_write_ended = (cx.since(began) > cx.settings.stall / 2).then_some(cx.now);
+            if cx.since(began) > cx.settings.stall / 2 {
+                (self.slow_write_ended, self.quick_writes_in_a_row) = (Some(cx.now), 0);
+            } else if self.slow_write_ended.is_some() {
+                self.quick_writes_in_a_row += 1;
+                self.slow_write_ended.take_if(|_| self.quick_writes_in_a_row >= QUICK_WRITES_OF_A_MENDED_DISK);
+            }
             if let LogWrite::Splice(splice) = write {
                 self.stored.splice(splice.log_epoch, &splice.tail);
                 self.decide(splice.decided, cx);
