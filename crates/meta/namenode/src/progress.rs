@@ -27,6 +27,8 @@ pub(crate) struct TxnProgress {
     pub transaction: Option<Transaction>,
     /// The conflict that it has been told it would lose.
     pub doomed: Option<Error>,
+    /// Why its commit was refused, for a repeat of that request which has been waiting behind it.
+    pub refusal: Option<Error>,
     /// By block index; the last from each datanode.
     pub receipts: BTreeMap<u32, Vec<Authentic>>,
     /// Of the transactions that this one retries, and the turn that they have earned it.

@@ -103,6 +103,9 @@ impl Coordinator {
         if let Some(answer) = progress.answer_out_of_order(request.number) {
             return Ok(answer);
         }
+        if let Some(refusal) = progress.refusal.clone() {
+            return Err(refusal.into());
+        }
         let waits_for_room = request.waits_for_room;
         if let Some(steps) = progress.awaiting_room.take() {
             return self.commit(peer, PendingCommit { open, progress, steps, waits_for_room }, permit).await;
@@ -198,6 +201,7 @@ impl Coordinator {
             Decision::Aborted(error) => {
                 self.commits.lock().record_refusal(&error);
                 ended(&mut progress, Outcome::Aborted);
+                progress.refusal = Some(error.clone());
                 Err(error.into())
             }
             Decision::NeedCopies(block_indexes) => Ok(progress.answered(Executed::NeedCopies {
