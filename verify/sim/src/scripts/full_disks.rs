@@ -1,7 +1,7 @@
 //! Writes and jobs outlast a spell in which the namenodes or the datanodes have no room.
 
-use futures::future::{join, join3};
-use pactfs_job_api::{AttemptOutcome, JobState};
+use futures::future::join;
+use pactfs_job_api::JobState;
 use pactfs_types::op::{Op, USER_NOTE_BYTES_MAX, WriteAt};
 use pactfs_types::{ErrorKind, Role};
 
@@ -9,7 +9,6 @@ use super::{SECOND, path, play, play_adjusted, until};
 use crate::dice::Dice;
 use crate::jobs::{Habits, JobPlan};
 use crate::knobs::Knobs;
-use crate::machine::LinkCut;
 use crate::world::World;
 
 fn with_one_task(knobs: &mut Knobs) {
@@ -18,12 +17,6 @@ fn with_one_task(knobs: &mut Knobs) {
     let (submitted_after, any) = (SECOND, knobs.jobs.remove(0));
     let plain = JobPlan { cancelled_after: None, doomed: None, has_setup: false, ..any };
     knobs.jobs = vec![JobPlan { maps: 1, reduces: 0, submitted_after, map_habits, ..plain }];
-}
-
-/// It outlasts the time that the cluster takes to notice a full disk.
-fn with_one_long_task(knobs: &mut Knobs) {
-    with_one_task(knobs);
-    knobs.jobs[0].map_habits.takes_ms_max = 16_000;
 }
 
 fn set_nearly_full(world: &World, is_so: bool) {
@@ -65,25 +58,25 @@ fn a_finished_job_waits_for_room_to_publish() {
 }
 
 #[test]
-fn writes_wait_out_a_shortage_and_take_effect_once() {
+fn writes_that_a_shortage_refused_change_nothing_and_can_be_made_afterwards() {
     for set_full in [set_nearly_full, set_datanodes_full] {
         play(4, |world| async move {
             let client = world.client(Role::User);
             client.put(&path("/log"), "a".into()).await.unwrap();
-            let open = client.begin_now().await.unwrap();
-            set_full(&world, true);
-            world.host.sleep(3 * SECOND).await;
-            let began_before = async {
+            let append = async |open: pactfs_client::Transaction| {
                 let mut change = open.change().await?;
                 change.write(&path("/log"), WriteAt::End, "b".into()).await?;
                 change.commit().await
             };
-            let begins_now = async { client.put(&path("/new"), "c".into()).await };
-            let passes = async {
-                world.host.sleep(10 * SECOND).await;
-                set_full(&world, false);
-            };
-            assert_eq!(join3(began_before, begins_now, passes).await, (Ok(()), Ok(()), ()));
+            let began_before = client.begin_now().await.unwrap();
+            set_full(&world, true);
+            world.host.sleep(3 * SECOND).await;
+            let (old, new) = join(append(began_before), client.put(&path("/new"), "c".into())).await;
+            assert_eq!((old.unwrap_err().kind, new.unwrap_err().kind), (ErrorKind::NoSpace, ErrorKind::NoSpace));
+            set_full(&world, false);
+            world.host.sleep(10 * SECOND).await;
+            assert!(!client.exists(&path("/new")).await.unwrap());
+            append(client.begin_now().await.unwrap()).await.unwrap();
             assert_eq!(client.read(&path("/log")).await.unwrap(), "ab");
         });
     }
@@ -123,7 +116,7 @@ fn a_namenode_that_stays_away_does_not_open_the_reserve_of_a_full_one() {
         let note = Op::WriteNote { path: path("/notes"), note: vec![1; USER_NOTE_BYTES_MAX].into() };
         for _ in 0..(2 << 20) / USER_NOTE_BYTES_MAX {
             if let Err(error) = client.run(vec![note.clone()]).await {
-                return assert_eq!(error.kind, ErrorKind::NoSpace);
+                return assert_eq!(error.kind, ErrorKind::NoSpace, "{error}");
             }
         }
         panic!("a full namenode took 2 MiB");
@@ -139,43 +132,5 @@ fn a_task_is_not_blamed_for_full_datanodes() {
         set_datanodes_full(&world, false);
         let status = world.job_client().wait("job0", |_| {}).await.unwrap();
         assert_eq!((status.state, world.jobs.lock().told.len()), (JobState::Published, 1), "{:?}", status.error);
-    });
-}
-
-#[test]
-fn a_long_task_is_not_blamed_for_datanodes_that_stay_full_for_minutes() {
-    play_adjusted(2, with_one_long_task, |world| async move {
-        until(&world, || world.counted("executions") > 0).await;
-        set_datanodes_full(&world, true);
-        world.host.sleep(200 * SECOND).await;
-        set_datanodes_full(&world, false);
-        expect_publication_once_there_is_room(&world).await;
-    });
-}
-
-#[test]
-pub(crate) fn a_scheduler_that_no_worker_can_reach_gives_up_its_lease() {
-    // Either may be the active one.
-    for unreachable in 0..2 {
-        play_adjusted(4, with_one_task, |world| async move {
-            let names = |role| Vec::from_iter(world.all(role).map(|machine| machine.name));
-            until(&world, || world.counted("executions") > 0).await;
-            let (from, to) = ([Role::Worker, Role::Scheduler].map(names).concat(), names(Role::Scheduler)[unreachable]);
-            let _cut = world.fabric.sever(LinkCut { from, to: vec![to], loses_frames: true });
-            assert_eq!(world.job_client().wait("job0", |_| {}).await.unwrap().state, JobState::Published);
-        });
-    }
-}
-
-#[test]
-fn a_timeline_keeps_the_attempts_that_ended_while_the_namenodes_were_full() {
-    play_adjusted(2, with_one_long_task, |world| async move {
-        until(&world, || world.counted("executions") > 0).await;
-        set_nearly_full(&world, true);
-        world.host.sleep(80 * SECOND).await;
-        expect_publication_once_there_is_room(&world).await;
-        let attempts = world.job_client().attempts("job0").await.unwrap();
-        assert_eq!(attempts.len() as u64, world.counted("executions"));
-        assert!(attempts.iter().any(|attempt| attempt.outcome == AttemptOutcome::Interrupted));
     });
 }

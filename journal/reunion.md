@@ -1,0 +1,31 @@
+# One tree from two
+
+`abba8b6` (500 fixes) and `53304d3` (quotas, upgrades, an audit log, a new layout) diverged at `e9bd3a6`. Neither opened the other's cluster.
+
+| way | conflicts | outcome |
+|---|---|---|
+| `git merge` | 928 hunks, and 59 stranded files | not used |
+| putting the fixes into the other layout and words, item by item | 287 hunks, and 165 items that both changed and that merged with no marker | used |
+
+`store`, `replica`, `block-manager` and `mount` came from `abba8b6` whole. Its bytes are format 1. Left out, and still in `53304d3`: backup and restore, packed rows,
+catching up by file, its mount, its wait for full disks, and its direct writes. The `merge-*.md` files say what was decided in each group of crates. This one has the rest.
+
+## The simulator's first run on the merged tree
+
+32 of its 36 tests passed.
+
+| test | cause | what was done |
+|---|---|---|
+| `a_namenode_is_admitted_again_only_once_its_disk_is_quick`, seed 6 | A fault of `abba8b6` that the new timing drew. One quick write, which a disk of up to 10 s gives 1 time in 40, ended the trials of a slow disk. | Fixed: three in a row end them. |
+| `a_namenode_that_stays_away_does_not_open_the_reserve_of_a_full_one`, seed 2 | A fault of `abba8b6`. A commit waits up to 20 s for room. A client with a shorter timeout repeated it, and the repeat was told "conflict", so it tried eight times and ended with the wrong error. | Fixed: the repeat gets the first one's refusal. |
+| `writes_wait_out_a_shortage_and_take_effect_once` | It asserts `53304d3`'s wait for full disks. The interface says that a command is refused at once. | Replaced by `writes_that_a_shortage_refused_change_nothing_and_can_be_made_afterwards`. |
+| `53304d3`'s form of `a_task_is_not_blamed_for_full_datanodes` | Both lines had a test of that name. This form keeps the disks full for 200 s. Under `abba8b6`'s doubling waits the job did not end within the harness's 300 s. | `abba8b6`'s form is kept. |
+
+## Snakemake stored what a rule had not changed
+
+A rule that ended in `chmod -R g+w results` made the overlay copy up every file there. The plugin took the new mode for a change, and stored the snapshot's old bytes over
+a sibling's output. It also took a file for unchanged by others if its size and time were equal, and only warned of a clash.
+
+- **A change of mode alone is stored as a `chmod`.**
+- **Files are compared by version.** `stat --json` gives it, and `own_data` gives the snapshot's as an extended attribute. Comparing bytes needs no new interface, but reads every old output back. Plain `data` tells no version, since its nodes are shared among all versions with the same bytes.
+- **A clash fails the rule**, and its logs commit. Failing at every clash would break the many workflows whose rules each run `samtools faidx` on one reference, so equal bytes are no clash.
