@@ -36,6 +36,9 @@ A lease on a file holds up others' commits, and a worker's session outlasts its 
 - **The audit log against the reserve.** On a disk of 32 GiB or more both are 1 GiB, and even reads make the log grow. So
   reads could fill a disk that already refused files, and then nothing could be removed. Now new files are refused earlier, by
   what the log has yet to take. Removals are not charged for it: a disk that something else has filled needs them most.
+- **The audit log's bound against "a change is never refused for earlier answers".** Once a request's traced refusals passed
+  16 MiB, its remaining steps were refused as too large; a test of 0.1.0 showed it. Now only reads are held to that bound, and
+  refusals past 8 MiB are counted in one line.
 - **Ending sessions.** The registry ended sessions by a path that knew nothing of the allowances for listed transactions and
   outcome rows. There is one path now.
 
@@ -51,4 +54,7 @@ A lease on a file holds up others' commits, and a worker's session outlasts its 
 |---|---|
 | `a_lease_whose_recall_is_ignored_is_broken` | Its two workers show a warrant, where they named a user. The assertions are the same. |
 | `nobody_acts_for_a_user_whose_name_would_overfill_a_batch` | A scheduler asks, since a worker can no longer name a user at all. |
+| The three in `hostile/forged_records.rs` | The administrator writes the large note that the forger copies. A worker did, and now has no rights of its own. The assertions are the same. |
+| `refusals_of_changes_fit_in_a_frame` | It also checks that the audit log accounts for every refusal. |
+| `keys.rs` | Its second cluster has the first one's addresses, since `user add` now asks whether namenodes are up. |
 | `holders_of_a_large_block_take_turns_to_cache_it_in_whatever_order_they_are_named` | Removed with direct writes. |

@@ -84,9 +84,9 @@ mod tests {
 
     use pactfs_namespace::{Sequencer, Snapshot, Transaction};
     use pactfs_store::Store;
-    use pactfs_types::SessionId;
     use pactfs_types::op::Op;
     use pactfs_types::quota::Limit;
+    use pactfs_types::{Formats, SessionId};
 
     use super::*;
 
@@ -98,11 +98,15 @@ mod tests {
             superuser: name == "admin",
         };
         let store = Store::in_memory();
+        let mut sequencer = Sequencer::new(store.clone());
+        sequencer.draft(0).raise_format(Formats::KNOWN.newest);
+        let (position, batch) = sequencer.seal().unwrap();
+        store.apply(position, &batch);
+        sequencer.decided(position);
         let snapshot = Snapshot::new(store.clone(), store.applied());
         let mut setting = Transaction::new(TxnId::default(), Arc::new(user("admin", &[])), snapshot, 0);
         let set = |subject| Op::SetQuota { subject, bytes: Some(Limit::AtMost(4 << 30)), files: None };
         setting.run(&[QuotaSubject::User("ada".into()), QuotaSubject::Group("lab".into())].map(set)).unwrap();
-        let mut sequencer = Sequencer::new(store);
         sequencer.draft(0).commit(&setting, &[]).unwrap();
 
         let (ada, bob, cy) = (user("ada", &[]), user("bob", &["lab"]), user("cy", &["lab", "staff"]));

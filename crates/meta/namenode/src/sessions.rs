@@ -205,7 +205,8 @@ impl Sessions {
     pub fn has_inherited_writers(&self) -> bool {
         self.all().iter().any(|session| {
             let state = session.state.lock();
-            let may_write = |seq| state.txns.get(seq).is_none_or(|open| open.snapshot.lock().grant.claim.may_commit_changes());
+            let may_write =
+                |seq| state.txns.get(seq).is_none_or(|open| open.snapshot.lock().grant.claim.may_commit_changes());
             let mut inherited = state.marks.still_open.iter().take_while(|&&seq| seq < state.inherited_below);
             state.inheritance.is_some() || inherited.any(may_write)
         })

@@ -52,7 +52,10 @@ impl Coordinator {
 
     fn grant(&self, txn: TxnId, PinnedSnapshot { pin, hindsight }: PinnedSnapshot, start: &Start) -> Granted {
         let (read_only, never_commits) = (matches!(start, Start::Named(_)), matches!(start, Start::Reader));
-        Granted { grant: self.config.key.sign(Grant { txn, snapshot: pin.position(), read_only, hindsight, never_commits }), pin }
+        Granted {
+            grant: self.config.key.sign(Grant { txn, snapshot: pin.position(), read_only, hindsight, never_commits }),
+            pin,
+        }
     }
 
     /// The transaction that holds `grant`, which an earlier reign may have given.

@@ -104,8 +104,7 @@ fn run_within(
         }
         // A side read has been answered already, and to refuse its record would cost the transaction.
         let wants_answer = reads > 0 && !matches!(step[..], [Op::HasRead { .. }]);
-        let is_full =
-            answered_bytes > ANSWER_BYTES_MAX || transaction.trace.untaken_bytes() > TRACE_BYTES_MAX;
+        let is_full = answered_bytes > ANSWER_BYTES_MAX || transaction.trace.untaken_bytes() > TRACE_BYTES_MAX;
         if reads > STEP_READS_MAX || (wants_answer && is_full) {
             return Some(Err(Error::invalid("one request asks for too much; ask for less at a time")));
         }

@@ -97,10 +97,10 @@ async fn refusals_of_changes_fit_in_a_frame() {
     assert!(results.iter().all(|result| result.as_ref().is_err_and(|error| error.kind == ErrorKind::Denied)));
     assert!(results[0].as_ref().unwrap_err().message.contains(&deep));
     // The audit log cannot hold them all either, and accounts for every one.
-    let log = target.cluster.sh("pactfs admin audit --user eve | cut -c-200");
-    let (before, _) = log.split_once(" more operations of the same request were refused").expect("some are counted");
-    let counted: usize = before.rsplit(|c: char| !c.is_ascii_digit()).next().unwrap().parse().unwrap();
-    assert_eq!(counted + log.lines().filter(|line| line.contains(" /top ")).count(), 20_000, "{log:.2000}");
+    let log = crate::audit::audited(&target.cluster, "--user eve", &["outcome", "action", "reason"]);
+    let listed = log.iter().filter(|line| line.starts_with("refused remove ")).count();
+    let rest = format!("refused request {} more operations of the same request were refused", 20_000 - listed);
+    assert!(listed > 1000 && log.contains(&rest), "{listed} are listed, and then {:.200?}", log.last());
 
     let name = format!(".job-{}", "x".repeat(40 << 20));
     let results = run(&eve, eve.begin().await, vec![vec![Op::CreateSnapshot { name }]]).await;
