@@ -108,7 +108,7 @@ impl MountProcess {
         let (folder, client_file) = (scratch.join("mount"), scratch.join("client.toml"));
         fs::create_dir(&folder)?;
         testbed.config.save(&client_file)?;
-        let mut command = Command::new(std::env::current_exe()?);
+        let mut command = Command::new(crate::testbed::pactfs_program()?);
         command.arg("mount").arg(&folder).arg("--cluster").arg(&client_file).env_remove(TRANSACTION_VARIABLE);
         let mut mount = Self { process: command.stderr(Stdio::piped()).spawn()?, folder, scratch };
         let mut said = String::new();

@@ -36,7 +36,7 @@ impl Testbed {
         let open_files = getrlimit(Resource::Nofile).maximum;
         _ = setrlimit(Resource::Nofile, Rlimit { current: open_files, maximum: open_files });
         let root = format!("/bench-{:08x}", rand::random::<u32>()).parse()?;
-        let program = std::env::current_exe()?;
+        let program = pactfs_program()?;
         if let Some(file) = client_file {
             let keys = file.parent().unwrap_or(Path::new(".")).to_owned();
             let local = LocalCluster::open(&keys, &program).ok();
@@ -117,6 +117,12 @@ impl Drop for Testbed {
             eprintln!("the benchmark's cluster may still be running: {error:#}");
         }
     }
+}
+
+/// The `pactfs` that started this program, or else the one beside it.
+pub(crate) fn pactfs_program() -> Result<PathBuf> {
+    let beside = || Ok(std::env::current_exe()?.with_file_name("pactfs"));
+    std::env::var_os("PACTFS_BENCH_PROGRAM").map_or_else(beside, |path| Ok(path.into()))
 }
 
 fn options() -> Options {

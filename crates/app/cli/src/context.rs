@@ -49,13 +49,6 @@ impl Context {
         ClientConfig::load(self.cluster.as_ref().ok_or_else(|| Error::invalid(advice))?)
     }
 
-    /// For commands that must not fall upon the user's everyday cluster just because the environment names it.
-    pub fn cluster_given_as_flag(&self) -> Option<PathBuf> {
-        self.cluster
-            .clone()
-            .filter(|_| std::env::args_os().any(|word| word.as_encoded_bytes().starts_with(b"--cluster")))
-    }
-
     pub fn client(&self) -> Result<Client, Error> {
         self.client_with(Options::from_env())
     }

@@ -5,8 +5,6 @@
 #![deny(unsafe_code)]
 
 mod address;
-#[expect(unsafe_code, reason = "it is the global allocator")]
-mod allocator;
 mod batch;
 mod commands;
 mod context;
@@ -27,6 +25,8 @@ mod units;
 mod walk;
 
 use std::process::ExitCode;
+
+use pactfs_allocator as allocator;
 
 use crate::commands::Arguments;
 

@@ -60,7 +60,9 @@ fn describe_one(command: &mut Command, page: &mut String) {
 fn the_page_lists_every_command_and_flag() {
     let found = std::fs::read_to_string(PAGE).unwrap();
     let mut wanted = format!("{}{MARKER}", found.split_once(MARKER).expect("the page has its marker").0);
-    let mut program = crate::Arguments::command().disable_help_subcommand(true);
+    let mut program = crate::Arguments::command()
+        .mut_subcommand("bench", |_| <pactfs_bench::Bench as clap::Args>::augment_args(Command::new("bench")))
+        .disable_help_subcommand(true);
     program.build();
     describe(&mut program, &mut wanted);
     if std::env::var_os("UPDATE_DOCS").is_some() {

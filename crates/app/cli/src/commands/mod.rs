@@ -3,6 +3,7 @@
 mod admin;
 mod asking;
 mod audit;
+mod bench;
 mod by_courier;
 mod cluster;
 mod dashboard;
@@ -107,11 +108,10 @@ pub enum Command {
     #[command(flatten)]
     Serve(node::ServeCommand),
     /// Measure, and check every answer; on a cluster of its own, unless --cluster is given
-    #[command(after_help = "Example:\n  pactfs bench night --troubled --scale 0.1")]
-    Bench(pactfs_bench::Bench),
+    Bench(bench::BenchArgs),
     /// The programs that the benchmarks' tasks run
-    #[command(subcommand, hide = true)]
-    BenchTask(pactfs_bench::Program),
+    #[command(hide = true)]
+    BenchTask(bench::BenchArgs),
     /// Print the script that completes commands in a shell
     #[command(after_help = "Example:\n  source <(pactfs completions bash)")]
     Completions { shell: clap_complete::Shell },
@@ -142,11 +142,7 @@ impl Command {
             Self::Node(node) => node.run(context),
             Self::User(user) => user.run(context),
             Self::Serve(serve) => serve.run(context),
-            Self::Bench(bench) => {
-                let report = bench.run(context.cluster_given_as_flag())?;
-                output::print(&if context.json { format!("{}\n", report.to_json()) } else { report.to_string() })
-            }
-            Self::BenchTask(program) => program.run(),
+            Self::Bench(_) | Self::BenchTask(_) => bench::hand_over(),
             Self::Completions { shell } => {
                 let mut script = Vec::new();
                 clap_complete::generate(shell, &mut Arguments::command(), "pactfs", &mut script);

@@ -46,12 +46,15 @@ impl QuotaCommand {
             let reports = reports(client).await?;
             return context.report(&Vec::from_iter(reports.iter().map(to_json)), || to_table(&reports));
         };
+        crate::context::refuse_under_transaction("setting a quota")?;
         let subject = user.map(QuotaSubject::User).or(group.map(QuotaSubject::Group)).expect("one is required");
         client.run(vec![Op::SetQuota { subject: subject.clone(), bytes, files }]).await?;
+        // It is set, so failing to look it up is no reason to say otherwise.
+        let Ok(reports) = reports(client).await else { return Ok(()) };
         // Without a quota, one who owns nothing is not listed.
-        let listed = reports(client).await?.into_iter().find(|report| report.subject == subject);
+        let listed = reports.into_iter().find(|report| report.subject == subject);
         let report = listed.unwrap_or(QuotaReport { subject, quota: Default::default(), usage: Default::default() });
-        context.report(&to_json(&report), || to_table(std::slice::from_ref(&report)))
+        context.announce(&to_json(&report), || to_table(std::slice::from_ref(&report)))
     }
 }
 

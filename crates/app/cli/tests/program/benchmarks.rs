@@ -2,12 +2,30 @@
 
 use std::process::Command;
 
+use pactfs_cluster::ClusterShape;
+use serde_json::{Value, json};
+
+use crate::support::{Cluster, finish, small};
+
 #[test]
 fn a_bare_night_runs_whatever_the_program_is_called() {
     let folder = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
     let program = folder.path().join("candidate");
     std::fs::hard_link(env!("CARGO_BIN_EXE_pactfs"), &program).unwrap();
     let night = "bench night --bare --kinds words --jobs 1 --scale 0.001 --seed 1";
-    let output = Command::new(program).args(night.split(' ')).env("PATH", "/usr/bin:/bin").output().unwrap();
-    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    let run = || finish(Command::new(&program).args(night.split(' ')).env("PATH", "/usr/bin:/bin"), b"");
+    run().failed(1, "pactfs-bench, which holds the benchmarks");
+    std::fs::hard_link(env!("CARGO_BIN_EXE_pactfs-bench"), folder.path().join("pactfs-bench")).unwrap();
+    run().succeeded();
+}
+
+#[test]
+fn the_help_and_the_flags_reach_the_benchmarks_and_their_tasks_run_on_workers() {
+    let cluster = Cluster::with(ClusterShape { schedulers: 1, workers: 1, slots: Some(2), ..small() });
+    assert!(cluster.sh("pactfs bench --help").contains("storm"));
+    assert!(cluster.sh("pactfs bench night --help").contains("--troubled"));
+    cluster.try_sh("pactfs bench nigh").failed(2, "night");
+    let night = "pactfs --json --cluster $PACTFS_CLUSTER bench night --kinds words --jobs 1 --scale 0.001 --seed 1";
+    assert_eq!(serde_json::from_str::<Value>(&cluster.sh(night)).unwrap()["seed"], 1);
+    assert_ne!(cluster.json("job list"), json!([]));
 }

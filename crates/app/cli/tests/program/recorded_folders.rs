@@ -56,8 +56,9 @@ impl Recorded {
         for file in cluster.sh("ls *.toml cluster/*.toml cluster/nodes/*.toml").lines() {
             let file = cluster.scratch().join(file);
             let text = fs::read_to_string(&file).unwrap();
-            let moved = |word| old.iter().position(|addr| addr == word).map_or(word, |at| &new[at]);
-            fs::write(file, Vec::from_iter(text.split('"').map(moved)).join("\"")).unwrap();
+            let place = |word: &str| old.iter().position(|addr| addr == word);
+            let words = text.split('"').map(|word| place(word).map_or(word, |at| &new[at]));
+            fs::write(file, Vec::from_iter(words).join("\"")).unwrap();
         }
         let answers = serde_json::from_slice(&fs::read(record.join("answers.json")).unwrap()).unwrap();
         Self { format, cluster, answers }

@@ -76,7 +76,10 @@ fn a_folder_that_is_too_new_or_anothers_is_refused_and_left_untouched() {
         };
         let own = fs::read(&file).unwrap();
         fs::remove_file(&file).unwrap();
-        is_refused(format!("timeout 60 pactfs {role} --config cluster/nodes/{other}.toml --data {folder}"), "belongs to");
+        is_refused(
+            format!("timeout 60 pactfs {role} --config cluster/nodes/{other}.toml --data {folder}"),
+            "belongs to",
+        );
         // With no label either, which a folder that is taken gets again.
         fs::remove_file(file.with_file_name("owner")).unwrap();
         fs::write(&file, &mark).unwrap();
@@ -128,7 +131,10 @@ fn a_user_who_is_added_with_no_cluster_or_before_finalizing_has_the_groups_in_th
     cluster.try_sh("pactfs user revoke --force bob").failed(1, "finalize");
     cluster.sh("pactfs admin upgrade finalize");
     assert_eq!(cluster.json("user add eve --group lab --out eve.toml")["registered"], true);
-    assert_eq!(cluster.sh("for user in ada bob eve; do pactfs --cluster $user.toml cat /lab; done"), "ours\n".repeat(3));
+    assert_eq!(
+        cluster.sh("for user in ada bob eve; do pactfs --cluster $user.toml cat /lab; done"),
+        "ours\n".repeat(3)
+    );
 
     cluster.try_sh("pactfs user revoke bob").failed(1, "--force");
     cluster.sh("pactfs user revoke --force bob");

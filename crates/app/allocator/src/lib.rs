@@ -1,4 +1,4 @@
-//! The program's allocator: mimalloc, except for [large] buffers.
+//! The programs' allocator: mimalloc, except for [large] buffers.
 
 mod large;
 
