@@ -48,7 +48,31 @@ fn schema(format: Format) -> String {
             outline.add_file(&parts[1], &fs::read_to_string(&file).expect("sources are readable"));
         }
     }
-    outline.finish()
+    let all = outline.finish();
+    if format == Format::FIRST {
+        only_recorded(&all, &fs::read_to_string(record(format)).expect("it is kept"))
+    } else {
+        all
+    }
+}
+
+fn record(format: Format) -> PathBuf {
+    repository().join(format!("verify/formats/{format}/schema.txt"))
+}
+
+/// Nothing speaks to the release that wrote the first format, so its messages are no part of it. Its record names the
+/// types that are stored.
+fn only_recorded(schema: &str, recorded: &str) -> String {
+    let name = |line: &str| Some(Vec::from_iter(line.split(' ').take(3)).join(" ")).filter(|_| !line.starts_with(' '));
+    let names = |text: &str| BTreeSet::from_iter(text.lines().filter_map(name));
+    let (wanted, mut is_wanted) = (names(recorded), false);
+    let gone = Vec::from_iter(wanted.difference(&names(schema)).cloned());
+    assert!(gone.is_empty(), "format 1 stores {gone:?}; if that was renamed or moved, edit its record by hand");
+    let lines = schema.split_inclusive('\n').filter(|line| {
+        is_wanted = name(line.trim_end()).map_or(is_wanted, |name| wanted.contains(&name));
+        is_wanted
+    });
+    lines.collect()
 }
 
 fn sources(folder: &Path) -> BTreeSet<PathBuf> {
@@ -71,9 +95,8 @@ mod tests {
     #[test]
     fn no_format_has_changed() {
         for format in (Formats { oldest: Format::FIRST, ..Formats::KNOWN }).newest_first() {
-            let recorded = repository().join(format!("verify/formats/{format}/schema.txt"));
             let mut diff = Command::new("diff");
-            diff.args(["-U2", "-F^[a-z]"]).arg(recorded).arg("-").stdin(Stdio::piped()).stdout(Stdio::piped());
+            diff.args(["-U2", "-F^[a-z]"]).arg(record(format)).arg("-").stdin(Stdio::piped()).stdout(Stdio::piped());
             let mut diff = diff.spawn().unwrap();
             _ = diff.stdin.take().unwrap().write_all(schema(format).as_bytes());
             let diff = diff.wait_with_output().unwrap();
@@ -81,7 +104,7 @@ mod tests {
                 diff.status.success(),
                 "format {format} is not as it was recorded:\n{}\nPut the change in a new format, as \
                  docs/internals/formats.md says. If no byte has changed, or this format was never released, run \
-                 `scripts/record-format --again {format}`.",
+                 `scripts/record-format --again --schema-only {format}`.",
                 String::from_utf8_lossy(&diff.stdout)
             );
         }

@@ -14,7 +14,7 @@ use serde_json::{Map, Value};
 use crate::support::{Cluster, eventually, small};
 
 /// However long ago the jobs ended, they are kept.
-const UP: &str = "PACTFS_JOB_HISTORY=36500d PACTFS_RESUMABLE_FOR=36500d pactfs cluster up --dir cluster";
+const CLUSTER: &str = "PACTFS_JOB_HISTORY=36500d PACTFS_RESUMABLE_FOR=36500d pactfs cluster";
 
 /// Scripts, each with what it printed on the recorded cluster, with the program that wrote that.
 #[derive(Deserialize)]
@@ -64,11 +64,13 @@ impl Recorded {
         Self { format, cluster, answers }
     }
 
+    /// All but the worker, so that the running jobs change nothing yet.
     fn start(format: u16) -> Self {
         let recorded = Self::unpack(format);
-        recorded.cluster.sh(UP);
-        assert_eq!(recorded.cluster.json("admin upgrade status")["format"], format);
+        let nodes = "arb1 arb2 nn1 nn2 nn3 dn1 dn2 dn3 sched1";
+        recorded.cluster.sh(&format!("for node in {nodes}; do {CLUSTER} start --dir cluster $node; done"));
         recorded.check(&recorded.answers.questions);
+        assert_eq!(recorded.cluster.json("admin upgrade status")["format"], format);
         recorded
     }
 
@@ -80,6 +82,11 @@ impl Recorded {
         }
     }
 
+    fn go_on(&self) {
+        self.cluster.sh(&format!("{CLUSTER} up --dir cluster"));
+        self.check(&self.answers.sequels);
+    }
+
     fn finalize(&self) {
         assert_eq!(self.cluster.json("admin upgrade finalize")["format"], Formats::KNOWN.newest.0);
         eventually("usage was counted", || self.cluster.try_sh("pactfs quota list").code == Some(0));
@@ -88,7 +95,7 @@ impl Recorded {
     /// Restarts it, and checks its bytes, its blocks and every count.
     fn check_end(&self) {
         let cluster = &self.cluster;
-        cluster.sh(&format!("pactfs cluster down --dir cluster; {UP}"));
+        cluster.sh(&format!("pactfs cluster down --dir cluster; {CLUSTER} up --dir cluster"));
         self.check(self.answers.sequels.iter().next_back());
         assert_eq!(cluster.json("fsck")["healthy"], true);
         // Only /moved/hard is eve's. It was ada's, and had another name.
@@ -98,14 +105,18 @@ impl Recorded {
 
         let position = Position(cluster.json("status")["position"].as_u64().unwrap());
         eventually("a store had all the commits", || {
-            cluster.pause("nn1").unwrap();
-            cluster.sh("rm -rf store; cp -r cluster/nn1/store store");
-            cluster.resume("nn1").unwrap();
-            let store = Store::open(cluster.scratch().join("store")).unwrap();
+            let store = copy_of_store(cluster);
             pactfs_namespace::recount(&store).unwrap();
             store.applied() >= position
         });
     }
+}
+
+/// As a crash of nn1 would leave it.
+fn copy_of_store(cluster: &Cluster) -> Store {
+    cluster.sh("pactfs cluster pause --dir cluster nn1; rm -rf store; cp -r cluster/nn1/store store");
+    cluster.resume("nn1").unwrap();
+    Store::open(cluster.scratch().join("store")).unwrap()
 }
 
 /// Whether `now` says all that `then` did. A later release may add fields.
@@ -137,7 +148,7 @@ fn every_format_is_recorded() {
 fn work_goes_on_in_each_format_and_is_then_finalized() {
     for_each_format(|format| {
         let recorded = Recorded::start(format);
-        recorded.check(&recorded.answers.sequels);
+        recorded.go_on();
         assert_eq!(recorded.cluster.json("admin upgrade status")["format"], format);
         recorded.finalize();
         recorded.check_end();
@@ -149,7 +160,7 @@ fn each_format_is_finalized_and_its_work_then_goes_on() {
     for_each_format(|format| {
         let recorded = Recorded::start(format);
         recorded.finalize();
-        recorded.check(&recorded.answers.sequels);
+        recorded.go_on();
         recorded.check_end();
     });
 }
@@ -158,6 +169,9 @@ fn each_format_is_finalized_and_its_work_then_goes_on() {
 #[test]
 fn the_released_namenodes_have_commits_that_are_only_in_their_logs_and_a_copy_that_is_half_staged() {
     let Recorded { cluster, .. } = Recorded::unpack(1);
-    let flushed = Store::open(cluster.dir().join("nn1/store")).unwrap();
-    eprintln!("{:?} {}", flushed.applied(), ReadView::newest(&flushed).staged().count());
+    let flushed = Store::open(cluster.dir().join("nn1/store")).unwrap().applied();
+    // Alone, it cannot become the coordinator, which would abandon the copy.
+    cluster.start("nn1").unwrap();
+    eventually("it had replayed its log", || copy_of_store(&cluster).applied() > flushed);
+    assert!(ReadView::newest(&copy_of_store(&cluster)).staged().next().is_some());
 }
