@@ -28,4 +28,4 @@ a sibling's output. It also took a file for unchanged by others if its size and 
 
 - **A change of mode alone is stored as a `chmod`.**
 - **Files are compared by version.** `stat --json` gives it, and `own_data` gives the snapshot's as an extended attribute. Comparing bytes needs no new interface, but reads every old output back. Plain `data` tells no version, since its nodes are shared among all versions with the same bytes.
-- **A clash fails the rule**, and its logs commit. Failing at every clash would break the many workflows whose rules each run `samtools faidx` on one reference, so equal bytes are no clash.
+- **A clash fails the rule**. A first form looked for clashes before it stored anything, so that the logs could commit. Its `stat` of a folder that a sibling was also making lost conflicts, and 2 of 12 rules ran twice. The look now follows `mkdir -p`. Failing at every clash would break the many workflows whose rules each run `samtools faidx` on one reference, so equal bytes are no clash.

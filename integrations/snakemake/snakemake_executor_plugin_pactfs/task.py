@@ -34,25 +34,20 @@ def main() -> None:
 
     logs, bookkeeping = in_pactfs(job["logs"]), in_pactfs([job["bookkeeping"]])
     succeeded = run(job["command"], job["environment"], job["logs"])
-
-    def is_result(path: Path) -> bool:
-        # The submitter keeps Snakemake's records. It needs only the local copies of outputs in remote storage.
-        return path.name == "storage" if path.parent in bookkeeping else path.name != "__pycache__"
+    # A failure may make the folders that lead to its logs, but not remove or replace them.
+    spared = set() if succeeded else {folder for log in logs for folder in log.parents}
 
     def is_log(path: Path) -> bool:
         return any(path.is_relative_to(log) for log in logs)
 
+    def is_kept(path: Path) -> bool:
+        if succeeded:
+            # The submitter keeps Snakemake's records. It needs only the local copies of outputs in remote storage.
+            return path.name == "storage" if path.parent in bookkeeping else path.name != "__pycache__"
+        return is_log(path) or (path in spared and is_folder("upper" / path))
+
     # Snakemake removes a rule's logs before it runs, so on a disk too the last job to write one wins.
-    changes = Changes(is_result, may_replace=is_log, spared=set())
-    if succeeded:
-        for path in changes.clashes():
-            print(f"pactfs: somebody else changed /{path} while this rule ran, and the rule changed it too", file=sys.stderr)
-            succeeded = False
-    if not succeeded:
-        # A failure may make the folders that lead to its logs, but not remove or replace them.
-        spared = {folder for log in logs for folder in log.parents}
-        changes = Changes(lambda path: is_log(path) or (path in spared and is_folder("upper" / path)), is_log, spared)
-    changes.store()
+    Changes(is_kept, may_replace=is_log, spared=spared).store()
     json.dump({"succeeded": succeeded}, sys.stdout)
 
 
@@ -129,11 +124,8 @@ class Entry:
             return False
         return filecmp.cmp("lower" / self.path, "upper" / self.path, shallow=False)
 
-    def clashes(self) -> bool:
-        """Whether storing it would undo what somebody has done since the snapshot."""
-        if self.is_merged or self.is_only_copied_up():
-            return False
-        found = current(self.path)
+    def clashes_with(self, found: Any) -> bool:
+        """Whether storing it in place of what is there now would undo what somebody has done since the snapshot."""
         if not found:
             return bool(self.old) and (stat.S_ISREG(self.new.st_mode) or stat.S_ISLNK(self.new.st_mode))
         if found["type"] == "dir" or (self.old and is_as_seen(found, self.path)):
@@ -165,48 +157,43 @@ class Changes:
             if stat.S_ISDIR(new.st_mode):
                 yield from self.walk(path, is_new=not is_merged)
 
-    def clashes(self) -> list[Path]:
-        entries = [entry for entry in self.entries if not self.may_replace(entry.path)]
-        with ThreadPoolExecutor(UPLOADS_AT_ONCE) as pool:
-            return [entry.path for entry, clashes in zip(entries, pool.map(Entry.clashes, entries), strict=True) if clashes]
-
     def store(self) -> None:
         for entry in self.entries:
             if stat.S_ISDIR(entry.new.st_mode) and not entry.is_merged:
                 self.store_folder(entry)
         with ThreadPoolExecutor(UPLOADS_AT_ONCE) as pool:
-            list(pool.map(store_leaf, (entry for entry in self.entries if not stat.S_ISDIR(entry.new.st_mode))))
+            list(pool.map(self.store_leaf, (entry for entry in self.entries if not stat.S_ISDIR(entry.new.st_mode))))
 
     def store_folder(self, entry: Entry) -> None:
         if entry.old and entry.path not in self.spared:
-            make_way(entry)
+            self.make_way(entry)
         # With -p, two jobs that make the same folder do not conflict.
         pactfs("mkdir", "-p", f"/{entry.path}")
         if entry.new.st_mode & 0o777 != 0o755:
             pactfs("chmod", f"{stat.S_IMODE(entry.new.st_mode) | 0o700:o}", f"/{entry.path}")
 
+    def store_leaf(self, entry: Entry) -> None:
+        path, mode = entry.path, entry.new.st_mode
+        if entry.old and entry.is_only_copied_up():
+            if mode != entry.old.st_mode and (current(path) or {}).get("type") == "file":
+                pactfs("chmod", f"{stat.S_IMODE(mode):o}", f"/{path}")
+            return
+        self.make_way(entry)
+        # What is neither is a pipe, a socket, or the overlay's mark for a removal.
+        if stat.S_ISREG(mode):
+            pactfs("put", str("upper" / path), f"/{path}")
+        elif stat.S_ISLNK(mode):
+            pactfs("ln", "-s", "--", target_of(path), f"/{path}")
 
-def store_leaf(entry: Entry) -> None:
-    path, mode = entry.path, entry.new.st_mode
-    if entry.old and entry.is_only_copied_up():
-        if mode != entry.old.st_mode and (current(path) or {}).get("type") == "file":
-            pactfs("chmod", f"{stat.S_IMODE(mode):o}", f"/{path}")
-        return
-    make_way(entry)
-    # What is neither is a pipe, a socket, or the overlay's mark for a removal.
-    if stat.S_ISREG(mode):
-        pactfs("put", str("upper" / path), f"/{path}")
-    elif stat.S_ISLNK(mode):
-        pactfs("ln", "-s", "--", target_of(path), f"/{path}")
-
-
-def make_way(entry: Entry) -> None:
-    """Removes what is there now, except a folder that holds others' work. Storing a file in its place then fails."""
-    found = current(entry.path)
-    if not found:
-        return
-    if found["type"] != "dir" or (entry.old and stat.S_ISDIR(entry.old.st_mode) and remove_seen_entries(entry.path)):
-        pactfs("rm", f"/{entry.path}")
+    def make_way(self, entry: Entry) -> None:
+        """Removes what is there now, except a folder that holds others' work. Storing a file in its place then fails."""
+        found = current(entry.path)
+        if not self.may_replace(entry.path) and entry.clashes_with(found):
+            sys.exit(f"pactfs: somebody else changed /{entry.path} while this rule ran, so the job has changed nothing")
+        if not found:
+            return
+        if found["type"] != "dir" or (entry.old and stat.S_ISDIR(entry.old.st_mode) and remove_seen_entries(entry.path)):
+            pactfs("rm", f"/{entry.path}")
 
 
 def remove_seen_entries(folder: Path) -> bool:

@@ -1,6 +1,7 @@
 """Snakemake on a real cluster. As root the tasks run under accounts, as they do when deployed."""
 
 import os
+import random
 import shutil
 import signal
 import subprocess
@@ -10,7 +11,8 @@ import uuid
 import pytest
 from mounted_cluster import REPOSITORY, MountedCluster, eventually, finish
 
-ACCOUNT = 60000
+# An id is never passed on to another cluster, so a fixed range would be used up after some runs on one machine.
+ACCOUNT = 1_000_000 + 100 * random.randrange(1_000_000)
 EXAMPLE = REPOSITORY / "examples/snakemake"
 RESULTS = ["calls/genotypes.tsv", "calls/reads.tsv"]
 # A rule calls `hold NAME` to wait until the test lets it go on.
@@ -295,7 +297,7 @@ def test_a_chmod_does_not_put_back_the_bytes_of_the_rules_snapshot(workflow):
 
 
 @pytest.mark.parametrize("change", ["echo mine >> shared", "touch shared", "rm shared", "ln -sf out shared", "mv shared moved"])
-def test_a_rule_that_changes_what_somebody_else_has_changed_fails_and_keeps_only_its_log(workflow, change):
+def test_a_rule_that_changes_what_somebody_else_has_changed_fails_and_its_log_says_why(workflow, change):
     workflow.write(f'rule late:\n    output: "out"\n    log: "log"\n    shell: "hold late; {change}; touch out log"\n')
     (workflow / "shared").write_text("old")
     snakemake = workflow.start()
@@ -304,6 +306,7 @@ def test_a_rule_that_changes_what_somebody_else_has_changed_fails_and_keeps_only
     workflow.free("late")
     assert "/shared while this rule ran" in finish(snakemake, code=1)
     assert workflow.names() == ["log", "shared"] and (workflow / "shared").read_text() == "new"
+    assert "/shared while this rule ran" in (workflow / "log").read_text()
 
 
 @pytest.mark.parametrize(("theirs", "code"), [("same\n", 0), ("else\n", 1)])

@@ -74,6 +74,7 @@ fn enter_own_network() -> bool {
     let has_tools = Command::new("sh").args(["-c", "command -v ip && command -v nft"]).output().unwrap();
     // SAFETY: it changes only which network this thread's later sockets are in.
     if !has_tools.status.success() || unsafe { libc::unshare(libc::CLONE_NEWNET) } != 0 {
+        assert!(std::env::var_os("CI").is_none_or(|it| it != "true"), "in CI this test must run");
         eprintln!("skipped: cutting a network needs root, ip and nft");
         return false;
     }

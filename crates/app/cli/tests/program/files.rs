@@ -131,7 +131,7 @@ fn what_get_has_copied_outlasts_a_power_cut() {
     // Nothing but a sync makes the filesystem write within this test's time.
     let mount = "truncate -s 16M image; mkfs.ext4 -q image; mkdir disk; mount -o loop,commit=600 image disk";
     if cluster.try_sh(mount).code != Some(0) {
-        return eprintln!("skipped: there is no loop device");
+        return crate::support::skip("there is no loop device");
     }
     let done = cluster.try_sh(
         "trap 'umount --lazy disk' EXIT

@@ -29,7 +29,7 @@ impl SmallDisks {
     pub fn around(make: impl FnOnce() -> Cluster) -> Option<Self> {
         // SAFETY: it changes only which mounts this thread sees.
         if unsafe { libc::unshare(libc::CLONE_NEWNS) } != 0 {
-            eprintln!("skipped: mounting small filesystems needs root");
+            crate::support::skip("mounting small filesystems needs root");
             return None;
         }
         let disks = Self(make());

@@ -22,7 +22,7 @@ fn a_cluster_folder_that_another_account_could_have_planted_is_refused() {
     assert_refused("cluster");
     cluster.sh("chmod 755 cluster; pactfs cluster ps --dir cluster");
     if !rustix::process::geteuid().is_root() {
-        return eprintln!("not checked further: only root can give a folder away");
+        return crate::support::skip("only root can give a folder away");
     }
     for planted in ["cluster", "cluster/cluster.toml"] {
         cluster.sh(&format!("chown 65534 {planted}"));

@@ -224,10 +224,19 @@ pub fn peak_memory_mib(pid: u32) -> Option<u64> {
     Some(status.split_once("VmHWM:")?.1.split_whitespace().next()?.parse::<u64>().ok()? >> 10)
 }
 
-/// If not, it says that the test is skipped.
+/// Says that a test, or a part of one, cannot run on this machine. In CI that fails it.
+#[track_caller]
+pub fn skip(why: &str) {
+    assert!(std::env::var_os("CI").is_none_or(|it| it != "true"), "in CI every test must run, but {why}");
+    // Not through `eprintln!`, which the harness would hide.
+    _ = writeln!(std::io::stderr(), "SKIPPED {}: {why}", std::thread::current().name().unwrap_or("a test"));
+}
+
+/// If not, the test is [skipped](skip).
 pub fn can_mount() -> bool {
     let device = std::fs::File::options().read(true).write(true).open("/dev/fuse");
-    device.inspect_err(|error| _ = writeln!(std::io::stderr(), "SKIPPED: /dev/fuse cannot be opened: {error}")).is_ok()
+    let device = device.and_then(|_| std::process::Command::new("fusermount3").arg("--version").output());
+    device.inspect_err(|error| skip(&format!("it takes /dev/fuse and fusermount3: {error}"))).is_ok()
 }
 
 /// Ids that have never been used, so that tests can tell who gets which.

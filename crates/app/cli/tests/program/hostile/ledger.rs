@@ -102,7 +102,7 @@ impl Drop for Cramped {
 async fn outcomes_cannot_fill_the_disks_so_far_that_another_cannot_remove() {
     // SAFETY: it changes only which mounts this thread, and what it starts, sees.
     if unsafe { libc::unshare(libc::CLONE_NEWNS) } != 0 {
-        return eprintln!("skipped: mounting small filesystems needs root");
+        return crate::support::skip("mounting small filesystems needs root");
     }
     let Cramped(target) = &Cramped(Target { cluster: Cluster::stopped(small()), coordinator: "nn1".into() });
     target.cluster.sh("mount --make-rprivate /

@@ -63,7 +63,7 @@ impl Drop for Machine {
 fn unused_accounts() -> Option<Range<u32>> {
     let is_root = rustix::process::geteuid().is_root();
     if !is_root {
-        eprintln!("not checked: only root can run tasks under other accounts");
+        crate::support::skip("only root can run tasks under other accounts");
     }
     is_root.then(fresh_accounts)
 }
@@ -223,7 +223,7 @@ fn a_mount_that_never_answers_does_not_keep_leftovers_from_going() {
     let wrapper = "unshare --mount sh -ec 'mount -n -t tmpfs none /run; mkdir -p /run/lock/hung; exec 9<> /dev/fuse
         mount -nic -t fuse -o fd=9,rootmode=40000,user_id=0,group_id=0 none /run/lock/hung; exec \"$@\"' -";
     if machine.rig.try_sh(&format!("{wrapper} true")).code != Some(0) {
-        return eprintln!("not checked: it takes /dev/fuse, and the right to mount");
+        return crate::support::skip("it takes /dev/fuse, and the right to mount");
     }
     machine.start_under(wrapper, "worker1", "data");
     let count_left = leave_things(&machine);
@@ -242,7 +242,7 @@ fn nor_does_one_within_an_accounts_folder_keep_its_tasks_from_running() {
         mount -nic -t fuse -o fd=9,rootmode=40000,user_id=0,group_id=0 none /run/lock/own/hung; exec \"$@\"' -"
     );
     if machine.rig.try_sh(&format!("{wrapper} true")).code != Some(0) {
-        return eprintln!("not checked: it takes /dev/fuse, and the right to mount");
+        return crate::support::skip("it takes /dev/fuse, and the right to mount");
     }
     machine.start_under(&wrapper, "worker1", "data");
     assert_eq!(machine.account_of("ann", "a"), id);
@@ -262,7 +262,7 @@ fn nor_does_one_that_is_not_listed_as_a_folder() {
         mount -nic -t fuse -o fd=9,rootmode=100000,user_id=0,group_id=0 none /run/lock/own/hung; exec \"$@\"' -"
     );
     if machine.rig.try_sh(&format!("{wrapper} true")).code != Some(0) {
-        return eprintln!("not checked: it takes /dev/fuse, and the right to mount");
+        return crate::support::skip("it takes /dev/fuse, and the right to mount");
     }
     machine.start_under(&wrapper, "worker1", "data");
     assert_eq!(machine.account_of("ann", "a"), id);
@@ -345,7 +345,7 @@ fn workers_that_cannot_hide_processes_run_one_users_tasks_at_a_time() {
 fn a_worker_that_hides_processes_and_one_that_cannot_do_not_share_a_machine() {
     let Some(mut machine) = unused_accounts().map(Machine::new) else { return };
     if machine.rig.try_sh("unshare --mount --propagation slave mount -t proc proc /proc").code != Some(0) {
-        return eprintln!("not checked: it takes the right to mount");
+        return crate::support::skip("it takes the right to mount");
     }
     let confined = "setpriv --bounding-set -sys_admin";
     for [first, second] in [["", confined], [confined, ""]] {
@@ -364,7 +364,7 @@ fn a_worker_that_hides_processes_and_one_that_cannot_do_not_share_a_machine() {
 fn a_task_sees_only_its_own_accounts_processes() {
     let rig = Rig::new(1, 2);
     if rig.try_sh("unshare --mount --propagation slave mount -t proc proc /proc").code != Some(0) {
-        return eprintln!("not checked: it takes root, with the right to mount");
+        return crate::support::skip("it takes root, with the right to mount");
     }
     rig.put("/in", "x\n");
     rig.sh("pactfs mkdir /out; pactfs chmod 777 /out; pactfs user add ann --out ann.toml");

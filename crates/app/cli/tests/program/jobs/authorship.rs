@@ -1,7 +1,7 @@
 //! A job's own writes are told from those of others by who made them, however either spells the path.
 
-use super::data::can_mount;
 use super::rig::{FAILPOINT, Rig, check_says};
+use crate::support::can_mount;
 
 #[test]
 fn a_name_that_a_task_listed_beside_its_jobs_own_is_missed_once_it_has_gone() {

@@ -2,8 +2,8 @@
 
 use pactfs_job_api::JobState;
 
-use super::data::can_mount;
 use super::rig::Rig;
+use crate::support::can_mount;
 use crate::support::{eventually, random_bytes};
 
 fn await_publication(rig: &Rig, name: &str) {

@@ -3,8 +3,8 @@
 use pactfs_job_api::JobState;
 use pactfs_types::Role;
 
-use super::data::can_mount;
 use super::rig::{FAILPOINT, Rig, check_says, succeeded};
+use crate::support::can_mount;
 use crate::support::eventually;
 
 #[test]

@@ -64,7 +64,7 @@ fn short_commands_do_not_start_the_whole_program() {
 #[test]
 fn a_courier_with_no_transaction_dials_no_stranger() {
     let Ok(stranger) = UnixListener::bind_addr(&SocketAddr::from_abstract_name("").unwrap()) else {
-        return eprintln!("skipped: this test is running elsewhere on the machine");
+        return crate::support::skip("this test is running elsewhere on the machine");
     };
     let was_dialed = std::thread::spawn(move || stranger.accept().map(drop));
     run(&Rig::new(1, 1), "none", "PACTFS_TXN= pactfs mkdir /n; true");

@@ -6,17 +6,7 @@ use pactfs_job_api::AttemptOutcome;
 use pactfs_types::Role;
 
 use super::rig::{FAILPOINT, Rig, succeeded};
-use crate::support::{eventually, random_bytes};
-
-pub fn can_mount() -> bool {
-    let device = std::fs::File::options().read(true).write(true).open("/dev/fuse");
-    let device = device.and_then(|_| std::process::Command::new("fusermount3").arg("--version").output());
-    device
-        .inspect_err(|error| {
-            _ = writeln!(std::io::stderr(), "SKIPPED a test of `data`, which takes /dev/fuse and fusermount3: {error}")
-        })
-        .is_ok()
-}
+use crate::support::{can_mount, eventually, random_bytes};
 
 struct Killed(std::process::Child);
 

@@ -43,7 +43,7 @@ fn a_drained_worker_finishes_its_attempt_and_leaves_its_runs_behind() {
 /// The worker commits these maps by itself, and the next scheduler knows of them only by those records.
 #[test]
 fn what_a_drained_workers_maps_read_through_data_still_makes_their_job_stale() {
-    if !super::data::can_mount() {
+    if !crate::support::can_mount() {
         return;
     }
     let rig = Rig::without_accounts(1, 1);

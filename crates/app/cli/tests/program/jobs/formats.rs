@@ -5,7 +5,7 @@ use crate::support::Cluster;
 
 #[test]
 fn a_setting_that_format_1_cannot_store_is_refused_until_the_upgrade_is_finalized() {
-    if !super::data::can_mount() {
+    if !crate::support::can_mount() {
         return;
     }
     let cluster = Cluster::stopped(Rig::settings(1, 1));

@@ -203,7 +203,7 @@ fn runs_that_rot_on_a_workers_disk_are_recomputed() {
     let _own_disk = may_mount.then(|| DiskForRuns::mount(&rig));
     let disk = rustix::fs::statvfs(&rig.local).unwrap();
     if !may_mount && disk.f_bavail * disk.f_frsize < (disk.f_blocks * disk.f_frsize / 10).min(16 << 30) + (1 << 30) {
-        return eprintln!("skipped: this disk is too full for runs, and mounting another needs root");
+        return crate::support::skip("this disk is too full for runs, and mounting another needs root");
     }
     (0..2).for_each(|map| rig.put(&format!("/in/{map}"), "x\n"));
     // The first run is too large for the worker's memory, and the second map damages it.

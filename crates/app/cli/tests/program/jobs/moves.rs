@@ -1,7 +1,7 @@
 //! Tasks that move folders and make links: what they have seen is known by what it is, and not by where it was.
 
-use super::data::can_mount;
 use super::rig::{FAILPOINT, Rig, check_says};
+use crate::support::can_mount;
 
 /// Says whether a job is up to date, if somebody runs `during` after its `setup`, and `after` when it has ended.
 fn is_up_to_date(rig: &Rig, name: &str, [setup, during, map, reduce, after]: [&str; 5]) -> bool {

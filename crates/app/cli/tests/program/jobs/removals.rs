@@ -1,7 +1,7 @@
 //! What tasks remove may live on only in their job's output, so it is kept until that has been published.
 
-use super::data::can_mount;
 use super::rig::{FAILPOINT, Rig, check_says};
+use crate::support::can_mount;
 use crate::support::eventually;
 
 const ANN: &str = "pactfs --cluster ann.toml";

@@ -222,7 +222,7 @@ fn a_task_that_has_failed_for_good_stays_so_across_a_takeover() {
 
 #[test]
 fn what_finished_tasks_read_through_data_must_be_unchanged_to_resume_or_join() {
-    if !super::data::can_mount() {
+    if !crate::support::can_mount() {
         return;
     }
     let rig = Rig::new(1, 2);

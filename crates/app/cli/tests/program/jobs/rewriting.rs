@@ -1,7 +1,7 @@
 //! Tasks that change older files: their writes do not hide those of others.
 
-use super::data::can_mount;
 use super::rig::{FAILPOINT, Rig, check_says};
+use crate::support::can_mount;
 
 /// How `setup` changes `/DIR/a`, having looked at it.
 const REWRITES: [(&str, bool, &str); 7] = [

@@ -68,7 +68,7 @@ fn users_cannot_reach_past_their_rights_or_into_each_others_jobs() {
 #[test]
 fn on_a_shared_cluster_a_task_can_read_neither_keys_nor_another_users_task() {
     if !rustix::process::geteuid().is_root() {
-        return eprintln!("not checked: only root can run tasks under other accounts");
+        return crate::support::skip("only root can run tasks under other accounts");
     }
     let rig = rig_with_users();
     let worker = rig.nodes(pactfs_types::Role::Worker).remove(0);

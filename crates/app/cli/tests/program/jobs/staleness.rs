@@ -1,7 +1,7 @@
 //! A job is called up to date, joined or resumed only if a fresh run would read the same.
 
-use super::data::can_mount;
 use super::rig::{FAILPOINT, Rig, check_says, succeeded};
+use crate::support::can_mount;
 
 /// A name, the stage's keys, a command that reads below `/DIR`, and the file there that is then written.
 const ROUTES: [(&str, &str, &str, &str); 12] = [

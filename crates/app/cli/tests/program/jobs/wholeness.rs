@@ -1,7 +1,7 @@
 //! A job reads the files that were meant, publishes whole ones, and removes only what it made.
 
-use super::data::can_mount;
 use super::rig::{Rig, check_says};
+use crate::support::can_mount;
 
 #[test]
 fn a_job_that_fails_takes_no_older_file_with_it() {

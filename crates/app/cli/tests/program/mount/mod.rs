@@ -23,7 +23,7 @@ use std::process::{Child, Command, Stdio};
 use pactfs_cluster::ClusterShape;
 use rustix::process::{Pid, Signal, kill_process};
 
-use crate::support::{Cluster, small};
+use crate::support::{Cluster, skip, small};
 
 /// A cluster, unless this machine cannot mount or lacks one of `programs`, in which case the test is skipped.
 fn cluster_with(settings: ClusterShape, programs: &[&str]) -> Option<Cluster> {
@@ -39,11 +39,6 @@ fn cluster_with(settings: ClusterShape, programs: &[&str]) -> Option<Cluster> {
     };
     skip(&lack);
     None
-}
-
-fn skip(why: &str) {
-    // Not through `eprintln!`, which the harness would hide.
-    _ = writeln!(std::io::stderr(), "SKIPPED {}: {why}", std::thread::current().name().unwrap_or("a test"));
 }
 
 fn cluster(programs: &[&str]) -> Option<Cluster> {
