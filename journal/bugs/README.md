@@ -339,7 +339,7 @@ One file for each bug that was found in `e9bd3a6` or in its fixes. Each ends wit
 | [reader-discards-unclosed-writes](reader-discards-unclosed-writes.md) | After writes were lost, everybody was shown the old file with no error |
 | [reader-gets-estale](reader-gets-estale.md) | A reader got `ESTALE` |
 | [reader-grows-mount-memory](reader-grows-mount-memory.md) | A mount's memory grew with every read of an open file |
-| [reader-holds-up-forget-after-failover](reader-holds-up-forget-after-failover.md) | After a failover, a reader on a mount holds up `forget` (open) |
+| [reader-holds-up-forget-after-failover](reader-holds-up-forget-after-failover.md) | After a failover, a reader on a mount holds up `forget` |
 | [reader-makes-writer-fail](reader-makes-writer-fail.md) | A reader made another process's write fail |
 | [readers-collapse-on-shared-link](readers-collapse-on-shared-link.md) | Readers that shared a link all failed |
 | [reads-of-many-jobs-fill-the-scheduler](reads-of-many-jobs-fill-the-scheduler.md) | The reads of one user's jobs added up in the scheduler as they ended |

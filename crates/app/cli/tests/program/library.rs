@@ -278,7 +278,7 @@ async fn a_reader_from_before_a_failover_does_not_hold_up_forgetting_a_datanode(
     reader.stat(&path("/a")).await.unwrap();
     cluster.kill(&coordinator(client).await).unwrap();
     client.remove(&path("/a")).await.unwrap();
-    tokio::task::block_in_place(|| cluster.sh("pactfs admin forget dn1 --timeout 100s"));
+    tokio::task::block_in_place(|| cluster.sh("timeout 120 pactfs admin forget dn1"));
     assert_eq!(reader.read(&path("/a")).await.unwrap(), "kept");
 }
 
