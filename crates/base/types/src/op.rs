@@ -240,8 +240,8 @@ pub enum Op {
         bytes: Option<Limit>,
         files: Option<Limit>,
     },
-    /// As `Clone` of anything but a folder, with `from` as a named snapshot has it. The answer rests on today's
-    /// permissions, which a replay may find changed, so send this only in the request that commits.
+    /// As `Clone` of anything but a folder, with `from` as a named snapshot has it. It fails if that snapshot
+    /// has been deleted since, which a replay may find, so send this only in the request that commits.
     CloneAt {
         snapshot: String,
         from: FsPath,

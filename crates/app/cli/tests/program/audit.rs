@@ -61,3 +61,15 @@ fn it_tells_what_a_user_did_whatever_the_name_and_says_where_it_has_a_gap() {
     cluster.start(&coordinator).unwrap();
     assert_eq!(audited("--path /way"), ["done symlink /way", "gap", "done remove /way"]);
 }
+
+/// Where paths grow too long, a walk goes on from a folder that it holds.
+#[test]
+fn a_file_that_is_fetched_through_a_held_folder_is_recorded_by_its_own_path() {
+    let cluster = Cluster::new();
+    cluster.add_user("ada", "lab");
+    let deep = format!("/study/{}file", format!("{}/", "n".repeat(240)).repeat(16));
+    cluster.sh(&format!("echo x | pactfs put - {deep}; pactfs --cluster ada.toml get -r /study got"));
+    let mut hers = audited(&cluster, "--user ada", &["action", "path"]);
+    hers.dedup();
+    assert_eq!(hers, [format!("read {deep}")]);
+}
