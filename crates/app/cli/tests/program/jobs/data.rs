@@ -1,7 +1,5 @@
 //! `data = true`: the filesystem as a read-only folder, at the job's pin.
 
-use std::io::Write;
-
 use pactfs_job_api::AttemptOutcome;
 use pactfs_types::Role;
 

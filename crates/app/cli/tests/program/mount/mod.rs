@@ -16,7 +16,7 @@ mod tools;
 mod transaction;
 mod watching;
 
-use std::io::{BufRead, BufReader, Write};
+use std::io::{BufRead, BufReader};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 
