@@ -14,7 +14,7 @@ pub enum Role {
     Datanode,
     Scheduler,
     Worker,
-    /// A machine that mounts the filesystem for all of its accounts.
+    /// A machine that mounts the filesystem for all of its accounts. Since format 2.
     Mount,
 }
 

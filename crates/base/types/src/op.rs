@@ -438,7 +438,9 @@ pub enum Kind {
     File,
     Dir,
     Symlink,
+    /// Since format 2.
     Fifo,
+    /// Since format 2.
     Socket,
 }
 

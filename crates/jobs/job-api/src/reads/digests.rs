@@ -38,8 +38,9 @@ pub enum Thing {
     Link(Digest),
     File(InodeId, Version),
     Refusal(Digest),
-    /// Format 1 has neither of these.
+    /// Since format 2.
     Fifo,
+    /// Since format 2.
     Socket,
 }
 

@@ -64,7 +64,7 @@ pub enum Table {
     /// The one row that says which inodes the usage counts. Since format 2.
     Tally = 33,
 
-    /// The one row that says which format is in force, if that is not the first.
+    /// The one row that says which format is in force, if that is not the first. Since format 2.
     Format = 63,
 
     /// The namenode's: sessions that are open.
@@ -73,7 +73,7 @@ pub enum Table {
     Outcome = 65,
     /// The namenode's, for anything else.
     Namenode = 66,
-    /// The namenode's: the registry of users, and revoked nodes.
+    /// The namenode's: the registry of users, and revoked nodes. Since format 2.
     Account = 70,
     /// The block manager's: the datanodes it knows.
     Datanode = 80,
