@@ -47,10 +47,10 @@ async fn after_an_operator_has_emptied_it() {
 #[tokio::test]
 async fn and_then_refuses_a_revoked_key_with_nobody_left_to_ask() {
     let Some(SmallDisks(cluster)) = &SmallDisks::new(small()) else { return };
+    add_junk(cluster, JUNK_MIB).await;
     cluster.kill("nn1").unwrap();
     cluster.add_user("ada", "lab");
     cluster.sh("pactfs user revoke ada; rm -r cluster/nn1/{log,store}");
-    add_junk(cluster, JUNK_MIB).await;
     leave_free(cluster, "nn1", store_mib(cluster) + 6);
     cluster.start("nn1").unwrap();
     rejoins_and_flushes(cluster);
