@@ -94,7 +94,8 @@ pub struct Options {
     pub short_read_patience: Duration,
     /// A datanode that answers probes, but none of our calls for this long, is taken to have a stuck disk.
     pub stuck_after: Duration,
-    /// The limit on one call to a datanode, not counting the time in which bytes cross the link, or a put's queue moves.
+    /// The limit on one call to a datanode, not counting the time in which bytes cross the link, or a put's queue
+    /// moves.
     pub datanode_timeout: Duration,
     /// How long a datanode that failed is avoided before it is probed again.
     pub suspect_for: Duration,

@@ -1,7 +1,7 @@
 //! Comparing two trees by a parallel depth-first walk, and mending the differences in batches.
 //!
-//! Folders are stamped last, from the bottom up: filling one changes its time, and its mode might keep us out. So memory
-//! grows with the number of folders and of hard links, but not with that of other files.
+//! Folders are stamped last, from the bottom up: filling one changes its time, and its mode might keep us out. So
+//! memory grows with the number of folders and of hard links, but not with that of other files.
 
 use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, HashMap, HashSet};
@@ -77,7 +77,8 @@ struct Mirror<'a, S, D> {
     findings: Mutex<MirrorFindings>,
 }
 
-/// Makes `destination` hold all that `source` does. A draft loses whatever else it holds, and its top is left unstamped.
+/// Makes `destination` hold all that `source` does. A draft loses whatever else it holds, and its top is left
+/// unstamped.
 pub async fn mirror(
     source: &impl SourceTree,
     destination: &impl DestinationTree,

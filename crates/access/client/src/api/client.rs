@@ -52,8 +52,8 @@ impl Client {
         Self::of(Login::new(self.login.plane.clone(), Some(Delegation::Trusted(user))))
     }
 
-    /// The same for the registered user of this name, who is never a superuser. A mount's key may do this, and so may an
-    /// administrator. Every call is denied while there is no such user, or the user is revoked.
+    /// The same for the registered user of this name, who is never a superuser. A mount's key may do this, and so may
+    /// an administrator. Every call is denied while there is no such user, or the user is revoked.
     pub fn acting_as(&self, name: &str) -> Self {
         Self::of(Login::new(self.login.plane.clone(), Some(Delegation::Registered(name.to_owned()))))
     }

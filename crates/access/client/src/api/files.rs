@@ -116,7 +116,8 @@ impl Files {
         }
     }
 
-    /// Does [`Client::close`](crate::Client::close) if this is a client, and nothing for a transaction or a snapshot. Call it before a process exits.
+    /// Does [`Client::close`](crate::Client::close) if this is a client, and nothing for a transaction or a snapshot.
+    /// Call it before a process exits.
     pub async fn close(&self) {
         if let Backend::Autocommit(Autocommit { login, at: None }) = &self.0 {
             login.close().await;
@@ -245,8 +246,8 @@ impl Files {
         Ok(read_whole(&self.0, ranges).await?.into_iter().map(|parts| parts.map(concatenate)).collect())
     }
 
-    /// The version of a file that this transaction sees now, for [`Reader::of_version`]. It reads none of its bytes, nor
-    /// its size.
+    /// The version of a file that this transaction sees now, for [`Reader::of_version`]. It reads none of its bytes,
+    /// nor its size.
     pub async fn version(&self, path: &FsPath) -> Result<ReadVersion> {
         match self.ask(Op::Locate { path: path.clone(), offset: 0, length: 0 }).await? {
             Answer::Located(located) => Ok(located.version),
@@ -254,8 +255,9 @@ impl Files {
         }
     }
 
-    /// Streams a range of any length at one snapshot, reading ahead in bounded memory. It gives one version of the file,
-    /// and what is appended to that. If its own transaction renames the file, or rewrites what is yet to be read, it fails.
+    /// Streams a range of any length at one snapshot, reading ahead in bounded memory. It gives one version of the
+    /// file, and what is appended to that. If its own transaction renames the file, or rewrites what is yet to be read,
+    /// it fails.
     pub fn reader(&self, path: &FsPath, offset: u64, length: u64) -> Reader {
         Reader::new(self.0.clone(), FileRange { path: path.clone(), offset, length })
     }

@@ -24,7 +24,8 @@ pub async fn read_whole(backend: &Backend, ranges: &[FileRange]) -> Result<Vec<R
     read_versions(backend, ranges, &mut vec![None; ranges.len()]).await
 }
 
-/// As [`read_whole`]. Within a transaction each range must continue its version in `opened`, and sets that if it is the first.
+/// As [`read_whole`]. Within a transaction each range must continue its version in `opened`, and sets that if it is the
+/// first.
 pub async fn read_versions(
     backend: &Backend,
     ranges: &[FileRange],

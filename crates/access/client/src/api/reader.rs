@@ -139,7 +139,8 @@ impl Reader {
     }
 
     fn start_window(&mut self) {
-        // Windows end at multiples of their size, so that few blocks are fetched in two halves. Only the last is shorter.
+        // Windows end at multiples of their size, so that few blocks are fetched in two halves. Only the last is
+        // shorter.
         let to_boundary = WINDOW_BYTES - self.rest.offset % WINDOW_BYTES;
         let bytes = self.rest.length.min(to_boundary + if to_boundary < WINDOW_BYTES { WINDOW_BYTES } else { 0 });
         let range = FileRange { length: bytes, ..self.rest.clone() };

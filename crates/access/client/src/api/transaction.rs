@@ -93,8 +93,8 @@ impl Transaction {
     /// Lets other processes [join](Files::join) this transaction through a new Unix socket, until the result is
     /// dropped. Whoever can open the socket has the transaction's rights, so put it in a private folder. Children
     /// find it through [`TRANSACTION_VARIABLE`](crate::TRANSACTION_VARIABLE). Give them
-    /// [`TRANSACTION_CLUSTER_VARIABLE`](crate::TRANSACTION_CLUSTER_VARIABLE) too, or the cluster that they inherit is taken
-    /// for this one. It needs a tokio runtime.
+    /// [`TRANSACTION_CLUSTER_VARIABLE`](crate::TRANSACTION_CLUSTER_VARIABLE) too, or the cluster that they inherit is
+    /// taken for this one. It needs a tokio runtime.
     pub fn share(&self, socket: impl AsRef<Path>) -> Result<Sharing> {
         Sharing::start(self.owned.clone(), socket.as_ref(), None, Arc::new(Semaphore::new(Semaphore::MAX_PERMITS)))
     }

@@ -131,7 +131,8 @@ impl Sending {
                 let fits = (copy.block, datanode, bytes, checksum) == expected;
                 return if fits { Ok(receipt) } else { Err(CallFailure::Lost(CallError::Malformed)) };
             }
-            // Other blocks wait on for this one only while it nears safety: not for a lone copy, nor one begun over and over.
+            // Other blocks wait on for this one only while it nears safety: not for a lone copy, nor one begun over and
+            // over.
             let is_new = self.parts_taken.fetch_add(1, Relaxed) < content.parts.len() * usize::from(COPIES_MAX);
             if self.furthest.fetch_max(taken, Relaxed) >= taken && is_new {
                 self.plane.large_uploads.note_part_taken();
@@ -349,8 +350,8 @@ impl BlockUpload {
         }
     }
 
-    /// Returns when a put has got further, or there is a new ticket. That may name a datanode which has come back. It does
-    /// not count as used, and no failure to get it matters, since the block is getting on without it.
+    /// Returns when a put has got further, or there is a new ticket. That may name a datanode which has come back. It
+    /// does not count as used, and no failure to get it matters, since the block is getting on without it.
     async fn await_slow_puts(&mut self) -> Result<()> {
         // Then the slow link is ours, and more puts would only cut it into shares too small to be seen moving.
         if self.slow.len() > COPIES_MIN.into() {

@@ -139,7 +139,8 @@ impl ParticipantBudget {
             (log.bytes - bytes, log.bytes)
         };
         let lacking = after.saturating_sub(before.max(LOGGED_BYTES_ASSURED)) as u32;
-        // Logs shrink only when their transactions end. While a long one waits the others are refused, so that one finishes.
+        // Logs shrink only when their transactions end. While a long one waits the others are refused, so that one
+        // finishes.
         let room = match self.pool.clone().try_acquire_many_owned(lacking) {
             Err(_) if before > LOGGED_BYTES_LONG => {
                 let waiting = tokio::time::timeout(LOG_WAIT_MAX, self.pool.clone().acquire_many_owned(lacking));

@@ -2,8 +2,8 @@
 //!
 //! Whoever reads past such a descriptor, or closes the socket that it waits in, may be the last to close it. For a
 //! socket that lingers, that takes as long as its sender likes. So the owner looks before it reads, hangs up on whoever
-//! passes one, and leaves all that is unread to a thread that nobody waits for. A signal ends the lingering, so that such
-//! threads do not pile up.
+//! passes one, and leaves all that is unread to a thread that nobody waits for. A signal ends the lingering, so that
+//! such threads do not pile up.
 
 use std::io::IoSliceMut;
 use std::net::Shutdown;

@@ -151,7 +151,8 @@ impl SocketPool {
         let size = connection.receive_prefix(ROUND_BYTES_MAX as usize).await?;
         let (Reply { response, may_stay }, body) = connection.receive_rest(size, usize::MAX).await?;
         let mut idle = self.idle.lock();
-        // The owner serves only so many connections, and we may make no further call until it has served another process.
+        // The owner serves only so many connections, and we may make no further call until it has served another
+        // process.
         if self.turns.available_permits() == CONNECTIONS_MAX - 1 {
             idle.clear();
         }

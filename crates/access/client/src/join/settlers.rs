@@ -1,7 +1,7 @@
 //! Processes that gather writes before they add them to the transaction, as a mount does.
 //!
-//! Whoever made such a write takes it for done. So before the owner serves anybody else, it has each of them settle what
-//! it has gathered. Their own requests wait for nobody, or two of them could wait for each other.
+//! Whoever made such a write takes it for done. So before the owner serves anybody else, it has each of them settle
+//! what it has gathered. Their own requests wait for nobody, or two of them could wait for each other.
 //!
 //! It does so again after a write, since settling also has a mount drop the pages that were mapped meanwhile.
 

@@ -1,4 +1,5 @@
-//! What a task has asked and changed, in order, so that its job can later be told whether a fresh run would see the same.
+//! What a task has asked and changed, in order, so that its job can later be told whether a fresh run would see the
+//! same.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -111,7 +112,8 @@ impl Deed {
 }
 
 impl Footprint {
-    /// Whether a path is among what only jobs make. What tasks have removed is users' own files, though it is kept there.
+    /// Whether a path is among what only jobs make. What tasks have removed is users' own files, though it is kept
+    /// there.
     pub fn is_internal(path: &str) -> bool {
         let mut names = path.split('/').skip(1);
         names.next() == Some(SYSTEM_FOLDER) && names.next() != Some(REMOVED_FOLDER)

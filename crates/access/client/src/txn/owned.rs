@@ -28,7 +28,8 @@ impl OwnedTxn {
         Ok(Self::new(login, session, start))
     }
 
-    /// Begins a transaction that will never commit. The coordinator knows that, and does not wait for it as for a writer.
+    /// Begins a transaction that will never commit. The coordinator knows that, and does not wait for it as for a
+    /// writer.
     pub async fn begin_reader(login: &Arc<Login>, at: Option<String>) -> Result<Arc<Self>> {
         let reader = Self::new(login, login.session().await?, at.map_or(Start::Reader, Start::Named));
         reader.session.add_reader(&reader.driver);

@@ -4,7 +4,9 @@ use std::ops::Range;
 
 use pactfs_types::config::BLOCK_BYTES_MAX;
 use pactfs_types::coordinator::SIDE_READ_BYTES_MAX;
-use pactfs_types::op::{self, FILE_BYTES_MAX, Located, LocatedBlock, PAGE_MAX, Piece, ReadVersion, Revalidation, WriteAt};
+use pactfs_types::op::{
+    self, FILE_BYTES_MAX, Located, LocatedBlock, PAGE_MAX, Piece, ReadVersion, Revalidation, WriteAt,
+};
 use pactfs_types::{BlockId, Error, FsPath, InodeId, Position, Result};
 use rustc_hash::FxHashMap;
 
@@ -152,7 +154,8 @@ impl Transaction {
         // To find the end of the file is to read what would follow it.
         let read = offset..page.end.saturating_add(page.end_of_file.into());
         let version = self.writes.contents.get(&file).map_or(ReadVersion::unedited(file), |it| it.version(file, read));
-        let mut located = Located { end: page.end, end_of_file: page.end_of_file, extents: vec![], blocks: vec![], version };
+        let mut located =
+            Located { end: page.end, end_of_file: page.end_of_file, extents: vec![], blocks: vec![], version };
         let mut indexes = FxHashMap::default();
         for FileExtent { offset, bytes, block, block_offset } in page.extents {
             let index = *indexes.entry(block).or_insert(located.blocks.len());
