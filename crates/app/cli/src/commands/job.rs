@@ -232,9 +232,8 @@ fn describe_publication(job: &JobStatus) -> String {
     let (name, output) = (&job.name, &job.output);
     match job.ended_ms.filter(|_| job.joined) {
         Some(ended_ms) => {
-            let verdict = if job.warning.is_none() { ", and is up to date" } else { "" };
             format!(
-                "nothing ran: {name} published {output} at {}{verdict}; --again runs it afresh",
+                "nothing ran: {name} published {output} at {}, and is up to date; --again runs it afresh",
                 units::date(ended_ms)
             )
         }

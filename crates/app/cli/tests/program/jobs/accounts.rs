@@ -321,7 +321,7 @@ fn what_a_killed_worker_leaves_goes_when_it_starts_again() {
 fn workers_that_cannot_hide_processes_run_one_users_tasks_at_a_time() {
     let Some(mut machine) = unused_accounts().map(Machine::new) else { return };
     for worker in ["worker1", "worker2"] {
-        machine.start_under("env PACTFS_LOG=pactfs_jobs=debug setpriv --bounding-set -sys_admin", worker, worker);
+        machine.start_under("env PACTFS_LOG=pactfs_worker=debug setpriv --bounding-set -sys_admin", worker, worker);
     }
     let (rig, bobs) = (&machine.rig, machine.accounts.start + 1);
     eventually("both work", || rig.json("status")["workers"]["live"] == 2);

@@ -115,5 +115,7 @@ fn a_job_that_passes_its_submitters_quota_fails_and_names_it() {
     let spec = rig.spec("large", "/in", "max_attempts = 1\nmap.command = 'seq 1000'");
     let refusal = rig.refused(&format!("pactfs --cluster ann.toml job run {spec}"));
     assert!(refusal.contains("quota exceeded: user ann may own 1024 bytes"), "{refusal}");
-    eventually("the job's folder no longer counted", || rig.json("--cluster ann.toml quota list")[0]["files"] == 0);
+    // All that is left of hers is the empty folder that would keep what her jobs remove.
+    eventually("the job's folder no longer counted", || rig.json("--cluster ann.toml quota list")[0]["files"] == 1);
+    assert_eq!(rig.json("stat /.pactfs/removed/ann")["owner"], "ann");
 }

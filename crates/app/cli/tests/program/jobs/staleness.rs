@@ -241,3 +241,20 @@ fn a_record_of_reads_takes_a_file_only_if_it_is_large() {
         check_says(&rig.refused(&format!("pactfs job run {spec}")), &["has changed"]);
     }
 }
+
+#[test]
+fn a_fifo_is_no_input_and_a_task_that_has_seen_or_copied_one_is_tracked() {
+    if !can_mount() {
+        return;
+    }
+    let rig = Rig::new(1, 1);
+    rig.sh("mkdir tree; echo x > tree/file; mkfifo tree/pipe; pactfs import tree /in; pactfs import tree /refs");
+    let command = "set -e; test -p $PACTFS_DATA/refs/pipe; pactfs cp -r /refs $PACTFS_OUT/copy; cat";
+    let run = format!(
+        "pactfs job run {}",
+        rig.spec("job", "/in", &format!("map = {{ data = true, command = '{command}' }}"))
+    );
+    check_says(&rig.sh(&format!("{run}; {run}")), &["1 tasks", "up to date"]);
+    rig.sh("pactfs rm /refs/pipe; pactfs put /dev/null /refs/pipe");
+    check_says(&rig.refused(&run), &["/refs", "has changed"]);
+}
