@@ -18,12 +18,14 @@ use crate::rows::eras::{CHEAP_ERAS_MAX, ERAS_MAX, Shape};
 use crate::rows::extents::{ExtentRow, FileExtent, StoredExtent};
 use crate::rows::key::{Key, Table};
 use crate::rows::quotas::subject_of;
+use crate::rows::staged::{Staged, staged_key};
+use crate::rows::tombstones::{Loss, Tombstone, Turn};
 use crate::rows::{DirEntry, Inode, InodeActivity, add, size_key};
 use crate::sequencer::Draft;
 use crate::sequencer::blocks::{NewBlock, References};
 use crate::sequencer::deferred_work::DeferredWork;
-use crate::sequencer::staging::{Staged, staged_key};
-use crate::transaction::{Census, FileEdits, Merge, Patch, Touch, Transaction};
+use crate::transaction::census::Census;
+use crate::transaction::{FileEdits, Merge, Patch, Touch, Transaction};
 
 /// A file is queued for compaction each time it gains this many fragments.
 const FRAGMENTS_MAX: u32 = 32;
@@ -200,8 +202,33 @@ impl Draft {
         Ok(FileChange { old, patch, holes, replaced, era_from, staged, borrowed: Vec::new() })
     }
 
+    /// Call this before the rest of `transaction` is applied. Losses count only if `are_witnessed`.
+    fn turn_fates(&mut self, transaction: &Transaction, are_witnessed: bool) {
+        for (inode, turn) in transaction.writes.turns.iter().filter(|(inode, _)| !transaction.discarded(*inode)) {
+            let (loss, folder) = match turn {
+                Turn::Revived => {
+                    if self.view().tombstone(*inode).is_some() {
+                        self.remove(Tombstone::key(*inode));
+                    }
+                    continue;
+                }
+                _ if !are_witnessed => continue,
+                Turn::Removed(way) => {
+                    self.named_snapshots.removals += 1;
+                    (Loss { at: (self.position(), self.named_snapshots.removals), way: way.clone() }, None)
+                }
+                Turn::WentWith { top, way, folder } => {
+                    let Some(Tombstone { mut loss, .. }) = self.view().tombstone(*top) else { continue };
+                    way.gates.iter().for_each(|gate| loss.way.pass(gate.clone()));
+                    (loss, Some(*folder))
+                }
+            };
+            self.meet_fate(*inode, loss, folder, self.keeps_a_name(transaction, *inode));
+        }
+    }
+
     /// Whether a file still has a name once `transaction` has been applied, which it has not been yet.
-    pub(crate) fn keeps_a_name(&self, transaction: &Transaction, inode: InodeId) -> bool {
+    fn keeps_a_name(&self, transaction: &Transaction, inode: InodeId) -> bool {
         let touch = transaction.writes.touches.get(&inode).filter(|touch| touch.kind != Kind::Dir);
         touch.is_some_and(|touch| add(self.view().activity(inode).links, touch.links) > touch.is_kept.into())
     }

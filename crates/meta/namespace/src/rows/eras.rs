@@ -2,7 +2,7 @@
 //!
 //! An extent's key has an *era*, and the row of a file's size says which era counts for the extents that end in each
 //! stretch of it. Nearly every file has only era 0. A truncation that would cut off too many extents for one commit
-//! begins a new era there instead, and deferred work drops what no longer counts. A [large copy](crate::sequencer::staging) does the reverse.
+//! begins a new era there instead, and deferred work drops what no longer counts. A [large copy](crate::staging) does the reverse.
 //!
 //! A file without that row has no extents. So a reader that finds it pruned finds nothing, rather than a past era's.
 
@@ -11,12 +11,8 @@ use std::iter;
 use pactfs_types::{InodeId, Position};
 use serde::{Deserialize, Serialize};
 
-use crate::rows::extents::{ExtentRow, StoredExtent};
 use crate::rows::size_key;
 use crate::rows::view::ReadView;
-use crate::sequencer::Draft;
-use crate::sequencer::blocks::References;
-use crate::sequencer::deferred_work::DeferredWork;
 
 /// Every read of the file decodes them all. Only a truncation further out than all the others adds to them.
 pub(crate) const ERAS_MAX: usize = 64;
@@ -60,6 +56,14 @@ impl Shape {
         all.filter(|stretch| stretch.after < stretch.until)
     }
 
+    /// Has a new era count for the extents that end beyond `offset`, from the batch at `position` on.
+    pub fn begin_era(&mut self, Position(position): Position, offset: u64) {
+        // A number is never used again for one file, and an abandoned staging has taken an earlier position.
+        let era = self.eras.last().map_or(position, |&(last, _)| position.max(last + 1));
+        self.eras.retain(|&(_, after)| after < offset);
+        self.eras.push((era, offset));
+    }
+
     /// How many a cut at `offset` would leave, besides era 0 and its own.
     pub fn eras_before(&self, offset: u64) -> usize {
         self.eras.partition_point(|&(_, after)| after < offset)
@@ -69,39 +73,5 @@ impl Shape {
 impl ReadView<'_> {
     pub(crate) fn shape(self, file: InodeId) -> Option<Shape> {
         self.get(&size_key(file))
-    }
-}
-
-impl Draft {
-    /// Makes all extents that end beyond `offset` cease to count, once the caller has written `shape`.
-    pub(crate) fn begin_era(&mut self, file: InodeId, shape: &mut Shape, offset: u64) {
-        for Stretch { era, after, .. } in shape.clone().stretches(offset) {
-            self.defer(&DeferredWork::DropExtents { file, era, after });
-        }
-        // A number is never used again for one file, and an abandoned staging has taken an earlier position.
-        let Position(least) = self.position();
-        let era = shape.eras.last().map_or(least, |&(last, _)| least.max(last + 1));
-        shape.eras.retain(|&(_, after)| after < offset);
-        shape.eras.push((era, offset));
-        self.extent_cache.borrow_mut().cut(file, offset);
-    }
-
-    pub(crate) fn drop_extents(
-        &mut self,
-        file: InodeId,
-        era: u64,
-        after: u64,
-        budget: usize,
-    ) -> (usize, Option<DeferredWork>) {
-        let rows = self.view().rows(ExtentRow::keys(file, Stretch { era, after, until: u64::MAX }));
-        let extents = Vec::from_iter(rows.take(budget).map(|(_, row)| StoredExtent::from(row)));
-        let (shape, mut references) = (Shape::all_in(era), References::default());
-        extents.iter().for_each(|&stored| self.remove_extent(file, &shape, stored, &mut references));
-        if !self.settle(references).is_empty() && self.view().size(file) > 0 {
-            self.queue_fragmented(file);
-        }
-        let rest =
-            extents.get(budget - 1).map(|last| DeferredWork::DropExtents { file, era, after: last.row.extent.end() });
-        (extents.len(), rest)
     }
 }

@@ -10,10 +10,9 @@
 use pactfs_types::InodeId;
 use pactfs_types::op::{REMOVED_FOLDER, SYSTEM_FOLDER};
 
+use crate::rows::DirEntry;
 use crate::rows::key::{Key, Table};
 use crate::rows::view::ReadView;
-use crate::rows::{DirEntry, InodeActivity, add};
-use crate::sequencer::Draft;
 
 /// What a transaction does to the names that one file has in one folder.
 #[derive(Clone, Copy, Debug)]
@@ -50,29 +49,5 @@ impl<'a> ReadView<'a> {
     /// How many folders have lost their names, and are not yet taken apart.
     pub(crate) fn removed_folders(self) -> u64 {
         self.get(&Key::new(Table::Removed)).unwrap_or(0)
-    }
-}
-
-impl Draft {
-    pub(crate) fn shift_home(&mut self, file: InodeId, folder: InodeId, shift: Shift) {
-        let key = home_key(file, folder);
-        let before = self.view().get(&key);
-        match shift.applied_to(before).expect("validation found the names") {
-            names if names == before.unwrap_or(0) => {}
-            0 => self.remove(key),
-            names => self.set(key, &names),
-        }
-    }
-
-    pub(crate) fn mark_removed(&mut self, folder: InodeId) {
-        self.set_activity(folder, &InodeActivity { links: 0, ..self.view().activity(folder) });
-        self.count_removed_folders(1);
-    }
-
-    pub(crate) fn count_removed_folders(&mut self, change: i64) {
-        match add(self.view().removed_folders(), change) {
-            0 => self.remove(Key::new(Table::Removed)),
-            count => self.set(Key::new(Table::Removed), &count),
-        }
     }
 }

@@ -11,6 +11,7 @@ pub(crate) mod latest;
 pub(crate) mod quotas;
 pub(crate) mod recent_writes;
 pub(crate) mod snapshot;
+pub(crate) mod staged;
 pub(crate) mod tombstones;
 pub(crate) mod view;
 

@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use pactfs_types::quota::{Quota, QuotaSubject, QuotaUsage};
 use rustc_hash::FxHashMap;
 
+use crate::limits::MUTATION_OVERHEAD_BYTES;
 use crate::rows::{Inode, add};
-use crate::sequencer::MUTATION_OVERHEAD_BYTES;
 
 /// What a row of usage takes in a batch beyond its subject's name, at most: two tags, and varints of 128 and 64 bits.
 pub(super) const USAGE_ROW_BYTES: usize = MUTATION_OVERHEAD_BYTES + 2 + 19 + 10;

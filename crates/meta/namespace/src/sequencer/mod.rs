@@ -14,9 +14,10 @@ pub(crate) mod deferred_work;
 pub(crate) mod extent_cache;
 mod extent_edits;
 pub(crate) mod garbage;
+mod homes;
+mod long_cuts;
 pub(crate) mod overwrites;
 pub(crate) mod removers;
-pub(crate) mod staging;
 mod tombstone_gc;
 mod usage;
 
@@ -31,7 +32,7 @@ use pactfs_types::op::{Kind, PAGE_MAX};
 use pactfs_types::{FilesystemId, Format, InodeId, Position};
 use serde::Serialize;
 
-use crate::limits::COMMIT_BYTES_MAX;
+use crate::limits::{COMMIT_BYTES_MAX, MUTATION_OVERHEAD_BYTES};
 use crate::rows::extents::StoredExtent;
 use crate::rows::key::{Key, Table};
 use crate::rows::latest::{DecidedRows, Latest};
@@ -47,8 +48,6 @@ use crate::sequencer::overwrites::Overwrites;
 
 /// Owns the root folder, and is the name of a cluster's first administrator.
 const ROOT_OWNER: &str = "admin";
-/// What a mutation takes in a batch beyond its key and value, at most.
-pub(crate) const MUTATION_OVERHEAD_BYTES: usize = 8;
 /// Of one commit.
 const USUAL_WRITES_MAX: usize = 160;
 

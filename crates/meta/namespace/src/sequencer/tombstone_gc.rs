@@ -2,41 +2,14 @@
 
 use crate::rows::Inode;
 use crate::rows::key::{Key, Table};
-use crate::rows::tombstones::{Loss, Tombstone, TombstoneSweep, Turn};
+use crate::rows::tombstones::{Loss, Tombstone, TombstoneSweep};
 use crate::rows::view::ReadView;
 use crate::sequencer::Draft;
 use crate::sequencer::deferred_work::DeferredWork;
 use pactfs_types::op::{Kind, NamedSnapshot};
 use pactfs_types::{InodeId, Position};
 
-use crate::transaction::Transaction;
-
 impl Draft {
-    /// Call this before the rest of `transaction` is applied. Losses count only if `are_witnessed`.
-    pub(crate) fn turn_fates(&mut self, transaction: &Transaction, are_witnessed: bool) {
-        for (inode, turn) in transaction.writes.turns.iter().filter(|(inode, _)| !transaction.discarded(*inode)) {
-            let (loss, folder) = match turn {
-                Turn::Revived => {
-                    if self.view().tombstone(*inode).is_some() {
-                        self.remove(Tombstone::key(*inode));
-                    }
-                    continue;
-                }
-                _ if !are_witnessed => continue,
-                Turn::Removed(way) => {
-                    self.named_snapshots.removals += 1;
-                    (Loss { at: (self.position(), self.named_snapshots.removals), way: way.clone() }, None)
-                }
-                Turn::WentWith { top, way, folder } => {
-                    let Some(Tombstone { mut loss, .. }) = self.view().tombstone(*top) else { continue };
-                    way.gates.iter().for_each(|gate| loss.way.pass(gate.clone()));
-                    (loss, Some(*folder))
-                }
-            };
-            self.meet_fate(*inode, loss, folder, self.keeps_a_name(transaction, *inode));
-        }
-    }
-
     /// `folder` held the name, if it went with a tree. `has_others` is whether any entry still names the inode.
     pub(crate) fn meet_fate(&mut self, inode: InodeId, mut loss: Loss, folder: Option<InodeId>, has_others: bool) {
         let old = self.view().tombstone(inode);

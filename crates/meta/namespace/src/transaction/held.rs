@@ -2,81 +2,15 @@
 //!
 //! The way to one was read when it was first held, and so is validated at commit like any other.
 
-use std::collections::BTreeMap;
-
-use pactfs_types::op::{Kind, Stat, held_path, is_held_path};
+use pactfs_types::op::{Kind, Stat};
 use pactfs_types::{Error, FsPath, InodeId, Result};
 use smallvec::smallvec;
 
 use crate::rows::DirEntry;
 use crate::transaction::Transaction;
 use crate::transaction::census::Census;
+use crate::transaction::holds::{HeldFile, HeldFolder};
 use crate::transaction::resolve::{Resolution, Resolved, SEARCH, not_a_folder};
-
-/// About what one takes, besides its path.
-const HOLD_BYTES: usize = 128;
-const HELD_PATH_NAMES: usize = 3;
-
-#[derive(Default)]
-pub(super) struct Held {
-    /// By held path.
-    files: BTreeMap<FsPath, HeldFile>,
-    /// Those of the running step, which may have made them and may yet be undone.
-    asked: Vec<HeldFile>,
-    folders: BTreeMap<FsPath, HeldFolder>,
-    folders_asked: Vec<HeldFolder>,
-    pub bytes: usize,
-}
-
-struct HeldFile {
-    id: InodeId,
-    /// For the messages of conflicts.
-    found_at: FsPath,
-    /// Where that path led, if through a symbolic link.
-    detour: Option<String>,
-}
-
-#[derive(Clone)]
-struct HeldFolder {
-    id: InodeId,
-    /// Where it was, by no link, for the trace.
-    path: String,
-    /// Of the links by which it was found.
-    link_owners: Vec<String>,
-}
-
-impl Held {
-    pub fn has(&self, file: InodeId) -> bool {
-        !self.files.is_empty() && self.files.contains_key(&held_path(file))
-    }
-
-    pub fn keep_step(&mut self) {
-        for file in self.asked.drain(..) {
-            self.files.entry(held_path(file.id)).or_insert_with(|| {
-                self.bytes += HOLD_BYTES + file.found_at.as_str().len() + file.detour.as_ref().map_or(0, String::len);
-                file
-            });
-        }
-        for folder in self.folders_asked.drain(..) {
-            self.folders.entry(held_path(folder.id)).or_insert_with(|| {
-                self.bytes += HOLD_BYTES * (1 + folder.link_owners.len()) + folder.path.len();
-                folder
-            });
-        }
-    }
-
-    pub fn undo_step(&mut self) {
-        self.asked.clear();
-        self.folders_asked.clear();
-    }
-
-    /// The held folder at or below which `path` lies, and the way from there.
-    fn folder_above<'p>(&self, path: &'p FsPath) -> Option<(HeldFolder, &'p str)> {
-        let top = Vec::from_iter(is_held_path(path).then(|| path.names().take(HELD_PATH_NAMES))?).join("/");
-        let (top, folder) = self.folders.get_key_value(&FsPath::root().join(&top).ok()?)?;
-        Some((folder.clone(), path.below(top)?))
-    }
-}
 
 impl Transaction {
     pub(super) fn hold(&mut self, path: &FsPath) -> Result<()> {

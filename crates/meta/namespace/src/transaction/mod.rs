@@ -9,12 +9,13 @@
 //! [`inspect`]. [`validate`] checks the read set at commit.
 
 mod attributes;
-mod census;
+pub(crate) mod census;
 mod content;
 mod files;
 mod finding;
 mod held;
 mod hindsight;
+mod holds;
 mod inspect;
 mod keeping;
 mod lasting;
@@ -42,9 +43,8 @@ use pactfs_types::{Error, Format, InodeId, Position, Result, TaskLabel, TxnId, U
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-pub(crate) use self::census::Census;
 pub(crate) use self::content::{FileEdits, Loan, Patch};
-use self::held::Held;
+use self::holds::Held;
 pub use self::inspect::answer_bytes;
 pub(crate) use self::merge::Merge;
 use self::merge::Parents;
@@ -56,11 +56,11 @@ use self::writes::{EDIT_BYTES, WriteSet};
 use crate::rows::homes::home_key;
 use crate::rows::key::{Key, Table};
 use crate::rows::snapshot::Snapshot;
+use crate::rows::staged::Staging;
 use crate::rows::view::{ReadView, decode};
 use crate::rows::{DirEntry, Inode};
 use crate::sequencer::Thresholds;
 use crate::sequencer::overwrites::Overwrites;
-use crate::sequencer::staging::Staging;
 
 /// Lower indexes are the root's and the list of named pins', which even a transaction with the id 0-0 did not make.
 const FIRST_INODE_INDEX: u32 = 2;

@@ -9,13 +9,12 @@ use pactfs_types::{FsPath, InodeId, Position, wire};
 
 use super::content::{FileEdit, FileEdits, TooLarge};
 use super::trail::Trail;
-use crate::limits::COMMIT_BYTES_MAX;
+use crate::limits::{COMMIT_BYTES_MAX, MUTATION_OVERHEAD_BYTES};
 use crate::rows::DirEntry;
 use crate::rows::homes::Shift;
 use crate::rows::key::Key;
 use crate::rows::tombstones::Turn;
 use crate::rows::view::{Overlay, Undo, set};
-use crate::sequencer::MUTATION_OVERHEAD_BYTES;
 use crate::sequencer::removers::Removers;
 
 /// An extent, its block's row and that block's index rows.

@@ -8,34 +8,15 @@
 //! certain to be alive. Those hold the snapshot's bytes, however compaction may have moved them between two rounds,
 //! because any change to the lender, or to the path that led to it, is a conflict. Nothing is read without checking that.
 
-use std::collections::BTreeMap;
-
 use pactfs_types::{InodeId, Position};
 
 use crate::rows::eras::Shape;
 use crate::rows::extents::{ExtentRow, FileExtent};
-use crate::rows::key::{Key, Table};
+use crate::rows::staged::{Staged, staged_key};
 use crate::sequencer::Draft;
 use crate::sequencer::blocks::References;
 use crate::sequencer::deferred_work::DeferredWork;
 use crate::transaction::{Loan, Patch, Transaction};
-
-/// What a transaction has staged, by file.
-pub(crate) type Staging = BTreeMap<InodeId, Staged>;
-
-/// What shows of a loan, up to `until`, is in `era`.
-#[derive(Clone, Copy, Default)]
-pub(crate) struct Staged {
-    pub era: u64,
-    pub until: u64,
-    /// How many of the lender's that took, and how many of the rows are fragments.
-    pub extents: usize,
-    pub fragments: u32,
-}
-
-pub(crate) fn staged_key(file: InodeId, era: u64) -> Key {
-    Key::new(Table::Staged).with(file).with(era)
-}
 
 impl Transaction {
     pub(crate) fn loans(&self) -> impl Iterator<Item = (InodeId, &Patch, Loan)> {
@@ -99,12 +80,5 @@ impl Draft {
             self.remove(staged_key(file, era));
             self.defer(&DeferredWork::DropExtents { file, era, after: 0 });
         }
-    }
-}
-
-impl<'a> crate::ReadView<'a> {
-    /// Each file and era that has staged extents.
-    pub fn staged(self) -> impl Iterator<Item = (InodeId, u64)> + 'a {
-        self.rows(Key::new(Table::Staged).all()).map(|(key, _)| key.parts().take())
     }
 }

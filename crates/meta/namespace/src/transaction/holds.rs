@@ -1,0 +1,71 @@
+//! The table of the files and folders that a transaction [holds](super::held).
+
+use std::collections::BTreeMap;
+
+use pactfs_types::op::{held_path, is_held_path};
+use pactfs_types::{FsPath, InodeId};
+
+/// About what one takes, besides its path.
+const HOLD_BYTES: usize = 128;
+const HELD_PATH_NAMES: usize = 3;
+
+#[derive(Default)]
+pub(super) struct Held {
+    /// By held path.
+    pub files: BTreeMap<FsPath, HeldFile>,
+    /// Those of the running step, which may have made them and may yet be undone.
+    pub asked: Vec<HeldFile>,
+    folders: BTreeMap<FsPath, HeldFolder>,
+    pub folders_asked: Vec<HeldFolder>,
+    pub bytes: usize,
+}
+
+pub(super) struct HeldFile {
+    pub id: InodeId,
+    /// For the messages of conflicts.
+    pub found_at: FsPath,
+    /// Where that path led, if through a symbolic link.
+    pub detour: Option<String>,
+}
+
+#[derive(Clone)]
+pub(super) struct HeldFolder {
+    pub id: InodeId,
+    /// Where it was, by no link, for the trace.
+    pub path: String,
+    /// Of the links by which it was found.
+    pub link_owners: Vec<String>,
+}
+
+impl Held {
+    pub fn has(&self, file: InodeId) -> bool {
+        !self.files.is_empty() && self.files.contains_key(&held_path(file))
+    }
+
+    pub fn keep_step(&mut self) {
+        for file in self.asked.drain(..) {
+            self.files.entry(held_path(file.id)).or_insert_with(|| {
+                self.bytes += HOLD_BYTES + file.found_at.as_str().len() + file.detour.as_ref().map_or(0, String::len);
+                file
+            });
+        }
+        for folder in self.folders_asked.drain(..) {
+            self.folders.entry(held_path(folder.id)).or_insert_with(|| {
+                self.bytes += HOLD_BYTES * (1 + folder.link_owners.len()) + folder.path.len();
+                folder
+            });
+        }
+    }
+
+    pub fn undo_step(&mut self) {
+        self.asked.clear();
+        self.folders_asked.clear();
+    }
+
+    /// The held folder at or below which `path` lies, and the way from there.
+    pub fn folder_above<'p>(&self, path: &'p FsPath) -> Option<(HeldFolder, &'p str)> {
+        let top = Vec::from_iter(is_held_path(path).then(|| path.names().take(HELD_PATH_NAMES))?).join("/");
+        let (top, folder) = self.folders.get_key_value(&FsPath::root().join(&top).ok()?)?;
+        Some((folder.clone(), path.below(top)?))
+    }
+}
