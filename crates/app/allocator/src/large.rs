@@ -124,6 +124,9 @@ unsafe impl GlobalAlloc for Large {
 mod tests {
     use super::*;
 
+    #[global_allocator]
+    static ALLOCATOR: crate::Allocator = crate::Allocator;
+
     #[test]
     fn a_spare_is_resized_for_its_next_buffer_and_never_given_for_a_zeroed_one() {
         *SPARES.lock() = Some(Spares::default());

@@ -4,7 +4,7 @@ use std::process::Command;
 
 #[test]
 fn large_counts_are_not_rounded() {
-    let sum = concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples/kmers/sum");
+    let sum = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../examples/kmers/sum");
     let script = r#"for awk in $(command -v awk mawk gawk); do
         ln -sf $awk awk; printf 'A\t2000000000\nA\t2000000001\nC\t4000000001\n' | PATH=$PWD:$PATH "$0"
     done | sort -u"#;
