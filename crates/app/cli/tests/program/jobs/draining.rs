@@ -47,7 +47,7 @@ fn what_a_drained_workers_maps_read_through_data_still_makes_their_job_stale() {
         return;
     }
     let rig = Rig::without_accounts(1, 1);
-    for number in 0..4 {
+    for number in 0..8 {
         rig.put(&format!("/in/{number}"), format!("{number}\n"));
         rig.put(&format!("/refs/{number}"), format!("ref{number}\n"));
     }
@@ -64,12 +64,13 @@ fn what_a_drained_workers_maps_read_through_data_still_makes_their_job_stale() {
     eventually("it waited", || fs::read_to_string(&worker.log).unwrap().contains("its attempts to end"));
     rig.release("mapping");
     eventually("it stopped", || rig.node("worker1").unwrap().pid.is_none());
+    check_says(&rig.sh("pactfs ls -R /.pactfs/jobs/active"), &["mapping", "map-00002"]);
     rig.kill(&rig.holder_of("scheduler")).unwrap();
     rig.restart("worker1");
 
     rig.sh("pactfs job wait job");
-    assert_eq!(rig.output("job"), "ref0\nref1\nref2\nref3\n");
-    assert_eq!(fs::read(rig.local.join("maps")).unwrap().len(), 4, "no map ran twice");
+    assert_eq!(rig.output("job"), String::from_iter((0..8).map(|number| format!("ref{number}\n"))));
+    assert_eq!(fs::read(rig.local.join("maps")).unwrap().len(), 8, "no map ran twice");
     check_says(&rig.sh(&format!("pactfs job run {spec}")), &["nothing ran"]);
     rig.sh("echo R | pactfs write --offset 0 /refs/2");
     check_says(&rig.refused(&format!("pactfs job run {spec}")), &["/refs/2 has changed"]);

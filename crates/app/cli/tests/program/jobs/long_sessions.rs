@@ -40,7 +40,11 @@ fn a_coordinators_failover_hours_into_a_job_deposes_nobody() {
         succeeded(rig.spawn("LD_PRELOAD=$PWD/later.so pactfs cluster up --dir cluster"));
     }
     assert!(session_seconds() > began + 5 * 3600, "the new coordinator's ids have leapt");
-    assert_eq!(rig.run("new", "/in", "map.command = 'cat'"), "x\n");
+    // For her the scheduler opens a session with such an id.
+    rig.add_user("ann", "lab");
+    let new = rig.spec("new", "/in", "map.command = 'cat'");
+    rig.sh(&format!("pactfs mkdir /out; pactfs chmod 777 /out; timeout 60 pactfs --cluster ann.toml job run {new}"));
+    assert_eq!(rig.output("new"), "x\n");
     assert_eq!(lease(), first_lease);
 
     // Nor does the next scheduler take the job for one of another time.
