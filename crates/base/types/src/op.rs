@@ -247,6 +247,11 @@ pub enum Op {
         from: FsPath,
         to: FsPath,
     },
+    /// Follows `path` through all links. If it leads nowhere, the answer is the path that was being looked for when the walk
+    /// stopped, without the links that it had passed, and up to any `..` that it had yet to take.
+    DeadEnd {
+        path: FsPath,
+    },
 }
 
 /// Nothing is stored below this.
@@ -273,6 +278,7 @@ impl Op {
                 | Self::Expect { .. }
                 | Self::HasRead { .. }
                 | Self::Find { .. }
+                | Self::DeadEnd { .. }
                 | Self::Hold { .. }
                 | Self::HoldFolder { .. }
                 | Self::Revalidate { .. }

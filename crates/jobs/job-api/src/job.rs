@@ -141,6 +141,11 @@ pub fn active_jobs() -> FsPath {
     path(format_args!("active"))
 }
 
+/// Holds a folder for each user, with what their jobs have removed or replaced.
+pub fn all_removed() -> FsPath {
+    format!("/{SYSTEM_FOLDER}/{REMOVED_FOLDER}").parse().expect("it is a valid path")
+}
+
 impl JobId {
     pub fn parse(shown: &str) -> Option<Self> {
         let (term, number) = shown.split_once('-')?;

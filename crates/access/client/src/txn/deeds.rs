@@ -195,6 +195,7 @@ pub(crate) fn trace(step: &[Op]) -> Trace {
             | Op::CheckRights { path, .. }
             | Op::Hold { path } => deeds.push(look(path, Name)),
             Op::Stat { path, follow: true }
+            | Op::DeadEnd { path }
             | Op::Locate { path, .. }
             | Op::HasRead { path, .. }
             | Op::Revalidate { path, .. }

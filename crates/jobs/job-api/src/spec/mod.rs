@@ -14,6 +14,9 @@ use pactfs_types::format::{Format, Since};
 use serde::{Deserialize, Serialize};
 
 use crate::report::Stage;
+
+const KEEP_REPLACED: Duration = Duration::from_secs(24 * 3600);
+const KEEP_REPLACED_MAX: Duration = Duration::from_secs(3650 * 24 * 3600);
 use crate::resources::Resources;
 
 pub use crate::spec::glob::Glob;
@@ -29,6 +32,9 @@ pub struct Spec {
     pub split_bytes: Option<u64>,
     pub output: FsPath,
     pub replace: bool,
+    /// How long the output that it replaces is kept, if the spec says.
+    #[serde(with = "Since::<2>")]
+    pub keep_replaced: Option<Duration>,
     /// Names of the submitter's jobs that must publish first.
     pub after: Vec<String>,
     /// Whether a task that has failed for good lets the others finish, and their work is kept.
@@ -150,9 +156,13 @@ impl Spec {
         self.programs().any(|program| program.own_data)
     }
 
+    pub fn replaced_is_kept_for(&self) -> Duration {
+        self.keep_replaced.unwrap_or(KEEP_REPLACED).min(KEEP_REPLACED_MAX)
+    }
+
     /// The oldest format that can store it.
     pub fn oldest_format(&self) -> Format {
-        if self.owns_data() { Format(2) } else { Format::FIRST }
+        if self.owns_data() || self.keep_replaced.is_some() { Format(2) } else { Format::FIRST }
     }
 
     fn programs(&self) -> impl Iterator<Item = &StageProgram> {

@@ -33,6 +33,7 @@ struct WrittenSpec {
     // there. Turn it on for a job that is run again into the same place. See journal/job-names.md.
     #[serde(default)]
     replace: bool,
+    keep_replaced: Option<Spanned<toml::Value>>,
     after: Option<Spanned<Vec<String>>>,
     // Lets the other tasks finish and keeps their work for `job resume`; the time saved was not measured. Off, since a
     // doomed job then runs on, and maps' output goes through the filesystem, which cost a night 13.3 to 14.0 s against
@@ -150,6 +151,7 @@ impl SpecSource {
             split_bytes: written.split.as_ref().map(|split| self.size("split", split)).transpose()?,
             output,
             replace: written.replace,
+            keep_replaced: written.keep_replaced.as_ref().map(|time| self.time_to_keep(time)).transpose()?,
             after: written.after.as_ref().map(|after| self.after(after, name)).transpose()?.unwrap_or_default(),
             keep_going: written.keep_going,
             max_attempts: self.count("max_attempts", written.max_attempts.as_ref(), 1..=1000)?.unwrap_or(4),
@@ -284,6 +286,17 @@ impl SpecSource {
         time.map_or_else(|| self.mistake(text, r#"`timeout` must be a time such as "90s", "20m" or "6h""#), Ok)
     }
 
+    fn time_to_keep(&self, written: &Spanned<toml::Value>) -> Result<Duration, Mistake> {
+        let time = match written.get_ref() {
+            toml::Value::Integer(0) => Some(Duration::ZERO),
+            toml::Value::String(text) if text == "0" => Some(Duration::ZERO),
+            toml::Value::String(text) => parse_duration(text).ok().filter(|time| *time <= super::KEEP_REPLACED_MAX),
+            _ => None,
+        };
+        let rule = r#"`keep_replaced` must be 0, or a time of up to "3650d" such as "6h" or "7d""#;
+        time.map_or_else(|| self.mistake(written, rule), Ok)
+    }
+
     fn mistake<T, R>(&self, at: &Spanned<T>, message: impl ToString) -> Result<R, Mistake> {
         Err(Mistake { line: self.line(at), message: message.to_string() })
     }
@@ -371,6 +384,7 @@ mod tests {
         check_mistake(&with_map("split = 'big'", ""), 4, "a size such as");
         check_mistake(&with_map("split = 0", ""), 4, "a size such as");
         check_mistake(&with_map("timeout = '6'", ""), 4, "a time such as");
+        check_mistake(&with_map("keep_replaced = 7", ""), 4, "must be 0, or a time");
         check_mistake(&with_map("max_attempts = 0", ""), 4, "between 1 and");
         check_mistake(&with_map("split = ", ""), 4, "");
         check_mistake(&with_map("", "cores = 0"), 7, "between 1 and");

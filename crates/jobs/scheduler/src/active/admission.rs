@@ -80,7 +80,7 @@ impl Active {
         // In the oldest format that holds all of it, so that it is the same to every release.
         let format = spec.oldest_format();
         let digest: [u8; 32] = blake3::Hasher::new().update(&format.encode(&spec)).update(&it.bundle).finalize().into();
-        self.await_format(format, "`own_data`").await?;
+        self.await_format(format, "`own_data` or `keep_replaced`").await?;
         let name = JobName { user: user.name.clone(), name: spec.name.clone() };
         loop {
             let holder = self.settled(&name).await?;

@@ -260,6 +260,9 @@ impl Active {
             if let Err(error) = self.ledger.prune(now_ms, history.as_millis() as u64).await {
                 tracing::warn!(%error, "cannot prune the history of jobs");
             }
+            if let Err(error) = self.ledger.prune_replaced(Duration::from_millis(now_ms)).await {
+                tracing::warn!(%error, "cannot remove the outputs that jobs have replaced");
+            }
         }
     }
 

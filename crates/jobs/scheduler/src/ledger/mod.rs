@@ -11,13 +11,14 @@
 //! | `resume` | a kept job under a new id, with a new pin | checks what has changed, resumes its dependents, runs the rest |
 //! | `seal` | which run counts for each map, and each reduce's keys | learns from workers where the runs are, and runs the reduces |
 //! | `fall_back` | the job in a new generation, unsealed, and wins that no longer count | revokes those, and runs the rest |
-//! | `publish` | the output, and its mark in `work` | retires it as published |
+//! | `publish` | the output, its mark in `work`, and what it [replaced] | retires it as published |
 //! | `retire` | the final status, the timeline, and any work that is kept | never sees it |
 //! | `prune` | nothing of it but its output | |
 
 pub(crate) mod name_record;
 pub(crate) mod publication;
 pub(crate) mod registry;
+mod replaced;
 mod sealing;
 pub(crate) mod win_records;
 

@@ -7,15 +7,14 @@ use pactfs_job_api::failpoint::failpoint;
 use pactfs_job_api::job::Job;
 use pactfs_job_api::spec::Spec;
 use pactfs_types::op::{Answer, AttributeChange, Detail, Kind, Op, Removal, Stat};
-use pactfs_types::{Error, ErrorKind, FsPath, Result};
+use pactfs_types::{Error, ErrorKind, Result};
 
-use super::{Ledger, encode, folder, stat};
+use super::{Ledger, encode, folder, replaced, stat};
 use crate::ledger::persist;
 use crate::planning::inputs::is_absence;
 use crate::planning::provenance::{InputDigest, Publication};
 
 const SET_GROUP_ID: u16 = 0o2000;
-const NAMES_FOLLOWED_MAX: usize = 40;
 
 /// The group that a set-group-id folder would have given to the output, had that been made in place.
 pub(crate) struct OutputGroup(pub String);
@@ -59,6 +58,10 @@ impl Ledger {
                 let change = AttributeChange { mode, group, ..Default::default() };
                 step.push(Op::SetAttributes { path: output.clone(), change });
             }
+            if is_occupied && !job.spec.replaced_is_kept_for().is_zero() {
+                let until = self.host.wall_clock() + job.spec.replaced_is_kept_for();
+                step.push(Op::KeepRemoved { folder: replaced::folder_for(job, until)? });
+            }
             step.push(folder(job.published(), 0o700));
             let note =
                 encode(&Publication { input: job.spec.input.clone(), digest: inputs, read_data, output: out.inode });
@@ -95,7 +98,8 @@ pub(crate) async fn rehearse(submitter: &Client, spec: &Spec) -> Result<Inherite
 }
 
 /// A link in the new output may lead to the only copy of a file, in the old one. Whether the new one has a file of that name is
-/// known only once all tasks have finished. So if it has links, this publishes it in a transaction that it never commits.
+/// known only once all tasks have finished. So if it has links, this publishes it in a transaction that it never commits, and
+/// asks where each that dangles there stops. It is refused if something is at that path now.
 async fn check_no_link_is_broken(submitter: &Client, job: &Job) -> Result<()> {
     let (now, output) = (submitter.consistent().await?, &job.spec.output);
     if unless_refused(now.lstat(output).await)?.is_none() {
@@ -104,12 +108,12 @@ async fn check_no_link_is_broken(submitter: &Client, job: &Job) -> Result<()> {
     let (mut unlisted, mut rehearsal) = (vec![(job.id.out(), output.clone(), None)], None);
     let opening = submitter.begin().await?;
     while let Some((folder, published, after)) = unlisted.pop() {
-        let mut page = now.list_page(&folder, after.clone(), Detail::Stats).await;
+        let mut page = now.list_page(&folder, after.clone(), Detail::Names).await;
         // Tasks may leave folders that even their owner cannot list. It can open them, in a transaction that it never commits.
         if page.as_ref().is_err_and(|error| error.kind == ErrorKind::Denied) {
             let change = AttributeChange { mode: Some(0o700), ..Default::default() };
             unless_refused(opening.run(vec![Op::SetAttributes { path: folder.clone(), change }]).await)?;
-            page = opening.list_page(&folder, after, Detail::Stats).await;
+            page = opening.list_page(&folder, after, Detail::Names).await;
         }
         // The job may have ended.
         let Some(page) = unless_refused(page)? else { continue };
@@ -118,9 +122,10 @@ async fn check_no_link_is_broken(submitter: &Client, job: &Job) -> Result<()> {
         let mut links = Vec::new();
         for entry in page.entries {
             let (Ok(path), Ok(lasting)) = (folder.join(&entry.name), published.join(&entry.name)) else { continue };
-            match entry.stat.and_then(|stat| stat.target) {
-                Some(target) => links.extend(spelt_out(&published, &target).map(|target| (path, lasting, target))),
-                None => unlisted.extend((entry.kind == Kind::Dir).then_some((path, lasting, None))),
+            match entry.kind {
+                Kind::Symlink => links.push((path, lasting)),
+                Kind::Dir => unlisted.push((path, lasting, None)),
+                Kind::File | Kind::Fifo | Kind::Socket => {}
             }
         }
         if links.is_empty() {
@@ -136,19 +141,13 @@ async fn check_no_link_is_broken(submitter: &Client, job: &Job) -> Result<()> {
                 rehearsal.insert(txn)
             }
         };
-        let follow = |path: &FsPath| vec![Op::Stat { path: path.clone(), follow: true }];
-        let before = now.run_steps(links.iter().map(|(.., target)| follow(target)).collect()).await?;
-        let in_place = now.run_steps(links.iter().map(|(path, ..)| follow(path)).collect()).await?;
-        let afterwards = txn.run_steps(links.iter().map(|(_, link, _)| follow(link)).collect()).await?;
-        for ((_, link, target), ((before, in_place), afterwards)) in
-            links.iter().zip(before.into_iter().zip(in_place).zip(afterwards))
-        {
-            let is_sound = unless_refused(before)?.is_some() || unless_refused(in_place)?.is_some();
-            if unless_refused(afterwards)?.is_none()
-                && (is_sound || is_meant_through_new_links(target, output, &now, txn).await?)
+        let ends = txn.run_steps(links.iter().map(|(_, link)| vec![Op::DeadEnd { path: link.clone() }]).collect());
+        for ((unpublished, link), end) in links.iter().zip(ends.await?) {
+            let Some(Answer::Path(end)) = unless_refused(end)?.and_then(|mut answers| answers.pop()) else { continue };
+            if unless_refused(now.stat(&end).await)?.is_some() || unless_refused(now.stat(unpublished).await)?.is_some()
             {
                 return Err(Error::invalid(format!(
-                    "{link:.200} is a link to {target:.200}, which publication replaces, so it would lead nowhere; \
+                    "{link:.200} is a link to {end:.200}, which publication replaces, so it would lead nowhere; \
                      copy what is to be kept of the old output"
                 )));
             }
@@ -157,40 +156,12 @@ async fn check_no_link_is_broken(submitter: &Client, job: &Job) -> Result<()> {
     Ok(())
 }
 
-/// Whether `target` leads to something `now`, once the links on its way that are in the `published` output have been followed.
-async fn is_meant_through_new_links(target: &FsPath, output: &FsPath, now: &Files, published: &Files) -> Result<bool> {
-    let (mut way, mut rest) = (output.clone(), target.below(output).unwrap_or_default().to_owned());
-    for _ in 0..NAMES_FOLLOWED_MAX {
-        let Some((name, further)) = rest.split_once('/') else { break };
-        let next = way.join(name)?;
-        let Some(link) = unless_refused(published.lstat(&next).await)?.and_then(|stat| stat.target) else {
-            (way, rest) = (next, further.to_owned());
-            continue;
-        };
-        let Some(meant) = spelt_out(&way, &format!("{link}/{further}")) else { break };
-        if unless_refused(now.stat(&meant).await)?.is_some() {
-            return Ok(true);
-        }
-        (way, rest) = (output.clone(), meant.below(output).unwrap_or_default().to_owned());
-    }
-    Ok(false)
-}
-
 /// Gives nothing for an error that trying again would not mend.
 fn unless_refused<T>(result: Result<T>) -> Result<Option<T>> {
     match result {
         Err(error) if !error.kind.ends_transaction() => Ok(None),
         result => result.map(Some),
     }
-}
-
-/// The target of a link in `folder` as a path, taking each `..` to undo the name before it.
-fn spelt_out(folder: &FsPath, target: &str) -> Option<FsPath> {
-    let start = if target.starts_with('/') { FsPath::root() } else { folder.clone() };
-    target.split('/').try_fold(start, |path, name| match name {
-        ".." => Some(path.parent().unwrap_or(path)),
-        name => path.join(name).ok(),
-    })
 }
 
 fn make_way(spec: &Spec, occupied: bool) -> Result<Vec<Op>> {

@@ -89,6 +89,8 @@ pub struct Transaction {
     parents: Parents,
     /// While somebody asks: the folders and links that walks pass, in order.
     way: Option<Vec<(Key, DirEntry)>>,
+    /// While somebody asks: the path that the walk is looking for, without the links that it has passed.
+    sought: Option<String>,
     reads: ReadSet,
     /// Only early checks rely on this. A commit validates everything.
     checked: CheckedPrefix,
@@ -127,6 +129,7 @@ impl Transaction {
             held: Held::default(),
             parents: Parents::default(),
             way: None,
+            sought: None,
             reads: ReadSet::default(),
             checked: CheckedPrefix::default(),
             writes: WriteSet::new(),

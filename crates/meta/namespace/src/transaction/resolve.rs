@@ -20,6 +20,8 @@ pub(super) const SEARCH: u16 = 1;
 pub(super) const STICKY: u16 = 0o1000;
 /// As on Linux.
 const LINKS_FOLLOWED_MAX: u32 = 40;
+/// Spelling out so many names takes about as long as looking up a row.
+const NAMES_SPELT_PER_ROW: usize = 16;
 /// Twice what the longest path has. Without this, links could make one path of 80,000.
 pub(super) const NAMES_FOLLOWED_MAX: usize = PATH_BYTES_MAX;
 
@@ -138,6 +140,20 @@ impl Transaction {
         Ok(place)
     }
 
+    /// Where a walk along `path` stops, if it leads nowhere.
+    pub(super) fn dead_end(&mut self, path: &FsPath) -> Result<Option<FsPath>> {
+        self.sought = Some(path.to_string());
+        let found = self.resolve(path, Resolution::ThroughLinks).and_then(|place| place.found());
+        let sought = self.sought.take().unwrap_or_default();
+        // Running out of work is no dead end.
+        self.spend(1)?;
+        match found {
+            Ok(_) => Ok(None),
+            Err(error) if error.kind.ends_transaction() => Err(error),
+            Err(_) => sought.parse().map(Some),
+        }
+    }
+
     fn follow<'p>(&mut self, path: &'p FsPath, walk: Resolution) -> Result<Resolved<'p>> {
         self.reads.about(path.as_str());
         let ancestors: SmallVec<_> = iter::once(InodeId::ROOT).chain(self.writes.trail.along(path)).collect();
@@ -162,6 +178,15 @@ impl Transaction {
         while let Some(name) = names.pop() {
             self.spend(1)?;
             names_followed += 1;
+            if let (Some(sought), Some(folders)) = (&mut self.sought, &place.detour) {
+                let ahead = iter::once(&name).chain(names.iter().rev()).take_while(|name| *name != "..");
+                *sought =
+                    folders[..place.ancestors.len() - 1].iter().chain(ahead).flat_map(|name| ["/", name]).collect();
+                if sought.is_empty() {
+                    sought.push('/');
+                }
+                self.spend(names.len() / NAMES_SPELT_PER_ROW)?;
+            }
             self.require(&place.folder, SEARCH, path)?;
             self.require_still(place.folder_id(), SEARCH, path)?;
             self.parents.searched(place.folder_id());

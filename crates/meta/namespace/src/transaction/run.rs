@@ -95,6 +95,7 @@ impl Transaction {
             }
             Op::Locate { path, offset, length } => return self.locate(path, *offset, *length).map(Answer::Located),
             Op::ReadNote { path } => return self.read_note(path).map(Answer::Note),
+            Op::DeadEnd { path } => return Ok(self.dead_end(path)?.map_or(Answer::Done, Answer::Path)),
             Op::Find { inode, seen_at } => return self.find(*inode, seen_at).map(Answer::Path),
             Op::ListSnapshots => return Ok(Answer::Snapshots(self.list_snapshots())),
             Op::Expect { path, inode } => return self.expect(path, *inode).map(|()| Answer::Done),

@@ -185,6 +185,7 @@ impl Trace {
             | Op::Hold { path }
             | Op::HoldFolder { path }
             | Op::Find { seen_at: path, .. }
+            | Op::DeadEnd { path }
             | Op::ExpectLasting { unpublished: path, .. }
             | Op::ExpectLastLink { path } => on(Action::Inspect, path),
             Op::ListSnapshots | Op::Label(_) => Access::new(Action::Inspect),

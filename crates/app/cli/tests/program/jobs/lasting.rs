@@ -106,3 +106,50 @@ fn nor_what_it_links_to_from_a_folder_that_its_owner_cannot_list() {
     check_says(&rig.refused(&format!("pactfs --cluster bob.toml job run {spec}")), &["/out/job/d/a is a link to"]);
     assert_eq!(rig.cat("/out/job/a"), b"only copy\n");
 }
+
+#[test]
+fn nor_what_it_reaches_by_climbing_out_of_a_link_or_through_a_name_that_is_now_a_file() {
+    let rig = Rig::new(1, 2);
+    rig.put("/in", "x\n");
+    rig.put("/out/job/d/a", "only copy");
+    let stages = |command| format!("replace = true\nmap = {{ outputs = ['*'], command = '{command}' }}");
+    for command in ["ln -s ../job old; ln -s old/../job/d/a .", "touch d; ln -s /out/job/d/a ."] {
+        let spec = rig.spec("job", "/in", &stages(command));
+        check_says(&rig.refused(&format!("pactfs job run {spec}")), &["/out/job/a is a link to /out/job/d/a"]);
+        assert_eq!(rig.cat("/out/job/d/a"), b"only copy");
+    }
+    // Links that dangled in the old output too lose nothing.
+    let sound = rig.spec("job", "/in", &stages("mkdir f; ln -s f e; ln -s e/never c; ln -s /out/job/d/never b"));
+    rig.sh(&format!("pactfs job run {sound}; pactfs job run --again {sound}"));
+}
+
+#[test]
+fn a_replaced_output_can_be_brought_back_by_its_submitter_until_its_time_is_up() {
+    let rig = Rig::new(1, 2);
+    rig.put("/in", "x\n");
+    rig.sh("pactfs user add bob --out bob.toml; pactfs user add eve --out eve.toml; pactfs mkdir /out; pactfs chmod 777 /out");
+    let replace = |name: &str, keys: &str| {
+        let spec = rig.spec(name, "/in", &format!("replace = true\n{keys}\nmap.command = 'cat'"));
+        rig.sh(&format!(
+            "export PACTFS_CLUSTER=bob.toml; echo old | pactfs put - /out/{name}/a; pactfs job run {spec}"
+        ));
+    };
+    let kept = || rig.sh("pactfs ls /.pactfs/removed/bob/replaced");
+    replace("daily", "");
+    replace("never", "keep_replaced = 0");
+    let folder = kept();
+    assert!(folder.contains(".daily.") && folder.lines().count() == 1, "{folder}");
+    let old = format!("/.pactfs/removed/bob/replaced/{}/out/daily", folder.trim());
+    check_says(&rig.refused(&format!("pactfs --cluster eve.toml cat {old}/a")), &["permission"]);
+
+    // The scheduler prunes as often as its history is short.
+    replace("brief", "keep_replaced = '1s'");
+    assert!(kept().contains(".brief."));
+    for scheduler in rig.nodes(pactfs_types::Role::Scheduler) {
+        rig.kill(&scheduler).unwrap();
+        rig.sh(&format!("PACTFS_JOB_HISTORY=1s pactfs cluster start --dir cluster {scheduler}"));
+    }
+    crate::support::eventually("the brief one went", || kept() == folder);
+    rig.sh(&format!("pactfs --cluster bob.toml mv {old} /out/back"));
+    assert_eq!(rig.cat("/out/back/a"), b"old\n");
+}
