@@ -140,7 +140,7 @@ fn a_replaced_output_can_be_brought_back_by_its_submitter_until_its_time_is_up()
     let folder = kept();
     assert!(folder.contains(".daily.") && folder.lines().count() == 1, "{folder}");
     let old = format!("/.pactfs/removed/bob/replaced/{}/out/daily", folder.trim());
-    check_says(&rig.refused(&format!("pactfs --cluster eve.toml cat {old}/a")), &["permission"]);
+    check_says(&rig.refused(&format!("pactfs --cluster eve.toml cat {old}/a")), &["eve is refused by mode 700"]);
 
     // The scheduler prunes as often as its history is short.
     replace("brief", "keep_replaced = '1s'");
