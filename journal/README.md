@@ -85,6 +85,7 @@ says what was measured and what was only reasoned. Figures are of the code at th
 | [read-path](read-path.md) | How does a worker fetch a reference once, and what does a task pay to read? |
 | [write-behind](write-behind.md) | How is an output uploaded while it is written, when it may yet change or be a temporary file? |
 | [python-and-dashboard](python-and-dashboard.md) | How is it reached from Python, and from a browser? |
+| [python-without-guesses](python-without-guesses.md) | What can Python promise about `close` and transactions, without patching or guessing? |
 | [snakemake](snakemake.md) | How does an unmodified Snakefile get atomic outputs, when its jobs list the folders that others write in? |
 | [spark](spark.md) | How is a Spark job's commit made one transaction, and how does it compare with HDFS? |
 | [explaining-a-night](explaining-a-night.md) | How do timelines outlive their scheduler, and where do a whole night's figures come from? |

@@ -133,7 +133,7 @@ class Client(Files):
 
 
 class _Part(Files):
-    """One function's part in a joined transaction. Its files are closed when it returns, as a commit would."""
+    """One function's part in a joined transaction. As for a commit, its files must be closed when it returns."""
 
     def __init__(self, native: _native.Files) -> None:
         super().__init__(native, in_transaction=True)
@@ -142,10 +142,12 @@ class _Part(Files):
     def run(self, work: Callable[[Files], Result]) -> Result:
         try:
             result = work(self)
-            self._writers.publish()
+            self._writers.check_finished()
         except BaseException as failure:
             self._writers.discard(failure)
             raise
+        finally:
+            self._ended = True
         return result
 
     def _opened_for_writing(self, file: IO[Any]) -> None:
@@ -160,7 +162,6 @@ class Transaction(Files):
         super().__init__(native.files(), in_transaction=True)
         self._txn = native
         self._writers = _io.Writers()
-        self._ended = False
         self._may_have_committed = False
 
     @property
@@ -168,11 +169,11 @@ class Transaction(Files):
         return self._txn.id()
 
     def commit(self) -> None:
-        """Closes the files still open for writing, and ends the transaction, whatever the result."""
+        """Ends the transaction, whatever the result. It aborts, with `Invalid`, if a file is still open for writing."""
         if self._ended and not self._may_have_committed:
             raise errors._of("expired", f"transaction {self.id} has been aborted; begin another")
         try:
-            self._writers.publish()
+            self._writers.check_finished()
         except BaseException:
             self.abort()
             raise

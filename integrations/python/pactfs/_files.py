@@ -3,14 +3,18 @@
 from __future__ import annotations
 
 import contextlib
+import hashlib
 import json
 import os
 import posixpath
 from collections.abc import Callable
-from typing import IO, Any, BinaryIO, Literal, TextIO, cast, overload
+from typing import IO, TYPE_CHECKING, Any, BinaryIO, Literal, TextIO, cast, overload
 
 from . import _io, _native, errors
 from ._records import Stat, record
+
+if TYPE_CHECKING:
+    from ._backend import BoundFileSystem
 
 Path = str | os.PathLike[str]
 Data = bytes | bytearray | memoryview
@@ -29,10 +33,21 @@ class Files:
     def __init__(self, native: _native.Files, in_transaction: bool = False) -> None:
         self._native = native
         self._in_transaction = in_transaction
+        self._ended = False
 
     def at(self, snapshot: str) -> Files:
         """The filesystem at a named snapshot, for reading. If there is no such snapshot, its calls raise `Invalid`."""
         return Files(self._native.at(snapshot))
+
+    def filesystem(self) -> BoundFileSystem:
+        """These files as an fsspec filesystem, for pandas, pyarrow and zarr.
+
+        A transaction's is bound to it for life, on every thread. Once that has ended, each call raises `Invalid`.
+        """
+        # Importing fsspec takes time, which most tasks need not spend.
+        from ._backend import BoundFileSystem
+
+        return BoundFileSystem(self)
 
     def stat(self, path: Path, *, follow_symlinks: bool = True) -> Stat:
         return record(Stat, json.loads(self._native.stat(os.fspath(path), follow_symlinks)))
@@ -144,7 +159,7 @@ class Files:
                 return _io.text(_io.buffered(raw, buffering), encoding, None, newline)
             return _io.buffered(raw, buffering) if buffering else cast(IO[bytes], raw)
 
-        return _io.given_to_program(self._open(os.fspath(path), mode, parents, layers))
+        return self._open(os.fspath(path), mode, parents, layers)
 
     def _open(self, path: str, mode: str, parents: bool, layers: Callable[[_io.Raw], IO[Any]]) -> IO[Any]:
         letters = [letter for letter in mode if letter in "rwxa"]
@@ -165,7 +180,6 @@ class Files:
             raw.discard()
             raise
         if raw.writable():
-            _io.watch_loans(file)
             self._opened_for_writing(file)
         return file
 
@@ -216,6 +230,15 @@ class Files:
                 real = "/" if target.startswith("/") else posixpath.dirname(real)
                 names[:0] = target.split("/")
         return real
+
+    def _version(self, path: str) -> str:
+        """Equal only for equal bytes, whether or not their transaction commits."""
+        stat = json.loads(self._native.stat(path, True))
+        parts = [stat["inode"], stat["changed"], stat["changed_by"], stat["size"]]
+        # `changed` tells only of commits, and this transaction may have written the file since.
+        if self._in_transaction and stat["kind"] == "file":
+            parts.append(self._native.extents(path))
+        return hashlib.sha256(json.dumps(parts).encode()).hexdigest()
 
     def _consistent(self) -> Files:
         """The same, for reads that must all see one moment."""

@@ -3,32 +3,64 @@
 A file that is only written takes effect all at once, when it closes. One that is read, or read and written, lives in a
 transaction: the caller's, or one of its own that commits when it closes.
 
-`close` alone does not show that a file is whole: fsspec, pandas, pyarrow and `io.TextIOWrapper` call it after an error
-too, and so does the garbage collector. `_signs` recognises both beneath all of those layers, and nothing is published.
+Python has one `close` for "done" and for "clean up", and libraries call it for both. The rule here goes only by what
+Python states. A file is discarded if an exception leaves its block, if it is closed while this thread handles a newer
+exception or runs a `__del__`, or if it is never closed. Any other `close` saves it.
 """
 
 from __future__ import annotations
 
 import contextlib
+import functools
 import io
 import json
 import operator
 import os
 import sys
 import threading
+import traceback
 import warnings
-import weakref
 from collections.abc import Callable, Iterator
-from typing import IO, TYPE_CHECKING, Any, cast
+from typing import IO, TYPE_CHECKING, Any, TypeVar, cast
 
-from . import _native, _signs, errors
+from . import _native, errors
 
 if TYPE_CHECKING:
     from _typeshed import ReadableBuffer, WriteableBuffer
 
+Method = TypeVar("Method", bound=Callable[..., Any])
+
 BUFFER_BYTES = 1 << 20
 # Python itself catches these, and carries on as after a success.
 _QUIET = (GeneratorExit, StopIteration, StopAsyncIteration)
+
+
+def _failure() -> BaseException | None:
+    """The exception that this thread is cleaning up after. At exit, that is the one that ended the script."""
+    is_exiting = threading.current_thread() is threading.main_thread() and not threading.main_thread().is_alive()
+    return sys.exc_info()[1] or (getattr(sys, "last_value", None) if is_exiting else None)
+
+
+def _in_finalizer() -> bool:
+    """pyarrow's `ParquetWriter`, for one, completes and closes its file when it is dropped halfway."""
+    return any(caller.f_code.co_name == "__del__" for caller, _ in traceback.walk_stack(None))
+
+
+def _locked(method: Method) -> Method:
+    """As `with self._lock`, which on Python 3.14 keeps the lock for ever if Ctrl-C comes just after it is taken."""
+
+    @functools.wraps(method)
+    def locking(raw: Raw, /, *args: Any, **options: Any) -> Any:
+        taken: list[bool] = []
+        try:
+            # One call into C takes it and notes that, so no signal handler runs in between.
+            taken.extend(map(raw._lock.acquire, [True]))
+            return method(raw, *args, **options)
+        finally:
+            if taken:
+                raw._lock.release()
+
+    return cast(Method, locking)
 
 
 class Raw(io.RawIOBase):
@@ -43,17 +75,16 @@ class Raw(io.RawIOBase):
         self._unsaved = finish is not None
         self._owed_to: _native.Files | None = None
         self._collected = self.failed_to_close = False
+        self._close_error: BaseException | None = None
         # One that fails or is interrupted stays counted. Buffers would repeat it, and compressors leave it out.
         self.writes_begun = 0
         # Whether the rest of its transaction must not commit: it was lost with nobody told, or a part has gone in.
         self.spoils = False
-        self.loan = _signs.Loan()
-        self.given_to_program: weakref.ref[Any] | None = None
-        self._first_bytes = b""
         # A buffer drops what it had gathered for a read that fails, and the next would go on beyond that.
         self.is_buffered = self._has_lost_place = False
         # A file that is opened in an `except` block or a finalizer, as to write a report, may be closed there too.
-        self.allow_closing_here()
+        self.allow_failure_here()
+        self._finalizer_allowed = self._unsaved and _in_finalizer()
 
     def size(self) -> int:
         raise NotImplementedError
@@ -64,76 +95,82 @@ class Raw(io.RawIOBase):
     def tell(self) -> int:
         return self._position
 
+    @_locked
     def seek(self, offset: int, whence: int = os.SEEK_SET, /) -> int:
         self._check_open()
         if whence not in (os.SEEK_SET, os.SEEK_CUR, os.SEEK_END):
             raise ValueError(f"whence is 0, 1 or 2, not {whence}")
-        with self._lock:
-            origin = self.size() if whence == os.SEEK_END else self._position if whence == os.SEEK_CUR else 0
-            if origin + offset < 0:
-                raise errors._of("invalid", f"cannot seek before the start of {self.name}")
-            self._position = origin + operator.index(offset)
-            self._has_lost_place &= whence == os.SEEK_CUR
-            return self._position
+        origin = self.size() if whence == os.SEEK_END else self._position if whence == os.SEEK_CUR else 0
+        if origin + offset < 0:
+            raise errors._of("invalid", f"cannot seek before the start of {self.name}")
+        self._position = origin + operator.index(offset)
+        self._has_lost_place &= whence == os.SEEK_CUR
+        return self._position
 
     def write(self, buffer: ReadableBuffer, /) -> int:
         data = bytes(memoryview(buffer))
         count = len(data)
-        with self._lock:
-            self._check_writable()
-            self.writes_begun += 1
-            if data:
-                self._first_bytes = self._first_bytes or data[:2]
-                self._write(data)
+        self._begin_write(data)
         # Python runs signal handlers only at calls and loops, so none can come between this and the return.
         self.writes_begun -= 1
         return count
 
+    @_locked
+    def _begin_write(self, data: bytes) -> None:
+        self._check_writable()
+        self.writes_begun += 1
+        if data:
+            self._write(data)
+
+    @_locked
     def close(self) -> None:
         """If it returns to anybody but a finalizer, the file has been saved, by this call or an earlier one."""
-        with self._lock:
-            if not self._unsaved:
-                return self._end(None)
-            if not self._finalizer_allowed and _signs.in_finalizer():
-                self._dealloc_warn(self)
-                return self._end(None)
-            if self._collected and not self.closed:
-                return self._end(None)
-            failure = self._first_new(_signs.failures())
-            elsewhere = self._first_new(self._opener.failures())
-            finish, self._finish, self.failed_to_close = self._finish, None, True
-            try:
-                if failure:
-                    self._speak_up(failure)
-                    raise failure
-                if elsewhere:
-                    message = f"{self.name} is discarded: the code that opened it is handling {elsewhere!r}"
-                    raise errors._of("invalid", message)
-                if not finish:
-                    raise errors._of("invalid", f"{self.name} was discarded, or failed to close; write it again")
-                if self.writes_begun:
-                    raise errors._of("invalid", f"a write to {self.name} did not finish; write the file again")
-                given = self.given_to_program and self.given_to_program()
-                if self.loan.lacks_footer or (given and _signs.beneath_a_compressor(given, self._first_bytes)):
-                    raise errors._of("invalid", f"{self.name} lacks its footer; close its writer before the file")
-                finish()
-                self._unsaved = self.spoils = self.failed_to_close = False
-            finally:
-                self._end(failure or elsewhere)
-
-    def discard(self, failure: BaseException | None = None) -> None:
-        """Closes the file without letting it take effect. Buffers above it then have nowhere to flush to."""
-        with self._lock:
+        if not self._unsaved:
+            return self._end(None)
+        if not self._finalizer_allowed and _in_finalizer():
+            self._dealloc_warn(self)
+            return self._end(None)
+        if self._collected and not self.closed:
+            return self._end(None)
+        failure = self._if_new(_failure())
+        finish, self._finish, self.failed_to_close = self._finish, None, True
+        try:
+            if failure:
+                self._speak_up(failure)
+                raise failure
+            if not finish:
+                raise errors._of("invalid", f"{self.name} was discarded, or failed to close; write it again")
+            if self.writes_begun:
+                raise errors._of("invalid", f"a write to {self.name} did not finish; write the file again")
+            finish()
+            self._unsaved = self.spoils = self.failed_to_close = False
+        finally:
             self._end(failure)
 
+    @_locked
+    def discard(self, failure: BaseException | None = None) -> None:
+        """Closes the file without letting it take effect. Buffers above it then have nowhere to flush to."""
+        self._end(failure)
+
+    @_locked
+    def note_failed_close(self, failure: BaseException) -> None:
+        if self._unsaved:
+            self.failed_to_close, self._close_error = True, failure
+        self._end(failure)
+
+    def check_close_has_not_failed(self) -> None:
+        """fsspec flushes and closes each layer, even after one above has failed, and reports the last error."""
+        if self._close_error:
+            raise self._close_error
+
+    @_locked
     def leave(self, failure: BaseException | None) -> None:
         """An exception is leaving the file's `with` block."""
-        with self._lock:
-            try:
-                if self._finish:
-                    self._speak_up(failure)
-            finally:
-                self._end(failure)
+        try:
+            if self._finish:
+                self._speak_up(failure)
+        finally:
+            self._end(failure)
 
     def _speak_up(self, failure: BaseException | None) -> None:
         """The exception for which a file is discarded usually tells the program so. These would not."""
@@ -145,7 +182,7 @@ class Raw(io.RawIOBase):
             while isinstance(cause, _QUIET):
                 cause = cause.__context__
             # It must not hide the failure for which a generator is closed, nor count on that being raised again.
-            if cause and self._first_new([cause]):
+            if cause and self._if_new(cause):
                 self._speak_up(cause)
                 raise cause
             raise errors._of("invalid", message) from failure
@@ -153,23 +190,16 @@ class Raw(io.RawIOBase):
             # An error in its place could be caught, and keep the process from ending.
             warnings.warn(message, RuntimeWarning)
 
-    def allow_closing_here(self) -> None:
-        """The exception that is being handled now, or the finalizer that is running, says nothing about this file."""
-        if self._unsaved:
-            self._failures_allowed = _signs.failures()
-            self._finalizer_allowed = _signs.in_finalizer()
-            self._opener = _signs.Opener()
-
-    def prepare_for_text(self, encoding: str | None) -> None:
-        """Called before a text layer asks where it is, which decides whether it writes a byte order mark."""
+    def allow_failure_here(self) -> None:
+        self._failure_allowed = _failure() if self._unsaved else None
 
     def owe_to(self, joined: _native.Files) -> None:
         """That transaction will not commit if this file is lost with nobody told, however the process ends."""
         joined.owe(self.name)
         self._owed_to = joined
 
-    def _first_new(self, failures: list[BaseException]) -> BaseException | None:
-        return next((each for each in failures if not any(each is old for old in self._failures_allowed)), None)
+    def _if_new(self, failure: BaseException | None) -> BaseException | None:
+        return None if failure is self._failure_allowed else failure
 
     def _end(self, failure: BaseException | None) -> None:
         self._finish = None
@@ -225,12 +255,9 @@ class Blind(Raw):
         self._size = 0
 
     def find_end(self) -> None:
-        self._position = self._size = self._size + self._ask_size()
-        self._seekable = True
-
-    def prepare_for_text(self, encoding: str | None) -> None:
-        if not self._seekable and encoding and "".encode(encoding):
-            self.find_end()
+        if not self._seekable:
+            self._position = self._size = self._size + self._ask_size()
+            self._seekable = True
 
     def size(self) -> int:
         return self._size
@@ -246,16 +273,15 @@ class Blind(Raw):
         self._position = (self._size if self._appends else self._position) + len(data)
         self._size = max(self._size, self._position)
 
+    @_locked
     def truncate(self, size: int | None = None, /) -> int:
         if size is None and self._appends:
             raise io.UnsupportedOperation("an appender has no position to truncate at; give a size")
-        with self._lock:
-            self._check_open()
-            size = self._position if size is None else size
-            self._writer.truncate(size)
-            self.loan.note_truncated(size)
-            self._size = size
-            return size
+        self._check_open()
+        size = self._position if size is None else size
+        self._writer.truncate(size)
+        self._size = size
+        return size
 
     def _release(self) -> None:
         self.__dict__.pop("_writer", None)
@@ -266,6 +292,8 @@ class Transactional(Raw):
 
     Operations name a file by its path. In a transaction that others share they may give that path to another file, so
     `pin` has the file's path, with no link at its end, and its inode, which each operation then expects there.
+
+    They may also rewrite the file, which keeps its inode. So each read names the version that the first one found.
     """
 
     def __init__(
@@ -275,6 +303,8 @@ class Transactional(Raw):
         self._files = files
         self._path = pin[0] if pin else name
         self._inode = pin[1] if pin else None
+        self._version: str | None = None
+        self._first_read = 0
         self._shared = commit is None
         self.spoils = self._shared and mode[0] in "wx"
 
@@ -296,13 +326,17 @@ class Transactional(Raw):
         self._has_lost_place = False
         return data
 
+    @_locked
     def _read(self, size: int | None) -> bytes:
         """The caller has its place again only as it returns, so that an interrupt on the way cannot lose it unseen."""
-        with self._lock, self._in_place():
+        with self._in_place():
             self._check_open()
             self._check_place()
             self._has_lost_place = self.is_buffered
-            data = self._files.read(self._path, self._position, None if size is None or size < 0 else size)
+            length = None if size is None or size < 0 else size
+            if self._inode and not self._version:
+                self._version, self._first_read = self._files.version(self._path), self._position
+            data = self._files.read(self._path, self._position, length, self._version)
             self._expect()
             self._position += len(data)
             return data
@@ -323,18 +357,18 @@ class Transactional(Raw):
         if not appends:
             self._check_place()
         self.spoils |= self._shared
-        with self._in_place():
+        with self._editing():
             self._files.write_open(self._path, self._inode, None if appends else self._position, data)
         self._position = self.size() if appends else self._position + len(data)
 
+    @_locked
     def truncate(self, size: int | None = None, /) -> int:
-        with self._lock, self._in_place():
-            self._check_writable()
-            size = self._position if size is None else size
-            self.spoils |= self._shared
+        self._check_writable()
+        size = self._position if size is None else size
+        self.spoils |= self._shared
+        with self._editing():
             self._files.truncate_open(self._path, self._inode, size)
-            self.loan.note_truncated(size)
-            return size
+        return size
 
     def _check_place(self) -> None:
         if self._has_lost_place:
@@ -343,6 +377,16 @@ class Transactional(Raw):
     def _expect(self) -> None:
         if self._inode:
             self._files.expect(self._path, self._inode)
+
+    @contextlib.contextmanager
+    def _editing(self) -> Iterator[None]:
+        """Its own edit makes the version that it reads from then on. That must not cover up another's rewrite."""
+        with self._in_place():
+            if self._version and self._files.version(self._path) != self._version:
+                self._files.read(self._path, self._first_read, 1, self._version)
+            yield
+            if self._version:
+                self._version = self._files.version(self._path)
 
     @contextlib.contextmanager
     def _in_place(self) -> Iterator[None]:
@@ -356,77 +400,31 @@ class Transactional(Raw):
         self.__dict__.pop("_files", None)
 
 
-class _Unbuffered(Raw):
-    """Handed out as it is, for writing. Beneath a buffer, a `closed` in Python would hide an interrupt."""
-
-    @property
-    def closed(self) -> bool:
-        self.loan.note_asked(self, sys._getframe().f_back)
-        return super().closed
-
-
-class _UnbufferedBlind(_Unbuffered, Blind):
-    pass
-
-
-class _UnbufferedTransactional(_Unbuffered, Transactional):
-    pass
-
-
 class Writers:
-    """The files that a transaction has opened for writing, each as the layer that was handed out."""
+    """The files that a transaction has opened for writing. Its commit closes none: a library may hold their ends."""
 
     def __init__(self) -> None:
-        self._files: list[tuple[Any, Raw, bool]] = []
+        self._files: list[Any] = []
 
     def add(self, file: Any) -> None:
-        raw_of(file).loan.may_be_left_open = True
-        self._files.append((file, raw_of(file), _signs.called_by_pyarrow()))
+        self._files.append(file)
 
-    def publish(self) -> None:
-        """Closes those still open, and raises unless all that would commit is whole."""
-        left = [(file, raw, lent) for file, raw, lent in self._files if not raw.closed]
-        binary = [file for file, _, _ in left if file.loan]
-        is_lent = any(lent for _, _, lent in left) or any(file.loan.is_unfinished for file in binary)
-        # Arrow's writers keep their file after they have completed it.
-        unlent = [file for file in binary if not file.loan.is_lent]
-        if is_lent or _signs.wrapped([file for file, _, _ in left]) or _signs.held_by_c(unlent):
-            names = ", ".join(raw.name for _, raw, _ in left)
-            raise errors._of("invalid", f"a library has not finished with one of {names}; close it before the commit")
-        for file, _, _ in left:
-            publish(file)
-        for _, raw, _ in self._files:
+    def check_finished(self) -> None:
+        for raw in map(raw_of, self._files):
+            if not raw.closed:
+                raise errors._of("invalid", f"{raw.name} is still open; close it before the commit, best with `with`")
             if raw.spoils:
                 raise errors._of("invalid", f"{raw.name} was left unfinished, so its transaction cannot commit")
 
     def discard(self, failure: BaseException | None = None) -> None:
-        for _, raw, _ in self._files:
+        for raw in map(raw_of, self._files):
             raw.discard(failure)
 
 
-def watch_loans(file: Any) -> None:
-    """`file` is the layer that is handed out for writing."""
-    if not isinstance(file, _Text):
-        file.loan = raw_of(file).loan
-    if isinstance(file, Raw):
-        file.__class__ = _UnbufferedBlind if isinstance(file, Blind) else _UnbufferedTransactional
-
-
-def given_to_program(file: IO[Any]) -> IO[Any]:
-    """Unlike a file that we fill ourselves, it may come to lie beneath a compressor."""
-    if not isinstance(file, _Text):
-        raw_of(file).given_to_program = weakref.ref(file)
-    return file
-
-
-def publish(file: Any) -> None:
-    """Closes a file that is known to be whole."""
-    raw_of(file).allow_closing_here()
-    file.close()
-
-
 def _end_block(file: Any) -> None:
-    file.close() if _signs.exited_by_finalizer() else publish(file)
+    """No exception has left the block, so one that is being handled further out says nothing about this file."""
+    raw_of(file).allow_failure_here()
+    file.close()
 
 
 def raw_of(file: Any) -> Raw:
@@ -435,33 +433,31 @@ def raw_of(file: Any) -> Raw:
 
 
 class _AllOrNothing:
-    # Only a binary file that has been handed out has one.
-    loan: _signs.Loan | None = None
-
     @property
     def closed(self) -> bool:
         """Not after a `close` that failed, or a library's layer above us would return at once from the next."""
-        if self.loan:
-            self.loan.note_asked(self, sys._getframe().f_back)
         raw = raw_of(self)
         return raw.closed and not raw.failed_to_close
 
     def close(self: Any) -> None:
         """Python's own closes the raw file even if the last flush fails, and does nothing when it is tried again."""
         raw = raw_of(self)
+        # Python sets this when it collects us.
+        if getattr(self, "_finalizing", False):
+            raw._dealloc_warn(self)
+            return raw.discard()
         if raw.closed:
-            # Python sets this when it collects us, and then nobody is left to tell.
-            return None if getattr(self, "_finalizing", False) else raw.close()
+            return raw.close()
         try:
             self._drain()
         except BaseException as failure:
-            raw.failed_to_close = True
-            raw.discard(failure)
+            raw.note_failed_close(failure)
             raise
-        super().close()  # type: ignore[misc]
 
     def _drain(self: Any) -> None:
+        """Passes on all that this layer holds, and closes the next."""
         self.flush()
+        super().close()  # type: ignore[misc]
 
     def __exit__(self: Any, kind: type[BaseException] | None, failure: BaseException | None, *_: object) -> None:
         raw_of(self).leave(failure) if kind else _end_block(self)
@@ -474,90 +470,106 @@ class _Reader(io.BufferedReader):
         return cast(Raw, self.raw).size()
 
 
-class _Writer(_AllOrNothing, io.BufferedWriter):
-    under_our_text = False
-
-    @property
-    def name(self) -> str:
-        """Before version 3, pandas takes a `BufferedWriter` that has one for a local file, and writes there instead."""
-        if sys._getframe(1).f_globals.get("__name__") == "pandas.io.parquet":
-            raise AttributeError("name")
-        return raw_of(self).name
-
-    def seekable(self) -> bool:
-        """A text layer asks this as it is made, and pandas and `fsspec.open` make their own."""
-        raw = raw_of(self)
-        if not raw.seekable() and not self.under_our_text:
-            for encoding in _signs.encodings_over(self):
-                raw.prepare_for_text(encoding)
-        return raw.seekable()
-
-
 class _Random(_AllOrNothing, io.BufferedRandom):
-    pass
+    def flush(self) -> None:
+        raw_of(self).check_close_has_not_failed()
+        super().flush()
 
 
 class _Text(_AllOrNothing, io.TextIOWrapper):
     pass
 
 
-class Compressed(_AllOrNothing, io.BufferedIOBase):
-    """A compressor and the file that it writes to, closed together. Compressors leave their file open."""
+class _Layer(_AllOrNothing, io.BufferedIOBase):
+    """Passes writes to `inner`, which leads to `raw`."""
 
-    def __init__(self, compressor: IO[bytes], file: IO[bytes]) -> None:
-        self.raw = raw_of(file)
-        self.name = self.raw.name
-        self._compressor = compressor
-        self._file = file
+    def __init__(self, inner: IO[bytes], raw: Raw) -> None:
+        self.raw, self.name, self.mode = raw, raw.name, raw.mode
+        self._inner = inner
 
     def writable(self) -> bool:
         return True
 
     def seekable(self) -> bool:
-        return self._compressor.seekable()
+        return self._inner.seekable()
 
     def seek(self, offset: int, whence: int = os.SEEK_SET, /) -> int:
-        return self._compressor.seek(offset, whence)
+        return self._inner.seek(offset, whence)
 
     def tell(self) -> int:
-        return self._compressor.tell()
+        return self._inner.tell()
+
+    def _dealloc_warn(self, source: object) -> None:
+        self.raw._dealloc_warn(source)
+
+
+class _Writer(_Layer):
+    """No subclass of `io.BufferedWriter`: pandas 2 takes one of those for a local file, and writes to its name."""
+
+    raw: Blind
+    under_our_text = False
+
+    def __init__(self, raw: Raw, buffer_bytes: int) -> None:
+        super().__init__(io.BufferedWriter(raw, buffer_bytes), raw)
+        # Straight into C, since a text layer loses what it holds if a `write` in Python is interrupted.
+        vars(self).update(write=self._inner.write, truncate=self._inner.truncate)
+
+    def flush(self) -> None:
+        self.raw.check_close_has_not_failed()
+        self._inner.flush()
+
+    def seekable(self) -> bool:
+        """Another's text layer asks this as it is made, and its encoding may have a byte order mark."""
+        if not self.under_our_text:
+            self.raw.find_end()
+        return self.raw.seekable()
+
+    def _drain(self) -> None:
+        self._inner.flush()
+        self._inner.close()
+
+    def __del__(self) -> None:
+        """The buffer tells the file once it is collected too. Until then somebody holds its `write`."""
+
+
+class Compressed(_Layer):
+    """A compressor and the file that it writes to, closed together. Compressors leave their file open."""
+
+    def __init__(self, compressor: IO[bytes], file: IO[bytes]) -> None:
+        super().__init__(compressor, raw_of(file))
+        self._file = file
 
     def write(self, buffer: ReadableBuffer, /) -> int:
         data = bytes(memoryview(buffer))
         self.raw._check_open()
         self.raw.writes_begun += 1
-        count = self._compressor.write(data)
+        count = self._inner.write(data)
         self.raw.writes_begun -= 1
         return count
 
     def _drain(self) -> None:
-        self._compressor.close()
+        self._inner.close()
         self._file.close()
-
-    def _dealloc_warn(self, source: object) -> None:
-        self.raw._dealloc_warn(source)
 
     def __del__(self) -> None:
         self._dealloc_warn(self)
         self.raw.discard()
         # It would otherwise complain, as it is collected, that its file is closed.
         with contextlib.suppress(ValueError):
-            self._compressor.close()
-
-
-def is_writer(file: object) -> bool:
-    return isinstance(file, (_Writer, _Random))
+            self._inner.close()
 
 
 def buffered(raw: Raw, buffering: int) -> IO[bytes]:
     layer = _Writer if not raw.readable() else _Random if raw.writable() else _Reader
     raw.is_buffered = True
-    return layer(raw, buffering if buffering > 1 else BUFFER_BYTES)
+    return cast(IO[bytes], layer(raw, buffering if buffering > 1 else BUFFER_BYTES))
 
 
 def text(file: IO[bytes], encoding: str | None, errors: str | None, newline: str | None) -> IO[str]:
     if isinstance(file, _Writer):
         file.under_our_text = True
-        raw_of(file).prepare_for_text(encoding)
+        # The position decides whether a byte order mark is written.
+        if encoding and "".encode(encoding):
+            file.raw.find_end()
     # Text that this layer held back could be lost to another thread's write, or to an interrupt.
     return _Text(file, encoding, errors, newline, write_through=True)

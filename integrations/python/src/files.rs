@@ -4,8 +4,8 @@ use std::path::PathBuf;
 
 use bytes::Bytes;
 use pactfs_client::{TO_THE_END, check_joinable};
-use pactfs_types::{FsPath, Error, ErrorKind, Result};
-use pactfs_types::op::{AttributeChange, Detail, Op, Removal, WriteAt};
+use pactfs_types::op::{Answer, AttributeChange, Detail, Op, Removal, WriteAt};
+use pactfs_types::{Error, ErrorKind, FsPath, Result};
 use pyo3::prelude::*;
 use pyo3::types::PyBytes;
 
@@ -55,8 +55,11 @@ pub fn parse(path: &str) -> PyResult<FsPath> {
 
 /// `inode` is as `stat` gave it.
 fn expect(path: &FsPath, inode: &str) -> PyResult<Op> {
-    let inode = serde_json::from_str(inode).map_err(|error| raise(Error::invalid(error.to_string())))?;
-    Ok(Op::Expect { path: path.clone(), inode })
+    Ok(Op::Expect { path: path.clone(), inode: from_json(inode)? })
+}
+
+fn from_json<T: serde::de::DeserializeOwned>(record: &str) -> PyResult<T> {
+    serde_json::from_str(record).map_err(|error| raise(Error::invalid(error.to_string())))
 }
 
 #[pymethods]
@@ -95,10 +98,28 @@ impl Files {
         self.look(py, |files| files.list(&path, if stats { Detail::Stats } else { Detail::Names })).map(json)
     }
 
-    fn read<'py>(&self, py: Python<'py>, path: &str, offset: u64, size: Option<u64>) -> PyResult<Bound<'py, PyBytes>> {
+    /// Which version of the file this transaction has now. It counts as no read.
+    fn version(&self, py: Python, path: &str) -> PyResult<String> {
         let path = parse(path)?;
+        self.look(py, |files| files.version(&path)).map(json)
+    }
+
+    /// With a `version`, it fails if the transaction has rewritten those bytes since.
+    #[pyo3(signature = (path, offset, size, version = None))]
+    fn read<'py>(
+        &self,
+        py: Python<'py>,
+        path: &str,
+        offset: u64,
+        size: Option<u64>,
+        version: Option<&str>,
+    ) -> PyResult<Bound<'py, PyBytes>> {
+        let (path, version) = (parse(path)?, version.map(from_json).transpose()?);
         let parts = self.look(py, async |files| {
             let (mut reader, mut parts) = (files.reader(&path, offset, size.unwrap_or(TO_THE_END)), Vec::new());
+            if let Some(version) = version {
+                reader = reader.of_version(version);
+            }
             while let Some(part) = reader.next().await? {
                 parts.push(part);
             }
@@ -109,6 +130,28 @@ impl Files {
                 rest.split_off_mut(..part.len()).expect("the lengths add up").copy_from_slice(part);
             }
             Ok(())
+        })
+    }
+
+    /// Where a file's stored bytes lie. Blocks are written once, so equal extents mean equal bytes.
+    fn extents(&self, py: Python, path: &str) -> PyResult<String> {
+        let path = parse(path)?;
+        self.look(py, async |files| {
+            let (mut found, mut offset) = (Vec::new(), 0);
+            loop {
+                let step = vec![Op::Locate { path: path.clone(), offset, length: TO_THE_END }];
+                let Some(Answer::Located(page)) = files.run(step).await?.pop() else {
+                    return Err(Error::unavailable("the coordinator did not say where the bytes are"));
+                };
+                for extent in &page.extents {
+                    let block = page.blocks[extent.block as usize].id;
+                    found.push((extent.file_offset, extent.bytes, block, extent.block_offset));
+                }
+                if page.end_of_file {
+                    return Ok(json(found));
+                }
+                offset = page.end;
+            }
         })
     }
 

@@ -22,7 +22,8 @@ use crate::convert::{config, timeout};
 use crate::files::Files;
 use crate::runtime::{Local, raise};
 
-#[pymodule]
+// `runtime` counts on the GIL to keep a fork from catching its lock held.
+#[pymodule(gil_used = true)]
 mod _native {
     #[pymodule_export]
     use super::{Client, Transaction, files::Files, jobs::Jobs, writer::Writer};

@@ -18,18 +18,25 @@ PROGRAM = os.environ.get("PACTFS_PROGRAM") or shutil.which("pactfs")
 PATIENCE_S = 120
 
 
-class StillThere(Exception):
-    """An open bug has shown itself. Any other failure of its test is a broken set-up."""
+@pytest.hookimpl(wrapper=True)
+def pytest_runtest_makereport():
+    # Python 3.11 crashes pytest if a finalizer's error is shown while a failure is parsed.
+    gc.disable()
+    try:
+        return _failed_if_skipped((yield))
+    finally:
+        gc.enable()
 
 
 @pytest.hookimpl(wrapper=True)
-def pytest_runtest_makereport():
-    """Python 3.11 crashes pytest if a finalizer's error is shown while a failure, even an expected one, is parsed."""
-    gc.disable()
-    try:
-        return (yield)
-    finally:
-        gc.enable()
+def pytest_make_collect_report():
+    return _failed_if_skipped((yield))
+
+
+def _failed_if_skipped(report):
+    if report.skipped and os.environ.get("CI") == "true":
+        report.outcome, report.longrepr = "failed", f"no test may be skipped in CI: {report.longrepr}"
+    return report
 
 
 class Cluster:

@@ -76,16 +76,20 @@ def test_writers_of_one_file_do_not_conflict_unless_they_read(client, home):
     assert client.read(f"{home}/log") == b"214"
 
 
-def test_a_commit_includes_files_left_open_and_an_abort_drops_them(client, home):
-    with client.transaction() as txn:
+def test_a_commit_refuses_files_left_open_and_an_abort_drops_them(client, home):
+    with pytest.raises(pactfs.errors.Invalid, match="kept is still open"), client.transaction() as txn:
         kept = txn.open(f"{home}/kept", "w")
         kept.write("buffered")
+    assert client.outcome(txn.id) == "aborted"
     with client.transaction() as txn:
         dropped = txn.open(f"{home}/dropped", "w")
         dropped.write("buffered")
         txn.abort()
     assert kept.closed and dropped.closed
-    assert (client.listdir(home), client.read(f"{home}/kept")) == (["kept"], b"buffered")
+    for file in kept, dropped:
+        with pytest.raises(pactfs.errors.Invalid, match="discarded"):
+            file.close()
+    assert client.listdir(home) == []
 
 
 def test_opening_fails_early_and_changes_nothing(client, home):
@@ -114,7 +118,8 @@ def test_the_standard_library_takes_them_for_files(client, home):
 def test_a_close_that_returns_has_saved_the_file(client, home):
     doubtful = client.open(f"{home}/doubtful", "w")
     txn = client.transaction()
-    txn.open(f"{home}/committed", "w").write("whole")
+    with txn.open(f"{home}/committed", "w") as file:
+        file.write("whole")
     try:
         1 / 0
     except ZeroDivisionError:

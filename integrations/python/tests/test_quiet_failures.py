@@ -1,4 +1,4 @@
-"""Failures that nobody would have heard of: in generators, finalizers, caches, and reads that are tried again."""
+"""Failures that nobody would have heard of: in generators, finalizers, and reads that are tried again."""
 
 import contextlib
 import gc
@@ -10,6 +10,7 @@ import weakref
 from concurrent.futures import ThreadPoolExecutor
 
 import fsspec
+import pyarrow.parquet
 import pytest
 
 from pactfs import errors
@@ -108,75 +109,72 @@ def test_a_successful_exit_warns_of_the_file_that_it_discards(client, home):
     assert client.listdir(home) == []
 
 
-class Counted(io.RawIOBase):
-    """`io` closes it as it is collected, with no `__del__` in Python."""
+class Owner:
+    def __init__(self, end):
+        self.end = end
 
-    def __init__(self, file):
-        self.file = file
-
-    def writable(self):
-        return True
-
-    def write(self, data):
-        return self.file.write(data)
-
-    def close(self):
-        self.file.close()
-        super().close()
+    def __del__(self):
+        self.end()
 
 
-class Finalized:
-    def __init__(self, file):
-        self.write, self.close = file.write, weakref.finalize(self, file.close)
+def begun(file):
+    file.write("half" if isinstance(file, io.TextIOBase) else b"half")
+    return file
 
 
+def on_a_stack(file):
+    stack = contextlib.ExitStack()
+    stack.enter_context(file)
+    return stack
+
+
+def parquet_writer(spec, path):
+    table = pyarrow.table([[30, 31]], ["depth"])
+    writer = pyarrow.parquet.ParquetWriter(path, table.schema, filesystem=spec)
+    writer.write(table)
+    return writer
+
+
+def archive(spec, path):
+    zipped = fsspec.filesystem("zip", fo=spec.open(path, "wb"), mode="w")
+    zipped.pipe("first", b"")
+    return zipped
+
+
+DROPPED = {
+    **{mode: lambda spec, path, mode=mode: begun(spec.open(path, mode)) for mode in ("w", "wb", "ab", "r+", "r+b")},
+    "unbuffered": lambda spec, path: begun(spec.client.open(path, "wb", buffering=0)),
+    "gzip": lambda spec, path: begun(spec.open(path, "w", compression="gzip")),
+    "another's text layer": lambda spec, path: begun(io.TextIOWrapper(spec.open(path, "wb"))),
+    "another's buffer": lambda spec, path: begun(io.BufferedWriter(spec.open(path, "wb"))),
+    "__del__": lambda spec, path: Owner(begun(spec.open(path, "w")).close),
+    "__del__ of a block": lambda spec, path: Owner(on_a_stack(begun(spec.open(path, "wb"))).close),
+    "parquet": parquet_writer,
+    "archive": archive,
+}
+
+
+@pytest.mark.filterwarnings("ignore::pytest.PytestUnraisableExceptionWarning")
 @pytest.mark.parametrize("is_in_a_cycle", [False, True])
-@pytest.mark.parametrize("wrap", [Counted, Finalized])
-def test_a_wrapper_that_is_collected_publishes_nothing(client, home, wrap, is_in_a_cycle):
+@pytest.mark.parametrize("way", DROPPED)
+def test_a_file_or_a_writer_that_is_collected_publishes_nothing(client, spec, home, way, is_in_a_cycle):
     client.put(f"{home}/f", b"old")
-    file = client.open(f"{home}/f", "wb")
-    wrapper = wrap(file)
-    wrapper.write(b"half")
-    wrapper.cycle = is_in_a_cycle and wrapper
-    del wrapper
-    gc.collect()
+    with pytest.warns(RuntimeWarning, match=f"{home}/f was never closed"):
+        holder = [DROPPED[way](spec, f"{home}/f")]
+        holder.append(is_in_a_cycle and holder)
+        del holder
+        gc.collect()
     assert client.read(f"{home}/f") == b"old"
 
-    wrapper = wrap(client.open(f"{home}/f", "wb"))
-    wrapper.write(b"whole")
-    wrapper.close()
-    assert client.read(f"{home}/f") == b"whole"
+
+def test_a_finalizer_may_write_a_whole_file(client, home):
+    Owner(lambda: begun(client.open(f"{home}/f", "w")).close())
+    assert client.read(f"{home}/f") == b"half"
 
 
-@pytest.mark.parametrize("is_in_a_cycle", [False, True])
-def test_a_layer_of_pythons_over_such_a_wrapper_publishes_nothing(client, home, is_in_a_cycle):
-    file = client.open(f"{home}/f", "wb")
-    text = io.TextIOWrapper(io.BufferedWriter(Counted(file)))
-    text.write("half")
-    text.cycle = is_in_a_cycle and text
-    # From then on the outermost comes first in the collector's lists.
-    gc.collect()
-    del text
-    gc.collect()
-    assert client.listdir(home) == []
-
-    with io.TextIOWrapper(io.BufferedWriter(Counted(client.open(f"{home}/f", "wb")))) as text:
-        text.write("whole")
-    assert client.read(f"{home}/f") == b"whole"
-
-
-@pytest.mark.parametrize("cache", ["simplecache", "filecache"])
-@pytest.mark.parametrize("opener", [fsspec.open, lambda url, mode: fsspec.open_files([url], mode)])
-def test_a_cache_of_fsspecs_uploads_nothing_after_a_failure(client, home, cache, opener):
-    def write(data, divisor):
-        with opener(f"{cache}::pactfs://{home}/f", "wb") as file:
-            (file[0] if isinstance(file, list) else file).write(data)
-            1 / divisor
-
-    write(b"whole", 1)
-    with pytest.raises((ZeroDivisionError, errors.Invalid)):
-        write(b"half", 0)
-    assert client.read(f"{home}/f") == b"whole"
+def test_a_close_by_weakref_is_a_close_like_any_other(client, home):
+    weakref.finalize(set(), begun(client.open(f"{home}/f", "w")).close)
+    assert client.read(f"{home}/f") == b"half"
 
 
 def test_a_mappers_key_is_never_a_pattern(client, spec, home):

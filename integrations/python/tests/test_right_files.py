@@ -1,7 +1,6 @@
 """Calls act on the cluster, the transaction and the files that were meant, and hide no error."""
 
 import asyncio
-import contextlib
 import os
 import pickle
 import shutil
@@ -10,7 +9,7 @@ import sys
 import fsspec
 import pandas
 import pytest
-from conftest import PROGRAM, StillThere
+from conftest import PROGRAM
 
 import pactfs
 from pactfs import errors
@@ -129,7 +128,7 @@ def fail_at(monkeypatch, method, ending):
         lambda spec, home: spec.cat([f"{home}/a/f", f"{home}/b/f"], on_error="omit"),
         lambda spec, home: spec.get_mapper(home).getitems(["a/f", "b/f"], on_error="omit"),
         lambda spec, home: spec.get_mapper(home).pop("a/f"),
-        lambda spec, home: fsspec.get_mapper(f"pactfs://{home}").clear(),
+        lambda spec, home: spec.get_mapper(home).clear(),
     ],
 )
 def test_an_outage_is_never_a_short_answer(spec, home, monkeypatch, call):
@@ -260,11 +259,83 @@ def test_cat_under_run_does_not_go_on_in_what_put_has_written(cluster, client, h
     assert client.read(f"{home}/f", 0, 4) == b"old\n"
 
 
-@pytest.mark.xfail(strict=True, raises=StillThere, reason="`put` keeps the file's inode")
-def test_a_file_in_a_transaction_does_not_go_on_in_what_put_has_written(client, home):
-    client.put(f"{home}/f", b"old\n" * (10 << 20))
-    with contextlib.suppress(errors.Invalid), client.transaction() as txn, txn.open(f"{home}/f", "rb") as file:
-        assert file.read(4) == b"old\n"
-        txn.put(f"{home}/f", b"new\n" * (10 << 20))
-        if b"new" in file.read():
-            raise StillThere
+def rewrite(files, path, data):
+    with files.open(path, "wb") as file:
+        file.write(data)
+
+
+def empty_and_write(files, path, data):
+    files.truncate(path, 0)
+    files.write(path, 0, data)
+
+
+@pytest.mark.parametrize("replace", [pactfs.Files.put, rewrite, empty_and_write])
+@pytest.mark.parametrize("mode", ["rb", "r+b"])
+@pytest.mark.parametrize("is_own", [False, True])
+@pytest.mark.parametrize("hole", [0, 32])
+def test_a_file_in_a_transaction_never_splices_two_versions(client, home, replace, mode, is_own, hole):
+    client.write(f"{home}/f", hole, b"old\n" * 100)
+    with client.transaction() as txn, txn.open(f"{home}/f", mode, buffering=16) as file:
+        if is_own:
+            txn.write(f"{home}/f", hole, b"own\n" * 100)
+        assert file.read(hole + 1)[-1:] == b"o"
+        replace(txn, f"{home}/f", b"new\n" * 100)
+        with pytest.raises(errors.Invalid, match="rewritten"):
+            file.read()
+
+
+def test_a_hole_that_was_read_is_not_spliced_either(client, home):
+    client.write(f"{home}/f", 32, b"old\n")
+    with client.transaction() as txn, txn.open(f"{home}/f", "rb", buffering=0) as file:
+        assert file.read(4) == bytes(4)
+        txn.put(f"{home}/f", b"new\n" * 100)
+        with pytest.raises(errors.Invalid, match="rewritten"):
+            file.read()
+
+
+def test_nor_does_it_patch_a_version_that_it_has_not_read(client, home):
+    client.put(f"{home}/f", b"old")
+    with client.transaction() as txn:
+        file = txn.open(f"{home}/f", "r+b", buffering=0)
+        assert file.read(1) == b"o"
+        txn.put(f"{home}/f", b"new")
+        with pytest.raises(errors.Invalid, match="rewritten"):
+            file.write(b"!")
+        assert txn.read(f"{home}/f") == b"new"
+        txn.abort()
+
+
+SPLICER = """
+import subprocess, sys, pactfs, pytest
+with pactfs.connect().open(sys.argv[2], "rb", buffering=0) as file:
+    assert file.read(4) == b"old\\n"
+    subprocess.run([sys.argv[1], "put", "-", sys.argv[2]], input=b"new\\n" * 2, check=True)
+    with pytest.raises(pactfs.errors.Invalid, match="rewritten"):
+        file.read()
+"""
+
+
+def test_nor_does_it_go_on_in_what_another_process_of_its_run_has_put(cluster, client, home):
+    client.put(f"{home}/f", b"old\n" * 2)
+    cluster.run("run", "--", sys.executable, "-c", SPLICER, PROGRAM, f"{home}/f")
+
+
+def test_a_file_in_a_transaction_follows_appends_and_its_own_writes(client, home):
+    with client.transaction() as txn:
+        txn.put(f"{home}/f", b"abc")
+        with txn.open(f"{home}/f", "r+b", buffering=0) as file:
+            assert file.read(2) == b"ab"
+            txn.append(f"{home}/f", b"d")
+            file.seek(0), file.write(b"A")
+            assert file.read() == b"bcd"
+            file.truncate(0), file.seek(0), file.write(b"xy"), file.seek(0)
+            assert file.read() == b"xy"
+
+
+def test_patchers_of_different_ranges_do_not_conflict(client, home):
+    client.put(f"{home}/f", b"0123456789")
+    with client.transaction() as txn, txn.open(f"{home}/f", "r+b", buffering=0) as file:
+        file.seek(4)
+        file.write(file.read(2))
+        client.write(f"{home}/f", 0, b"ab")
+    assert client.read(f"{home}/f") == b"ab23454589"

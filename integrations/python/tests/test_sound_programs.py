@@ -2,9 +2,10 @@
 
 import base64
 import contextlib
-import gc
 import io
 import itertools
+import pickle
+import subprocess
 import sys
 import zipfile
 import zlib
@@ -15,7 +16,6 @@ import pyarrow
 import pyarrow.orc
 import pyarrow.parquet
 import pytest
-from conftest import StillThere
 
 from pactfs import errors
 
@@ -104,42 +104,19 @@ def test_a_footer_counts_though_a_layer_writes_a_short_header_of_its_own(client,
     assert module.read_table(pyarrow.BufferReader(zlib.decompress(client.read(f"{home}/f")))) == TABLE
 
 
-@pytest.mark.parametrize("is_in_a_cycle", [False, True])
-@pytest.mark.parametrize("cache", ["simplecache", "filecache"])
-def test_a_cache_of_fsspecs_uploads_no_file_that_was_dropped(client, home, cache, is_in_a_cycle):
-    client.put(f"{home}/f", b"old")
-    spec = fsspec.filesystem(cache, target_protocol="pactfs")
-    with pytest.warns(RuntimeWarning, match="never closed"):
-        file = spec.open(f"{home}/f", "w")
-        file.write("half")
-        file.cycle = is_in_a_cycle and file
-        del file
-        gc.collect()
-        assert client.read(f"{home}/f") == b"old"
-
-    with spec.open(f"{home}/f", "w") as file:
-        file.write("whole")
-    assert client.read(f"{home}/f") == b"whole"
-
-
 @pytest.mark.parametrize("mode", ["w", "a"])
-def test_closing_fsspecs_zip_filesystem_saves_its_archive(client, home, mode):
+def test_fsspecs_zip_filesystem_saves_its_archive_with_the_file_that_it_was_given(client, home, mode):
     def write(data, divisor):
-        with contextlib.closing(fsspec.filesystem("zip", fo=f"pactfs://{home}/f", mode=mode)) as archive:
-            archive.pipe(data.decode(), data)
-            1 / divisor
+        with client.open(f"{home}/f", {"w": "wb", "a": "r+b"}[mode]) as file:
+            with contextlib.closing(fsspec.filesystem("zip", fo=file, mode=mode)) as archive:
+                archive.pipe(data.decode(), data)
+                1 / divisor
 
+    client.put(f"{home}/f", b"")
     write(b"whole", 1)
     with pytest.raises(ZeroDivisionError):
         write(b"half", 0)
     assert zipfile.ZipFile(io.BytesIO(client.read(f"{home}/f"))).namelist() == ["whole"]
-
-
-def test_fsspecs_zip_filesystem_leaves_alone_a_file_that_it_was_given(client, home):
-    with client.open(f"{home}/f", "wb") as file:
-        archive = fsspec.filesystem("zip", fo=file, mode="w")
-        archive.close()
-        assert not file.closed
 
 
 def test_zipfile_can_look_at_a_short_file(client, home):
@@ -149,7 +126,7 @@ def test_zipfile_can_look_at_a_short_file(client, home):
 
 
 def test_a_mapper_can_omit_a_missing_key_that_looks_like_a_pattern(client, home):
-    mapper = fsspec.get_mapper(f"pactfs://{home}")
+    mapper = pickle.loads(pickle.dumps(fsspec.filesystem("pactfs").get_mapper(home)))
     mapper["a1"] = b"kept"
     assert mapper.getitems(["a[1]", "a1"], on_error="omit") == {"a1": b"kept"}
     assert isinstance(mapper.getitems(["b*"], on_error="return")["b*"], KeyError)
@@ -157,21 +134,50 @@ def test_a_mapper_can_omit_a_missing_key_that_looks_like_a_pattern(client, home)
         mapper.getitems(["a[1]"])
 
 
-def in_a_started_block(spec, arm):
-    with spec.start_transaction():
+def in_a_block(begin, arm):
+    with begin():
         arm()
 
 
-def on_a_stack(spec, arm):
-    with contextlib.ExitStack() as stack:
-        stack.enter_context(spec.transaction)
+def on_a_kept_stack(begin, arm):
+    with kept(contextlib.ExitStack()) as stack:
+        arm()
+        stack.enter_context(begin())
+
+
+def in_a_kept_generator(begin, arm):
+    @contextlib.contextmanager
+    def transaction():
+        with begin():
+            yield
+
+    with kept(transaction()):
         arm()
 
 
-def by_two_calls(spec, arm):
-    spec.start_transaction()
+def on_a_stack_that_was_handed_it(begin, arm):
+    with contextlib.ExitStack() as first:
+        first.enter_context(begin())
+        stack = kept(first.pop_all())
+    with stack:
+        arm()
+
+
+def by_two_calls(begin, arm):
     arm()
-    spec.end_transaction()
+    kept(begin()).commit()
+
+
+def in_a_wrapper_of_ones_own(begin, arm):
+    class Wrapper:
+        def __enter__(self):
+            self.txn = begin()
+
+        def __exit__(self, *_):
+            self.txn.commit()
+
+    with kept(Wrapper()):
+        arm()
 
 
 KEPT = []
@@ -183,105 +189,9 @@ def kept(wrapper):
     return wrapper
 
 
-def on_a_kept_stack(spec, arm):
-    with kept(contextlib.ExitStack()) as stack:
-        arm()
-        stack.enter_context(spec.transaction)
+def interrupt_at_every_call(client, home, transact):
+    """After each, a write by the shared filesystem must be saved."""
 
-
-def in_a_kept_generator(spec, arm):
-    @contextlib.contextmanager
-    def transaction():
-        with spec.transaction:
-            yield
-
-    with kept(transaction()):
-        arm()
-
-
-def in_nested_wrappers(spec, arm):
-    @contextlib.contextmanager
-    def inner():
-        with contextlib.ExitStack() as stack:
-            stack.enter_context(spec.transaction)
-            yield
-
-    @contextlib.contextmanager
-    def outer():
-        with inner():
-            yield
-
-    with kept(outer()):
-        arm()
-
-
-def in_a_generator_on_a_stack(spec, arm):
-    @contextlib.contextmanager
-    def transaction():
-        with spec.transaction:
-            yield
-
-    with kept(contextlib.ExitStack()) as stack:
-        KEPT.append(transaction())
-        stack.enter_context(KEPT[-1])
-        arm()
-
-
-def on_a_stack_that_was_filled_first(spec, arm):
-    stack = kept(contextlib.ExitStack())
-    stack.enter_context(spec.transaction)
-    with stack:
-        arm()
-
-
-def on_a_stack_that_was_handed_it(spec, arm):
-    with contextlib.ExitStack() as first:
-        first.enter_context(spec.transaction)
-        stack = kept(first.pop_all())
-    with stack:
-        arm()
-
-
-def by_two_calls_from_the_start(spec, arm):
-    arm()
-    spec.start_transaction()
-    spec.end_transaction()
-
-
-def in_a_wrapper_of_ones_own(spec, arm):
-    class Wrapper:
-        def __enter__(self):
-            spec.start_transaction()
-
-        def __exit__(self, *_):
-            spec.end_transaction()
-
-    with Wrapper():
-        arm()
-
-
-NOT_ON_3_10 = pytest.mark.skipif(sys.version_info < (3, 11), reason="a profiler's error skips a generator's handlers")
-UNSEEN = pytest.mark.xfail(strict=True, raises=StillThere, reason="nothing shows that the program meant to end it")
-
-
-@pytest.mark.filterwarnings("ignore::pytest.PytestUnraisableExceptionWarning")
-@pytest.mark.parametrize(
-    "transact",
-    [
-        in_a_started_block,
-        on_a_stack,
-        by_two_calls,
-        on_a_kept_stack,
-        in_a_kept_generator,
-        in_nested_wrappers,
-        pytest.param(in_a_generator_on_a_stack, marks=NOT_ON_3_10),
-        by_two_calls_from_the_start,
-        on_a_stack_that_was_filled_first,
-        on_a_stack_that_was_handed_it,
-        pytest.param(in_a_wrapper_of_ones_own, marks=UNSEEN),
-    ],
-)
-def test_ctrl_c_leaves_no_transaction_open_however_it_was_begun(client, home, transact):
     def interrupt(frame, event, _):
         nonlocal events_left
         if event == "call" and (events_left := events_left - 1) == -1:
@@ -296,9 +206,7 @@ def test_ctrl_c_leaves_no_transaction_open_however_it_was_begun(client, home, tr
         finally:
             sys.setprofile(None)
         spec.touch(f"{home}/{events}")
-        if not client.exists(f"{home}/{events}"):
-            spec.transaction.complete(commit=False)
-            raise StillThere
+        assert client.exists(f"{home}/{events}")
 
     for events in itertools.count():
         events_left = events
@@ -306,6 +214,39 @@ def test_ctrl_c_leaves_no_transaction_open_however_it_was_begun(client, home, tr
             pool.submit(session).result()
         if events_left >= 0:
             break
+    assert events > 0
+
+
+@pytest.mark.filterwarnings("ignore::pytest.PytestUnraisableExceptionWarning")
+@pytest.mark.parametrize(
+    "wrap",
+    [
+        in_a_block,
+        on_a_kept_stack,
+        in_a_kept_generator,
+        on_a_stack_that_was_handed_it,
+        by_two_calls,
+        in_a_wrapper_of_ones_own,
+    ],
+)
+def test_ctrl_c_lets_no_bound_transaction_swallow_later_writes_however_it_was_begun(client, home, wrap):
+    def begin():
+        txn = client.transaction()
+        txn.filesystem().makedirs(f"{home}/within", exist_ok=True)
+        return txn
+
+    interrupt_at_every_call(client, home, lambda _, arm: wrap(begin, arm))
+
+
+@pytest.mark.filterwarnings("ignore::pytest.PytestUnraisableExceptionWarning")
+def test_nor_a_started_one_of_fsspecs_in_a_block(client, home):
+    interrupt_at_every_call(client, home, lambda spec, arm: in_a_block(spec.start_transaction, arm))
+
+
+def test_a_started_one_that_is_never_ended_saves_nothing_and_says_so(client, home):
+    script = f"import fsspec; spec = fsspec.filesystem('pactfs'); spec.start_transaction(); spec.touch('{home}/f')"
+    said = subprocess.run([sys.executable, "-c", script], capture_output=True, text=True, check=True).stderr
+    assert "transaction was never ended" in said and client.listdir(home) == []
 
 
 def test_a_look_at_a_started_transaction_does_not_end_it(client, home):
@@ -397,25 +338,6 @@ def test_a_transaction_lasts_though_its_stacks_guard_has_let_go(client, home):
         spec.touch(f"{home}/f")
         assert client.listdir(home) == []
     assert client.listdir(home) == ["f"]
-
-
-def test_a_transaction_ends_with_a_generator_that_began_it_and_was_cut_short(client, home):
-    @contextlib.contextmanager
-    def transaction():
-        spec.start_transaction()
-        yield
-        spec.end_transaction()
-
-    def interrupt(frame, event, _):
-        if event == "call":
-            raise KeyboardInterrupt
-
-    spec = fsspec.filesystem("pactfs")
-    with pytest.raises(KeyboardInterrupt), kept(transaction()):
-        spec.touch(f"{home}/within")
-        sys.setprofile(interrupt)
-    spec.touch(f"{home}/later")
-    assert client.listdir(home) == ["later"]
 
 
 def test_a_transaction_may_outlast_the_generator_that_began_it(client, home):

@@ -1,13 +1,17 @@
-"""Which threads' work belongs to `with spec.transaction`."""
+"""Which threads' and processes' work belongs to `with spec.transaction`."""
 
 import asyncio
 import contextlib
 import contextvars
-from concurrent.futures import ThreadPoolExecutor
+import multiprocessing.pool
+import os
+import threading
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 
 import fsspec
 import pandas
 import pytest
+from conftest import PATIENCE_S
 
 from pactfs import errors
 
@@ -115,3 +119,78 @@ def test_another_tasks_url_is_not_drawn_into_a_transaction(client, spec, home):
     begun, done = asyncio.Event(), asyncio.Event()
     asyncio.run(both())
     assert client.listdir(home) == ["own"]
+
+
+@pytest.mark.parametrize("is_older", [False, True])
+def test_a_url_that_is_handed_to_a_process_never_escapes_the_transaction(client, spec, home, is_older):
+    with ProcessPoolExecutor(1, multiprocessing.get_context("spawn")) as pool:
+        if is_older:
+            pool.submit(int).result()
+        with pytest.raises(errors.Invalid, match="parent process"), spec.transaction:
+            pool.submit(FRAME.to_csv, f"pactfs://{home}/log", storage_options={"join": False}).result()
+            pool.submit(FRAME.to_csv, f"pactfs://{home}/part").result()
+        pool.submit(FRAME.to_csv, f"pactfs://{home}/afterwards").result()
+    assert client.listdir(home) == ["afterwards", "log"]
+
+
+def test_a_pool_that_a_failed_block_started_serves_its_retry(client, spec, home):
+    with contextlib.suppress(ZeroDivisionError), spec.transaction:
+        pool = multiprocessing.pool.ThreadPool(1)
+        1 / 0
+    with pool, spec.transaction:
+        pool.map(spec.touch, [f"{home}/retried"])
+    assert client.listdir(home) == ["retried"]
+
+
+def test_an_event_loop_that_a_failed_block_started_serves_later_work(client, spec, home):
+    """zarr starts one at its first use."""
+
+    async def write(name):
+        spec.pipe(f"{home}/{name}", b"")
+        await asyncio.to_thread(spec.pipe, f"{home}/{name}-on-a-thread", b"")
+
+    loop = asyncio.new_event_loop()
+    thread = threading.Thread(target=loop.run_forever)
+    try:
+        with contextlib.suppress(ZeroDivisionError), spec.transaction:
+            thread.start()
+            asyncio.run_coroutine_threadsafe(write("failed"), loop).result()
+            1 / 0
+        asyncio.run_coroutine_threadsafe(write("later"), loop).result()
+    finally:
+        loop.call_soon_threadsafe(loop.stop)
+        thread.join(PATIENCE_S)
+        loop.close()
+    assert client.listdir(home) == ["later", "later-on-a-thread"]
+
+
+def test_a_python_that_was_built_without_memfd_has_transactions(client, spec, home, monkeypatch):
+    monkeypatch.delattr(os, "memfd_create", raising=False)
+    with ProcessPoolExecutor(1, multiprocessing.get_context("spawn")) as pool, spec.transaction:
+        spec.pipe(f"{home}/f", b"")
+        refusal = pool.submit(FRAME.to_csv, f"pactfs://{home}/part").exception()
+    assert "parent process" in str(refusal) and client.listdir(home) == ["f"]
+
+
+@pytest.mark.filterwarnings("ignore:.*fork:DeprecationWarning")
+@pytest.mark.parametrize("fails", [True, False])
+def test_a_pool_that_forks_its_workers_in_a_block_serves_later_work(client, spec, home, fails):
+    FRAME.to_csv(f"pactfs://{home}/before")
+    with ProcessPoolExecutor(1, multiprocessing.get_context("fork")) as pool:
+        with contextlib.suppress(ZeroDivisionError), spec.transaction:
+            refusal = pool.submit(FRAME.to_csv, f"pactfs://{home}/within").exception(PATIENCE_S)
+            1 / (not fails)
+        pool.submit(FRAME.to_csv, f"pactfs://{home}/afterwards").result(PATIENCE_S)
+    assert isinstance(refusal, errors.Invalid) and client.listdir(home) == ["afterwards", "before"]
+
+
+def test_a_call_after_the_block_is_a_transaction_of_its_own(client, spec, home):
+    """That is fsspec's meaning. `Transaction.filesystem` refuses such a call."""
+    ended = threading.Event()
+    with ThreadPoolExecutor(1) as pool:
+        with pytest.raises(ZeroDivisionError), spec.transaction:
+            pool.submit(spec.touch, f"{home}/within").result()
+            pool.submit(lambda: ended.wait(PATIENCE_S) and spec.touch(f"{home}/late"))
+            1 / 0
+        ended.set()
+    assert client.listdir(home) == ["late"]

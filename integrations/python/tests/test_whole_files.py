@@ -1,6 +1,5 @@
 """A file is whole or absent, and its writer is told which."""
 
-import asyncio
 import contextlib
 import gc
 import gzip
@@ -16,7 +15,7 @@ import pandas
 import pyarrow.csv
 import pyarrow.fs
 import pytest
-from conftest import PATIENCE_S, StillThere
+from conftest import PATIENCE_S
 
 from pactfs import errors
 
@@ -94,13 +93,27 @@ def test_pandas_appends_one_byte_order_mark_in_a_transaction(client, spec, home,
     assert client.read(f"{home}/f") == "1\n2\n".encode(encoding)
 
 
-@pytest.mark.parametrize("opener", [lambda spec, url: spec.open(url, "a"), lambda _, url: fsspec.open(url, "a")])
+@pytest.mark.parametrize("opener", [lambda spec, url: spec.open(url, "a"), lambda _, url: fsspec.open(url, "ab")])
 def test_appenders_in_transactions_do_not_conflict(client, spec, home, opener):
     client.put(f"{home}/log", b"")
     with spec.transaction, opener(spec, f"pactfs://{home}/log") as file:
-        file.write("2")
+        file.write("2" if isinstance(file, io.TextIOBase) else b"2")
         client.append(f"{home}/log", b"1")
     assert client.read(f"{home}/log") == b"12"
+
+
+def test_an_appender_beneath_anothers_text_layer_has_read_the_size(client, spec, home):
+    client.put(f"{home}/log", b"")
+    with pytest.raises(errors.Conflict), spec.transaction, fsspec.open(f"pactfs://{home}/log", "a") as file:
+        file.write("2")
+        client.append(f"{home}/log", b"1")
+    assert client.read(f"{home}/log") == b"1"
+
+
+@pytest.mark.parametrize("compression", [None, "gzip"])
+def test_fsspecs_layers_do_not_hide_why_a_close_failed(client, home, compression):
+    with pytest.raises(errors.Exists), fsspec.open(f"pactfs://{home}/f", "x", compression=compression):
+        client.put(f"{home}/f", b"first")
 
 
 @pytest.mark.parametrize("replaced", [False, True])
@@ -115,6 +128,7 @@ def test_a_file_that_is_renamed_while_open_is_not_split(client, home, opened_as,
         txn.rename(f"{home}/draft", f"{home}/final")
         if replaced:
             txn.put(f"{home}/draft", b"another")
+        file.close()
     assert client.listdir(home) == ["link"]
 
 
@@ -137,10 +151,11 @@ def test_a_commit_refuses_a_part_that_has_gone_in(client, home):
 
 
 @pytest.mark.parametrize("compression", [None, "gzip", "zip"])
-def test_a_commit_closes_every_layer_of_a_file(spec, home, compression):
+def test_one_close_ends_every_layer_of_a_file(spec, home, compression):
     with spec.transaction:
         file = spec.open(f"{home}/f", "w", compression=compression)
         file.write("whole")
+        file.close()
     assert spec.read_text(f"{home}/f", compression=compression) == "whole"
 
 
@@ -148,7 +163,7 @@ def test_a_commit_closes_every_layer_of_a_file(spec, home, compression):
     "wrap",
     [
         lambda spec, path: fsspec.open(f"pactfs://{path}", "w").open(),
-        lambda spec, path: gzip.open(spec.open(path, "wb"), "wt"),
+        lambda spec, path: spec.open(path, "w", compression="gzip"),
         lambda spec, path: io.TextIOWrapper(spec.open(path, "wb")),
     ],
 )
@@ -207,10 +222,16 @@ def profiled(profiler, call):
 
 
 @pytest.mark.parametrize("mode, data", [("wb", b"whole"), ("w", "whole")])
-def test_closing_a_compressor_of_fsspecs_saves_its_file(client, home, mode, data):
-    file = fsspec.open(f"pactfs://{home}/f", mode, compression="gzip").open()
-    file.write(data)
-    file.close()
+def test_a_compressor_of_fsspecs_is_saved_by_closing_what_fsspec_open_gave(client, home, mode, data):
+    opened = fsspec.open(f"pactfs://{home}/f", mode, compression="gzip")
+    opened.open().write(data)
+    opened.close()
+    assert gzip.decompress(client.read(f"{home}/f")) == b"whole"
+
+    # A compressor leaves its file open.
+    with pytest.warns(RuntimeWarning, match="never closed"):
+        fsspec.open(f"pactfs://{home}/f", mode, compression="gzip").open().close()
+        gc.collect()
     assert gzip.decompress(client.read(f"{home}/f")) == b"whole"
 
 
@@ -225,10 +246,13 @@ def arrow(spec):
 
 
 @pytest.mark.parametrize("options", [dict(compression="gzip"), dict(buffer_size=4096)])
-def test_a_destructor_of_pyarrows_publishes_nothing(client, spec, home, options):
+def test_a_destructor_of_pyarrows_publishes_nothing_of_a_transaction_that_fails(client, spec, home, options):
     client.put(f"{home}/f", b"old")
-    arrow(spec).open_output_stream(f"{home}/f", **options).write(b"half")
-    gc.collect()
+    with pytest.raises(ZeroDivisionError), client.transaction() as txn:
+        arrow(txn.filesystem()).open_output_stream(f"{home}/f", **options).write(b"half")
+        # Python cannot tell that close from the program's own.
+        assert txn.read(f"{home}/f") != b"old"
+        1 / 0
     assert client.read(f"{home}/f") == b"old"
 
     with arrow(spec).open_output_stream(f"{home}/f", **options) as stream:
@@ -241,6 +265,15 @@ def test_an_exit_stack_that_fails_publishes_nothing(client, spec, home):
         stack.enter_context(fsspec.open(f"pactfs://{home}/a", "wb")).write(b"half")
         stack.enter_context(arrow(spec).open_output_stream(f"{home}/b")).write(b"half")
         stack.callback(client.open(f"{home}/c", "wb").close)
+        1 / 0
+    assert client.listdir(home) == []
+
+
+def test_a_failure_in_the_clean_up_of_a_stack_reaches_the_files_that_it_entered(client, spec, home):
+    """A stack passes that one to `__exit__`, outside any `except` block."""
+    with pytest.raises(ZeroDivisionError), contextlib.ExitStack() as stack:
+        stack.enter_context(spec.open(f"{home}/a", "wb")).write(b"half")
+        stack.enter_context(client.open(f"{home}/b", "w")).write("half")
         stack.callback(lambda: 1 / 0)
     assert client.listdir(home) == []
 
@@ -262,7 +295,8 @@ fs.put(f"{home}/done", b"")
 @pytest.mark.parametrize(
     "script, names",
     [
-        ("fs.transact(lambda txn: txn.open(f'{home}/data', 'w').write('x'))", ["data", "done"]),
+        ("fs.transact(lambda txn: txn.open(f'{home}/data', 'w').write('x'))", []),
+        ("fs.transact(lambda txn: txn.open(f'{home}/data', 'w').close())", ["data", "done"]),
         ("import atexit; atexit.register(fs.open(f'{home}/data', 'w').close)", ["data", "done"]),
         ("try:\n  with fs.open(f'{home}/data', 'w'): 1 / 0\nexcept ZeroDivisionError: pass", ["done"]),
         ("with fs.open(f'{home}/data', 'w'): sys.exit(0)", []),
@@ -277,35 +311,22 @@ def test_run_never_commits_without_a_file_that_was_lost_in_silence(cluster, clie
 
 
 @pytest.mark.parametrize("fails", [True, False])
-def test_a_close_on_another_thread_heeds_the_openers_failure(client, spec, home, fails):
-    client.put(f"{home}/f", b"old")
-    with contextlib.suppress(ZeroDivisionError), ThreadPoolExecutor(1) as pool:
-        stream = arrow(spec).open_output_stream(f"{home}/f")
+def test_a_close_heeds_only_its_own_threads_failure(client, home, fails):
+    def close():
         try:
-            stream.write(b"new")
             1 / (not fails)
         finally:
-            told = pool.submit(stream.close).exception()
-    assert (client.read(f"{home}/f"), bool(told)) == (b"old" if fails else b"new", fails)
+            file.close()
 
-
-@pytest.mark.parametrize("fails", [True, False])
-def test_a_close_on_another_thread_heeds_a_waiting_coroutines_failure(client, home, fails):
-    async def write():
-        file, waits = client.open(f"{home}/f", "wb"), threading.Event()
+    client.put(f"{home}/f", b"old")
+    with pytest.raises(KeyError), ThreadPoolExecutor(1) as pool:
+        file = client.open(f"{home}/f", "wb")
         try:
             file.write(b"new")
-            1 / (not fails)
+            raise KeyError
         finally:
-            asyncio.get_running_loop().call_soon(waits.set)
-            await asyncio.to_thread(lambda: waits.wait(PATIENCE_S) and file.close())
-
-    async def outer():
-        await write()
-
-    with pytest.raises(errors.Invalid) if fails else contextlib.nullcontext():
-        asyncio.run(outer())
-    assert client.exists(f"{home}/f") != fails
+            told = pool.submit(close).exception()
+    assert (client.read(f"{home}/f"), bool(told)) == (b"old" if fails else b"new", fails)
 
 
 def test_a_close_on_another_thread_ignores_failures_of_other_work(client, home):
@@ -343,9 +364,8 @@ def test_a_close_after_an_error_that_was_dealt_with_saves_the_file(client, home)
     assert client.read(f"{home}/f") == b"30\n"
 
 
-@pytest.mark.xfail(strict=True, raises=StillThere, reason="up to the close it runs exactly as the test above does")
-def test_a_close_after_a_failure_that_was_swallowed_publishes_nothing(client, home):
-    with contextlib.suppress(errors.Invalid):
-        write_until_an_error(client, f"{home}/f", ["30", "", "31", ""])
-    if client.exists(f"{home}/f"):
-        raise StillThere
+def test_a_transaction_takes_back_such_a_file_if_the_failure_leaves_its_block(client, home):
+    with pytest.raises(AssertionError), client.transaction() as txn:
+        write_until_an_error(txn, f"{home}/f", ["30", "", "31", ""])
+        assert txn.read(f"{home}/f") == b"30\n31\n"
+    assert client.listdir(home) == []
