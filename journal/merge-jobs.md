@@ -50,6 +50,9 @@ It commits its unsaved maps by itself, without `ExpectLasting` or `KeepRemoved`.
 it never used its transaction. What it read through `data` is in the win, and so reaches the record. `draining.rs` checks that the job still goes
 stale by it, after a change of scheduler. It now takes the run's lock on saving, so that it and an order to save do not both upload.
 
+The first versions of this test and of the one for eras both passed with the fault planted. With four maps, all had finished
+before the drain, so the seal held what they had read. And no session was opened after the failover, since sessions outlive it. Both now fail with the fault planted.
+
 ## FIFOs and sockets
 
 What a task saw has two new kinds of thing, at the end of the list, so released digests keep their values.
