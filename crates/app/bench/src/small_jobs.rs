@@ -36,7 +36,7 @@ impl SmallJobs {
         let output = root.join(&format!("scratch/small-{number}"))?;
         let spec = format!(
             "name = '{unique}-small-{number}'\ninput = ['{root}/small']\noutput = '{output}'\n\
-             [map]\ncommand = 'pactfs bench-task words'\n[reduce]\ncommand = 'pactfs bench-task sum'\ntasks = 1\n"
+             [map]\ncommand = 'pactfs-bench bench-task words'\n[reduce]\ncommand = 'pactfs-bench bench-task sum'\ntasks = 1\n"
         );
         run_job(&self.submitter, &submission(&spec)?).await?;
         let wait = due.elapsed();

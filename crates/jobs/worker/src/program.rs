@@ -8,6 +8,9 @@ use std::os::unix::fs::{PermissionsExt, symlink};
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
+/// The benchmarks' tasks run this, if it is installed beside our program.
+const BENCH: &str = "pactfs-bench";
+
 /// Fills `folder`, and returns where the whole program is. Call it before starting any process, which would inherit the
 /// files that are being written, and so keep them from being run.
 pub(crate) fn install(folder: &Path, for_other_accounts: bool) -> io::Result<PathBuf> {
@@ -15,10 +18,17 @@ pub(crate) fn install(folder: &Path, for_other_accounts: bool) -> io::Result<Pat
     fs::create_dir(folder.join("whole"))?;
     fs::set_permissions(folder.join("whole"), Permissions::from_mode(0o711))?;
     let ours = std::env::current_exe()?;
-    if for_other_accounts && closed_to_others(&ours).is_some() {
+    let is_closed = for_other_accounts && closed_to_others(&ours).is_some();
+    if is_closed {
         write_copy(&whole)?
     } else {
-        symlink(ours, &whole)?
+        symlink(&ours, &whole)?
+    }
+    let (bench, bench_on_path) = (ours.with_file_name(BENCH), folder.join(BENCH));
+    match bench.exists() {
+        true if is_closed => _ = fs::copy(bench, bench_on_path)?,
+        true => symlink(bench, bench_on_path)?,
+        false => {}
     }
     if let Err(error) = write_courier(&on_path, &whole).and_then(|()| try_out(&on_path)) {
         tracing::info!(%error, "tasks will start the whole program for each of their commands");

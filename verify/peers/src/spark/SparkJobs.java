@@ -90,7 +90,7 @@ public final class SparkJobs {
   }
 
   private static JavaRDD<byte[]> pipe(JavaRDD<byte[]> input, String pactfs, String script) {
-    List<String> command = List.of("bash", "-o", "pipefail", "-c", "task() { \"$0\" bench-task \"$1\"; }; " + script, pactfs);
+    List<String> command = List.of("bash", "-o", "pipefail", "-c", "task() { \"$0\"-bench bench-task \"$1\"; }; " + script, pactfs);
     // `pipe` puts the last newline back.
     return input.filter(text -> text.length > 0).map(text -> new String(text, 0, text.length - 1, ISO_8859_1))
         .pipe(command, Map.of("LC_ALL", "C"), false, PIPE_BYTES, ISO_8859_1.name())

@@ -48,6 +48,7 @@ pub async fn run(plan: &NightPlan, export: Option<PathBuf>) -> Result<BenchRepor
     let programs = root.join(PROGRAM_FOLDER);
     fs::create_dir(&programs)?;
     std::os::unix::fs::symlink(crate::testbed::pactfs_program()?, programs.join("pactfs"))?;
+    std::os::unix::fs::symlink(std::env::current_exe()?, programs.join("pactfs-bench"))?;
     let slots = Slots::create(&root, cores())?;
     let (start, cpu_before_s) = (Instant::now(), cpu::machine_s()?);
     let jobs = plan.jobs.iter().map(|job| {

@@ -144,7 +144,7 @@ async fn run_as_job(
 
     let spec = format!(
         "name = '{name}'\ninput = ['{root}/{name}/lists']\noutput = '{root}/{name}/findings'\n\
-         [map]\ncommand = 'pactfs bench-task data-tasks {root}'\n"
+         [map]\ncommand = 'pactfs-bench bench-task data-tasks {root}'\n"
     );
     run_job(&jobs, &submission(&spec)?).await?;
 

@@ -187,12 +187,12 @@ impl NightJob {
     pub fn map_command(&self, tools: &Tools) -> String {
         let Tools { put, mkdir, rename, .. } = tools;
         match self.kind {
-            JobKind::Words => "pactfs bench-task words".into(),
-            JobKind::Kmers => "pactfs bench-task kmers".into(),
-            JobKind::Sort => "pactfs bench-task position".into(),
-            JobKind::Patch => "pactfs bench-task pile $PACTFS_OUT/depth.bin".into(),
+            JobKind::Words => "pactfs-bench bench-task words".into(),
+            JobKind::Kmers => "pactfs-bench bench-task kmers".into(),
+            JobKind::Sort => "pactfs-bench bench-task position".into(),
+            JobKind::Patch => "pactfs-bench bench-task pile $PACTFS_OUT/depth.bin".into(),
             JobKind::Scatter => format!(
-                "set -e; pactfs bench-task lanes; to=$PACTFS_OUT/task-$PACTFS_TASK; {mkdir} $to; \
+                "set -e; pactfs-bench bench-task lanes; to=$PACTFS_OUT/task-$PACTFS_TASK; {mkdir} $to; \
                  for n in {{0..{last}}}; do {put} lane-$n $to/draft; {rename} $to/draft $to/lane-$n; done",
                 last = LANES - 1
             ),
@@ -200,7 +200,7 @@ impl NightJob {
     }
 
     pub fn combine_command(&self) -> Option<&'static str> {
-        matches!(self.kind, JobKind::Words | JobKind::Kmers).then_some("pactfs bench-task sum")
+        matches!(self.kind, JobKind::Words | JobKind::Kmers).then_some("pactfs-bench bench-task sum")
     }
 
     pub fn reduce_command(&self) -> Option<&'static str> {

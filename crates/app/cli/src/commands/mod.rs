@@ -109,9 +109,6 @@ pub enum Command {
     Serve(node::ServeCommand),
     /// Measure, and check every answer; on a cluster of its own, unless --cluster is given
     Bench(bench::BenchArgs),
-    /// The programs that the benchmarks' tasks run
-    #[command(hide = true)]
-    BenchTask(bench::BenchArgs),
     /// Print the script that completes commands in a shell
     #[command(after_help = "Example:\n  source <(pactfs completions bash)")]
     Completions { shell: clap_complete::Shell },
@@ -142,7 +139,7 @@ impl Command {
             Self::Node(node) => node.run(context),
             Self::User(user) => user.run(context),
             Self::Serve(serve) => serve.run(context),
-            Self::Bench(_) | Self::BenchTask(_) => bench::hand_over(),
+            Self::Bench(_) => bench::hand_over(),
             Self::Completions { shell } => {
                 let mut script = Vec::new();
                 clap_complete::generate(shell, &mut Arguments::command(), "pactfs", &mut script);
