@@ -1,7 +1,7 @@
 //! Writes and jobs outlast a spell in which the namenodes or the datanodes have no room.
 
 use futures::future::join;
-use pactfs_job_api::JobState;
+use pactfs_job_api::{AttemptOutcome, JobState};
 use pactfs_types::op::{Op, USER_NOTE_BYTES_MAX, WriteAt};
 use pactfs_types::{ErrorKind, Role};
 
@@ -9,6 +9,7 @@ use super::{SECOND, path, play, play_adjusted, until};
 use crate::dice::Dice;
 use crate::jobs::{Habits, JobPlan};
 use crate::knobs::Knobs;
+use crate::machine::LinkCut;
 use crate::world::World;
 
 fn with_one_task(knobs: &mut Knobs) {
@@ -17,6 +18,12 @@ fn with_one_task(knobs: &mut Knobs) {
     let (submitted_after, any) = (SECOND, knobs.jobs.remove(0));
     let plain = JobPlan { cancelled_after: None, doomed: None, has_setup: false, ..any };
     knobs.jobs = vec![JobPlan { maps: 1, reduces: 0, submitted_after, map_habits, ..plain }];
+}
+
+/// It outlasts the time that the cluster takes to notice a full disk.
+fn with_one_long_task(knobs: &mut Knobs) {
+    with_one_task(knobs);
+    knobs.jobs[0].map_habits.takes_ms_max = 16_000;
 }
 
 fn set_nearly_full(world: &World, is_so: bool) {
@@ -132,5 +139,32 @@ fn a_task_is_not_blamed_for_full_datanodes() {
         set_datanodes_full(&world, false);
         let status = world.job_client().wait("job0", |_| {}).await.unwrap();
         assert_eq!((status.state, world.jobs.lock().told.len()), (JobState::Published, 1), "{:?}", status.error);
+    });
+}
+
+#[test]
+fn a_scheduler_that_no_worker_can_reach_gives_up_its_lease() {
+    // Either may be the active one.
+    for unreachable in 0..2 {
+        play_adjusted(4, with_one_task, |world| async move {
+            let names = |role| Vec::from_iter(world.all(role).map(|machine| machine.name));
+            until(&world, || world.counted("executions") > 0).await;
+            let (from, to) = ([Role::Worker, Role::Scheduler].map(names).concat(), names(Role::Scheduler)[unreachable]);
+            let _cut = world.fabric.sever(LinkCut { from, to: vec![to], loses_frames: true });
+            assert_eq!(world.job_client().wait("job0", |_| {}).await.unwrap().state, JobState::Published);
+        });
+    }
+}
+
+#[test]
+fn a_timeline_keeps_the_attempts_that_ended_while_the_namenodes_were_full() {
+    play_adjusted(2, with_one_long_task, |world| async move {
+        until(&world, || world.counted("executions") > 0).await;
+        set_nearly_full(&world, true);
+        world.host.sleep(80 * SECOND).await;
+        expect_publication_once_there_is_room(&world).await;
+        let attempts = world.job_client().attempts("job0").await.unwrap();
+        assert_eq!(attempts.len() as u64, world.counted("executions"));
+        assert!(attempts.iter().any(|attempt| attempt.outcome == AttemptOutcome::Interrupted));
     });
 }
