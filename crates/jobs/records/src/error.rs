@@ -24,6 +24,13 @@ impl Error {
         Error::Malformed(why.into())
     }
 
+    pub(crate) fn nul_byte() -> Error {
+        Error::malformed(
+            "the file holds a NUL byte, so it is damaged, is UTF-16, or is not text; \
+             save text as UTF-8, and use format = \"files\" for binary input",
+        )
+    }
+
     pub(crate) fn line_too_long() -> Error {
         Error::Malformed(format!("a line is longer than {} MiB", crate::LINE_BYTES_MAX >> 20))
     }

@@ -18,7 +18,7 @@ mod input;
 mod shuffle;
 
 pub use error::{Error, Result};
-pub use input::{HEAD_BYTES, ReadAt, RecordFormat, Split, plan_splits};
+pub use input::{HEAD_BYTES, ReadAt, Reading, RecordFormat, Split, Splits, plan_splits, plan_splits_of_first_release};
 pub use shuffle::{KeySample, Partition, Partitioning, RunIndex, SortBudget, Sorter, merge};
 
 /// The longest line that is ever held in memory. Input in [`RecordFormat::Lines`] is streamed, and has no such limit.

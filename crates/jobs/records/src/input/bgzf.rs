@@ -8,9 +8,9 @@ use std::io::{BufRead, Read};
 
 use flate2::bufread::GzDecoder;
 
+use super::packing::Packing;
 use super::split::Split;
 use super::stored::StoredBytes;
-use crate::input::text::GZIP_MAGIC;
 use crate::{Error, Result};
 
 pub const HEADER_BYTES: usize = 18;
@@ -29,6 +29,14 @@ pub fn block_bytes(bytes: &[u8]) -> Option<usize> {
     }
 }
 
+/// What came next in the file.
+pub enum Found {
+    Text,
+    EndOfFile,
+    /// One that is not BGZF. Only a whole file may have that.
+    OtherStream,
+}
+
 pub struct BgzfBlocks<'a> {
     stored: StoredBytes<'a>,
     split: Split,
@@ -36,10 +44,11 @@ pub struct BgzfBlocks<'a> {
     boundary: Option<u64>,
     /// The last block held text, so the file must not end here.
     more_is_due: bool,
+    allow_missing_eof: bool,
 }
 
 impl<'a> BgzfBlocks<'a> {
-    pub fn open(mut stored: StoredBytes<'a>, split: Split) -> Result<BgzfBlocks<'a>> {
+    pub fn open(mut stored: StoredBytes<'a>, split: Split, allow_missing_eof: bool) -> Result<BgzfBlocks<'a>> {
         while stored.offset() < split.end {
             let available = stored.peek(HEADER_BYTES)?;
             if block_bytes(available).is_some() {
@@ -49,7 +58,7 @@ impl<'a> BgzfBlocks<'a> {
             stored.consume(to_next_candidate);
         }
         let boundary = (stored.offset() >= split.end).then_some(0);
-        Ok(BgzfBlocks { stored, split, unpacked_bytes: 0, boundary, more_is_due: false })
+        Ok(BgzfBlocks { stored, split, unpacked_bytes: 0, boundary, more_is_due: false, allow_missing_eof })
     }
 
     /// How much text comes before the next split's first block, once that block has been reached.
@@ -57,36 +66,47 @@ impl<'a> BgzfBlocks<'a> {
         self.boundary
     }
 
-    /// Whether a BGZF stream has ended here, and plain gzip follows.
-    pub fn is_at_plain_gzip(&mut self) -> Result<bool> {
+    /// How the next stream is packed, if BGZF has ended here and another follows.
+    fn other_stream(&mut self) -> Result<Option<Packing>> {
         let next = self.stored.peek(HEADER_BYTES)?;
-        // With extra fields it may be a damaged block.
-        let is_plain = next.starts_with(&GZIP_MAGIC) && next.get(3).is_some_and(|flags| flags & HAS_EXTRA_FIELDS == 0);
-        Ok(is_plain && !self.more_is_due)
+        // With extra fields, gzip may be a damaged block.
+        let is_plain = next.get(3).is_some_and(|flags| flags & HAS_EXTRA_FIELDS == 0);
+        let packing = Packing::of(next).filter(|&packing| packing != Packing::Gzip || is_plain);
+        Ok(packing.filter(|_| !self.more_is_due || self.allow_missing_eof))
     }
 
     pub fn into_rest(self) -> StoredBytes<'a> {
         self.stored
     }
 
-    /// Appends the text of the next block that has any. In a whole file it stops at plain gzip.
-    pub fn unpack_into(&mut self, text: &mut Vec<u8>) -> Result<()> {
-        while self.stored.offset() < self.split.file_bytes {
+    /// Appends the text of the next block that has any.
+    pub fn unpack_into(&mut self, text: &mut Vec<u8>) -> Result<Found> {
+        let damaged_at = |offset| Error::Malformed(format!("the BGZF file is truncated or damaged at byte {offset}"));
+        loop {
+            let block_end = self.stored.offset();
+            self.stored.skip_padding()?;
             let offset = self.stored.offset();
+            if offset == self.split.file_bytes {
+                break;
+            }
+            // Zeros that do not follow an end-of-file block have taken the place of blocks.
+            if offset > block_end && self.more_is_due {
+                return Err(damaged_at(block_end));
+            }
             if offset >= self.split.end {
                 self.boundary.get_or_insert(self.unpacked_bytes);
             }
-            match self.is_at_plain_gzip()? {
-                true if self.split.is_whole_file() => return Ok(()),
-                true => {
+            match self.other_stream()? {
+                Some(_) if self.split.is_whole_file() => return Ok(Found::OtherStream),
+                Some(packing) => {
                     return Err(Error::Malformed(format!(
-                        "the file begins as BGZF, and so was split, but has plain gzip at byte {offset}; \
+                        "the file begins as BGZF, and so was split, but has plain {packing} at byte {offset}; \
                          pack it anew with bgzip, or set `split` to more than its size"
                     )));
                 }
-                false => {}
+                None => {}
             }
-            let damaged = || Error::Malformed(format!("the BGZF file is truncated or damaged at byte {offset}"));
+            let damaged = || damaged_at(offset);
             let stored_bytes = block_bytes(self.stored.peek(HEADER_BYTES)?).ok_or_else(damaged)?;
             let block = self.stored.peek(stored_bytes)?.get(..stored_bytes).ok_or_else(damaged)?;
             let mut decoder = GzDecoder::new(block).take(BLOCK_BYTES_MAX as u64 + 1);
@@ -98,12 +118,15 @@ impl<'a> BgzfBlocks<'a> {
             self.unpacked_bytes += bytes as u64;
             self.more_is_due = bytes > 0;
             if bytes > 0 {
-                return Ok(());
+                return Ok(Found::Text);
             }
         }
-        if self.more_is_due {
-            return Err(Error::malformed("the BGZF file is truncated: its end-of-file block is missing"));
+        if self.more_is_due && !self.allow_missing_eof {
+            return Err(Error::malformed(
+                "the BGZF file has no end-of-file block: either it is truncated, as when its writer was killed, or it \
+                 comes from a sequencer that writes none; if you know it to be whole, set `allow_missing_eof = true`",
+            ));
         }
-        Ok(())
+        Ok(Found::EndOfFile)
     }
 }

@@ -27,6 +27,5 @@ pub fn copy(text: &mut Text, split: &Split) -> Result<()> {
 }
 
 fn refuse_nul(bytes: &[u8]) -> Result<()> {
-    let why = "the file holds a NUL byte, so it is not lines of text; use format = \"files\" for binary input";
-    memchr::memchr(0, bytes).map_or(Ok(()), |_| Err(Error::malformed(why)))
+    memchr::memchr(0, bytes).map_or(Ok(()), |_| Err(Error::nul_byte()))
 }

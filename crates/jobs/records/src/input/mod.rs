@@ -14,17 +14,20 @@
 mod bgzf;
 mod fastq;
 mod lines;
+mod packing;
 mod split;
 mod stored;
 mod text;
 
 use std::io::Write;
+use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
 use crate::Result;
+use packing::Packing;
 pub use split::{ReadAt, Split};
-use text::{GZIP_MAGIC, Text};
+use text::Text;
 
 /// How much of a file's beginning [`plan_splits`] wants to see.
 pub const HEAD_BYTES: usize = 16 << 10;
@@ -36,7 +39,7 @@ pub enum RecordFormat {
     /// A line of text. A NUL byte marks the file as binary, which is an error.
     #[default]
     Lines,
-    /// Four lines: name, bases, `+`, qualities.
+    /// A name, bases, `+` and qualities, which a task gets as four lines.
     Fastq,
     /// Two FASTQ records, the mates of a pair.
     FastqInterleaved,
@@ -44,39 +47,89 @@ pub enum RecordFormat {
     Bytes,
 }
 
+/// How a split is read.
+#[derive(Clone, Copy, Debug)]
+pub struct Reading {
+    pub format: RecordFormat,
+    /// Takes BGZF that lacks its empty last block, and so may have been cut short.
+    pub allow_missing_eof: bool,
+}
+
+impl From<RecordFormat> for Reading {
+    fn from(format: RecordFormat) -> Self {
+        Self { format, allow_missing_eof: false }
+    }
+}
+
 /// Cuts a file into splits of `split_bytes` stored bytes. An empty file is one empty split.
 ///
 /// `head` is the file's first [`HEAD_BYTES`], or all of a shorter one. It is not looked at, and may be empty, when
-/// `file_bytes <= split_bytes`. Plain gzip stays whole, as do interleaved reads whose names do not show their pairing.
-pub fn plan_splits(
-    format: RecordFormat,
-    file_bytes: u64,
-    split_bytes: u64,
-    head: &[u8],
-) -> impl ExactSizeIterator<Item = Split> + use<> {
+/// `file_bytes <= split_bytes`. A file whose records cannot be found from its middle stays whole: one that is packed
+/// other than as BGZF, wrapped FASTQ, and interleaved reads whose names do not show their pairing.
+pub fn plan_splits(format: RecordFormat, file_bytes: u64, split_bytes: u64, head: &[u8]) -> Splits {
+    let split_bytes = if is_splittable(format, head) { split_bytes } else { u64::MAX };
+    plan_splits_of_first_release(format, file_bytes, split_bytes, head)
+}
+
+fn is_splittable(format: RecordFormat, head: &[u8]) -> bool {
+    Packing::of(head).is_none_or(|packing| packing == Packing::Gzip)
+        && !text::is_utf16(head)
+        && (format == RecordFormat::Lines || fastq::has_four_line_reads(&text::unpack_head(head)))
+}
+
+/// As [`plan_splits`], for a job that the first release recorded. Its finished tasks are known by number, so its files
+/// must be cut as they were then, even those that no task can read in pieces.
+pub fn plan_splits_of_first_release(format: RecordFormat, file_bytes: u64, split_bytes: u64, head: &[u8]) -> Splits {
     let bgzf = file_bytes > split_bytes && bgzf::block_bytes(head).is_some();
     let stays_whole = file_bytes <= split_bytes
         || format == RecordFormat::Bytes
-        || (head.starts_with(&GZIP_MAGIC) && !bgzf)
+        || (Packing::of(head) == Some(Packing::Gzip) && !bgzf)
         || (format == RecordFormat::FastqInterleaved && !fastq::names_show_pairs(&text::unpack_head(head)));
     let step = if stays_whole { file_bytes } else { split_bytes }.max(1);
-    (0..file_bytes.div_ceil(step).max(1) as usize).map(move |number| {
-        let start = number as u64 * step;
-        Split { start, end: file_bytes.min(start.saturating_add(step)), file_bytes, bgzf }
-    })
+    Splits { numbers: 0..file_bytes.div_ceil(step).max(1) as usize, step, file_bytes, bgzf }
 }
+
+/// A file's splits, which may be too many to hold.
+pub struct Splits {
+    numbers: Range<usize>,
+    step: u64,
+    file_bytes: u64,
+    bgzf: bool,
+}
+
+impl Iterator for Splits {
+    type Item = Split;
+
+    fn next(&mut self) -> Option<Split> {
+        let Self { step, file_bytes, bgzf, .. } = *self;
+        let start = self.numbers.next()? as u64 * step;
+        Some(Split { start, end: file_bytes.min(start.saturating_add(step)), file_bytes, bgzf })
+    }
+
+    fn size_hint(&self) -> (usize, Option<usize>) {
+        self.numbers.size_hint()
+    }
+}
+
+impl ExactSizeIterator for Splits {}
 
 impl Split {
     /// Writes this split's records, unpacked, to `out` in large pieces, and returns how many bytes that was.
     /// A last line that lacks its newline gets one. After an error, `out` may have received some of the records.
-    pub fn copy_records(&self, format: RecordFormat, source: &mut dyn ReadAt, out: &mut dyn Write) -> Result<u64> {
+    pub fn copy_records(
+        &self,
+        reading: impl Into<Reading>,
+        source: &mut dyn ReadAt,
+        out: &mut dyn Write,
+    ) -> Result<u64> {
+        let Reading { format, allow_missing_eof } = reading.into();
         let copy = match format {
             RecordFormat::Lines => lines::copy,
             RecordFormat::Fastq => fastq::copy_reads,
             RecordFormat::FastqInterleaved => fastq::copy_pairs,
             RecordFormat::Bytes => return source.copy_to(self.start..self.end, out).map(|()| self.end - self.start),
         };
-        let mut text = Text::open(*self, source, out)?;
+        let mut text = Text::open(*self, allow_missing_eof, source, out)?;
         copy(&mut text, self)?;
         text.finish()
     }

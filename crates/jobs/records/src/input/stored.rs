@@ -19,7 +19,7 @@ pub struct StoredBytes<'a> {
     consumed: usize,
     /// The offset in the file of the byte after `buffer`.
     pub next_offset: u64,
-    /// The source's own failure, which a gzip decoder in between must not pass off as damage.
+    /// The source's own failure, which a decoder in between must not pass off as damage.
     pub failure: Option<io::Error>,
 }
 
@@ -42,6 +42,14 @@ impl<'a> StoredBytes<'a> {
             self.buffer = buffer;
         }
         Ok(&self.buffer[self.consumed..])
+    }
+
+    /// Moves past any zeros.
+    pub fn skip_padding(&mut self) -> Result<()> {
+        while let zeros @ 1.. = self.peek(1)?.iter().take_while(|&&byte| byte == 0).count() {
+            self.consumed += zeros;
+        }
+        Ok(())
     }
 
     /// Appends the next bytes to `text`, or none at the end of the file. Unless they were peeked at, they go straight there.

@@ -8,41 +8,62 @@ use std::io::{self, Read, Write};
 use flate2::bufread::MultiGzDecoder;
 
 use super::bgzf;
+use super::packing::{Packing, Stream};
 use super::split::{ReadAt, Split};
 use super::stored::{STEP_BYTES, StoredBytes};
 use crate::{Error, LINE_BYTES_MAX, Result};
 
-pub const GZIP_MAGIC: [u8; 2] = [0x1f, 0x8b];
-
 enum Unpacker<'a> {
     Plain(StoredBytes<'a>),
-    Gzip(Box<MultiGzDecoder<StoredBytes<'a>>>),
-    /// Empty only while it gives way to `Gzip`.
-    Bgzf(Option<bgzf::BgzfBlocks<'a>>),
+    Stream(Box<Stream<'a>>),
+    Bgzf(bgzf::BgzfBlocks<'a>),
+    /// After a file's last stream.
+    Ended,
 }
 
-impl Unpacker<'_> {
+impl<'a> Unpacker<'a> {
+    /// For what `stored` has next, which is the file's start or follows a stream.
+    fn open(mut stored: StoredBytes<'a>, allow_missing_eof: bool) -> Result<Self> {
+        let (split, offset) = (stored.split, stored.offset());
+        let head = stored.peek(bgzf::HEADER_BYTES)?;
+        match Packing::of(head) {
+            _ if bgzf::block_bytes(head).is_some() => {
+                bgzf::BgzfBlocks::open(stored, split, allow_missing_eof).map(Self::Bgzf)
+            }
+            Some(packing) if split.is_whole_file() => Ok(Self::Stream(Box::new(Stream::open(packing, stored)?))),
+            Some(packing) => Err(Error::Malformed(format!("a {packing} file cannot be split; submit the job afresh"))),
+            None if offset == 0 => Ok(Self::Plain(stored)),
+            None if head.is_empty() => Ok(Self::Ended),
+            None => Err(Error::Malformed(format!(
+                "the file is truncated or damaged: other bytes follow the end of its packed data, at byte {offset}"
+            ))),
+        }
+    }
+
     /// Appends some text, or none at the end of the file.
-    fn unpack_into(&mut self, text: &mut Vec<u8>) -> Result<()> {
-        match self {
-            Unpacker::Plain(stored) => stored.read_into(text),
-            Unpacker::Gzip(decoder) => match decoder.take(STEP_BYTES as u64).read_to_end(text) {
-                Ok(_) => Ok(()),
-                Err(damage) => Err(match decoder.get_mut().failure.take() {
-                    Some(failure) => Error::Read(failure),
-                    None => Error::Malformed(format!("the gzip file is truncated or damaged: {damage}")),
-                }),
-            },
-            Unpacker::Bgzf(slot) => {
-                let (blocks, held) = (slot.as_mut().expect("it is never left empty"), text.len());
-                blocks.unpack_into(text)?;
-                if text.len() > held || !blocks.is_at_plain_gzip()? {
-                    return Ok(());
-                }
-                *self = Unpacker::Gzip(Box::new(MultiGzDecoder::new(slot.take().expect("just used").into_rest())));
-                self.unpack_into(text)
+    fn unpack_into(&mut self, text: &mut Vec<u8>, allow_missing_eof: bool) -> Result<()> {
+        let held = text.len();
+        while text.len() == held {
+            let goes_on = match self {
+                Self::Plain(stored) => return stored.read_into(text),
+                Self::Stream(stream) => stream.unpack_into(text)?,
+                Self::Bgzf(blocks) => match blocks.unpack_into(text)? {
+                    bgzf::Found::Text | bgzf::Found::EndOfFile => return Ok(()),
+                    bgzf::Found::OtherStream => false,
+                },
+                Self::Ended => return Ok(()),
+            };
+            if !goes_on {
+                let mut rest = match std::mem::replace(self, Self::Ended) {
+                    Self::Stream(stream) => stream.into_rest(),
+                    Self::Bgzf(blocks) => blocks.into_rest(),
+                    Self::Plain(_) | Self::Ended => unreachable!("nothing follows these"),
+                };
+                rest.skip_padding()?;
+                *self = Self::open(rest, allow_missing_eof)?;
             }
         }
+        Ok(())
     }
 
     /// The position at which the next split starts, or `u64::MAX` while that lies beyond what has been unpacked.
@@ -51,17 +72,20 @@ impl Unpacker<'_> {
             Unpacker::Plain(stored) if stored.split.end < stored.split.file_bytes => {
                 stored.split.end - stored.split.start
             }
-            Unpacker::Plain(_) | Unpacker::Gzip(_) => u64::MAX,
-            Unpacker::Bgzf(blocks) => blocks.as_ref().and_then(bgzf::BgzfBlocks::boundary).unwrap_or(u64::MAX),
+            Unpacker::Plain(_) | Unpacker::Stream(_) | Unpacker::Ended => u64::MAX,
+            Unpacker::Bgzf(blocks) => blocks.boundary().unwrap_or(u64::MAX),
         }
     }
 }
 
 pub struct Text<'a> {
     unpacker: Unpacker<'a>,
+    allow_missing_eof: bool,
     out: &'a mut dyn Write,
-    /// `buffer[kept..cursor]` is kept but not yet written; `buffer[cursor..]` is the window.
+    /// `gathered`, and then `buffer[kept..cursor]`, are kept but not yet written; `buffer[cursor..]` is the window.
     buffer: Vec<u8>,
+    /// What was kept before the last gap, so that a gap after each record does not cost a write for each.
+    gathered: Vec<u8>,
     kept: usize,
     cursor: usize,
     position: u64,
@@ -70,18 +94,35 @@ pub struct Text<'a> {
 }
 
 impl<'a> Text<'a> {
-    pub fn open(split: Split, source: &'a mut dyn ReadAt, out: &'a mut dyn Write) -> Result<Text<'a>> {
-        let mut stored = StoredBytes::new(source, split);
-        let head = if split.start == 0 { stored.peek(bgzf::HEADER_BYTES)? } else { &[] };
-        let unpacker = if split.bgzf || bgzf::block_bytes(head).is_some() {
-            Unpacker::Bgzf(Some(bgzf::BgzfBlocks::open(stored, split)?))
-        } else if head.starts_with(&GZIP_MAGIC) {
-            Unpacker::Gzip(Box::new(MultiGzDecoder::new(stored)))
-        } else {
-            Unpacker::Plain(stored)
+    pub fn open(
+        split: Split,
+        allow_missing_eof: bool,
+        source: &'a mut dyn ReadAt,
+        out: &'a mut dyn Write,
+    ) -> Result<Text<'a>> {
+        let stored = StoredBytes::new(source, split);
+        let unpacker = match split {
+            Split { bgzf: true, .. } => Unpacker::Bgzf(bgzf::BgzfBlocks::open(stored, split, allow_missing_eof)?),
+            Split { start: 0, .. } => Unpacker::open(stored, allow_missing_eof)?,
+            _ => Unpacker::Plain(stored),
         };
         let buffer = Vec::with_capacity(2 * STEP_BYTES);
-        Ok(Text { unpacker, out, buffer, kept: 0, cursor: 0, position: 0, mid_line: false, written_bytes: 0 })
+        let mut text = Text {
+            unpacker,
+            allow_missing_eof,
+            out,
+            buffer,
+            gathered: Vec::new(),
+            kept: 0,
+            cursor: 0,
+            position: 0,
+            mid_line: false,
+            written_bytes: 0,
+        };
+        if split.start == 0 && text.extend()? && is_utf16(text.window()) {
+            return Err(Error::malformed("the file is UTF-16, as \"Unicode text\" is; save it as UTF-8"));
+        }
+        Ok(text)
     }
 
     pub fn window(&self) -> &[u8] {
@@ -107,7 +148,7 @@ impl<'a> Text<'a> {
         if held > LINE_BYTES_MAX {
             return Err(Error::line_too_long());
         }
-        self.unpacker.unpack_into(&mut self.buffer)?;
+        self.unpacker.unpack_into(&mut self.buffer, self.allow_missing_eof)?;
         if self.buffer.len() == held && self.mid_line {
             self.buffer.push(b'\n');
         }
@@ -116,10 +157,15 @@ impl<'a> Text<'a> {
     }
 
     /// The offset in the window just past the first newline at or after `from`. None at the end of the file.
+    /// A NUL byte on the way is an error.
     pub fn line_end(&mut self, mut from: usize) -> Result<Option<usize>> {
         loop {
-            if let Some(found) = memchr::memchr(b'\n', &self.window()[from..]) {
-                return Ok(Some(from + found + 1));
+            if let Some(found) = memchr::memchr2(b'\n', 0, &self.window()[from..]) {
+                return if self.window()[from + found] == 0 {
+                    Err(Error::nul_byte())
+                } else {
+                    Ok(Some(from + found + 1))
+                };
             }
             from = self.window().len();
             if !self.extend()? {
@@ -153,21 +199,26 @@ impl<'a> Text<'a> {
     }
 
     /// Drops the window's first `bytes`.
-    pub fn skip(&mut self, bytes: usize) -> Result<()> {
-        self.write_kept()?;
+    pub fn skip(&mut self, bytes: usize) {
+        self.gathered.extend_from_slice(&self.buffer[self.kept..self.cursor]);
         self.keep(bytes);
         self.kept = self.cursor;
-        Ok(())
+    }
+
+    /// Sends `text` to the output in place of the window's first `bytes`.
+    pub fn replace(&mut self, bytes: usize, text: &[u8]) {
+        self.skip(bytes);
+        self.gathered.extend_from_slice(text);
     }
 
     /// Drops the line that the split starts in, which an earlier split owns. False if no line starts in this split.
     pub fn skip_first_line(&mut self) -> Result<bool> {
         while self.position < self.boundary() && self.extend()? {
             if let Some(found) = memchr::memchr(b'\n', self.window()) {
-                self.skip(found + 1)?;
+                self.skip(found + 1);
                 return Ok(self.position <= self.boundary());
             }
-            self.skip(self.window().len())?;
+            self.skip(self.window().len());
         }
         Ok(false)
     }
@@ -178,8 +229,11 @@ impl<'a> Text<'a> {
     }
 
     fn write_kept(&mut self) -> Result<()> {
-        self.out.write_all(&self.buffer[self.kept..self.cursor]).map_err(Error::Write)?;
-        self.written_bytes += (self.cursor - self.kept) as u64;
+        for piece in [&self.gathered, &self.buffer[self.kept..self.cursor]] {
+            self.out.write_all(piece).map_err(Error::Write)?;
+            self.written_bytes += piece.len() as u64;
+        }
+        self.gathered.clear();
         self.kept = self.cursor;
         Ok(())
     }
@@ -205,9 +259,14 @@ impl Write for CheckingWriter<'_> {
     }
 }
 
+/// By its byte order mark.
+pub fn is_utf16(head: &[u8]) -> bool {
+    matches!(head, [0xff, 0xfe, ..] | [0xfe, 0xff, ..])
+}
+
 /// As much text as a file's first bytes yield.
 pub fn unpack_head(head: &[u8]) -> Vec<u8> {
-    if !head.starts_with(&GZIP_MAGIC) {
+    if Packing::of(head) != Some(Packing::Gzip) {
         return head.to_vec();
     }
     let mut text = Vec::new();

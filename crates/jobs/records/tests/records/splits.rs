@@ -1,7 +1,9 @@
 use std::io::{self, Write};
 
 use flate2::{Compression, GzBuilder};
-use pactfs_records::{Error, HEAD_BYTES, ReadAt, RecordFormat, Result, plan_splits};
+use pactfs_records::{
+    Error, HEAD_BYTES, ReadAt, Reading, RecordFormat, Result, plan_splits, plan_splits_of_first_release,
+};
 use proptest::prelude::*;
 
 fn gzip_member(builder: GzBuilder, text: &[u8]) -> Vec<u8> {
@@ -25,10 +27,11 @@ fn bgzf(text: &[u8], block_bytes: usize) -> Vec<u8> {
 }
 
 /// What each split yields.
-fn split(format: RecordFormat, file: &[u8], split_bytes: u64) -> Result<Vec<Vec<u8>>> {
+fn split(reading: impl Into<Reading>, file: &[u8], split_bytes: u64) -> Result<Vec<Vec<u8>>> {
+    let reading @ Reading { format, .. } = reading.into();
     let records = |split: pactfs_records::Split| {
         let mut out = Vec::new();
-        let bytes = split.copy_records(format, &mut &*file, &mut out)?;
+        let bytes = split.copy_records(reading, &mut &*file, &mut out)?;
         assert_eq!(bytes, out.len() as u64);
         Ok(out)
     };
@@ -231,4 +234,194 @@ fn long_splits_of_plain_lines_end_where_short_ones_do_and_hide_no_nul() {
     }
     text[350_000] = 0;
     assert!(split(RecordFormat::Lines, &text, 200_000).unwrap_err().to_string().contains("NUL"));
+}
+
+fn bzip2(text: &[u8]) -> Vec<u8> {
+    let mut encoder = bzip2::write::BzEncoder::new(Vec::new(), bzip2::Compression::fast());
+    encoder.write_all(text).unwrap();
+    encoder.finish().unwrap()
+}
+
+fn xz(text: &[u8]) -> Vec<u8> {
+    liblzma::encode_all(text, 0).unwrap()
+}
+
+fn zstd(text: &[u8]) -> Vec<u8> {
+    zstd::encode_all(text, 1).unwrap()
+}
+
+type Pack = fn(&[u8]) -> Vec<u8>;
+
+const PACKINGS: [Pack; 5] = [gzip, |text| bgzf(text, 300), bzip2, xz, zstd];
+
+/// What `text` yields in each way in which it can be packed and split.
+fn every_way(format: RecordFormat, text: &str) -> impl Iterator<Item = Result<String>> {
+    let files = PACKINGS.into_iter().map(|pack| pack(text.as_bytes())).chain([text.into()]);
+    files.flat_map(move |file| {
+        [61, 1000, u64::MAX]
+            .map(|split_bytes| Ok(String::from_utf8(split(format, &file, split_bytes)?.concat()).unwrap()))
+    })
+}
+
+#[track_caller]
+fn assert_says<T: std::fmt::Debug>(result: Result<T>, phrase: &str) {
+    assert!(matches!(&result, Err(Error::Malformed(why)) if why.contains(phrase)), "{result:?}");
+}
+
+fn wrap(text: &str, width: usize) -> String {
+    let wrap_line = |(number, line): (usize, &str)| match number % 2 == 1 && !line.is_empty() {
+        true => line.as_bytes().chunks(width).map(|part| format!("{}\n", part.escape_ascii())).collect(),
+        false => format!("{line}\n"),
+    };
+    text.lines().enumerate().map(wrap_line).collect()
+}
+
+#[test]
+fn a_read_with_no_mate_is_an_error_however_the_file_is_packed_or_split() {
+    let (few, many) = (sample_pairs(), sample_pairs().repeat(40));
+    let [lone, other] = ["lone/1", "other"].map(|name| read(name, "II"));
+    for before in ["", &few, &many] {
+        let text = format!("{before}{lone}{few}{other}{few}");
+        every_way(RecordFormat::FastqInterleaved, &text).for_each(|result| assert_says(result, "\"@lone/1\" and"));
+    }
+    for mark in ["/1", " 2:N:0"] {
+        let one_end = String::from_iter((0..20).map(|number| read(&format!("r{number}{mark}"), "II")));
+        every_way(RecordFormat::FastqInterleaved, &one_end).for_each(|result| assert_says(result, "should be a pair"));
+    }
+}
+
+#[test]
+fn a_nul_byte_anywhere_in_fastq_is_an_error() {
+    let text = read("r/1", "@I") + &read("r/2", "+I") + &read("s/1", "II") + &read("s/2", "II");
+    for (format, at) in (0..text.len()).flat_map(|at| [(RecordFormat::Fastq, at), (RecordFormat::FastqInterleaved, at)])
+    {
+        let damaged = format!("{}\0{}", &text[..at], &text[at + 1..]);
+        every_way(format, &damaged).for_each(|result| assert_says(result, "NUL"));
+    }
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(64))]
+
+    #[test]
+    fn blank_lines_between_reads_are_dropped(
+        reads in prop::collection::vec((QUALITIES, "([ \r]?\n){0,6}"), 0..30),
+        (split_bytes, block_bytes) in (1..150u64, 10..30usize),
+    ) {
+        // Enough clean pairs for the file to be split.
+        let start = sample_pairs().repeat(50);
+        let (mut clean, mut text) = (start.clone(), start);
+        for (number, (qualities, gap)) in reads.iter().enumerate() {
+            for mate in [1, 2] {
+                let read = read(&format!("n{number}/{mate}"), qualities);
+                clean += &read;
+                text += &(read + gap);
+            }
+        }
+        for format in [RecordFormat::Fastq, RecordFormat::FastqInterleaved] {
+            for file in [text.clone().into_bytes(), bgzf(text.as_bytes(), block_bytes)] {
+                let pieces = split(format, &file, 20 + split_bytes).unwrap();
+                assert!(pieces.len() > 1);
+assert!(pieces.concat() == clean.as_bytes());
+            }
+        }
+    }
+
+    #[test]
+    fn wrapped_reads_are_unwrapped(
+        (qualities, width) in (prop::collection::vec((QUALITIES, QUALITIES), 0..10), 1..12usize),
+        newline in "\r?\n",
+    ) {
+        let text = pairs(&qualities, 0);
+        for format in [RecordFormat::Fastq, RecordFormat::FastqInterleaved] {
+            for result in every_way(format, &wrap(&text, width).replace('\n', &newline)) {
+                assert_eq!(result.unwrap().replace('\r', ""), text);
+            }
+        }
+    }
+}
+
+#[test]
+fn wrapped_reads_far_into_a_split_file_are_named() {
+    let text = sample_pairs().repeat(60);
+    let file = text.clone() + &wrap(&sample_pairs(), 3);
+    assert_says(split(RecordFormat::Fastq, file.as_bytes(), 1000), "wrapped");
+    assert!(
+        split(RecordFormat::Fastq, file.as_bytes(), u64::MAX).unwrap().concat() == (text + &sample_pairs()).as_bytes()
+    );
+}
+
+#[test]
+fn qualities_that_are_cut_short_do_not_swallow_the_next_read() {
+    for next in [read("b", "IIII"), wrap(&read("b", "IIII"), 2)] {
+        for bases in 3..30 {
+            let text = format!("@a\n{}\n+\nII\n{next}{}", "A".repeat(bases), read("c", "I"));
+            every_way(RecordFormat::Fastq, &text).for_each(|result| assert_says(result, "the FASTQ read"));
+        }
+    }
+}
+
+#[test]
+fn packed_streams_may_be_joined_and_padded() {
+    let text = String::from_iter((0..20_000).map(|line| format!("{line}\n"))).into_bytes();
+    for (pack, padding) in PACKINGS.into_iter().flat_map(|pack| [0, 1, 70_000].map(|bytes| (pack, vec![0; bytes]))) {
+        let file = [pack(&text), padding.clone(), pack(b""), pack(&text), padding].concat();
+        for split_bytes in [5000, u64::MAX] {
+            assert!(split(RecordFormat::Lines, &file, split_bytes).unwrap().concat() == text.repeat(2));
+            assert_says(split(RecordFormat::Lines, &[&file[..], b"more"].concat(), split_bytes), "damaged");
+        }
+    }
+    let skipped_frame = b"\x50\x2a\x4d\x18\x01\0\0\0x".to_vec();
+    let mixed = [skipped_frame, PACKINGS.map(|pack| pack(&text)).concat()].concat();
+    assert!(split(RecordFormat::Lines, &mixed, 5000).unwrap().concat() == text.repeat(5));
+    assert_eq!(split(RecordFormat::Lines, b"BZh9 is a name\n", 99).unwrap(), [b"BZh9 is a name\n"]);
+}
+
+#[test]
+fn a_packed_file_that_is_cut_off_is_an_error() {
+    for (pack, name) in [(bzip2 as Pack, "bzip2"), (xz, "xz"), (zstd, "zstd")] {
+        let file = pack(sample_pairs().as_bytes());
+        for cut in 10..file.len() {
+            assert_says(split(RecordFormat::Lines, &file[..cut], 31), &format!("the {name} file is truncated"));
+        }
+    }
+}
+
+#[test]
+fn bgzf_may_lack_its_last_block_only_if_that_is_allowed() {
+    let (text, end_bytes) = (sample_pairs(), bgzf(b"", 1).len());
+    let file = bgzf(text.as_bytes(), 100);
+    let open = &file[..file.len() - end_bytes];
+    let allowing = Reading { format: RecordFormat::Fastq, allow_missing_eof: true };
+    for split_bytes in [31, 200, u64::MAX] {
+        for file in [open, &[open, &[0; 100]].concat()] {
+            assert_says(split(RecordFormat::Fastq, file, split_bytes), "allow_missing_eof");
+            assert_eq!(split(allowing, file, split_bytes).unwrap().concat(), text.as_bytes());
+        }
+        assert_says(split(allowing, &open[..open.len() - 1], split_bytes), "truncated or damaged");
+        assert_says(split(allowing, &[open, &[0; 100], &file].concat(), split_bytes), "truncated or damaged");
+        assert_says(split(RecordFormat::Fastq, &[&gzip(b"")[..], open].concat(), split_bytes), "allow_missing_eof");
+    }
+}
+
+#[test]
+fn utf16_is_named() {
+    let little = Vec::from_iter("\u{feff}a\r\nb\r\n".encode_utf16().flat_map(u16::to_le_bytes));
+    let big = Vec::from_iter("\u{feff}样本".encode_utf16().flat_map(u16::to_be_bytes));
+    for file in [&little, &big, &gzip(&little), &little[2..]] {
+        for format in [RecordFormat::Lines, RecordFormat::Fastq] {
+            assert_says(split(format, file, 3), "UTF-16");
+        }
+    }
+}
+
+#[test]
+fn a_job_of_the_first_release_keeps_its_splits() {
+    for file in [bzip2(sample_pairs().as_bytes()), wrap(&sample_pairs(), 3).into_bytes()] {
+        let (format, bytes) = (RecordFormat::Fastq, file.len() as u64);
+        assert_eq!(plan_splits(format, bytes, 50, &file).len(), 1);
+        let mut splits = plan_splits_of_first_release(format, bytes, 50, &file);
+        assert_eq!(splits.len() as u64, bytes.div_ceil(50));
+        assert_says(splits.next().unwrap().copy_records(format, &mut &file[..], &mut io::sink()), "split");
+    }
 }
