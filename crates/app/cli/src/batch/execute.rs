@@ -80,6 +80,10 @@ impl BatchExecutor {
 
     /// The reply, as a line.
     pub async fn answer(&self, request: BatchRequest, lane: Option<Labelled<'_>>) -> Vec<u8> {
+        if let (Some(line), Some(joined)) = (request.unreadable_line, &self.joined) {
+            // Our exit status may be ignored. This debt is never settled, and fails only if the transaction has ended.
+            _ = joined.owe(&format!("the batch whose line {line} could not be read")).await;
+        }
         let mut concerned = lane.as_ref().and_then(|(_, txn)| txn.as_ref()).map(Transaction::id);
         let result = async { self.perform(request.action?, lane, &mut concerned).await }.await;
         let ok = result.is_ok();

@@ -21,7 +21,7 @@ use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
 use self::execute::{BatchExecutor, Labelled};
-use self::request::{BatchAction, BatchRequest};
+use self::request::{BatchAction, BatchRequest, RequestReader};
 use crate::context::{Context, block_on_sparingly};
 
 /// In bytes of unanswered requests.
@@ -49,7 +49,10 @@ Under `pactfs run` or in a task, a request with no label joins that transaction,
   create(path)  write(path, offset, data)  append(path, data)  truncate(path, size)
   mkdir(path, parents?)  rename(from, to)  clone(from, to)  remove(path, recursive?)
 
-A field that no op has is refused. `data` is base64. `commit` and `abort` end the transaction, whatever the reply.
+A line is unreadable if it is not JSON, has an op or a field that does not exist, lacks a field, or has a value of the
+wrong type. No transaction that it may have belonged to commits, and the command exits 1 at the end of input.
+
+`data` is base64. `commit` and `abort` end the transaction, whatever the reply.
 After not_found, exists, not_a_directory, is_a_directory, not_empty, invalid, denied or corrupt the
 transaction goes on. After conflict, expired, no_space or unavailable it will never commit. After unknown it may have
 committed: ask `outcome` about the reply's `txid`. Retry a conflict under the same label: work that keeps losing
@@ -72,8 +75,13 @@ impl BatchArgs {
             let reading = on_thread(move || reader.read_requests());
             let writing = on_thread(move || write_replies(&replies_to_write));
             let all_answered = async {
-                reading.await?.context("cannot read stdin")?;
+                let unreadable_line = reading.await?.context("cannot read stdin")?;
                 drop(dispatcher.budget.acquire_many(BUDGET).await?);
+                if let Some((line, why)) = unreadable_line {
+                    anyhow::bail!(
+                        "line {line} could not be read, so no transaction that it may have belonged to was committed: {why}"
+                    );
+                }
                 anyhow::Ok(())
             };
             let result = tokio::select! {
@@ -115,15 +123,16 @@ struct EncodedReply {
 }
 
 impl Dispatcher {
-    fn read_requests(self: Arc<Self>) -> io::Result<()> {
+    /// Returns the first line that was unreadable.
+    fn read_requests(self: Arc<Self>) -> io::Result<Option<(u64, String)>> {
         let mut stdin = BufReader::with_capacity(PIPE_BYTES, crate::streams::stdin()?);
-        let mut line = Vec::new();
-        while let Some(mut request) = BatchRequest::read(&mut stdin, &mut line)? {
+        let (mut reader, mut line) = (RequestReader::default(), Vec::new());
+        while let Some(mut request) = reader.read(&mut stdin, &mut line)? {
             let cost = self.budget.clone().acquire_many_owned(line.len().max(REQUEST_COST_MIN) as u32);
             let cost = self.runtime.block_on(cost).expect("the budget is never closed");
             self.dispatch(request.label.take(), Pending { request, cost });
         }
-        Ok(())
+        Ok(reader.first_unreadable_line)
     }
 
     fn dispatch(self: &Arc<Self>, label: Option<String>, pending: Pending) {

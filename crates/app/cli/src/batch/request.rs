@@ -1,5 +1,8 @@
 //! Tolerant parsing of requests. Whatever a line holds, it becomes one request and earns one reply, with its `id`
 //! if that can be made out; nothing that a caller sends ends the batch.
+//!
+//! A script sends its commit without waiting for replies. So if a line is *unreadable*, which means that it does not
+//! spell a request, the commit of each transaction that it may have belonged to is turned into an abort here.
 
 use std::borrow::Cow;
 use std::io::{self, BufRead, Read};
@@ -9,6 +12,7 @@ use bytes::Bytes;
 use pactfs_client::TO_THE_END;
 use pactfs_types::op::{IfExists, Op, Removal, WriteAt};
 use pactfs_types::{Error, FsPath, Result, TxnId};
+use rustc_hash::FxHashMap;
 use serde::Deserialize;
 use serde::de::{DeserializeOwned, IgnoredAny};
 use serde_json::Value;
@@ -17,12 +21,15 @@ use serde_json::Value;
 const LINE_BYTES_MAX: usize = 128 << 20;
 /// How much of a line that is not JSON is searched for its id and label.
 const SALVAGE_BYTES: usize = 8 << 10;
+const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 
 pub struct BatchRequest {
     /// As JSON.
     pub id: String,
     pub label: Option<String>,
     pub action: Result<BatchAction>,
+    /// The number of its line, if that is unreadable.
+    pub unreadable_line: Option<u64>,
 }
 
 pub enum BatchAction {
@@ -60,9 +67,9 @@ struct Fields<'a> {
     txn: Value,
     op: String,
     txid: Option<String>,
-    path: Option<FsPath>,
-    from: Option<FsPath>,
-    to: Option<FsPath>,
+    path: Option<String>,
+    from: Option<String>,
+    to: Option<String>,
     offset: Option<u64>,
     length: Option<u64>,
     size: Option<u64>,
@@ -76,38 +83,110 @@ struct Fields<'a> {
 #[derive(Deserialize)]
 struct Base64<'a>(#[serde(borrow)] Cow<'a, str>);
 
-impl BatchRequest {
+/// Which transactions an unreadable line may have belonged to.
+#[derive(Clone, Copy)]
+enum Doubt {
+    /// The one that its label names, or its own if it has none.
+    Labelled,
+    AnyOpen,
+}
+
+/// Follows which labels are open in the order of the input, which is ahead of what has been carried out.
+#[derive(Default)]
+pub struct RequestReader {
+    lines: u64,
+    open: FxHashMap<String, Begun>,
+    /// The last line with [`Doubt::AnyOpen`].
+    stray_line: Option<u64>,
+    /// Its number, and what is wrong with it.
+    pub first_unreadable_line: Option<(u64, String)>,
+}
+
+struct Begun {
+    line: u64,
+    /// One that has its label.
+    unreadable_line: Option<u64>,
+}
+
+impl RequestReader {
     /// The next request, whose text is left in `line`, or `None` at the end of input. Blank lines are skipped.
-    pub fn read(input: &mut impl BufRead, line: &mut Vec<u8>) -> io::Result<Option<BatchRequest>> {
-        loop {
+    pub fn read(&mut self, input: &mut impl BufRead, line: &mut Vec<u8>) -> io::Result<Option<BatchRequest>> {
+        let (mut request, doubt) = loop {
             line.clear();
             if input.take(LINE_BYTES_MAX as u64).read_until(b'\n', line)? == 0 {
                 return Ok(None);
             }
+            self.lines += 1;
             if line.len() == LINE_BYTES_MAX && !line.ends_with(b"\n") {
                 input.skip_until(b'\n')?;
                 let why = format!("a line may have {} MiB; send the data in several writes", LINE_BYTES_MAX >> 20);
-                return Ok(Some(Self::refuse(line, why)));
+                break BatchRequest::refuse(line, why);
             }
-            if !line.trim_ascii_start().is_empty() {
-                return Ok(Some(Self::parse(line)));
+            // Files that were joined have a mark each.
+            let text = line.strip_prefix(BYTE_ORDER_MARK).unwrap_or(line);
+            if !text.trim_ascii_start().is_empty() {
+                break BatchRequest::parse(text);
             }
+        };
+        if let Some(doubt) = doubt {
+            request.unreadable_line = Some(self.lines);
+            self.note_unreadable(doubt, &request);
+        }
+        self.follow_label(&mut request);
+        Ok(Some(request))
+    }
+
+    fn note_unreadable(&mut self, doubt: Doubt, request: &BatchRequest) {
+        if let Err(why) | Ok(BatchAction::RefusedEnd(why)) = &request.action {
+            self.first_unreadable_line.get_or_insert_with(|| (self.lines, why.message.clone()));
+        }
+        match (doubt, request.label.as_ref().and_then(|label| self.open.get_mut(label))) {
+            (Doubt::AnyOpen, _) => self.stray_line = Some(self.lines),
+            (Doubt::Labelled, Some(begun)) => begun.unreadable_line = Some(self.lines),
+            (Doubt::Labelled, None) => {}
         }
     }
 
-    fn parse(line: &[u8]) -> BatchRequest {
-        match serde_json::from_slice::<Fields>(line) {
-            Ok(fields) => BatchRequest {
-                id: exact(&fields.id, line, "id"),
-                label: label(&fields.txn, line),
-                action: fields.action(),
-            },
+    fn follow_label(&mut self, request: &mut BatchRequest) {
+        let Some(label) = &request.label else { return };
+        match request.action {
+            Ok(BatchAction::Begin) => {
+                self.open.entry(label.clone()).or_insert(Begun { line: self.lines, unreadable_line: None });
+            }
+            Ok(BatchAction::Abort | BatchAction::RefusedEnd(_)) => _ = self.open.remove(label),
+            Ok(BatchAction::Commit) => {
+                let Some(begun) = self.open.remove(label) else { return };
+                if let Some(line) = begun.unreadable_line.or(self.stray_line.filter(|&stray| stray > begun.line)) {
+                    request.action = Ok(BatchAction::RefusedEnd(Error::invalid(format!(
+                        "the transaction was aborted, since line {line} could not be read and may have belonged to it"
+                    ))));
+                }
+            }
+            _ => {}
+        }
+    }
+}
+
+impl BatchRequest {
+    fn parse(line: &[u8]) -> (Self, Option<Doubt>) {
+        let fields = match serde_json::from_slice::<Fields>(line) {
+            Ok(fields) => fields,
+            Err(_) if line.contains(&0) => {
+                return Self::refuse(line, "the line holds a NUL byte, as UTF-16 does; send UTF-8".to_owned());
+            }
             // The error may quote a value of any length.
-            Err(error) => Self::refuse(line, format!("{:.300}; see `pactfs batch --help`", error.to_string())),
-        }
+            Err(error) => return Self::refuse(line, format!("{:.300}; see `pactfs batch --help`", error.to_string())),
+        };
+        let (id, label) = (exact(&fields.id, line, "id"), label(&fields.txn, line));
+        let (action, doubt) = match fields.action() {
+            Ok(action) => (Ok(action), None),
+            Err(Refusal::Value(error)) => (Err(error), None),
+            Err(Refusal::Unreadable(why, doubt)) => (Err(Error::invalid(why)), Some(doubt)),
+        };
+        (Self { id, label, action, unreadable_line: None }, doubt)
     }
 
-    fn refuse(line: &[u8], why: String) -> BatchRequest {
+    fn refuse(line: &[u8], why: String) -> (Self, Option<Doubt>) {
         #[derive(Deserialize)]
         struct Envelope {
             #[serde(default)]
@@ -119,10 +198,13 @@ impl BatchRequest {
         }
         let salvaged =
             |_| Envelope { id: salvage(line, "\"id\""), txn: salvage(line, "\"txn\""), op: salvage(line, "\"op\"") };
-        let Envelope { id, txn, op } = serde_json::from_slice(line).unwrap_or_else(salvaged);
+        let envelope = serde_json::from_slice::<Envelope>(line);
+        // A line that is not JSON may hold several requests, and one with no `txn` may have misspelt that.
+        let doubt = if envelope.as_ref().is_ok_and(|it| !it.txn.is_null()) { Doubt::Labelled } else { Doubt::AnyOpen };
+        let Envelope { id, txn, op } = envelope.unwrap_or_else(salvaged);
         let error = Error::invalid(why);
         let action = if op == "commit" || op == "abort" { Ok(BatchAction::RefusedEnd(error)) } else { Err(error) };
-        BatchRequest { id: exact(&id, line, "id"), label: label(&txn, line), action }
+        (Self { id: exact(&id, line, "id"), label: label(&txn, line), action, unreadable_line: None }, Some(doubt))
     }
 }
 
@@ -159,18 +241,33 @@ fn salvage(line: &[u8], key: &str) -> Value {
     value.and_then(|value| serde_json::Deserializer::from_str(value).into_iter().next()?.ok()).unwrap_or_default()
 }
 
+enum Refusal {
+    Unreadable(String, Doubt),
+    /// The request is clear, but names a path or a transaction that cannot exist. That is like one that does not.
+    Value(Error),
+}
+
+impl From<Error> for Refusal {
+    fn from(error: Error) -> Self {
+        Self::Value(error)
+    }
+}
+
 impl Fields<'_> {
-    fn action(self) -> Result<BatchAction> {
+    fn action(self) -> Result<BatchAction, Refusal> {
         if self.txid.is_some() && self.txn.is_null() && self.op != "outcome" {
-            return Err(Error::invalid("only `outcome` takes `txid`; give the transaction's label as `txn`"));
+            let why = "only `outcome` takes `txid`; give the transaction's label as `txn`";
+            return Err(Refusal::Unreadable(why.to_owned(), Doubt::AnyOpen));
         }
-        let missing = |field: &str| Error::invalid(format!("{} needs `{field}`", self.op));
-        let path = self.path.ok_or_else(|| missing("path"));
+        let unreadable = |why: String| Refusal::Unreadable(why, Doubt::Labelled);
+        let missing = |field: &str| unreadable(format!("{} needs `{field}`", self.op));
+        let path = self.path.ok_or_else(|| missing("path")).and_then(|path| Ok(FsPath::try_from(path)?));
         let ends = self.from.zip(self.to).ok_or_else(|| missing("from` and `to"));
+        let ends = ends.and_then(|(from, to)| Ok((FsPath::try_from(from)?, FsPath::try_from(to)?)));
         let write = |path: FsPath, at| {
             let text = &self.data.as_ref().ok_or_else(|| missing("data"))?.0;
             let data = BASE64_STANDARD.decode(text.as_bytes());
-            let data = data.map_err(|error| Error::invalid(format!("`data` is not base64: {error}")))?;
+            let data = data.map_err(|error| unreadable(format!("`data` is not base64: {error}")))?;
             let op = Op::Create { path: path.clone(), if_exists: IfExists::Keep, mode: None };
             Ok(BatchAction::Edit(BatchEdit { op, write: Some((path, at, data.into())) }))
         };
@@ -179,7 +276,7 @@ impl Fields<'_> {
             "commit" => return Ok(BatchAction::Commit),
             "abort" => return Ok(BatchAction::Abort),
             "flush" => return Ok(BatchAction::Flush),
-            "outcome" => return self.txid.as_ref().ok_or_else(|| missing("txid"))?.parse().map(BatchAction::Outcome),
+            "outcome" => return Ok(BatchAction::Outcome(self.txid.as_ref().ok_or_else(|| missing("txid"))?.parse()?)),
             "stat" => return path.map(BatchAction::Stat),
             "list" => return path.map(BatchAction::List),
             "read" => {
@@ -195,7 +292,7 @@ impl Fields<'_> {
             "clone" => ends.map(|(from, to)| Op::Clone { from, to, recursive: true })?,
             "remove" if self.recursive == Some(true) => Op::Remove { path: path?, what: Removal::Tree },
             "remove" => Op::Remove { path: path?, what: Removal::FileOrEmptyFolder },
-            other => return Err(Error::invalid(format!("there is no op \"{other:.40}\"; see `pactfs batch --help`"))),
+            other => return Err(unreadable(format!("there is no op \"{other:.40}\"; see `pactfs batch --help`"))),
         };
         Ok(BatchAction::Edit(BatchEdit { op, write: None }))
     }

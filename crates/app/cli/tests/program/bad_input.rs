@@ -9,7 +9,7 @@ use pactfs_host::{FRAME_BYTES_MAX, Frame, Network};
 use pactfs_net::TlsNetwork;
 use serde_json::{Value, json};
 
-use crate::support::{Cluster, base64, random_bytes, small};
+use crate::support::{Cluster, random_bytes, small};
 
 #[track_caller]
 fn assert_unharmed(cluster: &Cluster) {
@@ -71,42 +71,58 @@ fn offsets_near_the_limit() {
 }
 
 #[test]
-fn a_bad_batch_line_spoils_nothing_else() {
+fn a_bad_batch_line_spoils_only_the_transactions_that_it_may_belong_to() {
     let cluster = Cluster::new();
     let mut batch = cluster.batch();
-    batch.ok(json!({"op": "begin", "txn": "t"}));
-    batch.ok(json!({"op": "append", "txn": "t", "path": "/f", "data": base64("kept")}));
     let huge =
         [br#"{"id": 7, "txn": "t", "op": "append", "path": "/f", "data": ""#, &vec![b'A'; 129 << 20][..], br#""}"#]
             .concat();
     let nested = format!(r#"{{"id": {}"#, "[".repeat(100_000));
-    let lines: [(&[u8], Value); _] = [
-        (b"not json", Value::Null),
-        (b"[]", Value::Null),
-        (nested.as_bytes(), Value::Null),
-        (br#"{"id": 7, "txn": "t"}"#, json!(7)),
-        (br#"{"id": "x", "op": "stat", "path": "/f""#, json!("x")),
-        (br#"{"id": 7, "txn": "t", "op": "frobnicate"}"#, json!(7)),
-        (br#"{"id": 7, "op": "commit"}"#, json!(7)),
-        (br#"{"id": 7, "txn": "t", "op": "write", "path": "/f", "data": ""}"#, json!(7)),
-        (br#"{"id": 7, "txn": "t", "op": "write", "path": "/f", "offset": -1, "data": ""}"#, json!(7)),
+    // Each with its id, and the labels that it spoils.
+    let lines: [(&[u8], Value, &str); _] = [
+        (b"not json", Value::Null, "tu"),
+        (b"[]", Value::Null, "tu"),
+        (b"{\0\"\0i\0d\0", Value::Null, "tu"),
+        (nested.as_bytes(), Value::Null, "tu"),
+        (br#"{"id": 7, "txn": "t"}"#, json!(7), "t"),
+        (br#"{"id": "x", "op": "stat", "path": "/f""#, json!("x"), "tu"),
+        (br#"{"id": 7, "txn": "t", "op": "flush"}{"txn": "u", "op": "flush"}"#, json!(7), "tu"),
+        (br#"{"id": 7, "txn": "t", "txn": "u", "op": "flush"}"#, json!(7), "tu"),
+        (br#"{"id": 7, "tx": "t", "op": "flush"}"#, json!(7), "tu"),
+        (br#"{"id": 7, "txid": "t", "op": "flush"}"#, json!(7), "tu"),
+        (br#"{"id": 7, "txn": "t", "op": "frobnicate"}"#, json!(7), "t"),
+        (br#"{"id": 7, "txn": "t", "op": "clone", "form": "/f", "to": "/g"}"#, json!(7), "t"),
+        (br#"{"id": 7, "op": "frobnicate"}"#, json!(7), ""),
+        (br#"{"id": 7, "op": "commit"}"#, json!(7), ""),
+        (br#"{"id": 7, "txn": "t", "op": "write", "path": "/f", "data": ""}"#, json!(7), "t"),
+        (br#"{"id": 7, "txn": "t", "op": "write", "path": "/f", "offset": -1, "data": ""}"#, json!(7), "t"),
         (
             br#"{"id": 7, "txn": "t", "op": "write", "path": "/f", "offset": 18446744073709551615, "data": "aGk="}"#,
             json!(7),
+            "",
         ),
-        (br#"{"id": 7, "txn": "t", "op": "append", "path": "/f", "data": "!"}"#, json!(7)),
-        (br#"{"id": 7, "txn": "t", "op": "create", "path": "/\u0000"}"#, json!(7)),
-        (br#"{"id": 7, "txn": "t", "op": "create", "path": "/\ud800"}"#, json!(7)),
-        (b"{\"id\": 7, \"op\": \"create\", \"path\": \"/\xff\"}", json!(7)),
-        (&huge, json!(7)),
+        (br#"{"id": 7, "txn": "t", "op": "append", "path": "/f", "data": "!"}"#, json!(7), "t"),
+        (br#"{"id": 7, "txn": "t", "op": "create", "path": "/\u0000"}"#, json!(7), ""),
+        (br#"{"id": 7, "txn": "t", "op": "create", "path": "/\ud800"}"#, json!(7), "t"),
+        (b"{\"id\": 7, \"op\": \"create\", \"path\": \"/\xff\"}", json!(7), "tu"),
+        (&huge, json!(7), "tu"),
     ];
-    for (line, id) in lines {
+    for (number, (line, id, spoilt)) in lines.into_iter().enumerate() {
+        for txn in ["t", "u"] {
+            batch.ok(json!({"op": "begin", "txn": txn}));
+            batch.ok(json!({"op": "create", "txn": txn, "path": format!("/{txn}{number}")}));
+        }
         batch.send_line(line);
         let reply = batch.receive();
         assert_eq!((&reply["id"], &reply["error"]), (&id, &json!("invalid")), "{reply}");
+        for txn in ["t", "u"] {
+            let reply = batch.call(json!({"op": "commit", "txn": txn}));
+            let says_why = reply["message"].as_str().is_some_and(|why| why.contains("could not be read"));
+            let is_there = batch.call(json!({"op": "stat", "path": format!("/{txn}{number}")}))["ok"] == true;
+            assert_eq!((says_why, is_there), (spoilt.contains(txn), !spoilt.contains(txn)), "{number}: {reply}");
+        }
     }
-    batch.ok(json!({"op": "commit", "txn": "t"}));
-    assert_eq!(cluster.cat("/f"), b"kept");
+    batch.finish_with(1);
 }
 
 #[test]

@@ -173,9 +173,31 @@ fn ids_and_labels_that_are_long_numbers_are_not_rounded() {
            {{"txn": {other}, "op": "commit", "id": {other}}}
            {{"id": 1799172480.123456789, "op": "list", "path": 7}}"#
     );
-    let replies = String::from_utf8(finish(&mut cluster.command(["batch"]), input.as_bytes()).succeeded()).unwrap();
+    let done = finish(&mut cluster.command(["batch"]), input.as_bytes());
+    let replies = String::from_utf8(done.stdout.clone()).unwrap();
+    done.failed(1, "line 4 could not be read");
     for (id, ok) in [(&*one, true), (&format!("-{one}"), true), (&other, false), ("1799172480.123456789", false)] {
         assert!(replies.contains(&format!(r#"{{"id":{id},"ok":{ok}"#)), "{replies}");
     }
     assert_eq!(cluster.sh("pactfs ls /"), "");
+}
+
+#[test]
+fn a_script_with_a_mistyped_line_removes_nothing() {
+    let cluster = Cluster::new();
+    cluster.put("/table", b"precious");
+    let clone = r#"{"op": "clone", "txn": "a", "from": "/table", "to": "/kept",}"#;
+    let remove = r#"{"op": "remove", "txn": "a", "path": "/table"}"#;
+    let script = [r#"{"op": "begin", "txn": "a"}"#, "", clone, remove, r#"{"op": "commit", "txn": "a"}"#].join("\r\n");
+    finish(&mut cluster.command(["batch"]), script.as_bytes()).failed(1, "line 3 could not be read");
+
+    let joined = [clone, remove].join("\n").replace(r#""txn": "a", "#, "");
+    std::fs::write(cluster.scratch().join("requests"), joined).unwrap();
+    cluster.try_sh("pactfs run -- sh -c 'pactfs batch < requests 2>&1; true'").failed(1, "line 1 could not be read");
+    assert_eq!(cluster.sh("pactfs ls /"), "table\n");
+
+    // As two files that each begin with a byte order mark.
+    let mended = format!("\u{feff}{}", script.replace(",}", "}").replace(remove, &format!("\u{feff}{remove}")));
+    finish(&mut cluster.command(["batch"]), mended.as_bytes()).succeeded();
+    assert_eq!(cluster.sh("pactfs ls /"), "kept\n");
 }

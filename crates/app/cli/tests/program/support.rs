@@ -205,9 +205,14 @@ impl Batch {
     }
 
     /// Ends the input, and waits for the process to exit 0.
-    pub fn finish(mut self) {
+    pub fn finish(self) {
+        self.finish_with(0);
+    }
+
+    #[track_caller]
+    pub fn finish_with(mut self, code: i32) {
         self.requests = None;
-        assert!(self.process.wait().unwrap().success());
+        assert_eq!(self.process.wait().unwrap().code(), Some(code));
     }
 }
 

@@ -171,7 +171,7 @@ fn batch_lines() {
             batch.receive();
         }
     }
-    batch.finish();
+    batch.finish_with(1);
 }
 
 fn files_below(folder: &Path) -> Vec<PathBuf> {
