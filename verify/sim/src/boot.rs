@@ -92,6 +92,8 @@ impl World {
                 Box::new(datanode)
             }
             Role::Scheduler => {
+                // The first submission would do it, for the whole process, and so only in the first seed that is run.
+                pactfs_net::formats::raise_in_force(pactfs_net::formats::known().newest);
                 let (roster, timeouts) = (knobs.roster.clone(), Default::default());
                 let config =
                     SchedulerConfig { name, roster, history: JOB_HISTORY, resumable_for: JOB_HISTORY, timeouts };

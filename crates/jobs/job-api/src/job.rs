@@ -95,6 +95,19 @@ pub struct Job {
     /// Of the key that submitted it. Format 1 has no registry, so all its keys have the first.
     #[serde(with = "Since::<2>")]
     pub key_generation: KeyGeneration,
+    #[serde(with = "Since::<2>")]
+    pub rules: InputRules,
+}
+
+/// How a job's input becomes its tasks, and how their parts are named. Finished tasks are known by number, so a job keeps
+/// the rules under which it was submitted. Format 1 can store only the first, which the first release may have to go on with.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum InputRules {
+    /// Takes a folder's hidden files, a file once for each of its paths, and lines with their white space. Splits files
+    /// that can only be read whole, and pads parts' numbers to five digits.
+    #[default]
+    FirstRelease,
+    Current,
 }
 
 /// Whose jobs may share a session. One that was opened with other groups may lack rights, and one from before a
@@ -176,10 +189,6 @@ impl JobId {
         path(format_args!("active/{self}/work/out"))
     }
 
-    pub fn part(self, index: u32) -> FsPath {
-        path(format_args!("active/{self}/work/out/part-{index:05}"))
-    }
-
     pub fn signature(self, txn: TxnId) -> FsPath {
         path(format_args!("active/{self}/work/by-{txn}"))
     }
@@ -252,6 +261,7 @@ impl Job {
         Self {
             id,
             origin: id,
+            rules: InputRules::Current,
             spec,
             user: submitter.user,
             pin: String::new(),
@@ -294,6 +304,16 @@ impl Job {
 
     pub fn name(&self) -> JobName {
         JobName { user: self.user.name.clone(), name: self.spec.name.clone() }
+    }
+
+    /// What a task prints goes here. All of a job's parts have one width, so that their names sort as their tasks do.
+    /// `maps` is how many the job has if the task is a map, and otherwise 0, since five digits are enough for reduces.
+    pub fn part(&self, index: u32, maps: u32) -> FsPath {
+        let width = match self.rules {
+            InputRules::FirstRelease => 5,
+            InputRules::Current => maps.saturating_sub(1).to_string().len().max(5),
+        };
+        path(format_args!("active/{}/work/out/part-{index:0width$}", self.id))
     }
 
     /// Tasks hand each other paths in their output, so a job that may go on under a new id reaches that through a link.

@@ -43,7 +43,7 @@ mod tests {
     use pactfs_types::{KeyGeneration, User, wire};
 
     use super::*;
-    use crate::job::{Job, JobId, Submitter, Term};
+    use crate::job::{InputRules, Job, JobId, Submitter, Term};
     use crate::spec::Spec;
 
     fn job(generation: KeyGeneration) -> Job {
@@ -69,6 +69,16 @@ mod tests {
         let (format, read) = decode_with_format::<Job>(&encode_in(Format(2), &job(generation))).unwrap();
         assert_eq!((format, read.warrant().submitter.generation), (Format(2), generation));
         assert!(read.warrant().matches_pin());
+    }
+
+    #[test]
+    fn a_jobs_parts_have_one_width_unless_it_was_stored_in_format_1() {
+        let stored_in = |format| decode::<Job>(&encode_in(format, &job(KeyGeneration::default()))).unwrap();
+        let (old, new) = (stored_in(Format::FIRST), stored_in(Format(2)));
+        assert_eq!((old.rules, new.rules), (InputRules::FirstRelease, InputRules::Current));
+        let name = |job: &Job, index, maps| job.part(index, maps).name().unwrap().to_owned();
+        assert_eq!([name(&new, 7, 0), name(&new, 7, 100_000), name(&old, 7, 100_001)], ["part-00007"; 3]);
+        assert_eq!([name(&new, 7, 100_001), name(&new, 100_000, 100_001)], ["part-000007", "part-100000"]);
     }
 
     #[test]

@@ -74,7 +74,8 @@ pub struct JobStatus {
     /// Processes that keep an attempt from ending, though its command has exited. Only `status` tells of them.
     pub waiting_for: Option<String>,
     /// Of a published job that has probably not done what was meant. Of any that has ended, also where what its tasks,
-    /// or those of earlier jobs of its name, removed is kept.
+    /// or those of earlier jobs of its name, removed is kept. Of any job, the files that were left out of its input.
+    /// Only its owner is told.
     pub warning: Option<String>,
     /// Until when a failed job can be resumed.
     pub kept_until_ms: Option<u64>,
@@ -85,7 +86,7 @@ pub struct JobStatus {
 impl JobStatus {
     /// As other users may see it: without its output's path, and the texts that quote its paths and its output.
     pub fn without_secrets(self) -> Self {
-        Self { error: None, last_conflict: None, output: FsPath::root(), ..self }
+        Self { error: None, warning: None, last_conflict: None, output: FsPath::root(), ..self }
     }
 }
 

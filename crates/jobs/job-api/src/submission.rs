@@ -57,8 +57,13 @@ pub fn folders_of(bundle: &Bundle) -> Result<BTreeSet<&str>> {
 impl Submission {
     pub fn load(spec_file: &Path) -> Result<Self> {
         let origin = spec_file.display().to_string();
-        let text =
-            fs::read_to_string(spec_file).map_err(|why| Error::invalid(format!("cannot read {origin}: {why}")))?;
+        let bytes = fs::read(spec_file).map_err(|why| Error::invalid(format!("cannot read {origin}: {why}")))?;
+        let text = String::from_utf8(bytes).map_err(|error| {
+            let before = &error.as_bytes()[..error.utf8_error().valid_up_to()];
+            let line = before.split(|&byte| byte == b'\n').count() as u32;
+            let message = "this is not UTF-8, but perhaps UTF-16 or Latin-1; save the spec as UTF-8".to_owned();
+            explain(&origin, Mistake { line, message })
+        })?;
         Self::new(origin, text, spec_file.parent().unwrap_or(Path::new(".")))
     }
 
@@ -140,6 +145,14 @@ mod tests {
 
     fn submission(folder: &Path, files: &str) -> Result<Submission> {
         Submission::parse(&format!("name='a'\ninput=['/a']\noutput='/b'\n[map]\ncommand='x'\nfiles={files}"), folder)
+    }
+
+    #[test]
+    fn a_spec_in_utf16_is_named_as_such() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        fs::write(&file, b"\xff\xfen\0").unwrap();
+        let message = Submission::load(file.path()).err().unwrap().message;
+        assert!(message.contains("line 1") && message.contains("UTF-16"), "{message}");
     }
 
     #[test]

@@ -25,6 +25,11 @@ impl Glob {
         Pattern::new(&(plain + rest)).map(Self).map_err(|why| why.msg)
     }
 
+    /// What all names that match `text` begin with.
+    pub fn literal_start(text: &str) -> &str {
+        text.split(['*', '?', '[']).next().unwrap_or_default()
+    }
+
     pub fn matches(&self, name: &str) -> bool {
         self.0.matches_with(name, RULES)
     }

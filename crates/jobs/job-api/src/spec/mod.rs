@@ -50,6 +50,9 @@ pub struct Spec {
     /// Allowed only together with `reduce`.
     pub combine: Option<StageProgram>,
     pub reduce: Option<Reduce>,
+    /// Whether BGZF may lack its empty last block.
+    #[serde(with = "Since::<2>")]
+    pub allow_missing_eof: bool,
 }
 
 /// How a job's input files are divided among its maps.
@@ -64,7 +67,7 @@ pub enum InputFormat {
     Files,
     /// One task for each file, which gets all of it as it is stored.
     Bytes,
-    /// One task for each line that is not empty.
+    /// One task for each line that is not blank.
     EachLine,
 }
 
@@ -162,7 +165,11 @@ impl Spec {
 
     /// The oldest format that can store it.
     pub fn oldest_format(&self) -> Format {
-        if self.owns_data() || self.keep_replaced.is_some() { Format(2) } else { Format::FIRST }
+        if self.owns_data() || self.keep_replaced.is_some() || self.allow_missing_eof {
+            Format(2)
+        } else {
+            Format::FIRST
+        }
     }
 
     fn programs(&self) -> impl Iterator<Item = &StageProgram> {

@@ -17,6 +17,8 @@ const SPEC_BYTES_MAX: usize = 64 << 10;
 const SIZE_BYTES_MAX: u64 = 1_000_000_000_000_000;
 const AFTER_MAX: usize = 100;
 const REDUCE_TASKS_MAX: i64 = 10_000;
+/// A `memory` with no unit is in bytes. One below this was meant in a larger unit, as other schedulers take it.
+const BARE_MEMORY_BYTES_MIN: u64 = 64 << 20;
 /// Of brackets, and of the parts of a dotted key. The parser recurses on their product.
 const NESTING_MAX: usize = 8;
 
@@ -28,6 +30,10 @@ struct WrittenSpec {
     #[serde(default)]
     format: InputFormat,
     split: Option<Spanned<toml::Value>>,
+    // Takes BGZF with no end-of-file block; there is no gain to measure. Off, since a file whose writer was killed looks
+    // the same. Turn it on for a sequencer that writes none. See journal/untidy-input.md.
+    #[serde(default)]
+    allow_missing_eof: bool,
     output: Spanned<String>,
     // Swaps the new output for the old in one commit; there is no gain to measure. Off, since it removes what was
     // there. Turn it on for a job that is run again into the same place. See journal/job-names.md.
@@ -92,12 +98,24 @@ impl Spec {
             let message = "keys or brackets are nested more deeply here than any spec needs";
             return Err(Mistake { line: source.line_at(offset), message: message.to_owned() });
         }
-        let written: WrittenSpec = toml::from_str(text).map_err(|error| Mistake {
-            line: source.line_at(error.span().map_or(0, |span| span.start)),
-            message: error.message().to_owned(),
+        let written: WrittenSpec = toml::from_str(text).map_err(|error| {
+            let line = source.line_at(error.span().map_or(0, |span| span.start));
+            let hint = text.lines().nth(line as usize - 1).and_then(pasting_hint);
+            Mistake { line, message: error.message().to_owned() + hint.unwrap_or_default() }
         })?;
         Ok((source.check(&written)?, source.lines(&written)))
     }
+}
+
+/// Names what came into a refused line from a web page or a word processor, and is hard to see.
+fn pasting_hint(line: &str) -> Option<&'static str> {
+    line.chars().find_map(|it| match it {
+        '\u{a0}' | '\u{200b}' | '\u{202f}' => {
+            Some("; the line has a non-breaking or invisible space, so type it again")
+        }
+        '\u{2018}'..='\u{201f}' => Some("; the line has curly quotes, and TOML takes only straight ones"),
+        _ => None,
+    })
 }
 
 /// Where the text first nests beyond [`NESTING_MAX`], if it does.
@@ -162,6 +180,7 @@ impl SpecSource {
             map: self.plain_stage(&written.map)?,
             combine: written.combine.as_ref().map(|stage| self.plain_stage(stage)).transpose()?,
             reduce: written.reduce.as_ref().map(|stage| self.reduce(stage)).transpose()?,
+            allow_missing_eof: written.allow_missing_eof,
         })
     }
 
@@ -213,7 +232,7 @@ impl SpecSource {
         }
         let needs = Resources {
             cores: self.count("cores", stage.cores.as_ref(), 1..=Resources::CORES_MAX.into())?.unwrap_or(1),
-            memory_bytes: stage.memory.as_ref().map_or(Ok(0), |memory| self.size("memory", memory))?,
+            memory_bytes: stage.memory.as_ref().map_or(Ok(0), |memory| self.memory(memory))?,
         };
         let outputs = stage.outputs.iter().map(|output| self.output(output)).collect::<Result<_, _>>()?;
         let WrittenStage { mount, data, own_data, .. } = *stage;
@@ -269,6 +288,16 @@ impl SpecSource {
                 self.mistake(value, format!("`{key}` must be between {} and {}", range.start(), range.end()))
             }
             _ => Ok(value.map(|value| *value.get_ref() as u32)),
+        }
+    }
+
+    fn memory(&self, value: &Spanned<toml::Value>) -> Result<u64, Mistake> {
+        let has_unit = value.get_ref().as_str().is_some_and(|text| text.contains(char::is_alphabetic));
+        match self.size("memory", value)? {
+            number @ ..BARE_MEMORY_BYTES_MIN if !has_unit => {
+                self.mistake(value, format!(r#"`memory` needs a unit, as in "{number}MiB" or "{number}GiB""#))
+            }
+            bytes => Ok(bytes),
         }
     }
 
@@ -381,6 +410,8 @@ mod tests {
         check_mistake(HEAD, 1, "missing field `map`");
         check_mistake(&with_map("fromat = 'lines'", ""), 4, "unknown field `fromat`");
         check_mistake(&with_map("format = 'bam'", ""), 4, "fastq-interleaved");
+        check_mistake(&with_map("split\u{a0}= 1", ""), 4, "non-breaking");
+        check_mistake(&with_map("format = \u{201c}lines\u{201d}", ""), 4, "curly quotes");
         check_mistake(&with_map("split = 'big'", ""), 4, "a size such as");
         check_mistake(&with_map("split = 0", ""), 4, "a size such as");
         check_mistake(&with_map("timeout = '6'", ""), 4, "a time such as");
@@ -389,6 +420,10 @@ mod tests {
         check_mistake(&with_map("split = ", ""), 4, "");
         check_mistake(&with_map("", "cores = 0"), 7, "between 1 and");
         check_mistake(&with_map("", "memory = 'lots'"), 7, "`memory` must be a size");
+        for bare in ["16", "'16'", "'1.5 '", "16000", "16_000_000"] {
+            check_mistake(&with_map("", &format!("memory = {bare}")), 7, "`memory` needs a unit");
+        }
+        assert_eq!(Spec::parse(&with_map("", "memory = 1073741824")).unwrap().0.map.needs.memory_bytes, 1 << 30);
         check_mistake(&with_map("env = { PACTFS_TXN = 'x' }", ""), 4, "cannot set");
         check_mistake(&with_map("env = { 'A=B' = 'x' }", ""), 4, "letters, digits");
         check_mistake(&with_map("env.A = ['x']", ""), 4, "whole number");

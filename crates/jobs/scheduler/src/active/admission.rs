@@ -16,7 +16,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use pactfs_client::{Client, Files};
 use pactfs_job_api::failpoint::failpoint;
-use pactfs_job_api::job::{AwaitedJob, Job, JobId, JobName, Submitter};
+use pactfs_job_api::job::{AwaitedJob, InputRules, Job, JobId, JobName, Submitter};
 use pactfs_job_api::protocol::{HOLD_TIME, Refusal};
 use pactfs_job_api::reads::Settled;
 use pactfs_job_api::spec::{Lines, Mistake, Spec};
@@ -30,7 +30,7 @@ use crate::clock::TICK;
 use crate::ledger::name_record::{NameRecord, Remains};
 use crate::ledger::publication::{self, Inherited};
 use crate::ledger::registry::JobContents;
-use crate::planning::inputs::{self, InputFiles};
+use crate::planning::inputs::{Gathering, InputFiles};
 use crate::planning::provenance::{self, Difference, compare_inputs};
 use crate::progress::JobProgress;
 
@@ -55,6 +55,8 @@ struct Checked {
     /// Those of them that have not published.
     awaited: Vec<AwaitedJob>,
     inherited: Inherited,
+    /// Names the files that its input leaves out.
+    left_out: Option<String>,
 }
 
 struct Place<'a> {
@@ -80,7 +82,7 @@ impl Active {
         // In the oldest format that holds all of it, so that it is the same to every release.
         let format = spec.oldest_format();
         let digest: [u8; 32] = blake3::Hasher::new().update(&format.encode(&spec)).update(&it.bundle).finalize().into();
-        self.await_format(format, "`own_data` or `keep_replaced`").await?;
+        self.await_format(format, "`allow_missing_eof`, `own_data` or `keep_replaced`").await?;
         let name = JobName { user: user.name.clone(), name: spec.name.clone() };
         loop {
             let holder = self.settled(&name).await?;
@@ -109,26 +111,28 @@ impl Active {
                 check_meant(holder, it.holder)?;
             }
             let holder_id = holder.as_ref().map(|holder| holder.id);
-            let Checked { predecessors, awaited, inherited } = match self.check(&submitter, &spec, &lines).await {
-                Ok(checked) => checked,
-                // The same job, submitted at the same moment, may have published the output that is in the way.
-                Err(_) if self.ledger.named(&name).await?.map(|now| now.id) != holder_id => continue,
-                Err(refusal) => return Err(refusal),
-            };
+            let Checked { predecessors, awaited, inherited, left_out } =
+                match self.check(&submitter, &spec, &lines).await {
+                    Ok(checked) => checked,
+                    // The same job, submitted at the same moment, may have published the output that is in the way.
+                    Err(_) if self.ledger.named(&name).await?.map(|now| now.id) != holder_id => continue,
+                    Err(refusal) => return Err(refusal),
+                };
             // Finished tasks are known by number, so every plan must cut alike, whatever the block size has become.
             if spec.split_bytes.is_none() {
                 spec.split_bytes = Some(self.submitter(&submitter).layout().await?.block_bytes.into());
             }
+            let rules = self.newest_storable_rules().await?;
             let (ships_files, submitted_ms) = (!it.bundle.is_empty(), now(&self.host).wall_ms);
             let job = Job::new(self.new_job_id(), spec.clone(), submitter.clone(), self.host.random());
-            let (id, job) = (job.id, Job { awaited, ships_files, submitted_ms, ..job });
+            let (id, job) = (job.id, Job { rules, awaited, ships_files, submitted_ms, ..job });
             let status = JobProgress::new(Arc::new(job.clone()), false, self.host.now()).status();
             let named = NameRecord::new(id, digest, it.nonce, predecessors, status, holder);
             let contents = JobContents { bundle: it.bundle.clone(), inherited };
             let _place = self.take_place(&user.name)?;
             if let Some(job) = self.ledger.create(&job, &named, holder_id, &contents).await? {
                 self.admit(job);
-                return Ok(self.newest_status(&named));
+                return Ok(JobStatus { warning: left_out, ..self.newest_status(&named) });
             }
         }
     }
@@ -244,6 +248,14 @@ impl Active {
         Ok(Submitter { user, generation: key.generation })
     }
 
+    async fn newest_storable_rules(&self) -> Result<InputRules> {
+        if formats::in_force() < formats::known().newest {
+            // We may have just started, and not have heard yet.
+            formats::raise_in_force(self.ledger.client.status().await?.format.min(formats::known().newest));
+        }
+        Ok(if formats::in_force() > Format::FIRST { InputRules::Current } else { InputRules::FirstRelease })
+    }
+
     /// Refuses `what` unless `format` is in force, since a job's record would leave it out.
     async fn await_format(&self, format: Format, what: &str) -> Result<()> {
         let deadline = self.host.now() + FORMAT_WAIT_MAX;
@@ -273,14 +285,15 @@ impl Active {
         if let Some(pinned_at) = job.pinned_at.filter(|_| difference.is_none()) {
             let (submitter, input) = (self.submitter(caller), &job.spec.input);
             let digest = |found| provenance::digest(&found);
-            let pinned = self.with_inputs(caller, &submitter.at(&job.pin), input, digest).await?;
+            let pinned = self.with_inputs(caller, &submitter.at(&job.pin), input, job.rules, digest).await?;
             let compare = |found| compare_inputs(&found, pinned.clone().unwrap_or_default(), pinned_at);
-            difference = match self.with_inputs(caller, &submitter.consistent().await?, input, compare).await? {
-                Ok(difference) => difference,
-                // It is about to fail as a new job would.
-                Err(why) if pinned.as_ref().err() == Some(&why) => None,
-                Err(why) => Some(why),
-            };
+            difference =
+                match self.with_inputs(caller, &submitter.consistent().await?, input, job.rules, compare).await? {
+                    Ok(difference) => difference,
+                    // It is about to fail as a new job would.
+                    Err(why) if pinned.as_ref().err() == Some(&why) => None,
+                    Err(why) => Some(why),
+                };
         }
         let (name, Some(difference)) = (&named.status.name, difference) else { return Ok(Some(self.joined(named))) };
         // Its pin may have gone while it was being read.
@@ -351,7 +364,12 @@ impl Active {
             let mut difference = provenance.compare_output(&files, &named.status.output).await?;
             if difference.is_none() {
                 let compare = |found| compare_inputs(&found, publication.digest, provenance.pinned_at);
-                difference = self.with_inputs(caller, &files, &publication.input, compare).await?.unwrap_or_else(Some);
+                let under = |rules| self.with_inputs(caller, &files, &publication.input, rules, compare);
+                difference = under(InputRules::Current).await?.unwrap_or_else(Some);
+                // Its record does not say which rules it had. If either gives the very files that it read, it is up to date.
+                if difference.is_some() && under(InputRules::FirstRelease).await? == Ok(None) {
+                    difference = None;
+                }
             }
             if let Some(difference) = difference.or(self.compare_predecessors(named).await?) {
                 return Ok(Some(difference));
@@ -381,11 +399,12 @@ impl Active {
         caller: &Submitter,
         files: &Files,
         input: &[FsPath],
+        rules: InputRules,
         judge: impl FnOnce(InputFiles) -> T,
     ) -> Result<Result<T, String>> {
-        let (mut found, mut room) = (InputFiles::new(), self.budget.reserve(&caller.user.name).await);
+        let (mut gathering, mut room) = (Gathering::new(rules), self.budget.reserve(&caller.user.name).await);
         for input in input {
-            match inputs::expand(files, input, &mut found, &mut room).await {
+            match gathering.add(files, input, &mut room).await {
                 Err(error) if error.kind.ends_transaction() => return Err(Error::unavailable(error.message)),
                 Err(error) if room.was_turned_down() => {
                     return Ok(Err(format!("its input may have changed, and cannot be checked now: {error}")));
@@ -394,7 +413,7 @@ impl Active {
                 Ok(()) => {}
             }
         }
-        Ok(Ok(judge(found)))
+        Ok(Ok(judge(gathering.finish().0)))
     }
 
     /// Finds what can be known to be wrong with a job before it is made.
@@ -417,16 +436,16 @@ impl Active {
             predecessors.push(predecessor);
         }
         let submitter = self.submitter(submitter);
-        let (mut found, mut room) = (InputFiles::new(), self.budget.reserve(&user.name).await);
+        let (mut gathering, mut room) = (Gathering::new(InputRules::Current), self.budget.reserve(&user.name).await);
         for (input, &line) in spec.input.iter().zip(&lines.input).filter(|_| awaited.is_empty()) {
-            match inputs::expand(&submitter, input, &mut found, &mut room).await {
+            match gathering.add(&submitter, input, &mut room).await {
                 // Its mistakes will show when there is room to plan it.
                 Err(_) if room.was_turned_down() => break,
                 expanded => expanded.map_err(blame(line))?,
             }
         }
         let inherited = publication::rehearse(&submitter, spec).await.map_err(blame(lines.output))?;
-        Ok(Checked { predecessors, awaited, inherited })
+        Ok(Checked { predecessors, awaited, inherited, left_out: gathering.finish().1 })
     }
 
     /// Counts a job against the limits until it is on the board, so that those which arrive together cannot all pass.

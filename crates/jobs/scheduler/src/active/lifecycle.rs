@@ -9,7 +9,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use pactfs_client::{Aspect, Files, Footprint};
 use pactfs_job_api::failpoint::failpoint;
-use pactfs_job_api::job::{Job, JobId, TaskId};
+use pactfs_job_api::job::{InputRules, Job, JobId, TaskId};
 use pactfs_job_api::reads::{Ending, Reads, Settled, own_change_shown};
 use pactfs_job_api::win::{Seal, Win};
 use pactfs_job_api::{JobState, JobStatus, Stage};
@@ -71,7 +71,7 @@ impl Active {
     async fn prepare(self: &Arc<Self>, job: &Job, has_past: bool) -> Result<()> {
         self.planned.lock().remove(&job.id);
         self.ledger.vouch_for(job).await?;
-        let Some((inputs, maps, room)) = self.plan(job).await? else { return Ok(()) };
+        let Some((inputs, maps, room)) = self.plan(job, has_past).await? else { return Ok(()) };
         let (mut wins, mut seal, mut timeline) = (Vec::new(), None, Vec::new());
         // A job's past is not in its reservation, so only a few of one user's are in memory at once.
         let _turn = if has_past { Some(self.budget.reserve(&job.user.name).await) } else { None };
@@ -102,14 +102,30 @@ impl Active {
     }
 
     /// Waits for room in the budget, however long, and gives nothing if the job ends meanwhile.
-    async fn plan(self: &Arc<Self>, job: &Job) -> Result<Option<(InputFiles, Vec<MapTask>, TaskReservation)>> {
+    async fn plan(
+        self: &Arc<Self>,
+        job: &Job,
+        has_past: bool,
+    ) -> Result<Option<(InputFiles, Vec<MapTask>, TaskReservation)>> {
         let submitter = &self.submitter(&job.submitter());
         loop {
             let mut room = self.budget.reserve(&job.user.name).await;
             let files = submitter.at(&job.pin);
-            let mut planner = SplitPlanner { host: &self.host, submitter, files, spec: &job.spec, room: &mut room };
+            // A new job that cannot store the current rules runs only if they make no difference to it.
+            let must_suit_both = job.rules == InputRules::FirstRelease && !has_past;
+            let rules = if must_suit_both { InputRules::Current } else { job.rules };
+            let mut planner = SplitPlanner {
+                host: &self.host,
+                submitter,
+                files,
+                spec: &job.spec,
+                rules,
+                must_suit_both,
+                room: &mut room,
+            };
             let planned = async {
-                let inputs = planner.find_inputs().await?;
+                let (inputs, left_out) = planner.find_inputs().await?;
+                self.step(|board| board.jobs.get_mut(&job.id).map(|job| job.left_out = left_out));
                 let mut maps = planner.cut(&inputs).await?;
                 planner.find_hosts(&mut maps).await.map(|()| (inputs, maps))
             };
@@ -311,6 +327,7 @@ impl Active {
         let Some((status, unsaved)) = halted else { return Ok(()) };
         let status = JobStatus { state, error, ended_ms: Some(now(&self.host).wall_ms), queued_for: None, ..status };
         let warning = if state == JobState::Published { self.warn_of_lost_files(job).await } else { None };
+        let warning = both(warning, status.warning.clone());
         let status = JobStatus { warning: both(warning, self.warn_of_earlier_removals(job).await), ..status };
         let announce = |board: &Board, status: JobStatus| board.jobs.get(&job.id)?.verdict.send_replace(Some(status));
         if state == JobState::Published {

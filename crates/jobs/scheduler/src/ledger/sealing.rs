@@ -93,7 +93,7 @@ impl Ledger {
         let (revoked, standing): (Vec<_>, _) =
             read_wins(&self.client, job, maps).await?.into_iter().partition(|(_, win)| win.is_revoked(job.generation));
         for wins in revoked.chunks(REVOCATIONS_AT_ONCE) {
-            let parts = wins.iter().filter(|(_, win)| win.output_bytes > 0).map(|(task, _)| job.id.part(task.index));
+            let parts = wins.iter().filter(|(_, win)| win.output_bytes > 0).map(|(task, _)| job.part(task.index, 0));
             let paths = wins.iter().map(|(task, _)| job.win(*task)).chain(parts);
             let mut step = vec![stat(job::lease(self.term))];
             step.extend(paths.map(|path| Op::Remove { path, what: Removal::File }));

@@ -1,20 +1,25 @@
 //! Glob expansion and tree walks: from one entry of a spec's `input` to the files that it stands for.
 //!
 //! A symbolic link stands for what it points at. Nothing is left out in silence, so a link to nothing or a loop of links
-//! is an error.
+//! is an error, and the submitter is told of hidden names in a folder and of further paths to the same file.
 
 use std::collections::BTreeMap;
+use std::fmt;
 
 use pactfs_client::Files;
+use pactfs_job_api::job::InputRules;
 use pactfs_job_api::spec::Glob;
 use pactfs_types::op::{Detail, Kind, Stat};
-use pactfs_types::{Error, ErrorKind, FsPath, InodeId, Position, Result};
+use pactfs_types::{Error, ErrorKind, FsPath, InodeId, Position, Result, check_name};
 use rustc_hash::FxHashMap;
 
 use super::budget::{TaskReservation, weight};
+use crate::ledger::both;
 
 /// By how many paths one walk may reach a folder. Without a bound, links could multiply the paths without end.
 const WAYS_MAX: usize = 64;
+/// Of each kind of path that is left out.
+const PATHS_NAMED_MAX: usize = 10;
 
 /// What planning needs of a [`Stat`].
 #[derive(Clone, Copy)]
@@ -25,40 +30,110 @@ pub(crate) struct InputNode {
     kind: Kind,
     /// Whether its own name is a link.
     is_linked: bool,
+    /// Whether the walk followed a link to come to it.
+    is_beyond_link: bool,
 }
 
 impl From<Stat> for InputNode {
     fn from(Stat { inode, size, changed, kind, .. }: Stat) -> Self {
-        Self { inode, size, changed, kind, is_linked: false }
+        Self { inode, size, changed, kind, is_linked: false, is_beyond_link: false }
+    }
+}
+
+impl InputNode {
+    fn within(self, folder: InputNode) -> Self {
+        Self { is_beyond_link: self.is_beyond_link || folder.is_beyond_link, ..self }
     }
 }
 
 pub(crate) type InputFiles = BTreeMap<FsPath, InputNode>;
 
-/// Adds the files that `input` stands for to `found`. It is an error if there are none. FIFOs and
-/// sockets are passed over.
-pub(crate) async fn expand(
-    files: &Files,
-    input: &FsPath,
-    found: &mut InputFiles,
-    room: &mut TaskReservation,
-) -> Result<()> {
-    let mut walk = InputWalk { files, room };
-    // A name that exists means itself, even if it looks like a glob.
-    let mut unvisited = match walk.find(input).await? {
-        Some(node) => vec![(input.clone(), node)],
-        None => walk.match_glob(input).await?,
-    };
-    let (mut visits, mut has_matched) = (Visits::default(), false);
-    while let Some((path, node)) = unvisited.pop() {
-        if node.kind == Kind::File {
-            found.insert(path, node);
-            has_matched = true;
-        } else if node.kind == Kind::Dir && visits.enter(&path, node)? {
-            unvisited.extend(walk.children(&path, |_| true).await?);
+/// Gathers the files that the entries of a spec's `input` stand for.
+pub(crate) struct Gathering {
+    rules: InputRules,
+    found: InputFiles,
+    hidden: Mentions,
+}
+
+impl Gathering {
+    pub fn new(rules: InputRules) -> Self {
+        Self { rules, found: InputFiles::new(), hidden: Mentions::default() }
+    }
+
+    /// It is an error if `input` stands for no file. FIFOs and sockets are passed over.
+    pub async fn add(&mut self, files: &Files, input: &FsPath, room: &mut TaskReservation) -> Result<()> {
+        let mut walk = InputWalk { files, room };
+        // A name that exists means itself, even if it looks like a glob.
+        let mut unvisited = match walk.find(input).await? {
+            Some(node) => vec![(input.clone(), node)],
+            None => walk.match_glob(input).await?,
+        };
+        let (mut visits, mut has_matched, hidden_before) = (Visits::default(), false, self.hidden.count);
+        while let Some((path, node)) = unvisited.pop() {
+            if node.kind == Kind::File {
+                self.found.insert(path, node);
+                has_matched = true;
+            } else if node.kind == Kind::Dir && visits.enter(&path, node)? {
+                let is_wanted = |name: &str| {
+                    let is_left_out = name.starts_with('.') && self.rules == InputRules::Current;
+                    if is_left_out {
+                        self.hidden.add(format_args!("{}/{name}", path.as_str().trim_end_matches('/')));
+                    }
+                    !is_left_out
+                };
+                unvisited.extend(walk.children(&path, node, "", is_wanted).await?);
+            }
+        }
+        if has_matched {
+            return Ok(());
+        }
+        let but = if self.hidden.count > hidden_before { ", but for names that begin with a dot" } else { "" };
+        Err(Error::not_found(format!("the input {input} matches no file{but}")))
+    }
+
+    /// The files, and what the submitter is to be told of those that were left out.
+    pub fn finish(mut self) -> (InputFiles, Option<String>) {
+        let mut repeats = Mentions::default();
+        if self.rules == InputRules::Current {
+            // Of the paths to a file, the first with no link is kept, or else the first.
+            let mut paths = Vec::from_iter(self.found.iter().map(|(path, it)| (it.inode, it.is_beyond_link, path)));
+            paths.sort_unstable();
+            let mut surplus = Vec::new();
+            for same in paths.chunk_by(|a, b| a.0 == b.0) {
+                for &(.., path) in &same[1..] {
+                    repeats.add(format_args!("{path} (read as {})", same[0].2));
+                    surplus.push(path.clone());
+                }
+            }
+            surplus.iter().for_each(|path| _ = self.found.remove(path));
+        }
+        let hidden = self.hidden.after("the input leaves out names that begin with a dot");
+        (self.found, both(hidden, repeats.after("the input leaves out further paths to the same file")))
+    }
+}
+
+/// The first few of many paths.
+#[derive(Default)]
+struct Mentions {
+    count: usize,
+    first: Vec<String>,
+}
+
+impl Mentions {
+    fn add(&mut self, path: fmt::Arguments) {
+        self.count += 1;
+        if self.first.len() < PATHS_NAMED_MAX {
+            self.first.push(format!("{:.300}", path.to_string()));
         }
     }
-    if has_matched { Ok(()) } else { Err(Error::not_found(format!("the input {input} matches no file"))) }
+
+    fn after(self, heading: &str) -> Option<String> {
+        match (self.count, self.first.join(", ")) {
+            (0, _) => None,
+            (..=PATHS_NAMED_MAX, all) => Some(format!("{heading}: {all}")),
+            (count, first) => Some(format!("{heading}: {first} and {} more", count - PATHS_NAMED_MAX)),
+        }
+    }
 }
 
 struct InputWalk<'a> {
@@ -143,14 +218,20 @@ impl InputWalk<'_> {
                     continue;
                 }
                 if part == "**" {
-                    let children = self.children(&folder, |name| !name.starts_with('.')).await?;
+                    let children = self.children(&folder, node, "", |name| !name.starts_with('.')).await?;
                     folders.extend(children.into_iter().filter(|(_, child)| child.kind == Kind::Dir));
                     matches.push((folder, node));
-                } else if let Some(node) = self.find(&join(&folder, part)?).await? {
-                    matches.push((folder.join(part)?, node));
+                } else if let Some(child) = self.find(&join(&folder, part)?).await? {
+                    matches.push((folder.join(part)?, child.within(node)));
                 } else if part.contains(['*', '?', '[']) {
                     let pattern = Glob::new(part).map_err(mistaken)?;
-                    matches.extend(self.children(&folder, |name| pattern.matches(name)).await?);
+                    let start = Glob::literal_start(part);
+                    // A listing leaves out the name that it starts after.
+                    if check_name(start).is_ok() && pattern.matches(start) {
+                        let path = join(&folder, start)?;
+                        matches.extend(self.find(&path).await?.map(|child| (path, child.within(node))));
+                    }
+                    matches.extend(self.children(&folder, node, start, |name| pattern.matches(name)).await?);
                 }
             }
         }
@@ -158,19 +239,23 @@ impl InputWalk<'_> {
         Ok(matches)
     }
 
+    /// Reads only the range of names that go on from `start`.
     async fn children(
         &mut self,
         folder: &FsPath,
-        is_wanted: impl Fn(&str) -> bool,
+        parent: InputNode,
+        start: &str,
+        mut is_wanted: impl FnMut(&str) -> bool,
     ) -> Result<Vec<(FsPath, InputNode)>> {
-        let (mut children, mut after) = (Vec::new(), None);
+        let (mut children, mut after) = (Vec::new(), Some(start.to_owned()).filter(|start| !start.is_empty()));
         loop {
             let page = self.files.list_page(folder, after, Detail::Stats).await?;
-            after = page.entries.last().filter(|_| page.more).map(|last| last.name.clone());
+            let last = page.entries.last().filter(|last| page.more && last.name.starts_with(start));
+            after = last.map(|last| last.name.clone());
             for entry in page.entries.into_iter().filter(|entry| is_wanted(&entry.name)) {
                 let path = join(folder, &entry.name)?;
                 let stat = entry.stat.ok_or_else(|| Error::unavailable("a listing lacks what was asked for"))?;
-                children.push((path.clone(), self.follow(&path, stat).await?));
+                children.push((path.clone(), self.follow(&path, stat).await?.within(parent)));
             }
             if after.is_none() {
                 return Ok(children);
@@ -193,7 +278,7 @@ impl InputWalk<'_> {
             Err(error) if is_absence(&error) => {
                 Err(Error::not_found(format!("the input {path} is a link to {target}, which does not exist")))
             }
-            found => found.map(|stat| InputNode { is_linked: true, ..stat.into() }),
+            found => found.map(|stat| InputNode { is_linked: true, is_beyond_link: true, ..stat.into() }),
         }
     }
 }

@@ -5,10 +5,12 @@
 //! |---|---|
 //! | `provenance` | whether what a job read and published is still as it was |
 //! | `splits` | cutting the input files into tasks |
+//! | `lists` | the lines of an `each-line` input |
 //! | `inputs` | finding the input files |
 //! | `budget` | bounding the memory that plans take |
 
 pub(crate) mod budget;
 pub(crate) mod inputs;
+mod lists;
 pub(crate) mod provenance;
 pub(crate) mod splits;

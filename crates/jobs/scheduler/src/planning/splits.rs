@@ -8,24 +8,22 @@ use std::sync::Arc;
 use bytes::Bytes;
 use pactfs_client::{Client, FileRange, Files};
 use pactfs_host::Host;
+use pactfs_job_api::job::InputRules;
 use pactfs_job_api::protocol::Input;
 use pactfs_job_api::spec::{InputFormat, Spec};
-use pactfs_records::{HEAD_BYTES, Split, plan_splits};
+use pactfs_records::{HEAD_BYTES, Split, plan_splits, plan_splits_of_first_release};
 use pactfs_types::op::{Answer, Op};
 use pactfs_types::{Error, FsPath, Result};
 use rustc_hash::FxHashMap;
 
 use super::budget::{TaskReservation, weight};
-use super::inputs::{self, InputFiles};
+use super::inputs::{self, Gathering, InputFiles};
+use super::lists;
 
 /// How many files or splits are asked about in one request.
 const BATCH: usize = 256;
 /// The most bytes in all of a job's files in the format `each-line`, packed or not. The scheduler reads them itself.
 const LIST_BYTES_MAX: usize = 32 << 20;
-/// Half of the longest variable that Linux gives to a process.
-const LINE_BYTES_MAX: usize = 64 << 10;
-/// Spreadsheets begin a file with it, where it would become an invisible part of the first sample's name.
-const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 
 pub(crate) struct MapTask {
     pub path: FsPath,
@@ -76,16 +74,34 @@ pub(crate) struct SplitPlanner<'a> {
     pub submitter: &'a Client,
     pub files: Files,
     pub spec: &'a Spec,
+    pub rules: InputRules,
+    /// Whether to fail where the rules of the first release would give another plan.
+    pub must_suit_both: bool,
     pub room: &'a mut TaskReservation,
 }
 
 impl SplitPlanner<'_> {
-    pub async fn find_inputs(&mut self) -> Result<InputFiles> {
-        let mut found = InputFiles::new();
+    /// Also gives what the submitter is to be told of files that were left out.
+    pub async fn find_inputs(&mut self) -> Result<(InputFiles, Option<String>)> {
+        let mut gathering = Gathering::new(self.rules);
         for input in &self.spec.input {
-            inputs::expand(&self.files, input, &mut found, self.room).await?;
+            gathering.add(&self.files, input, self.room).await?;
         }
-        self.refuse_own_output(&found).await.map(|()| found)
+        let (found, left_out) = gathering.finish();
+        if let Some(left_out) = &left_out {
+            self.note_difference(left_out)?;
+        }
+        self.refuse_own_output(&found).await.map(|()| (found, left_out))
+    }
+
+    fn note_difference(&self, what: &str) -> Result<()> {
+        if !self.must_suit_both {
+            return Ok(());
+        }
+        let refusal = Error::before_finalize("such an input");
+        Err(Error::invalid(format!(
+            "{what}; the release before would plan it otherwise, so {refusal}; then submit it again"
+        )))
     }
 
     /// A job whose output lies within its input would count each record once more every time that it is run again.
@@ -107,11 +123,15 @@ impl SplitPlanner<'_> {
     pub async fn cut(&mut self, found: &InputFiles) -> Result<Vec<MapTask>> {
         self.room.shrink_to(found.keys().map(|path| weight(path.as_str().len())).sum());
         self.room.grow(self.spec.reduce.as_ref().map_or(0, |reduce| reduce.tasks as usize))?;
-        match (self.spec.format, self.spec.format.records()) {
+        let tasks = match (self.spec.format, self.spec.format.records()) {
             (InputFormat::EachLine, _) => self.cut_into_lines(found).await,
             (_, Some(format)) => self.cut_into_splits(found, format).await,
             (_, None) => Ok(found.iter().map(|(path, file)| MapTask::new(path, InputPart::Name, file.size)).collect()),
+        }?;
+        if self.spec.reduce.is_none() && tasks.len() > 100_000 {
+            self.note_difference("its parts' numbers need six digits")?;
         }
+        Ok(tasks)
     }
 
     async fn cut_into_splits(
@@ -129,7 +149,17 @@ impl SplitPlanner<'_> {
             let mut heads = if heads.is_empty() { Vec::new() } else { self.files.read_many(&heads).await? }.into_iter();
             for (path, file) in files {
                 let head = if file.size > split_bytes { heads.next().transpose()? } else { None };
-                let splits = plan_splits(format, file.size, split_bytes, &head.unwrap_or_default());
+                let plan = match self.rules {
+                    InputRules::FirstRelease => plan_splits_of_first_release,
+                    InputRules::Current => plan_splits,
+                };
+                let head = head.unwrap_or_default();
+                let splits = plan(format, file.size, split_bytes, &head);
+                if self.must_suit_both
+                    && splits.len() != plan_splits_of_first_release(format, file.size, split_bytes, &head).len()
+                {
+                    self.note_difference(&format!("{path} is larger than `split`, but can only be read whole"))?;
+                }
                 // The first was reserved with its file.
                 self.room.grow((splits.len() - 1).saturating_mul(weight(path.as_str().len())))?;
                 tasks.extend(splits.map(|split| MapTask::new(path, InputPart::Split(split), split.end - split.start)));
@@ -146,26 +176,21 @@ impl SplitPlanner<'_> {
             let text = self.host.blocking(move || unpack(&stored, bytes_left)).await;
             let text = text.map_err(|why| Error::invalid(format!("{path} cannot be a list of tasks: {why}")))?;
             bytes_left -= text.len().max(stored_bytes);
-            let text = text.strip_prefix(BYTE_ORDER_MARK).unwrap_or(&text);
-            let lines = text.split(|&byte| byte == b'\n').map(|line| line.strip_suffix(b"\r").unwrap_or(line));
+            if let Some(number) = self.must_suit_both.then(|| lists::first_trimmed_line(&text)).flatten() {
+                self.note_difference(&format!("line {number} of {path} has white space around it, or nothing else"))?;
+            }
             // The first was reserved with its file.
             let mut reserved = weight(path.as_str().len());
-            for (number, line) in (1..).zip(lines).filter(|(_, line)| !line.is_empty()) {
-                // Some spreadsheets end lines with nothing else, and all samples would go to one task.
-                if line.contains(&b'\r') {
-                    return Err(Error::invalid(format!(
-                        "line {number} of {path} has a carriage return within it; end each line with a newline"
-                    )));
-                }
-                if line.len() > LINE_BYTES_MAX {
-                    return Err(Error::invalid(format!("line {number} of {path} is longer than 64KiB")));
+            for (number, line) in lists::task_lines(&text, self.rules) {
+                if let Some(flaw) = lists::flaw_in(line, self.rules) {
+                    return Err(Error::invalid(format!("line {number} of {path} {flaw}")));
                 }
                 self.room.grow(weight(path.as_str().len() + line.len()) - std::mem::take(&mut reserved))?;
                 tasks.push(MapTask::new(path, InputPart::Line(Bytes::copy_from_slice(line)), 0));
             }
         }
         if tasks.is_empty() {
-            return Err(Error::invalid("the input has no line that is not empty, so there is no task"));
+            return Err(Error::invalid("the input has no line that is not blank, so there is no task"));
         }
         Ok(tasks)
     }
@@ -199,7 +224,7 @@ impl SplitPlanner<'_> {
     }
 }
 
-/// The text of a file of lines, which may be gzipped.
+/// The text of a file of lines, which may be packed.
 fn unpack(mut stored: &[u8], bytes_max: usize) -> Result<Vec<u8>, String> {
     struct Bounded(Vec<u8>, usize);
 

@@ -74,6 +74,8 @@ pub(crate) struct JobProgress {
     pub inherited: bool,
     /// Whether it waits to be planned, for want of room in the budget of tasks.
     pub lacks_room: bool,
+    /// Names the files that were left out of its input.
+    pub left_out: Option<String>,
     /// What its waiting tasks need, if no worker has that much.
     pub lacks_worker: Option<Resources>,
     pub has_read_data: bool,
@@ -150,6 +152,7 @@ impl JobProgress {
             phase: JobPhase::Planning,
             inherited,
             lacks_room: false,
+            left_out: None,
             lacks_worker: None,
             has_read_data: false,
             has_left_files: false,

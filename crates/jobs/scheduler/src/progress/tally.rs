@@ -153,7 +153,7 @@ impl JobProgress {
             error: None,
             queued_for: self.queued_for(),
             waiting_for: None,
-            warning: None,
+            warning: self.left_out.clone(),
             kept_until_ms: None,
             joined: false,
         }

@@ -41,7 +41,7 @@ impl RunningAttempt {
         match printed {
             Printed::ForReduces(sorter) => return self.commit_run(txn, used_txn, win, sorter, last_ops).await,
             Printed::Part(staged) if staged.bytes > 0 => {
-                let part = attempt.job.part(attempt.task.index);
+                let part = self.job.job.part(attempt.task.index, self.assignment.run.maps);
                 win.output_bytes += staged.bytes;
                 last_ops.splice(..0, [create(part.clone()), staged.write_op(&part, WriteAt::Offset(0))]);
             }
@@ -188,7 +188,7 @@ impl RunningAttempt {
         let (attempt, host) = (self.assignment.attempt, &self.context.host);
         let mut outputs = Outputs::new(&self.job.client, attempt.job, self.task_name());
         if matches!(&ran.printed, Printed::Part(staged) if staged.bytes > 0) {
-            outputs.include(attempt.job.part(attempt.task.index));
+            outputs.include(self.job.job.part(attempt.task.index, self.assignment.run.maps));
         }
         ran.last_ops.push(outputs.signature(&ran.txn));
         let wanted = self.job.job.spec.outputs(attempt.task.stage).to_vec();

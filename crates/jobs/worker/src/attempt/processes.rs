@@ -17,7 +17,7 @@ use pactfs_job_api::protocol::{AttemptProgress, CommandUsage, Input};
 use pactfs_job_api::reads::Reads;
 use pactfs_job_api::spec::StageProgram;
 use pactfs_mount::DataView;
-use pactfs_records::Partitioning;
+use pactfs_records::{Partitioning, Reading};
 use pactfs_shuffle::ReduceInput;
 
 use super::{CommandResults, Printed, RunningAttempt};
@@ -136,7 +136,8 @@ impl RunningAttempt {
                 Feed::start(move |runtime, stdin| {
                     let pinned = job.client.at(&job.job.pin);
                     let mut source = SplitSource::new(runtime, &pinned, &path, split);
-                    fetching.between_writes(stdin, |stdin| split.copy_records(format, &mut source, stdin).map(drop))
+                    let reading = Reading { format, allow_missing_eof: job.job.spec.allow_missing_eof };
+                    fetching.between_writes(stdin, |stdin| split.copy_records(reading, &mut source, stdin).map(drop))
                 })
                 .await
             }

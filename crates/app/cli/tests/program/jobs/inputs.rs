@@ -1,9 +1,10 @@
 //! Which files a job's input stands for, how they become tasks, and how many tasks a scheduler takes.
 
+use pactfs_cluster::ClusterShape;
 use pactfs_job_api::JobState;
 
-use super::rig::Rig;
-use crate::support::eventually;
+use super::rig::{Rig, check_says};
+use crate::support::{Cluster, eventually, small};
 
 #[test]
 fn links_are_followed_and_none_is_left_out_in_silence() {
@@ -105,4 +106,99 @@ fn a_glob_with_a_final_slash_matches_only_folders() {
         rig.sh(&format!("pactfs job run {} 2>&1", rig.spec("folders", "/runs/*/", "map.command = 'cat'")))
             .contains("up to date")
     );
+}
+
+#[test]
+fn a_line_loses_the_white_space_around_it() {
+    let rig = Rig::new(1, 2);
+    let each = "format = 'each-line'\nmap.command = 'echo -n \"[$PACTFS_LINE]\"'";
+    rig.put("/list", "\u{feff}a \r\n \n\t\n\u{feff}\tb c\u{a0}\n");
+    assert_eq!(rig.run("each", "/list", each), "[a][b c]");
+
+    rig.put("/glued", "a\nb\u{feff}c\n");
+    rig.put("/wide", b"\xff\xfea\0\n\0");
+    for (input, says) in [("/glued", "line 2 of /glued has a byte order mark"), ("/wide", "is UTF-16")] {
+        check_says(&rig.refused(&format!("pactfs job run {}", rig.spec("bad", input, each))), &[says]);
+    }
+}
+
+#[test]
+fn a_folder_leaves_out_hidden_names_and_further_paths_to_a_file_and_says_so() {
+    let rig = Rig::new(1, 2);
+    for (path, text) in [("/in/run/a", "A\n"), ("/in/run/.a.part", "a\n"), ("/in/.cache/b", "b\n")] {
+        rig.put(path, text);
+    }
+    rig.sh("pactfs ln -s run /in/latest; pactfs ln /in/run/a /in/same; pactfs ln -s nowhere /in/.lock");
+    let stages = "map.command = 'echo $PACTFS_INPUT; cat'";
+    let spec = rig.spec("folder", "/in", stages);
+    let left_out = ["/in/run/.a.part", "/in/.cache", "/in/latest/a (read as /in/run/a)", "/in/same (read as"];
+    check_says(&rig.sh(&format!("pactfs job submit {spec} 2>&1")), &left_out);
+    check_says(&rig.sh("pactfs job wait folder 2>&1"), &left_out);
+    assert_eq!(rig.output("folder"), "/in/run/a\nA\n");
+
+    rig.put("/in/.later", "");
+    check_says(&rig.sh(&format!("pactfs job run {spec} 2>&1")), &["up to date"]);
+    rig.add_user("bob", "lab");
+    let seen_by_another = rig.sh("pactfs --cluster bob.toml job list --json");
+    assert!(!seen_by_another.contains("/in/"), "{seen_by_another}");
+    assert_eq!(rig.run("named", "/in/.cache", stages), "/in/.cache/b\nb\n");
+    assert_eq!(rig.run("matched", "/in/run/.*", stages), "/in/run/.a.part\na\n");
+}
+
+#[test]
+fn bgzf_with_no_last_block_needs_a_key_in_the_spec() {
+    let rig = Rig::new(1, 1);
+    // One block, which holds "a\n".
+    rig.put(
+        "/open.gz",
+        b"\x1f\x8b\x08\x04\0\0\0\0\0\xff\x06\0BC\x02\0\x20\0\x01\x02\0\xfd\xffa\n\x07\xa1\xea\xdd\x02\0\0\0",
+    );
+    let said = rig.refused(&format!("pactfs job run {}", rig.spec("open", "/open.gz", "map.command = 'cat'")));
+    check_says(&said, &["truncated", "sequencer", "allow_missing_eof"]);
+    assert_eq!(rig.run("open", "/open.gz", "allow_missing_eof = true\nmap.command = 'cat'"), "a\n");
+    let said = rig.refused(&format!("pactfs job run {}", rig.spec("open", "/open.gz", "map.command = 'cat'")));
+    check_says(&said, &["a different job"]);
+}
+
+#[test]
+fn a_glob_finds_all_names_that_begin_as_it_does() {
+    let rig = Rig::new(1, 2);
+    rig.sh("mkdir in; cd in; touch r r~ s s.a sé t .s $(seq -f s%05g 12000); pactfs put -r . /in");
+    let names = "format = 'files'\nmap.command = 'echo -n \"$PACTFS_INPUT \"'";
+    assert_eq!(rig.run("start", "/in/r*", names), "/in/r /in/r~ ");
+    assert_eq!(rig.run("pages", "/in/s*[!0-9]", names), "/in/s.a /in/sé ");
+    assert_eq!(rig.run("middle", "/in/s0999[89]", names), "/in/s09998 /in/s09999 ");
+}
+
+/// One program plays both releases. A job in format 1 is planned as the first release plans it.
+#[test]
+fn before_finalizing_untidy_input_is_refused_and_a_recorded_job_keeps_its_rules_afterwards() {
+    let cluster = Cluster::stopped(ClusterShape { schedulers: 1, workers: 1, ..small() });
+    cluster.sh("PACTFS_NEWEST_FORMAT=1 pactfs cluster up --dir cluster; pactfs cluster down --dir cluster
+        pactfs cluster up --dir cluster; echo a | pactfs put - /in/a; echo b | pactfs put - /in/.b
+        printf 'a\\n \\n' | pactfs put - /list; printf '@r\\nAC\\nGT\\n+\\nII\\nII\\n' | pactfs put - /wrapped");
+    let run = |name: &str, rest: &str| {
+        let spec = format!("name = '{name}'\noutput = '/out/{name}'\n{rest}\nmap.command = 'cat; pactfs stat /go >&2'");
+        std::fs::write(cluster.scratch().join("job.toml"), spec).unwrap();
+        cluster.try_sh("pactfs job run job.toml")
+    };
+    let untidy = [
+        ("input = ['/in']", "/in/.b"),
+        ("input = ['/list']\nformat = 'each-line'", "line 2"),
+        ("input = ['/wrapped']\nformat = 'fastq'\nsplit = 5", "read whole"),
+        ("input = ['/in/a']\nallow_missing_eof = true", "allow_missing_eof"),
+    ];
+    for (rest, says) in untidy {
+        let refused = run("untidy", rest);
+        check_says(&refused.stderr, &[says, "upgrade finalize"]);
+    }
+    cluster.put("/kept/a", b"a\n");
+    run("kept", "input = ['/kept']\nkeep_going = true\nmax_attempts = 1").failed(1, "/go");
+
+    cluster.sh("pactfs admin upgrade finalize; pactfs mkdir /go; echo b | pactfs put - /kept/.b");
+    cluster.try_sh("pactfs job resume kept").failed(1, "/kept/.b is new in its input");
+    cluster.sh("pactfs rm /kept/.b; pactfs job resume kept");
+    for (number, (rest, _)) in untidy.into_iter().enumerate() {
+        run(&format!("later{number}"), rest).succeeded();
+    }
 }
