@@ -24,7 +24,7 @@ would hang its opener. So a stranger is shown a regular file, whose `open` does 
 
 ## Attacking it
 
-Two real accounts, `daemon` and `bin`. The attacks on rights are now [tests](../crates/app/cli/tests/program/mount/all_users.rs): names, stats and pages that the other has just
+Two real accounts, `daemon` and `bin`. The attacks on rights are now tests (in `53304d3`): names, stats and pages that the other has just
 used, passed descriptors, FIFOs, locks, and revocation with a file open. One got through: a folder that the caller could not read could be *opened*, though not listed.
 
 For delay, one account attacked while the other wrote and read a small file. The machine was busy with other work (load 30 to 130), so only large ratios mean anything.

@@ -7,7 +7,7 @@ the heap copied them and faulted them in again, 4 KiB at a time. Another 6% was 
 
 ## What we did
 
-In 571013a, an allocation of 8 MiB or more became [a mapping of its own](../crates/app/cli/src/allocator/large.rs), which asks for huge pages and grows by `mremap`.
+In 571013a, an allocation of 8 MiB or more became [a mapping of its own](../crates/app/allocator/src/large.rs), which asks for huge pages and grows by `mremap`.
 A merge's buffers now stop growing at 1 MiB in all. That halved its search for newlines in two profiles each, from 1.5 and 1.8 core-seconds to 0.7 and 0.8.
 
 These are from an idle virtual machine with 32 AMD EPYC processors, on a176cd2 with a switch that was never on main.

@@ -4,7 +4,7 @@
 //! asking anybody, every node can check it, and no node keeps anything. It opens only what nodes serve over HTTP,
 //! none of which changes anything. That is why it may lean on the clock.
 
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::time::Duration;
 
 use aws_lc_rs::signature::{ED25519, UnparsedPublicKey};
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 use x509_parser::prelude::{FromDer, X509Certificate};
 
 use crate::credentials::{BadCredentials, Credentials, identity_in};
+use crate::revoked::now_s;
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub enum BadPass {
@@ -71,10 +72,6 @@ fn signed_text(expires_s: u64) -> Vec<u8> {
 fn has_signed(signer: &X509Certificate, text: &[u8], signature: &[u8]) -> bool {
     let key = UnparsedPublicKey::new(&ED25519, &signer.public_key().subject_public_key.data);
     key.verify(text, signature).is_ok()
-}
-
-pub(crate) fn now_s() -> u64 {
-    SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs()
 }
 
 #[cfg(test)]

@@ -21,7 +21,7 @@ impl Revoked {
 
     /// Going by the time, a list that was restored from an old copy repeats no generation that was issued since.
     pub fn add(&mut self, identity: &Identity) {
-        self.0.insert(key(identity), crate::pass::now_s().max(self.generation_of(identity) + 1));
+        self.0.insert(key(identity), now_s().max(self.generation_of(identity) + 1));
     }
 
     pub fn is_empty(&self) -> bool {
@@ -32,4 +32,8 @@ impl Revoked {
 /// A user may have a node's name.
 fn key(identity: &Identity) -> String {
     format!("{} {}", identity.role.name(), identity.name)
+}
+
+pub(crate) fn now_s() -> u64 {
+    std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs()
 }

@@ -44,7 +44,10 @@ mod streams;
 #[expect(unsafe_code, reason = "it acts between fork and exec, and makes raw system calls on processes")]
 mod supervisor;
 mod trees;
+mod units;
 mod work_directory;
+#[expect(unsafe_code, reason = "it takes on an account's rights with setfsuid")]
+mod working_folder;
 
 use std::io;
 use std::sync::Arc;

@@ -49,6 +49,7 @@ mod log;
 mod member;
 mod message;
 mod namenode;
+mod objection;
 mod outliers;
 mod packet_loss;
 mod plan;
@@ -62,12 +63,9 @@ mod yielding;
 
 pub use arbiter::ArbiterMachine;
 pub use context::{Effect, Event, LogWrite};
-pub use log::{BATCH_BYTES_MAX, LogEntry, Mark, Splice, Standing, Tail};
+pub use log::{BATCH_BYTES_MAX, LogEntry, Mark, Past, Splice, Standing, Tail};
 pub use member::Recovered;
-pub use message::Message;
+pub use message::{Damage, Message};
 pub use namenode::{NamenodeMachine, ReplicaStatus};
 pub use settings::{Names, Settings};
 pub use view::{Epoch, MEMBERS_MIN, Process, View};
-
-pub use crate::namenode::damage::Damage;
-pub use crate::namenode::past::Past;

@@ -14,7 +14,6 @@ use pactfs_types::Position;
 use serde::{Deserialize, Serialize};
 
 use crate::Epoch;
-use crate::namenode::past::Past;
 
 pub const BATCH_BYTES_MAX: usize = 32 << 20;
 /// A tail travels in one frame.
@@ -201,5 +200,34 @@ impl MemoryLog {
             self.recent_bytes -= weight(&oldest.batch);
             self.base = self.base.next(oldest.born);
         }
+    }
+}
+
+/// A filesystem, and how many of its batches are known to be decided.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Past {
+    /// See [`Mark::origin`]. The default if it is not known.
+    pub origin: Epoch,
+    pub position: Position,
+}
+
+impl From<Mark> for Past {
+    fn from(Mark { origin, position, .. }: Mark) -> Self {
+        Self { origin, position }
+    }
+}
+
+impl Past {
+    pub fn is_foreign_to(self, other: Self) -> bool {
+        self.origin != other.origin && ![self.origin, other.origin].contains(&Epoch::default())
+    }
+
+    pub fn is_within(self, other: Self) -> bool {
+        !self.is_foreign_to(other) && self.position <= other.position
+    }
+
+    pub fn and(self, other: Self) -> Self {
+        let origin = if self.origin == Epoch::default() { other.origin } else { self.origin };
+        Self { origin, position: self.position.max(other.position) }
     }
 }

@@ -18,9 +18,9 @@ use pactfs_types::{NodeName, Position};
 use crate::acceptor::Acceptor;
 use crate::context::MachineContext;
 use crate::log::MemoryLog;
+use crate::log::Past;
+use crate::message::Damage;
 use crate::message::{DiskReport, Fitness, SealReply};
-use crate::namenode::damage::Damage;
-use crate::namenode::past::Past;
 use crate::outliers::Peak;
 use crate::{Effect, Epoch, LogEntry, LogWrite, Mark, Message, Splice, Standing, Tail, View};
 

@@ -6,8 +6,7 @@ use bytes::Bytes;
 use pactfs_types::{Incarnation, NodeName, Position};
 use serde::{Deserialize, Serialize};
 
-use crate::namenode::damage::Damage;
-use crate::namenode::past::Past;
+use crate::log::Past;
 use crate::view::ViewHistory;
 use crate::{Epoch, Standing, Tail, View};
 
@@ -152,6 +151,16 @@ pub struct DiskReport {
     pub busy_for: Duration,
     /// The longest that its writes have lately taken, that one included.
     pub write_time: Duration,
+}
+
+/// The worst comes last.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Damage {
+    /// That part goes once the store has flushed it.
+    Log,
+    Store,
+    /// Its files are no longer where the next process would look for them.
+    Removed,
 }
 
 /// Whether a namenode would make a good member.

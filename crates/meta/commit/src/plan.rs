@@ -8,8 +8,8 @@ use std::time::Duration;
 use crate::context::MachineContext;
 use crate::detector::{Detector, Heard};
 use crate::log::MemoryLog;
+use crate::message::Damage;
 use crate::message::{DiskReport, Fitness, PeerReport};
-use crate::namenode::damage::Damage;
 use crate::rejoin_backoff::RejoinBackoff;
 use crate::{MEMBERS_MIN, Process, View};
 

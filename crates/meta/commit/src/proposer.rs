@@ -38,7 +38,7 @@ use crate::context::MachineContext;
 use crate::detector::Detector;
 use crate::log::MemoryLog;
 use crate::message::{ProbeReply, SealReply};
-use crate::namenode::past;
+use crate::objection;
 use crate::plan::ViewPlan;
 use crate::{Epoch, MEMBERS_MIN, Message, Process, Standing, Tail, View, cover};
 
@@ -171,7 +171,7 @@ impl Sealing {
     }
 
     fn objectors(&self) -> Vec<NodeName> {
-        past::objectors(self.replies.iter().map(|(name, (_, reply))| (*name, &reply.history, reply.disk)))
+        objection::objectors(self.replies.iter().map(|(name, (_, reply))| (*name, &reply.history, reply.disk)))
     }
 
     /// Step 2. The group is everyone who has replied, and does not object.

@@ -17,7 +17,7 @@ use crate::engine::{self, EngineSnapshot, EngineWrite};
 use crate::layer::Layer;
 use crate::span::KeyRange;
 use crate::version::{Key, RowVersion};
-use crate::{Origin, layout, parallel};
+use crate::{Origin, header, layout, parallel};
 
 const CACHE_BYTES: u64 = 128 << 20;
 const CACHE_SHARDS: usize = 64;
@@ -54,7 +54,7 @@ impl Base {
 
     /// Learns the position, and the origin, from the snapshot itself.
     pub fn open(snapshot: Arc<dyn EngineSnapshot>) -> io::Result<(Self, Origin)> {
-        let header = snapshot.get(layout::HEADER_KEY)?.map(|header| layout::decode_header(&header));
+        let header = snapshot.get(header::HEADER_KEY)?.map(|header| header::decode_header(&header));
         let (position, origin) = header.transpose()?.unwrap_or_default();
         Ok((Self::new(snapshot, position), origin))
     }

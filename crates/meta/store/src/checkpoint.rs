@@ -83,6 +83,19 @@ impl Page {
     }
 }
 
+impl Store {
+    /// Freezes the contents at [`Store::applied`], at once and without I/O. The checkpoint holds on to memory and disk
+    /// that later flushes would free, so drop it when done.
+    pub fn checkpoint(&self) -> Checkpoint {
+        Checkpoint::new(self.freeze())
+    }
+
+    /// Begins to receive a checkpoint of `position`, beside the present contents. Blocks.
+    pub fn import(&self, position: Position) -> io::Result<Import> {
+        Ok(Import::new(self.clone(), self.successor()?, position))
+    }
+}
+
 impl Checkpoint {
     pub(crate) fn new(view: LayerStack) -> Self {
         Self { view }

@@ -14,36 +14,21 @@ use std::io;
 
 use pactfs_types::Position;
 
-use crate::Origin;
 use crate::engine::{EngineWrite, damage};
+use crate::header::{FORMAT, HEADER_KEY, Origin};
 use crate::span::{KeyRange, successor};
 use crate::version::{Key, RowVersion, Value, VersionEnd};
 
-pub(crate) const HEADER_KEY: &[u8] = &[0];
 const CURRENT: u8 = 1;
 const HISTORY: u8 = 2;
 const INDEX: u8 = 3;
 
-/// It covers what the rows hold, too.
-pub const FORMAT: u32 = 7;
 const POSITION_BYTES: usize = 8;
 /// Ends an escaped key. A zero byte within the key is followed by `0xff` instead.
 const TERMINATOR: [u8; 2] = [0, 0];
 
 pub(crate) fn header_edit(position: Position, origin: Origin) -> EngineWrite {
     EngineWrite { key: Key::from_slice(HEADER_KEY), value: Some(Value::encoding(&(FORMAT, position, origin))) }
-}
-
-pub(crate) fn decode_header(value: &[u8]) -> io::Result<(Position, Origin)> {
-    match postcard::take_from_bytes(value).map_err(damage)? {
-        (FORMAT, rest) => postcard::from_bytes(rest).map_err(damage),
-        (format, _) => Err(io::Error::new(
-            io::ErrorKind::Unsupported,
-            format!(
-                "the database has format {format} and this program reads format {FORMAT}; run the release that wrote it"
-            ),
-        )),
-    }
 }
 
 /// Adds the edits that store a version.

@@ -25,7 +25,9 @@
 mod base;
 mod changes;
 mod checkpoint;
+mod damage;
 pub mod engine;
+mod header;
 mod holders;
 mod layer;
 mod layout;
@@ -36,6 +38,6 @@ mod version;
 mod view;
 
 pub use checkpoint::{Checkpoint, Digest, Import, Page, PageCursor};
-pub use layout::FORMAT;
-pub use store::{Origin, Relic, Store};
+pub use header::{FORMAT, Origin};
+pub use store::{Relic, Store};
 pub use version::{KEY_BYTES_MAX, Row, Superseded};

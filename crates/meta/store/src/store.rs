@@ -13,8 +13,8 @@ use pactfs_types::batch::Batch;
 use parking_lot::Mutex;
 
 use crate::base::Base;
-use crate::checkpoint::{Checkpoint, Import};
 use crate::engine::{BtreeEngine, Engine, EngineSnapshot, ImageEngine, Opened, Scrub, is_damage};
+use crate::header::Origin;
 use crate::layer::Layer;
 use crate::layout;
 use crate::span::KeyRange;
@@ -30,9 +30,6 @@ pub struct Store(Arc<Shared>, Arc<Stop>);
 
 /// What a handle reads once it has been stopped.
 type Stop = OnceLock<Arc<LayerStack>>;
-
-/// Tells one filesystem from another. The store only keeps it. It is zeros until it has been set.
-pub type Origin = [u64; 2];
 
 /// How far a damaged database had got, and one of its rows.
 pub struct Relic {
@@ -244,7 +241,7 @@ impl Store {
     }
 
     /// Sends later batches to a new layer, and returns a view of those so far that will never change.
-    fn freeze(&self) -> LayerStack {
+    pub(crate) fn freeze(&self) -> LayerStack {
         let _writer = self.0.writer.lock();
         let view = self.0.view.load();
         let layers: Vec<_> = view.layers.iter().filter(|layer| layer.bytes() > 0).cloned().collect();
@@ -265,21 +262,14 @@ impl Store {
         }
     }
 
-    /// Freezes the contents at [`Store::applied`], at once and without I/O. The checkpoint holds on to memory and disk
-    /// that later flushes would free, so drop it when done.
-    pub fn checkpoint(&self) -> Checkpoint {
-        Checkpoint::new(self.freeze())
-    }
-
-    /// Begins to receive a checkpoint of `position`, beside the present contents. Blocks.
-    pub fn import(&self, position: Position) -> io::Result<Import> {
-        Ok(Import::new(self.clone(), self.0.engine.lock().successor()?, position))
-    }
-
     /// Durably empties the store, back to position 0. Blocks.
     pub fn wipe(&self) -> io::Result<()> {
-        let empty = self.0.engine.lock().successor()?;
-        self.replace_engine(empty)
+        self.replace_engine(self.successor()?)
+    }
+
+    /// An empty engine beside the present one, which may take its place.
+    pub(crate) fn successor(&self) -> io::Result<Box<dyn Engine>> {
+        self.0.engine.lock().successor()
     }
 
     pub(crate) fn replace_engine(&self, mut successor: Box<dyn Engine>) -> io::Result<()> {

@@ -14,6 +14,7 @@ mod get;
 mod health;
 mod inspect;
 mod job;
+mod keys_folder;
 mod mount;
 mod node;
 mod put;

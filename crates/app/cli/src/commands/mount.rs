@@ -12,7 +12,7 @@ use tracing_subscriber::filter::Targets;
 use tracing_subscriber::prelude::*;
 
 use crate::context::{Context, Threads, block_on, joined_socket};
-use crate::{allocator, output};
+use crate::output;
 
 #[derive(Args)]
 #[command(after_help = "Example:\n  mkdir ~/files; pactfs mount ~/files &\n\n\
@@ -28,7 +28,7 @@ impl MountArgs {
             joined_socket().is_none(),
             "this mount would commit outside the transaction; use `pactfs run --mount`, or unset {TRANSACTION_VARIABLE}"
         );
-        allocator::prefer_huge_pages();
+        pactfs_allocator::prefer_huge_pages();
         block_on(Threads::Many, async {
             // Its programs were told that their writes had been taken, and cannot make them again.
             let client = context.client_with(Options { waits_for_room: true, ..Options::from_env() })?;

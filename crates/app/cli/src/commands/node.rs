@@ -30,7 +30,7 @@ use tokio::sync::mpsc;
 use super::figures::Measured;
 use crate::address::{default_port, split_addr, with_port};
 use crate::context::{Context, cores, host_name};
-use crate::{allocator, daemon, output, seclusion, units};
+use crate::{daemon, output, seclusion, units};
 
 const BALLAST_BYTES: u64 = 32 << 20;
 
@@ -182,7 +182,7 @@ impl ServeCommand {
             && seclusion::hide_processes().inspect_err(warn).is_ok();
         let stays_small = matches!(role, Role::Datanode | Role::Worker);
         if stays_small {
-            allocator::share_one_c_heap();
+            pactfs_allocator::share_one_c_heap();
         }
         let runtime = daemon::runtime(role.name(), flags.threads.map_or(threads, usize::from))?;
         let _entered = runtime.enter();
@@ -235,8 +235,8 @@ impl ServeCommand {
                 told = daemon::told_to_stop() => told,
                 _ = drained, if role == Role::Worker => Ok(()),
                 why = follower.run(|| namenode.as_ref()?.format_in_force()) => Host::current().halt(&why.to_string()),
-                never = allocator::keep_spares(), if role == Role::Worker => match never {},
-                never = allocator::return_unused_memory(), if stays_small => match never {},
+                never = pactfs_allocator::keep_spares(), if role == Role::Worker => match never {},
+                never = pactfs_allocator::return_unused_memory(), if stays_small => match never {},
             }
         })?;
         tracing::info!("stopping, as asked");

@@ -1,16 +1,16 @@
 //! `init` and `node`: making the nodes' files, which needs no running cluster, and revoking their keys, which does.
 
-use std::fs::File;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use clap::{Args, Subcommand};
-use pactfs_cluster::{Blueprint, LocalCluster, NodePlan, lock};
+use pactfs_cluster::{Blueprint, NodePlan, lock};
 use pactfs_types::config::Layout;
 use pactfs_types::{NodeName, Role};
 use serde_json::json;
 
+use super::keys_folder::{load_locked, local_cluster, not_yet_obeyed};
 use super::users;
 use crate::address::{default_port, with_port};
 use crate::context::Threads::One;
@@ -175,13 +175,6 @@ fn node_role() -> impl TypedValueParser<Value = Role> {
         .map(|name| ROLES.into_iter().find(|role| role.name() == name).expect("only these are possible"))
 }
 
-pub(super) fn not_yet_obeyed(name: &str, first: &str) -> String {
-    format!(
-        "The keys that {name} has had are revoked in every node's file, but each node takes them until it restarts. \
-         Hand out the files, and restart all nodes one at a time, beginning with {first} and the schedulers."
-    )
-}
-
 impl NodeCommand {
     pub fn run(self, context: &Context) -> Result<()> {
         match self {
@@ -198,14 +191,6 @@ impl NodeCommand {
             }),
         }
     }
-}
-
-/// Keeps other commands from changing the folder's files until the lock is dropped.
-pub(super) fn load_locked(dir: &Path) -> Result<(Blueprint, File)> {
-    // First, for what it says of a folder that holds no cluster, or that others could have changed.
-    local_cluster(&Blueprint::load(dir)?, dir)?;
-    let lock = lock(dir)?;
-    Ok((Blueprint::load(dir)?, lock))
 }
 
 fn add(context: &Context, dir: &Path, role: Role, name: Option<NodeName>, addr: Option<String>) -> Result<()> {
@@ -289,10 +274,6 @@ fn revoke(context: &Context, name: NodeName) -> Result<()> {
         let caution = if is_known.is_none() { unchecked } else { "" };
         format!("The key of {name} is revoked, and the name cannot be used again{caution}")
     })
-}
-
-fn local_cluster(blueprint: &Blueprint, dir: &Path) -> Result<Option<LocalCluster>> {
-    blueprint.local.then(|| LocalCluster::open(dir, &std::env::current_exe()?)).transpose()
 }
 
 fn announce_change(context: &Context, blueprint: &Blueprint, node: &NodePlan, mut advice: String) -> Result<()> {

@@ -18,7 +18,7 @@ use pactfs_types::coordinator::{Request, Response};
 use pactfs_types::{Error, Format, Identity, NodeName, Role};
 use serde_json::{Value, json};
 
-use super::setup::{load_locked, not_yet_obeyed};
+use super::keys_folder::{load_locked, not_yet_obeyed};
 use crate::context::Threads::One;
 use crate::context::{Context, block_on, refuse_under_transaction};
 use crate::output;

@@ -19,10 +19,10 @@ use pactfs_types::{FsPath, TaskLabel, wire};
 
 use super::{CommandResults, Printed, RunningAttempt};
 use crate::error::{AttemptError, AttemptResult};
-use crate::outputs::working_folder::WorkingFolder;
 use crate::outputs::{LocalPlaces, Outputs, refuse_local_links};
 use crate::streams::on_thread;
 use crate::work_directory::AttemptFolder;
+use crate::working_folder::WorkingFolder;
 
 const NOTED_READS_BYTES_MAX: usize = 128 << 10;
 

@@ -8,8 +8,6 @@
 //! A file's id names the transaction that made it, and each attempt [signs](pactfs_job_api::job::JobId::signature) its
 //! transaction with its task's name. So a clash can name the other task at the cost of one look.
 
-#[expect(unsafe_code, reason = "it takes on an account's rights with setfsuid")]
-pub(crate) mod working_folder;
 pub(crate) mod write_behind;
 
 use std::fs::{File, Metadata};
@@ -27,10 +25,10 @@ use pactfs_types::op::{Answer, AttributeChange, IfExists, Kind, Op, Stat, WriteA
 use pactfs_types::{ErrorKind, FsPath};
 use tokio::sync::Mutex;
 
-use self::working_folder::{OutputEntries, OutputEntry, WorkingFolder, permissions};
 use self::write_behind::{SEGMENT_BYTES, UploadedSegment, WriteBehind, read_range};
 use crate::error::{AttemptError, AttemptResult};
-use crate::supervisor::limits::mib;
+use crate::units::mib;
+use crate::working_folder::{OutputEntries, OutputEntry, WorkingFolder, permissions};
 
 const FILES_AT_ONCE: usize = 8;
 const SEGMENTS_AT_ONCE: usize = 8;

@@ -19,9 +19,9 @@ use pactfs_host::Host;
 use pactfs_types::config::BLOCK_BYTES_MAX;
 use xxhash_rust::xxh3::{Xxh3, xxh3_128};
 
-use super::working_folder::{OutputEntry, WorkingFolder};
 use crate::error::AttemptResult;
 use crate::work_directory::AttemptFolder;
+use crate::working_folder::{OutputEntry, WorkingFolder};
 
 /// Outputs are read and uploaded in segments of this size, which are whole blocks.
 pub(crate) const SEGMENT_BYTES: u64 = BLOCK_BYTES_MAX as u64;

@@ -30,7 +30,7 @@ use tokio::sync::{mpsc, oneshot};
 use self::splicing::SplicingWriter;
 use self::timeout::StreamWait;
 use crate::error::{AttemptError, AttemptResult};
-use crate::supervisor::limits::mib;
+use crate::units::mib;
 
 /// Four times the default, for a quarter of the context switches. With more, a few dozen slots would pass the kernel's
 /// limit for an unprivileged user, after which every new pipe, the tasks' own included, is tiny.

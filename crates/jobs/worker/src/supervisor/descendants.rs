@@ -19,7 +19,7 @@ use rustix::io::Errno;
 use rustix::process::{Pid, PidfdFlags, Signal, WaitId, WaitIdOptions, WaitOptions, getpid};
 
 use super::procfs;
-use crate::outputs::working_folder::WorkingFolder;
+use crate::working_folder::WorkingFolder;
 
 /// A daemon lets go of stdout only after it has left the session. While it is busy, it gets this long to do so.
 const SETTLING_TIME: Duration = Duration::from_secs(1);

@@ -17,7 +17,3 @@ pub(crate) enum Excess {
     Memory(String),
     Other(String),
 }
-
-pub(crate) fn mib(bytes: u64) -> String {
-    format!("{}MiB", bytes.div_ceil(1 << 20))
-}

@@ -13,9 +13,10 @@ use rustix::process::Pid;
 use rustix::time::{ClockId, clock_gettime};
 
 use super::cgroup::Cgroup;
-use super::limits::{Excess, Limits, mib};
+use super::limits::{Excess, Limits};
 use super::procfs;
 use crate::trees;
+use crate::units::mib;
 
 /// After a measurement, the next of its kind waits this many times as long as it took. So watching a task of a thousand
 /// processes or a million files costs a fiftieth of a core, like any other.

@@ -7,11 +7,11 @@ use std::time::Duration;
 
 use pactfs_types::NodeName;
 
+use crate::log::Past;
+use crate::message::Damage;
 use crate::message::{DiskReport, Fitness};
-use crate::namenode::damage::Damage;
 use crate::namenode::declaration::second_loss;
-use crate::namenode::past;
-use crate::namenode::past::Past;
+use crate::objection;
 use crate::{MEMBERS_MIN, NamenodeMachine, Process, Standing, View};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -120,7 +120,7 @@ impl NamenodeMachine {
             return None;
         }
         let no_history = Default::default();
-        match past::objectors(disks.clone().map(|(name, disk)| (name, &no_history, Some(disk)))).as_slice() {
+        match objection::objectors(disks.clone().map(|(name, disk)| (name, &no_history, Some(disk)))).as_slice() {
             [] if disks.clone().any(|(_, disk)| disk.standing != Standing::default()) => None,
             [] if self.election.has_heard_of_a_view => Some(
                 "Writes wait: every namenode's folder is empty, but this cluster has had a filesystem. Stop them and \

@@ -3,20 +3,8 @@
 //! It serves nothing that is wrong, and most of what it holds is sound, so it destroys nothing. It leaves the view if the
 //! others can do without it, and a checkpoint then takes its store's place.
 
-use serde::{Deserialize, Serialize};
-
-use crate::message::Fitness;
+use crate::message::{Damage, Fitness};
 use crate::{MEMBERS_MIN, NamenodeMachine};
-
-/// The worst comes last.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Damage {
-    /// That part goes once the store has flushed it.
-    Log,
-    Store,
-    /// Its files are no longer where the next process would look for them.
-    Removed,
-}
 
 impl NamenodeMachine {
     pub fn damage(&self) -> Option<Damage> {

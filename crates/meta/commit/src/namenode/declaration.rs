@@ -6,13 +6,8 @@
 
 use pactfs_types::{Error, NodeName, Result};
 
+use super::Declaration;
 use crate::{Epoch, NamenodeMachine, Process, Standing};
-
-pub struct Declaration {
-    pub lost: NodeName,
-    /// Every other namenode.
-    witnesses: Vec<Process>,
-}
 
 /// Why `lost` cannot be declared lost, for the operator.
 pub(crate) fn second_loss(emptied: NodeName, lost: NodeName) -> String {

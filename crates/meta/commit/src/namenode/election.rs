@@ -12,7 +12,7 @@ use pactfs_types::NodeName;
 
 use crate::coordinator::{Breakage, CommitCoordinator};
 use crate::message::{Fitness, PeerReport, ProbeReply, SealReply};
-use crate::namenode::past;
+use crate::objection;
 use crate::outliers::{Slowness, stall_limit};
 use crate::plan::ViewPlanner;
 use crate::proposer::{Installing, Probing, Proposal, ProposalPhase, Sealing};
@@ -202,7 +202,8 @@ impl NamenodeMachine {
         }
         self.election.has_heard_of_a_view = answers.clone().any(|(_, answer)| answer.history.active.is_some());
         let theirs = answers.clone().map(|(process, answer)| (process.name, &answer.history, answer.report.disk));
-        let objectors = past::objectors(theirs.chain([(self.cx.me.name, self.acceptor.history(), self.report().disk)]));
+        let objectors =
+            objection::objectors(theirs.chain([(self.cx.me.name, self.acceptor.history(), self.report().disk)]));
         if objectors.contains(&self.cx.me.name) {
             return Err("the best log lacks commits that are known of");
         }

@@ -3,7 +3,6 @@
 //! To the namenodes and arbiters, a first start looks the same as a start with no disk mounted. Only the datanodes can
 //! tell, and any one of them may be the last that can, so all are asked first. This only delays a proposal, which is always safe.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use pactfs_types::NodeName;
@@ -13,10 +12,6 @@ use crate::NamenodeMachine;
 /// For datanodes to speak, if we have been told of none.
 const HEARING_TIME: Duration = Duration::from_secs(3);
 const NAMED_MAX: usize = 10;
-
-/// Whether each datanode's disk belongs to a filesystem.
-#[derive(Default)]
-pub struct Founding(BTreeMap<NodeName, bool>);
 
 impl NamenodeMachine {
     pub fn hear_datanode(&mut self, name: NodeName, has_filesystem: bool) {

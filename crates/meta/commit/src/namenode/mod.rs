@@ -24,13 +24,11 @@ use crate::context::MachineContext;
 use crate::coordinator::CommitCoordinator;
 use crate::detector::{Detector, Heard};
 use crate::handover::Handover;
+use crate::log::Past;
 use crate::log::weight;
 use crate::member::Member;
+use crate::message::Damage;
 use crate::message::{DiskReport, Fitness, PeerReport, ProbeReply};
-use crate::namenode::damage::Damage;
-use crate::namenode::declaration::Declaration;
-use crate::namenode::founding::Founding;
-use crate::namenode::past::Past;
 use crate::proposer::Election;
 use crate::rejoin_backoff::RejoinBackoff;
 use crate::starvation::Starvation;
@@ -42,6 +40,17 @@ const STAND_DOWN_TIME: Duration = Duration::from_secs(3);
 
 /// A disk that has been at one write for this long is no place to fetch from.
 const HUNG_TIME: Duration = Duration::from_secs(3);
+
+/// An operator's word that a namenode is lost. See [`declaration`].
+struct Declaration {
+    lost: NodeName,
+    /// Every other namenode.
+    witnesses: Vec<Process>,
+}
+
+/// Whether each datanode's disk belongs to a filesystem.
+#[derive(Default)]
+struct Founding(BTreeMap<NodeName, bool>);
 
 pub struct NamenodeMachine {
     cx: MachineContext,

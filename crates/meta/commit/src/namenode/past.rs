@@ -6,60 +6,12 @@
 
 use std::time::Duration;
 
-use pactfs_types::{NodeName, Position};
-use serde::{Deserialize, Serialize};
+use pactfs_types::NodeName;
 
-use crate::message::DiskReport;
-use crate::view::ViewHistory;
-use crate::{Epoch, Mark, Message, NamenodeMachine, Standing};
+use crate::{Epoch, Message, NamenodeMachine, Past, Standing};
 
 /// Longer than the pause while a connection to a silent peer is replaced.
 const STRANGER_TIME: Duration = Duration::from_secs(10);
-
-/// A filesystem, and how many of its batches are known to be decided.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Past {
-    /// See [`Mark::origin`]. The default if it is not known.
-    pub origin: Epoch,
-    pub position: Position,
-}
-
-impl From<Mark> for Past {
-    fn from(Mark { origin, position, .. }: Mark) -> Self {
-        Self { origin, position }
-    }
-}
-
-impl Past {
-    pub fn is_foreign_to(self, other: Self) -> bool {
-        self.origin != other.origin && ![self.origin, other.origin].contains(&Epoch::default())
-    }
-
-    pub fn is_within(self, other: Self) -> bool {
-        !self.is_foreign_to(other) && self.position <= other.position
-    }
-
-    pub fn and(self, other: Self) -> Self {
-        let origin = if self.origin == Epoch::default() { other.origin } else { self.origin };
-        Self { origin, position: self.position.max(other.position) }
-    }
-}
-
-/// Those of a group that know of a commit which its best log lacks. No view may be formed with their consent.
-pub fn objectors<'a>(
-    group: impl Iterator<Item = (NodeName, &'a ViewHistory, Option<DiskReport>)> + Clone,
-) -> Vec<NodeName> {
-    let logs = group.clone().filter_map(|(.., disk)| Some(disk?.standing));
-    let best = logs.max_by_key(Standing::rank).unwrap_or_default();
-    let objects = |(_, history, disk): &(NodeName, &ViewHistory, Option<DiskReport>)| match disk {
-        Some(disk) => !disk.past.is_within(best.last.into()),
-        None => history.active.is_some() && best == Standing::default(),
-    };
-    let (namenodes, arbiters): (Vec<_>, Vec<_>) = group.clone().filter(objects).partition(|(.., disk)| disk.is_some());
-    // Rule (c) needs no arbiter, so one that remembers a view, where every disk is blank, speaks for all.
-    let objectors = if arbiters.is_empty() { namenodes } else { group.collect() };
-    objectors.into_iter().map(|(name, ..)| name).collect()
-}
 
 impl NamenodeMachine {
     /// Whether `message` shows that its sender holds another filesystem. To us such a one is as good as down.

@@ -15,7 +15,7 @@ use super::checked_file::CheckedFile;
 use super::patient_file::PatientFile;
 use super::trees::{self, Trees};
 use super::{Engine, EngineEntries, EngineSnapshot, EngineWrite, KeyRange, Opened, Scrub, damage, is_damage};
-use crate::layout;
+use crate::header;
 
 const FILE: &str = "rows";
 const TEMPORARY_PREFIX: &str = "rows.next-";
@@ -67,7 +67,7 @@ impl BtreeEngine {
     fn reopen(disk: Arc<dyn Disk>) -> io::Result<Self> {
         let file = PatientFile::held(CheckedFile::open(disk.open(FILE)?)?);
         let latest = BtreeSnapshot::take(open_database(&file)?, file, disk.clone())?;
-        latest.get(layout::HEADER_KEY)?.map(|header| layout::decode_header(&header)).transpose()?;
+        latest.get(header::HEADER_KEY)?.map(|header| header::decode_header(&header)).transpose()?;
         // If the disk is full, what redb has written goes on waiting.
         _ = latest.file.settle();
         disk.sync_folder("")?;

@@ -22,11 +22,9 @@ use parking_lot::Mutex;
 use redb::{BackendError, StorageBackend};
 
 use super::expected::{Expectations, Expected, check_file_format, pages_claimed};
+use super::page::{PAGE, PAGES_PER_STRIPE, SUM_BYTES, Sum};
 use super::{Scrub, damage, is_damage};
 
-const PAGE: u64 = 4096;
-const SUM_BYTES: usize = 4;
-pub(super) const PAGES_PER_STRIPE: u64 = PAGE / SUM_BYTES as u64;
 const RUN_BYTES: u64 = (PAGES_PER_STRIPE + 1) * PAGE;
 const SECTOR_BYTES: usize = 512;
 const HEADER_BYTES_MAX: usize = SECTOR_BYTES - SUM_BYTES;
@@ -35,7 +33,6 @@ const CONDEMNED_OFFSET: u64 = 0;
 /// A sync gives the disk this many at a time, since the log's fsync waits behind all that the disk has been given.
 const PAGES_PER_PIECE: usize = 512;
 
-pub(super) type Sum = [u8; SUM_BYTES];
 /// Fills a buffer from an offset in the file.
 type Source<'a> = &'a dyn Fn(u64, &mut [u8]) -> io::Result<()>;
 

@@ -12,8 +12,8 @@ use std::io;
 
 use xxhash_rust::xxh3::xxh3_128;
 
-use super::checked_file::{PAGES_PER_STRIPE, Sum};
 use super::damage;
+use super::page::{PAGES_PER_STRIPE, Sum};
 
 /// The version of that layout, which each of the header's two slots names in its first byte.
 const FILE_FORMAT: u8 = 3;

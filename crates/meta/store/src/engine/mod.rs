@@ -6,6 +6,7 @@ mod btree;
 mod checked_file;
 mod expected;
 mod image;
+mod page;
 mod patient_file;
 mod trees;
 
@@ -17,6 +18,7 @@ use bytes::Bytes;
 pub use image::ImageEngine;
 use pactfs_types::batch::{RowKey, RowValue};
 
+pub(crate) use crate::damage::{damage, is_damage};
 pub use crate::span::KeyRange;
 
 pub trait Engine: Send + 'static {
@@ -85,16 +87,6 @@ pub struct Opened {
     pub engine: Box<dyn Engine>,
     /// A damaged map has been set aside, by this open or an earlier one, and an empty one was started in its place.
     pub was_damaged: bool,
-}
-
-/// An error that says the disk no longer holds what was written to it.
-pub(crate) fn damage(cause: impl ToString) -> io::Error {
-    io::Error::new(io::ErrorKind::InvalidData, cause.to_string())
-}
-
-/// A failed read, or running out of space, memory or descriptors, is not damage, and must not cost a replica its data.
-pub(crate) fn is_damage(error: &io::Error) -> bool {
-    error.kind() == io::ErrorKind::InvalidData
 }
 
 /// A reader can do nothing about a failed read, and must not take it for an absent row. The other replicas carry on.

@@ -1,0 +1,26 @@
+//! The folder that `init` or `cluster up` wrote, as the commands that change it share it.
+
+use std::fs::File;
+use std::path::Path;
+
+use anyhow::Result;
+use pactfs_cluster::{Blueprint, LocalCluster, lock};
+
+/// Keeps other commands from changing the folder's files until the lock is dropped.
+pub(super) fn load_locked(dir: &Path) -> Result<(Blueprint, File)> {
+    // First, for what it says of a folder that holds no cluster, or that others could have changed.
+    local_cluster(&Blueprint::load(dir)?, dir)?;
+    let lock = lock(dir)?;
+    Ok((Blueprint::load(dir)?, lock))
+}
+
+pub(super) fn local_cluster(blueprint: &Blueprint, dir: &Path) -> Result<Option<LocalCluster>> {
+    blueprint.local.then(|| LocalCluster::open(dir, &std::env::current_exe()?)).transpose()
+}
+
+pub(super) fn not_yet_obeyed(name: &str, first: &str) -> String {
+    format!(
+        "The keys that {name} has had are revoked in every node's file, but each node takes them until it restarts. \
+         Hand out the files, and restart all nodes one at a time, beginning with {first} and the schedulers."
+    )
+}
