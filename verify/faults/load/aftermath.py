@@ -2,6 +2,7 @@
 
 import time
 
+from content import GROUPS
 from record import now
 
 REPAIR_S = 180
@@ -31,5 +32,8 @@ def wind_down(load):
     for snapshot in load.program.report("snapshot", "list") or []:
         load.program.run("snapshot", "delete", snapshot["name"])
     load.program.run("rm", "-r", load.root)
+    # Replaced outputs would stay for a day. Whatever else jobs have kept must go by itself.
+    for user in GROUPS:
+        load.program.run("rm", "-r", f"/.pactfs/removed/{user}/replaced")
     load.close()
     load.recorder.add("end")
