@@ -108,7 +108,7 @@ pub fn block_on(threads: Threads, work: impl Future<Output = Result<()>>) -> Res
     let mut builder = Builder::new_multi_thread();
     builder.worker_threads(cores().min(threads as usize));
     run_on(builder, async {
-        tokio::spawn(crate::allocator::keep_spares());
+        tokio::spawn(pactfs_allocator::keep_spares());
         work.await
     })
 }
