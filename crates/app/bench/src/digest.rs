@@ -86,7 +86,7 @@ mod tests {
         for wrong in ["a\t1\n", "a\t1\nb\t3\n", "a\t1\nb\t2\nb\t2\n"] {
             assert_ne!(summary(wrong).digest, right.digest);
         }
-        assert!(Summary::of(b"a\t1\nb").is_err());
+        assert_eq!(Summary::of(b"a\t1\nb").err().unwrap().to_string(), "a file ends in the middle of a line");
         assert!(sorted_as_a_whole(&[summary("a\nb\n"), summary("b\nc\n")]));
         assert!(!sorted_as_a_whole(&[summary("a\nc\n"), summary("b\n")]));
         assert!(!sorted_as_a_whole(&[summary("b\na\n")]));

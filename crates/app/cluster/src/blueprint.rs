@@ -324,6 +324,7 @@ mod tests {
     fn a_namenode_takes_two_ports() {
         let mut blueprint = Blueprint::new(Layout::default()).unwrap();
         blueprint.add(Role::Namenode, None, Some("a:7000".into())).unwrap();
-        assert!(blueprint.add(Role::Arbiter, None, Some("a:7001".into())).is_err());
+        let refusal = blueprint.add(Role::Arbiter, None, Some("a:7001".into())).unwrap_err();
+        assert!(refusal.to_string().starts_with("a:7001 is already nn1's"), "{refusal}");
     }
 }

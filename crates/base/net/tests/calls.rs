@@ -226,7 +226,7 @@ async fn a_server_learns_that_a_call_was_given_up_and_of_no_other() {
     }
     let (given_up, its_caller) = begun.pop().unwrap();
     given_up.abort();
-    assert!(given_up.await.is_err());
+    assert!(given_up.await.unwrap_err().is_cancelled());
     channel.call(&false, LONG).await.unwrap();
     assert!(its_caller.has_gone() && !begun[0].1.has_gone());
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use pactfs_host::{Host, Network};
-use pactfs_net::{Authority, Call, CoordinatorLink, Reply, TlsNetwork, serve};
+use pactfs_net::{Authority, Call, CoordinatorLink, LinkError, Reply, TlsNetwork, serve};
 use pactfs_types::config::{NamenodeAddress, Roster};
 use pactfs_types::coordinator::{CoordinatorProtocol, Request, Response};
 use pactfs_types::{Identity, Reign, Role};
@@ -44,7 +44,9 @@ async fn a_short_call_is_not_drawn_out_for_minutes_by_hold_ups_that_go_on() {
     };
     tokio::select! {
         biased;
-        answer = link.call(&Request::Datanodes, host.now() + Duration::from_millis(100)) => assert!(answer.is_err()),
+        answer = link.call(&Request::Datanodes, host.now() + Duration::from_millis(100)) => {
+            assert!(matches!(answer, Err(LinkError::NotSent(_))), "{answer:?}");
+        }
         () = hold_ups => panic!("it is still waiting"),
     }
 }

@@ -141,6 +141,8 @@ impl fmt::Debug for FsPath {
 
 #[cfg(test)]
 mod tests {
+    use std::error::Error as _;
+
     use super::*;
 
     fn path(text: &str) -> FsPath {
@@ -158,9 +160,17 @@ mod tests {
 
     #[test]
     fn bad_paths_are_refused_even_on_the_wire() {
-        for bad in ["", "a", "/a/../b", "/a\0", &format!("/{}", "x".repeat(256)), &"/x".repeat(2049)] {
-            assert!(bad.parse::<FsPath>().is_err(), "{bad:?}");
-            assert!(crate::wire::decode::<FsPath>(&crate::wire::encode(&bad)).is_err(), "{bad:?}");
+        for (bad, why) in [
+            ("", "not an absolute path"),
+            ("a", "not an absolute path"),
+            ("/a/../b", "cannot be a name"),
+            ("/a\0", "cannot be a name"),
+            (&format!("/{}", "x".repeat(256)), "the most is 255"),
+            (&"/x".repeat(2049), "the most is 4096"),
+        ] {
+            assert!(bad.parse::<FsPath>().unwrap_err().message.contains(why), "{bad:?}");
+            let decoded = crate::wire::decode::<FsPath>(&crate::wire::encode(&bad));
+            assert_eq!(decoded.unwrap_err().source().unwrap().downcast_ref(), Some(&postcard::Error::SerdeDeCustom));
         }
     }
 }

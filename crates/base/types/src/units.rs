@@ -56,21 +56,22 @@ mod tests {
             assert_eq!(parse_duration_or_seconds(text), Ok(Duration::from_millis(ms)), "{text}");
         }
         for text in ["", "soon", "-1s", "-1", "nan", "2M", "1h 2M"] {
-            assert!(parse_duration(text).is_err() && parse_duration_or_seconds(text).is_err(), "{text}");
+            assert_eq!(parse_duration(text).unwrap_err(), TIME_ADVICE, "{text}");
+            assert_eq!(parse_duration_or_seconds(text).unwrap_err(), TIME_ADVICE, "{text}");
         }
-        assert!(parse_duration("1.5").is_err());
+        assert_eq!(parse_duration("1.5").unwrap_err(), TIME_ADVICE);
         assert_eq!(parse_duration_or_seconds("1.5"), Ok(Duration::from_millis(1500)));
     }
 
     #[test]
     fn a_time_too_long_to_hold_is_refused() {
         assert_eq!(parse_duration("9999d"), Ok(YEAR));
-        assert!(parse_duration("18446744073709551615s 1000ms").is_err());
+        assert_eq!(parse_duration("18446744073709551615s 1000ms").unwrap_err(), TIME_ADVICE);
     }
 
     #[test]
     fn a_capital_m_is_refused_since_it_may_mean_months_or_minutes() {
-        assert!(parse_duration("2M").is_err() && parse_duration("1h 2M").is_err());
+        assert_eq!(["2M", "1h 2M"].map(|text| parse_duration(text).unwrap_err()), [TIME_ADVICE; 2]);
         assert_eq!(parse_duration("2m"), Ok(Duration::from_secs(120)));
     }
 
@@ -87,7 +88,7 @@ mod tests {
             assert_eq!(parse_size(text), Ok(bytes));
         }
         for text in ["", "-1", "KiB", "1XiB", "16EiB", "1.2.3", "1e9", "18446744073709551616"] {
-            assert!(parse_size(text).is_err(), "{text}");
+            assert!(parse_size(text).unwrap_err().starts_with("write a size"), "{text}");
         }
     }
 }

@@ -114,7 +114,7 @@ mod tests {
     #[test]
     fn a_win_of_an_older_format_is_refused() {
         let older = wire::encode(&Win { input_bytes: 1000, output_bytes: 300, ..Win::default() });
-        assert!(Win::from_note(&[b"win 5", &older[..]].concat()).is_err());
+        assert!(Win::from_note(&[b"win 5", &older[..]].concat()).unwrap_err().message.contains("another version"));
         assert!(Win::from_note(&older).unwrap_err().message.contains("another version"));
 
         let win: Win = wire::decode(&older).unwrap();

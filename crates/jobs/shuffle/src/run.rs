@@ -210,7 +210,7 @@ mod tests {
         for range in [0..RUN_BYTES, 0..0, 8191..8193, 65_000..140_000, RUN_BYTES - 1..RUN_BYTES] {
             assert_eq!(first.read(range.clone()).unwrap(), second.read(range).unwrap());
         }
-        assert!(first.read(0..RUN_BYTES + 1).is_err());
+        assert!(first.read(0..RUN_BYTES + 1).unwrap_err().to_string().contains("has no bytes"));
 
         drop((first, second));
         assert!(sort_into_run(&storage).is_in_memory());
@@ -250,6 +250,6 @@ mod tests {
         let run = sort_into_run(&storage(&folder, 0));
         File::options().write(true).open(folder.path().join("0")).unwrap().write_all_at(b"!", 9000).unwrap();
         assert!(run.read(0..8192).is_ok());
-        assert!(run.read(8999..9001).is_err());
+        assert!(run.read(8999..9001).unwrap_err().to_string().contains("fails its checksum"));
     }
 }

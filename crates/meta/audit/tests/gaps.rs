@@ -78,7 +78,8 @@ async fn records_wait_for_a_disk_that_fails_and_those_beyond_the_buffer_leave_a_
     let log = start(folder.path());
     std::fs::write(folder.path().join("audit"), "in the way").unwrap();
     read(&log, "/waits");
-    assert!(log.search(AuditSearch::default(), LATER).await.is_err());
+    let failure = log.search(AuditSearch::default(), LATER).await.unwrap_err();
+    assert_eq!(failure.kind(), std::io::ErrorKind::NotADirectory);
     read(&log, "/".repeat(64 << 20));
     std::fs::remove_file(folder.path().join("audit")).unwrap();
     assert_eq!(all(&log, LATER).await, ["/waits", "gap"]);

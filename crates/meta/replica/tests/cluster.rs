@@ -226,7 +226,7 @@ fn a_cold_start_waits_for_a_missing_namenode_until_it_is_declared_lost() {
         trial.wait_for_advice("nn2", "declare-lost nn3").await;
         let nn2 = trial.cluster.nodes["nn2"].namenode.clone().unwrap().0;
         assert!(!nn2.status().writable);
-        assert!(nn2.declare_lost(Some("nn2".parse().unwrap())).is_err());
+        assert!(nn2.declare_lost(Some("nn2".parse().unwrap())).unwrap_err().message.contains("nn2 is running"));
         nn2.declare_lost(Some("nn3".parse().unwrap())).unwrap();
         trial.write(5).await;
         trial.cluster.start_node("nn3");

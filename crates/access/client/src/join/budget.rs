@@ -167,6 +167,7 @@ fn answer_bytes_max(op: &Op) -> usize {
 #[cfg(test)]
 mod tests {
     use futures::FutureExt;
+    use pactfs_types::ErrorKind;
 
     use super::*;
 
@@ -205,7 +206,7 @@ mod tests {
             logged.unwrap();
             waiting = Box::pin(long.log(&many_steps));
         }
-        assert!(short.log(&many_steps).await.is_err());
+        assert_eq!(short.log(&many_steps).await.unwrap_err().kind, ErrorKind::Unavailable);
         drop(short);
         waiting.await.unwrap();
     }
@@ -217,7 +218,7 @@ mod tests {
         let both = [(); 2].map(|()| ParticipantBudget::new(pool.clone()));
         let mut answers = both.iter().cycle().map(|budget| budget.log(&many_steps).now_or_never());
         let first_without_room = answers.find(|answer| !matches!(answer, Some(Ok(())))).unwrap();
-        assert!(matches!(first_without_room, Some(Err(_))));
+        assert_eq!(first_without_room.unwrap().unwrap_err().kind, ErrorKind::Unavailable);
     }
 
     #[test]
@@ -227,6 +228,7 @@ mod tests {
         assert_eq!(running.len(), 4);
 
         let many_steps = JoinAction::Run(vec![Vec::new(); 1 << 18]);
-        assert!((0..1024).any(|_| budget.log(&many_steps).now_or_never().unwrap().is_err()));
+        let refusal = (0..1024).find_map(|_| budget.log(&many_steps).now_or_never().unwrap().err()).unwrap();
+        assert!(refusal.kind == ErrorKind::Invalid && refusal.message.contains("split the work"), "{refusal}");
     }
 }

@@ -55,7 +55,7 @@ async fn a_hostile_participant_gets_no_ticket_and_cannot_spoil_the_commit() {
     for [message, body] in [[u32::MAX, 0], [0, u32::MAX], [0, 0]] {
         let mut socket = UnixStream::connect(sharing.socket()).await.unwrap();
         socket.write_all([JOIN_VERSION, message, body].map(u32::to_le_bytes).as_flattened()).await.unwrap();
-        assert!(socket.read_u8().await.is_err());
+        assert_eq!(socket.read_u8().await.unwrap_err().kind(), std::io::ErrorKind::UnexpectedEof);
     }
 
     let hostile = Files::join(sharing.socket());
@@ -84,7 +84,7 @@ async fn a_participant_of_another_version_is_told_so_and_changes_nothing() {
         for word in [JOIN_VERSION, 0, 0] {
             assert_eq!(socket.read_u32_le().await.unwrap(), word);
         }
-        assert!(socket.read_u8().await.is_err());
+        assert_eq!(socket.read_u8().await.unwrap_err().kind(), std::io::ErrorKind::UnexpectedEof);
     }
     txn.commit().await.unwrap();
     assert!(matches!(&stage.world().executed[..], [only] if only.steps.is_empty()));

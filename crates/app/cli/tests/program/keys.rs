@@ -30,7 +30,8 @@ fn no_command_replaces_other_keys() {
         cluster.try_sh(&format!("cd k; {command}")).failed(1, "cannot be made again");
     }
     let admin = cluster.scratch().join("k/admin");
-    assert!(pactfs_cluster::LocalCluster::open_or_create(&admin, "pactfs".as_ref(), &small()).is_err());
+    let refusal = pactfs_cluster::LocalCluster::open_or_create(&admin, "pactfs".as_ref(), &small()).err().unwrap();
+    assert!(refusal.to_string().contains("cannot be made again"), "{refusal}");
     assert_eq!(everything(), before);
 
     let again = "touch bob.toml; for n in 1 2; do chmod 644 bob.toml; pactfs user add bob --out bob.toml > said; done";

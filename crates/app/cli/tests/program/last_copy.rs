@@ -230,7 +230,7 @@ fn a_namenode_refuses_the_store_of_one_filesystem_beside_the_log_of_another() {
     cluster.sh("for n in $(seq 100); do pactfs mkdir /$n; done; pactfs admin wait-safe");
     cluster.kill("nn1").unwrap();
     cluster.sh("rm -r cluster/nn1/store; mv other/nn1/store cluster/nn1");
-    assert!(cluster.start("nn1").is_err());
+    assert!(cluster.start("nn1").unwrap_err().to_string().contains("nn1 did not start"));
     cluster.sh("grep 'different filesystems' cluster/logs/nn1.log");
 
     // Nor does it give that store up when it has no log at all.

@@ -203,7 +203,8 @@ async fn a_named_snapshot_is_read_alike_from_a_client_and_a_participant() {
     for files in [client.files(), Files::join(sharing.socket())] {
         assert_eq!(files.at("monday").read(file).await.unwrap(), "then");
         assert_eq!(files.at("sunday").read(file).await.unwrap_err().kind, ErrorKind::NotFound);
-        assert!(files.at("monday").remove(file).await.is_err());
+        let refusal = files.at("monday").remove(file).await.unwrap_err();
+        assert!(refusal.kind == ErrorKind::Invalid && refusal.message.contains("cannot be changed"), "{refusal}");
         assert_eq!(files.read(file).await.unwrap(), "now");
     }
 }

@@ -12,5 +12,5 @@ async fn a_start_removes_the_file_of_a_trial_that_a_crash_left() {
     let disk = TestDisk::default();
     disk.create("trial").unwrap().write_at(0, &vec![1; 1 << 20]).unwrap();
     let node = Cluster::new().start("dn1", disk, Tunables::default()).unwrap();
-    assert!(node.disk.open("trial").is_err());
+    assert_eq!(node.disk.open("trial").err().unwrap().kind(), std::io::ErrorKind::NotFound);
 }

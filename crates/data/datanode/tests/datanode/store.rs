@@ -336,7 +336,7 @@ async fn a_failed_fsync_halts_without_a_receipt() {
     let (runtime, disk) = (Arc::new(Halting(Host::current(), Mutex::default())), TestDisk::default());
     let store = TestStore::open_with(Host::new(runtime.clone()), disk.clone(), None, Tunables::default());
     disk.state().fail_syncs = true;
-    assert!(store.save(&Block::new(1, 100)).await.is_err());
+    assert_eq!(store.save(&Block::new(1, 100)).await, Err(Refusal::Busy));
     assert!(runtime.1.lock().as_ref().is_some_and(|why| why.contains("the disk is failing")));
     assert_eq!(store.last_block(), None);
 }

@@ -18,12 +18,18 @@ use pactfs_namespace::ReadView;
 use pactfs_types::block_manager::{News, Request, Response, Verdict};
 use pactfs_types::coordinator::Refusal;
 use pactfs_types::op::Piece;
-use pactfs_types::{BlockId, FilesystemId, Identity, Role};
+use pactfs_types::{BlockId, ErrorKind, FilesystemId, Identity, Role};
 
 use crate::datanode::BLOCK_BYTES;
 use crate::rig::{Rig, name};
 
 const FOUR: &str = "a@r/h b@r/h c@r/h d@r/h";
+
+#[track_caller]
+fn assert_refused<T: std::fmt::Debug>(answer: Result<T, Refusal>, kind: ErrorKind, words: &str) {
+    let is_so = matches!(&answer, Err(Refusal::Failed(error)) if error.kind == kind && error.message.contains(words));
+    assert!(is_so, "{answer:?}");
+}
 
 #[tokio::test]
 async fn an_open_transaction_keeps_its_copies_and_an_aborted_one_loses_them() {
@@ -333,9 +339,9 @@ async fn a_drain_never_leaves_a_block_short_and_survives_a_failover() {
     let mut rig = Rig::start(FOUR).await;
     let blocks = rig.committed_blocks(11, "a b c").await;
     let forget = Request::Forget { datanode: name("a"), force: false };
-    assert!(rig.ask(forget.clone()).await.is_err(), "it is running");
+    assert_refused(rig.ask(forget.clone()).await, ErrorKind::Invalid, "a is still reporting");
     rig.ask(Request::Drain(name("a"))).await.unwrap();
-    assert!(rig.ask(Request::Drain(name("b"))).await.is_err(), "too few would be left");
+    assert_refused(rig.ask(Request::Drain(name("b"))).await, ErrorKind::Invalid, "without b only 2 datanodes");
     rig.until("a copy has moved", |rig| !rig.fetched.is_empty()).await;
     rig.fail_over();
     rig.until("a is empty", |rig| {
@@ -356,7 +362,8 @@ async fn the_last_copy_of_a_block_is_forgotten_only_by_force() {
     for holder in ["a", "b", "c"] {
         rig.stop(holder).await;
     }
-    assert!(rig.ask(Request::Forget { datanode: name("a"), force: false }).await.is_err());
+    let forget = Request::Forget { datanode: name("a"), force: false };
+    assert_refused(rig.ask(forget).await, ErrorKind::Invalid, "some blocks may be only on a");
     assert_eq!(rig.listed(block), "a b c");
     rig.ask_until(Request::Forget { datanode: name("a"), force: true }).await;
     assert_eq!(rig.listed(block), "b c");
@@ -376,11 +383,15 @@ async fn a_rebalance_fills_a_new_datanode() {
 async fn strangers_are_refused() {
     let mut rig = Rig::start(FOUR).await;
     let (user, report) = (Identity::new(Role::User, "a"), rig.write_report("a"));
-    assert!(rig.block_manager.report(&user, report.clone(), || false).await.is_err());
-    assert!(rig.block_manager.serve(&user, Request::Drain(name("a"))).await.is_err());
+    assert_refused(
+        rig.block_manager.report(&user, report.clone(), || false).await,
+        ErrorKind::Denied,
+        "only a datanode",
+    );
+    assert_refused(rig.block_manager.serve(&user, Request::Drain(name("a"))).await, ErrorKind::Denied, "administrator");
     assert!(rig.block_manager.serve(&user, Request::Space).await.is_ok());
     let foreign = pactfs_types::block_manager::Report { filesystem: Some(FilesystemId(99)), ..report };
-    assert!(rig.send("a", foreign).await.is_err());
+    assert_refused(rig.send("a", foreign).await, ErrorKind::Invalid, "belongs to filesystem 99");
 }
 
 #[tokio::test]

@@ -1,7 +1,7 @@
 //! Hostile and mistaken requests earn a clear refusal, and change nothing.
 
 use pactfs_namespace::{Copies, NewBlock};
-use pactfs_types::ErrorKind::{Invalid, NoSpace};
+use pactfs_types::ErrorKind::{Invalid, NoSpace, NotFound};
 use pactfs_types::FsPath;
 use pactfs_types::op::{Detail, NOTE_BYTES_MAX, Op, Piece, WriteAt};
 
@@ -192,7 +192,8 @@ fn a_commit_that_would_overfill_a_batch_is_taken_back() {
     assert_eq!(fs.draft().commit(&large, &blocks).unwrap_err().kind, NoSpace);
     assert_eq!((fs.draft().bytes(), fs.draft().counters()), (bytes, counters));
     fs.decide_all();
-    assert!(fs.stat("/kept").is_ok() && fs.stat("/f").is_err());
+    fs.stat("/kept").unwrap();
+    assert_eq!(fs.stat("/f").unwrap_err().kind, NotFound);
 }
 
 #[test]

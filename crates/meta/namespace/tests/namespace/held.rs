@@ -37,7 +37,10 @@ fn a_held_file_can_be_used_after_its_removal_and_leaves_nothing() {
             let read = script.fs.run(&mut txn, &step(&format!("cat {held}"))).unwrap();
             assert!(matches!(&read[..], [Seen::Bytes { data, .. }] if data == b"x!"));
             for naming in ["ln", "cp", "mv"] {
-                assert!(script.fs.run(&mut txn, &step(&format!("{naming} {held} /back"))).is_err());
+                assert_eq!(
+                    script.fs.run(&mut txn, &step(&format!("{naming} {held} /back"))).err(),
+                    Some(ErrorKind::NotFound)
+                );
             }
             script.fs.commit(&txn).unwrap();
             script.play("now ls / =>").tidy();
@@ -51,8 +54,8 @@ fn only_a_step_that_succeeds_holds_a_file_and_that_gives_no_rights() {
     script.play("now mkdir /d; put /d/f x; chmod /d/f 644");
     let (mut txn, held) = begin_with(&mut script.fs, "ann", "stat /");
     let read = step(&format!("cat {held}"));
-    assert!(script.fs.run(&mut txn, &step("hold /d/f; stat /missing")).is_err());
-    assert!(script.fs.run(&mut txn, &read).is_err());
+    assert_eq!(script.fs.run(&mut txn, &step("hold /d/f; stat /missing")).err(), Some(ErrorKind::NotFound));
+    assert_eq!(script.fs.run(&mut txn, &read).err(), Some(ErrorKind::NotFound));
     script.fs.run(&mut txn, &step("hold /d/f")).unwrap();
     assert!(script.fs.run(&mut txn, &read).is_ok());
     assert_eq!(script.fs.run(&mut txn, &append(&held)).err(), Some(ErrorKind::Denied));

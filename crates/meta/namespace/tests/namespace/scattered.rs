@@ -1,8 +1,8 @@
 //! Files of more extents than one commit can write or remove.
 
 use pactfs_namespace::{Holes, Transaction};
-use pactfs_types::Position;
 use pactfs_types::op::WriteAt;
+use pactfs_types::{ErrorKind, Position};
 
 use crate::harness::{Action, BLOCK_BYTES, Filesystem};
 use crate::script::{Script, parse};
@@ -162,7 +162,8 @@ fn a_copy_loses_if_its_original_is_taken_apart_meanwhile() {
         let mut txn = begin(fs, "cp /d/f /g");
         assert!(fs.draft().stage(&mut txn));
         let fs = &mut script.play(&format!("now {removal}")).tidy().fs;
-        assert!(!fs.draft().stage(&mut txn) && fs.commit(&txn).is_err());
+        assert!(!fs.draft().stage(&mut txn));
+        assert_eq!(fs.commit(&txn).unwrap_err().kind, ErrorKind::Conflict);
         fs.draft().unstage(&mut txn);
         assert_all_is_freed(&mut script);
     }

@@ -67,7 +67,7 @@ fn a_database_of_another_format_is_not_written_to() {
     engine.write(&[EngineWrite { key: vec![0].into(), value: Some(vec![2, 7].into()) }]).unwrap();
     let crashed = disk.wreck();
     let before = crashed.content("rows");
-    assert!(BTREE(crashed.shared()).is_err());
+    assert_eq!(BTREE(crashed.shared()).err().unwrap().kind(), io::ErrorKind::Unsupported);
     assert!(crashed.content("rows") == before);
 }
 
@@ -114,7 +114,8 @@ fn a_page_whose_write_was_lost_with_its_checksum_is_never_served() {
         match reopened().and_then(|store| digest(&store)) {
             Some(served) => assert_eq!(served, written, "page {page}"),
             None => {
-                assert!(reopened().is_none_or(|store| scrub(&store).is_err()), "a scrub passes page {page}");
+                let finds_damage = |store| scrub(&store).is_err_and(|error| error.kind() == io::ErrorKind::InvalidData);
+                assert!(reopened().is_none_or(finds_damage), "a scrub passes page {page}");
                 noticed += 1;
             }
         }
@@ -135,7 +136,7 @@ fn a_scrub_finds_rot_that_the_caches_hide_and_stops_nothing() {
         let at = content.windows(10).position(|window| window == b"superseded").unwrap();
         content[at] ^= 1;
     });
-    assert!(scrub(&store).is_err());
+    assert!(scrub(&store).unwrap_err().to_string().contains("fails its checksum"));
     assert_eq!(digest(&store), Some(written));
 }
 
@@ -171,7 +172,7 @@ fn a_scrub_finds_rot_that_the_next_open_would_take_for_a_condemnation() {
     let store = BTREE(disk.shared()).unwrap();
     fill(&store, "old");
     disk.edit("rows", |content| content[2] ^= 1);
-    assert!(scrub(&store).is_err());
+    assert!(scrub(&store).unwrap_err().to_string().contains("marked as damaged"));
 }
 
 #[test]

@@ -83,7 +83,8 @@ fn job_specs() {
         timeout = '90s'\nmax_attempts = 3\n[map]\ncommand = '''cat\n'''\n[combine]\ncommand = 'cat'\n\
         [reduce]\ncommand = 'cat'\ntasks = 20\npartition = 'range'\n";
     Submission::parse(spec, folder.path()).unwrap();
-    assert!(Submission::parse(&format!("split = {}", "[".repeat(60_000)), folder.path()).is_err());
+    let refusal = Submission::parse(&format!("split = {}", "[".repeat(60_000)), folder.path()).err().unwrap();
+    assert!(refusal.message.contains("nested more deeply"), "{refusal}");
     for _ in rounds(20_000) {
         _ = Submission::parse(&String::from_utf8_lossy(&fuzzer.damage(spec.as_bytes())), folder.path());
     }

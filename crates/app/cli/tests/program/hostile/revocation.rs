@@ -3,6 +3,7 @@
 use std::io::{Read, Write};
 
 use pactfs_job_api::protocol::{self as jobs, Scheduling};
+use pactfs_net::CallError;
 use pactfs_types::ErrorKind;
 use pactfs_types::coordinator::Outcome;
 
@@ -53,7 +54,7 @@ async fn a_revoked_user_is_refused_by_every_node_and_stays_so_when_the_name_has_
     cluster.sh("pactfs cluster down --dir cluster; pactfs cluster up --dir cluster");
     cluster.try_sh("pactfs --cluster eve.toml cat /new").failed(1, "revoked");
     let datanode = target.channel::<DatanodeProtocol>(&eve.network, &ticket.claim.datanodes[0]);
-    assert!(datanode.call(&datanode::Request::SignAgain(ticket), LONG).await.is_err());
+    assert_eq!(datanode.call(&datanode::Request::SignAgain(ticket), LONG).await.unwrap_err(), CallError::Closed);
     await_refusal_everywhere(cluster, &pass);
     cluster.try_sh("pactfs --cluster eve.toml status").failed(1, "pactfs: the key of eve has been revoked");
     assert_eq!(cluster.sh("pactfs --cluster new.toml cat /new"), "new\n");
@@ -90,7 +91,7 @@ async fn revoked_nodes_are_cut_off_while_they_run_and_the_cluster_goes_on() {
     );
     let thief = target.peer(Role::Datanode, "dn1");
     let datanode = target.channel::<DatanodeProtocol>(&thief.network, "dn2");
-    assert!(datanode.call(&datanode::Request::Get(Vec::new()), LONG).await.is_err());
+    assert_eq!(datanode.call(&datanode::Request::Get(Vec::new()), LONG).await.unwrap_err(), CallError::Closed);
     cluster.sh("pactfs cat /kept/f | pactfs put - /kept/again");
 }
 
