@@ -1,0 +1,69 @@
+//! `mount`: the filesystem as a folder, for every day. `run --mount` is the same within one transaction.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Result, ensure};
+use clap::Args;
+use pactfs_client::{Options, TRANSACTION_VARIABLE};
+use pactfs_mount::Scope;
+use tokio::signal::unix::{SignalKind, signal};
+use tracing::Level;
+use tracing_subscriber::filter::Targets;
+use tracing_subscriber::prelude::*;
+
+use crate::context::{Context, Threads, block_on, joined_socket};
+use crate::output;
+
+#[derive(Args)]
+#[command(after_help = "Example:\n  mkdir ~/files; pactfs mount ~/files &\n\n\
+It stays in the foreground. To unmount, interrupt it or run `fusermount3 -u DIR`.")]
+pub struct MountArgs {
+    /// An empty folder
+    dir: PathBuf,
+}
+
+impl MountArgs {
+    pub fn run(self, context: &Context) -> Result<()> {
+        ensure!(
+            joined_socket().is_none(),
+            "this mount would commit outside the transaction; use `pactfs run --mount`, or unset {TRANSACTION_VARIABLE}"
+        );
+        pactfs_allocator::prefer_huge_pages();
+        block_on(Threads::Many, async {
+            // Its programs were told that their writes had been taken, and cannot make them again.
+            let client = context.client_with(Options { waits_for_room: true, ..Options::from_env() })?;
+            let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+            let mut hangup = (!ignores_hangup()).then(|| signal(SignalKind::hangup())).transpose()?;
+            let mut mount = start(Scope::Everyday(client.clone()), &self.dir).await?;
+            output::note(format_args!("mounted on {}", self.dir.display()));
+            tokio::select! {
+                () = mount.unmounted() => {}
+                _ = interrupt.recv() => {}
+                _ = terminate.recv() => {}
+                Some(()) = async { hangup.as_mut()?.recv().await } => {}
+            }
+            let finished = mount.finish().await;
+            client.close().await;
+            finished
+        })
+    }
+}
+
+/// As under `nohup`. A handler would undo that.
+#[expect(unsafe_code, reason = "only libc can ask how a signal is handled")]
+fn ignores_hangup() -> bool {
+    // SAFETY: zero is valid for `sigaction`, and with no new action the call only fills in the old one.
+    unsafe {
+        let mut action: libc::sigaction = std::mem::zeroed();
+        libc::sigaction(libc::SIGHUP, std::ptr::null(), &raw mut action);
+        action.sa_sigaction == libc::SIG_IGN
+    }
+}
+
+/// Programs get only a number for an error, so the mount's own account of it goes to stderr.
+pub async fn start(scope: Scope, dir: &Path) -> Result<pactfs_mount::Mount> {
+    let to_stderr = tracing_subscriber::fmt::layer().with_writer(std::io::stderr).with_ansi(false);
+    let warnings = Targets::new().with_target("pactfs_mount", Level::WARN);
+    _ = tracing_subscriber::registry().with(to_stderr).with(warnings).try_init();
+    pactfs_mount::Mount::start(scope, dir).await
+}

@@ -1,0 +1,155 @@
+//! Publication spoils nothing in silence that the job's own tasks have done.
+
+use super::rig::{Rig, check_says};
+
+#[test]
+fn a_job_that_replaces_its_output_destroys_nothing_that_its_tasks_put_there() {
+    let rig = Rig::new(1, 2);
+    rig.put("/raw/a", "only copy");
+    rig.put("/out/job/old", "old");
+    for command in ["pactfs mv /raw/a /out/job/a", "echo new | pactfs put - /out/job/old"] {
+        let spec = rig.spec("job", "/raw", &format!("replace = true\nmax_attempts = 1\nmap.command = '{command}'"));
+        check_says(&rig.refused(&format!("pactfs job run {spec}")), &["publication replaces", "$PACTFS_OUT"]);
+        assert_eq!(rig.sh("pactfs cat /raw/a /out/job/old"), "only copyold");
+    }
+    rig.run("job", "/raw", "replace = true\nmap.command = 'pactfs mv /out/job/old /archived'");
+    assert_eq!(rig.sh("pactfs cat /archived"), "old");
+}
+
+#[test]
+fn no_link_is_published_that_leads_to_where_the_output_was_or_into_a_worker() {
+    let rig = Rig::new(1, 2);
+    rig.put("/in", "x\n");
+    for map in [
+        "outputs = ['*'], command = 'cat > a; ln -s $PACTFS_OUT/a latest'",
+        "command = 'pactfs ln -s $PACTFS_OUT/part-00000 $PACTFS_OUT/latest; cat'",
+        "command = 'pactfs ln -s $PWD/a $PACTFS_OUT/latest'",
+    ] {
+        let spec = rig.spec("job", "/in", &format!("max_attempts = 1\nmap = {{ {map} }}"));
+        check_says(&rig.refused(&format!("pactfs job run {spec}")), &["latest", "lead nowhere"]);
+    }
+    let links = "pactfs ln -s part-00000 $PACTFS_OUT/latest; pactfs ln -s /in $PACTFS_OUT/source; cat";
+    assert_eq!(rig.run("job", "/in", &format!("map.command = '{links}'")), "x\nx\nx\n");
+}
+
+#[test]
+fn a_missing_slash_loses_neither_results_nor_the_files_that_they_were_made_of() {
+    let rig = Rig::new(1, 2);
+    rig.put("/raw/a", "only copy");
+    let command = "pactfs put - ${PACTFS_OUT}a.txt && pactfs rm /raw/a";
+    let spec = rig.spec("job", "/raw", &format!("max_attempts = 1\nmap.command = '{command}'"));
+    check_says(&rig.refused(&format!("pactfs job run {spec}")), &["${PACTFS_OUT}a.txt", "slash"]);
+    assert_eq!(rig.cat("/raw/a"), b"only copy");
+    let command = "pactfs put - $PACTFS_OUT.tmp && pactfs mv $PACTFS_OUT.tmp $PACTFS_OUT/outcome";
+    assert_eq!(rig.run("job", "/raw", &format!("map.command = '{command}'")), "only copy\n");
+}
+
+#[test]
+fn what_is_meant_for_the_folder_above_the_output_is_not_thrown_away() {
+    let rig = Rig::new(1, 2);
+    rig.put("/raw/a", "only copy");
+    let command = "pactfs put - $(dirname $PACTFS_OUT)/qc/a.txt && pactfs rm /raw/a";
+    let spec = rig.spec("job", "/raw", &format!("max_attempts = 1\nmap.command = '{command}'"));
+    check_says(&rig.refused(&format!("pactfs job run {spec}")), &["a.txt", "thrown away"]);
+    assert_eq!(rig.cat("/raw/a"), b"only copy");
+}
+
+#[test]
+fn replacing_an_output_destroys_nothing_that_the_new_one_links_to() {
+    let rig = Rig::new(1, 2);
+    rig.put("/in", "x\n");
+    rig.put("/out/job/a", "only copy");
+    rig.sh("pactfs ln -s /out/job /alias");
+    let stages = |command| format!("replace = true\nmap = {{ outputs = ['*'], command = '{command}' }}");
+    for command in ["ln -s /out/job/a .", "ln -s /alias/a b", "mkdir d; ln -s ../../job/a d/a"] {
+        let spec = rig.spec("job", "/in", &stages(command));
+        check_says(&rig.refused(&format!("pactfs job run {spec}")), &["is a link to", "publication replaces"]);
+        assert_eq!(rig.cat("/out/job/a"), b"only copy");
+    }
+    let sound = stages("echo new > a; ln -s /out/job/a latest; ln -s /in source; ln -s /out/job/never later");
+    rig.sh(&format!("pactfs job run {}", rig.spec("job", "/in", &sound)));
+    assert_eq!(rig.sh("pactfs cat /out/job/latest /out/job/source"), "new\nx\n");
+}
+
+#[test]
+fn replacing_an_output_destroys_nothing_through_two_links() {
+    let rig = Rig::new(1, 2);
+    rig.put("/in", "x\n");
+    rig.put("/out/job/a", "only copy");
+    let stages = "replace = true\nmap = { outputs = ['*'], command = 'ln -s /out/job old; ln -s old/a .' }";
+    check_says(&rig.refused(&format!("pactfs job run {}", rig.spec("job", "/in", stages))), &["publication replaces"]);
+    assert_eq!(rig.cat("/out/job/a"), b"only copy");
+}
+
+#[test]
+fn nor_what_it_reaches_through_a_relative_link_of_its_own() {
+    let rig = Rig::new(1, 2);
+    rig.put("/in", "x\n");
+    rig.put("/out/job/a", "only copy");
+    let stages = |command| format!("replace = true\nmap = {{ outputs = ['*'], command = '{command}' }}");
+    for command in ["ln -s ../job old; ln -s old/a .", "mkdir d; ln -s ../../job d/old; ln -s d/old/a b"] {
+        let spec = rig.spec("job", "/in", &stages(command));
+        check_says(&rig.refused(&format!("pactfs job run {spec}")), &["is a link to", "publication replaces"]);
+    }
+    let sound = stages("mkdir d; echo new > d/a; ln -s d e; ln -s e/a b; ln -s e/never c; ln -s loop/x loop");
+    rig.sh(&format!("pactfs job run {}", rig.spec("job", "/in", &sound)));
+}
+
+#[test]
+fn nor_what_it_links_to_from_a_folder_that_its_owner_cannot_list() {
+    let rig = Rig::new(1, 2);
+    rig.put("/in", "x\n");
+    rig.sh("pactfs user add bob --out bob.toml; pactfs mkdir /out; pactfs chmod 777 /out");
+    rig.sh("echo only copy | pactfs --cluster bob.toml put - /out/job/a");
+    let command = "D=$PACTFS_OUT/d; pactfs mkdir $D; pactfs ln -s /out/job/a $D/a; pactfs chmod 311 $D";
+    let spec = rig.spec("job", "/in", &format!("replace = true\nmap.command = '{command}'"));
+    check_says(&rig.refused(&format!("pactfs --cluster bob.toml job run {spec}")), &["/out/job/d/a is a link to"]);
+    assert_eq!(rig.cat("/out/job/a"), b"only copy\n");
+}
+
+#[test]
+fn nor_what_it_reaches_by_climbing_out_of_a_link_or_through_a_name_that_is_now_a_file() {
+    let rig = Rig::new(1, 2);
+    rig.put("/in", "x\n");
+    rig.put("/out/job/d/a", "only copy");
+    let stages = |command| format!("replace = true\nmap = {{ outputs = ['*'], command = '{command}' }}");
+    for command in ["ln -s ../job old; ln -s old/../job/d/a .", "touch d; ln -s /out/job/d/a ."] {
+        let spec = rig.spec("job", "/in", &stages(command));
+        check_says(&rig.refused(&format!("pactfs job run {spec}")), &["/out/job/a is a link to /out/job/d/a"]);
+        assert_eq!(rig.cat("/out/job/d/a"), b"only copy");
+    }
+    // Links that dangled in the old output too lose nothing.
+    let sound = rig.spec("job", "/in", &stages("mkdir f; ln -s f e; ln -s e/never c; ln -s /out/job/d/never b"));
+    rig.sh(&format!("pactfs job run {sound}; pactfs job run --again {sound}"));
+}
+
+#[test]
+fn a_replaced_output_can_be_brought_back_by_its_submitter_until_its_time_is_up() {
+    let rig = Rig::new(1, 2);
+    rig.put("/in", "x\n");
+    rig.sh("pactfs user add bob --out bob.toml; pactfs user add eve --out eve.toml; pactfs mkdir /out; pactfs chmod 777 /out");
+    let replace = |name: &str, keys: &str| {
+        let spec = rig.spec(name, "/in", &format!("replace = true\n{keys}\nmap.command = 'cat'"));
+        rig.sh(&format!(
+            "export PACTFS_CLUSTER=bob.toml; echo old | pactfs put - /out/{name}/a; pactfs job run {spec}"
+        ));
+    };
+    let kept = || rig.sh("pactfs ls /.pactfs/removed/bob/replaced");
+    replace("daily", "");
+    replace("never", "keep_replaced = 0");
+    let folder = kept();
+    assert!(folder.contains(".daily.") && folder.lines().count() == 1, "{folder}");
+    let old = format!("/.pactfs/removed/bob/replaced/{}/out/daily", folder.trim());
+    check_says(&rig.refused(&format!("pactfs --cluster eve.toml cat {old}/a")), &["eve is refused by mode 700"]);
+
+    // The scheduler prunes as often as its history is short.
+    replace("brief", "keep_replaced = '1s'");
+    assert!(kept().contains(".brief."));
+    for scheduler in rig.nodes(pactfs_types::Role::Scheduler) {
+        rig.kill(&scheduler).unwrap();
+        rig.sh(&format!("PACTFS_JOB_HISTORY=1s pactfs cluster start --dir cluster {scheduler}"));
+    }
+    crate::support::eventually("the brief one went", || kept() == folder);
+    rig.sh(&format!("pactfs --cluster bob.toml mv {old} /out/back"));
+    assert_eq!(rig.cat("/out/back/a"), b"old\n");
+}

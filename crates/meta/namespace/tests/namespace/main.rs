@@ -1,0 +1,30 @@
+//! The namespace through its public interface, over a store in memory.
+
+mod attributes;
+mod bad_input;
+mod block_life;
+mod conflicts;
+mod costs;
+mod finding;
+mod harness;
+mod held;
+mod isolation;
+mod keeping;
+mod lasting;
+mod links;
+mod merging;
+mod model;
+mod operations;
+mod permissions;
+mod quotas;
+mod racing_links;
+mod random;
+mod removal;
+mod reviving;
+mod scattered;
+mod script;
+mod snapshots;
+mod stalls;
+mod tracing;
+mod upgrade;
+mod versions;

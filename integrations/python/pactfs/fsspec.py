@@ -1,0 +1,205 @@
+"""`pactfs://` for fsspec, and so for pandas, pyarrow, dask and xarray. Installing the package registers it.
+
+`with spec.transaction` has fsspec's meaning: a call that is made while the block is open belongs to it. That is state
+on a shared object, which `Transaction.filesystem` does without.
+"""
+
+from __future__ import annotations
+
+import atexit
+import contextvars
+import functools
+import hashlib
+import multiprocessing.util
+import os
+import sys
+import warnings
+import weakref
+from typing import Any, cast
+
+import fsspec.transaction
+from fsspec import AbstractFileSystem
+from fsspec.config import apply_config
+
+from . import _native, _open_blocks, errors
+from ._backend import Backend
+from ._client import Transaction, cluster_file, connect
+from ._files import Files
+
+# Libraries that are given a URL make instances of their own, as zarr does on its own threads. Those must take part too.
+_begun_here: contextvars.ContextVar[tuple[_RealTransaction, ...]] = contextvars.ContextVar("begun_here", default=())
+# A forked process of `multiprocessing` never returns into the block. It is treated like a spawned one.
+multiprocessing.util.register_after_fork(sys.modules[__name__], lambda _: _begun_here.set(()))
+
+
+class _SureExit:
+    """Ctrl-C can be raised as `__exit__` begins, and a transaction that stayed open would swallow all later writes.
+
+    A `with` statement takes its `__exit__` before it enters, and drops it however it ends. That is what is watched.
+    """
+
+    def __get__(self, transaction: _RealTransaction | None, _: object = None) -> Any:
+        theirs = fsspec.transaction.Transaction.__exit__
+        if transaction is None:
+            return theirs
+        held = functools.partial(theirs, transaction)
+        if not transaction.is_open or transaction.awaits_block:
+            weakref.finalize(held, transaction.abandon).atexit = False
+        return held
+
+
+class _RealTransaction(fsspec.transaction.Transaction):
+    """fsspec's own defers each file and then commits them one by one. Ours covers every operation, and is atomic."""
+
+    awaits_block = is_open = failed = _must_leave = False
+    __exit__ = _SureExit()
+
+    def __enter__(self) -> _RealTransaction:
+        if not self.awaits_block:
+            self.start()
+        self.awaits_block = False
+        return self
+
+    def start(self) -> None:
+        if self.is_open:
+            raise errors._of("invalid", "transactions do not nest")
+        self.identity: str = self.fs._identity
+        self.txn: Transaction = self.fs.client.transaction()
+        self._must_leave = self.is_open = True
+        _open_blocks.add(self, self.identity)
+        _begun_here.set((self, *_begun_here.get()))
+        super().start()
+
+    def complete(self, commit: bool = True) -> None:
+        if not self.is_open:
+            if self.failed and not commit:
+                # The wrapper of one that was abandoned is cleaning up at last.
+                return self.abandon()
+            raise errors._of("invalid", "no transaction is open")
+        self._leave()
+        self.txn.commit() if commit else self.txn.abort()
+        self.failed = not commit
+
+    def abandon(self) -> None:
+        if self._must_leave and not self.awaits_block:
+            self._leave()
+        if self.failed:
+            self.txn.abort()
+
+    def _leave(self) -> None:
+        """After an interrupt it can be done again."""
+        self.failed, self.is_open = True, False
+        _open_blocks.remove(self)
+        _begun_here.set(tuple(each for each in _begun_here.get() if each is not self))
+        if self.fs:
+            self.fs._transaction = None
+            super().complete(False)
+        self._must_leave = False
+
+
+@atexit.register
+def _warn_if_open() -> None:
+    if _open_blocks.any_here():
+        warnings.warn("an fsspec transaction was never ended, so nothing since its start is saved", RuntimeWarning)
+
+
+def _begun_for(identity: str) -> _RealTransaction | None:
+    """The transaction that this work began in. Once that has failed, what is left of the work must fail too."""
+    begun = (each for each in _begun_here.get() if each.identity == identity)
+    return next((each for each in begun if each.is_open or each.failed), None)
+
+
+class _CachedByCluster(type(AbstractFileSystem)):  # type: ignore[misc]
+    """fsspec caches and pickles an instance by its options as written, which can come to mean another cluster.
+
+    So one more option says what they meant: which file's contents, or which joined transaction.
+    """
+
+    def __call__(cls, *args: Any, **options: Any) -> Any:
+        options = apply_config(cls, dict(zip(["cluster", "timeout", "join", "at"], args), **options))
+        file = cluster_file(options.get("cluster"))
+        if options.get("cluster") is not None:
+            options["cluster"] = file
+        meant = b""
+        if options.get("join", True) and _native.Files.join(file):
+            meant = os.environb[b"PACTFS_TXN"]
+        elif file and os.path.isfile(file) and os.access(file, os.R_OK):
+            with open(file, "rb") as contents:
+                meant = contents.read()
+        identity = hashlib.sha256(meant).hexdigest()
+        if options.setdefault("identity", identity) != identity:
+            raise errors._of("invalid", "this filesystem was pickled for another cluster, user or joined transaction")
+        begun = _begun_for(identity)
+        if not begun or not begun.is_open:
+            cached = super().__call__(**options)
+            # Tasks share their thread's. To join another's transaction unawares would lose this work at its abort.
+            return super().__call__(**options | {"skip_instance_cache": True}) if cached._intrans else cached
+        # It must take part on every thread, as on pyarrow's. The cached one may be in use for other work.
+        if options == begun.fs.storage_options:
+            return begun.fs
+        made = super().__call__(**options | {"skip_instance_cache": True})
+        made._made_within = begun
+        return made
+
+
+class PactFileSystem(Backend, metaclass=_CachedByCluster):
+    """The options are those of `pactfs.connect`, and `at`, which names a snapshot to read."""
+
+    transaction_type = _RealTransaction
+
+    def __init__(
+        self, cluster: str | None = None, timeout: float = 30, join: bool = True, at: str | None = None, **options: Any
+    ) -> None:
+        self._identity = options.pop("identity")
+        super().__init__(**options)
+        self.client = connect(cluster, timeout=timeout, join=join)
+        self._snapshot = None if at is None else self.client.at(at)
+        self._made_within: _RealTransaction | None = None
+        self._stands_apart = not join
+
+    @property
+    def _files(self) -> Files:
+        return self._snapshot or self._current_transaction() or self.client
+
+    @property
+    def _files_to_change(self) -> Files:
+        """Python does not record who gave a thread its work, so that may belong to another thread's transaction.
+
+        To commit it would break that transaction, and to join would lose a bystander's saved files at an abort.
+        """
+        files = self._files
+        if files is self.client and not self._stands_apart and _open_blocks.any_for(self._identity):
+            message = (
+                "another thread or task, or the parent process, has an fsspec transaction open, which this may be "
+                "meant for; give threads its filesystem, run processes under `pactfs run`, or use join=False to stay "
+                "outside"
+            )
+            raise errors._of("invalid", message)
+        return files
+
+    def _current_transaction(self) -> Transaction | None:
+        # Either may end at any moment, on another thread.
+        own, here = self._transaction, _begun_for(self._identity)
+        if own and own.is_open and not (here and here.failed):
+            return cast(Transaction, own.txn)
+        if here:
+            return here.txn
+        return self._made_within.txn if self._made_within and self._made_within.is_open else None
+
+    def start_transaction(self) -> Any:
+        """fsspec's own only sets a flag."""
+        transaction = self.transaction
+        was_open = transaction.is_open
+        try:
+            transaction.start()
+        except BaseException:
+            if not was_open:
+                transaction.abandon()
+            raise
+        transaction.awaits_block = True
+        return transaction
+
+    def _check_may_leave(self) -> None:
+        if not self._snapshot and self._current_transaction():
+            message = "a transaction cannot be sent to another process; use threads, or run it all under `pactfs run`"
+            raise errors._of("invalid", message)
