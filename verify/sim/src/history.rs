@@ -29,7 +29,7 @@ pub struct Record {
     pub at: Option<String>,
     pub lacked_snapshot: bool,
     pub began: Stamp,
-    /// Of its first answer, by when it had its snapshot.
+    /// When its first answer came. By then it had its snapshot.
     pub answered: Stamp,
     pub steps: Vec<(ModelStep, ModelReply)>,
     /// For one that writes: when it asked to commit, and its last step, which went with that request.

@@ -48,7 +48,7 @@ pub struct Habits {
     pub takes_ms_max: u64,
     pub straggles: usize,
     pub fails: usize,
-    /// Of recording itself in the job's file of effects, in its transaction.
+    /// The chance that it records itself in the job's file of effects, in its transaction.
     pub changes: usize,
     /// Whether it reads that file first, and so conflicts with the others.
     pub contends: bool,

@@ -155,7 +155,7 @@ impl Story {
         running.map_or(Ok(()), |machine| Err(format!("{} has not", machine.name)))
     }
 
-    /// Of all transactions that asked to commit and heard nothing, and of a few others.
+    /// Looks up the outcome of every transaction that asked to commit and heard nothing, and of a few others.
     async fn learn_outcomes(&self) -> StoryVerdict {
         let World { history, dice, knobs, .. } = &*self.world;
         let count = history.records().len();

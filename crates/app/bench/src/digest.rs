@@ -15,7 +15,7 @@ pub(crate) struct LineDigest {
 }
 
 impl LineDigest {
-    /// Of one line, without its newline.
+    /// The digest of one line, without its newline.
     pub fn of(line: &[u8]) -> Self {
         Self { lines: 1, sum: xxh3_64(line) }
     }

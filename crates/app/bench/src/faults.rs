@@ -22,7 +22,7 @@ pub struct Progress {
 }
 
 impl Progress {
-    /// Of the jobs with these names, which have `tasks` in all.
+    /// Follows the jobs with these names, which have `tasks` in all.
     pub fn new(jobs: impl Iterator<Item = String>, tasks: usize, testbed: &Testbed) -> Result<Self> {
         let tasks_done = Mutex::new(jobs.map(|job| (job, 0)).collect());
         Ok(Self { scheduler: testbed.jobs(None)?, tasks: tasks as u64, tasks_done })

@@ -88,7 +88,7 @@ impl BenchFolder {
         Ok(names)
     }
 
-    /// Of each file in `folder`, in order of name.
+    /// Returns a summary of each file in `folder`, in order of name.
     pub async fn summarise(&self, folder: &str) -> Result<Vec<Summary>> {
         let files = self.list(folder).await?.into_iter().map(|name| {
             let (bench_folder, file) = (self.clone(), format!("{folder}/{name}"));

@@ -22,7 +22,7 @@ use crate::synthetic::{noise, scaled};
 use crate::testbed::Testbed;
 
 const TOTAL_MIB: usize = 256;
-/// Of each read(2) and write(2). It is what the mount's files give as their block size.
+/// The size of each read(2) and write(2). It is what the mount's files give as their block size.
 const CALL_BYTES: usize = 1 << 20;
 const ROUNDS: usize = 5;
 

@@ -17,7 +17,7 @@ use rustix::net::sockopt;
 use tokio::net::TcpStream;
 use tokio::time::{Interval, MissedTickBehavior, interval};
 
-/// Of keepalive probes on a quiet connection, and of our looks at it.
+/// How often a quiet connection gets a keepalive probe, and how often we check it.
 const PERIOD: Duration = Duration::from_secs(1);
 /// Up to here TCP tries again soon enough by itself: after 0.2, 0.6, 1.4 and 3 s, but then not until 6.2 s.
 const SILENCE_MAX: Duration = Duration::from_secs(4);

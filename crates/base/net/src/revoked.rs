@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 pub(crate) struct Revoked(BTreeMap<String, u64>);
 
 impl Revoked {
-    /// Of the certificates that are issued now.
+    /// The generation that a certificate for `identity` gets if it is issued now.
     pub fn generation_of(&self, identity: &Identity) -> u64 {
         self.0.get(&key(identity)).copied().unwrap_or(0)
     }

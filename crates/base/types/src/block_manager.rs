@@ -49,7 +49,7 @@ pub struct ReportSequence {
 /// A datanode's heartbeat and news. Its name comes from its certificate.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Report {
-    /// Of the last orders that this process received.
+    /// The sequence number of the last orders that this process received.
     pub sequence: Option<ReportSequence>,
     /// The one that its disk belongs to, if any yet. The block manager of another refuses the report with `Failed`.
     pub filesystem: Option<FilesystemId>,
@@ -317,15 +317,15 @@ pub struct Horizon {
 pub struct Space {
     pub files: u64,
     pub blocks: u64,
-    /// Of blocks that present files refer to, each counted once.
+    /// The size of the blocks that present files refer to, each counted once.
     pub live_bytes: u64,
-    /// Of blocks that only old versions refer to, kept for snapshots and open transactions, each counted once.
+    /// The size of the blocks that are kept only for snapshots and open transactions, each counted once.
     pub pinned_bytes: u64,
-    /// Of copies that are doomed, and that their datanodes have yet to delete.
+    /// The size of the copies that are doomed, and that their datanodes have yet to delete.
     pub awaiting_reclaim_bytes: u64,
     /// On the disks of live datanodes. Only this and `free_bytes` count bytes as they are stored, compressed.
     pub used_bytes: u64,
-    /// Of the copies that take `used_bytes`.
+    /// The size before compression of the copies that take `used_bytes`.
     pub uncompressed_bytes: u64,
     pub free_bytes: u64,
 }

@@ -10,7 +10,7 @@ pub const BLOCK_BYTES_MAX: u32 = 64 << 20;
 /// No block is committed with fewer copies.
 pub const COPIES_MIN: u8 = 2;
 
-/// Of a datanode that has been given none.
+/// The rack of a datanode that has been given none.
 pub const DEFAULT_RACK: &str = "default";
 pub const COPIES_MAX: u8 = 8;
 

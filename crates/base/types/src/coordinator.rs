@@ -384,7 +384,7 @@ pub struct Status {
     pub clients_unheard: u64,
     pub datanodes_live: u32,
     pub datanodes_dead: u32,
-    /// Of the live ones.
+    /// The datanodes that are live but sick.
     pub datanodes_sick: Vec<(NodeName, crate::datanode::Sickness)>,
     /// Copies on dead datanodes do not count. Zero is given only when it is certain: if no block is known to be short,
     /// but some datanode's copies are not accounted for, there is no figure.

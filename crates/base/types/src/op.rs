@@ -482,7 +482,7 @@ pub struct Stat {
     pub changed: Position,
     /// The transaction that made that change, or else the one that made it. A batch holds many.
     pub changed_by: TxnId,
-    /// Of a file that the tasks of one job have changed last: what `changed` was before they began to. Otherwise the same.
+    /// If one job's tasks made the latest changes, what `changed` was before the first of those. Otherwise `changed`.
     pub changed_before_job: Position,
 }
 
@@ -533,7 +533,7 @@ pub struct ReadVersion {
 }
 
 impl ReadVersion {
-    /// Of a file that the transaction has not edited.
+    /// The version of a file that the transaction has not edited.
     pub fn unedited(inode: InodeId) -> Self {
         Self { inode, edits: 0, last_rewrite: 0 }
     }

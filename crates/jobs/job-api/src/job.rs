@@ -92,7 +92,7 @@ pub struct Job {
     pub submitted_ms: u64,
     pub shuffle: Shuffle,
     pub generation: Generation,
-    /// Of the key that submitted it. Format 1 has no registry, so all its keys have the first.
+    /// The generation of the key that submitted the job. Format 1 has no registry, so all its keys have the first.
     #[serde(with = "Since::<2>")]
     pub key_generation: KeyGeneration,
     #[serde(with = "Since::<2>")]

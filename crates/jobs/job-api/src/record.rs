@@ -8,7 +8,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 const FIRST_FORMATS_TAG: &[u8] = b"jobs 5";
-/// Of all later formats, and followed by the number.
+/// Begins a record of any later format. The format's number follows.
 const TAG: &[u8] = b"jobs/";
 
 /// In the format in force.

@@ -166,7 +166,7 @@ impl Coordinator {
         self.block_manager.transaction_ended(txn);
     }
 
-    /// Of a ticket issued now.
+    /// The validity of a ticket that is issued now.
     pub fn validity(&self) -> Validity {
         Validity { reign: self.leadership.reign(), issued_ms: reign_ms(&self.host, self.took_over) }
     }

@@ -31,7 +31,7 @@ pub(crate) struct TxnProgress {
     pub refusal: Option<Error>,
     /// By block index; the last from each datanode.
     pub receipts: BTreeMap<u32, Vec<Authentic>>,
-    /// Of the transactions that this one retries, and the turn that they have earned it.
+    /// The conflicts that earlier tries of this transaction lost. They may have earned it a `turn`.
     pub losses: ConflictHistory,
     pub turn: Option<Turn>,
     /// The commit that was last told `NoRoom`. Its steps have run, so a repeat of its request goes on from here.

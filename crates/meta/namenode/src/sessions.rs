@@ -190,7 +190,7 @@ impl Sessions {
         self.usage.lock().values().map(|usage| usage.transactions.load(Ordering::Relaxed)).sum()
     }
 
-    /// Of any transaction that may still commit, or `newest` if there is none.
+    /// The oldest snapshot of any transaction that may still commit, or `newest` if there is none.
     pub fn oldest_snapshot(&self, newest: Position) -> Position {
         let oldest_of = |session: &Arc<Session>| {
             let state = session.state.lock();

@@ -26,7 +26,7 @@ pub enum Request {
     },
     /// Freezes the store, now or at exactly this position. Answered by `Frozen`.
     Freeze(Option<Position>),
-    /// Of what was frozen.
+    /// Fetches a page of what was frozen.
     Page(PageCursor),
     Digest,
     /// Answered by `Condition`, after reading the whole disk or only looking at it.

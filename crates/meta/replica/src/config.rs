@@ -36,7 +36,7 @@ pub struct Config {
     /// With more decided batches than this waiting for the store, nothing more is written, and so voted for.
     pub unapplied_bytes_max: usize,
 
-    /// Of batches or of a checkpoint, in one answer to a namenode that is catching up.
+    /// The most bytes of batches, or of a checkpoint, in one answer to a namenode that is catching up.
     pub fetch_bytes: usize,
     pub fetch_timeout: Duration,
     /// The longest that comparing replicas may hold commits back.

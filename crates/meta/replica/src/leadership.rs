@@ -130,7 +130,7 @@ impl Leadership {
         *verdict.ok_or(Deposed)?.wait().await
     }
 
-    /// Of the view that we coordinate.
+    /// The members of the view that we coordinate.
     pub fn members(&self) -> Vec<NodeName> {
         self.shared.with(|core| core.node.status().members)
     }

@@ -61,7 +61,7 @@ pub struct Core {
     pub node: NamenodeMachine,
     pub writes: Vec<LogWrite>,
     pub decided: VecDeque<(Position, Bytes)>,
-    /// Of `decided`, and of what the applier has taken from it and not finished.
+    /// The size of `decided`, plus what the applier has taken from it and not finished.
     pub unapplied_bytes: usize,
     /// Catching up has no room to go on until the store has been flushed this far.
     pub awaited_flush: Position,

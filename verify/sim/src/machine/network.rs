@@ -25,7 +25,7 @@ pub struct Weather {
     pub latency_micros: u64,
     pub loss: usize,
     pub repetition: usize,
-    /// Of being overtaken, by anything up to some seconds.
+    /// The chance that a frame is delayed by up to some seconds, so that others overtake it.
     pub straggling: usize,
 }
 
@@ -232,7 +232,7 @@ struct Pipe {
     is_shut: AtomicBool,
     /// `None` once the receiver has seen it close.
     inbox: Mutex<Option<mpsc::UnboundedSender<Frame>>>,
-    /// Of the frames that keep their order, and of all.
+    /// The latest arrival among the frames that keep their order, and the latest among all frames.
     last_arrivals: Mutex<(Duration, Duration)>,
 }
 

@@ -83,7 +83,7 @@ impl Recoveries<'_> {
         computing(move || action(&cluster, &name)).await?
     }
 
-    /// Of the namenode that has held most.
+    /// The highest peak of memory among the namenodes.
     fn peak_memory_mib(&self) -> Result<u64> {
         self.namenodes().try_fold(0, |most, name| {
             let pid = self.cluster.node(&name)?.pid.with_context(|| format!("{name} is not running"))?;
@@ -91,7 +91,7 @@ impl Recoveries<'_> {
         })
     }
 
-    /// Of the namenode that takes most. Its audit log is left out, since that is bounded whatever the files.
+    /// The most disk space that any namenode takes. The audit log is left out, since it does not grow with the files.
     pub fn disk_bytes(&self) -> Result<u64> {
         self.namenodes().try_fold(0, |most, name| {
             let data = self.cluster.dir().join(&*name);

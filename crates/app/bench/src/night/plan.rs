@@ -60,7 +60,7 @@ pub struct NightJob {
     reduce_troubles: Troubles,
 }
 
-/// Of one stage.
+/// The faults that are planned for one stage.
 #[derive(Clone, Default)]
 struct Troubles {
     sleeping_tasks: BTreeSet<usize>,
@@ -157,7 +157,7 @@ impl NightJob {
         file * SPLITS_PER_FILE..((file + 1) * SPLITS_PER_FILE).min(self.maps)
     }
 
-    /// Of a patch job's shared file.
+    /// The number of cells in a patch job's shared file.
     pub fn cells(&self) -> usize {
         if self.kind == JobKind::Patch { self.maps * CELLS_PER_SPLIT } else { 0 }
     }

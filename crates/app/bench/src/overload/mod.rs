@@ -113,7 +113,7 @@ pub(crate) async fn run(testbed: &Testbed, options: OverloadArgs, seed: u64, sca
     Ok(report)
 }
 
-/// Of the node of `role` that has taken the most, or 0 if they are on other machines.
+/// The highest peak of memory among the nodes of `role`, or 0 if they are on other machines.
 fn peak_mib(testbed: &Testbed, role: Role) -> Result<u64> {
     let nodes = testbed.local().map(|cluster| cluster.ps()).unwrap_or_default();
     nodes.iter().filter(|node| node.role == role).try_fold(0, |most, node| match node.pid {

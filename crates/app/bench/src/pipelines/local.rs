@@ -17,7 +17,7 @@ use crate::report::Latencies;
 pub struct Timing {
     pub time: Duration,
     pub longest_task_s: f64,
-    /// Of the programs alone.
+    /// The CPU time of the tasks' programs alone.
     pub task_cpu_s: f64,
     pub machine_cpu_s: f64,
 }

@@ -77,7 +77,7 @@ pub enum EditCommand {
     /// Set the owner, the group or both
     #[command(after_help = "Example:\n  pactfs chown ada:genomics /home/ada")]
     Chown {
-        /// Of a whole tree, in one transaction. No symbolic link in it is followed
+        /// Change a whole tree, in one transaction. No symbolic link in it is followed
         #[arg(short = 'R', short_alias = 'r')]
         recursive: bool,
         #[arg(value_name = "USER[:GROUP]")]

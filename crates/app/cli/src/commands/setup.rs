@@ -22,7 +22,7 @@ pub struct LayoutFlags {
     /// From 64KiB to 64MiB
     #[arg(long, value_name = "SIZE", default_value = "1MiB", value_parser = units::parse_size)]
     block_size: u64,
-    /// Of each block; at least 2
+    /// How many copies each block has; at least 2
     #[arg(long, value_name = "N", default_value_t = Layout::default().copies)]
     copies: u8,
 }

@@ -18,7 +18,7 @@ pub struct Usage {
     input_bytes: u64,
     shuffle_bytes: u64,
     output_bytes: u64,
-    /// Of any one attempt.
+    /// The most memory that any one attempt has used.
     peak_memory_bytes: u64,
     wasted_slot_ms: Waste,
 }

@@ -42,7 +42,7 @@ pub struct Allocation {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct CopySize {
-    /// Of the block, uncompressed.
+    /// The block's size before compression.
     pub bytes: u32,
     /// That the copy takes on the disk or, until all its parts have come, the most that it may.
     pub pages: u16,

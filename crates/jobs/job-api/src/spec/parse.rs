@@ -19,7 +19,7 @@ const AFTER_MAX: usize = 100;
 const REDUCE_TASKS_MAX: i64 = 10_000;
 /// A `memory` with no unit is in bytes. One below this was meant in a larger unit, as other schedulers take it.
 const BARE_MEMORY_BYTES_MIN: u64 = 64 << 20;
-/// Of brackets, and of the parts of a dotted key. The parser recurses on their product.
+/// Bounds the depth of brackets, and the number of parts in a dotted key. The parser recurses on their product.
 const NESTING_MAX: usize = 8;
 
 #[derive(Deserialize)]

@@ -25,7 +25,7 @@ pub enum Packing {
 }
 
 impl Packing {
-    /// Of the stream that `bytes` begins with, if it begins with one. Ten bytes are enough to tell.
+    /// The kind of compressed stream that `bytes` begins with, if any. Ten bytes are enough to tell.
     pub fn of(bytes: &[u8]) -> Option<Self> {
         match bytes {
             [0x1f, 0x8b, ..] => Some(Self::Gzip),

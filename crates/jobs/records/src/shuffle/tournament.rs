@@ -53,7 +53,7 @@ impl OffsetValueCode {
     const COLUMN_SHIFT: u32 = OffsetValueCode::RUN_BITS + Digit::BITS;
     /// Beyond the longest line's columns.
     const COLUMNS: usize = 1 << (u128::BITS - OffsetValueCode::COLUMN_SHIFT - 1);
-    /// Of a run that has ended. It loses to every key, and its digit is a last one.
+    /// The code of a run that has ended. It loses to every key, and its digit is a last one.
     pub const ENDED: OffsetValueCode = OffsetValueCode(1 << (u128::BITS - 1));
 
     #[inline(always)]

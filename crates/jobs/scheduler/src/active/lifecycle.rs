@@ -29,7 +29,7 @@ use crate::progress::{DeferredAction, JobProgress};
 
 const WAIT_FOR_LINES_MAX: Duration = Duration::from_secs(2);
 
-/// Of those that keep what earlier jobs removed.
+/// The most folders that a message names, among those that keep what earlier jobs removed.
 const FOLDERS_NAMED_MAX: usize = 5;
 
 impl Active {

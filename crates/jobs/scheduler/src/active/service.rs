@@ -212,7 +212,7 @@ impl Active {
         })
     }
 
-    /// Of the job with this `id`, or else of whichever has the name now.
+    /// Returns the status of the job with this `id`, or else of whichever job has the name now.
     pub(crate) async fn status(&self, name: &JobName, id: Option<&str>, hold: bool) -> Result<JobStatus, Error> {
         if hold {
             failpoint("holding-status").await;

@@ -39,7 +39,7 @@ const RUNS_NAMED_AT_ONCE: usize = 100_000;
 #[derive(Default)]
 pub(crate) struct Fleet {
     pub workers: BTreeMap<NodeName, EnrolledWorker>,
-    /// Of every worker that has enrolled in this term, since one that is gone may only be restarting.
+    /// The capacity of every worker that has enrolled in this term. One that is gone stays, since it may be restarting.
     pub capacities: BTreeMap<NodeName, Resources>,
     /// It may name workers that have gone.
     by_host: FxHashMap<Arc<str>, Vec<NodeName>>,

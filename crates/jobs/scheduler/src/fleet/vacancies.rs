@@ -86,7 +86,7 @@ impl Vacancies {
         })
     }
 
-    /// Of those that suit, the one that lacks least for such a task.
+    /// Returns the suitable worker that comes closest to having room for `needs`.
     pub fn closest(&self, needs: Resources, suits: impl Fn(NodeName) -> bool) -> Option<NodeName> {
         let best_of_each = self.by_cores.values().rev().filter_map(|equals| equals.iter().find(|it| suits(it.1)));
         best_of_each.map(|&(_, name)| name).min_by_key(|name| self.by_worker[name].shortfall(needs))

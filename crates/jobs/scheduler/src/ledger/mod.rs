@@ -50,13 +50,13 @@ const LINES_AT_ONCE: usize = 400;
 /// The most bytes of lines that are added to another commit, which may use the namenodes' reserve.
 const RIDING_BYTES_MAX: usize = 128 << 10;
 
-/// Of what they printed, as a job ends.
+/// The most stderr that those lines may hold when a job ends.
 const RIDING_TEXT_BYTES_MAX: usize = 8 << 10;
 
-/// Of all jobs' records together, what may be written with no regard to the namenodes' reserve, since they last had room.
+/// How much all jobs' records together may take from the namenodes' reserve. It is renewed whenever they have room.
 const CREDIT_BYTES: usize = 1 << 20;
 
-/// Of why a job failed, what is kept though there is neither credit nor room.
+/// How much of a failed job's error is kept when there is neither credit nor room.
 const BRIEF_ERROR_CHARS: usize = 300;
 
 /// What a record takes besides its own bytes.

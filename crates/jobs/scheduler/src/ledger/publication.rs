@@ -26,7 +26,7 @@ pub(crate) struct Inherited {
 }
 
 impl OutputGroup {
-    /// Of the unpublished output, which passes the group on to what tasks make in it.
+    /// The mode of the unpublished output, which passes its group on to what tasks make in it.
     pub const MODE: u16 = 0o755 | SET_GROUP_ID;
 }
 

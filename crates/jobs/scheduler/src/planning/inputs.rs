@@ -18,7 +18,7 @@ use crate::ledger::both;
 
 /// By how many paths one walk may reach a folder. Without a bound, links could multiply the paths without end.
 const WAYS_MAX: usize = 64;
-/// Of each kind of path that is left out.
+/// The most paths that a warning names, for each reason to leave a path out.
 const PATHS_NAMED_MAX: usize = 10;
 
 /// What planning needs of a [`Stat`].

@@ -14,7 +14,7 @@ pub fn held() -> Win {
     printed(0, 0)
 }
 
-/// Of a map that changed nothing.
+/// The win of a map that only printed, and changed no file.
 pub fn printed(attempt: u32, fingerprint: u64) -> Win {
     let run = RunSummary { recipe: Recipe { attempt, fingerprint }, ..Default::default() };
     Win { output_bytes: 1, run: Some(run), ..Win::default() }

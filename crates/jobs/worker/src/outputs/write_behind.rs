@@ -130,7 +130,7 @@ impl UploadedSegment {
     }
 }
 
-/// Of the files that `outputs` names so far, each once. One that matches nothing yet must not hide the others.
+/// The size of each file that `outputs` names so far. An entry that matches nothing yet must not hide the others.
 fn sizes(folder: &WorkingFolder, outputs: &[String]) -> Vec<(String, u64)> {
     let entries = BTreeMap::from_iter(outputs.chunks(1).flat_map(|output| folder.find(output).unwrap_or_default()));
     let size = |(name, entry)| if let OutputEntry::File { bytes } = entry { Some((name, bytes)) } else { None };

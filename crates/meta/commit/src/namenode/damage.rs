@@ -15,7 +15,7 @@ impl NamenodeMachine {
         self.member.damage = damage;
     }
 
-    /// Of several that are damaged one leaves at a time, and none if nobody is sound.
+    /// Damaged namenodes leave one at a time, and only while some other namenode is sound.
     pub(crate) fn must_leave_for_repair(&self) -> bool {
         let is_grave = |damage| damage >= Some(Damage::Store);
         let others = self.detector.reachable().filter_map(|heard| Some((heard.process.name, heard.report.disk?)));

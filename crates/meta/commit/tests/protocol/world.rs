@@ -123,7 +123,7 @@ impl World {
         }
     }
 
-    /// Of the writes under way, any first few survive.
+    /// Kills a node. Any prefix of its unfinished writes may survive.
     pub fn kill(&mut self, letter: char) {
         let count = self.node(letter).writes.len();
         let (surviving, node) = (self.random.random_range(0..=count), self.node(letter));

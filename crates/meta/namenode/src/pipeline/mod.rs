@@ -148,7 +148,7 @@ struct Batcher {
     config: Arc<Config>,
     sequencer: Sequencer,
     backlog: Arc<AtomicUsize>,
-    /// Of the changes in the open batch.
+    /// One for each change in the open batch.
     releases: Vec<Release>,
     in_flight: FuturesOrdered<BoxFuture<'static, Result<Decided, Deposed>>>,
     appended: Position,

@@ -67,7 +67,7 @@ pub(crate) struct Inode {
     pub copies: u8,
     pub target: Option<String>,
     pub created_ns: i64,
-    /// Of a folder other than the root: the folder that holds it, or held it last.
+    /// Only for folders other than the root: the folder that holds this one, or held it last.
     pub parent: Option<InodeId>,
 }
 
@@ -196,11 +196,11 @@ pub struct Counters {
     pub files: u64,
     pub named_pins: u64,
     pub blocks: u64,
-    /// Of blocks that the newest version of some file uses, each counted once whatever its copies.
+    /// The size of the blocks that the newest version of some file uses, each counted once whatever its copies.
     pub live_bytes: u64,
-    /// Of blocks that only superseded versions use, counted likewise.
+    /// The size of the blocks that only superseded versions use, counted likewise.
     pub pinned_bytes: u64,
-    /// Of copies that their datanodes have yet to delete.
+    /// The size of the copies that their datanodes have yet to delete.
     pub doomed_bytes: u64,
     pub under_replicated_blocks: u64,
     /// The queue of deferred work holds the numbers from `work_done` up to `work_queued`.

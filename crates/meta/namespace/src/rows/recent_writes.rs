@@ -14,7 +14,7 @@ use crate::rows::key::{Key, Table};
 /// Only the sequencer writes it. Whoever has seen a batch in the store also sees what that batch noted here.
 #[derive(Clone)]
 pub(crate) struct RecentWrites {
-    /// Of this and earlier positions nothing is known.
+    /// Writes at this position and before it are not remembered.
     start: Position,
     slots: Arc<[AtomicU64]>,
 }

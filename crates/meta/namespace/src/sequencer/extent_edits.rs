@@ -13,7 +13,7 @@ use crate::rows::eras::Shape;
 use crate::rows::extents::{ExtentRow, StoredExtent};
 use crate::rows::view::decode;
 
-/// Of one scan. A longer one is a read or a truncate of a whole file, whose extents nobody is likely to want again.
+/// The most extents cached from one scan. A longer scan reads or truncates a whole file, and is unlikely to be repeated.
 const CACHED_OF_SCAN_MAX: usize = 8;
 
 impl From<Row> for StoredExtent {

@@ -48,7 +48,7 @@ use crate::sequencer::overwrites::Overwrites;
 
 /// Owns the root folder, and is the name of a cluster's first administrator.
 const ROOT_OWNER: &str = "admin";
-/// Of one commit.
+/// The most rows that a usual commit writes.
 const USUAL_WRITES_MAX: usize = 160;
 
 /// Where a commit stops dealing with extents itself.
@@ -58,7 +58,7 @@ pub struct Thresholds {
     pub cut_extents_max: usize,
     /// A transaction that writes more than this has its large copies staged.
     pub unstaged_bytes_max: usize,
-    /// Of one round of staging, for which every other commit waits. A copy that has more is large, and borrows them.
+    /// Bounds one round of staging, for which other commits wait. A copy with more extents is large, and borrows them.
     pub round_extents_max: usize,
 }
 

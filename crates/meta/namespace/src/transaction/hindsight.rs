@@ -33,7 +33,7 @@ enum Life {
     Ongoing,
 }
 
-/// Of one name. Among a file's names the greatest counts.
+/// What one name allows. Among a file's names the greatest counts.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct ReadFrom {
     life: Life,

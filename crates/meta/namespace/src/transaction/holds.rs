@@ -33,7 +33,7 @@ pub(super) struct HeldFolder {
     pub id: InodeId,
     /// Where it was, by no link, for the trace.
     pub path: String,
-    /// Of the links by which it was found.
+    /// The owners of the symbolic links by which the folder was found.
     pub link_owners: Vec<String>,
 }
 

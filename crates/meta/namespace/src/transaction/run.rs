@@ -163,7 +163,7 @@ impl Transaction {
         Ok(())
     }
 
-    /// Of a task's transaction. It goes by name, since a job that is resumed has a new id.
+    /// Identifies the job, if this is a task's transaction. It goes by name, since a job that is resumed has a new id.
     pub(crate) fn job(&self) -> Option<u64> {
         self.label.as_ref().map(|label| FxBuildHasher.hash_one((&self.user.name, &label.job)))
     }

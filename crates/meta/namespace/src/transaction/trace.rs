@@ -58,7 +58,7 @@ impl Trace {
         std::mem::take(&mut self.refusals)
     }
 
-    /// Of the reads and refusals that wait to be taken. Through a link each may be far longer than its request.
+    /// The size of the reads and refusals that wait to be taken. Through a link each may be far longer than its request.
     pub fn untaken_bytes(&self) -> usize {
         self.read_bytes + self.refusal_bytes
     }

@@ -70,7 +70,7 @@ struct Tally {
     commits: u32,
     conflicts: u32,
     compactions: u32,
-    /// Of the transactions that have staged something.
+    /// How many transactions staged something and then committed.
     adopted: u32,
     abandoned: u32,
 }

@@ -32,7 +32,7 @@ fn commit(fs: &mut Filesystem, steps: impl IntoIterator<Item = String>) {
     fs.decide_all();
 }
 
-/// Of this thread's processor, so that a busy machine hardly matters.
+/// Measures this thread's CPU time, so that a busy machine hardly matters.
 fn time_of(work: impl FnOnce()) -> Duration {
     let now = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap();
     let before = now();

@@ -34,7 +34,7 @@ const FOLDER: &str = "log";
 const IMPORT_FILE: &str = "log/import";
 /// Bounds the time for which a reader holds the lock.
 const READ_BATCHES_MAX: usize = 8192;
-/// Of those kept for a namenode that is away. Each takes 32 bytes of memory, in the index.
+/// The most batches that are kept for a namenode that is away. Each takes 32 bytes of memory, in the index.
 const ABSENCE_BATCHES_MAX: u64 = 2 << 20;
 
 pub struct DiskLog {

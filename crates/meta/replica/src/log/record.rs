@@ -17,7 +17,7 @@ const HEADER_BYTES: usize = 8;
 const FORMAT: &[u8] = b"pactfs log 5";
 const _: () = assert!(pactfs_store::FORMAT == 7, "a young folder's rows are all in its log, so change that format too");
 pub const SUFFIX: &str = ".segment";
-/// Of a segment that did not fit the store.
+/// Ends the name of a segment that did not match the store.
 pub const ASIDE_SUFFIX: &str = ".aside";
 
 /// Where a record is.
@@ -123,7 +123,7 @@ pub fn read_splice(file: &dyn File, place: RecordAddress) -> io::Result<Splice> 
 pub struct OpenSegment {
     pub number: u64,
     pub file: Arc<dyn File>,
-    /// Of records, and of the file, whose rest is zeros.
+    /// How much of the file holds records. The rest is zeros.
     pub used_bytes: u64,
     pub file_bytes: u64,
 }

@@ -20,7 +20,7 @@ use crate::header;
 const FILE: &str = "rows";
 const TEMPORARY_PREFIX: &str = "rows.next-";
 const ASIDE_PREFIX: &str = "rows.aside-";
-/// Of one that is set aside, and that only an operator may remove.
+/// Ends the name of a store that is set aside, and that only an operator may remove.
 const KEPT_SUFFIX: &str = ".kept";
 /// Meant for branch pages and hot leaves. The kernel caches the rest, and gives that memory back when it is needed.
 const CACHE_BYTES: usize = 512 << 20;

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use super::{Partition, Partitioning, RunIndex};
 use crate::shuffle::key::Digit;
 
-/// Of all maps together. Even if these were drawn at random, the parts would be even within about 6%.
+/// How many keys all maps together sample for each part. Even a random sample would make the parts even within about 6%.
 const KEYS_PER_PART: usize = 256;
 const ALL_SAMPLES_BYTES_MAX: usize = 64 << 20;
 const ALL_KEYS_MAX: usize = 4 << 20;
