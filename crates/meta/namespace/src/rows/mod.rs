@@ -208,6 +208,11 @@ pub struct Counters {
     pub work_queued: u64,
 }
 
+/// Where the filesystem's id is, once one that began in format 1 has been upgraded.
+pub(crate) fn moved_filesystem_key() -> Key {
+    Key::new(Table::Filesystem).with(2_u8)
+}
+
 pub(crate) fn add(count: u64, change: i64) -> u64 {
     count.checked_add_signed(change).expect("no count goes below zero")
 }
@@ -215,7 +220,7 @@ pub(crate) fn add(count: u64, change: i64) -> u64 {
 impl<'a> ReadView<'a> {
     /// `None` until the store is formatted.
     pub fn filesystem(self) -> Option<FilesystemId> {
-        self.get(&Key::new(Table::Filesystem))
+        self.get(&moved_filesystem_key()).or_else(|| self.get(&Key::new(Table::Filesystem)))
     }
 
     /// The format in which the cluster writes. `None` until there is a filesystem.

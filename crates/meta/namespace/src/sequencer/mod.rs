@@ -241,6 +241,16 @@ impl Draft {
         self.set(Key::new(Table::Format), &format);
         if std::mem::replace(&mut self.format, format) == Format::FIRST {
             self.begin_tally();
+            self.shut_out_first_release();
+        }
+    }
+
+    /// Release 0.1.0 reads no format, and would commit without counting usage. A folder's label refuses it, but is written
+    /// a moment after this commit. So we also empty a row that it must decode before it can serve.
+    fn shut_out_first_release(&mut self) {
+        if let Some(id) = self.view().filesystem() {
+            self.set(crate::rows::moved_filesystem_key(), &id);
+            self.set(Key::new(Table::Filesystem), &());
         }
     }
 

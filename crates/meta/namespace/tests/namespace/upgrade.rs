@@ -2,7 +2,7 @@
 
 use pactfs_namespace::{Key, Table};
 use pactfs_types::quota::{QuotaSubject, QuotaUsage};
-use pactfs_types::{Format, InodeId, Position, wire};
+use pactfs_types::{FilesystemId, Format, InodeId, Position, wire};
 
 use crate::harness::{Action, Filesystem};
 use crate::script::{Script, parse};
@@ -60,6 +60,20 @@ fn format_1_has_only_the_tables_and_the_fields_that_were_released() {
     // After the counts of live extents come their bytes, and the superseded extents.
     assert_eq!(row(Key::new(Table::Block).with(id)), [&head[..], &live, &[2, 0]].concat());
     assert_eq!(row(Key::new(Table::Held).with(crate::harness::datanode(0)).with(id)), [7]);
+}
+
+/// Its coordinator decodes that row as it takes over, and stops if it cannot.
+#[test]
+fn the_commit_that_finalizes_keeps_the_first_release_from_serving() {
+    let fs = &mut Script::in_format(Format::FIRST).fs;
+    let as_released = |fs: &Filesystem| {
+        wire::decode::<FilesystemId>(&fs.view().row(&Key::new(Table::Filesystem)).unwrap().value).ok()
+    };
+    let id = fs.view().filesystem().unwrap();
+    assert_eq!(as_released(fs), Some(id));
+    fs.draft().raise_format(Format(2));
+    fs.decide_all();
+    assert_eq!((as_released(fs), fs.view().filesystem()), (None, Some(id)));
 }
 
 #[test]
