@@ -25,6 +25,8 @@ pub struct StoredDestination {
     pub tree: StoredTree,
     pub origin: Origin,
     pub user: User,
+    /// What a new folder gets where the tree is made. One that asked for more keeps that, as with `cp -r`.
+    pub copies_min: u8,
     pub progress: ProgressBar,
 }
 
@@ -38,8 +40,16 @@ pub fn stamp_by(user: &User, original: &Facts) -> CopyAttributes {
     CopyAttributes::new(original, keeps_owner, user.superuser || user.is_in(&original.group))
 }
 
-pub fn attribute_change(CopyAttributes { mode, mtime_ns, owner, group }: CopyAttributes) -> AttributeChange {
-    AttributeChange { mode: Some(mode), mtime_ns: Some(mtime_ns), owner, group, of_link: true, ..Default::default() }
+pub fn attribute_change(CopyAttributes { mode, mtime_ns, owner, group, copies }: CopyAttributes) -> AttributeChange {
+    AttributeChange {
+        mode: Some(mode),
+        mtime_ns: Some(mtime_ns),
+        owner,
+        group,
+        copies,
+        of_link: true,
+        ..Default::default()
+    }
 }
 
 impl DestinationTree for StoredDestination {
@@ -48,7 +58,8 @@ impl DestinationTree for StoredDestination {
     }
 
     fn stamp_for(&self, original: &Facts) -> CopyAttributes {
-        stamp_by(&self.user, original)
+        let copies = Some(original.copies).filter(|&copies| original.kind == Kind::Dir && copies > self.copies_min);
+        CopyAttributes { copies, ..stamp_by(&self.user, original) }
     }
 
     async fn have_same_bytes(&self, folder: &str, files: Vec<Lookalike>) -> Result<Vec<bool>> {
@@ -143,7 +154,7 @@ impl StoredDestination {
         let path = self.tree.path(below)?;
         match (&self.origin, original.kind, &original.target) {
             (Origin::Snapshot { name, top }, ..) => {
-                change.push(Op::CloneAt { snapshot: name.clone(), from: top.join(below)?, to: path });
+                change.push(Op::CloneAt { snapshot: name.clone(), from: top.join(below)?, to: path, recursive: true });
                 self.progress.inc(original.size);
             }
             (_, _, Some(target)) => change.push(Op::Symlink { target: target.clone(), path }),

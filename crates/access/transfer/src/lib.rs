@@ -44,7 +44,7 @@ pub use crate::mirror::{Tally, Unchanged};
 use crate::outbound::LocalDestination;
 use crate::staging::StagedTree;
 use crate::stored::{StoredTree, facts};
-use crate::tree::{SourceTree, TreeFolder};
+use crate::tree::{DestinationTree, SourceTree, TreeFolder};
 
 /// Copies a local folder to `path`. If that is new, it appears whole. Otherwise what differs is replaced, file by file.
 pub async fn import(
@@ -62,8 +62,13 @@ pub async fn import(
         kept.display()
     );
     let (user, origin) = (client.whoami().await?, Origin::Local(source.clone()));
-    let inbound =
-        StoredDestination { tree: StoredTree::new(client, path.clone()), origin, user, progress: progress.clone() };
+    let inbound = StoredDestination {
+        tree: StoredTree::new(client, path.clone()),
+        origin,
+        user,
+        copies_min: 0,
+        progress: progress.clone(),
+    };
     match client.exists(path).await? {
         true => mirror(&source, &inbound, false, unchanged, progress).await,
         false => stage(&source, inbound, unchanged, progress).await,
@@ -82,15 +87,19 @@ pub async fn revive_tree(
     let source = StoredTree::new(&client.at(snapshot), from.clone());
     let origin = Origin::Snapshot { name: snapshot.to_owned(), top: from.clone() };
     let (tree, user) = (StoredTree::new(client, to.clone()), client.whoami().await?);
-    let inbound = StoredDestination { tree, origin, user, progress: progress.clone() };
+    let inbound = StoredDestination { tree, origin, user, copies_min: 0, progress: progress.clone() };
     stage(&source, inbound, Unchanged::SameBytes, progress).await
 }
 
-/// The same for anything but a folder. It may replace a file.
+/// The same for anything but a folder. It may replace a file. A link at `from` is followed, unless `original` is one.
 pub async fn revive_file(client: &Client, snapshot: String, from: FsPath, to: &FsPath, original: Stat) -> Result<()> {
+    let recursive = original.kind == Kind::Symlink;
     let change = attribute_change(stamp_by(&client.whoami().await?, &facts(original)));
     client
-        .run(vec![Op::CloneAt { snapshot, from, to: to.clone() }, Op::SetAttributes { path: to.clone(), change }])
+        .run(vec![
+            Op::CloneAt { snapshot, from, to: to.clone(), recursive },
+            Op::SetAttributes { path: to.clone(), change },
+        ])
         .await?;
     Ok(())
 }
@@ -125,10 +134,12 @@ async fn stage(
     let snapshot = inbound.snapshot().await?;
     let (top, _) = source.list(&TreeFolder::TOP).await?;
     let staging = StagedTree::claim(&inbound.tree.files, &inbound.tree.top, &inbound.user).await?;
-    let inbound = StoredDestination { tree: StoredTree::new(&inbound.tree.files, staging.draft.clone()), ..inbound };
+    let tree = StoredTree::new(&inbound.tree.files, staging.draft.clone());
+    let copies_min = tree.files.stat(&tree.top).await?.copies;
+    let inbound = StoredDestination { tree, copies_min, ..inbound };
     let tally = mirror(source, &inbound, true, unchanged, progress).await?;
     // Each request has found the snapshot by its name, so the draft may be a mixture of two.
     ensure!(inbound.snapshot().await? == snapshot, "the snapshot was deleted or replaced meanwhile; run this again");
-    staging.publish(attribute_change(stamp_by(&inbound.user, &top))).await?;
+    staging.publish(attribute_change(inbound.stamp_for(&top))).await?;
     Ok(tally)
 }

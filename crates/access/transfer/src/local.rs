@@ -118,6 +118,7 @@ impl LocalTree {
             owner: self.accounts.name(Database::Users, stat.st_uid),
             group: self.accounts.name(Database::Groups, stat.st_gid),
             target,
+            copies: 0,
             id: FileId::Local { device: stat.st_dev, inode: stat.st_ino },
             may_have_other_names: stat.st_nlink > 1,
         })

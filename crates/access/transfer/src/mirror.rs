@@ -61,6 +61,8 @@ struct FirstName {
 struct MirrorFindings {
     tally: Tally,
     first_names: HashMap<FileId, FirstName>,
+    /// For each of the destination's files that has several names and is kept, the original that it stands for.
+    kept_for: HashMap<FileId, FileId>,
     links: Vec<Work>,
     /// Each comes before those that it holds.
     folders: Vec<(Seen, CopyAttributes)>,
@@ -160,8 +162,13 @@ impl<S: SourceTree, D: DestinationTree> Mirror<'_, S, D> {
 
         let stamp = self.destination.stamp_for(&original);
         if !tasks.is_empty() && copy.mode & OWNERS_RIGHTS != OWNERS_RIGHTS {
-            let opened =
-                CopyAttributes { mode: copy.mode | OWNERS_RIGHTS, mtime_ns: copy.mtime_ns, owner: None, group: None };
+            let opened = CopyAttributes {
+                mode: copy.mode | OWNERS_RIGHTS,
+                mtime_ns: copy.mtime_ns,
+                owner: None,
+                group: None,
+                copies: None,
+            };
             self.destination.stamp_folders(vec![(folder.clone(), opened)]).await?;
         }
         let mut findings = self.findings.lock();
@@ -213,10 +220,13 @@ impl<S: SourceTree, D: DestinationTree> Mirror<'_, S, D> {
     /// `copy` is what has the name in the destination, if that has the original's content.
     fn decide(&self, folder: &Seen, name: &str, original: Facts, copy: Option<&Facts>) -> Option<Deed> {
         let is_stamped = copy.is_some_and(|copy| self.destination.stamp_for(&original).is_on(copy));
-        // Stamping a copy would stamp its other names too.
-        let may_keep = |copy: &&Facts| is_stamped || !copy.may_have_other_names || copy.kind != Kind::File;
-        let kept = copy.filter(may_keep).map(|copy| copy.id);
         let findings = &mut *self.findings.lock();
+        // Stamping a copy would stamp its other names too. And two files must not stay one, though their bytes are equal.
+        let may_keep = |copy: &&Facts| {
+            let is_shared = copy.may_have_other_names && copy.kind == Kind::File;
+            !is_shared || (is_stamped && *findings.kept_for.entry(copy.id).or_insert(original.id) == original.id)
+        };
+        let kept = copy.filter(may_keep).map(|copy| copy.id);
         let is_linked = original.kind == Kind::File && original.may_have_other_names;
         let deed = match is_linked.then(|| findings.first_names.entry(original.id)) {
             Some(Entry::Occupied(first)) => {

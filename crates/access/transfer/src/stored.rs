@@ -55,7 +55,9 @@ impl SourceTree for StoredTree {
     }
 }
 
-pub fn facts(Stat { kind, size, mode, mtime_ns, ctime_ns, owner, group, target, inode, links, .. }: Stat) -> Facts {
+pub fn facts(
+    Stat { kind, size, mode, mtime_ns, ctime_ns, owner, group, target, copies, inode, links, .. }: Stat,
+) -> Facts {
     let size = if kind == Kind::File { size } else { 0 };
     Facts {
         kind,
@@ -66,6 +68,7 @@ pub fn facts(Stat { kind, size, mode, mtime_ns, ctime_ns, owner, group, target, 
         owner,
         group,
         target,
+        copies,
         id: FileId::Stored(inode),
         may_have_other_names: links != 1,
     }

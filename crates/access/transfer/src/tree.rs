@@ -19,6 +19,8 @@ pub struct Facts {
     pub owner: String,
     pub group: String,
     pub target: Option<String>,
+    /// Of each block. Zero on this machine.
+    pub copies: u8,
     pub id: FileId,
     pub may_have_other_names: bool,
 }
@@ -37,13 +39,14 @@ impl Facts {
     }
 }
 
-/// The attributes that a copy gets. An owner or group of `None` is left to the destination.
+/// The attributes that a copy gets. Whatever is `None` is left to the destination.
 #[derive(Clone, Debug)]
 pub struct CopyAttributes {
     pub mode: u16,
     pub mtime_ns: i64,
     pub owner: Option<String>,
     pub group: Option<String>,
+    pub copies: Option<u8>,
 }
 
 impl CopyAttributes {
@@ -55,6 +58,7 @@ impl CopyAttributes {
             mtime_ns: original.mtime_ns,
             owner: keeps_owner.then(|| original.owner.clone()),
             group: keeps_group.then(|| original.group.clone()),
+            copies: None,
         }
     }
 
@@ -62,6 +66,7 @@ impl CopyAttributes {
         (self.mode, self.mtime_ns) == (copy.mode, copy.mtime_ns)
             && self.owner.as_ref().is_none_or(|owner| *owner == copy.owner)
             && self.group.as_ref().is_none_or(|group| *group == copy.group)
+            && self.copies.is_none_or(|copies| copies == copy.copies)
     }
 }
 

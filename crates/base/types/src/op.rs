@@ -246,6 +246,7 @@ pub enum Op {
         snapshot: String,
         from: FsPath,
         to: FsPath,
+        recursive: bool,
     },
     /// Follows `path` through all links. If it leads nowhere, the answer is the path that was being looked for when the walk
     /// stopped, without the links that it had passed, and up to any `..` that it had yet to take.

@@ -98,7 +98,8 @@ fn report(context: &Context, tally: &Tally) -> Result<()> {
 }
 
 pub async fn revive(client: &Client, snapshot: String, from: FsPath, to: FsPath, recursive: bool) -> Result<()> {
-    let original = client.at(&snapshot).lstat(&from).await?;
+    let past = client.at(&snapshot);
+    let original = if recursive { past.lstat(&from).await? } else { past.stat(&from).await? };
     if original.kind == Kind::Dir {
         ensure!(recursive, "{from} is a folder; add -r");
         return pactfs_transfer::revive_tree(client, &snapshot, &from, &to, &output::byte_progress(Some(0)))

@@ -104,7 +104,7 @@ async fn a_tasks_record_has_the_reads_that_the_cache_served_and_the_steps_that_w
     task.create(&file).await.unwrap();
     // A step that will fail is not deferred, so the task hears why and the transaction goes on.
     assert_eq!(task.create(&path("/new/other/")).await.unwrap_err().kind, ErrorKind::NotADirectory);
-    let copy = Op::CloneAt { snapshot: "monday".into(), from: path("/f"), to: path("/g") };
+    let copy = Op::CloneAt { snapshot: "monday".into(), from: path("/f"), to: path("/g"), recursive: false };
     assert!(task.run(vec![copy]).await.unwrap_err().message.contains("inside another process's transaction"));
     task.run(vec![Op::Mknod { path: fifo.clone(), kind: Kind::Fifo, mode: 0o600 }]).await.unwrap();
     task.run(vec![Op::PunchHole { path: path("/f"), range: 0..1 }]).await.unwrap();

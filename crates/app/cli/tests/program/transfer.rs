@@ -178,3 +178,36 @@ fn a_draft_that_another_snapshot_has_left_gives_none_of_its_bytes() {
         pactfs quota set --user ada --files 100 >&2; pactfs --cluster ada.toml cp --at sunday -r /data /copy; pactfs cat /copy/file");
     assert_eq!(printed, "monday\nsunday\n");
 }
+
+#[test]
+fn a_link_in_a_snapshot_is_followed_as_cp_follows_one_and_never_replaces_its_file() {
+    let cluster = Cluster::new();
+    cluster.sh("echo old | pactfs put - /file; pactfs ln -s file /link; pactfs snapshot create monday
+        echo new | pactfs write --offset 0 /file
+        pactfs cp --at monday /link /bytes; pactfs cp --at monday -r /link /other-link");
+    assert_eq!(cluster.sh("pactfs cat /bytes /other-link"), "old\nnew\n");
+    cluster.try_sh("pactfs cp --at monday -r /link /file").failed(1, "which its copy would replace");
+    assert_eq!(cluster.sh("pactfs cat /file; pactfs cp --at monday /link /file; pactfs cat /file"), "new\nold\n");
+}
+
+#[test]
+fn a_tree_from_a_snapshot_asks_for_as_many_copies_as_one_from_cp() {
+    let cluster = Cluster::new();
+    cluster.sh("pactfs mkdir -p /data/{more,fewer}; pactfs set-copies 4 /data; pactfs set-copies 5 /data/more
+        pactfs set-copies 2 /data/fewer; pactfs snapshot create monday
+        pactfs cp -r /data /copied; pactfs cp --at monday -r /data /revived");
+    for top in ["copied", "revived"] {
+        let copies =
+            ["", "/more", "/fewer"].map(|below| cluster.json(&format!("stat /{top}{below}"))["copies"].clone());
+        assert_eq!(copies, [4, 5, 3], "{top}");
+    }
+}
+
+#[test]
+fn names_that_are_no_longer_one_file_are_parted_in_the_copy() {
+    let printed = Cluster::new().sh("mkdir tree; echo same > tree/a; ln tree/a tree/b
+        pactfs import tree /data >&2; pactfs export /data back >&2; rm tree/b; cp -p tree/a tree/b
+        pactfs import tree /data >&2; pactfs export /data back >&2
+        echo more | pactfs write --offset 0 /data/a; echo more > back/a; pactfs cat /data/b; cat back/b");
+    assert_eq!(printed, "same\nsame\n");
+}

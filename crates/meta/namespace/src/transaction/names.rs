@@ -21,10 +21,14 @@ fn access_to_copy(kind: Kind) -> u16 {
 
 /// All that a clone takes from its original, but for a folder's names.
 pub(super) struct Original {
-    inode: Inode,
+    pub inode: Inode,
     pub mtime_ns: i64,
     attachments: Vec<Option<RowValue>>,
     bytes: Vec<FileEdit>,
+}
+
+pub(super) fn would_replace_its_target(link: &FsPath, to: &FsPath) -> Error {
+    Error::invalid(format!("{link} is a link to {to}, which its copy would replace"))
 }
 
 impl Transaction {
@@ -316,9 +320,7 @@ impl Transaction {
     /// A link that replaced the file which it leads to would leave nothing of that file.
     fn check_leads_elsewhere(&mut self, link: &FsPath, file: DirEntry, to: &FsPath) -> Result<()> {
         match self.resolve(link, Resolution::ThroughLinks) {
-            Ok(end) if end.entry == Some(file) => {
-                Err(Error::invalid(format!("{link} is a link to {to}, which its copy would replace")))
-            }
+            Ok(end) if end.entry == Some(file) => Err(would_replace_its_target(link, to)),
             Err(error) if error.kind == ErrorKind::Denied => Err(error),
             _ => Ok(()),
         }

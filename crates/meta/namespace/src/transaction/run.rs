@@ -120,7 +120,7 @@ impl Transaction {
             Op::ChangeXattr { path, name, change } => self.change_xattr(path, name, change)?,
             Op::Rename { from, to, replace } => self.rename(from, to, *replace)?,
             Op::Clone { from, to, recursive } => self.clone_to(from, to, *recursive)?,
-            Op::CloneAt { snapshot, from, to } => self.clone_at(snapshot, from, to)?,
+            Op::CloneAt { snapshot, from, to, recursive } => self.clone_at(snapshot, from, to, *recursive)?,
             Op::Remove { path, what } => self.remove(path, *what)?,
             Op::Link { target, path } => self.link(target, path)?,
             Op::Symlink { target, path } => self.symlink(target, path)?,
