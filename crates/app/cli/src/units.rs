@@ -2,7 +2,7 @@
 
 use std::time::{Duration, SystemTime};
 
-pub use pactfs_types::units::{parse_duration_or_seconds, parse_size};
+pub use pactfs_types::units::{parse_duration_or_seconds, parse_period, parse_size};
 
 pub fn parse_mode(text: &str) -> Result<u16, String> {
     let mode = u16::from_str_radix(text, 8).ok().filter(|&mode| mode <= 0o7777 && !text.starts_with('+'));

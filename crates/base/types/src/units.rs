@@ -27,12 +27,17 @@ pub fn parse_size(text: &str) -> Result<u64, String> {
 ///
 /// The unit `M` is refused, since some would mean minutes by it and others months.
 pub fn parse_duration(text: &str) -> Result<Duration, String> {
+    parse_period(text).map(|time| time.min(YEAR))
+}
+
+/// The same, for a span of the calendar, where more than a year means what it says. Above a century it counts as one.
+pub fn parse_period(text: &str) -> Result<Duration, String> {
     // `humantime` panics on a sum of just 2^64 seconds, which takes more digits to write. The text may be hostile.
     const DIGITS_MAX: usize = 12;
     let is_too_long = text.bytes().filter(u8::is_ascii_digit).count() > DIGITS_MAX;
     let is_ambiguous = text.split(|c: char| !c.is_alphabetic()).any(|unit| unit == "M");
     let parsed = if is_too_long || is_ambiguous { None } else { humantime::parse_duration(&text.to_lowercase()).ok() };
-    parsed.map(|time| time.min(YEAR)).ok_or_else(|| TIME_ADVICE.to_owned())
+    parsed.map(|time| time.min(100 * YEAR)).ok_or_else(|| TIME_ADVICE.to_owned())
 }
 
 /// The same, but a bare number is seconds, as it is for `sleep` and `timeout`. Flags take this form. Files do not, because
@@ -65,6 +70,7 @@ mod tests {
 
     #[test]
     fn a_time_too_long_to_hold_is_refused() {
+        assert_eq!(parse_duration("1m 500ms"), Ok(Duration::from_millis(60_500)));
         assert_eq!(parse_duration("9999d"), Ok(YEAR));
         assert_eq!(parse_duration("18446744073709551615s 1000ms").unwrap_err(), TIME_ADVICE);
     }

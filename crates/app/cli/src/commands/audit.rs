@@ -157,7 +157,8 @@ fn to_text(line: &Value) -> String {
 
 fn parse_since(text: &str) -> Result<u64, String> {
     let date = humantime::parse_rfc3339_weak(text).or_else(|_| humantime::parse_rfc3339(&format!("{text}T00:00:00Z")));
-    let time = date.or_else(|_| units::parse_duration_or_seconds(text).map(|ago| SystemTime::now() - ago));
+    let ago = units::parse_period(text).or_else(|_| units::parse_duration_or_seconds(text));
+    let time = date.or_else(|_| ago.map(|ago| SystemTime::now() - ago));
     time.map(since_1970_ms).map_err(|_| "write a time such as 2h, 7d, 2027-01-31 or 2027-01-31T18:00:00Z".to_owned())
 }
 

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use pactfs_types::units::{parse_duration, parse_size};
+use pactfs_types::units::{parse_duration, parse_period, parse_size};
 use pactfs_types::{FsPath, check_name};
 use serde::Deserialize;
 use toml::Spanned;
@@ -319,7 +319,7 @@ impl SpecSource {
         let time = match written.get_ref() {
             toml::Value::Integer(0) => Some(Duration::ZERO),
             toml::Value::String(text) if text == "0" => Some(Duration::ZERO),
-            toml::Value::String(text) => parse_duration(text).ok().filter(|time| *time <= super::KEEP_REPLACED_MAX),
+            toml::Value::String(text) => parse_period(text).ok().filter(|time| *time <= super::KEEP_REPLACED_MAX),
             _ => None,
         };
         let rule = r#"`keep_replaced` must be 0, or a time of up to "3650d" such as "6h" or "7d""#;
@@ -344,6 +344,13 @@ mod tests {
     use super::*;
 
     const HEAD: &str = "name = 'a'\ninput = ['/in']\noutput = '/out'\n";
+
+    #[test]
+    fn a_replaced_output_is_kept_for_as_many_years_as_was_asked() {
+        let text = "name = 'j'\ninput = ['/in']\noutput = '/out'\nreplace = true\nkeep_replaced = '3650d'\nmap.command = 'cat'";
+        let (spec, _) = Spec::parse(text).unwrap();
+        assert_eq!(spec.replaced_is_kept_for(), Duration::from_secs(3650 * 24 * 3600));
+    }
 
     #[test]
     fn sizes_and_times_are_written_as_they_are_in_flags() {
@@ -416,6 +423,7 @@ mod tests {
         check_mistake(&with_map("split = 0", ""), 4, "a size such as");
         check_mistake(&with_map("timeout = '6'", ""), 4, "a time such as");
         check_mistake(&with_map("keep_replaced = 7", ""), 4, "must be 0, or a time");
+        check_mistake(&with_map("keep_replaced = '3651d'", ""), 4, "of up to \"3650d\"");
         check_mistake(&with_map("max_attempts = 0", ""), 4, "between 1 and");
         check_mistake(&with_map("split = ", ""), 4, "");
         check_mistake(&with_map("", "cores = 0"), 7, "between 1 and");
