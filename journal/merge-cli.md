@@ -17,6 +17,7 @@ already means format 1, and the namenodes say which format is in force. Only a f
 | a note in the folder's label | Chosen. 0.1.0 checks the label first, refuses it, writes nothing, and quotes the note in its message. |
 
 A namenode marks its folder up to 200 ms after its store has the new format. One that is killed in that time, and is then started with 0.1.0, is not refused.
+An [independent review](reviews/merge.md) showed that this spoils the usage, so the commit itself now stops that release.
 
 0.1.0 also refuses unknown fields in `cluster.toml`. So `mounts` and `removed` moved to `other-names.toml`, or one `node rewrite` would have closed the way back.
 `verify/first-upgrade` goes up, back, up and finalizes with the two real programs, with a running and a resumable job at each step.
@@ -40,7 +41,7 @@ The released commands keep their meaning: with `--dir`, `user revoke` and `node 
 
 `user add` must learn the generation of a name that was revoked, so it cannot be wholly offline. It makes one try at each namenode, and writes an unregistered key if none
 answers or format 1 is in force. It asks the coordinator for the format, since a node's own answer lags its store. Registering gives every key of that name the
-groups that were typed, which 0.1.0 did not do. With namenodes up but no coordinator it now fails, since a key of the wrong generation would be useless.
+groups that were typed, which 0.1.0 did not do. With namenodes up but no coordinator it waits out its timeout, and then does the same.
 
 ## `bench` is a program of its own
 

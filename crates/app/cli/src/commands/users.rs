@@ -8,14 +8,13 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context as _, Result, bail, ensure};
 use clap::Subcommand;
 use futures::StreamExt;
-use futures::future::OptionFuture;
 use futures::stream::FuturesUnordered;
 use pactfs_client::{Client, ClientConfig};
 use pactfs_cluster::{check_replaceable, write_private, write_toml};
 use pactfs_net::TlsNetwork;
 use pactfs_types::accounts::{self, Account, AccountChange};
 use pactfs_types::coordinator::{Request, Response};
-use pactfs_types::{Error, Format, Identity, NodeName, Role};
+use pactfs_types::{Error, ErrorKind, Format, Identity, NodeName, Role};
 use serde_json::{Value, json};
 
 use super::keys_folder::{load_locked, not_yet_obeyed};
@@ -137,12 +136,15 @@ async fn add(context: &Context, name: &str, groups: Vec<String>, out: &Path) -> 
 async fn register(context: &Context, config: &ClientConfig, name: &str, groups: &[String]) -> Result<Option<Account>> {
     let network = TlsNetwork::new(&config.credentials)?;
     let asked = config.roster.namenodes.iter().map(|namenode| network.about(&namenode.addr, Role::Namenode));
-    if !FuturesUnordered::from_iter(asked).any(async |answer| answer.is_ok()).await {
+    let unregistered = |why: &str| {
         output::note(format!(
-            "pactfs: no namenode answered, so only the key says which groups {name} is in. If `pactfs user list` shows \
-             {name}, what it says holds instead; run this again when the cluster is up"
+            "pactfs: {why}, so only the key says which groups {name} is in. If `pactfs user list` shows {name}, what \
+             it says holds instead, and a revoked name stays so; run this again when the cluster is up"
         ));
-        return Ok(None);
+        Ok(None)
+    };
+    if !FuturesUnordered::from_iter(asked).any(async |answer| answer.is_ok()).await {
+        return unregistered("no namenode answered");
     }
     let client = context.client()?;
     let admit = |account: Option<&Account>| {
@@ -151,8 +153,14 @@ async fn register(context: &Context, config: &ClientConfig, name: &str, groups: 
         Ok(AccountChange::Admit(kept.map_or(groups, |account| &account.groups).to_vec()))
     };
     let registered = async {
-        let has_registry = client.status().await?.format > Format::FIRST;
-        OptionFuture::from(has_registry.then(|| change(&client, name, admit))).await.transpose()
+        if client.status().await?.format == Format::FIRST {
+            return Ok(None);
+        }
+        // This rides out a failover. A cluster that stays without a coordinator is as good as stopped.
+        match client.whoami().await {
+            Err(error) if error.kind == ErrorKind::Unavailable => unregistered("no coordinator was found"),
+            _ => change(&client, name, admit).await.map(Some),
+        }
     };
     let registered = registered.await;
     client.close().await;
@@ -189,7 +197,7 @@ async fn set(context: &Context, client: &Client, name: &str, groups: Vec<String>
 
 async fn revoke(context: &Context, client: &Client, name: &str, force: bool) -> Result<()> {
     let account = change(client, name, |account| {
-        let hint = "If their key was made with no cluster or before an upgrade, give --force";
+        let hint = "If their key was made with no cluster or by release 0.1.0, give --force, or --dir until the upgrade is finalized";
         let unknown = || Error::not_found(format!("{}. {hint}", no_such_user(name).message));
         Ok((account.is_some() || force).then_some(AccountChange::Revoke).ok_or_else(unknown)?)
     });
