@@ -156,15 +156,17 @@ async fn register(context: &Context, config: &ClientConfig, name: &str, groups: 
         if client.status().await?.format == Format::FIRST {
             return Ok(None);
         }
-        // This rides out a failover. A cluster that stays without a coordinator is as good as stopped.
-        match client.whoami().await {
-            Err(error) if error.kind == ErrorKind::Unavailable => unregistered("no coordinator was found"),
-            _ => change(&client, name, admit).await.map(Some),
-        }
+        change(&client, name, admit).await.map(Some)
     };
     let registered = registered.await;
     client.close().await;
-    registered
+    match registered {
+        // The client has ridden out any failover. A cluster that still cannot commit is as good as stopped.
+        Err(error) if error.downcast_ref::<Error>().is_some_and(|it| it.kind == ErrorKind::Unavailable) => {
+            unregistered("the cluster cannot commit")
+        }
+        registered => registered,
+    }
 }
 
 fn revoke_in_files(context: &Context, dir: &Path, name: &str) -> Result<()> {

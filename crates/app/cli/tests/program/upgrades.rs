@@ -142,11 +142,11 @@ fn a_user_who_is_added_with_no_cluster_or_before_finalizing_has_the_groups_in_th
 }
 
 #[test]
-fn a_user_can_be_added_while_too_few_namenodes_run_to_have_a_coordinator() {
+fn a_user_can_be_added_while_too_few_namenodes_run_to_commit() {
     let cluster = Cluster::new();
     cluster.sh("pactfs cluster down --dir cluster; pactfs cluster start --dir cluster nn1");
     let added = cluster.try_sh("pactfs --timeout 1s user add ada --group lab --out ada.toml");
-    assert!(added.code == Some(0) && added.stderr.contains("no coordinator was found"), "{added:?}");
+    assert!(added.code == Some(0) && added.stderr.contains("cannot commit"), "{added:?}");
     cluster.sh("pactfs cluster up --dir cluster; pactfs --cluster ada.toml mkdir /ada");
     assert_eq!(cluster.json("stat /ada")["group"], "lab");
 }
