@@ -243,7 +243,7 @@ One file for each bug that was found in `e9bd3a6` or in its fixes. Each ends wit
 | [ls-denies-dangling-link](ls-denies-dangling-link.md) | `ls` said that a link which leads nowhere does not exist |
 | [ls-hides-set-id-bits](ls-hides-set-id-bits.md) | `ls -l` and `stat` showed mode 2750 as `drwxr-x---` |
 | [ls-shows-early-time-as-1970](ls-shows-early-time-as-1970.md) | `ls -l` and `stat` showed any time before 1970 as its first second |
-| [machine-that-names-two-racks](machine-that-names-two-racks.md) | A machine whose datanodes name two racks can be counted in the wrong one (open) |
+| [machine-that-names-two-racks](machine-that-names-two-racks.md) | A machine whose datanodes named two racks could be counted in the wrong one |
 | [made-folder-hides-missed-name](made-folder-hides-missed-name.md) | A job stayed up to date when a name appeared that a task on a mount had missed, if the job had made its folder |
 | [many-cats-in-one-pipeline-hang](many-cats-in-one-pipeline-hang.md) | Many `cat`s in one pipeline hung a transaction for ever |
 | [many-reads-bar-resume](many-reads-bar-resume.md) | A job could be neither resumed nor joined if one task had looked at 2,000 paths |

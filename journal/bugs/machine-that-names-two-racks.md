@@ -1,15 +1,15 @@
-# A machine whose datanodes name two racks can be counted in the wrong one (open)
+# A machine whose datanodes named two racks could be counted in the wrong one
 
 **Showed.** One datanode of a machine in `r1` was started with `--rack r2`. `wait-safe` passed with about 20 of 64 blocks on datanodes that all named `r1`.
 
-**Cause.** A machine has [one rack](one-machine-in-two-racks.md). Between two that live datanodes name, their hashes decide. A [dead datanode's](drained-datanode-takes-machines-rack.md) counts if no other names one.
+**Cause.** A machine has [one rack](one-machine-in-two-racks.md). Between two that live datanodes named, their hashes decided. A [dead datanode's](drained-datanode-takes-machines-rack.md) counted if no other named one.
 
-**Fix.** None has been tried. The cluster cannot know which is right, but `wait-safe` could refuse while they differ.
+**Fix.** The machine's rack is [recorded](../racks.md), and only `admin set-rack` changes it. A datanode that contradicts the record serves reads, takes no copies, and holds up `wait-safe`.
 
-**Test.** `bugs/open/machine-that-names-two-racks`. It does not try a dead datanode.
+**Test.** `a_datanode_that_contradicts_its_machines_rack_takes_no_copies_and_holds_up_a_survey`, and the three after it.
 
-**Cost.** None.
+**Cost.** Moving a machine takes one more command. Datanodes that share a machine can no longer pass for several racks without `--host`.
 
-**Attempt to break it.** There is no fix to break.
+**Attempt to break it.** None yet.
 
 **Found by.** A reading of what earlier fixes had left.

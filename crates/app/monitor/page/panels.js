@@ -57,6 +57,7 @@ export function drawCluster({ status, roster, viewer, scheduler, workers, datano
     const [tone, state] =
       !it.live ? ["red", "dead"]
       : it.sickness ? ["amber", it.sickness.replace("_", " ")]
+      : it.disputed_rack ? ["amber", "names another rack"]
       : it.draining ? ["amber", "draining"]
       : ["green", size(it.used_bytes)];
     return node(it.name, tone, state, bar(tone, it.live ? it.used_bytes : 0, it.used_bytes + it.free_bytes));

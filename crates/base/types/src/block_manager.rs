@@ -275,6 +275,8 @@ pub enum Request {
     /// Moves copies from the fullest datanodes until none is more than `within_percent` of its disk above the mean. The
     /// moving stops soon after the asking does. Answered by `Rebalancing` or `Waiting`, and in the end by `Done`.
     Rebalance { within_percent: u8 },
+    /// Records that a machine, with all its datanodes, is in this rack. Answered by `Done`.
+    SetRack { host: String, rack: String },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -111,7 +111,10 @@ pub struct DatanodeInfo {
     pub name: NodeName,
     pub addr: String,
     pub host: String,
+    /// Its machine's.
     pub rack: String,
+    /// The other rack that the datanode itself names, if it does. It then takes no copies.
+    pub disputed_rack: Option<String>,
     pub live: bool,
     pub draining: bool,
     pub sickness: Option<Sickness>,

@@ -3,10 +3,12 @@
 use std::sync::Arc;
 
 use pactfs_types::block_manager::{Request, Response, Space};
+use pactfs_types::config::DEFAULT_RACK;
 use pactfs_types::coordinator::Refusal;
 use pactfs_types::{Error, Identity, NodeName, Role};
 
 use crate::registry::Presence;
+use crate::reports::LOCATION_BYTES_MAX;
 use crate::shared::Shared;
 
 impl Shared {
@@ -22,6 +24,7 @@ impl Shared {
             Request::Survey { only, so_far } => self.survey(only, so_far).await?,
             Request::Drain(name) => self.set_draining(name, true).await.map(|()| Response::Done)?,
             Request::Undrain(name) => self.set_draining(name, false).await.map(|()| Response::Done)?,
+            Request::SetRack { host, rack } => self.set_rack(host, rack).await.map(|()| Response::Done)?,
             Request::Forget { datanode, force } => self.forget_page(datanode, force).await?,
             Request::Rebalance { within_percent } => self.rebalance(within_percent)?,
         };
@@ -46,6 +49,23 @@ impl Shared {
             space.free_bytes = space.free_bytes.saturating_add(datanode.gauges.free_bytes);
         }
         space
+    }
+
+    async fn set_rack(self: &Arc<Self>, host: String, rack: String) -> Result<(), Refusal> {
+        if rack.is_empty() || rack == DEFAULT_RACK || rack.len() > LOCATION_BYTES_MAX {
+            let why = format!("a rack needs a name of 1 to {LOCATION_BYTES_MAX} bytes, other than {DEFAULT_RACK:?}");
+            return Err(Error::invalid(why).into());
+        }
+        let change = self.sequence(move |shared, draft| {
+            let mut registry = shared.registry.write();
+            if registry.all().all(|datanode| datanode.row.location.host != host) {
+                return Err(Error::not_found(format!("no datanode is on a machine {host}; `pactfs df` lists them")));
+            }
+            tracing::info!(host, rack, "an administrator has set a machine's rack");
+            registry.set_rack(draft, &host, &rack);
+            Ok(())
+        });
+        Ok(change.await??)
     }
 
     async fn set_draining(self: &Arc<Self>, name: NodeName, draining: bool) -> Result<(), Refusal> {

@@ -188,6 +188,12 @@ impl BlockManager {
         self.shared.registry.read().all().filter_map(|it| Some((it.name, it.sickness()?))).collect()
     }
 
+    /// What is wrong with where copies go, a sentence each.
+    pub fn advice_on_placement(&self) -> Vec<String> {
+        let registry = self.shared.registry.read();
+        registry.all().filter_map(|datanode| Some(datanode.dispute()? + ".")).collect()
+    }
+
     /// How much each open transaction has stored, by the datanodes' reports.
     pub fn uncommitted_bytes(&self) -> Vec<(TxnId, u64)> {
         self.shared.uncommitted.lock().bytes_by_txn.iter().map(|(&txn, &bytes)| (txn, bytes)).collect()

@@ -169,6 +169,8 @@ pub fn check_takers(registry: &DatanodeTable) -> Result<(), Refusal> {
         let in_service = count(&Datanode::is_in_service);
         return Err(if in_service < COPIES_MIN.into() {
             Refusal::Busy(format!("a write needs 2 datanodes in service, and there are {in_service}"))
+        } else if let Some(dispute) = registry.all().find_map(Datanode::dispute) {
+            Refusal::Busy(format!("a write needs 2 datanodes that take copies, and {dispute}"))
         } else if with_room >= COPIES_MIN.into() {
             Refusal::Busy("a write needs 2 datanodes with room, and those that had some are down".into())
         } else {

@@ -4,6 +4,9 @@
 //! has had a single report. The rows here are changed only inside the sequencer, together with the replicated ones.
 //! A commit therefore sees them exactly as they are at its own place in the log.
 //!
+//! A machine is in one rack, which the rows of all its datanodes record alike. The first datanode to name a rack decides it,
+//! and from then on only an operator does. What each process claims is in memory, since every report repeats it.
+//!
 //! Silence is counted in ticks, not read off the clock, so a coordinator that was itself paused accuses nobody. And each datanode
 //! is allowed more silence while most of them are late, so neither does one that is only slow.
 
@@ -36,6 +39,7 @@ const PAGE_BYTES: u32 = 4096;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DatanodeRow {
+    /// The rack is its machine's, whatever the datanode claims.
     pub location: Location,
     pub incarnation: Incarnation,
     /// Whether its disk has been compared with the rows since it started or came back. Until then it may be empty.
@@ -127,6 +131,8 @@ pub struct Datanode {
     pub site: FailureDomain,
     pub presence: Presence,
     pub gauges: Gauges,
+    /// The rack that its last report named, if any.
+    claimed_rack: Option<String>,
     /// Since this mark it has written a report that left nothing untold. `None` until this process has, in this reign.
     pub told_all_in: Option<SurveyMark>,
     /// Since this mark it has probed its disk, and told what it found.
@@ -155,6 +161,20 @@ impl Datanode {
     /// Whether its copies are meant to stay on it, though it may be down or full.
     pub fn stays(&self) -> bool {
         !self.row.draining && !self.row.written_off
+    }
+
+    /// The rack that it claims, if its machine is recorded in another. Nobody can tell which is right, so it takes no copies.
+    pub fn disputed_rack(&self) -> Option<&str> {
+        self.claimed_rack.as_deref().filter(|&rack| rack != self.row.location.rack && !self.row.written_off)
+    }
+
+    /// The same, in words for an operator.
+    pub fn dispute(&self) -> Option<String> {
+        let (name, claim, Location { host, rack, .. }) = (self.name, self.disputed_rack()?, &self.row.location);
+        Some(format!(
+            "{name} names rack {claim}, but its machine {host} is in rack {rack}, so it takes no copies; \
+             restart it with `--rack {rack}`, or run `pactfs admin set-rack {host} {claim}`"
+        ))
     }
 
     /// Whether a copy here helps a commit.
@@ -202,7 +222,7 @@ impl Datanode {
     }
 
     fn takes_copies(&self, block_bytes: u32) -> bool {
-        self.is_in_service() && !self.hangs() && self.has_room(block_bytes)
+        self.is_in_service() && !self.hangs() && self.has_room(block_bytes) && self.disputed_rack().is_none()
     }
 }
 
@@ -257,6 +277,7 @@ impl DatanodeTable {
             presence: if row.written_off { Presence::Down } else { Presence::Presumed },
             row,
             gauges: Gauges::UNKNOWN,
+            claimed_rack: None,
             told_all_in: None,
             probed_in: None,
             health: HealthVerdict::default(),
@@ -270,23 +291,7 @@ impl DatanodeTable {
         FailureDomain { rack: FailureDomain::id_of(&location.rack), host: FailureDomain::id_of(&location.host) }
     }
 
-    /// A machine is in one rack, whatever its datanodes say, or two copies on it would pass for far apart. A rack that
-    /// somebody has named counts first, and then those that stay. Where all give one machine, as on a trial cluster, their
-    /// racks are all that can tell.
-    fn settle_sites(&mut self) {
-        let mut racks = BTreeMap::<u64, (bool, bool, u64)>::new();
-        for datanode in &mut self.datanodes {
-            datanode.site = Self::site(&datanode.row.location);
-            let claim = (datanode.row.location.rack == DEFAULT_RACK, !datanode.stays(), datanode.site.rack);
-            racks.entry(datanode.site.host).and_modify(|first| *first = claim.min(*first)).or_insert(claim);
-        }
-        for datanode in self.datanodes.iter_mut().filter(|_| racks.len() > 1) {
-            datanode.site.rack = racks[&datanode.site.host].2;
-        }
-    }
-
     fn reindex(&mut self) {
-        self.settle_sites();
         let datanodes = &self.datanodes;
         self.by_name = datanodes.iter().enumerate().map(|(index, datanode)| (datanode.name, index)).collect();
         self.takers = (0..datanodes.len()).filter(|&index| datanodes[index].takes_copies(self.block_bytes)).collect();
@@ -304,7 +309,7 @@ impl DatanodeTable {
     fn update(&mut self, name: NodeName, change: impl FnOnce(&mut Datanode)) {
         let Some(&index) = self.by_name.get(&name) else { return };
         let datanode = &mut self.datanodes[index];
-        let standing = |it: &Datanode| (it.takes_copies(self.block_bytes), it.stays(), Self::site(&it.row.location));
+        let standing = |it: &Datanode| (it.takes_copies(self.block_bytes), it.stays(), it.site);
         let before = standing(datanode);
         change(datanode);
         if before != standing(datanode) {
@@ -401,7 +406,7 @@ impl DatanodeTable {
             self.update(name, |datanode| {
                 datanode.told_all_in.take_if(|_| !row.inventoried);
                 datanode.probed_in.take_if(|_| !row.inventoried);
-                datanode.row = row;
+                (datanode.site, datanode.row) = (Self::site(&row.location), row);
             });
         } else {
             self.datanodes.push(Self::inherit(name, row));
@@ -419,6 +424,27 @@ impl DatanodeTable {
         let Some(mut row) = self.get(name).map(|datanode| datanode.row.clone()) else { return };
         change(&mut row);
         self.write_row(draft, name, row);
+    }
+
+    /// The rack of the machine on which `name` says that it is.
+    ///
+    /// Release 0.1.0 recorded each datanode's claim, so its rows may differ. Then the first datanode to return decides.
+    pub fn rack_of(&self, name: NodeName, claim: &Location) -> String {
+        let recorded = self.get(name).into_iter().chain(self.all()).map(|datanode| &datanode.row.location);
+        let mut named = recorded.filter(|it| it.host == claim.host && it.rack != DEFAULT_RACK);
+        named.next().unwrap_or(claim).rack.clone()
+    }
+
+    pub fn set_rack(&mut self, draft: &mut Draft, host: &str, rack: &str) {
+        let moves = |datanode: &&Datanode| datanode.row.location.host == host && datanode.row.location.rack != rack;
+        for name in Vec::from_iter(self.all().filter(moves).map(|datanode| datanode.name)) {
+            self.edit_row(draft, name, |row| rack.clone_into(&mut row.location.rack));
+        }
+    }
+
+    /// A datanode that was given no rack makes no claim.
+    pub fn claims(&mut self, name: NodeName, rack: String) {
+        self.update(name, |datanode| datanode.claimed_rack = (rack != DEFAULT_RACK).then_some(rack));
     }
 
     pub fn heard(&mut self, name: NodeName, gauges: Gauges) {
@@ -504,6 +530,7 @@ impl DatanodeTable {
                 addr,
                 host,
                 rack,
+                disputed_rack: datanode.disputed_rack().map(str::to_owned),
                 live: datanode.is_live(),
                 draining: datanode.row.draining,
                 sickness: datanode.sickness(),

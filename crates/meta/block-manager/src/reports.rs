@@ -20,10 +20,10 @@ use pactfs_types::ticket::Receipt;
 use pactfs_types::{CopyId, Error, Identity, Incarnation, NodeName, Position, Role};
 
 use crate::compaction::Gatherings;
-use crate::registry::{DatanodeRow, Gauges, SurveyMark};
+use crate::registry::{Datanode, DatanodeRow, Gauges, SurveyMark};
 use crate::shared::Shared;
 
-const LOCATION_BYTES_MAX: usize = 1024;
+pub const LOCATION_BYTES_MAX: usize = 1024;
 
 /// Locked for as long as one report is in hand.
 #[derive(Default)]
@@ -128,10 +128,14 @@ impl Shared {
         location: Location,
         gauges: Gauges,
     ) -> Result<(), Refusal> {
-        let fits = |row: &DatanodeRow| row.incarnation == incarnation && row.location == location && !row.written_off;
+        let fits = |row: &DatanodeRow| {
+            let is_there = (&row.location.addr, &row.location.host) == (&location.addr, &location.host);
+            row.incarnation == incarnation && is_there && !row.written_off
+        };
         {
             let mut registry = self.registry.write();
             if !dialogue.row_in_doubt && registry.is(name, |datanode| fits(&datanode.row)) {
+                registry.claims(name, location.rack);
                 registry.heard(name, gauges);
                 return Ok(());
             }
@@ -146,10 +150,15 @@ impl Shared {
             let draining = registry.is(name, |datanode| datanode.row.draining);
             // One that was forgotten may not have been wiped.
             let has_unlisted = registry.get(name).map_or(gauges.used_bytes > 0, |datanode| datanode.row.has_unlisted);
+            let rack = registry.rack_of(name, &location);
+            registry.set_rack(draft, &location.host, &rack);
+            let (claim, location) = (location.rack, Location { rack, ..location });
             let row =
                 DatanodeRow { location, incarnation, inventoried: false, draining, written_off: false, has_unlisted };
             registry.write_row(draft, name, row);
+            registry.claims(name, claim);
             registry.heard(name, gauges);
+            registry.get(name).and_then(Datanode::dispute).inspect(|dispute| tracing::warn!("{dispute}"));
         })
         .await?;
         // Every commit that counted on the earlier incarnation is decided now, so the inventory will list its copies.

@@ -68,6 +68,7 @@ impl Shared {
 
     fn survey_datanodes(&self, view: ReadView, only: Option<NodeName>, began: SurveyMark) -> Result<(), Hazard> {
         let registry = self.registry.read();
+        registry.all().find_map(Datanode::dispute).filter(|_| only.is_none()).map_or(Ok(()), Err)?;
         let surveyed = registry.all().filter(|datanode| only.is_none_or(|name| name == datanode.name));
         for datanode @ &Datanode { name, .. } in surveyed {
             let has_copies = || view.copies_on(name, None).next().is_some();

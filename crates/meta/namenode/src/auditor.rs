@@ -102,7 +102,7 @@ fn is_bookkeeping(access: &Access) -> bool {
 /// What an administrator's request would change, in the words of its command.
 pub(crate) fn describe_administration(request: &Request) -> Option<String> {
     use accounts::Request::{ChangeUser, RevokeNode};
-    use block_manager::Request::{Drain, Forget, Rebalance, Undrain};
+    use block_manager::Request::{Drain, Forget, Rebalance, SetRack, Undrain};
     Some(match request {
         Request::DeclareLost { namenode: Some(namenode) } => format!("admin declare-lost {namenode}"),
         Request::DeclareLost { namenode: None } => "admin declare-lost --withdraw".to_owned(),
@@ -110,6 +110,7 @@ pub(crate) fn describe_administration(request: &Request) -> Option<String> {
         Request::BlockManager(Undrain(datanode)) => format!("admin undrain {datanode}"),
         Request::BlockManager(Forget { datanode, force: false }) => format!("admin forget {datanode}"),
         Request::BlockManager(Forget { datanode, force: true }) => format!("admin forget --force {datanode}"),
+        Request::BlockManager(SetRack { host, rack }) => format!("admin set-rack {host} {rack}"),
         Request::BlockManager(Rebalance { .. }) => "admin rebalance".to_owned(),
         Request::Accounts(ChangeUser { name, change: AccountChange::Revoke, .. }) => format!("user revoke {name}"),
         Request::Accounts(ChangeUser { name, change: AccountChange::Admit(groups), .. }) => {

@@ -111,6 +111,7 @@ impl Coordinator {
         status.datanodes_dead = census.dead;
         status.datanodes_sick = self.block_manager.sick_datanodes();
         status.advice.extend(status.datanodes_sick.iter().map(|(name, sickness)| sickness.advice(*name)));
+        status.advice.extend(self.block_manager.advice_on_placement());
         status.under_replicated_blocks = census.under_replicated_blocks;
         status.advice.extend(self.why_files_are_refused());
         if census.is_damaged {

@@ -101,8 +101,10 @@ impl Datanodes {
         let answer = self.link.call(&coordinator::Request::Datanodes, deadline).await.map_err(link_error)?;
         let (_, coordinator::Response::Datanodes(listed)) = answer else { return Err(unexpected()) };
 
-        let in_service =
-            || listed.iter().filter(|it| it.live && !it.draining && it.sickness != Some(Sickness::DiskHangs));
+        let in_service = || {
+            let serving = listed.iter().filter(|it| it.live && !it.draining && it.disputed_rack.is_none());
+            serving.filter(|it| it.sickness != Some(Sickness::DiskHangs))
+        };
         let several_racks = in_service().map(|info| &info.rack).collect::<BTreeSet<_>>().len() > 1;
         let several_hosts = in_service().map(|info| &info.host).collect::<BTreeSet<_>>().len() > 1;
         let mut directory = self.directory.lock();

@@ -141,6 +141,7 @@ impl Stage {
                 addr: listener.addr(),
                 host: rack.into(),
                 rack: rack.into(),
+                disputed_rack: None,
                 live: true,
                 draining: false,
                 sickness: None,

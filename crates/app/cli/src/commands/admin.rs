@@ -55,6 +55,13 @@ pub enum AdminCommand {
         #[arg(long)]
         force: bool,
     },
+    /// Record that a machine is in another rack. Its datanodes take no copies while their --rack says otherwise
+    #[command(after_help = "Example:\n  pactfs admin set-rack store3 r2")]
+    SetRack {
+        /// The machine, as `pactfs df` names it
+        host: String,
+        rack: String,
+    },
     /// Move copies off the fullest datanodes. It stops if you do
     #[command(after_help = "Example:\n  pactfs admin rebalance --within 5")]
     Rebalance {
@@ -92,6 +99,10 @@ impl AdminCommand {
             }
             Self::Forget { datanode, force } => {
                 (block_manager::Request::Forget { datanode, force }, format!("{datanode} is forgotten"))
+            }
+            Self::SetRack { host, rack } => {
+                let done = format!("{host} is in rack {rack}; restart any of its datanodes that names another");
+                (block_manager::Request::SetRack { host, rack }, done)
             }
             Self::Rebalance { within } => {
                 (block_manager::Request::Rebalance { within_percent: within }, "the datanodes are balanced".to_owned())

@@ -219,12 +219,15 @@ async fn df(context: &Context, client: &Client) -> Result<()> {
             let state = match (it.live, it.draining) {
                 (false, _) => "dead",
                 (true, true) => "draining",
+                (true, false) if it.disputed_rack.is_some() => "other rack",
                 (true, false) if it.sickness.is_some() => "sick",
                 (true, false) => "live",
             };
-            row![it.name, state, size(it.used_bytes), size(it.free_bytes), it.addr, it.rack]
+            row![it.name, state, size(it.used_bytes), size(it.free_bytes), it.addr, it.rack, it.host]
         });
-        totals + "\n" + &table([row!["DATANODE", "STATE", "USED", "FREE", "ADDRESS", "RACK"]].into_iter().chain(rows))
+        totals
+            + "\n"
+            + &table([row!["DATANODE", "STATE", "USED", "FREE", "ADDRESS", "RACK", "HOST"]].into_iter().chain(rows))
     })
 }
 

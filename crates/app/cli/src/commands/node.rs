@@ -105,7 +105,7 @@ pub struct DatanodeFlags {
     /// The machine, so that copies go to different ones [default: this machine's name]
     #[arg(long)]
     host: Option<String>,
-    /// The rack, likewise
+    /// The machine's rack. The first that is named is recorded, and `admin set-rack` changes it
     #[arg(long, default_value = pactfs_types::config::DEFAULT_RACK)]
     rack: String,
     /// The most to store, if that is less than the disk holds

@@ -23,7 +23,7 @@ enum State {
 }
 
 pub struct Datanode {
-    location: Location,
+    pub location: Location,
     pub incarnation: Incarnation,
     /// Its connection, which closes when this is dropped.
     pub running: Option<watch::Sender<()>>,

@@ -94,6 +94,11 @@ impl Rig {
         self.datanode(datanode).restart();
     }
 
+    pub fn restart_in_rack(&mut self, datanode: &str, rack: &str) {
+        self.datanode(datanode).location.rack = rack.into();
+        self.restart(datanode);
+    }
+
     pub fn set_write_time(&mut self, datanodes: &str, write_ms: u64, busy_ms: u64) {
         let [write_time, busy_for] = [write_ms, busy_ms].map(Duration::from_millis);
         for datanode in datanodes.split(' ') {

@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
-use pactfs_types::BlockId;
-use pactfs_types::block_manager::{Request, Response};
+use pactfs_namespace::{Key, ReadView, Table};
+use pactfs_types::block_manager::{Location, Request, Response};
 use pactfs_types::op::Piece;
+use pactfs_types::{BlockId, Format, Incarnation};
 
 use crate::rig::{Rig, name};
 
@@ -251,4 +252,92 @@ async fn a_dead_datanode_has_no_say_in_which_rack_its_machine_is() {
         let block = rig.store_block("a b");
         assert!(!rig.commit(block, "a b"));
     }
+}
+
+fn set_rack(host: &str, rack: &str) -> Request {
+    Request::SetRack { host: host.into(), rack: rack.into() }
+}
+
+fn takers(rig: &Rig) -> String {
+    let mut names = Vec::from_iter(rig.block_manager.place(8, None, &[]).unwrap().iter().map(ToString::to_string));
+    names.sort();
+    names.join(" ")
+}
+
+fn racks(rig: &Rig) -> String {
+    Vec::from_iter(rig.block_manager.datanodes().into_iter().map(|datanode| datanode.rack)).join(" ")
+}
+
+#[tokio::test]
+async fn a_datanode_that_contradicts_its_machines_rack_takes_no_copies_and_holds_up_a_survey() {
+    for (right, wrong) in [(1, 2), (2, 1)] {
+        let mut rig = Rig::start(&format!("a@{right}/l b@{wrong}/l c@{right}/m x@{wrong}/r")).await;
+        for _ in 0..2 {
+            assert_eq!(takers(&rig), "a c x");
+            let said = hazard(&mut rig, WAIT_SAFE).await;
+            assert!(said.contains(&format!("b names rack {wrong}, but its machine l is in rack {right}")), "{said}");
+            assert_eq!(rig.block_manager.advice_on_placement().len(), 1);
+            rig.fail_over();
+            rig.rounds(3).await;
+        }
+        rig.restart_in_rack("b", &right.to_string());
+        rig.ask_until(WAIT_SAFE).await;
+        assert_eq!(takers(&rig), "a b c x");
+    }
+}
+
+#[tokio::test]
+async fn a_machine_changes_its_rack_only_when_an_operator_says_so_and_its_blocks_are_then_spread() {
+    let mut rig = Rig::start("a@1/l dead@1/l b@2/m c@2/n x@1/r").await;
+    let blocks = rig.committed_blocks(11, "a b c").await;
+    rig.stop("dead").await;
+    rig.restart_in_rack("a", "2");
+    let said = hazard(&mut rig, WAIT_SAFE).await;
+    assert!(said.contains("set-rack l 2"), "{said}");
+    assert_eq!(racks(&rig), "1 2 2 1 1");
+    assert!(blocks.iter().all(|&block| rig.is_whole(block, "a b c")));
+
+    rig.ask(set_rack("l", "2")).await.unwrap();
+    rig.fail_over();
+    assert_eq!(racks(&rig), "2 2 2 2 1");
+    rig.restart("dead");
+    let said = hazard(&mut rig, WAIT_SAFE).await;
+    assert!(said.contains("dead names rack 1"), "{said}");
+    rig.restart_in_rack("dead", "default");
+    rig.ask_until(WAIT_SAFE).await;
+    assert!(blocks.iter().all(|&block| rig.listed(block).contains('x')));
+
+    for (request, why) in [(set_rack("a", "2"), "no datanode is on"), (set_rack("l", "default"), "needs a name")] {
+        let refusal = format!("{:?}", rig.ask(request).await.unwrap_err());
+        assert!(refusal.contains(why), "{refusal}");
+    }
+}
+
+#[tokio::test]
+async fn a_machine_with_no_rack_takes_the_first_that_is_named() {
+    let mut rig = Rig::start("a@default/l b@default/l x@2/r").await;
+    rig.restart_in_rack("b", "1");
+    rig.ask_until(WAIT_SAFE).await;
+    assert_eq!((racks(&rig), takers(&rig)), ("1 1 2".into(), "a b x".into()));
+}
+
+/// Release 0.1.0 stored each datanode's own claim.
+#[tokio::test]
+async fn rows_that_put_one_machine_in_two_racks_are_told_of_before_the_upgrade_is_finalized() {
+    let mut rig = Rig::start("a@1/l b@1/l c@1/m x@2/r").await;
+    let block = rig.committed_block("a b c x").await;
+    let location = Location { addr: "b".into(), host: "l".into(), rack: "2".into() };
+    let released_row = (location, Incarnation(1), true, false, false, false);
+    rig.log.write(None, |draft| draft.set(Key::new(Table::Datanode).with(name("b")), &released_row));
+    rig.fail_over();
+    rig.restart_in_rack("b", "2");
+    ["a", "c", "x"].into_iter().for_each(|datanode| rig.restart(datanode));
+    let said = hazard(&mut rig, WAIT_SAFE).await;
+    assert!(said.contains("b names rack 2, but its machine l is in rack 1"), "{said}");
+    assert!(rig.listed(block).contains('x'));
+
+    rig.ask(set_rack("l", "2")).await.unwrap();
+    rig.restart_in_rack("a", "2");
+    rig.ask_until(WAIT_SAFE).await;
+    assert_eq!(ReadView::newest(&rig.log.store).format_in_force(), Some(Format::FIRST));
 }

@@ -213,6 +213,7 @@ async fn each_role_has_only_its_own_operations() {
             Request::BlockManager(block_manager::Request::Drain(dn1)),
             Request::BlockManager(block_manager::Request::Undrain(dn1)),
             Request::BlockManager(block_manager::Request::Forget { datanode: dn1, force: true }),
+            Request::BlockManager(block_manager::Request::SetRack { host: "h".into(), rack: "r".into() }),
             Request::BlockManager(block_manager::Request::Rebalance { within_percent: 0 }),
         ];
         requests.extend((role != Role::Datanode).then(|| Request::Report(fuzzer.invent())));
