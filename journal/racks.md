@@ -17,3 +17,22 @@ A datanode without `--rack` claims nothing, and a machine without a rack takes t
 Rows from 0.1.0 may disagree. That upgrade restarts every datanode, and the first of a machine to return makes its rows alike. If it is the mistaken one, the others dispute it, and the operator is told.
 
 **What it gives up.** A dispute ends when its datanode is written off. If that was the only one that was right, the wrong rack stays.
+
+## Keeping blocks in two racks when the old ones are full
+
+**The problem.** A commit settles for the datanodes that take copies. So after a rack was added to a full cluster, that rack got all three copies of every new block, and
+`status`, `fsck` and `wait-safe` passed. With the rack stopped, 20 of 20 new files could not be read.
+
+| option | why, or why not |
+|---|---|
+| Refuse writes that cannot reach two racks | It stops a night's jobs, with free disks at hand, over a risk that can be mended in minutes. |
+| Tell the operator to run `rebalance` | It moves far more than is needed, and only while somebody keeps it running. |
+| **A reserve, a pass that frees it, and saying so** | Chosen. |
+
+- **The reserve** is the last tenth of a disk. Placement used to seek a third rack for a third copy, which spent two copies of scarce room for each block where one will do.
+- **The pass** (`room.rs`) starts when the datanodes with more than their reserve free are all in one rack. It frees one and a half reserves on each of the others, with the rebalance's own moves.
+  Only datanodes with two reserves free take those copies, so none is passed back.
+- **`status`** goes by which datanodes take copies, and then by the spread pass, so it reads no row.
+
+**What it gives up.** No move leaves a block in fewer racks. So three full racks can free a third of their space, which is enough to double the data, and not the two thirds that would
+leave old blocks in two racks. Going further would need a second rule for which copy is surplus.

@@ -347,6 +347,8 @@ pub struct Fsck {
     /// Blocks with fewer intact copies on live datanodes than they want, but not none; or all on one machine, or in
     /// one rack, though another takes copies.
     pub under_replicated_blocks: u64,
+    /// Blocks whose copies are all on one machine, or in one rack, though the cluster has others.
+    pub unspread_blocks: u64,
     /// Of copies that no row lists and no open transaction owns. They are on their way out.
     pub orphan_bytes: u64,
     /// Datanodes whose copies could not be read.

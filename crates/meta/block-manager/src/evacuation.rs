@@ -16,13 +16,13 @@ use pactfs_types::coordinator::Refusal;
 use pactfs_types::{BlockId, CopyId, Error, NodeName};
 
 use crate::registry::{Datanode, Presence};
-use crate::repair::{PassCursor, Relief, TopUp};
+use crate::repair::{PassCursor, Relief, ReliefTarget, TopUp};
 use crate::shared::Shared;
 
 /// How many heartbeats a rebalance outlives the last request for it.
 const REBALANCE_LEASE_HEARTBEATS: u32 = 20;
 /// How many heartbeats it takes for a move to show in the figures of both its datanodes.
-const REBALANCE_SETTLING_HEARTBEATS: u32 = 4;
+pub const SETTLING_HEARTBEATS: u32 = 4;
 /// After so many rounds that moved nothing, it is not just that the figures lag.
 const BARREN_ROUNDS_MAX: u32 = 3;
 
@@ -86,7 +86,7 @@ impl Shared {
             rebalance.barren_rounds.clear();
         }
         let reason = |it: &Datanode| {
-            let relief = Relief { of: it.name, fullness_max: rebalance.mean_fullness };
+            let relief = Relief { of: it.name, to: ReliefTarget::LessFullThan(rebalance.mean_fullness) };
             match (it.row.written_off, it.row.draining) {
                 (true, _) => Some(EvacuationReason::WrittenOff),
                 (_, true) => Some(EvacuationReason::Draining),
@@ -124,13 +124,7 @@ impl Shared {
             EvacuationReason::TooFull(relief) => {
                 let before = self.rebalance.lock().bytes_to_shed.get(&name).copied().unwrap_or(0);
                 let mut to_shed = before;
-                let round_ended = cursor.step(&blocks, page, |nth| {
-                    let top_up = if to_shed > 0 { self.top_up(blocks[nth], Some(relief)) } else { TopUp::Busy };
-                    if let TopUp::Ordered(bytes) = top_up {
-                        to_shed = to_shed.saturating_sub(bytes);
-                    }
-                    top_up
-                });
+                let round_ended = self.shed(&blocks, page, cursor, relief, &mut to_shed);
                 let mut rebalance = self.rebalance.lock();
                 if to_shed < before {
                     rebalance.barren_rounds.remove(&name);
@@ -139,6 +133,24 @@ impl Shared {
                 rebalance.bytes_to_shed.retain(|&other, _| other != name || (to_shed > 0 && !round_ended));
             }
         }
+    }
+
+    /// Has a page of a datanode's blocks moved, until no bytes are left `to_shed`. Returns whether that ended the round.
+    pub fn shed(
+        &self,
+        blocks: &[BlockId],
+        page: usize,
+        cursor: &mut PassCursor<BlockId>,
+        relief: Relief,
+        to_shed: &mut u64,
+    ) -> bool {
+        cursor.step(blocks, page, |nth| {
+            let top_up = if *to_shed > 0 { self.top_up(blocks[nth], Some(relief)) } else { TopUp::Busy };
+            if let TopUp::Ordered(bytes) = top_up {
+                *to_shed = to_shed.saturating_sub(bytes);
+            }
+            top_up
+        })
     }
 
     /// Whether a datanode that is reporting has the block too. If none has, the copy stays listed: when the fault is
@@ -200,9 +212,9 @@ impl Shared {
             rebalance.barren_rounds.clear();
         }
         if is_moving || !rebalance.bytes_to_shed.is_empty() {
-            rebalance.next_round = now + heartbeat * REBALANCE_SETTLING_HEARTBEATS;
+            rebalance.next_round = now + heartbeat * SETTLING_HEARTBEATS;
         } else if rebalance.next_round <= now {
-            rebalance.next_round = now + heartbeat * REBALANCE_SETTLING_HEARTBEATS;
+            rebalance.next_round = now + heartbeat * SETTLING_HEARTBEATS;
             let is_stuck = |name| rebalance.barren_rounds.get(name) >= Some(&BARREN_ROUNDS_MAX);
             if let Some(name) = excesses.keys().next().filter(|_| excesses.keys().all(is_stuck)) {
                 rebalance.barren_rounds.clear();

@@ -19,7 +19,7 @@ use tokio::sync::watch;
 use crate::inventory::ReadTotals;
 use crate::registry::Datanode;
 use crate::shared::Shared;
-use crate::spread::could_be_wider;
+use crate::spread::{confinement, could_be_wider};
 
 /// How long a request waits for the end before it answers with the figures so far.
 const WAIT: Duration = Duration::from_secs(1);
@@ -102,6 +102,7 @@ impl Shared {
                 let (registry, bad_copies) = (self.registry.read(), self.bad_copies.lock());
                 for (id, block) in &blocks {
                     figures.blocks += 1;
+                    figures.unspread_blocks += u64::from(confinement(&registry, &block.copies).is_some());
                     match bad_copies.intact(*id, &block.copies).iter().filter(|name| read.contains(name)).count() {
                         0 => note_missing(figures, *id),
                         copies if copies < block.wanted.into() || could_be_wider(&registry, block) => {

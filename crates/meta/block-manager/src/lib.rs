@@ -22,7 +22,7 @@
 //! | `receipts` | which copies a commit may count on |
 //! | `reports`, `verdicts`, `watches` | the dialogue with each datanode; what becomes of each copy that it reports |
 //! | `inventory`, `fsck` | comparing disks with rows |
-//! | `fetches`, `repair`, `spread`, `evacuation`, `compaction` | making new copies, and the reasons to |
+//! | `fetches`, `repair`, `spread`, `room`, `evacuation`, `compaction` | making new copies, and the reasons to |
 //! | `uncommitted` | where the blocks of open transactions are, so that those are repaired too |
 //! | `admin`, `census`, `survey`, `forgetting` | administrators' requests; the figures of `pactfs status`; whether a disk may be taken, or wiped |
 
@@ -41,6 +41,7 @@ mod receipts;
 mod registry;
 mod repair;
 mod reports;
+mod room;
 mod shared;
 mod spread;
 mod survey;
@@ -103,7 +104,7 @@ pub struct Setup {
 /// One reign's block manager. It works in the background until it is dropped.
 pub struct BlockManager {
     shared: Arc<Shared>,
-    _passes: [Task; 7],
+    _passes: [Task; 8],
 }
 
 impl BlockManager {
@@ -115,6 +116,7 @@ impl BlockManager {
             host.spawn(shared.clone().sweep()),
             host.spawn(shared.clone().repair()),
             host.spawn(shared.clone().spread()),
+            host.spawn(shared.clone().make_room()),
             host.spawn(shared.clone().evacuate()),
             host.spawn(shared.clone().compact()),
             host.spawn(shared.clone().count_stranded()),
@@ -191,7 +193,7 @@ impl BlockManager {
     /// What is wrong with where copies go, a sentence each.
     pub fn advice_on_placement(&self) -> Vec<String> {
         let registry = self.shared.registry.read();
-        registry.all().filter_map(|datanode| Some(datanode.dispute()? + ".")).collect()
+        registry.all().filter_map(|datanode| Some(datanode.dispute()? + ".")).chain(spread::advice(&registry)).collect()
     }
 
     /// How much each open transaction has stored, by the datanodes' reports.

@@ -5,6 +5,9 @@
 //! space over its load. Always taking the better one would send every writer to the same place, since the figures
 //! are a heartbeat old. The cost does not depend on the size of the cluster, unless nearly all of it is unsuitable.
 //!
+//! The last of each disk is a reserve. A copy goes there only if its block needs that to span two racks or machines, or if
+//! no other machine has room, since a block in three racks gains far less than one in a single rack loses.
+//!
 //! This is *copyset* placement: the other copies stay in the first one's group of a few dozen hosts. So a worker writes
 //! to few datanodes, and two or three that fail together seldom share a block. Racks and free space come before groups.
 
@@ -70,6 +73,22 @@ impl Distance {
     }
 }
 
+/// The one failure domain that has all of something, though the cluster has others.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Confinement {
+    Machine,
+    Rack,
+}
+
+impl Confinement {
+    pub fn words(self) -> &'static str {
+        match self {
+            Self::Machine => "on one machine",
+            Self::Rack => "in one rack",
+        }
+    }
+}
+
 /// Over how many racks, and how many hosts, some sites are spread.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Breadth {
@@ -86,6 +105,11 @@ impl Breadth {
     pub fn of_many(sites: impl Iterator<Item = FailureDomain> + Clone) -> Self {
         let racks = BTreeSet::from_iter(sites.clone().map(|site| site.rack)).len();
         Self { racks, hosts: BTreeSet::from_iter(sites.map(|site| (site.rack, site.host))).len() }
+    }
+
+    pub fn confinement(self, cluster: Self) -> Option<Confinement> {
+        let machine = (self.hosts == 1 && cluster.hosts > 1).then_some(Confinement::Machine);
+        machine.or((self.racks == 1 && cluster.racks > 1).then_some(Confinement::Rack))
     }
 
     /// What the `wanted` copies of a block should span, which is on `holders` now: as much as they do, and two at least.
@@ -142,9 +166,13 @@ pub fn place(registry: &DatanodeTable, wish: &PlacementRequest, rng: &mut impl R
         let distances = Distance::FARTHEST_FIRST;
         let far = |least, datanode: &Datanode| Distance::from(&sites, datanode.site) >= least;
         let near = wish.near.filter(|_| chosen.is_empty()).map(FailureDomain::id_of);
+        let roomy = |it: &Datanode| welcome(it) && !registry.is_crowded(it);
+        let is_spread = || Breadth::of(&sites).racks >= COPIES_MIN.into();
         let next = near
-            .and_then(|host| draw(takers.on_hosts(host..=host), welcome, rng))
-            .or_else(|| draw(group?, |it| welcome(it) && far(attainable, it) && has_its_share_free(registry, it), rng))
+            .and_then(|host| draw(takers.on_hosts(host..=host), roomy, rng))
+            .or_else(|| draw(group?, |it| roomy(it) && far(attainable, it) && has_its_share_free(registry, it), rng))
+            .or_else(|| draw(takers, |it| roomy(it) && far(attainable, it), rng))
+            .or_else(|| is_spread().then(|| draw(takers, |it| roomy(it) && far(Distance::SameRack, it), rng))?)
             .or_else(|| draw(takers, |datanode| welcome(datanode) && far(attainable, datanode), rng))
             // The commit will insist on this distance between two copies, whatever the writer would like.
             .or_else(|| {
@@ -367,6 +395,18 @@ mod tests {
         registry.edit("tight", |it| it.gauges.free_bytes /= 10);
         let shares = shares(&placements(&registry, &THREE), 2);
         assert!(shares["busy"] < shares["a"] / 2 && shares["tight"] < shares["a"] / 2, "{shares:?}");
+    }
+
+    #[test]
+    fn nearly_full_racks_get_only_the_copy_that_takes_a_block_into_a_second_rack() {
+        let mut registry = DatanodeTable::of("a@1/a b@2/b c@3/c x@new/x y@new/y z@new/z");
+        ["a", "b", "c"].into_iter().for_each(|name| registry.edit(name, |it| it.gauges.used_bytes = 20 << 40));
+        for near in [None, Some("a")] {
+            for placement in placements(&registry, &PlacementRequest { near, ..THREE }) {
+                assert_eq!(spread(&registry, &placement[..2]), (2, 2));
+                assert_eq!(placement[..3].iter().filter(|name| names("a b c").contains(name)).count(), 1);
+            }
+        }
     }
 
     #[test]

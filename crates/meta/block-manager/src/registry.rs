@@ -26,7 +26,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Config;
 use crate::health::{HealthVerdict, Medians};
-use crate::placement::Breadth;
+use crate::placement::{Breadth, Confinement};
 
 /// A datanode may be silent for so many times the lateness that most share, on top of the usual limit.
 const LATENESS_MARGIN: u32 = 4;
@@ -36,6 +36,9 @@ const SILENCE_STRETCH_MAX: u32 = 5;
 const PEERS_MIN: usize = 3;
 /// The unit in which a datanode uses its disk.
 const PAGE_BYTES: u32 = 4096;
+/// One part in so many of a disk is reserved for copies that take a block into a second rack, or onto a second machine.
+const RESERVE_DIVISOR: u64 = 10;
+const RESERVE_BLOCKS_MIN: u64 = 2;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DatanodeRow {
@@ -237,6 +240,10 @@ pub struct DatanodeTable {
     /// Of all datanodes, so that failures change no group.
     hosts: usize,
     staying_breadth: Breadth,
+    /// Of those that are not being drained, dead or alive.
+    whole_breadth: Breadth,
+    /// The last of `changes` at which some block may have been confined, until the spread pass has found none since.
+    confined_in: Option<u64>,
     /// How often any of the above has changed.
     changes: u64,
     /// Of the takers, as of the last tick.
@@ -260,6 +267,8 @@ impl DatanodeTable {
             taker_hosts: 0,
             hosts: 0,
             staying_breadth: Breadth::default(),
+            whole_breadth: Breadth::default(),
+            confined_in: None,
             changes: 0,
             mean_fullness: 0.0,
             medians: Medians::default(),
@@ -292,6 +301,7 @@ impl DatanodeTable {
     }
 
     fn reindex(&mut self) {
+        let were_confined = self.confinement_of_takers().is_some();
         let datanodes = &self.datanodes;
         self.by_name = datanodes.iter().enumerate().map(|(index, datanode)| (datanode.name, index)).collect();
         self.takers = (0..datanodes.len()).filter(|&index| datanodes[index].takes_copies(self.block_bytes)).collect();
@@ -303,7 +313,44 @@ impl DatanodeTable {
         self.taker_hosts = distinct(|site| site.host);
         self.hosts = datanodes.iter().map(|datanode| datanode.site.host).collect::<BTreeSet<_>>().len();
         self.staying_breadth = Breadth::of_many(datanodes.iter().filter(|it| it.stays()).map(|it| it.site));
+        self.whole_breadth = Breadth::of_many(datanodes.iter().filter(|it| !it.row.draining).map(|it| it.site));
         self.changes += 1;
+        if were_confined {
+            self.note_confined();
+        }
+    }
+
+    /// What the datanodes that take copies all share, though the cluster has others. New blocks are then confined to it.
+    pub fn confinement_of_takers(&self) -> Option<Confinement> {
+        Breadth { racks: self.taker_racks, hosts: self.taker_hosts }.confinement(self.whole_breadth)
+    }
+
+    /// The same for those whose copies stay.
+    pub fn confinement_by_deaths(&self) -> Option<Confinement> {
+        self.staying_breadth.confinement(self.whole_breadth)
+    }
+
+    pub fn note_confined(&mut self) {
+        self.confined_in = Some(self.changes);
+    }
+
+    /// A look at every block, which began after so many `changes`, has found none that could be spread.
+    pub fn note_spread(&mut self, changes: u64) {
+        self.confined_in.take_if(|confined_in| *confined_in <= changes);
+    }
+
+    pub fn may_have_confined_blocks(&self) -> bool {
+        self.confined_in.is_some()
+    }
+
+    pub fn reserve_bytes(&self, datanode: &Datanode) -> u64 {
+        let least = RESERVE_BLOCKS_MIN * u64::from(self.block_bytes);
+        (datanode.gauges.capacity_bytes() as u64 / RESERVE_DIVISOR).max(least)
+    }
+
+    /// Whether all its free space is reserve.
+    pub fn is_crowded(&self, datanode: &Datanode) -> bool {
+        datanode.gauges.free_bytes < self.reserve_bytes(datanode)
     }
 
     fn update(&mut self, name: NodeName, change: impl FnOnce(&mut Datanode)) {

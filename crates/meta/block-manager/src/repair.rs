@@ -16,7 +16,7 @@ use rand::seq::IndexedRandom;
 use smallvec::SmallVec;
 
 use crate::placement::{Breadth, Distance, REPAIR_GROUP_HOSTS_MIN, Sites, draw, has_its_share_free};
-use crate::registry::Datanode;
+use crate::registry::{Datanode, DatanodeTable};
 use crate::shared::Shared;
 
 /// A step ends when this many of its blocks have found every suitable datanode busy.
@@ -28,8 +28,24 @@ pub const REST_TICKS: u32 = 5;
 #[derive(Clone, Copy)]
 pub struct Relief {
     pub of: NodeName,
-    /// Only datanodes that are less full than this take the copy.
-    pub fullness_max: f64,
+    pub to: ReliefTarget,
+}
+
+/// Which datanodes take such a copy.
+#[derive(Clone, Copy)]
+pub enum ReliefTarget {
+    LessFullThan(f64),
+    /// Those with twice their reserve free. That is more than making room leaves, so no copy is passed back.
+    Roomy,
+}
+
+impl ReliefTarget {
+    fn includes(self, registry: &DatanodeTable, datanode: &Datanode) -> bool {
+        match self {
+            Self::LessFullThan(fullness) => datanode.gauges.fullness() < fullness,
+            Self::Roomy => datanode.gauges.free_bytes / 2 >= registry.reserve_bytes(datanode),
+        }
+    }
 }
 
 /// A block that may be short of copies.
@@ -223,15 +239,19 @@ impl Shared {
 
         let mut ordered_bytes = 0;
         while let Some(lack) = lack(&sites) {
-            let suits = |it: &Datanode, least| {
+            let suits = |it: &Datanode, (least, spends_reserve): (Distance, bool)| {
                 Distance::from(&sites, it.site) >= least
-                    && relief.is_none_or(|relief| it.gauges.fullness() < relief.fullness_max)
+                    && (spends_reserve || !registry.is_crowded(it))
+                    && relief.is_none_or(|relief| relief.to.includes(&registry, it))
                     && !block.holders.contains(&it.name)
                     && !fetches.targets(id).contains(&it.name)
             };
-            let Some(least) = Distance::FARTHEST_FIRST
-                .into_iter()
-                .filter(|&least| least >= lack && nearest.is_none_or(|nearest| least >= nearest))
+            // Once the block is spread as it must be, any other machine comes before a reserve.
+            let is_spread = Breadth::of(&sites).lack(goal).is_none();
+            let sparing = Distance::FARTHEST_FIRST.into_iter().take(1 + usize::from(is_spread)).map(|it| (it, false));
+            let Some(least) = sparing
+                .chain(Distance::FARTHEST_FIRST.map(|least| (least, true)))
+                .filter(|&(least, _)| least >= lack && nearest.is_none_or(|nearest| least >= nearest))
                 .find(|&least| draw(registry.takers(), |it| suits(it, least), rng).is_some())
             else {
                 break;

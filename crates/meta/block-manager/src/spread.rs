@@ -9,7 +9,7 @@ use std::sync::Arc;
 use pactfs_namespace::{Block, Copies};
 use pactfs_types::BlockId;
 
-use crate::placement::{Breadth, Distance, Sites};
+use crate::placement::{Breadth, Confinement, Distance, Sites};
 use crate::registry::DatanodeTable;
 use crate::repair::{PassCursor, TopUp};
 use crate::shared::Shared;
@@ -29,9 +29,22 @@ pub fn could_be_wider(registry: &DatanodeTable, block: &Block) -> bool {
     sites.iter().all(|&site| Distance::between(first, site) < reach)
 }
 
-/// Whether the loss of one machine would take all these copies, though the cluster has others.
-pub fn is_on_one_machine(registry: &DatanodeTable, copies: &Copies) -> bool {
-    Breadth::of(&staying_sites(registry, copies)).hosts == 1 && registry.staying_breadth().hosts > 1
+/// Whether the loss of one machine or rack would take all these copies, though the cluster has others.
+pub fn confinement(registry: &DatanodeTable, copies: &Copies) -> Option<Confinement> {
+    Breadth::of(&staying_sites(registry, copies)).confinement(registry.staying_breadth())
+}
+
+pub fn advice(registry: &DatanodeTable) -> Option<String> {
+    let Some(confinement) = registry.confinement_of_takers() else {
+        let advice = "Some blocks may have all their copies in one rack or on one machine. They are being spread, \
+                      so take no rack or machine away before `pactfs admin wait-safe` returns.";
+        return registry.may_have_confined_blocks().then(|| advice.to_owned());
+    };
+    Some(format!(
+        "All copies of new data are {}, since no datanode elsewhere takes any. Start those that are down. \
+         Room is made on those that are full; if this lasts, add datanodes beside them or remove files.",
+        confinement.words()
+    ))
 }
 
 impl Shared {
@@ -44,8 +57,11 @@ impl Shared {
                 (registry.changes(), registry.staying_breadth().hosts)
             };
             // Commits that were judged before the change must be in the rows.
-            if hosts > 1 && settled_in != Some(changes) && self.sequence(|_, _| ()).await.is_ok() {
+            if hosts <= 1 {
+                self.registry.write().note_spread(changes);
+            } else if settled_in != Some(changes) && self.sequence(|_, _| ()).await.is_ok() {
                 settled_in = self.spread_round().await.then_some(changes);
+                settled_in.inspect(|&changes| self.registry.write().note_spread(changes));
             }
         }
     }
@@ -64,7 +80,10 @@ impl Shared {
                 // One that is short is repair's, which goes by danger, and as far as it can.
                 if is_narrow && !blocks[nth].1.is_short() { self.top_up(ids[nth], None) } else { TopUp::Ordered(0) }
             });
-            is_settled &= !has_work;
+            if has_work {
+                is_settled = false;
+                self.registry.write().note_confined();
+            }
             if round_ended {
                 return is_settled;
             }

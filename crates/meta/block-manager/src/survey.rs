@@ -7,7 +7,7 @@
 //!    leaves the rows. Every earlier loss now shows. No block may be left with a single copy.
 //! 2. Each block of an open transaction that is known by then gets two copies that a commit could count on.
 //! 3. Each committed block that is short by then gets all its copies.
-//! 4. No block is left on one machine if the cluster has several, nor in one rack if another has room.
+//! 4. No block is left on one machine, or in one rack, if the cluster has several.
 //!
 //! Later blocks are not waited for, so it ends under any load. They have two copies, or they could not commit.
 //!
@@ -21,16 +21,18 @@ use pactfs_types::config::COPIES_MIN;
 use pactfs_types::coordinator::Refusal;
 use pactfs_types::{Error, NodeName};
 
-use crate::placement::Breadth;
+use crate::placement::Confinement;
 use crate::receipts;
 use crate::registry::{Datanode, DatanodeTable, SurveyMark};
 use crate::repair::TopUp;
 use crate::shared::Shared;
-use crate::spread::{could_be_wider, is_on_one_machine};
+use crate::spread::{confinement, could_be_wider};
 use crate::uncommitted::OpenBlock;
 
 /// How many pages of rows a request reads, where it must look at every block.
 pub const PAGES_PER_REQUEST: usize = 16;
+
+const DEAD_NAMED_MAX: usize = 3;
 
 /// What is not safe yet.
 type Hazard = String;
@@ -82,12 +84,12 @@ impl Shared {
             datanode.doubt_about_disk(began).filter(|_| only.is_none()).map_or(Ok(()), Err)?;
         }
         if only.is_none() {
-            // What is committed meanwhile is on that machine alone.
-            if let Some(dead) = registry.all().find(|it| it.row.written_off && !it.row.draining) {
-                let in_all = Breadth::of_many(registry.all().filter(|it| !it.row.draining).map(|it| it.site));
-                require(registry.staying_breadth().hosts > 1 || in_all.hosts == 1, || {
-                    format!("the datanodes in service are on one machine; start another, such as {}'s", dead.name)
-                })?;
+            // What is committed meanwhile is there alone.
+            if let Some(confinement) = registry.confinement_by_deaths() {
+                let dead = registry.all().filter(|it| it.row.written_off && !it.row.draining);
+                let dead = Vec::from_iter(dead.take(DEAD_NAMED_MAX).map(|datanode| &*datanode.name)).join(", ");
+                let place = confinement.words();
+                return Err(format!("the datanodes in service are {place}; start or forget the dead, such as {dead}"));
             }
             if let Some(((copies, id), _)) = view.short_blocks(0..COPIES_MIN, None).next() {
                 let left = if copies == 0 { "no copy; see `pactfs fsck`" } else { "only one copy" };
@@ -139,11 +141,11 @@ impl Shared {
             if at_risk.is_none()
                 && only.is_none()
                 && block.heard_in < horizon.mark
-                && self.may_commit_on_one_machine(block)
+                && let Some(confinement) = self.confinement_at_commit(block)
             {
-                let txn = id.txn;
+                let (txn, place) = (id.txn, confinement.words());
                 return Err(format!(
-                    "open transaction {txn} has blocks on one machine, and no other has room; see `pactfs df`"
+                    "open transaction {txn} has blocks {place}, and no other has room; see `pactfs df`"
                 ));
             }
             if at_risk.is_none() {
@@ -159,10 +161,10 @@ impl Shared {
     }
 
     /// A commit settles for the datanodes that have room.
-    fn may_commit_on_one_machine(&self, block: &OpenBlock) -> bool {
+    fn confinement_at_commit(&self, block: &OpenBlock) -> Option<Confinement> {
         let registry = self.registry.read();
         let judged = receipts::judge(&registry, &self.bad_copies.lock(), &block.copies);
-        judged.is_some_and(|block| is_on_one_machine(&registry, &block.copies))
+        confinement(&registry, &judged?.copies)
     }
 
     /// Checks one page.
@@ -185,12 +187,12 @@ impl Shared {
         for _ in 0..self.config.page * PAGES_PER_REQUEST {
             let Some((id, block)) = blocks.next() else { return Ok(()) };
             let registry = self.registry.read();
-            let (is_alone, has_room) = (is_on_one_machine(&registry, &block.copies), could_be_wider(&registry, &block));
+            let (confined, has_room) = (confinement(&registry, &block.copies), could_be_wider(&registry, &block));
             drop(registry);
-            if is_alone || has_room {
+            if confined.is_some() || has_room {
                 self.top_up(id, None);
-                let place = if is_alone { "on one machine" } else { "in one rack" };
-                let why = if has_room { "is being spread" } else { "no other has room; see `pactfs df`" };
+                let place = confined.unwrap_or(Confinement::Rack).words();
+                let why = if has_room { "is being spread" } else { "no other has room yet; see `pactfs status`" };
                 return Err(format!("block {id} is {place}, and {why}"));
             }
             horizon.spread_after = Some(id);

@@ -32,7 +32,7 @@ pub enum AdminCommand {
     },
     /// Wait until it is safe to take away any one disk or machine: a datanode's, a namenode's or an arbiter's
     ///
-    /// If all datanodes are on one machine, that machine can never be taken, but one of its disks can.
+    /// If there are several racks, it also waits until every block is in two. If all datanodes are on one machine, that machine can never be taken, but one of its disks can.
     #[command(after_help = "Example:\n  systemctl start pactfs-datanode@dn7 && pactfs admin wait-safe")]
     WaitSafe,
     /// See how far a rolling upgrade has got, and finish it

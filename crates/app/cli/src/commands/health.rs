@@ -148,6 +148,7 @@ async fn fsck(context: &Context, client: &Client) -> Result<()> {
         "missing_blocks": found.missing_blocks,
         "corrupt_copies": found.corrupt_copies,
         "under_replicated_blocks": found.under_replicated_blocks,
+        "unspread_blocks": found.unspread_blocks,
         "orphan_bytes": found.orphan_bytes,
         "replicas_agree": replicas_agree,
         "replicas_damaged": replicas.damaged,
@@ -172,7 +173,11 @@ async fn fsck(context: &Context, client: &Client) -> Result<()> {
             row!["orphans", size(found.orphan_bytes)],
             row!["name-replicas", verdict],
         ];
-        table(rows.into_iter().chain(found.datanodes_unread.iter().map(|datanode| row!["not read", datanode])))
+        let unspread =
+            format!("{} blocks are in one rack or on one machine; see `pactfs status`", found.unspread_blocks);
+        let unspread = (found.unspread_blocks > 0).then(|| row!["not spread", unspread]);
+        let unread = found.datanodes_unread.iter().map(|datanode| row!["not read", datanode]);
+        table(rows.into_iter().chain(unspread).chain(unread))
     })?;
     ensure!(
         replicas.damaged.is_empty(),

@@ -35,6 +35,7 @@ pub struct Datanode {
     pub news: News,
     pub vitals: Vitals,
     pub is_full: bool,
+    pub disk_bytes: u64,
 }
 
 impl Datanode {
@@ -50,6 +51,7 @@ impl Datanode {
             news: News::default(),
             vitals: Vitals::default(),
             is_full: false,
+            disk_bytes: DISK_BYTES,
         }
     }
 
@@ -118,7 +120,7 @@ impl Datanode {
             location: self.location.clone(),
             used_bytes,
             uncompressed_bytes: used_bytes,
-            free_bytes: if self.is_full { 0 } else { DISK_BYTES - used_bytes },
+            free_bytes: if self.is_full { 0 } else { self.disk_bytes.saturating_sub(used_bytes) },
             load: 0,
             vitals: self.vitals,
             news: News { stored, ..self.news.clone() },

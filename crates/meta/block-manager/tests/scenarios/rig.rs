@@ -115,6 +115,10 @@ impl Rig {
         self.datanode(datanode).is_full = is_full;
     }
 
+    pub fn set_disk_blocks(&mut self, datanodes: &str, blocks: u64) {
+        datanodes.split(' ').for_each(|name| self.datanode(name).disk_bytes = blocks * u64::from(BLOCK_BYTES));
+    }
+
     pub fn wipe(&mut self, datanode: &str) {
         self.datanode(datanode).wipe();
     }

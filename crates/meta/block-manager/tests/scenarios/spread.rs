@@ -341,3 +341,52 @@ async fn rows_that_put_one_machine_in_two_racks_are_told_of_before_the_upgrade_i
     rig.ask_until(WAIT_SAFE).await;
     assert_eq!(ReadView::newest(&rig.log.store).format_in_force(), Some(Format::FIRST));
 }
+
+/// Three machines are full, and blocks have then been written to three new datanodes alone.
+async fn grown(datanodes: &str) -> (Rig, Vec<BlockId>, Vec<BlockId>) {
+    let mut rig = Rig::start(datanodes).await;
+    rig.config.fetches_max = 0;
+    rig.fail_over();
+    rig.rounds(3).await;
+    let old = rig.committed_blocks(30, "a b c").await;
+    rig.set_disk_blocks("a b c", 30);
+    rig.rounds(3).await;
+    let new = rig.committed_blocks(15, "x y z").await;
+    (rig, old, new)
+}
+
+#[tokio::test]
+async fn full_racks_make_room_for_blocks_that_a_new_one_has_alone_and_operators_are_told_meanwhile() {
+    for (datanodes, place) in [
+        ("a@1/a b@2/b c@3/c x@new/x y@new/y z@new/z", "in one rack"),
+        ("a@1/a b@2/b c@2/c x@new/x y@new/y z@new/z", "in one rack"),
+        ("a@r/a b@r/b c@r/c x@r/new y@r/new z@r/new", "on one machine"),
+    ] {
+        let (mut rig, old, new) = grown(datanodes).await;
+        let said = hazard(&mut rig, WAIT_SAFE).await;
+        assert!(said.contains(place), "{said}");
+        assert!(rig.block_manager.advice_on_placement()[0].contains(place));
+        let Response::Fsck(found) = rig.ask_until(Request::Fsck { id: 1 }).await else { panic!() };
+        assert_eq!(found.unspread_blocks, 15);
+
+        rig.config.fetches_max = 1;
+        rig.fail_over();
+        rig.ask_until(WAIT_SAFE).await;
+        assert!(new.iter().all(|&block| rig.listed(block).contains(['a', 'b', 'c'])));
+        assert!(old.iter().all(|&block| rig.listed(block).matches(['a', 'b', 'c']).count() >= 2));
+        rig.until("there is room to spare", |rig| rig.block_manager.advice_on_placement().is_empty()).await;
+    }
+}
+
+#[tokio::test]
+async fn a_survey_does_not_pass_while_all_racks_but_one_are_dead() {
+    let mut rig = Rig::start("a@1/a b@1/b c@1/c x@2/x").await;
+    rig.config.grace = Duration::ZERO;
+    rig.fail_over();
+    rig.rounds(3).await;
+    rig.stop("x").await;
+    let said = hazard(&mut rig, WAIT_SAFE).await;
+    assert!(said.contains("in one rack; start or forget the dead, such as x"), "{said}");
+    rig.ask_until(Request::Forget { datanode: name("x"), force: false }).await;
+    rig.ask_until(WAIT_SAFE).await;
+}
