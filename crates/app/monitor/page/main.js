@@ -50,7 +50,11 @@ function draw() {
     { key: "open_transactions", label: "open", tone: "blue" },
     { key: "in_doubt_batches", label: "batches in doubt", tone: "amber" },
   ]);
-  drawChart(byId("repair"), shown, [{ key: "under_replicated_blocks", label: "blocks short of copies", tone: "amber" }]);
+  drawChart(byId("repair"), shown, [
+    { key: "under_replicated_blocks", label: "blocks short of copies", tone: "blue" },
+    { key: "blocks_one_loss_from_lost", label: "one loss from lost", tone: "amber" },
+    { key: "lost_blocks", label: "lost", tone: "red" },
+  ]);
   if (!timeline) return;
   const { job, attempts, refusal } = timeline;
   const note = () => {

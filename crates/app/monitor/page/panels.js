@@ -38,6 +38,7 @@ export function drawCluster({ status, roster, viewer, scheduler, workers, datano
   const losing = jobs.filter(isLosing), sick = (workers ?? []).filter((it) => it.sickness);
   const degraded = status?.advice.length || status?.datanodes_dead || status?.members.length < roster.namenodes.length || sick.length;
   if (!status?.writable) showHealth("red", status ? "writes are waiting" : "no namenode answers");
+  else if (status.lost_blocks) showHealth("red", `${count(status.lost_blocks)} blocks lost`);
   else if (degraded || !scheduler) showHealth("amber", "writable, degraded");
   else if (losing.length) showHealth("amber", "a task keeps losing conflicts");
   else showHealth("green", "healthy");

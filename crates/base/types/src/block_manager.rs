@@ -343,6 +343,9 @@ pub struct Fsck {
     pub missing_blocks: u64,
     /// The first few of them.
     pub missing: Vec<BlockId>,
+    /// Every path of the present files that use them, in order, unless there are too many.
+    pub damaged_files: Vec<String>,
+    pub has_more_damaged_files: bool,
     pub corrupt_copies: u64,
     /// Blocks with fewer intact copies on live datanodes than they want, but not none; or all on one machine, or in
     /// one rack, though another takes copies.

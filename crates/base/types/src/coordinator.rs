@@ -389,6 +389,9 @@ pub struct Status {
     /// Copies on dead datanodes do not count. Zero is given only when it is certain: if no block is known to be short,
     /// but some datanode's copies are not accounted for, there is no figure.
     pub under_replicated_blocks: Option<u64>,
+    /// Those of them with no intact copy on a live datanode, and those with one. Zero is withheld likewise.
+    pub lost_blocks: Option<u64>,
+    pub blocks_one_loss_from_lost: Option<u64>,
     /// None unless `from` is serving as coordinator.
     pub commits: Option<Box<Commits>>,
 }

@@ -5,15 +5,19 @@
 //! of the datanodes that are down. While the count is small each census takes a step itself, so it is exact if those
 //! copies fit in one page. With more, it rises from a page's worth as the first round goes on, and afterwards lags by a round.
 //!
+//! The same round counts the blocks that have one copy left to read, or none. For those it goes on through the blocks that list
+//! fewer than two, and those with corrupt copies.
+//!
 //! So the count is a lower bound, and a zero is withheld until nothing could be hiding behind it.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use pactfs_namespace::{Block, ReadView};
 use pactfs_types::config::COPIES_MIN;
 use pactfs_types::{BlockId, NodeName};
+use parking_lot::Mutex;
 
+use crate::receipts::BadCopies;
 use crate::registry::{DatanodeTable, Presence};
 use crate::shared::Shared;
 
@@ -24,58 +28,112 @@ pub struct BlockCensus {
     pub dead: u32,
     /// Blocks with fewer copies than wanted on datanodes that are not down. `None` if none is known, and some may be.
     pub under_replicated_blocks: Option<u64>,
+    /// Those of them with no intact copy on such a datanode, and those with one. `None` likewise.
+    pub lost_blocks: Option<u64>,
+    pub blocks_one_loss_from_lost: Option<u64>,
     /// Datanodes that are not down, and have yet to tell what they hold.
     pub unchecked: u32,
-    /// Some block lists fewer than two copies.
-    pub is_endangered: bool,
     /// Every copy that some block lists is corrupt.
     pub is_damaged: bool,
 }
 
-/// The count of blocks that are short only because of stranded copies.
+#[derive(Clone, Copy, Default, PartialEq)]
+struct Tally {
+    /// Blocks that are short only because of stranded copies.
+    stranded: u64,
+    /// Blocks with no intact copy on a datanode that is not down, and blocks with one.
+    by_copies_left: [u64; 2],
+}
+
+/// Which blocks a round looks at next. One that it meets in several stages is counted in the first.
+#[derive(Clone, Copy, PartialEq)]
+enum Stage {
+    /// Those on the nth datanode that is down.
+    Down(usize, Option<BlockId>),
+    Short(Option<(u8, BlockId)>),
+    Rotten(Option<BlockId>),
+}
+
+impl Default for Stage {
+    fn default() -> Self {
+        Self::Down(0, None)
+    }
+}
+
+/// The counts that take a round.
 #[derive(Clone, Default, PartialEq)]
 pub struct StrandedCount {
     /// In order of name.
     down: Vec<NodeName>,
-    /// How many of them this round has finished, and how far it is with the next.
-    finished: usize,
-    after: Option<BlockId>,
-    this_round: u64,
-    last_round: Option<u64>,
+    stage: Stage,
+    this_round: Tally,
+    last_round: Option<Tally>,
 }
 
 impl StrandedCount {
     /// So many stranded copies have left the rows, which now count their blocks.
     pub fn dropped(&mut self, copies: usize) {
-        self.this_round = self.this_round.saturating_sub(copies as u64);
-        self.last_round = self.last_round.map(|blocks| blocks.saturating_sub(copies as u64));
-    }
-
-    fn blocks(&self) -> u64 {
-        self.this_round.max(self.last_round.unwrap_or(0))
-    }
-
-    fn count_page(&mut self, view: ReadView, mut rows: usize) {
-        while let Some(&datanode) = self.down.get(self.finished) {
-            for copy in view.copies_on(datanode, self.after).take(rows) {
-                self.this_round +=
-                    u64::from(view.block(copy.block).is_some_and(|block| self.counts_at(datanode, &block)));
-                self.after = Some(copy.block);
-                rows -= 1;
-            }
-            if rows == 0 {
-                return;
-            }
-            (self.finished, self.after) = (self.finished + 1, None);
+        for tally in self.last_round.iter_mut().chain([&mut self.this_round]) {
+            tally.stranded = tally.stranded.saturating_sub(copies as u64);
         }
-        (self.last_round, self.this_round, self.finished) = (Some(self.this_round), 0, 0);
     }
 
-    /// A block with several stranded copies is counted at the first.
-    fn counts_at(&self, datanode: NodeName, block: &Block) -> bool {
-        let stranded = || block.copies.iter().map(|copy| copy.0).filter(|it| self.down.binary_search(it).is_ok());
-        let lacks_copies = block.copies.len() - stranded().count() < block.wanted.into();
-        lacks_copies && !block.is_short() && stranded().min() == Some(datanode)
+    fn most(&self, of: impl Fn(Tally) -> u64) -> u64 {
+        of(self.this_round).max(self.last_round.map_or(0, of))
+    }
+
+    fn largest(&self) -> u64 {
+        self.most(|tally| tally.stranded.max(tally.by_copies_left.iter().sum()))
+    }
+
+    fn count_page(&mut self, view: ReadView, bad_copies: &Mutex<BadCopies>, mut rows: usize) {
+        while rows > 0 {
+            let (page, next_stage): (Vec<(BlockId, Stage)>, _) = match self.stage {
+                Stage::Down(nth, after) if nth < self.down.len() => {
+                    let blocks = view.copies_on(self.down[nth], after).take(rows).map(|copy| copy.block);
+                    (blocks.map(|id| (id, Stage::Down(nth, Some(id)))).collect(), Some(Stage::Down(nth + 1, None)))
+                }
+                Stage::Down(..) => (Vec::new(), Some(Stage::Short(None))),
+                Stage::Short(after) => {
+                    let keys = view.short_blocks(0..COPIES_MIN, after).take(rows).map(|(key, _)| key);
+                    (keys.map(|key| (key.1, Stage::Short(Some(key)))).collect(), Some(Stage::Rotten(None)))
+                }
+                Stage::Rotten(after) => {
+                    let blocks = bad_copies.lock().rotten_blocks(after, rows);
+                    (blocks.into_iter().map(|id| (id, Stage::Rotten(Some(id)))).collect(), None)
+                }
+            };
+            rows -= page.len();
+            for (id, stage) in page {
+                self.stage = stage;
+                if let Some(block) = view.block(id) {
+                    self.count(&block, &bad_copies.lock().intact(id, &block.copies));
+                }
+            }
+            if rows > 0 {
+                self.stage = next_stage.unwrap_or_default();
+                if next_stage.is_none() {
+                    self.last_round = Some(std::mem::take(&mut self.this_round));
+                    return;
+                }
+            }
+        }
+    }
+
+    fn count(&mut self, block: &Block, intact: &[NodeName]) {
+        let is_down = |name: &NodeName| self.down.binary_search(name).is_ok();
+        let stranded = || block.copies.iter().map(|copy| copy.0).filter(is_down);
+        let is_first_meeting = match self.stage {
+            Stage::Down(nth, _) => stranded().min() == Some(self.down[nth]),
+            Stage::Short(_) => stranded().count() == 0,
+            Stage::Rotten(_) => stranded().count() == 0 && block.copies.len() >= COPIES_MIN.into(),
+        };
+        if is_first_meeting {
+            let lacks_copies = block.copies.len() - stranded().count() < block.wanted.into();
+            self.this_round.stranded += u64::from(lacks_copies && !block.is_short());
+            let copies_left = intact.iter().filter(|name| !is_down(name)).count();
+            self.this_round.by_copies_left.get_mut(copies_left).into_iter().for_each(|blocks| *blocks += 1);
+        }
     }
 }
 
@@ -93,19 +151,24 @@ impl Shared {
         let (live, dead) = (live.len() as u32, down.len() as u32);
         // Stranded ones first: a block that becomes short meanwhile must not be missed by both.
         let count = self.stranded_on(down);
-        let stranded = if count.blocks() < self.config.page as u64 { self.advance(count) } else { count };
-        let short = stranded.blocks() + self.view().counters().under_replicated_blocks;
-        let is_complete = unchecked == 0 && stranded.last_round.is_some() && self.bad_copies.lock().rotten.is_empty();
-        let is_endangered = short > 0 && self.view().short_blocks(0..COPIES_MIN, None).next().is_some();
+        let count = if count.largest() < self.config.page as u64 { self.advance(count) } else { count };
+        let short = count.most(|tally| tally.stranded) + self.view().counters().under_replicated_blocks;
+        let is_counted = unchecked == 0 && count.last_round.is_some();
+        let is_complete = is_counted && self.bad_copies.lock().rotten.is_empty();
         let (corrupt, is_damaged) = self.blocks_short_by_rot();
+        // A long round may have yet to meet what is known already.
+        let has_lost = is_damaged || self.view().short_blocks(0..1, None).next().is_some();
+        let lost = count.most(|tally| tally.by_copies_left[0]).max(has_lost.into());
+        let endangered = count.most(|tally| tally.by_copies_left[1]);
         // They may be among the others.
-        let short = short.max(corrupt);
+        let short = short.max(corrupt).max(lost + endangered);
         BlockCensus {
             live,
             dead,
             under_replicated_blocks: (short > 0 || is_complete).then_some(short),
+            lost_blocks: (lost > 0 || is_counted).then_some(lost),
+            blocks_one_loss_from_lost: (endangered > 0 || is_counted).then_some(endangered),
             unchecked,
-            is_endangered,
             is_damaged,
         }
     }
@@ -113,8 +176,7 @@ impl Shared {
     /// The rows go on listing corrupt copies. Of a page of those: how many blocks they leave short, and whether they
     /// leave one with no intact copy.
     fn blocks_short_by_rot(&self) -> (u64, bool) {
-        let page = self.config.page;
-        let ids = BTreeSet::from_iter(self.bad_copies.lock().rotten.iter().take(page).map(|(copy, _)| copy.block));
+        let ids = self.bad_copies.lock().rotten_blocks(None, self.config.page);
         let (mut short, mut is_damaged) = (0, false);
         for (id, block) in ids.into_iter().filter_map(|id| Some((id, self.view().block(id)?))) {
             let intact = self.bad_copies.lock().intact(id, &block.copies).len();
@@ -129,7 +191,7 @@ impl Shared {
             self.tick().await;
             let down = those_that_are(&self.registry.read(), Presence::Down);
             let (shared, count) = (self.clone(), self.stranded_on(down));
-            if !count.down.is_empty() {
+            if !count.down.is_empty() || count.largest() > 0 || count.stage != Stage::default() {
                 self.host.blocking(move || shared.advance(count)).await;
             }
         }
@@ -148,7 +210,7 @@ impl Shared {
     /// nobody else has changed the count meanwhile.
     fn advance(&self, before: StrandedCount) -> StrandedCount {
         let mut after = before.clone();
-        after.count_page(self.view(), self.config.page);
+        after.count_page(self.view(), &self.bad_copies, self.config.page);
         let mut count = self.stranded.lock();
         if *count == before {
             *count = after.clone();

@@ -11,9 +11,10 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::channel::oneshot;
 use pactfs_host::{Instant, Task};
+use pactfs_namespace::{Block, PathSearch, ReadView};
 use pactfs_types::block_manager::Fsck;
 use pactfs_types::coordinator::Refusal;
-use pactfs_types::{BlockId, CopyId, NodeName};
+use pactfs_types::{BlockId, CopyId, InodeId, NodeName};
 use tokio::sync::watch;
 
 use crate::inventory::ReadTotals;
@@ -28,6 +29,9 @@ const ABANDONED_AFTER: Duration = Duration::from_secs(5);
 /// A disk that takes so long over one read is given up. While nobody writes, it has no peers to be compared with.
 const READ_TIME_MAX: Duration = Duration::from_secs(20);
 const MISSING_NAMED_MAX: usize = 100;
+const DAMAGED_FILES_MAX: usize = 200_000;
+/// Their paths must fit in one answer.
+const DAMAGED_PATH_BYTES_MAX: usize = 32 << 20;
 /// How often the datanodes' progress is looked at, for each tick.
 const LOOKS_PER_TICK: u32 = 5;
 
@@ -83,12 +87,13 @@ impl Shared {
     async fn run_fsck(self: Arc<Self>, progress: watch::Sender<Fsck>) {
         let read = self.read_every_copy(&progress).await;
         self.count_copies(&read, &progress).await;
-        self.check_extents(&progress).await;
+        let damaged = self.check_extents(Arc::new(read.clone()), &progress).await;
         if progress.borrow().corrupt_copies > 0 {
             self.await_discards(&read).await;
             // The last of them may not be decided yet.
             _ = self.sequence(|_, _| ()).await;
         }
+        self.name_damaged(damaged, &progress).await;
         progress.send_modify(|figures| (figures.files, figures.finished) = (self.view().counters().files, true));
     }
 
@@ -139,24 +144,72 @@ impl Shared {
         }
     }
 
-    /// Counts as missing any block that an extent names and no row accounts for. Only a bug could leave one.
-    async fn check_extents(self: &Arc<Self>, progress: &watch::Sender<Fsck>) {
-        let (page, mut after) = (self.config.page, None);
+    /// Returns the files that use a missing block. It also counts as missing any block that an extent names and no row accounts
+    /// for. Only a bug could leave one.
+    async fn check_extents(
+        self: &Arc<Self>,
+        read: Arc<BTreeSet<NodeName>>,
+        progress: &watch::Sender<Fsck>,
+    ) -> BTreeSet<InodeId> {
+        let (page, mut after, mut damaged) = (self.config.page, None, BTreeSet::new());
+        let has_missing = progress.borrow().missing_blocks > 0;
         loop {
-            let shared = self.clone();
-            let mut audit = self.host.blocking(move || shared.view().check_extents(after, page)).await;
+            let (shared, read) = (self.clone(), read.clone());
+            let check = move |shared: &Self, view: ReadView| {
+                let is_missing = |id, block: &Block| {
+                    has_missing
+                        && !shared.bad_copies.lock().intact(id, &block.copies).iter().any(|it| read.contains(it))
+                };
+                view.check_extents(after, page, is_missing)
+            };
+            let check_again = check.clone();
+            let mut audit = self.host.blocking(move || check(&shared, shared.view())).await;
             if !audit.dangling.is_empty() {
                 // The rows were changing as they were read. In the sequencer they hold still.
-                let Ok(sure) = self.sequence(move |_, draft| draft.view().check_extents(after, page)).await else {
+                let Ok(sure) = self.sequence(move |shared, draft| check_again(shared, draft.view())).await else {
                     self.tick().await;
                     continue;
                 };
                 audit = sure;
             }
-            progress.send_modify(|figures| audit.dangling.iter().for_each(|(_, it)| note_missing(figures, it.block)));
-            let Some(next) = audit.next else { return };
+            progress.send_modify(|figures| {
+                audit.dangling.iter().for_each(|(_, it)| note_missing(figures, it.block));
+                for file in audit.damaged {
+                    if damaged.len() < DAMAGED_FILES_MAX {
+                        damaged.insert(file);
+                    } else {
+                        figures.has_more_damaged_files |= !damaged.contains(&file);
+                    }
+                }
+            });
+            let Some(next) = audit.next else { return damaged };
             after = Some(next);
         }
+    }
+
+    async fn name_damaged(self: &Arc<Self>, files: BTreeSet<InodeId>, progress: &watch::Sender<Fsck>) {
+        let mut search = PathSearch::of(files);
+        while !search.is_done() {
+            let shared = self.clone();
+            let step = move || {
+                search.step(shared.view(), shared.config.page);
+                search
+            };
+            search = self.host.blocking(step).await;
+        }
+        let (mut paths, mut bytes) = (Vec::new(), 0);
+        for path in search.paths() {
+            bytes += path.len();
+            if bytes > DAMAGED_PATH_BYTES_MAX {
+                break;
+            }
+            paths.push(path);
+        }
+        paths.sort_unstable();
+        progress.send_modify(|figures| {
+            figures.has_more_damaged_files |= bytes > DAMAGED_PATH_BYTES_MAX;
+            figures.damaged_files = paths;
+        });
     }
 
     /// Returns the datanodes that are live at the end, less those whose disks hang.

@@ -60,6 +60,13 @@ impl BadCopies {
         from_block.take_while(|(copy, _)| copy.block == block).copied().collect()
     }
 
+    /// The next few blocks that have a corrupt copy.
+    pub fn rotten_blocks(&self, after: Option<BlockId>, limit: usize) -> Vec<BlockId> {
+        let copies = self.rotten.range((CopyId { block: after.unwrap_or_default(), nonce: 0 }, NodeName::MIN)..);
+        let mut last = after;
+        copies.map(|(copy, _)| copy.block).filter(|&block| last.replace(block) != Some(block)).take(limit).collect()
+    }
+
     /// The datanodes among `copies` whose copy of `block` is not known to be corrupt.
     pub fn intact(&self, block: BlockId, copies: &[(NodeName, u32)]) -> SmallVec<[NodeName; 4]> {
         let intact = copies.iter().filter(|&&(name, nonce)| !self.rotten.contains(&(CopyId { block, nonce }, name)));

@@ -113,11 +113,17 @@ impl Coordinator {
         status.advice.extend(status.datanodes_sick.iter().map(|(name, sickness)| sickness.advice(*name)));
         status.advice.extend(self.block_manager.advice_on_placement());
         status.under_replicated_blocks = census.under_replicated_blocks;
+        (status.lost_blocks, status.blocks_one_loss_from_lost) = (census.lost_blocks, census.blocks_one_loss_from_lost);
         status.advice.extend(self.why_files_are_refused());
+        if census.lost_blocks > Some(0) {
+            let advice = "Data is lost, unless a datanode that is down has it: some blocks have no intact copy on a live \
+                          one. Start those that are down, and wipe no disk. `pactfs fsck` names the files.";
+            status.advice.push(advice.to_owned());
+        }
         if census.is_damaged {
             status.advice.push("Every copy of some block is corrupt. If that lasts, run `pactfs fsck`.".to_owned());
         }
-        if census.is_endangered {
+        if census.blocks_one_loss_from_lost > Some(0) {
             status.advice.push("Some blocks have fewer than two copies. If that lasts, run `pactfs fsck`.".to_owned());
         }
         if census.unchecked > 0 {

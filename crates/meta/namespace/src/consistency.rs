@@ -23,6 +23,8 @@ pub type ExtentCursor = (InodeId, (u64, u64));
 pub struct ExtentCheck {
     /// Extents whose block has no row, is too short for them, or does not count them.
     pub dangling: Vec<(InodeId, FileExtent)>,
+    /// Files that use a block which is lost, or have such an extent. One may come several times.
+    pub damaged: Vec<InodeId>,
     /// Where to go on, unless the walk is done.
     pub next: Option<ExtentCursor>,
 }
@@ -34,17 +36,25 @@ impl<'a> ReadView<'a> {
     }
 
     /// Checks up to `limit` extents against their blocks. Commits may go on meanwhile.
-    pub fn check_extents(self, after: Option<ExtentCursor>, limit: usize) -> ExtentCheck {
+    pub fn check_extents(
+        self,
+        after: Option<ExtentCursor>,
+        limit: usize,
+        is_lost: impl Fn(BlockId, &crate::Block) -> bool,
+    ) -> ExtentCheck {
         let mut check = ExtentCheck::default();
         for (seen, (key, row)) in (1..=limit).zip(self.rows(Key::new(Table::Extent).all_after(after))) {
             let (cursor, extent) = (key.parts().take::<ExtentCursor>(), decode::<ExtentRow>(&row.value).extent);
             let is_sound =
-                |block: crate::Block| block.live_references() > 0 && extent.block_offset + extent.bytes <= block.bytes;
+                |block: &crate::Block| block.live_references() > 0 && extent.block_offset + extent.bytes <= block.bytes;
+            let (block, (file, (era, end))) = (self.block(extent.block).filter(is_sound), cursor);
             // An extent that was removed since the scan fetched it has rightly let go of its block.
-            if !self.block(extent.block).is_some_and(is_sound)
-                && self.row(&key).is_some_and(|now| now.written == row.written)
+            let is_dangling = block.is_none() && self.row(&key).is_some_and(|now| now.written == row.written);
+            check.dangling.extend(is_dangling.then_some((file, extent)));
+            if (is_dangling || block.is_some_and(|block| is_lost(extent.block, &block)))
+                && self.shape(file).is_some_and(|shape| shape.era_of(end) == era)
             {
-                check.dangling.push((cursor.0, extent));
+                check.damaged.push(file);
             }
             check.next = (seen == limit).then_some(cursor);
         }

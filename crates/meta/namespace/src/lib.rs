@@ -24,6 +24,7 @@ mod commit;
 mod consistency;
 mod limits;
 mod named_pins;
+mod path_search;
 mod rows;
 mod sequencer;
 mod staging;
@@ -31,6 +32,7 @@ mod transaction;
 
 pub use consistency::{ExtentCheck, ExtentCursor, recount};
 pub use limits::COMMIT_BYTES_MAX;
+pub use path_search::PathSearch;
 pub use rows::Counters;
 pub use rows::extents::FileExtent;
 pub use rows::key::{Key, KeyPart, Parts, Table};

@@ -40,6 +40,12 @@ impl Measured for Namenode {
         if let Some(blocks) = status.under_replicated_blocks {
             metrics.gauge("pactfs_under_replicated_blocks", "Blocks short of copies.", blocks);
         }
+        if let Some(blocks) = status.lost_blocks {
+            metrics.gauge("pactfs_lost_blocks", "Blocks with no intact copy on a live datanode.", blocks);
+        }
+        if let Some(blocks) = status.blocks_one_loss_from_lost {
+            metrics.gauge("pactfs_blocks_one_loss_from_lost", "Blocks with only one.", blocks);
+        }
         metrics.gauge("pactfs_files", "Files.", space.files);
         metrics.gauge("pactfs_blocks", "Blocks.", space.blocks);
         metrics.gauge("pactfs_live_bytes", "In present files, each block counted once.", space.live_bytes);

@@ -88,6 +88,8 @@ async fn status(context: &Context, client: &Client) -> Result<()> {
         "datanodes": {"live": status.datanodes_live, "dead": status.datanodes_dead},
         "sick_datanodes": sick_datanodes,
         "under_replicated_blocks": status.under_replicated_blocks,
+        "lost_blocks": status.lost_blocks,
+        "blocks_one_loss_from_lost": status.blocks_one_loss_from_lost,
         "workers": {"live": workers.len(), "slots": slots, "busy_slots": busy_slots, "sick": sick},
         "jobs": jobs,
         "reign": status.reign,
@@ -101,7 +103,13 @@ async fn status(context: &Context, client: &Client) -> Result<()> {
         // Zeros would tell an operator that the datanodes are gone too.
         let if_known = |figures| status.coordinator.map_or("unknown without a coordinator".to_owned(), |_| figures);
         let at_least = if status.clients_unheard > 0 { "at least " } else { "" };
-        let short = status.under_replicated_blocks;
+        let if_any = |blocks: Option<u64>, what| blocks.filter(|&it| it > 0).map(|it| format!("{it} {what}"));
+        let short = status.under_replicated_blocks.map(|it| format!("{it} under-replicated"));
+        let blocks = [
+            if_any(status.lost_blocks, "LOST"),
+            if_any(status.blocks_one_loss_from_lost, "one loss from lost"),
+            short.or(Some("not all counted yet".to_owned())),
+        ];
         let rows = [
             row!["writable", if status.writable { "yes" } else { "NO" }],
             row!["coordinator", or_dash(status.coordinator)],
@@ -115,10 +123,7 @@ async fn status(context: &Context, client: &Client) -> Result<()> {
                 ))
             ],
             row!["datanodes", if_known(format!("{} live, {} dead", status.datanodes_live, status.datanodes_dead))],
-            row![
-                "blocks",
-                if_known(short.map_or("not all counted yet".to_owned(), |it| format!("{it} under-replicated")))
-            ],
+            row!["blocks", if_known(Vec::from_iter(blocks.into_iter().flatten()).join(", "))],
             row!["scheduler", or_dash(scheduler)],
             row!["workers", format!("{} live, {busy_slots} of {slots} slots busy, {jobs} jobs", workers.len())],
             row!["dashboard", or_dash(dashboard.map(|url| format!("{url}; `pactfs dashboard` lets you in")))],
@@ -154,6 +159,8 @@ async fn fsck(context: &Context, client: &Client) -> Result<()> {
         "replicas_damaged": replicas.damaged,
         "replicas_odd": replicas.odd,
         "missing": found.missing.iter().map(ToString::to_string).collect::<Vec<_>>(),
+        "damaged_files": found.damaged_files,
+        "more_damaged_files": found.has_more_damaged_files,
         "datanodes_unread": found.datanodes_unread,
     });
     context.report(&report, || {
@@ -177,7 +184,9 @@ async fn fsck(context: &Context, client: &Client) -> Result<()> {
             format!("{} blocks are in one rack or on one machine; see `pactfs status`", found.unspread_blocks);
         let unspread = (found.unspread_blocks > 0).then(|| row!["not spread", unspread]);
         let unread = found.datanodes_unread.iter().map(|datanode| row!["not read", datanode]);
-        table(rows.into_iter().chain(unspread).chain(unread))
+        let more = found.has_more_damaged_files.then_some("and more, which are listed once these are dealt with");
+        let damaged = found.damaged_files.iter().map(String::as_str).chain(more).map(|path| row!["damaged file", path]);
+        table(rows.into_iter().chain(unspread).chain(unread).chain(damaged))
     })?;
     ensure!(
         replicas.damaged.is_empty(),
@@ -190,9 +199,13 @@ async fn fsck(context: &Context, client: &Client) -> Result<()> {
          changing anything",
         list(&replicas.odd)
     );
+    let owners = match found.damaged_files.first() {
+        Some(path) => format!("They damage {path}, and any other file that is listed"),
+        None => "No present file uses them, but a snapshot may".to_owned(),
+    };
     ensure!(
         found.missing_blocks == 0,
-        "{} blocks have no intact copy on a live datanode, among them {}; start any datanode that is down",
+        "{} blocks have no intact copy on a live datanode, among them {}; start any datanode that is down. {owners}",
         found.missing_blocks,
         list(found.missing.iter().take(3))
     );

@@ -258,3 +258,28 @@ fn a_datanode_that_was_given_up_reads_the_copies_that_it_brings_back() {
     };
     is_made_up_for(rot_while_away, WAIT_SAFE);
 }
+
+#[test]
+fn lost_data_is_called_lost_and_fsck_names_every_path_of_its_files() {
+    let cluster = Cluster::with(pactfs_cluster::ClusterShape { datanodes: 3, ..crate::support::small() });
+    cluster.sh("echo a | pactfs put - /top; echo b | pactfs put - /x/y/f; echo c | pactfs put - /gone/f
+         pactfs ln /x/y/f /link; pactfs cp /x/y/f /x/clone; pactfs mv /x /z
+         pactfs snapshot create old; pactfs rm -r /gone; pactfs admin wait-safe");
+    let danger = || ["lost_blocks", "blocks_one_loss_from_lost"].map(|key| cluster.json("status")[key].as_u64());
+    assert_eq!(danger(), [Some(0); 2]);
+    assert_eq!(cluster.json("fsck")["damaged_files"], serde_json::json!([]));
+    ["dn1", "dn2"].into_iter().for_each(|datanode| cluster.kill(datanode).unwrap());
+    eventually("each block has one copy", || danger() == [Some(0), Some(3)]);
+    cluster.kill("dn3").unwrap();
+    for datanode in ["dn1", "dn2", "dn3"] {
+        std::fs::remove_dir_all(cluster.node(datanode).unwrap().data.unwrap()).unwrap();
+        cluster.start(datanode).unwrap();
+    }
+    cluster
+        .sh("echo d | pactfs put - /z/y/sound; until pactfs status --json | grep '\"dead\": *0'; do sleep 0.1; done");
+    eventually("the loss is counted", || danger() == [Some(3), Some(0)]);
+    assert!(cluster.sh("pactfs status").contains("3 LOST"));
+    let found: serde_json::Value = serde_json::from_slice(&cluster.try_sh("pactfs fsck --json").stdout).unwrap();
+    assert_eq!(found["damaged_files"], serde_json::json!(["/link", "/top", "/z/clone", "/z/y/f"]));
+    cluster.try_sh("pactfs fsck").failed(1, "They damage /link");
+}

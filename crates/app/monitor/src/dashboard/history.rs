@@ -35,6 +35,8 @@ pub struct StatusSample {
     open_transactions: Option<u64>,
     in_doubt_batches: Option<u64>,
     under_replicated_blocks: Option<u64>,
+    lost_blocks: Option<u64>,
+    blocks_one_loss_from_lost: Option<u64>,
 }
 
 #[derive(Clone, Serialize)]
@@ -65,6 +67,7 @@ impl StatusHistory {
             sample.open_transactions = Some(now.open_transactions);
             sample.in_doubt_batches = Some(now.in_doubt_batches);
             sample.under_replicated_blocks = now.under_replicated_blocks;
+            (sample.lost_blocks, sample.blocks_one_loss_from_lost) = (now.lost_blocks, now.blocks_one_loss_from_lost);
             if let Some((before_ms, before)) = self.reigning.replace((at_ms, now.clone())) {
                 let counted = |status: &Status| *status.commits.clone().unwrap_or_default();
                 let new = if now.reign == before.reign { counted(now).since(&counted(&before)) } else { counted(now) };

@@ -43,11 +43,11 @@ async fn no_block_is_said_to_be_whole_while_its_disk_may_be_empty() {
     rig.until("none is short", |rig| short(rig) == Some(0)).await;
     assert!(blocks.iter().all(|&block| copies(&rig, block) >= 3));
 
-    assert!(!rig.block_manager.census().is_endangered);
+    assert_eq!(rig.block_manager.census().blocks_one_loss_from_lost.unwrap_or(0), 0);
     for datanode in ["a", "b", "c", "d"] {
         replace_disk(&mut rig, datanode).await;
     }
-    rig.until("the loss is told", |rig| rig.block_manager.census().is_endangered).await;
+    rig.until("the loss is told", |rig| rig.block_manager.census().blocks_one_loss_from_lost > Some(0)).await;
 }
 
 #[tokio::test]
@@ -190,4 +190,39 @@ async fn an_open_transaction_is_repaired_unasked_and_onto_another_machine() {
     rig.rounds(3).await;
     rig.stop("a").await;
     rig.until("d has it", |rig| rig.on_disks(block).contains('d')).await;
+}
+
+#[tokio::test]
+async fn lost_and_endangered_blocks_are_counted_apart_whatever_took_their_copies() {
+    let mut rig = Rig::start("a@r/h b@r/h c@r/h d@r/h").await;
+    rig.config.fetches_max = 0;
+    rig.fail_over();
+    rig.rounds(3).await;
+    let danger = |rig: &Rig| {
+        let census = rig.block_manager.census();
+        (census.lost_blocks, census.blocks_one_loss_from_lost)
+    };
+    let mut lost = rig.committed_blocks(11, "a b c").await;
+    let others = rig.committed_blocks(7, "a b d").await;
+    assert_eq!(danger(&rig), (Some(0), Some(0)));
+    for (datanode, expected) in [("a", (0, 0)), ("b", (0, 18)), ("c", (11, 7))] {
+        rig.stop(datanode).await;
+        rig.until("the dead are counted", |rig| danger(rig) == (Some(expected.0), Some(expected.1))).await;
+    }
+    for datanode in ["a", "c"] {
+        rig.wipe(datanode);
+        rig.restart(datanode);
+    }
+    rig.until("the empty disks are known", |rig| others.iter().all(|&block| rig.listed(block) == "b d")).await;
+    rig.corrupt(others[0], "d");
+    rig.until("the rot is counted", |rig| danger(rig) == (Some(12), Some(6))).await;
+
+    let Response::Fsck(found) = rig.ask_until(Request::Fsck { id: 1 }).await else { panic!() };
+    lost.push(others[0]);
+    let mut paths = Vec::from_iter(lost.iter().map(|block| format!("/{block}")));
+    paths.sort();
+    assert_eq!(found.damaged_files, paths);
+
+    rig.restart("b");
+    rig.until("the last copies are back", |rig| danger(rig) == (Some(0), Some(12))).await;
 }

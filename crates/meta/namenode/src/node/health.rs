@@ -20,7 +20,7 @@ impl NamenodeState {
         let mut status = self.status();
         status.is_confirmed = matches!(confirmation, Ok(Ok(()))) && status.reign == coordinator.leadership.reign();
         if !status.is_confirmed {
-            status.under_replicated_blocks = None;
+            (status.under_replicated_blocks, status.lost_blocks, status.blocks_one_loss_from_lost) = (None, None, None);
             status.advice.push(format!("{} could not confirm that it is still the coordinator.", self.name));
         }
         status

@@ -289,6 +289,8 @@ impl NamenodeState {
             datanodes_dead: 0,
             datanodes_sick: Vec::new(),
             under_replicated_blocks: None,
+            lost_blocks: None,
+            blocks_one_loss_from_lost: None,
             commits: None,
         };
         self.advise_on_revoked_peers(&mut status.advice);

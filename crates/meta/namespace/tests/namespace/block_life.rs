@@ -217,7 +217,7 @@ fn the_check_goes_in_pages_and_finds_an_extent_without_a_block() {
     let lost = run.extents().nth(30).unwrap();
     let draft = script.fs.draft();
     draft.remove(Key::new(Table::Block).with(lost.block));
-    let first = draft.view().check_extents(None, 25);
-    let second = draft.view().check_extents(first.next, 25);
+    let first = draft.view().check_extents(None, 25, |_, _| false);
+    let second = draft.view().check_extents(first.next, 25, |_, _| false);
     assert_eq!((first.dangling, second.dangling, second.next), (vec![], vec![(run.file(), lost)], None));
 }
