@@ -108,7 +108,7 @@ class Cluster:
             words += ["--slots", 5, "--task-accounts", f"{first}-{first + 99}"]
         with self.lock, open(self.home / f"logs/{name}.log", "ab") as out:
             self.process[name] = subprocess.Popen(list(map(str, words)), stdout=out, stderr=out, stdin=subprocess.DEVNULL,
-                                                  group=GID[name], start_new_session=True)
+                                                  group=GID[name], start_new_session=True, env={**os.environ, "PACTFS_OPEN_TOP_FOLDER": "true"})
 
     def mount(self, name, user):
         (self.home / name).mkdir()

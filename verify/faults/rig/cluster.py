@@ -67,6 +67,7 @@ class Node:
             if not self._process:
                 command = ["setpriv", "--pdeathsig", "KILL", *self._command]
                 options: dict = dict(stdin=subprocess.DEVNULL, stdout=log, stderr=log, start_new_session=True)
+                options["env"] = {**os.environ, "PACTFS_OPEN_TOP_FOLDER": "true"}  # Its users make folders there.
                 self._process = _starter.submit(subprocess.Popen, command, **options).result()  # type: ignore[arg-type]
 
     def kill(self):

@@ -27,7 +27,7 @@ mod ready;
 mod timeouts;
 
 pub use blueprint::{Blueprint, NodePlan};
-pub use local::{ClusterShape, LocalCluster, NodeStatus};
+pub use local::{ClusterShape, LocalCluster, NodeStatus, OPEN_TOP_FOLDER_VARIABLE};
 pub use node_config::{NodeConfig, Secrets};
 pub use timeouts::{Timeouts, TimeoutsTable};
 

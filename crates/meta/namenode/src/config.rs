@@ -15,6 +15,8 @@ pub struct Config {
     pub layout: Layout,
     /// The format of a filesystem that these namenodes found. One that exists keeps its own.
     pub new_filesystem_format: Format,
+    /// Whether any user may add names to the top folder of a filesystem that these namenodes found.
+    pub opens_top_folder: bool,
     pub replica: pactfs_replica::Config,
     pub block_manager: pactfs_block_manager::Config,
     pub lease: Duration,
@@ -55,6 +57,7 @@ impl Config {
             key,
             layout,
             new_filesystem_format: pactfs_net::formats::known().newest,
+            opens_top_folder: true,
             replica: pactfs_replica::Config { roster, ..Default::default() },
             block_manager: pactfs_block_manager::Config::default(),
             lease: Duration::from_millis(LEASE_MS),

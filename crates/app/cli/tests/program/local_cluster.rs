@@ -92,4 +92,10 @@ fn nodes_run_in_the_foreground_from_what_init_wrote() {
         serde_json::from_slice::<serde_json::Value>(&status).is_ok_and(|status| status["datanodes"]["live"] == json!(2))
     });
     assert_eq!(lender.sh("export PACTFS_CLUSTER=keys/client.toml; echo hi | pactfs put - /f; pactfs cat /f"), "hi\n");
+
+    // No user can make /home before the administrator does.
+    lender.sh("pactfs --cluster keys/client.toml user add ada --out ada.toml");
+    lender.try_sh("pactfs --cluster ada.toml mkdir /home").failed(1, "ermission");
+    lender.sh("export PACTFS_CLUSTER=keys/client.toml; pactfs mkdir -p /home/ada; pactfs chown ada /home/ada
+         pactfs --cluster ada.toml mkdir /home/ada/first; pactfs --cluster ada.toml ls /");
 }

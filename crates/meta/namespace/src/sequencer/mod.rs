@@ -261,22 +261,19 @@ impl Draft {
         keys.len()
     }
 
-    /// Makes an empty filesystem, unless there is one. Returns the id of the one that there is now.
+    /// As [`Self::format_with_mode`], with a top folder that is open to all, as `/tmp` is.
     pub fn format(&mut self, id: FilesystemId, copies: u8) -> FilesystemId {
+        self.format_with_mode(id, copies, 0o1777)
+    }
+
+    /// Makes an empty filesystem whose top folder has this mode, unless there is one. Returns the id of the one that there is now.
+    pub fn format_with_mode(&mut self, id: FilesystemId, copies: u8, mode: u16) -> FilesystemId {
         if let Some(existing) = self.view().filesystem() {
             return existing;
         }
         let (owner, group) = (ROOT_OWNER.to_owned(), ROOT_OWNER.to_owned());
-        let root = Inode {
-            kind: Kind::Dir,
-            mode: 0o1777,
-            owner,
-            group,
-            copies,
-            target: None,
-            created_ns: self.now_ns,
-            parent: None,
-        };
+        let root =
+            Inode { kind: Kind::Dir, mode, owner, group, copies, target: None, created_ns: self.now_ns, parent: None };
         self.set(Inode::key(InodeId::ROOT), &root);
         if self.tally.counts(InodeId::ROOT) {
             let mut charges = Charges::default();
