@@ -160,6 +160,7 @@ impl Shared {
         let has_lost = is_damaged || self.view().short_blocks(0..1, None).next().is_some();
         let lost = count.most(|tally| tally.by_copies_left[0]).max(has_lost.into());
         let endangered = count.most(|tally| tally.by_copies_left[1]);
+        let is_counted = is_counted && (lost + endangered > 0 || self.view().short_blocks(1..2, None).next().is_none());
         // They may be among the others.
         let short = short.max(corrupt).max(lost + endangered);
         BlockCensus {

@@ -95,7 +95,7 @@ fn nodes_run_in_the_foreground_from_what_init_wrote() {
 
     // No user can make /home before the administrator does.
     lender.sh("pactfs --cluster keys/client.toml user add ada --out ada.toml");
-    lender.try_sh("pactfs --cluster ada.toml mkdir /home").failed(1, "ermission");
+    lender.try_sh("pactfs --cluster ada.toml mkdir /home").failed(1, "refused by mode 755");
     lender.sh("export PACTFS_CLUSTER=keys/client.toml; pactfs mkdir -p /home/ada; pactfs chown ada /home/ada
          pactfs --cluster ada.toml mkdir /home/ada/first; pactfs --cluster ada.toml ls /");
 }

@@ -43,11 +43,15 @@ async fn no_block_is_said_to_be_whole_while_its_disk_may_be_empty() {
     rig.until("none is short", |rig| short(rig) == Some(0)).await;
     assert!(blocks.iter().all(|&block| copies(&rig, block) >= 3));
 
-    assert_eq!(rig.block_manager.census().blocks_one_loss_from_lost.unwrap_or(0), 0);
+    let is_endangered = |rig: &Rig| {
+        let census = rig.block_manager.census();
+        census.lost_blocks.max(census.blocks_one_loss_from_lost) > Some(0)
+    };
+    assert!(!is_endangered(&rig));
     for datanode in ["a", "b", "c", "d"] {
         replace_disk(&mut rig, datanode).await;
     }
-    rig.until("the loss is told", |rig| rig.block_manager.census().blocks_one_loss_from_lost > Some(0)).await;
+    rig.until("the loss is told", is_endangered).await;
 }
 
 #[tokio::test]
