@@ -132,6 +132,7 @@ says what was measured and what was only reasoned. Figures are of the code at th
 | [staleness-fixes](reviews/staleness-fixes.md) | Is a job called up to date, or resumed, just when what its tasks saw is unchanged? |
 | [late-fixes](reviews/late-fixes.md) | Do the fixes that the reviews themselves made hold? |
 | [testers](reviews/testers.md) | What could independent testers still break, what held, and which leads are left? |
+| [promise-verdicts](reviews/promise-verdicts.md) | Which promises were broken in earlier versions, and which were reworded? |
 | [bugs/](bugs) | For each bug that was found in `e9bd3a6` or in its fixes: how did it show, what was done, and what did that cost? |
 | [cost-of-fixes](cost-of-fixes.md) | What did those fixes cost in all, in speed, formats and availability? |
 | [unreleased-work](unreleased-work.md) | What followed `e9bd3a6` and was set aside, and which of its fixes were carried over? |

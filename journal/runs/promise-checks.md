@@ -4,7 +4,16 @@ These are the runs behind [the list of promises](../../docs/internals/promise-li
 All were on one machine of 32 cores that was busy with builds and tests. *Load* is its load average over a minute, lowest and highest.
 Unless a note says so, no breach below was one that starvation explains.
 
-## The last checks
+## On the release of 0.1.0
+
+These two runs were of `abba8b6`. Only their results were noted, and not their load.
+
+| check | seed | length | result |
+|---|---|---|---|
+| `verify/faults/run` | 7101 | 30 min | held all 23 verdicts |
+| `outside` | 12502 | 484,381 operations | **Broke M6**, once: a reader on a mount got `EIO` after 20 s, around kills of two namenodes. It was not traced |
+
+## The last checks before 0.1.0
 
 | commit | its subject |
 |---|---|
@@ -21,11 +30,11 @@ Every `verify/faults/run` had the Python client. Each reproduction had an empty 
 | `61f773d` | `verify/faults/outside/probe` | | | 65–145 | all eleven held |
 | `61f773d` | the 7 acceptance checks and 23 older reproductions | | | 125–203 | all passed |
 | `61f773d` | 142 reproductions: all but the three longest; and the eight copies | | | 65–203 | 137 and all eight no longer showed their bug, and 5 could not tell (4) |
-| `654ad15` | `verify/faults/run --minutes 30 --racks` | 7101 | | 64–616 so far | **Still running** when this was written (5) |
-| `654ad15` | `outside --seconds 1800` | 12302 | | the same | **Still running** (5) |
+| `654ad15` | `verify/faults/run --minutes 30 --racks` | 7101 | 30 min | 64–616, where noted | held (5) |
+| `654ad15` | `outside --seconds 1800` | 12302 | 30 min | the same | held (5) |
 | `654ad15` | `verify/faults/run` | 12303 | 8 min, 25 faults | 98–616 | held |
 | `654ad15` | `verify/faults/run --harsh` | 12304 | 10 min, 54 faults, 7 harsh interludes | 64–177 | held |
-| `654ad15` | `outside --impatient` | 12102 | | | Still running |
+| `654ad15` | `outside --impatient` | 12102 | | | Its result was not recorded |
 | `654ad15` | `verify/faults/outside/probe` | | | 98–616 | all eleven held |
 | `654ad15` | the simulator | 1,500 from 12310000; with jobs, 1,500 from 12320000; scattered, 500 from 12330000 | | 64–147 | held |
 | `654ad15` | a job of 355,000 maps with `keep_going` | | 10 min | 106–616 | right |
@@ -44,7 +53,7 @@ Every `verify/faults/run` had the Python client. Each reproduction had an empty 
 3. `forget` was refused since a second datanode had just been stopped, said that it had written the first off, and exited 3. That is true, and the judge was wrong to demand 1. It now demands 3 with those words and 1 without,
    and [an independent reader](../reviews/changed-tests.md) has checked that. Judged again, the record breaks only M6.
 4. Four speak an older wire. `repair-collapses-on-slow-link` failed in its set-up, probably since two scripts with the same process id chose one name for a network namespace. With names of its own it passed.
-5. **So this journal has no half hour of either recorder on a version after `5f0be01`.** The machine was far from quiet, so whatever seed 7101 gives, it cannot show why a worker once died on it.
+5. The machine was far from quiet, so this run of seed 7101 does not show why a worker once died on that seed.
 6. Six were fixed afterwards: `busy-mapping-misses-truncation`, `cache-keeps-aborted-write`, `cache-keeps-older-download`, `lost-name-slows-growth`, `moved-link-is-forgotten`, `relative-link-through-link-loses-replaced-file`.
    Of the others, 7 are among the known issues. Four show what a document describes, and are not counted as broken promises: `filled-namenode-never-rejoins`, `own-rewrite-of-input-bars-resume`, `put-replaces-under-reader`, `stores-undo-later-utime`.
    `cache-loses-overlapping-append` could not tell, since its append is now refused with a conflict.

@@ -8,6 +8,7 @@ from checker.harsh import check_harsh
 from checker.history import History, check_answers, check_outcomes
 from checker.jobs import check_jobs
 from checker.mounts import check_races, check_waits
+from checker.operations import check_quotas, check_revocations, check_upgrade
 from checker.order import check_transactions
 from checker.pipelines import check_cores, check_pipelines
 from checker.rights import check_merges, check_rights
@@ -31,6 +32,9 @@ PROMISES = {
     "waits": "on a mount, a failover is a wait and never an error",
     "snapshots": "a named snapshot stays readable",
     "outcome": "outcomes are true and final, and none stays in doubt",
+    "quotas": "usage is exact, and exactly what fits is allowed (with --operations)",
+    "revoked": "a revoked key does nothing more (with --operations)",
+    "upgrade": "an upgrade is finalized only when every node has it (with --operations)",
     "reclaim": "orphans leave the disks",
     "repair": "lost and corrupt copies are made again",
     "replicas": "name-replicas agree",
@@ -50,6 +54,9 @@ CHECKS = [
     check_races,
     check_waits,
     check_harsh,
+    check_quotas,
+    check_revocations,
+    check_upgrade,
     health.check_progress,
     health.check_storage,
     health.check_deaths,
@@ -134,6 +141,9 @@ def _print_totals(history):
     floods = history.events["flood"]
     print(f"floods: {len(floods)}, with {sum(flood['acknowledged'] for flood in floods)} creates acknowledged")
     print(f"named snapshots: {tally(txn.result for txn in txns if txn.purpose == 'snapshot')}")
+    print(f"files at a quota: {tally(it['error'] or 'made' for event in events['quota'] for it in event['tries'])}")
+    print(f"jobs of revoked users: {tally(event['job'] for event in events['revocation'])}")
+    print(f"tries of revoked keys: {tally('revoked' if 'revoked' in it['said'] else 'other' for it in events['revoked_key'])}")
     print(f"excused stops: {tally(death['excuse'] for death in history.events['death'] if death['excuse'])}")
     for event in history.events["not_run"]:
         print(f"faults that this machine could not do: {', '.join(event['kinds']) or 'none'}")

@@ -17,6 +17,7 @@ from load.jobs import Job
 from load.ledgers import Ledgers
 from load.lull import Lull
 from load.mounts import HARSH_RACES, PAGE_AND_LOCK_RACES, RACES, Mount, race
+from load.operations import Operations
 from load.patching import Patching
 from load.table import OWNERS
 from load.transaction import Alone, AtSnapshot, Labelled, Mounted, OnMount, UnderRun
@@ -47,7 +48,7 @@ class Load:
 
     def __init__(self, recorder, program, exposed, mounting, seed, package=None, keys_of_mounting_stage=""):
         self.recorder, self.program, self.keys_of_mounting_stage = recorder, program, keys_of_mounting_stage
-        self._keys = keys = Keys(program)
+        self.keys = keys = Keys(program)
         hosts = zip(GROUPS, itertools.cycle(exposed.values()))
         self.users = {user: User(user, keys.program(user, host), self) for user, host in hosts if user != MAIN_USER}
         exposed = {name: keys.program(MAIN_USER, host) for name, host in exposed.items()}
@@ -70,11 +71,11 @@ class Load:
         self._threads = []
         self._lock = threading.Lock()
         self._first, self._current, self._retired = None, None, []
-        self._patching = Patching(self)
+        self._patching, self.operations = Patching(self), None
         self._ledgers = Ledgers(f"{self.root}/ledgers")
         self._generation_numbers, self._race_numbers = itertools.count(), itertools.count()
 
-    def start(self, harsh=False):
+    def start(self, harsh=False, operations=False):
         self.recorder.add("load", mounts=len(self.mounts), clients=[client.name for client in self.clients])
         self._first = self._current = self._new_generation()
         self._build_ledgers()
@@ -114,6 +115,12 @@ class Load:
             self._repeat(work)
         if harsh and self.mounts:
             self._repeat(self._race, HARSH_RACES)
+        if operations:
+            self.recorder.add("operations_begun")
+            self.operations = Operations(self)
+            self.operations.build()
+            for work in self.operations.workloads():
+                self._repeat(work)
 
     def rush(self, seconds):
         """Drops the pauses between transactions, so that a fault finds many commits in flight."""
@@ -164,6 +171,9 @@ class Load:
             audits = (Labelled(self.recorder, self.observer, "audit").perform(self._ledgers.audit) for _ in range(3))
             if "committed" not in audits:
                 self.recorder.add("unreadable", path=f"{self.root}/ledgers")
+        if self.operations and self.operations.finalized.is_set():
+            with contextlib.suppress(GivenUp):  # The record then lacks its `usage`, which fails the run.
+                self.operations.recount()
         timer.cancel()
 
     def close(self):

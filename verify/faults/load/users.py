@@ -15,15 +15,15 @@ class Keys:
     def __init__(self, program):
         self._folder = tempfile.TemporaryDirectory()
         for user, group in GROUPS.items():
-            code, _, said = program.run("user", "add", user, "--group", group, "--out", self._file(user))
+            code, _, said = program.run("user", "add", user, "--group", group, "--out", self.file(user))
             if code != 0:
                 raise OSError(said.decode())
 
     def program(self, user, like):
         """Runs as `user`, on the same host as the program `like`."""
-        return Program(like.path, self._file(user), like.prefix)
+        return Program(like.path, self.file(user), like.prefix)
 
-    def _file(self, user):
+    def file(self, user):
         return Path(self._folder.name) / f"{user}.toml"
 
 

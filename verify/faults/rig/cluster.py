@@ -41,6 +41,7 @@ FIRST_ACCOUNT = 1_200_000_000 + 1000 * random.SystemRandom().randrange(500_000)
 ROOT_WORKERS, MEMORY_GIB = ["worker3", "worker4"], {"small": 1, "mounting": 2, "large": 16}
 READS_FAIL, SYNCS_FAIL, READS_HANG = 1, 2, 4  # As in disk.c.
 FOREIGN_MARK = b"held-by-another-filesystem"
+OLD_RELEASE, OLD_CLIENTS = ["env", "PACTFS_NEWEST_FORMAT=1"], ["client1", "mount1"]
 CLONE_NEWNS, CLONE_NEWNET = 0x20000, 0x40000000
 
 # Nodes are told to die with the thread that started them, so that none outlives a harness that is killed.
@@ -58,6 +59,7 @@ class Node:
     def __init__(self, name, role, command, disk, recorder):
         self.name, self.role, self.disk, self.log_path = name, role, disk, recorder.logs / f"{name}.log"
         self.excuse = None  # Why it may stop by itself just now.
+        self.is_old = False  # Whether it next starts as the release that knows only format 1.
         self._command, self._recorder = command, recorder
         self._process = None
         self._lock = threading.RLock()
@@ -65,7 +67,7 @@ class Node:
     def start(self):
         with self._lock, open(self.log_path, "ab") as log:
             if not self._process:
-                command = ["setpriv", "--pdeathsig", "KILL", *self._command]
+                command = ["setpriv", "--pdeathsig", "KILL", *OLD_RELEASE * self.is_old, *self._command]
                 options: dict = dict(stdin=subprocess.DEVNULL, stdout=log, stderr=log, start_new_session=True)
                 options["env"] = {**os.environ, "PACTFS_OPEN_TOP_FOLDER": "true"}  # Its users make folders there.
                 self._process = _starter.submit(subprocess.Popen, command, **options).result()  # type: ignore[arg-type]
@@ -117,8 +119,11 @@ class Node:
 class Cluster:
     """Make this before any thread starts. `features` says which faults this machine can do."""
 
-    def __init__(self, binary, recorder, isolate, python, racks, harsh=False, block_size="64KiB", disk_bytes=DISK_BYTES):
-        self._disk_bytes = disk_bytes
+    def __init__(
+        self, binary, recorder, isolate, python, racks, harsh=False, block_size="64KiB", disk_bytes=DISK_BYTES, old=False
+    ):
+        """If `old`, every node begins as the older release, and two clients stay so."""
+        self._disk_bytes, self._old_clients = disk_bytes, OLD_CLIENTS * old
         self.features, self._recorder, self._racks = set(), recorder, RACKS if racks else {}
         self._scratch = Path(tempfile.mkdtemp(prefix="pactfs-faults-"))
         self._closed = threading.Event()
@@ -145,7 +150,7 @@ class Cluster:
             for w in (f"--{r}", self.network.address(n))
         ]
         counts = ["--datanodes", len(names["datanode"]), "--workers", len(names["worker"])]
-        shell(binary, "init", "--dir", keys, "--block-size", block_size, *addresses, *counts)
+        shell(*OLD_RELEASE * old, binary, "init", "--dir", keys, "--block-size", block_size, *addresses, *counts)
         self.program = Program(binary, keys / "client.toml")
         self.client_programs = {name: Program(binary, keys / "client.toml", self._prefix(name)) for name in clients}
         if "throttle" in self.features:
@@ -167,6 +172,7 @@ class Cluster:
                 *self._flags(name, role, disk),
             ]
             self.nodes.append(Node(name, role, list(map(str, command)), disk, recorder))
+            self.nodes[-1].is_old = old
 
     def start(self):
         for node in self.nodes:
@@ -306,7 +312,8 @@ class Cluster:
 
     def _prefix(self, host):
         clock = ["env", f"LD_PRELOAD={self._scratch}/clock.so", f"CLOCK_SHIFT_FILE={self._clock_file(host)}"]
-        return self.network.prefix(host) + (clock if "clock" in self.features else [])
+        release = OLD_RELEASE * (host in self._old_clients)
+        return self.network.prefix(host) + (clock if "clock" in self.features else []) + release
 
     def _ailing_prefix(self, name, role, disk):
         if "ailments" not in self.features or role not in ("namenode", "datanode"):

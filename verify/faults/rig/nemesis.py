@@ -129,10 +129,16 @@ class Nemesis:
         missing |= set() if "accounts" in cluster.features else {"tasks under accounts"}
         recorder.add("not_run", kinds=sorted(missing))
         self._decks = {"alone": [], "together": []}
-        self.count = 0
+        self.count, self._scheduled = 0, []
+
+    def schedule(self, scenes, seconds):
+        """Each scene comes between two episodes, once its part of `seconds` has passed."""
+        self._scheduled = [(now() + part * seconds, scene) for part, scene in scenes]
 
     def run_episode(self):
         """Returns whether the cluster recovered, so that there can be another."""
+        if self._scheduled and now() > self._scheduled[0][0]:
+            return self._run_interlude(self._scheduled.pop(0)[1])
         if self._interludes and (now() > self._next_interlude or not self._faults):
             self._interludes.append(interlude := self._interludes.pop(0))
             return self._run_interlude(interlude)
