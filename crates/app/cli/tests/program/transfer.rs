@@ -186,7 +186,10 @@ fn a_link_in_a_snapshot_is_followed_as_cp_follows_one_and_never_replaces_its_fil
         echo new | pactfs write --offset 0 /file
         pactfs cp --at monday /link /bytes; pactfs cp --at monday -r /link /other-link");
     assert_eq!(cluster.sh("pactfs cat /bytes /other-link"), "old\nnew\n");
-    cluster.try_sh("pactfs cp --at monday -r /link /file").failed(1, "which its copy would replace");
+    for since in ["true", "echo new | pactfs put - /next; pactfs mv /next /file"] {
+        cluster.sh(since);
+        cluster.try_sh("pactfs cp --at monday -r /link /file").failed(1, "a link from a snapshot replaces nothing");
+    }
     assert_eq!(cluster.sh("pactfs cat /file; pactfs cp --at monday /link /file; pactfs cat /file"), "new\nold\n");
 }
 

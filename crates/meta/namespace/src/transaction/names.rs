@@ -27,10 +27,6 @@ pub(super) struct Original {
     bytes: Vec<FileEdit>,
 }
 
-pub(super) fn would_replace_its_target(link: &FsPath, to: &FsPath) -> Error {
-    Error::invalid(format!("{link} is a link to {to}, which its copy would replace"))
-}
-
 impl Transaction {
     pub(super) fn mkdir(&mut self, path: &FsPath, parents: bool, mode: Option<u16>) -> Result<()> {
         let place = self.resolve(path, if parents { Resolution::MakingFolders } else { Resolution::ToName })?;
@@ -320,7 +316,9 @@ impl Transaction {
     /// A link that replaced the file which it leads to would leave nothing of that file.
     fn check_leads_elsewhere(&mut self, link: &FsPath, file: DirEntry, to: &FsPath) -> Result<()> {
         match self.resolve(link, Resolution::ThroughLinks) {
-            Ok(end) if end.entry == Some(file) => Err(would_replace_its_target(link, to)),
+            Ok(end) if end.entry == Some(file) => {
+                Err(Error::invalid(format!("{link} is a link to {to}, which its copy would replace")))
+            }
             Err(error) if error.kind == ErrorKind::Denied => Err(error),
             _ => Ok(()),
         }

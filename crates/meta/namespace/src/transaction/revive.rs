@@ -7,19 +7,19 @@ use pactfs_types::op::Kind;
 use pactfs_types::{Error, FsPath, Result};
 
 use super::Transaction;
-use super::names::{Original, would_replace_its_target};
+use super::names::Original;
 use super::resolve::{READ, Resolution, is_a_folder};
-use crate::rows::DirEntry;
 
 impl Transaction {
     pub(super) fn clone_at(&mut self, snapshot: &str, from: &FsPath, to: &FsPath, recursive: bool) -> Result<()> {
-        let (original, led_to) = self.read_original_at(snapshot, from, recursive)?;
+        let original = self.read_original_at(snapshot, from, recursive)?;
         let target = self.resolve(to, Resolution::ToName)?;
         if target.entry.is_some_and(|entry| entry.kind == Kind::Dir) {
             return Err(is_a_folder(to));
         }
-        if led_to.is_some() && led_to == target.entry {
-            return Err(would_replace_its_target(from, to));
+        // What it led to then may have been replaced or moved since, and be just the file that it would take the name of.
+        if original.inode.kind == Kind::Symlink && target.entry.is_some() {
+            return Err(Error::exists(format!("{to} exists, and a link from a snapshot replaces nothing")));
         }
         target.check_suits(Kind::File)?;
         let name = self.require_rename(&target)?;
@@ -33,13 +33,8 @@ impl Transaction {
         Ok(())
     }
 
-    /// With the same rights as any other reader of the snapshot. If the original is a link, it also gives what that led to.
-    fn read_original_at(
-        &mut self,
-        snapshot: &str,
-        from: &FsPath,
-        recursive: bool,
-    ) -> Result<(Original, Option<DirEntry>)> {
+    /// With the same rights as any other reader of the snapshot.
+    fn read_original_at(&mut self, snapshot: &str, from: &FsPath, recursive: bool) -> Result<Original> {
         let missing =
             || Error::not_found(format!("no snapshot is named {snapshot}; `pactfs snapshot list` shows them"));
         let pin = self.read_snapshot(snapshot)?.ok_or_else(missing)?;
@@ -61,12 +56,10 @@ impl Transaction {
             }
         });
         self.trace.note_past_detour(&past.trace, from);
-        let is_link = original.as_ref().is_ok_and(|original| original.inode.kind == Kind::Symlink);
-        let led_to = is_link.then(|| past.resolve(from, Resolution::ThroughLinks).ok()?.entry).flatten();
         self.work_left = past.work_left;
         // Versions are forgotten only after their pin has gone, so if it is still there, none of them was missing.
         match self.snapshot.newest().named_pin(snapshot) {
-            Some(still) if still == pin => Ok((original?, led_to)),
+            Some(still) if still == pin => original,
             _ => Err(missing()),
         }
     }
