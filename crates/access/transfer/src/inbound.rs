@@ -140,7 +140,9 @@ impl StoredDestination {
                 original
             }
         };
-        change.push(Op::SetAttributes { path, change: attribute_change(self.stamp_for(original)) });
+        let copies = task.copies.filter(|_| original.kind == Kind::File);
+        let stamp = CopyAttributes { copies, ..self.stamp_for(original) };
+        change.push(Op::SetAttributes { path, change: attribute_change(stamp) });
         Ok(())
     }
 

@@ -135,6 +135,7 @@ impl<S: SourceTree, D: DestinationTree> Mirror<'_, S, D> {
         let folder = Seen { path: folder.path, id: copy.id };
         let differing = self.differing_lookalikes(&folder.path, &originals, &copies).await?;
         let (mut next, mut tasks) = (Vec::new(), Vec::new());
+        let has_extra_copies = |it: &&Facts| it.kind == Kind::File && it.copies > copy.copies && !self.is_draft;
         for (name, original) in originals {
             let (path, copy) = (join(&folder.path, &name), copies.remove(&name));
             if copy.as_ref().is_some_and(|copy| copy.kind == Kind::Dir) {
@@ -148,6 +149,7 @@ impl<S: SourceTree, D: DestinationTree> Mirror<'_, S, D> {
             let same = copy.as_ref().filter(|copy| copy.looks_like(&original) && !differing.contains(&name));
             tasks.extend(self.decide(&folder, &name, original, same).map(|deed| NameChange {
                 name,
+                copies: copy.as_ref().filter(has_extra_copies).map(|copy| copy.copies),
                 replaces: copy.map(|copy| copy.kind).filter(|_| !matches!(deed, Deed::Restamp(..))),
                 deed,
             }));
@@ -156,6 +158,7 @@ impl<S: SourceTree, D: DestinationTree> Mirror<'_, S, D> {
             tasks.extend(copies.into_iter().map(|(name, copy)| NameChange {
                 name,
                 replaces: Some(copy.kind),
+                copies: None,
                 deed: Deed::Remove,
             }));
         }

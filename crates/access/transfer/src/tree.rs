@@ -106,6 +106,8 @@ pub struct NameChange {
     pub name: String,
     /// What has the name, if that must go.
     pub replaces: Option<Kind>,
+    /// The number of copies of the file that has the name, if more than its folder's. Its successor takes that over.
+    pub copies: Option<u8>,
     pub deed: Deed,
 }
 

@@ -214,3 +214,12 @@ fn names_that_are_no_longer_one_file_are_parted_in_the_copy() {
         echo more | pactfs write --offset 0 /data/a; echo more > back/a; pactfs cat /data/b; cat back/b");
     assert_eq!(printed, "same\nsame\n");
 }
+
+#[test]
+fn a_file_that_an_import_brings_up_to_date_keeps_its_number_of_copies() {
+    let cluster = Cluster::new();
+    cluster.sh("mkdir tree; echo old | tee tree/precious > tree/plain; pactfs import tree /data
+        pactfs set-copies 4 /data/precious; echo newer | tee tree/precious > tree/plain; pactfs import tree /data");
+    assert_eq!(cluster.cat("/data/precious"), b"newer\n");
+    assert_eq!(["precious", "plain"].map(|name| cluster.json(&format!("stat /data/{name}"))["copies"].clone()), [4, 3]);
+}
