@@ -65,4 +65,4 @@ What a task saw has two new kinds of thing, at the end of the list, so released 
 | `what_finished_tasks_read_through_data_must_be_unchanged_to_resume_or_join` | the fixes' version | A changed listing refuses the job, where the other line only warned. |
 | `a_job_that_passes_its_submitters_quota_fails_and_names_it` | expects one file, not none | `/.pactfs/removed/USER` is the user's, and lasts. |
 | `workers_that_cannot_hide_processes_run_one_users_tasks_at_a_time` | the log filter names `pactfs_worker` | The crate was split. |
-| `mount/{all_users,posix}.rs`, and five tests in `everyday.rs`, `growth.rs` and `lost_answers.rs` | removed | They tested the mount that was left out. Four tests of the fixes that had moved to `posix.rs` are back in `everyday.rs`. |
+| `mount/{all_users,posix}.rs`, and five tests in `everyday.rs`, `growth.rs` and `lost_answers.rs` | removed | They tested the mount that was left out. Four tests of the fixes were lost with `posix.rs`, as an [independent review](reviews/merge.md) found. |
