@@ -29,3 +29,17 @@ a sibling's output. It also took a file for unchanged by others if its size and 
 - **A change of mode alone is stored as a `chmod`.**
 - **Files are compared by version.** `stat --json` gives it, and `own_data` gives the snapshot's as an extended attribute. Comparing bytes needs no new interface, but reads every old output back. Plain `data` tells no version, since its nodes are shared among all versions with the same bytes.
 - **A clash fails the rule**. A first form looked for clashes before it stored anything, so that the logs could commit. Its `stat` of a folder that a sibling was also making lost conflicts, and 2 of 12 rules ran twice. The look now follows `mkdir -p`. Failing at every clash would break the many workflows whose rules each run `samtools faidx` on one reference, so equal bytes are no clash.
+
+## Timed beside both parents
+
+Each pair ran alternately on a quiet 32-core machine, after one untimed round, as release builds.
+
+| `bench night --troubled --seed 4417`, seconds | runs | median | core-seconds of the whole run, median |
+|---|---|---|---|
+| `53304d3` | 11.77, 11.89, 10.56, 10.84, 11.25 | 11.25 | 374 |
+| the merge, `d3780de` | 10.81, 11.97, 10.59, 10.40, 11.55 | 10.81 | 372 |
+
+The difference is within the noise. It is not quite like for like: the merge's tasks run the small `pactfs-bench`, where those of `53304d3` ran the whole program. The tasks' own CPU time was
+92 core-seconds against 104 (medians), so the nodes use about 10 more than those of `53304d3` did.
+
+A release build took 531 s there, and 586 s for `53304d3`, most of it on one core. `abba8b6` takes 130 s. So `scripts/demo` builds the profile `quick`, and only packages and benchmarks pay for the last 4%.
