@@ -1,4 +1,4 @@
-//! The programs' allocator: mimalloc, except for [large] buffers.
+//! The programs' allocator: mimalloc, except for large buffers.
 
 mod large;
 
