@@ -120,7 +120,7 @@ One file for each bug that was found in `e9bd3a6` or in its fixes. Each ends wit
 | [file-moved-in-two-steps-is-lost](file-moved-in-two-steps-is-lost.md) | A failed job lost a file that a task had moved by way of its working folder |
 | [file-moved-through-link-is-lost](file-moved-through-link-is-lost.md) | A failed job lost a file that a task had renamed through a link and then moved into its outputs |
 | [file-published-beneath-open-writer](file-published-beneath-open-writer.md) | A file was published without the end that its Parquet, ORC or compressing writer still owed |
-| [filled-holes-make-false-conflict](filled-holes-make-false-conflict.md) | In a very sparse file, a transaction can lose a conflict to a write far away (open) |
+| [filled-holes-make-false-conflict](filled-holes-make-false-conflict.md) | In a very sparse file, a transaction could lose a conflict to a write far away |
 | [finalizer-that-calls-exit-publishes](finalizer-that-calls-exit-publishes.md) | A finalizer that called a file's `__exit__` published half of it |
 | [folder-swap-gives-enoent](folder-swap-gives-enoent.md) | A path that existed in every commit was not found |
 | [follower-advised-to-resume](follower-advised-to-resume.md) | A job that had only waited for a failed one gave advice that is refused |

@@ -12,7 +12,7 @@ use std::sync::Arc;
 
 use futures::stream::{self, FuturesUnordered, StreamExt};
 use pactfs_host::Host;
-use pactfs_namespace::{Draft, ExtentRun, Fragmented, Key, ReadView, Table};
+use pactfs_namespace::{Draft, ExtentRun, Fragmented, Holes, Key, ReadView, Table};
 use pactfs_types::block_manager::{Fetch, SourceRange};
 use pactfs_types::ticket::Receipt;
 use pactfs_types::{BlockId, NodeName, Position, SessionId, TxnId};
@@ -91,7 +91,8 @@ impl Shared {
                 let mut files: Vec<_> = self.view().fragmented_files(after).take(self.config.page).collect();
                 after = files.get(self.config.page - 1).map(|last| last.file);
                 files.retain(|file| file.queued <= quiet_since);
-                stream::iter(files).for_each_concurrent(FILES_AT_ONCE, |file| self.compact_file(file)).await;
+                let compact = |file| self.compact_file(file, round == IMPATIENT_ROUNDS);
+                stream::iter(files).for_each_concurrent(FILES_AT_ONCE, compact).await;
                 if after.is_none() {
                     break;
                 }
@@ -100,10 +101,15 @@ impl Shared {
         }
     }
 
-    /// A file with a run that could not be rewritten stays in the queue.
-    async fn compact_file(self: &Arc<Self>, fragmented: Fragmented) {
+    /// A file with a run that could not be rewritten, or a hole that could not be filled yet, stays in the queue.
+    async fn compact_file(self: &Arc<Self>, fragmented: Fragmented, is_impatient: bool) {
         let shared = self.clone();
-        let holes = self.host.blocking(move || shared.view().holes_policy(fragmented.file)).await;
+        let policy = move || shared.view().holes_policy(fragmented.file, || shared.coordinator.oldest_snapshot());
+        let holes = self.host.blocking(policy).await;
+        // Its newest holes cannot be filled yet, and it would be rewritten twice.
+        if !is_impatient && matches!(holes, Holes::Fill { oldest_snapshot } if oldest_snapshot < fragmented.queued) {
+            return;
+        }
         let (mut next, mut rewrites, mut all_rewritten) = (Some(0), FuturesUnordered::new(), true);
         while next.is_some() || !rewrites.is_empty() {
             if let Some(from) = next.filter(|_| rewrites.len() < RUNS_AT_ONCE) {
@@ -112,6 +118,7 @@ impl Shared {
                     move || shared.view().plan_compaction(fragmented.file, from, shared.layout.block_bytes, holes);
                 let plan = self.host.blocking(plan).await;
                 next = plan.next;
+                all_rewritten &= !plan.has_young_holes;
                 rewrites.extend(plan.run.map(|run| self.rewrite(run)));
             } else {
                 all_rewritten &= rewrites.next().await == Some(true);

@@ -23,6 +23,7 @@ use crate::rows::tombstones::{Loss, Tombstone, Turn};
 use crate::rows::{DirEntry, Inode, InodeActivity, add, size_key};
 use crate::sequencer::Draft;
 use crate::sequencer::blocks::{NewBlock, References};
+use crate::sequencer::compaction::FILLED_HOLE_BYTES_MAX;
 use crate::sequencer::deferred_work::DeferredWork;
 use crate::transaction::census::Census;
 use crate::transaction::{FileEdits, Merge, Patch, Touch, Transaction};
@@ -187,7 +188,12 @@ impl Draft {
             ..CHEAP_ERAS_MAX => cuts_more(cut, cut_allowance),
             eras => eras < ERAS_MAX && most <= allowance && cuts_more(cut, most),
         });
-        let met = holes.iter().flat_map(|hole| self.newest_extents(file, hole.clone()));
+        // Compaction dates a small hole by the row of the extent after it, so a punch rewrites that row too.
+        let reach = if patch.punches() { FILLED_HOLE_BYTES_MAX } else { 0 };
+        let met = holes.iter().flat_map(|hole| {
+            let next = self.newest_extents(file, hole.end..old_size.min(hole.end + reach)).take(1);
+            self.newest_extents(file, hole.clone()).chain(next)
+        });
         for stored in met.take_while(|stored| era_from.is_none_or(|cut| stored.row.extent.offset < cut)) {
             if replaced.last().is_none_or(|last| last.row != stored.row) {
                 replaced.push(stored);

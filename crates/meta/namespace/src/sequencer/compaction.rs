@@ -6,7 +6,13 @@
 //! versions of the old, so it cannot make a reader conflict.
 //!
 //! Extents cannot be joined across a hole, so a sparse file could gain more than one commit may copy or replace. In such
-//! a file alone, small holes are filled with zeros. Those count as newly written, since validation counts stored bytes.
+//! a file alone, small holes are filled with zeros.
+//!
+//! The zeros need a version that is no older than the hole, and a hole has no row. But whatever makes a small hole also writes
+//! the row of the extent after it: a punch rewrites that row, and after a truncation the extent is new. So the zeros join
+//! that extent, with the position of its row as their version. They do so only once every open transaction can see that row.
+
+use std::iter;
 
 use pactfs_types::config::{BLOCK_BYTES_MIN, COPIES_MIN};
 use pactfs_types::{BlockId, InodeId, Position, TxnId};
@@ -27,14 +33,16 @@ const PIECES_MIN: u32 = 8;
 /// A third of what one transaction can copy.
 const EXTENTS_BEFORE_FILLING: usize = 32 << 10;
 /// Local filesystems keep no smaller holes either.
-const FILLED_HOLE_BYTES_MAX: u64 = 4 << 10;
+pub(crate) const FILLED_HOLE_BYTES_MAX: u64 = 4 << 10;
 
 /// What compaction does with a file's small holes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Holes {
     Keep,
-    /// An open transaction that has read near one may lose a needless conflict, if somebody else changes the file.
-    Fill,
+    /// Those that were there at the oldest snapshot of any transaction that may still commit.
+    Fill {
+        oldest_snapshot: Position,
+    },
 }
 
 /// A file that has gained many small extents, or that uses little of some block.
@@ -52,6 +60,8 @@ pub struct CompactionPlan {
     pub run: Option<ExtentRun>,
     /// The offset to plan from next, unless the file is done.
     pub next: Option<u64>,
+    /// Whether it has passed a small hole that is too new to fill, so that the file should stay in the queue.
+    pub has_young_holes: bool,
 }
 
 /// Neighbouring extents of one file, to be rewritten as one block.
@@ -93,14 +103,14 @@ impl ExtentRun {
         Self { file, rows: Vec::new(), zeros_after: Vec::new(), bytes: 0, pieces: 0, frees_a_sparse_block: false }
     }
 
-    /// The size of the hole between the run and `next`, if it is to be filled.
-    fn zeros_before(&self, next: &FileExtent, holes: Holes) -> u32 {
+    /// The size of the hole between the run and `next`, or 0 if that is too large to fill.
+    fn small_hole_before(&self, next: &FileExtent) -> u32 {
         let hole = self.rows.last().map_or(0, |last| next.offset - last.extent.end());
-        if holes == Holes::Fill && hole <= FILLED_HOLE_BYTES_MAX { hole as u32 } else { 0 }
+        if hole <= FILLED_HOLE_BYTES_MAX { hole as u32 } else { 0 }
     }
 
-    fn push(&mut self, row: ExtentRow, sparse: bool, holes: Holes) {
-        let zeros = self.zeros_before(&row.extent, holes);
+    /// Adds `row`, after so many `zeros`.
+    fn push(&mut self, zeros: u32, row: ExtentRow, sparse: bool) {
         let follows = zeros == 0 && self.rows.last().is_some_and(|last| last.extent.is_stored_before(&row.extent));
         self.pieces += u32::from(!follows);
         self.bytes += zeros + row.extent.bytes;
@@ -129,32 +139,38 @@ impl<'a> ReadView<'a> {
     }
 
     /// Holes are filled only in a file with so many extents that it is on its way to being stuck.
-    pub fn holes_policy(self, file: InodeId) -> Holes {
-        self.stored_extents(file, 0..u64::MAX).nth(EXTENTS_BEFORE_FILLING).map_or(Holes::Keep, |_| Holes::Fill)
+    pub fn holes_policy(self, file: InodeId, oldest_snapshot: impl FnOnce() -> Position) -> Holes {
+        let is_scattered = self.stored_extents(file, 0..u64::MAX).nth(EXTENTS_BEFORE_FILLING).is_some();
+        if is_scattered { Holes::Fill { oldest_snapshot: oldest_snapshot() } } else { Holes::Keep }
     }
 
     /// Looks at a bounded stretch of a file, from offset `from`, for a run of at most about `block_bytes`.
     pub fn plan_compaction(self, file: InodeId, from: u64, block_bytes: u32, holes: Holes) -> CompactionPlan {
-        let mut run = ExtentRun::new(file);
-        for (seen, StoredExtent { row, .. }) in self.stored_extents(file, from..u64::MAX).enumerate() {
+        let (mut run, mut next, mut has_young_holes) = (ExtentRun::new(file), None, false);
+        for (seen, StoredExtent { row, written }) in self.stored_extents(file, from..u64::MAX).enumerate() {
             let sparse = self.block(row.extent.block).is_some_and(|block| block.is_sparse());
             let is_fine = !sparse && row.extent.bytes >= block_bytes / 2;
-            let added = run.zeros_before(&row.extent, holes) + row.extent.bytes;
-            let is_full = run.bytes + added > block_bytes || run.rows.len() == RUN_EXTENTS_MAX;
+            let mut zeros = match holes {
+                Holes::Fill { oldest_snapshot } if written <= oldest_snapshot => run.small_hole_before(&row.extent),
+                Holes::Fill { .. } => {
+                    has_young_holes |= run.small_hole_before(&row.extent) > 0;
+                    0
+                }
+                Holes::Keep => 0,
+            };
+            let is_full = run.bytes + zeros + row.extent.bytes > block_bytes || run.rows.len() == RUN_EXTENTS_MAX;
             if is_fine || is_full {
                 if run.is_worth_rewriting() || seen >= PLAN_EXTENTS_MAX {
-                    return CompactionPlan {
-                        run: Some(run).filter(ExtentRun::is_worth_rewriting),
-                        next: Some(row.extent.offset),
-                    };
+                    next = Some(row.extent.offset);
+                    break;
                 }
-                run = ExtentRun::new(file);
+                (run, zeros) = (ExtentRun::new(file), 0);
             }
             if !is_fine {
-                run.push(row, sparse, holes);
+                run.push(zeros, row, sparse);
             }
         }
-        CompactionPlan { run: Some(run).filter(ExtentRun::is_worth_rewriting), next: None }
+        CompactionPlan { run: Some(run).filter(ExtentRun::is_worth_rewriting), next, has_young_holes }
     }
 }
 
@@ -185,15 +201,19 @@ impl Draft {
         if block.bytes != run.bytes || block.copies.len() < COPIES_MIN.into() || self.view().block(id).is_some() {
             return false;
         }
-        let mut filled = run.extents().zip(run.zeros_after()).map(|(it, zeros)| it.end()..it.end() + u64::from(zeros));
-        if filled.any(|hole| !hole.is_empty() && self.view().stored_extents(file, hole).next().is_some()) {
-            return false;
-        }
         let mut new: Vec<ExtentRow> = Vec::new();
         let mut block_offset = 0;
-        for (row, zeros) in run.rows.iter().zip(run.zeros_after()) {
-            let extent = FileExtent { block: id, block_offset, bytes: row.extent.bytes + zeros, ..row.extent };
-            let row = ExtentRow { extent, version: if zeros > 0 { self.position() } else { row.version }, ..*row };
+        for (&StoredExtent { row, written }, zeros) in old.iter().zip(iter::once(0).chain(run.zeros_after())) {
+            let offset = row.extent.offset - u64::from(zeros);
+            let is_as_planned = || {
+                written <= oldest_snapshot
+                    && self.view().stored_extents(file, offset..row.extent.offset).next().is_none()
+            };
+            if zeros > 0 && !is_as_planned() {
+                return false;
+            }
+            let extent = FileExtent { offset, bytes: zeros + row.extent.bytes, block: id, block_offset };
+            let row = ExtentRow { extent, version: if zeros > 0 { written } else { row.version }, ..row };
             block_offset += row.extent.bytes;
             let class = |row: &ExtentRow| (row.copies, row.version.max(oldest_snapshot));
             if let Some(last) = new.last_mut()

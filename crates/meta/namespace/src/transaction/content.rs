@@ -121,6 +121,10 @@ impl Patch {
         gaps.map(move |hole| mem::replace(&mut start, hole.end)..hole.start).filter(|gap| !gap.is_empty())
     }
 
+    pub fn punches(&self) -> bool {
+        !self.punched.is_empty()
+    }
+
     pub fn cut(&self) -> Option<u64> {
         self.cut
     }

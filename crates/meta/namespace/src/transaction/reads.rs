@@ -13,9 +13,10 @@ use pactfs_types::{InodeId, Position, Read};
 use rustc_hash::FxHashMap;
 
 use super::merge::Merge;
-use crate::rows::extents::StoredExtent;
+use crate::rows::extents::{FileExtent, StoredExtent};
 use crate::rows::key::{Key, Table};
 use crate::rows::latest::Latest;
+use crate::rows::snapshot::Snapshot;
 use crate::rows::{Inode, InodeActivity, is_size_key};
 
 /// A transaction that has read more rows, listings and ranges than this can go on reading, but cannot write.
@@ -196,22 +197,26 @@ impl ReadSet {
         }
     }
 
-    /// The extents that validation would scan, once for each range that meets them.
-    pub fn extents_to_check(&self, latest: &impl Latest, snapshot: Position) -> impl Iterator<Item = StoredExtent> {
-        let changed = self.files.iter().filter(move |(file, _)| has_changed(**file, latest, snapshot));
+    /// The extents that validation may scan, once for each range that meets them.
+    pub fn extents_to_check(&self, latest: &impl Latest, snapshot: &Snapshot) -> impl Iterator<Item = StoredExtent> {
+        let changed = self.files.iter().filter(move |(file, _)| has_changed(**file, latest, snapshot.position()));
         changed.flat_map(move |(&file, reads)| {
-            reads.ranges.iter().flat_map(move |(&end, &(start, _))| latest.extents(file, start..end))
+            reads.ranges.iter().flat_map(move |(&end, &(start, stored_bytes))| {
+                let with_holes = if stored_bytes < end - start { start..end } else { end..end };
+                latest.extents(file, start..end).chain(snapshot.view().stored_extents(file, with_holes))
+            })
         })
     }
 
-    /// The reads that would come out differently now than they did at `snapshot`, even with `merge`.
+    /// The reads that would come out differently now than they did at the snapshot, even with `merge`.
     pub fn stale<'a>(
         &'a self,
         latest: &impl Latest,
-        snapshot: Position,
+        pinned: &Snapshot,
         merge: &Merge,
         checked: CheckedPrefix,
     ) -> impl Iterator<Item = Stale<'a>> {
+        let snapshot = pinned.position();
         let rows = self.rows.iter().filter(|(key, _)| !merge.drops(key)).filter_map(move |(key, read)| {
             let (key, how) = match merge.moved(key) {
                 Some(moved) if latest.view().row(&moved).is_some() => (moved, Read::Absence),
@@ -229,7 +234,7 @@ impl ReadSet {
         let stale = |inode: &InodeId, how, subject: &'a Subject| Stale { what: Contested::Inode(*inode), how, subject };
         let listings = self.listings.iter().filter(move |(folder, _)| inode_changed(**folder));
         let files = self.files.iter().filter(move |(file, _)| inode_changed(**file));
-        let files = files.filter(move |(file, reads)| !reads.hold(**file, latest, snapshot));
+        let files = files.filter(move |(file, reads)| !reads.hold(**file, latest, pinned));
         rows.chain(listings.map(move |(folder, subject)| stale(folder, Read::Listing, subject)))
             .chain(files.map(move |(file, reads)| stale(file, Read::Bytes, &reads.subject)))
     }
@@ -249,20 +254,26 @@ impl RowRead {
 }
 
 impl FileReads {
-    /// Bytes whose version is no later than the snapshot were there at the snapshot. So a range is unchanged if it has
-    /// no later bytes, and as many as it had: a truncate removes bytes without leaving a version.
-    fn hold(&self, file: InodeId, latest: &impl Latest, snapshot: Position) -> bool {
-        let old_bytes_in = |range: &Range<u64>| {
-            latest.extents(file, range.clone()).try_fold(0, |sum, stored| {
-                let part = stored.row.extent.cut_to(range.clone()).filter(|_| stored.row.version <= snapshot)?;
-                Some(sum + u64::from(part.bytes))
+    /// Bytes whose version is no later than the snapshot read as they did then. So a range is unchanged if it has no later
+    /// bytes, and still has all that it had: a truncation or a punch removes bytes without leaving a version.
+    fn hold(&self, file: InodeId, latest: &impl Latest, snapshot: &Snapshot) -> bool {
+        let bytes_in = |extent: FileExtent, range: Range<u64>| extent.cut_to(range).map_or(0, |it| u64::from(it.bytes));
+        let kept_bytes = |range: Range<u64>, had_holes: bool| {
+            latest.extents(file, range.clone()).try_fold(0, |sum, StoredExtent { row, written }| {
+                let part = row.extent.cut_to(range.clone()).filter(|_| row.version <= snapshot.position())?;
+                let part = part.offset..part.end();
+                // Compaction may have filled holes since, and its zeros must not make up for bytes that are gone.
+                Some(if had_holes && written > snapshot.position() {
+                    sum + snapshot.view().extents(file, part.clone()).map(|it| bytes_in(it, part.clone())).sum::<u64>()
+                } else {
+                    sum + (part.end - part.start)
+                })
             })
         };
         !self.is_whole
             && latest.view().size(file) >= self.size_at_least
-            && self
-                .ranges
-                .iter()
-                .all(|(&end, &(start, stored_bytes))| old_bytes_in(&(start..end)) == Some(stored_bytes))
+            && self.ranges.iter().all(|(&end, &(start, stored_bytes))| {
+                kept_bytes(start..end, stored_bytes < end - start) == Some(stored_bytes)
+            })
     }
 }

@@ -47,7 +47,7 @@ impl Transaction {
     }
 
     pub(crate) fn extents_to_check(&self, draft: &Draft) -> impl Iterator<Item = StoredExtent> {
-        self.reads.extents_to_check(draft, self.snapshot())
+        self.reads.extents_to_check(draft, &self.snapshot)
     }
 
     /// The conflict that it would lose if it wrote something and committed now.
@@ -56,7 +56,7 @@ impl Transaction {
     }
 
     fn first_conflict(&self, draft: &Draft, merge: &Merge) -> Option<Error> {
-        let stale = self.reads.stale(draft, self.snapshot(), merge, CheckedPrefix::default()).take(STALE_COMPARED_MAX);
+        let stale = self.reads.stale(draft, &self.snapshot, merge, CheckedPrefix::default()).take(STALE_COMPARED_MAX);
         let blamed = stale.map(|stale| (draft.authors.of(&stale.what.authored_row(), &self.user), stale));
         // Taking a removed tree apart changes all its rows. The name that somebody removed tells what happened.
         let (by, stale) = blamed.min_by_key(|(by, stale)| (by.is_none(), stale.how != Read::Name))?;
@@ -67,7 +67,7 @@ impl Transaction {
     /// changed since, so a transaction that is open for hours can be asked every second.
     pub fn looks_stale(&mut self, decided_rows: &DecidedRows) -> bool {
         let (decided, merge) = (decided_rows.store.applied(), self.plan_merge(decided_rows));
-        let is_stale = self.reads.stale(decided_rows, self.snapshot(), &merge, self.checked).next().is_some();
+        let is_stale = self.reads.stale(decided_rows, &self.snapshot, &merge, self.checked).next().is_some();
         // A name that merges has changed, and a later step may rule the merge out.
         if !is_stale && merge.is_empty() {
             self.checked = self.reads.checked_at(decided);
@@ -79,7 +79,7 @@ impl Transaction {
     pub fn contested(&self, draft: &Draft, limit: usize) -> Vec<Contested> {
         let merge = self.plan_merge(draft);
         self.reads
-            .stale(draft, self.snapshot(), &merge, CheckedPrefix::default())
+            .stale(draft, &self.snapshot, &merge, CheckedPrefix::default())
             .take(limit)
             .map(|stale| stale.what)
             .collect()

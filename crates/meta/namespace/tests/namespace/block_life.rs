@@ -1,6 +1,6 @@
 //! When blocks are kept and when they are freed, their copies, and compaction.
 
-use pactfs_namespace::{Adoption, Block, ExtentRun, Garbage, Holes, Key, NewBlock, Table};
+use pactfs_namespace::{Adoption, Block, CompactionPlan, ExtentRun, Garbage, Holes, Key, NewBlock, Table};
 use pactfs_types::{BlockId, CopyId, Position};
 
 use crate::harness::{BLOCK_BYTES, copies, datanode};
@@ -166,8 +166,13 @@ fn sparse() -> (Script, ExtentRun) {
         script.play(&format!("now write /f {} x", 2 * nth));
     }
     let file = script.fs.inode("/f");
-    assert_eq!(script.fs.view().holes_policy(file), Holes::Keep);
-    let run = script.fs.view().plan_compaction(file, 0, BLOCK_BYTES, Holes::Fill).run.unwrap();
+    assert_eq!(script.fs.view().holes_policy(file, || Position::NEWEST), Holes::Keep);
+    let run = script
+        .fs
+        .view()
+        .plan_compaction(file, 0, BLOCK_BYTES, Holes::Fill { oldest_snapshot: Position::NEWEST })
+        .run
+        .unwrap();
     (script, run)
 }
 
@@ -183,6 +188,45 @@ fn filled_holes_do_not_make_up_for_bytes_that_a_truncate_removed() {
     let (mut script, run) = sparse();
     assert!(script.play("a read /f 0 3; create /a").fs.compact(&run, Position::NEWEST));
     assert_eq!(only_block(script.play("now truncate /f 2; truncate /f 19 \n a commit => conflict")).1.bytes, 19);
+}
+
+/// Plans and swaps as the block manager would.
+fn fill(script: &mut Script) -> CompactionPlan {
+    let oldest_snapshot = script.snapshots().into_iter().min().unwrap_or(script.fs.store.applied());
+    let file = script.fs.inode("/f");
+    let plan = script.fs.view().plan_compaction(file, 0, BLOCK_BYTES, Holes::Fill { oldest_snapshot });
+    assert!(script.fs.compact(plan.run.as_ref().unwrap(), oldest_snapshot));
+    plan
+}
+
+#[test]
+fn filling_holes_makes_no_reader_lose_to_a_write_elsewhere() {
+    let (mut script, _) = sparse();
+    assert!(!fill(script.play("a read /f 4 1; create /a \n b read /f 3 9; create /b")).has_young_holes);
+    let file = script.fs.inode("/f");
+    script.fs.decide_all();
+    assert_eq!(script.fs.view().extents(file, 0..u64::MAX).count(), 1);
+    script.play("now write /f 18 Y; punch /f 0 1; truncate /f 13 \n a commit \n b commit");
+}
+
+#[test]
+fn a_hole_that_an_open_transaction_cannot_see_is_filled_only_once_that_has_ended() {
+    let (mut script, _) = sparse();
+    script.play("a read /f 5 1; create /a \n now write /f 6 Y");
+    assert!(fill(&mut script).has_young_holes);
+    script.play("a commit");
+}
+
+#[test]
+fn filled_holes_hide_no_punch_even_if_compaction_is_told_that_no_transaction_is_open() {
+    for (before, after) in [("punch /f 4 1", "stat /f"), ("stat /f", "punch /f 4 1")] {
+        let (mut script, run) = sparse();
+        script.play(&format!("a read /f 4 1; create /a \n b read /f 3 2; create /b \n now {before}"));
+        let holes = Holes::Fill { oldest_snapshot: Position::NEWEST };
+        let run = script.fs.view().plan_compaction(run.file(), 0, BLOCK_BYTES, holes).run.unwrap();
+        assert!(script.fs.compact(&run, Position::NEWEST));
+        script.play(&format!("now {after} \n a commit => conflict \n b commit => conflict"));
+    }
 }
 
 #[test]

@@ -291,8 +291,12 @@ impl World {
         }
         let path = self.path();
         let file = self.fs.stat(&path).ok();
-        self.planned =
-            file.and_then(|file| self.fs.view().plan_compaction(file.inode, 0, BLOCK_BYTES, Holes::Keep).run);
+        let holes = if self.tally.compactions.is_multiple_of(2) {
+            Holes::Keep
+        } else {
+            Holes::Fill { oldest_snapshot: Position::NEWEST }
+        };
+        self.planned = file.and_then(|file| self.fs.view().plan_compaction(file.inode, 0, BLOCK_BYTES, holes).run);
     }
 
     fn act(&mut self) {
@@ -478,13 +482,13 @@ fn usage_is_counted_exactly_after_an_upgrade_while_all_else_goes_on() {
 }
 
 /// The other tests here would pass if everything conflicted. Every byte written here is new, so a range has changed
-/// exactly if it reads differently.
+/// exactly if it reads differently, or if zeros that compaction stored there have been punched or cut off.
 #[test]
 fn a_read_conflicts_exactly_if_it_would_now_read_differently() {
-    for seed in 0..200 {
+    for (seed, fills_holes) in (0..200).flat_map(|seed| [(seed, false), (seed, true)]) {
         let (mut rng, mut script) = (StdRng::seed_from_u64(seed), Script::new());
         let fs = &mut script.play("now create /f").fs;
-        let mut readers = Vec::new();
+        let (mut readers, mut removals) = (Vec::new(), Vec::new());
         for byte in 1..=40 {
             let (path, data) = ("/f".parse().unwrap(), vec![byte; rng.random_range(1..6)]);
             let edit = match rng.random_range(0..8) {
@@ -493,27 +497,37 @@ fn a_read_conflicts_exactly_if_it_would_now_read_differently() {
                 2 => parse(&format!("punch /f {} 4", rng.random_range(0..60))).remove(0),
                 _ => Action::Write { path, at: WriteAt::Offset(rng.random_range(0..60)), data },
             };
+            removals.push(match &edit {
+                Action::Op(Op::Truncate { size, .. }) => *size..u64::MAX,
+                Action::Op(Op::PunchHole { range, .. }) => range.clone(),
+                _ => 0..0,
+            });
             let mut writer = fs.begin("admin");
             fs.run(&mut writer, &[edit]).unwrap();
             fs.commit(&writer).unwrap();
             fs.decide_all();
 
             let mut reader = fs.begin("admin");
-            let read = parse(&format!("read /f {} {}", rng.random_range(0..60), rng.random_range(1..8)));
+            let (offset, length) = (rng.random_range(0..60_u32), rng.random_range(1..8_u32));
+            let read = parse(&format!("read /f {offset} {length}"));
             let seen = fs.run(&mut reader, &read);
             fs.run(&mut reader, &parse(&format!("create /{byte}"))).unwrap();
-            readers.push((reader, read, seen));
+            readers.push((reader, read, seen, u64::from(offset)..u64::from(offset + length)));
 
-            let file = fs.inode("/f");
-            if let Some(run) = fs.view().plan_compaction(file, 0, BLOCK_BYTES, Holes::Keep).run {
-                assert!(fs.compact(&run, readers[0].0.snapshot()));
+            let (file, oldest_snapshot) = (fs.inode("/f"), readers[0].0.snapshot());
+            let holes = if fills_holes { Holes::Fill { oldest_snapshot } } else { Holes::Keep };
+            if let Some(run) = fs.view().plan_compaction(file, 0, BLOCK_BYTES, holes).run {
+                assert!(fs.compact(&run, oldest_snapshot));
             }
             if readers.len() > 5 {
-                let (reader, read, seen) = readers.remove(0);
+                let (reader, read, seen, range) = readers.remove(0);
                 let mut fresh = fs.begin("admin");
                 let met_the_end = matches!(seen.as_deref(), Ok([Seen::Bytes { end_of_file: true, .. }]));
                 let unchanged = fs.run(&mut fresh, &read) == seen;
-                assert!(fs.commit(&reader).is_ok() == unchanged || (met_the_end && unchanged), "seed {seed}: {read:?}");
+                let mut since = removals.iter().rev().take(readers.len());
+                let may_lose =
+                    met_the_end || fills_holes && since.any(|it| it.start < range.end && range.start < it.end);
+                assert!(fs.commit(&reader).is_ok() == unchanged || (may_lose && unchanged), "seed {seed}: {read:?}");
             }
         }
     }

@@ -143,7 +143,8 @@ fn the_original_may_be_compacted_between_two_rounds() {
     (fs.thresholds.round_extents_max, fs.thresholds.unstaged_bytes_max) = (3, 0);
     let (mut txn, file) = (begin(fs, "cp /f /g; write /g 12 y"), fs.inode("/f"));
     assert!(fs.draft().stage(&mut txn));
-    let run = fs.view().plan_compaction(file, 0, BLOCK_BYTES, Holes::Fill).run.unwrap();
+    let run =
+        fs.view().plan_compaction(file, 0, BLOCK_BYTES, Holes::Fill { oldest_snapshot: Position::NEWEST }).run.unwrap();
     assert!(fs.compact(&run, Position::NEWEST));
     fs.tidy(&[]);
     stage_all(fs, &mut txn);
