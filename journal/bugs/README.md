@@ -141,7 +141,7 @@ One file for each bug that was found in `e9bd3a6` or in its fixes. Each ends wit
 | [fsck-misses-ruined-segment-tables](fsck-misses-ruined-segment-tables.md) | Ruined segment tables passed `fsck`, and cost their copies at the next restart |
 | [fsck-skips-open-transactions-copies](fsck-skips-open-transactions-copies.md) | Rot in the copies of an open transaction passed `fsck`, and was signed for |
 | [fsck-times-out-on-large-namespace](fsck-times-out-on-large-namespace.md) | `fsck` timed out on a sound cluster with many files |
-| [fsck-times-out-on-many-folders](fsck-times-out-on-many-folders.md) | `fsck` can time out on a sound cluster that is nearly all folders |
+| [fsck-times-out-on-many-folders](fsck-times-out-on-many-folders.md) | `fsck` could time out on a sound cluster that was nearly all folders |
 | [fsspec-cache-acts-on-wrong-cluster](fsspec-cache-acts-on-wrong-cluster.md) | fsspec's cached instance went on using the first cluster |
 | [fsspec-cache-heeds-few-signs](fsspec-cache-heeds-few-signs.md) | fsspec's caches still uploaded half a file, or none, in silence |
 | [fsspec-cache-uploads-dropped-file](fsspec-cache-uploads-dropped-file.md) | fsspec's caches uploaded a text file that had been dropped half way |

@@ -379,12 +379,11 @@ impl Nemesis {
     }
 
     async fn inspect(&self) {
-        use pactfs_types::coordinator::Response::Compared;
         _ = self
             .operator
             .request(&Request::BlockManager(block_manager::Request::Rebalance { within_percent: 0 }))
             .await;
-        if let Ok(Compared(found)) = self.operator.request(&Request::CompareReplicas).await
+        if let Ok(found) = self.operator.compare_replicas().await
             && found != Default::default()
         {
             self.world.fail(format!("the members' stores differ: {found:?}"));

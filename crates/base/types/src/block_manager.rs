@@ -35,6 +35,8 @@ use crate::{BlockId, CopyId, FilesystemId, Incarnation, NodeName, Position, Reig
 
 /// The most items in any one list of a report or of orders.
 pub const ITEMS_MAX: usize = 4096;
+/// How long a request of `fsck` waits for the end of its work. It is well within any timeout of the caller's.
+pub const POLL_WAIT: Duration = Duration::from_millis(100);
 
 /// What [`Response::Waiting`] says when a request to forget a datanode has made its first change.
 pub const JUST_WRITTEN_OFF: &str = "it is written off, and its blocks are being copied elsewhere";

@@ -91,8 +91,8 @@ pub enum Request {
     /// Answered by `Transactions`. Users see their own.
     Transactions,
 
-    /// Answered by `Compared`. For administrators.
-    CompareReplicas,
+    /// Begins a comparison of the name-replicas, or asks after the one with this `id`. Answered by `Compared`. For administrators.
+    CompareReplicas { id: u64 },
     /// Answered by `Declared`. Any namenode takes this. For administrators.
     DeclareLost { namenode: Option<NodeName> },
     /// Puts a format in force, unless a later one is. Answered by `Done`. For administrators.
@@ -159,7 +159,8 @@ pub enum Response {
     Tickets(Vec<Signed<WriteTicket>>),
     Outcome(Outcome),
     Transactions(Vec<OpenTransaction>),
-    Compared(Comparison),
+    /// `None` while it goes on.
+    Compared(Option<Comparison>),
     /// Who was declared lost before.
     Declared(Option<NodeName>),
     Orders(Box<block_manager::Orders>),

@@ -12,7 +12,7 @@ use futures::FutureExt;
 use futures::channel::oneshot;
 use pactfs_host::{Instant, Task};
 use pactfs_namespace::{Block, PathSearch, ReadView};
-use pactfs_types::block_manager::Fsck;
+use pactfs_types::block_manager::{Fsck, POLL_WAIT};
 use pactfs_types::coordinator::Refusal;
 use pactfs_types::{BlockId, CopyId, InodeId, NodeName};
 use tokio::sync::watch;
@@ -22,8 +22,6 @@ use crate::registry::Datanode;
 use crate::shared::Shared;
 use crate::spread::{confinement, could_be_wider};
 
-/// How long a request waits for the end before it answers with the figures so far.
-const WAIT: Duration = Duration::from_secs(1);
 /// A run that nobody has asked after for this long gives way to a new one.
 const ABANDONED_AFTER: Duration = Duration::from_secs(5);
 /// A disk that takes so long over one read is given up. While nobody writes, it has no peers to be compared with.
@@ -52,7 +50,7 @@ type Ended = futures::future::Shared<oneshot::Receiver<()>>;
 impl Shared {
     pub async fn fsck(self: &Arc<Self>, id: u64) -> Result<Fsck, Refusal> {
         let (figures, ended) = self.join_or_start_fsck(id)?;
-        _ = self.host.timeout(WAIT, ended).await;
+        _ = self.host.timeout(POLL_WAIT, ended).await;
         let figures = figures.borrow().clone();
         if let Some(run) = self.fsck.lock().as_mut().filter(|run| run.id == id) {
             run.delivered = figures.finished;

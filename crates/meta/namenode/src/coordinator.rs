@@ -19,6 +19,7 @@ use crate::Config;
 use crate::admission::{Admission, Applicant, Permit};
 use crate::allowance::Allowances;
 use crate::auditor::Auditor;
+use crate::comparisons::Comparisons;
 use crate::disk_reserve::DiskReserve;
 use crate::file_leases::FileLeases;
 use crate::pins::{Inheritance, Pins};
@@ -51,6 +52,7 @@ pub(crate) struct Coordinator {
     /// Where losers wait to run alone, so that only one at a time holds up the pipeline.
     pub alone: tokio::sync::Mutex<()>,
     pub commits: parking_lot::Mutex<Commits>,
+    pub comparisons: Comparisons,
     /// Each session that this reign has yet to hear from in full holds a share of it.
     pub inheritance: Weak<Inheritance>,
     pub took_over: Instant,

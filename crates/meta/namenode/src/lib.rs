@@ -26,6 +26,7 @@
 mod admission;
 mod allowance;
 mod auditor;
+mod comparisons;
 mod config;
 mod coordinator;
 mod disk_reserve;

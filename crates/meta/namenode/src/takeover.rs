@@ -109,6 +109,7 @@ impl Coordinator {
                 alone: tokio::sync::Mutex::new(()),
                 overdrafts: Default::default(),
                 commits: Default::default(),
+                comparisons: Default::default(),
                 filesystem,
                 foreign_datanodes: Default::default(),
                 inheritance: Arc::downgrade(&inheritance),

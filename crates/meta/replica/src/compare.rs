@@ -52,9 +52,9 @@ pub async fn compare_replicas(leadership: &Leadership) -> Result<Comparison> {
     let (shared, me) = (&leadership.shared, leadership.shared.peers.me.name);
     let _held = shared.compare_lock.lock().await;
     let mut callers = dial_members(leadership).await?;
-    let (ours, theirs) = join(scrub::scrub(shared, 0), ask_all(&mut callers, Request::Scrub, Duration::MAX)).await;
+    let (ours, theirs) = join(scrub::scrub_now(shared), ask_all(&mut callers, Request::Scrub, Duration::MAX)).await;
     let mut damaged = shared.with(|core| core.node.status().damaged);
-    damaged.extend((ours == Condition::Damaged).then_some(me));
+    damaged.extend((ours.ok_or_else(failed)? == Condition::Damaged).then_some(me));
     for (caller, answer) in callers.iter().zip(theirs) {
         let Some(Response::Condition(condition)) = answer else { return Err(failed()) };
         damaged.extend((condition == Condition::Damaged).then_some(caller.peer));

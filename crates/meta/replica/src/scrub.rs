@@ -17,6 +17,7 @@ use crate::shared::ReplicaState;
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 /// Each reads 4 MiB. A start must not cost in proportion to the namespace.
 const STEPS_AT_START: usize = 32;
+const STEP_TIME_MAX: Duration = Duration::from_secs(20);
 const DAMAGED_PAUSE: Duration = Duration::from_secs(5);
 /// In the background, the disk is left alone for this many times as long as each read took.
 const REST_FACTOR: u32 = 3;
@@ -68,7 +69,7 @@ pub fn scrub_at_start(shared: &ReplicaState) {
 
 pub async fn scrub_forever(shared: Arc<ReplicaState>) {
     loop {
-        scrub(&shared, REST_FACTOR).await;
+        scrub(&shared, REST_FACTOR, Duration::MAX).await;
         let due = shared.host.now() + shared.config.scrub_pause;
         while {
             shared.host.sleep(DAMAGED_PAUSE.min(shared.config.scrub_pause)).await;
@@ -77,14 +78,19 @@ pub async fn scrub_forever(shared: Arc<ReplicaState>) {
     }
 }
 
-/// Reads the whole store and log from the disk.
-pub async fn scrub(shared: &Arc<ReplicaState>, rest_factor: u32) -> Condition {
+/// Scrubs at full speed, for a caller that waits for as long as that gets on. `None` if the disk does not answer.
+pub async fn scrub_now(shared: &Arc<ReplicaState>) -> Option<Condition> {
+    scrub(shared, 0, STEP_TIME_MAX).await
+}
+
+/// Reads the whole store and log from the disk, unless one step takes longer than `patience`.
+async fn scrub(shared: &Arc<ReplicaState>, rest_factor: u32, patience: Duration) -> Option<Condition> {
     let before = shared.with(|core| core.findings);
     let rest = async |began| shared.host.sleep((shared.host.now() - began) * rest_factor).await;
     let mut next = Ok(Some(Scrub::default()));
     while let Ok(Some(scrub)) = next {
         let began = shared.host.now();
-        next = shared.blocking(move |shared| shared.store.scrub(scrub)).await;
+        next = shared.host.timeout(patience, shared.blocking(move |shared| shared.store.scrub(scrub))).await.ok()?;
         rest(began).await;
     }
     if let Err(error) = &next {
@@ -93,12 +99,12 @@ pub async fn scrub(shared: &Arc<ReplicaState>, rest_factor: u32) -> Condition {
     let mut segment = Some(0);
     while let Some(after) = segment {
         let began = shared.host.now();
-        segment = shared.blocking(move |shared| shared.log.scrub(after)).await;
+        segment = shared.host.timeout(patience, shared.blocking(move |shared| shared.log.scrub(after))).await.ok()?;
         rest(began).await;
     }
-    shared.blocking(|shared| shared.log.scrub_promise()).await;
+    shared.host.timeout(patience, shared.blocking(|shared| shared.log.scrub_promise())).await.ok()?;
     shared.with(|core| core.findings.note_scrub(before, next.is_err()));
-    look(shared).await
+    shared.host.timeout(patience, look(shared)).await.ok()
 }
 
 /// Checks that the files are in place, and tells the state machine all that is known.

@@ -74,8 +74,8 @@ impl Inbound {
                     Box::new(move |_| Response::Digest(frozen.digest()))
                 }
                 (Request::Scrub, _) => {
-                    let condition = scrub::scrub(shared, 0).await;
-                    Box::new(move |_| Response::Condition(condition))
+                    let condition = scrub::scrub_now(shared).await;
+                    Box::new(move |_| condition.map_or(Response::Unable, Response::Condition))
                 }
                 (Request::Look, _) => {
                     let condition = scrub::look(shared).await;

@@ -4,8 +4,8 @@
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use pactfs_client::Client;
-use pactfs_types::{NodeName, Role};
+use pactfs_client::{Client, Options};
+use pactfs_types::{Identity, NodeName, Role};
 
 use super::{SECOND, path, play_adjusted, replace_coordinator};
 use crate::knobs::{BLOCK_SERVICE, Knobs};
@@ -209,5 +209,27 @@ fn a_silent_namenode_delays_no_write_once_the_others_have_room_again() {
         world.all(Role::Namenode).for_each(|it| it.disk().set_nearly_full(false));
         let longest = longest_write(&world, &client, SECOND).await;
         assert!(longest < SECOND / 2, "a write took {longest:?}");
+    });
+}
+
+#[test]
+fn fsck_waits_for_a_comparison_that_outlasts_its_timeout() {
+    play_adjusted(4, with_default_timeouts, |world| async move {
+        let network = world.fabric.attach(&world.director, Identity::new(Role::Admin, "admin"));
+        let options = Options { timeout: SECOND, ..Options::default() };
+        let hasty = Client::new(world.host.clone(), network, &world.knobs.roster, options);
+        longest_write(&world, &world.client(Role::User), 3 * SECOND).await;
+        let coordinator = world.wiretap.lock().view.as_ref().unwrap().coordinator;
+        let slow = &world.all(Role::Namenode).find(|it| it.name != coordinator).unwrap().environment;
+        // Its first reads take seconds. By the time that its store must be frozen, it is quick again.
+        let (usual, began) = (slow.disk_micros.swap(10_000_000, Relaxed), world.host.now());
+        let mend = async {
+            world.host.sleep(2 * SECOND).await;
+            slow.disk_micros.store(usual, Relaxed);
+        };
+        let compare = async { (hasty.compare_replicas().await, world.host.now() - began) };
+        let ((), (found, took)) = futures::future::join(mend, compare).await;
+        assert_eq!(found.unwrap(), Default::default());
+        assert!(took > SECOND);
     });
 }

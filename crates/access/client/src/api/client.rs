@@ -191,17 +191,25 @@ impl Client {
         }
     }
 
-    /// Compares the name-replicas. That is one request, in which each reads all its rows, so it is given time for them.
+    /// Compares the name-replicas, for as long as that takes. One that cannot be compared is tried again until the timeout.
     pub async fn compare_replicas(&self) -> Result<Comparison> {
-        /// About forty times what a row took on a fast disk.
-        const ROW_TIME: Duration = Duration::from_micros(100);
         let cluster = &self.login.cluster;
-        let answer = cluster.ask(&Request::BlockManager(block_manager::Request::Space)).await?;
-        let Response::BlockManager(block_manager::Response::Space(space)) = answer else { return Err(unexpected()) };
-        let rows = u32::try_from(space.files.saturating_add(space.blocks)).unwrap_or(u32::MAX);
-        match cluster.ask_until(&Request::CompareReplicas, cluster.deadline() + ROW_TIME * rows).await? {
-            Response::Compared(comparison) => Ok(comparison),
-            _ => Err(unexpected()),
+        let (mut id, mut give_up_at) = (cluster.host.random(), None);
+        loop {
+            let deadline = cluster.deadline();
+            match cluster.ask_until(&Request::CompareReplicas { id }, deadline).await {
+                Ok(Response::Compared(Some(comparison))) => return Ok(comparison),
+                Ok(Response::Compared(None)) => {}
+                Ok(_) => return Err(unexpected()),
+                Err(error) => {
+                    if error.kind != ErrorKind::Unavailable || cluster.host.now() >= *give_up_at.get_or_insert(deadline)
+                    {
+                        return Err(error);
+                    }
+                    cluster.host.sleep(block_manager::POLL_WAIT).await;
+                    id = cluster.host.random();
+                }
+            }
         }
     }
 

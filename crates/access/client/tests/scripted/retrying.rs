@@ -110,13 +110,11 @@ async fn a_put_whose_time_runs_out_as_it_asks_for_a_ticket_blames_the_datanodes(
 async fn comparing_many_rows_may_take_longer_than_the_timeout() {
     let timeout = Duration::from_secs(1);
     let stage = Stage::new("aaa", Options { timeout, ..patient() });
-    stage.world().file_count = 10_000_000;
-    stage.world().comparison_time = 2 * timeout;
-    // On a busy machine the question before it may time out, but not every time.
-    for _ in 0..10 {
-        if stage.client.compare_replicas().await.is_ok() {
-            return;
-        }
-    }
-    panic!("it never waits long enough");
+    // Twice the timeout, and then it must begin again.
+    stage.world().comparison_polls = 20;
+    stage.world().failing_comparisons = 1;
+    stage.client.compare_replicas().await.unwrap();
+
+    stage.world().failing_comparisons = u32::MAX;
+    assert_eq!(stage.client.compare_replicas().await.unwrap_err().kind, pactfs_types::ErrorKind::Unavailable);
 }

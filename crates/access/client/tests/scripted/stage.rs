@@ -90,9 +90,9 @@ pub struct World {
     pub swamped: bool,
     /// How long tickets take to reach the client.
     pub ticket_time: Duration,
-    /// How many files the coordinator claims, and how long it takes to compare them.
-    pub file_count: u64,
-    pub comparison_time: Duration,
+    /// How many more polls of a comparison are told that it goes on, and how many comparisons then fail.
+    pub comparison_polls: u32,
+    pub failing_comparisons: u32,
     /// The datanodes that it tells readers are down.
     pub down: Vec<NodeName>,
     pub side_reads: usize,
@@ -182,9 +182,8 @@ async fn act_coordinator(world: Arc<Mutex<World>>, call: Call<CoordinatorProtoco
     if matches!(answer, Some(Ok(Response::Tickets(_)))) && !ticket_time.is_zero() {
         tokio::time::sleep(ticket_time).await;
     }
-    if matches!(answer, Some(Ok(Response::Compared(_)))) {
-        let comparison_time = world.lock().comparison_time;
-        tokio::time::sleep(comparison_time).await;
+    if matches!(answer, Some(Ok(Response::Compared(None)))) {
+        tokio::time::sleep(block_manager::POLL_WAIT).await;
     }
     while matches!(answer, Some(Ok(Response::Located(_)))) && world.lock().holds_side_reads {
         tokio::time::sleep(Duration::from_millis(1)).await;
@@ -316,13 +315,15 @@ impl World {
             Request::BlockManager(block_manager::Request::Holders(_)) => {
                 Response::BlockManager(block_manager::Response::Holders(Vec::new()))
             }
-            Request::BlockManager(block_manager::Request::Space) => {
-                Response::BlockManager(block_manager::Response::Space(block_manager::Space {
-                    files: self.file_count,
-                    ..Default::default()
-                }))
+            Request::CompareReplicas { .. } if self.comparison_polls > 0 => {
+                self.comparison_polls -= 1;
+                Response::Compared(None)
             }
-            Request::CompareReplicas => Response::Compared(Default::default()),
+            Request::CompareReplicas { .. } if self.failing_comparisons > 0 => {
+                self.failing_comparisons -= 1;
+                return Some(Err(Error::unavailable("a name-replica is away")));
+            }
+            Request::CompareReplicas { .. } => Response::Compared(Some(Default::default())),
             _ => Response::Done,
         };
         (!self.mute).then_some(Ok(response))

@@ -133,7 +133,10 @@ async fn status(context: &Context, client: &Client) -> Result<()> {
 }
 
 async fn fsck(context: &Context, client: &Client) -> Result<()> {
+    let comparing = output::progress(None, "{spinner} comparing the name-replicas, {elapsed}");
+    comparing.enable_steady_tick(block_manager::POLL_WAIT);
     let replicas = client.compare_replicas().await?;
+    drop(comparing);
     let replicas_agree = replicas.damaged.is_empty() && replicas.odd.is_empty();
     let (id, progress) = (rand::random(), output::progress(None, "{spinner} {human_pos} copies read"));
     let found = loop {

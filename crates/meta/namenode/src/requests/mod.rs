@@ -120,10 +120,9 @@ impl Coordinator {
                 self.change(move |_, draft| draft.raise_format(format)).await?;
                 Ok(Response::Done)
             }
-            Request::CompareReplicas => {
+            Request::CompareReplicas { id } => {
                 require_admin(peer)?;
-                let comparison = self.leadership.compare_replicas().await;
-                comparison.map(Response::Compared).map_err(|error| Refusal::Busy(error.message))
+                Ok(Response::Compared(self.comparisons.poll(&self.host, &self.leadership, id).await?))
             }
             Request::Accounts(request) => self.serve_accounts(peer, request).await.map(Response::Accounts),
             Request::Query { .. }

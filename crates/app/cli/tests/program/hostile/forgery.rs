@@ -200,7 +200,7 @@ async fn each_role_has_only_its_own_operations() {
             Request::OpenSession { as_user: root.clone(), first: None, host: None },
             Request::Query { as_user: root.clone(), at: None, steps: vec![] },
             Request::DeclareLost { namenode: None },
-            Request::CompareReplicas,
+            Request::CompareReplicas { id: 1 },
             Request::Accounts(accounts::Request::Users),
             Request::Accounts(accounts::Request::ChangeUser {
                 name: "ada".into(),
