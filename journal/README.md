@@ -40,6 +40,7 @@ says what was measured and what was only reasoned. Figures are of the code at th
 | [reclaim-and-repair](reclaim-and-repair.md) | What do datanodes delete and copy, and on whose word? |
 | [racks](racks.md) | Who says which rack a machine is in, and how do blocks stay in two when racks fill up? |
 | [lost-blocks](lost-blocks.md) | How does `status` count lost blocks, and `fsck` name their files? |
+| [read-only-disks](read-only-disks.md) | What does a datanode do on a disk that has gone read-only? |
 | [top-folder](top-folder.md) | Why does a deployed cluster start with its top folder closed, and how? |
 | [copysets](copysets.md) | How does a worker write to few datanodes, and what does that cost repair? |
 | [taking-a-disk](taking-a-disk.md) | When is it safe to take a disk, and what may an operator be told while the coordinator does not know? |

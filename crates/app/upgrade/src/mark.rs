@@ -36,7 +36,9 @@ impl DataFolder {
         let format = parse(&content).unwrap_or(Format::FIRST);
         formats::known().check("the data folder", format).map_err(Error::msg)?;
         let opened = open(&disk)?;
-        disk.write_label()?;
+        if !disk.is_read_only() {
+            disk.write_label()?;
+        }
         let claimed = Self { disk: Arc::new(disk) };
         // What is there says as much as a new mark would, so a full disk need not keep a node down either.
         if let Err(error) = claimed.mark(format) {

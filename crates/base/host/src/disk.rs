@@ -12,7 +12,7 @@ pub const PAGE_BYTES: usize = 4096;
 
 /// Names are relative to the data folder, with `/` between their parts. The data folder itself is `""`.
 pub trait Disk: Send + Sync + 'static {
-    /// Opens a file for reading and writing.
+    /// Opens a file for reading and, unless the disk is read-only, for writing.
     fn open(&self, name: &str) -> io::Result<Arc<dyn File>>;
     /// Makes an empty file, in place of any of that name.
     fn create(&self, name: &str) -> io::Result<Arc<dyn File>>;
@@ -28,6 +28,11 @@ pub trait Disk: Send + Sync + 'static {
     /// Whether the next process would find this folder. It would not if the folder has been moved, or mounted over.
     fn is_in_place(&self) -> bool {
         true
+    }
+
+    /// Whether the kernel refuses every write, as ext4 has it do after an error.
+    fn is_read_only(&self) -> bool {
+        false
     }
 }
 

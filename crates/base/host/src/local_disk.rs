@@ -14,7 +14,7 @@ use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use rustix::fs::{Advice, AtFlags, Dir, FallocateFlags, Mode, OFlags};
+use rustix::fs::{Advice, AtFlags, Dir, FallocateFlags, Mode, OFlags, Timespec, Timestamps};
 use rustix::io::Errno;
 
 use crate::{Disk, DiskSpace, File, replace_file};
@@ -84,7 +84,10 @@ fn label(owner: &str) -> String {
 
 impl Disk for LocalDisk {
     fn open(&self, name: &str) -> io::Result<Arc<dyn File>> {
-        Ok(Arc::new(self.open_with(name, OFlags::RDWR)?))
+        Ok(Arc::new(match self.open_with(name, OFlags::RDWR) {
+            Err(error) if error.kind() == io::ErrorKind::ReadOnlyFilesystem => self.open_with(name, OFlags::RDONLY)?,
+            file => file?,
+        }))
     }
 
     fn create(&self, name: &str) -> io::Result<Arc<dyn File>> {
@@ -127,6 +130,12 @@ impl Disk for LocalDisk {
     fn is_in_place(&self) -> bool {
         let identity = |found: io::Result<fs::Metadata>| found.ok().map(|found| (found.dev(), found.ino()));
         identity(fs::metadata(&self.root)) == identity(self.folder.metadata())
+    }
+
+    /// It tries a write that takes no room, since newer kernels leave such a filesystem's mount flags as they were.
+    fn is_read_only(&self) -> bool {
+        let now = Timespec { tv_sec: 0, tv_nsec: rustix::fs::UTIME_NOW };
+        rustix::fs::futimens(&self.folder, &Timestamps { last_access: now, last_modification: now }) == Err(Errno::ROFS)
     }
 
     fn space(&self) -> io::Result<DiskSpace> {

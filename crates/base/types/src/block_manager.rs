@@ -79,6 +79,8 @@ pub struct Vitals {
     pub checking_for: Duration,
     /// How late its timers fire.
     pub lateness: Duration,
+    /// Its disk was read-only when it started. It serves what it has, and stores and deletes nothing.
+    pub is_read_only: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -130,6 +130,7 @@ pub enum Sickness {
     DiskHangs,
     /// Its process keeps being held up, as on a machine that is swapping or short of processors.
     Starved,
+    ReadOnlyDisk,
 }
 
 impl Sickness {
@@ -140,6 +141,10 @@ impl Sickness {
             Self::Starved => {
                 format!("{name} keeps being held up, so it is avoided; check its machine's load and memory.")
             }
+            Self::ReadOnlyDisk => format!(
+                "The disk of {name} is read-only, so it only serves reads, and its copies are being made elsewhere. \
+                 Once `pactfs admin wait-safe` returns, mend or replace the disk, and restart {name}."
+            ),
         }
     }
 }

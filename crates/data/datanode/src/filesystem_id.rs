@@ -56,6 +56,7 @@ pub fn record(disk: &dyn Disk, filesystem: FilesystemId) -> io::Result<()> {
 pub fn renew(disk: &dyn Disk, filesystem: FilesystemId) -> io::Result<()> {
     match disk.open(FILE).and_then(|file| file.read_all()) {
         Ok(content) if content == line(filesystem).repeat(LINES).as_bytes() => Ok(()),
+        _ if disk.is_read_only() => Ok(()),
         _ => record(disk, filesystem),
     }
 }
@@ -70,6 +71,7 @@ pub fn recover(disk: &dyn Disk, holds_copies: bool) -> io::Result<Option<Filesys
                  copy that file from another datanode of the same cluster, or empty the folder"
             )));
         }
+        None if disk.is_read_only() => return Err(io::Error::other("the data folder is read-only, and holds nothing")),
         None => {}
     }
     Ok(intact)

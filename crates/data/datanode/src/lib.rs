@@ -70,6 +70,9 @@ impl Datanode {
         let incarnation = Incarnation(host.random());
         let gate = Arc::new(TicketGate::new(name, config.ticket_key));
         tracing::info!(%name, %incarnation, used_bytes = store.usage().used_bytes, "datanode started");
+        if store.is_read_only() {
+            tracing::error!("the disk is read-only; serving what it holds until its copies have been made elsewhere");
+        }
 
         let service = Arc::new(BlockService {
             host: host.clone(),

@@ -108,7 +108,7 @@ impl VitalsMeter {
         Checking(self, began)
     }
 
-    pub fn vitals(&self, now: Instant) -> Vitals {
+    pub fn vitals(&self, now: Instant, is_read_only: bool) -> Vitals {
         let state = self.state.lock();
         let oldest = |begun: &[Instant]| begun.iter().min().map_or(Duration::ZERO, |began| now - *began);
         Vitals {
@@ -116,6 +116,7 @@ impl VitalsMeter {
             busy_for: oldest(&state.begun),
             checking_for: oldest(&state.checks_begun),
             lateness: state.waking.get(now).unwrap_or_default(),
+            is_read_only,
         }
     }
 

@@ -1,9 +1,9 @@
-//! Getting copies off datanodes: those that are written off, draining, or too full.
+//! Getting copies off datanodes: those that are written off, draining, read-only, or too full.
 //!
 //! - A written-off datanode's copies are *dropped* from the rows, not doomed. That makes their blocks short, so repair
 //!   finds them, in order of danger. If the datanode returns, its inventory offers them again, and each is adopted or
 //!   doomed as its block then stands.
-//! - A draining or too full datanode's copies are first made elsewhere, and then trimmed as surplus. A block never has
+//! - Any other's copies are first made elsewhere, and then trimmed as surplus. A block never has
 //!   fewer copies for being moved.
 
 use std::collections::BTreeMap;
@@ -87,7 +87,7 @@ impl Shared {
         }
         let reason = |it: &Datanode| {
             let relief = Relief { of: it.name, to: ReliefTarget::LessFullThan(rebalance.mean_fullness) };
-            match (it.row.written_off, it.row.draining) {
+            match (it.row.written_off, it.is_being_emptied()) {
                 (true, _) => Some(EvacuationReason::WrittenOff),
                 (_, true) => Some(EvacuationReason::Draining),
                 _ => rebalance.bytes_to_shed.contains_key(&it.name).then_some(EvacuationReason::TooFull(relief)),

@@ -236,7 +236,7 @@ pub fn surplus(
     wanted: u8,
     relieving: Option<NodeName>,
 ) -> Option<NodeName> {
-    let stays = |name| registry.get(name).filter(|datanode| datanode.is_trusted() && !datanode.row.draining);
+    let stays = |name| registry.get(name).filter(|datanode| datanode.is_trusted() && datanode.stays());
     let floor = Breadth::floor(registry, holders, wanted);
     let merit = |&leaver: &NodeName| {
         let rest: Sites =

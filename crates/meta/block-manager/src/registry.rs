@@ -105,6 +105,7 @@ impl Gauges {
             busy_for: Duration::ZERO,
             checking_for: Duration::ZERO,
             lateness: Duration::ZERO,
+            is_read_only: false,
         },
     };
 
@@ -154,16 +155,25 @@ impl Datanode {
     }
 
     pub fn sickness(&self) -> Option<Sickness> {
-        self.health.sickness.filter(|_| self.is_live())
+        self.is_read_only().then_some(Sickness::ReadOnlyDisk).or(self.health.sickness).filter(|_| self.is_live())
     }
 
     pub fn hangs(&self) -> bool {
         self.sickness() == Some(Sickness::DiskHangs)
     }
 
+    pub fn is_read_only(&self) -> bool {
+        self.gauges.vitals.is_read_only
+    }
+
+    /// Whether its copies are to be made elsewhere, and read from it meanwhile.
+    pub fn is_being_emptied(&self) -> bool {
+        self.row.draining || self.is_read_only()
+    }
+
     /// Whether its copies are meant to stay on it, though it may be down or full.
     pub fn stays(&self) -> bool {
-        !self.row.draining && !self.row.written_off
+        !self.is_being_emptied() && !self.row.written_off
     }
 
     /// The rack that it claims, if its machine is recorded in another. Nobody can tell which is right, so it takes no copies.

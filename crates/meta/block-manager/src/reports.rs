@@ -252,7 +252,8 @@ impl Shared {
         verdicts: Vec<Verdict>,
         is_idle: bool,
     ) -> Orders {
-        let delete = self.doomed(dialogue, name);
+        let can_delete = !self.registry.read().is(name, Datanode::is_read_only);
+        let delete = if can_delete { self.doomed(dialogue, name) } else { Vec::new() };
         let check = self.next_check(name, dialogue.joined_settled).await;
         let (ended, revoked) = {
             let mut watches = self.watches.lock();

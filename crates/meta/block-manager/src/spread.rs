@@ -10,14 +10,14 @@ use pactfs_namespace::{Block, Copies};
 use pactfs_types::BlockId;
 
 use crate::placement::{Breadth, Confinement, Distance, Sites};
-use crate::registry::DatanodeTable;
+use crate::registry::{Datanode, DatanodeTable};
 use crate::repair::{PassCursor, TopUp};
 use crate::shared::Shared;
 
 /// Of the copies that stay or, if all are being moved, of those. Until they have gone they are all that there is.
 fn staying_sites(registry: &DatanodeTable, copies: &Copies) -> Sites {
     let holders = || copies.iter().filter_map(|copy| registry.get(copy.0)).filter(|it| !it.row.written_off);
-    let do_all_leave = holders().all(|datanode| datanode.row.draining);
+    let do_all_leave = holders().all(Datanode::is_being_emptied);
     holders().filter(|datanode| do_all_leave || datanode.stays()).map(|datanode| datanode.site).collect()
 }
 

@@ -80,13 +80,14 @@ impl Shared {
             }
             datanode.doubt().map_or(Ok(()), Err)?;
             require(datanode.told_all_in >= Some(began), || format!("{name} has yet to report"))?;
-            require(only.is_none() || !has_copies(), || self.state_of_drain(&registry, view, name))?;
+            let must_be_empty = only.is_some() || datanode.is_read_only();
+            require(!must_be_empty || !has_copies(), || self.state_of_drain(&registry, view, name))?;
             datanode.doubt_about_disk(began).filter(|_| only.is_none()).map_or(Ok(()), Err)?;
         }
         if only.is_none() {
             // What is committed meanwhile is there alone.
             if let Some(confinement) = registry.confinement_by_deaths() {
-                let dead = registry.all().filter(|it| it.row.written_off && !it.row.draining);
+                let dead = registry.all().filter(|it| !it.stays() && !it.row.draining);
                 let dead = Vec::from_iter(dead.take(DEAD_NAMED_MAX).map(|datanode| &*datanode.name)).join(", ");
                 let place = confinement.words();
                 return Err(format!("the datanodes in service are {place}; start or forget the dead, such as {dead}"));
@@ -114,7 +115,7 @@ impl Shared {
         self.look_at_every_block(name, true).map_err(needed)?.map_or(Ok(()), Err)
     }
 
-    /// Why a draining datanode still has copies.
+    /// Why a datanode that is being emptied still has copies.
     fn state_of_drain(&self, registry: &DatanodeTable, view: ReadView, name: NodeName) -> Hazard {
         let is_moving = registry.all().any(|datanode| self.fetches.lock().is_busy(datanode.name));
         let Some(first) = view.copies_on(name, None).next().filter(|_| !is_moving) else {

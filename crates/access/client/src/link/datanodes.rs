@@ -103,7 +103,7 @@ impl Datanodes {
 
         let in_service = || {
             let serving = listed.iter().filter(|it| it.live && !it.draining && it.disputed_rack.is_none());
-            serving.filter(|it| it.sickness != Some(Sickness::DiskHangs))
+            serving.filter(|it| !matches!(it.sickness, Some(Sickness::DiskHangs | Sickness::ReadOnlyDisk)))
         };
         let several_racks = in_service().map(|info| &info.rack).collect::<BTreeSet<_>>().len() > 1;
         let several_hosts = in_service().map(|info| &info.host).collect::<BTreeSet<_>>().len() > 1;

@@ -283,3 +283,45 @@ fn lost_data_is_called_lost_and_fsck_names_every_path_of_its_files() {
     assert_eq!(found["damaged_files"], serde_json::json!(["/link", "/top", "/z/clone", "/z/y/f"]));
     cluster.try_sh("pactfs fsck").failed(1, "They damage /link");
 }
+
+/// The last copies are on a disk that has gone read-only, as ext4 does after an error.
+#[test]
+fn a_read_only_disk_is_served_and_emptied_and_serves_as_usual_once_it_is_mended() {
+    let cluster =
+        Cluster::with(ClusterShape { datanodes: 3, layout: Layout { copies: 2, ..small().layout }, ..small() });
+    if cluster.try_sh("unshare --mount mount --bind . .").code != Some(0) {
+        return crate::support::skip("it takes the right to mount");
+    }
+    let (data, dn1) = (random_bytes(600_000), folder(&cluster, "dn1"));
+    cluster.kill("dn3").unwrap();
+    cluster.put("/data", &data);
+    cluster.put("/removed", &data);
+    ["dn1", "dn2"].into_iter().for_each(|datanode| cluster.kill(datanode).unwrap());
+    fs::remove_dir_all(folder(&cluster, "dn2")).unwrap();
+    // Things that a start would tidy or mend.
+    cluster.sh(&format!(
+        "cd {dn1:?}; : > segments/000000ff; echo rot > owner; echo rot >> filesystem; pactfs rm /removed"
+    ));
+    cluster.sh(&format!(
+        r#"unshare --mount sh -ec 'mount --bind "$0" "$0"; mount -o remount,ro,bind "$0"; pactfs cluster start --dir cluster dn1' {dn1:?}"#
+    ));
+    assert!(cluster.cat("/data") == data);
+    eventually("it is named", || cluster.json("status")["sick_datanodes"]["dn1"] == "read_only_disk");
+
+    // With one other datanode the blocks have nowhere to go.
+    cluster.start("dn2").unwrap();
+    cluster.sh(&format!(
+        "{WAIT_SAFE} 2> said & until grep -q 'yet to move off dn1' said; do kill -0 $!; sleep 0.1; done; kill $!"
+    ));
+    cluster.start("dn3").unwrap();
+    cluster.put("/new", &data);
+    cluster.sh(&format!("{WAIT_SAFE}; pactfs fsck"));
+    assert!(!cluster.sh("pactfs blocks /data; pactfs blocks /new").contains("dn1"));
+
+    ["dn1", "dn2"].into_iter().for_each(|datanode| cluster.kill(datanode).unwrap());
+    assert!(cluster.cat("/data") == data && cluster.cat("/new") == data);
+    cluster.start("dn1").unwrap();
+    cluster.put("/mended", &data);
+    assert!(cluster.sh("pactfs blocks /mended").contains("dn1"));
+    eventually("it is well", || cluster.json("status")["sick_datanodes"] == json!({}));
+}

@@ -4,6 +4,7 @@
 //! - No byte leaves without having matched its sum.
 //! - A copy goes only when it is doomed, or is corrupt and a whole one has taken its place, and its space is then given back to the disk.
 //! - A failed fsync halts the process, since the kernel may have dropped the pages and would not say so again.
+//! - A store that is opened on a read-only disk only serves reads. It vouches for no copy, since it can sync none.
 //!
 //! For example, a block of 3 MiB arrives as three parts, in any order. They all queue in the same `lane`. The first
 //! reserves room for the whole block in that lane's segment, and each is written at its own offset there. After the
@@ -96,10 +97,14 @@ impl BlockStore {
         }))
     }
 
+    pub fn is_read_only(&self) -> bool {
+        self.volume.segments.is_read_only
+    }
+
     /// Stores a part. Returns the copy if the block is now whole and durable, or was already.
     pub async fn put(self: &Arc<Self>, part: BlockPart) -> Result<Option<StoredCopy>, Refusal> {
         // The lane would vouch for a copy that is here already.
-        self.read_if_unseen(part.whole.block).await?;
+        self.prepare_to_vouch(part.whole.block).await?;
         let lane = lane_of(&part.whole);
         let (answer, outcome) = oneshot::channel();
         let _waiting = self.lanes[lane].count_waiting(part.whole.block);
@@ -150,12 +155,15 @@ impl BlockStore {
 
     /// The copy of `block`, if the datanode may give its word for it.
     pub async fn vouch(self: &Arc<Self>, block: BlockId) -> Result<StoredCopy, Refusal> {
-        self.read_if_unseen(block).await?;
+        self.prepare_to_vouch(block).await?;
         self.held(block).ok_or(Refusal::NoCopy)?.vouch()
     }
 
     /// Anything may have happened to a copy while no process was running. Its condition then tells.
-    async fn read_if_unseen(self: &Arc<Self>, block: BlockId) -> Result<(), Refusal> {
+    async fn prepare_to_vouch(self: &Arc<Self>, block: BlockId) -> Result<(), Refusal> {
+        if self.is_read_only() {
+            return Err(Refusal::Full);
+        }
         let Some(copy) = self.volume.index.lock().unseen(block) else { return Ok(()) };
         if self.verify(copy).await == Err(Refusal::Busy) { Err(Refusal::Busy) } else { Ok(()) }
     }
@@ -266,8 +274,11 @@ impl BlockStore {
         }
     }
 
-    /// Gives back the space of doomed copies, of abandoned uploads, and of what the last crash left. Never returns.
+    /// Gives back the space of doomed copies, of abandoned uploads, and of what the last crash left, for as long as it is run.
     pub async fn tidy(self: Arc<Self>) {
+        if self.is_read_only() {
+            return;
+        }
         let store = self.clone();
         self.volume.host.blocking(move || warn_if_unfreed(store.volume.segments.sweep())).await;
         loop {

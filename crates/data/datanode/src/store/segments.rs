@@ -7,7 +7,8 @@
 //!
 //! A segment is filled once, from front to back, by one lane of one process. Deleting a copy punches a hole, and
 //! the last deletion removes the file; nothing is ever moved, so there is no compaction. A restart reads the tables,
-//! and the bytes only of copies whose fsync may not have finished.
+//! and the bytes only of copies whose fsync may not have finished. On a read-only disk it finds the same copies, and
+//! tidies and mends nothing.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
@@ -33,6 +34,8 @@ const OPEN_FILES_MAX: usize = 128;
 
 pub struct Segments {
     disk: Arc<dyn Disk>,
+    /// As it was at recovery.
+    pub is_read_only: bool,
     copies_max: u32,
     /// The segment that each lane is filling.
     filling: [Mutex<Option<Filling>>; LANES],
@@ -83,8 +86,11 @@ pub fn check_format(disk: &dyn Disk) -> io::Result<()> {
 impl Segments {
     /// Finds all durable copies.
     pub fn recover(disk: Arc<dyn Disk>, copies_max: u32, mut found: impl FnMut(CopyRecord)) -> io::Result<Self> {
-        disk.create_folder(FOLDER)?;
-        disk.sync_folder("")?;
+        let is_read_only = disk.is_read_only();
+        if !is_read_only {
+            disk.create_folder(FOLDER)?;
+            disk.sync_folder("")?;
+        }
         let mut state = SegmentsState::default();
         let mut table = Vec::new();
         for segment in disk.list(FOLDER)?.iter().filter_map(|name| u32::from_str_radix(name, 16).ok()) {
@@ -96,8 +102,8 @@ impl Segments {
                 tracing::error!(segment, %error, "cannot read a segment's table; carrying on without its copies");
                 continue;
             }
-            let records = Self::recover_segment(&*file, segment, &table)?;
-            if records.is_empty() {
+            let records = Self::recover_segment(&*file, segment, &table, is_read_only)?;
+            if records.is_empty() && !is_read_only {
                 disk.remove(&name(segment))?;
                 continue;
             }
@@ -105,9 +111,12 @@ impl Segments {
             state.unswept.push((segment, gaps(&records, size)));
             records.into_iter().for_each(&mut found);
         }
-        disk.sync_folder(FOLDER)?;
+        if !is_read_only {
+            disk.sync_folder(FOLDER)?;
+        }
         Ok(Self {
             disk,
+            is_read_only,
             copies_max: copies_max.min(SLOTS),
             filling: Default::default(),
             state: Mutex::new(state),
@@ -184,7 +193,7 @@ impl Segments {
         };
         for record in records.iter().filter(is_damaged) {
             let _rewriting = self.rewriting.lock();
-            if is_wanted(record) {
+            if is_wanted(record) && !self.is_read_only {
                 tracing::warn!(block = %record.copy.block, "a copy's slot is damaged; writing it again");
                 file.write_at(slot::offset(&record.place), &slot::encode(record))?;
                 file.sync()?;
@@ -194,8 +203,11 @@ impl Segments {
         Ok(file)
     }
 
-    /// Fails if the disk takes no writes, or the segments' folder is gone. A crash leaves a file that the next try replaces.
+    /// Fails if the disk has stopped taking writes, or the segments' folder is gone. A crash leaves a file that the next try replaces.
     pub fn try_disk(&self) -> io::Result<()> {
+        if self.is_read_only {
+            return self.disk.list(FOLDER).map(drop);
+        }
         self.disk.sync_folder(FOLDER)?;
         let file = self.disk.create(PROBE_FILE)?;
         let written = file.write_at(0, &[1]).and_then(|()| file.sync());
@@ -229,19 +241,23 @@ impl Segments {
     }
 
     /// The copies of one segment, in the order in which they lie.
-    fn recover_segment(file: &dyn File, segment: u32, table: &[u8]) -> io::Result<Vec<CopyRecord>> {
-        let (mut records, mut unmarked) = (Vec::new(), Vec::new());
+    fn recover_segment(file: &dyn File, segment: u32, table: &[u8], is_read_only: bool) -> io::Result<Vec<CopyRecord>> {
+        let (mut records, mut unmarked, mut torn) = (Vec::new(), Vec::new(), Vec::new());
         for (slot, number) in table.as_chunks().0.iter().zip(0..) {
             let Some(SegmentSlot { record, marked }) = slot::decode(segment, number, slot)? else { continue };
             if !marked {
                 if record.verify(file, || ()).is_err() {
-                    file.write_at(slot::offset(&record.place), &slot::EMPTY)?;
+                    torn.push(record.place);
                     continue;
                 }
                 unmarked.push(record.place);
             }
             records.push(record);
         }
+        if is_read_only {
+            return Ok(records);
+        }
+        torn.iter().try_for_each(|place| file.write_at(slot::offset(place), &slot::EMPTY))?;
         // A killed process leaves writes that are only in the page cache, and we are about to vouch for what we read.
         file.sync()?;
         unmarked.iter().for_each(|place| mark(file, place));

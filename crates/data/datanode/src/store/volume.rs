@@ -61,13 +61,13 @@ impl Volume {
     }
 
     /// Measures what the disk has free beyond the reserve, which on a small disk is a twentieth of it.
-    /// A folder that a restart would not find has no room.
+    /// A folder that a restart would not find has no room, and nor has a read-only one.
     pub fn measure_free_bytes(&self) -> u64 {
         let free_bytes = self
             .disk
             .space()
             .ok()
-            .filter(|_| self.disk.is_in_place())
+            .filter(|_| self.disk.is_in_place() && !self.segments.is_read_only)
             .map_or(0, |space| space.free_bytes.saturating_sub(self.reserved_bytes.min(space.total_bytes / 20)));
         self.disk_free_bytes.store(free_bytes, Ordering::Relaxed);
         free_bytes
