@@ -1,4 +1,4 @@
-# The transactions of a silent worker stay open for 40 s, where 20 are promised
+# The transactions of a silent worker stay open for 40 s, where 20 were promised
 
 **Showed.** An attempt's transaction was still listed after its worker had been stopped for 27 s.
 
@@ -13,7 +13,9 @@ If the attempt went on in a second transaction it would not be one, and since an
 So one promise has to give, and the fix stays because the bug before it was worse: a pause of 20 to 30 s threw away all of a worker's work, which may be hours. This one holds
 blocks and old versions for 20 s longer, and no lock. A worker that a scheduler has seen end [gets the usual 20 s](killed-workers-transactions-last-longer.md).
 
-**Test.** `bugs/open/silent-workers-transactions-last-longer` exits 1.
+Promise T15 read: "A transaction lives while its client runs, and is aborted when the client has been silent for 20 s." It now adds: "A worker's attempts get 40 s, unless a scheduler has seen its process end."
+
+**Test.** The reproduction asserted that such a transaction is gone after 27 s, which is the withdrawn wording. `the_transactions_of_a_silent_worker_outlast_its_attempts_and_then_expire` takes its place, and asserts both bounds: open after 27 s, and gone after 42.
 
 **Cost.** None.
 

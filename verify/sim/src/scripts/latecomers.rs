@@ -135,6 +135,32 @@ fn the_transactions_of_a_killed_worker_last_no_longer_than_any_clients() {
     });
 }
 
+#[test]
+fn the_transactions_of_a_silent_worker_outlast_its_attempts_and_then_expire() {
+    let adjust = |knobs: &mut Knobs| {
+        with_one_task(knobs, 60_000, Some((Stage::Map, 0)));
+        let pactfs_namenode::Config { key, layout, .. } = knobs.namenode.clone();
+        let usual = pactfs_namenode::Config::new(knobs.roster.clone(), key, layout);
+        (knobs.namenode.lease, knobs.namenode.worker_lease_min) = (usual.lease, usual.worker_lease_min);
+        knobs.options.renew_every = Options::default().renew_every;
+    };
+    play_adjusted(4, adjust, |world| async move {
+        let (jobs, job) = (world.job_client(), prepare(&world, "max_attempts = 1000").await);
+        let admin = world.client(Role::Admin);
+        let has_old_one = async || admin.transactions().await.unwrap().iter().any(|open| open.age_ms > 2000);
+        jobs.submit(&job).await.unwrap();
+        while !has_old_one().await {
+            world.host.sleep(SECOND / 10).await;
+        }
+        world.all(Role::Worker).flat_map(|machine| machine.process()).for_each(|process| process.pause());
+        let (paused, rates) = (world.host.now(), || world.machines.iter().map(|it| it.environment.clock_rate));
+        world.host.sleep(27 * SECOND * 1000 / rates().max().unwrap()).await;
+        assert!(has_old_one().await);
+        world.host.sleep(paused + 42 * SECOND * 1000 / rates().min().unwrap() - world.host.now()).await;
+        assert!(!has_old_one().await);
+    });
+}
+
 /// So it seems of one whose lines to the scheduler were reset, or whose name another process had before.
 #[test]
 fn a_worker_that_was_wrongly_said_to_have_ended_has_its_long_lease_again() {
