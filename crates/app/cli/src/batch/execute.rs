@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use serde::Serialize;
 
-use super::request::{BatchAction, BatchEdit, BatchRequest};
+use super::request::{BatchAction, BatchEdit, BatchRequest, not_begun};
 use crate::context::{Context, refuse_under_transaction};
 use crate::description::Description;
 
@@ -195,8 +195,4 @@ async fn stage(files: &Files, BatchEdit { op, write }: BatchEdit) -> Result<Chan
         change.write(&path, at, data).await?;
     }
     Ok(change)
-}
-
-fn not_begun() -> Error {
-    Error::invalid("no transaction has this label; send `begin` first")
 }

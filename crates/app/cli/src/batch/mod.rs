@@ -50,7 +50,8 @@ Under `pactfs run` or in a task, a request with no label joins that transaction,
   mkdir(path, parents?)  rename(from, to)  clone(from, to)  remove(path, recursive?)
 
 A line is unreadable if it is not JSON, has an op or a field that does not exist, lacks a field, or has a value of the
-wrong type. No transaction that it may have belonged to commits, and the command exits 1 at the end of input.
+wrong type. So is a change under a label that is not open, while another is. No transaction that such a line may have
+belonged to commits, and the command exits 1 at the end of input.
 
 `data` is base64. `commit` and `abort` end the transaction, whatever the reply.
 After not_found, exists, not_a_directory, is_a_directory, not_empty, invalid, denied or corrupt the

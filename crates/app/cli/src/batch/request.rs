@@ -128,12 +128,24 @@ impl RequestReader {
                 break BatchRequest::parse(text);
             }
         };
-        if let Some(doubt) = doubt {
+        if let Some(doubt) = self.doubt_label(&mut request, doubt) {
             request.unreadable_line = Some(self.lines);
             self.note_unreadable(doubt, &request);
         }
         self.follow_label(&mut request);
         Ok(Some(request))
+    }
+
+    /// A label that is not open may be a misspelling of any that is, whose other requests would all succeed.
+    fn doubt_label(&self, request: &mut BatchRequest, doubt: Option<Doubt>) -> Option<Doubt> {
+        if self.open.is_empty() || request.label.as_ref().is_none_or(|label| self.open.contains_key(label)) {
+            return doubt;
+        }
+        if matches!(request.action, Ok(BatchAction::Edit(_))) {
+            request.action = Err(not_begun());
+            return Some(Doubt::AnyOpen);
+        }
+        doubt.and(Some(Doubt::AnyOpen))
     }
 
     fn note_unreadable(&mut self, doubt: Doubt, request: &BatchRequest) {
@@ -206,6 +218,10 @@ impl BatchRequest {
         let action = if op == "commit" || op == "abort" { Ok(BatchAction::RefusedEnd(error)) } else { Err(error) };
         (Self { id: exact(&id, line, "id"), label: label(&txn, line), action, unreadable_line: None }, Some(doubt))
     }
+}
+
+pub fn not_begun() -> Error {
+    Error::invalid("no transaction has this label; send `begin` first")
 }
 
 fn label(txn: &Value, line: &[u8]) -> Option<String> {
@@ -286,6 +302,9 @@ impl Fields<'_> {
             "write" => return write(path?, WriteAt::Offset(self.offset.ok_or_else(|| missing("offset"))?)),
             "append" => return write(path?, WriteAt::End),
             "mkdir" => Op::Mkdir { path: path?, parents: self.parents == Some(true), mode: None },
+            "create" if self.data.as_ref().is_some_and(|data| !data.0.is_empty()) => {
+                return Err(unreadable("create makes an empty file, and takes no `data`; use write".to_owned()));
+            }
             "create" => Op::Create { path: path?, if_exists: IfExists::Refuse, mode: None },
             "truncate" => Op::Truncate { path: path?, size: self.size.ok_or_else(|| missing("size"))? },
             "rename" => ends.map(|(from, to)| Op::Rename { from, to, replace: true })?,
