@@ -61,10 +61,17 @@ pub fn copy_pairs(text: &mut Text, split: &Split) -> Result<()> {
     while let Some(read) = next_read(text, split)? {
         let (line, name_bytes) = title_in(text.window());
         if let Some(previous_position) = previous_position {
+            let is_same_end = |number| mate_number(&previous.line, previous.name_bytes) == Some(number);
+            if mate_is_due && mate_number(line, name_bytes).is_some_and(is_same_end) {
+                let [first, second] = [excerpt(&previous.line), excerpt(line)];
+                return Err(Error::Malformed(format!(
+                    "the reads {first} and {second} should be a pair, but both are the same end, as when one has lost \
+                     its mate or a file was interleaved with itself"
+                )));
+            }
             if are_mates(previous.name(), &line[..name_bytes]) {
                 names_count = true;
             } else if mate_is_due {
-                names_count |= mate_number(&previous.line).is_some_and(|number| mate_number(line) == Some(number));
                 first_mismatch.get_or_insert_with(|| [excerpt(&previous.line), excerpt(line)]);
             } else if previous_position > text.boundary() {
                 return Ok(());
@@ -151,8 +158,8 @@ fn are_mates(first: &[u8], second: &[u8]) -> bool {
 }
 
 /// Which mate a read says that it is, as in `@name/1` or Illumina's `@name 1:N:0`.
-fn mate_number(title: &[u8]) -> Option<u8> {
-    match title.split_at(name(title).len()) {
+fn mate_number(title: &[u8], name_bytes: usize) -> Option<u8> {
+    match title.split_at(name_bytes) {
         ([.., b'/', number @ (b'1' | b'2')], _) | (_, [_, number @ (b'1' | b'2'), b':', b'N' | b'Y', ..]) => {
             Some(*number)
         }
@@ -185,6 +192,9 @@ fn next_read(text: &mut Text, split: &Split) -> Result<Option<Read>> {
     if text.window().first() != Some(&b'@') {
         if !skip_blank_lines(text)? {
             return Ok(None);
+        }
+        if text.window().starts_with("\u{feff}".as_bytes()) {
+            return refuse(text, "begins with a byte order mark, as some editors add; save the file without it");
         }
         if text.window()[0] != b'@' {
             return refuse(text, "does not begin with @");

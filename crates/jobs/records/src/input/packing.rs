@@ -86,6 +86,11 @@ impl<'a> Stream<'a> {
         match (unpacked, stored.failure.take()) {
             (_, Some(failure)) => Err(Error::Read(failure)),
             (Ok(bytes), None) => Ok(bytes == STEP_BYTES),
+            // Only its words tell this of zstd.
+            (Err(why), None) if why.to_string().contains("memory") => Err(Error::Malformed(format!(
+                "the {packing} file needs too much memory to unpack; pack it anew with a window of at most 128 MiB, \
+                 or unpack it in the command, with `format = \"bytes\"`"
+            ))),
             (Err(why), None) => Err(Error::Malformed(format!("the {packing} file is truncated or damaged: {why}"))),
         }
     }

@@ -388,6 +388,32 @@ fn a_packed_file_that_is_cut_off_is_an_error() {
 }
 
 #[test]
+fn a_file_that_was_interleaved_with_itself_is_an_error() {
+    for end in ["/1", "/2", " 1:N:0"] {
+        let text: String = (0..40).map(|number| read(&format!("r{}{end}", number / 2), "FFFF")).collect();
+        for result in every_way(RecordFormat::FastqInterleaved, &text) {
+            assert_says(result, "both are the same end");
+        }
+    }
+}
+
+#[test]
+fn a_byte_order_mark_before_a_read_is_named() {
+    for result in every_way(RecordFormat::Fastq, &format!("\u{feff}{}", sample_pairs())) {
+        assert_says(result, "byte order mark");
+    }
+}
+
+#[test]
+fn a_sound_file_with_a_huge_window_is_not_called_damaged() {
+    let mut encoder = zstd::Encoder::new(Vec::new(), 1).unwrap();
+    encoder.window_log(28).unwrap();
+    encoder.write_all(b"line\n").unwrap();
+    let file = encoder.finish().unwrap();
+    assert_says(split(RecordFormat::Lines, &file, u64::MAX), "the zstd file needs too much memory");
+}
+
+#[test]
 fn bgzf_may_lack_its_last_block_only_if_that_is_allowed() {
     let (text, end_bytes) = (sample_pairs(), bgzf(b"", 1).len());
     let file = bgzf(text.as_bytes(), 100);

@@ -36,9 +36,12 @@ pub(crate) fn flaw_in(line: &[u8], rules: InputRules) -> Option<&'static str> {
 
 /// Takes off what an editor does not show. A line need not be UTF-8.
 fn trim(line: &[u8]) -> &[u8] {
-    // Zero-width spaces, marks of direction, the byte order mark, and the end of a DOS file.
-    let is_blank =
-        |it: char| it.is_whitespace() || matches!(it, '\u{200b}'..='\u{200f}' | '\u{2060}' | '\u{feff}' | '\x1a');
+    // Zero-width spaces, marks of direction, the soft hyphen, the byte order mark, and the end of a DOS file.
+    let is_blank = |it: char| {
+        it.is_whitespace()
+            || matches!(it, '\u{200b}'..='\u{200f}' | '\u{202a}'..='\u{202e}' | '\u{2060}'..='\u{2069}')
+            || matches!(it, '\u{ad}' | '\u{feff}' | '\x1a')
+    };
     let start = line.utf8_chunks().next().map_or("", |chunk| chunk.valid());
     let line = &line[start.len() - start.trim_start_matches(is_blank).len()..];
     let end = line.utf8_chunks().last().filter(|chunk| chunk.invalid().is_empty()).map_or("", |chunk| chunk.valid());
@@ -56,5 +59,11 @@ mod tests {
         assert_eq!(lines(InputRules::Current), [(1, &b"a"[..]), (4, b"b\tc"), (5, b"\xe9")]);
         assert_eq!(lines(InputRules::FirstRelease)[..2], [(1, &b"a "[..]), (2, b" ")]);
         assert_eq!(lines(InputRules::FirstRelease).len(), 6);
+    }
+
+    #[test]
+    fn a_name_loses_the_marks_that_pasting_leaves_around_it() {
+        let text = "\u{202a}a\u{202c}\n\u{2068}\u{2069}\nb\u{ad}\n";
+        assert_eq!(Vec::from_iter(task_lines(text.as_bytes(), InputRules::Current)), [(1, &b"a"[..]), (3, b"b")]);
     }
 }
