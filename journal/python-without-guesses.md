@@ -20,7 +20,7 @@ State rules that can be kept, and delete the rest. [The guide](../docs/guides/py
 | transactions | `txn.filesystem()` is bound for life. `with spec.transaction` has fsspec's meaning. | `_workers.py` (189), `OuterBlock`, `_FilledStack`, `_Ending` |
 | caches | They are fsspec's. We give them an exact `ukey`. | `_layers.py` (394), the patches of `FSMap`, the compressors that were registered again |
 
-The package went from 3,226 lines to 2,278. `fsspec.py` is split into the shared filesystem, `_backend.py` and `_copying.py`.
+The package went from 3,226 lines of Python to 2,390, so 836 went. Its Rust grew from 596 lines to 740. `fsspec.py` is split into the shared filesystem, `_backend.py` and `_copying.py`.
 Beside 10 million objects, a transaction on an `ExitStack` that wrote a small gzip file took 4.2, 2.0 and 1.1 ms of CPU. On Python 3.14, 5,101 real signals
 into `with spec.transaction` lost no later write.
 
@@ -28,7 +28,8 @@ into `with spec.transaction` lost no later write.
 
 - **The check for `__del__` looks at the call stack.** It is one line, on `traceback.walk_stack`, and takes only functions' names. Python shows a finalizer
   nowhere else: the exception has been cleared by then. Without it, a `ParquetWriter` that is dropped after an error replaces a good file with a valid, short one.
-  Its price is that fsspec's zip filesystem, which before 2027.1 closes its file only in `__del__`, must be given a file. Writing to a `zip://` URL is discarded with a warning, where it was refused.
+  Its price is that fsspec's zip filesystem, which before 2027.1 closes its file only in `__del__`, must be given a file, and that a write to a `zip://` URL is lost.
+  This is the one place where the package still looks at frames. It stays: with it switched off, a dropped writer replaced a file of 100 rows by a valid one of 10, and nothing said so.
 - **Arrow's C++ destructors and `simplecache` were not won back.** A destructor's `close` reaches Python exactly as the program's own does. A cache's upload after
   an exception is a `put` that begins inside an `except` block, as saving a log does. Refusing either would be a guess. A transaction undoes both.
 - **A change by URL on another thread, or in a child, is still refused while a block is open.** That needs no patch, only a list of open blocks (`_open_blocks.py`).
@@ -49,13 +50,26 @@ On Python 3.14 the sweeps of Ctrl-C hung. There a signal can be raised between a
 signals into a loop of `with lock: pass`, 11,243 left it taken on 3.14.8, and none on 3.10.13. A file now takes its lock and notes that in one call into C, and
 starting a transaction no longer uses `tempfile`, which has such a lock.
 
+## A file that is lost where nothing can be raised
+
+At first such a file got only a `RuntimeWarning`. [An independent test](reviews/python-and-inputs.md) lost files that way in programs that looked sound, and that exited 0. The options:
+
+- **Save it, as a local file would be.** A `GzipFile` writes its trailer whether it is closed or dropped halfway, so this publishes half a file that looks whole.
+- **Refuse to open it.** `fsspec.open(...).open()` makes the same calls as the `with` statement, and a `zip://` URL the same as a zip filesystem. Telling them apart needs a patch or frames.
+- **Chosen: report it later, as Linux does a failed write-back.** The process's next change raises `FileLost`, or else it exits 1. The exception is no `OSError`, or
+  `except OSError: pass` around a `mkdir` would use the report up.
+
+The exit is checked in glibc's `on_exit`. Python's `atexit` does not know the status, and could set it only by `os._exit`, which skips the flush of local files.
+The price is one `FileLost` too many after a library has both raised and dropped its files, as `pyarrow.dataset.write_dataset` does.
+Tests that drop a file outside a transaction now also expect the report, and any other test fails if it leaves one. `test_a_started_one_that_is_never_ended…` expects exit 1 in place of 0.
+
 ## The open bugs
 
 | bug | now | test |
 |---|---|---|
 | `pyarrow-publishes-half-a-file` | the rule for `close` | `test_a_transaction_takes_back_such_a_file_if_the_failure_leaves_its_block`, `test_closing_a_file_beneath_an_open_writer_saves_just_what_reached_it` |
 | `commit-refuses-finished-file` | a commit refuses every open file, and takes every closed one | `test_a_commit_takes_a_closed_file_whatever_holds_it` |
-| `ctrl-c-leaves-started-transaction-open` | cannot happen to `txn.filesystem()`; the old form warns at exit | `test_ctrl_c_lets_no_bound_transaction_swallow_later_writes_however_it_was_begun` |
+| `ctrl-c-leaves-started-transaction-open` | cannot happen to `txn.filesystem()`; the old form exits 1 | `test_ctrl_c_lets_no_bound_transaction_swallow_later_writes_however_it_was_begun` |
 | `queued-work-outlives-failed-transaction` | cannot happen to `txn.filesystem()` | `test_work_that_outlives_a_failed_block_commits_nothing` |
 | `cached-patch-undoes-own-transactions-write` | an upload is one write of the whole file | `test_a_caches_upload_belongs_to_the_transaction_beneath` |
 | `cache-keeps-failed-runs-write`, `compressed-cache-keeps-aborted-write` | exact with `check_files=True` | `test_nor_of_a_run_that_fails`, `test_nor_of_fsspecs_own_block` |

@@ -130,6 +130,8 @@ class Client(Files):
     def _opened_for_writing(self, file: IO[Any]) -> None:
         if self.joined:
             _io.raw_of(file).owe_to(self._native)
+        else:
+            _io.raw_of(file).owe_to_process()
 
 
 class _Part(Files):
@@ -174,6 +176,8 @@ class Transaction(Files):
             raise errors._of("expired", f"transaction {self.id} has been aborted; begin another")
         try:
             self._writers.check_finished()
+            if not self._ended:
+                _io.report_losses()
         except BaseException:
             self.abort()
             raise

@@ -75,53 +75,53 @@ class Files:
 
     def put(self, path: Path, data: Data) -> None:
         """Makes `data` the file's whole content, and makes its missing parents."""
-        self._native.put(os.fspath(path), _as_bytes(data))
+        self._to_change().put(os.fspath(path), _as_bytes(data))
 
     def write(self, path: Path, offset: int, data: Data) -> None:
         """Creates the file if it is missing, but not its parents. A gap reads as zeros."""
-        self._native.write(os.fspath(path), offset, _as_bytes(data))
+        self._to_change().write(os.fspath(path), offset, _as_bytes(data))
 
     def append(self, path: Path, data: Data) -> None:
         """Writes wherever the file ends at commit, so appends never conflict. Creates the file if it is missing."""
-        self._native.append(os.fspath(path), _as_bytes(data))
+        self._to_change().append(os.fspath(path), _as_bytes(data))
 
     def truncate(self, path: Path, size: int) -> None:
-        self._native.truncate(os.fspath(path), size)
+        self._to_change().truncate(os.fspath(path), size)
 
     def mkdir(self, path: Path, *, parents: bool = False) -> None:
         """With `parents`, as `mkdir -p`."""
-        self._native.mkdir(os.fspath(path), parents)
+        self._to_change().mkdir(os.fspath(path), parents)
 
     def rename(self, source: Path, target: Path, *, replace: bool = True) -> None:
         """As rename(2). Without `replace`, fails if `target` exists."""
-        self._native.rename(os.fspath(source), os.fspath(target), replace)
+        self._to_change().rename(os.fspath(source), os.fspath(target), replace)
 
     def copy(self, source: Path, target: Path, *, recursive: bool = False) -> None:
         """Shares blocks, and copies no bytes. Replaces a file, never a folder. Follows a link, unless `recursive`."""
-        self._native.copy(os.fspath(source), os.fspath(target), recursive)
+        self._to_change().copy(os.fspath(source), os.fspath(target), recursive)
 
     def remove(self, path: Path, *, recursive: bool = False) -> None:
         """Removes a file, a link or an empty folder; or with `recursive`, anything."""
-        self._native.remove(os.fspath(path), recursive)
+        self._to_change().remove(os.fspath(path), recursive)
 
     def link(self, target: Path, path: Path) -> None:
-        self._native.link(os.fspath(target), os.fspath(path))
+        self._to_change().link(os.fspath(target), os.fspath(path))
 
     def symlink(self, target: Path, path: Path) -> None:
-        self._native.symlink(os.fspath(target), os.fspath(path))
+        self._to_change().symlink(os.fspath(target), os.fspath(path))
 
     def chmod(self, path: Path, mode: int) -> None:
-        self._native.chmod(os.fspath(path), mode)
+        self._to_change().chmod(os.fspath(path), mode)
 
     def chown(self, path: Path, owner: str | None = None, group: str | None = None) -> None:
-        self._native.chown(os.fspath(path), owner, group)
+        self._to_change().chown(os.fspath(path), owner, group)
 
     def create_snapshot(self, name: str) -> None:
         """Refused inside a transaction, whose changes it would lack."""
-        self._native.create_snapshot(name)
+        self._to_change().create_snapshot(name)
 
     def delete_snapshot(self, name: str) -> None:
-        self._native.delete_snapshot(name)
+        self._to_change().delete_snapshot(name)
 
     @overload
     def open(self, path: Path, mode: BinaryMode, *, buffering: int = ..., parents: bool = ...) -> BinaryIO: ...
@@ -165,6 +165,8 @@ class Files:
         letters = [letter for letter in mode if letter in "rwxa"]
         if len(letters) != 1 or not set(mode) <= set("rwxa+bt") or {"b", "t"} <= set(mode):
             raise ValueError(f"invalid mode: {mode!r}")
+        if letters != ["r"] or "+" in mode:
+            _io.report_losses()
         if letters == ["r"] or "+" in mode:
             raw: _io.Raw = self._open_transactional(path, letters[0], "+" in mode, parents)
         else:
@@ -239,6 +241,11 @@ class Files:
         if self._in_transaction and stat["kind"] == "file":
             parts.append(self._native.extents(path))
         return hashlib.sha256(json.dumps(parts).encode()).hexdigest()
+
+    def _to_change(self) -> _native.Files:
+        """A program that believes a lost file saved may be about to remove its source, or to mark it as done."""
+        _io.report_losses()
+        return self._native
 
     def _consistent(self) -> Files:
         """The same, for reads that must all see one moment."""

@@ -6,6 +6,9 @@ transaction: the caller's, or one of its own that commits when it closes.
 Python has one `close` for "done" and for "clean up", and libraries call it for both. The rule here goes only by what
 Python states. A file is discarded if an exception leaves its block, if it is closed while this thread handles a newer
 exception or runs a `__del__`, or if it is never closed. Any other `close` saves it.
+
+No exception tells the program of the last two. So the file's transaction refuses to commit, or if it has none, the
+process's next change or its exit fails (src/unsaved.rs).
 """
 
 from __future__ import annotations
@@ -46,6 +49,13 @@ def _in_finalizer() -> bool:
     return any(caller.f_code.co_name == "__del__" for caller, _ in traceback.walk_stack(None))
 
 
+def report_losses() -> None:
+    """Raises, once, for the files that were lost outside a transaction with nobody told."""
+    if lost := _native.take_losses():
+        others = f" (the first of {len(lost)} lost files)" if len(lost) > 1 else ""
+        raise errors.FileLost(f"this call changed nothing, because an earlier file is lost: {lost[0]}{others}")
+
+
 def _locked(method: Method) -> Method:
     """As `with self._lock`, which on Python 3.14 keeps the lock for ever if Ctrl-C comes just after it is taken."""
 
@@ -74,7 +84,9 @@ class Raw(io.RawIOBase):
         self._finish = finish
         self._unsaved = finish is not None
         self._owed_to: _native.Files | None = None
-        self._collected = self.failed_to_close = False
+        self._collected = self.failed_to_close = self._was_written = False
+        # Whether dropping it loses nothing that the program believes saved.
+        self._may_be_dropped = False
         self._close_error: BaseException | None = None
         # One that fails or is interrupted stays counted. Buffers would repeat it, and compressors leave it out.
         self.writes_begun = 0
@@ -120,6 +132,7 @@ class Raw(io.RawIOBase):
         self._check_writable()
         self.writes_begun += 1
         if data:
+            self._was_written = True
             self._write(data)
 
     @_locked
@@ -127,10 +140,10 @@ class Raw(io.RawIOBase):
         """If it returns to anybody but a finalizer, the file has been saved, by this call or an earlier one."""
         if not self._unsaved:
             return self._end(None)
-        if not self._finalizer_allowed and _in_finalizer():
+        if self._is_closed_by_finalizer() or (self._collected and not self.closed):
             self._dealloc_warn(self)
-            return self._end(None)
-        if self._collected and not self.closed:
+            # The buffer has been flushed by now. pyarrow drops a blank file as it raises about a schema or an option.
+            self._may_be_dropped |= not self._was_written
             return self._end(None)
         failure = self._if_new(_failure())
         finish, self._finish, self.failed_to_close = self._finish, None, True
@@ -156,6 +169,7 @@ class Raw(io.RawIOBase):
     def note_failed_close(self, failure: BaseException) -> None:
         if self._unsaved:
             self.failed_to_close, self._close_error = True, failure
+            self.spoils |= self._is_closed_by_finalizer()
         self._end(failure)
 
     def check_close_has_not_failed(self) -> None:
@@ -198,15 +212,24 @@ class Raw(io.RawIOBase):
         joined.owe(self.name)
         self._owed_to = joined
 
+    def owe_to_process(self) -> None:
+        """If this file is lost with nobody told, the process's next change fails, or else its exit."""
+        advice = "close the file itself, best with `with`, and not only a compressor or an archive that writes to it"
+        _native.note_unsaved(id(self), f"{self.name} was left unfinished, so it is not saved; {advice}")
+
+    def _is_closed_by_finalizer(self) -> bool:
+        return not self._finalizer_allowed and _in_finalizer()
+
     def _if_new(self, failure: BaseException | None) -> BaseException | None:
         return None if failure is self._failure_allowed else failure
 
     def _end(self, failure: BaseException | None) -> None:
         self._finish = None
+        passes_for_success = isinstance(failure, SystemExit) and not failure.code
+        _native.note_ended(id(self), passes_for_success or (self.spoils and not self._may_be_dropped))
         self._release()
         super().close()
         joined, self._owed_to = self._owed_to, None
-        passes_for_success = isinstance(failure, SystemExit) and not failure.code
         if joined and not self.spoils and not passes_for_success:
             # Either the transaction has ended, or we were forked and the file is the parent's.
             with contextlib.suppress(errors.Error):
@@ -217,6 +240,8 @@ class Raw(io.RawIOBase):
         finish, self._finish = self._finish, None
         if finish:
             self.spoils = self._collected = True
+            # A write that failed has told the program.
+            self._may_be_dropped = self.writes_begun > 0
             warnings.warn(f"{self.name} was never closed, so what was written to it is discarded", RuntimeWarning)
 
     def __del__(self) -> None:

@@ -7,7 +7,7 @@ import warnings
 from collections.abc import Mapping
 from typing import Any
 
-from . import _native, errors
+from . import _io, _native, errors
 from ._records import Attempt, JobStatus, record
 from .errors import JobFailed
 
@@ -64,6 +64,7 @@ class Jobs:
         if self._joined:
             message = "this process has joined a transaction, which a job cannot be part of; connect(join=False)"
             raise errors._of("invalid", message)
+        _io.report_losses()
         return self._native
 
     def _submit(self, spec: Spec, again: bool) -> str:

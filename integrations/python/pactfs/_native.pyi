@@ -2,7 +2,11 @@
 
 from typing import Literal, final
 
-__all__ = ["Client", "Files", "Jobs", "Transaction", "Writer"]
+__all__ = ["Client", "Files", "Jobs", "Transaction", "Writer", "note_ended", "note_unsaved", "take_losses"]
+
+def note_unsaved(key: int, message: str) -> None: ...
+def note_ended(key: int, is_lost: bool) -> None: ...
+def take_losses() -> list[str]: ...
 
 @final
 class Client:

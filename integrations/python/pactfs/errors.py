@@ -76,6 +76,13 @@ class OutcomeUnknown(Error):
     """The transaction, which the message names, may have committed. Ask `Client.outcome` before running it again."""
 
 
+class FileLost(RuntimeError):
+    """An earlier file was dropped unsaved, where nothing could be raised. The call that says so changed nothing.
+
+    It is no `OSError`, since code that passes over the failure of its own call must not pass over this.
+    """
+
+
 class JobFailed(Exception):
     """A job failed or was cancelled, and published nothing."""
 

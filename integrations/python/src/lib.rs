@@ -1,14 +1,16 @@
-//! `pactfs._native`: the client library as blocking calls, and nothing more.
+//! `pactfs._native`: the client library as blocking calls, and a list of unsaved files that outlasts Python.
 //!
 //! All that makes it feel like Python is in `pactfs/*.py`, and `_native.pyi` describes what is here. Records cross as
 //! JSON, so that Python's dataclasses are their only description on that side.
 
-#![forbid(unsafe_code)]
+#![deny(unsafe_code)]
 
 mod convert;
 mod files;
 mod jobs;
 mod runtime;
+#[expect(unsafe_code, reason = "it declares two functions of the C library")]
+mod unsaved;
 mod writer;
 
 use std::path::PathBuf;
@@ -25,8 +27,17 @@ use crate::runtime::{Local, raise};
 // `runtime` counts on the GIL to keep a fork from catching its lock held.
 #[pymodule(gil_used = true)]
 mod _native {
+    use pyo3::prelude::*;
+
+    #[pymodule_export]
+    use super::unsaved::{note_ended, note_unsaved, take_losses};
     #[pymodule_export]
     use super::{Client, Transaction, files::Files, jobs::Jobs, writer::Writer};
+
+    #[pymodule_init]
+    fn init(_module: &Bound<PyModule>) -> PyResult<()> {
+        super::unsaved::watch_exit()
+    }
 }
 
 #[pyclass(frozen)]

@@ -85,12 +85,25 @@ def eventually(probe):
     return found
 
 
+def expect_loss(client, path):
+    """Outside a transaction, the next change tells of a file that was dropped unsaved."""
+    with pytest.raises(pactfs.errors.FileLost, match=path):
+        client.put(path, b"")
+
+
 @pytest.fixture(scope="session")
 def cluster(tmp_path_factory):
     """Shared by all tests, so none may harm it."""
     with Cluster(tmp_path_factory.mktemp("cluster")) as cluster:
         os.environ["PACTFS_CLUSTER"] = cluster.file
         yield cluster
+
+
+@pytest.fixture(autouse=True)
+def no_file_is_lost_unnoticed():
+    """A test that loses a file must expect that, or the next would get its error."""
+    yield
+    assert pactfs._native.take_losses() == []
 
 
 @pytest.fixture

@@ -9,9 +9,10 @@ import pandas
 import pyarrow.dataset
 import pyarrow.parquet
 import pytest
+from conftest import eventually, expect_loss
 from fsspec.tests import abstract
 
-from pactfs import errors
+from pactfs import _io, errors
 
 
 class Fixtures(abstract.AbstractFixtures):
@@ -121,6 +122,12 @@ def dataset_then_an_error(url):
     pyarrow.dataset.write_dataset(batches(), url, schema=table.schema, format="csv", filesystem=spec())
 
 
+def all_files_have_ended(home):
+    """Arrow's threads can drop theirs after the call has raised."""
+    gc.collect()
+    return all(it.closed for it in gc.get_objects() if type(it) is _io.Blind and it.name.startswith(home))
+
+
 def several_then_an_error(url):
     with fsspec.open_files(f"{url}-*", "wb", num=3) as files:
         for file in files:
@@ -144,10 +151,13 @@ SPOILED = pandas.DataFrame({"depth": [*range(300_000), Unprintable()]})
         several_then_an_error,
     ],
 )
-def test_a_library_that_fails_halfway_publishes_nothing(home, write):
+def test_a_library_that_fails_halfway_publishes_nothing(client, home, write):
     with pytest.raises(ZeroDivisionError):
         write(f"pactfs://{home}/f")
-    gc.collect()
+    eventually(lambda: all_files_have_ended(home))
+    # Whether it closed its files or dropped them depends on its version.
+    with contextlib.suppress(errors.FileLost):
+        client.mkdir(home, parents=True)
     assert spec().find(home) == []
 
 
@@ -157,6 +167,7 @@ def test_a_file_that_is_never_closed_is_discarded_with_a_warning(client, home, m
     with pytest.warns(RuntimeWarning, match="never closed"):
         spec().open(f"{home}/f", mode, compression=compression).write(b"half" if "b" in mode else "half")
     assert client.listdir(home) == []
+    expect_loss(client, f"{home}/f")
 
 
 def test_pyarrow_publishes_a_whole_dataset_in_one_transaction(client, home):

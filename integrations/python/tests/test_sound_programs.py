@@ -16,6 +16,7 @@ import pyarrow
 import pyarrow.orc
 import pyarrow.parquet
 import pytest
+from conftest import expect_loss
 
 from pactfs import errors
 
@@ -46,6 +47,7 @@ def test_a_generator_that_another_closes_does_not_discard_its_file_in_silence(cl
     lines.send("line\n")
     with pytest.raises(errors.Invalid, match="GeneratorExit"):
         lines.close()
+    expect_loss(client, f"{home}/f")
 
 
 @pytest.mark.parametrize("end, told", [(StopIteration, errors.Invalid), (EOFError, EOFError)])
@@ -245,8 +247,19 @@ def test_nor_a_started_one_of_fsspecs_in_a_block(client, home):
 
 def test_a_started_one_that_is_never_ended_saves_nothing_and_says_so(client, home):
     script = f"import fsspec; spec = fsspec.filesystem('pactfs'); spec.start_transaction(); spec.touch('{home}/f')"
-    said = subprocess.run([sys.executable, "-c", script], capture_output=True, text=True, check=True).stderr
-    assert "transaction was never ended" in said and client.listdir(home) == []
+    ended = subprocess.run([sys.executable, "-c", script], capture_output=True, text=True, check=False)
+    assert ended.returncode == 1 and "transaction was never ended" in ended.stderr and client.listdir(home) == []
+
+
+@pytest.mark.filterwarnings("ignore::pytest.PytestUnraisableExceptionWarning")
+def test_ctrl_c_within_start_transaction_begins_none(client, home):
+    def start(spec, arm):
+        arm()
+        spec.start_transaction()
+        sys.setprofile(None)
+        spec.end_transaction()
+
+    interrupt_at_every_call(client, home, start)
 
 
 def test_a_look_at_a_started_transaction_does_not_end_it(client, home):

@@ -15,7 +15,7 @@ import pandas
 import pyarrow.csv
 import pyarrow.fs
 import pytest
-from conftest import PATIENCE_S
+from conftest import PATIENCE_S, expect_loss
 
 from pactfs import errors
 
@@ -232,6 +232,7 @@ def test_a_compressor_of_fsspecs_is_saved_by_closing_what_fsspec_open_gave(clien
     with pytest.warns(RuntimeWarning, match="never closed"):
         fsspec.open(f"pactfs://{home}/f", mode, compression="gzip").open().close()
         gc.collect()
+    expect_loss(client, f"{home}/f")
     assert gzip.decompress(client.read(f"{home}/f")) == b"whole"
 
 

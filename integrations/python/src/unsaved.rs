@@ -1,0 +1,75 @@
+//! What this process has written outside a transaction and not saved, so that it cannot be lost in silence.
+//!
+//! A finalizer cannot raise. So, as with a failed write-back in Linux, a later call reports the loss. If none does,
+//! the process does not exit 0, as Python does not when it cannot flush stdout. This is kept here, and not in Python,
+//! because files are closed and collected until the interpreter's very end.
+
+use std::collections::BTreeMap;
+use std::ffi::{c_int, c_void};
+use std::io::Write;
+use std::sync::{Mutex, MutexGuard, PoisonError};
+
+use pyo3::exceptions::PyMemoryError;
+use pyo3::prelude::*;
+
+struct Unsaved {
+    process: u32,
+    /// What to tell the user, by Python's `id` of the file or transaction.
+    open: BTreeMap<usize, String>,
+    lost: Vec<String>,
+}
+
+/// Until the exit it is called with the GIL, so no fork can catch the lock held. A child starts with nothing.
+fn unsaved() -> MutexGuard<'static, Unsaved> {
+    const NOTHING: Unsaved = Unsaved { process: 0, open: BTreeMap::new(), lost: Vec::new() };
+    static UNSAVED: Mutex<Unsaved> = Mutex::new(NOTHING);
+    let mut unsaved = UNSAVED.lock().unwrap_or_else(PoisonError::into_inner);
+    if unsaved.process != std::process::id() {
+        *unsaved = Unsaved { process: std::process::id(), ..NOTHING };
+    }
+    unsaved
+}
+
+#[pyfunction]
+pub fn note_unsaved(key: usize, message: String) {
+    unsaved().open.insert(key, message);
+}
+
+/// Unless it `is_lost`, it has been saved or the program knows that it has not. Only the first call counts.
+#[pyfunction]
+pub fn note_ended(key: usize, is_lost: bool) {
+    let mut unsaved = unsaved();
+    let message = unsaved.open.remove(&key);
+    unsaved.lost.extend(message.filter(|_| is_lost));
+}
+
+/// What has been lost since the last call. The caller must tell the program.
+#[pyfunction]
+pub fn take_losses() -> Vec<String> {
+    std::mem::take(&mut unsaved().lost)
+}
+
+// A function of Python's `atexit` could set the status only by skipping the rest of them, which flush local files.
+// Unlike C's `atexit` and `Py_AtExit`, glibc's `on_exit` tells the status, so that a program's own failure keeps it.
+unsafe extern "C" {
+    safe fn on_exit(function: extern "C" fn(c_int, *mut c_void), argument: *mut c_void) -> c_int;
+    safe fn exit(status: c_int) -> !;
+}
+
+pub fn watch_exit() -> PyResult<()> {
+    match on_exit(fail_if_unsaved, std::ptr::null_mut()) {
+        0 => Ok(()),
+        _ => Err(PyMemoryError::new_err("cannot register a function to run at exit")),
+    }
+}
+
+extern "C" fn fail_if_unsaved(status: c_int, _: *mut c_void) {
+    let unsaved = unsaved();
+    let report: String = unsaved.lost.iter().chain(unsaved.open.values()).map(|it| format!("pactfs: {it}\n")).collect();
+    drop(unsaved);
+    if status == 0 && !report.is_empty() {
+        let _ = std::io::stderr().write_all(report.as_bytes());
+        // glibc goes on with the remaining exit functions, and ends with this status.
+        exit(1);
+    }
+}

@@ -1,0 +1,119 @@
+"""Outside a transaction, a file that is lost where nothing can be raised fails the next change, or else the exit."""
+
+import contextlib
+import gc
+import io
+import subprocess
+import sys
+import zipfile
+
+import fsspec
+import pandas
+import pyarrow
+import pytest
+from conftest import PATIENCE_S
+
+from pactfs import errors
+
+pytestmark = pytest.mark.filterwarnings("ignore:.*never closed")
+
+ARCHIVE = "archive = fsspec.filesystem('zip', fo=url, mode='w'); archive.pipe('a', b'new'); archive.close()\n"
+COMPRESSOR = "file = fsspec.open(url, 'wb', compression='gzip').open(); file.write(b'new'); file.close()\n"
+# From then on, closing fsspec's zip filesystem closes its file.
+ARCHIVE_IS_SAVED = int(fsspec.__version__.split(".")[0]) >= 2027
+LOSING = {
+    "compressor": COMPRESSOR,
+    "text": "file = fsspec.open(url, 'w', compression='bz2').open(); file.write('new'); file.close(); del file\n",
+    "zip://": "with fsspec.open(f'zip://a::{url}', 'wb', zip={'mode': 'w'}) as file: file.write(b'new')\ndel file\n",
+    "dropped": "fs.open(path, 'w').write('new')\n",
+    **({} if ARCHIVE_IS_SAVED else {"archive": ARCHIVE + "del archive\n"}),
+}
+START = """
+import atexit, gc, os, sys, fsspec, pactfs
+fs, path = pactfs.connect(), sys.argv[1]
+url = f"pactfs://{path}"
+"""
+
+
+def run(script, path):
+    command = [sys.executable, "-W", "ignore", "-c", START + script, path]
+    return subprocess.run(command, capture_output=True, text=True, timeout=PATIENCE_S, check=False)
+
+
+@pytest.mark.parametrize("way", LOSING)
+def test_a_program_cannot_go_on_to_remove_the_source_of_a_lost_file(client, home, way):
+    client.put(f"{home}/f", b"old")
+    client.put(f"{home}/f.source", b"new")
+    ended = run(LOSING[way] + "fs.remove(path + '.source')", f"{home}/f")
+    assert ended.returncode == 1 and "FileLost: this call changed nothing" in ended.stderr
+    assert f"{home}/f was left unfinished" in ended.stderr
+    assert (client.read(f"{home}/f"), client.read(f"{home}/f.source")) == (b"old", b"new")
+
+
+@pytest.mark.parametrize("script", [*LOSING.values(), "kept = fs.open(path, 'w'); kept.write('new')"])
+def test_nor_can_it_exit_as_a_success(client, home, script):
+    ended = run(script, f"{home}/f")
+    assert ended.returncode == 1 and f"pactfs: {home}/f was left unfinished" in ended.stderr
+    assert client.listdir(home) == []
+
+
+def test_a_zip_filesystem_on_a_url_saves_its_archive_or_fails_the_program(client, home):
+    ended = run(ARCHIVE, f"{home}/f")
+    if ARCHIVE_IS_SAVED:
+        assert ended.returncode == 0 and zipfile.ZipFile(io.BytesIO(client.read(f"{home}/f"))).read("a") == b"new"
+    else:
+        assert ended.returncode == 1 and "left unfinished" in ended.stderr and client.listdir(home) == []
+
+
+@pytest.mark.parametrize(
+    "script, status",
+    [
+        (COMPRESSOR + "sys.exit(3)", 3),
+        (COMPRESSOR + "try: fs.put(path, b'')\nexcept pactfs.errors.FileLost: pass", 0),
+        ("with fs.open(path, 'w'): sys.exit(0)", 1),
+        ("try:\n  with fs.open(path, 'w'): 1 / 0\nexcept ZeroDivisionError: pass", 0),
+        ("atexit.register(fs.open(path, 'w').close)", 0),
+        ("with fs.open(path, 'w'):\n  if not os.fork(): sys.exit(0)\n  assert os.wait()[1] == 0", 0),
+    ],
+)
+def test_only_a_success_that_would_hide_a_loss_gets_another_status(home, script, status):
+    ended = run(script, f"{home}/f")
+    assert ended.returncode == status, ended.stderr
+
+
+def test_the_rest_of_such_an_exit_takes_place(home, tmp_path):
+    ended = run(COMPRESSOR + f"log = open('{tmp_path}/log', 'w'); log.write('kept'); print('said')", f"{home}/f")
+    assert (ended.returncode, ended.stdout, (tmp_path / "log").read_text()) == (1, "said\n", "kept")
+
+
+CHANGES = {
+    "call": lambda client, _, path: client.mkdir(path),
+    "file": lambda client, _, path: client.open(path, "w").close(),
+    "url": lambda _, __, path: fsspec.filesystem("pactfs").touch(path),
+    "commit": lambda _, txn, __: txn.commit(),
+    "job": lambda client, _, path: client.jobs.submit(
+        {"name": "next", "input": ["/"], "output": path, "map": {"command": "cat"}}
+    ),
+}
+
+
+@pytest.mark.parametrize("way", CHANGES)
+def test_any_change_reports_it_once_and_changes_nothing(client, home, way):
+    txn = client.transaction()
+    txn.put(f"{home}/done", b"")
+    client.open(f"{home}/f", "wb").write(b"half")
+    with pytest.raises(errors.FileLost, match=f"{home}/f was left"), contextlib.suppress(OSError, ValueError):
+        CHANGES[way](client, txn, f"{home}/done")
+    client.put(f"{home}/later", b"")
+    assert client.listdir(home) == ["later"]
+
+
+@pytest.mark.filterwarnings("ignore::pytest.PytestUnraisableExceptionWarning")
+@pytest.mark.parametrize("options", [{"compression": "unheard of"}, {"version": "0"}])
+def test_a_library_that_raised_before_it_wrote_has_lost_nothing(client, home, options):
+    frame = pandas.DataFrame({"depth": [30]})
+    with pytest.raises((pyarrow.ArrowException, ValueError)):
+        frame.to_parquet(f"pactfs://{home}/f", **options)
+    gc.collect()
+    frame.to_csv(f"pactfs://{home}/g")
+    assert client.listdir(home) == ["g"]
