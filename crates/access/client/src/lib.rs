@@ -69,6 +69,7 @@ pub use api::backend::Answered;
 pub use api::change::{Change, Staged, Stager};
 pub use api::client::Client;
 pub use api::files::Files;
+pub use api::open_files::LockHolder;
 pub use api::pinned::PinnedFile;
 pub use api::reader::Reader;
 pub use api::transaction::{Commands, Transaction};

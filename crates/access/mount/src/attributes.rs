@@ -1,12 +1,9 @@
-//! Stats as POSIX has them.
+//! The translation between the cluster's stats and POSIX attributes.
 //!
 //! The cluster names owners and groups, and the kernel numbers them. A name that this machine knows gets its number,
-//! and any other shows as the mounting user's. That is for show only: the coordinator decides who may do what.
-//!
-//! A transaction shows everything as the mounting user's. It may be in a user namespace that has no other user, and the
-//! kernel refuses to change a file whose owner it cannot name.
+//! and [`ShownOwners`] says what any other gets. That is for show only: the coordinator decides who may do what.
 
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use fuser::{FileAttr, FileType, INodeNo, SetAttr, TimeOrNow};
 use nix::unistd::{Gid, Group, Uid, User};
@@ -17,17 +14,32 @@ use rustc_hash::FxHashMap;
 /// The most that the kernel sends in one write, and so what programs are told to use.
 pub const TRANSFER_BYTES: u32 = 1 << 20;
 
-type Numbers = Mutex<FxHashMap<String, Option<u32>>>;
+/// Linux's number for an account or group that has none.
+const NOBODY: u32 = 65534;
+/// A mount lasts long enough for accounts to come and go.
+const NUMBER_TIME: Duration = Duration::from_secs(60);
+
+type Numbers = Mutex<FxHashMap<String, (Option<u32>, Instant)>>;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum ShownOwners {
+    /// A transaction may be in a user namespace that has no other user, and the kernel refuses to change a file whose
+    /// owner it cannot name.
+    AllOurs,
+    UnknownAsOurs,
+    /// A mount for all users is root's, whose files are trusted.
+    UnknownAsNobody,
+}
 
 pub struct OwnerIds {
-    shows_owners: bool,
+    shown: ShownOwners,
     users: Numbers,
     groups: Numbers,
 }
 
 impl OwnerIds {
-    pub fn new(shows_owners: bool) -> Self {
-        Self { shows_owners, users: Mutex::default(), groups: Mutex::default() }
+    pub fn new(shown: ShownOwners) -> Self {
+        Self { shown, users: Mutex::default(), groups: Mutex::default() }
     }
 
     pub fn attributes(&self, ino: INodeNo, stat: &Stat) -> FileAttr {
@@ -36,9 +48,9 @@ impl OwnerIds {
             ino,
             size: stat.size,
             blocks: stat.size.div_ceil(512),
-            atime: mtime,
+            atime: to_time(stat.atime_ns),
             mtime,
-            ctime: mtime,
+            ctime: to_time(stat.ctime_ns),
             crtime: mtime,
             kind: file_type(stat.kind),
             perm: stat.mode,
@@ -52,19 +64,21 @@ impl OwnerIds {
     }
 
     /// All that is asked but the size. Giving a file to whoever it seems to belong to already changes nothing.
-    pub fn change(&self, asked: &SetAttr, stat: &Stat) -> AttributeChange {
+    pub fn change(&self, asked: &SetAttr, stat: &Stat) -> Option<AttributeChange> {
         let user_name = |uid| User::from_uid(Uid::from_raw(uid)).ok().flatten().map_or(uid.to_string(), |it| it.name);
         let group_name = |gid| Group::from_gid(Gid::from_raw(gid)).ok().flatten().map_or(gid.to_string(), |it| it.name);
-        AttributeChange {
+        let now_ns = now_ns();
+        let ns = |time| if let TimeOrNow::SpecificTime(time) = time { to_ns(time) } else { now_ns };
+        let change = AttributeChange {
             mode: asked.mode.map(|mode| mode.bits()),
             owner: asked.uid.filter(|&uid| uid != self.uid(&stat.owner)).map(user_name),
             group: asked.gid.filter(|&gid| gid != self.gid(&stat.group)).map(group_name),
-            mtime_ns: asked.mtime.map(|time| match time {
-                TimeOrNow::SpecificTime(time) => to_ns(time),
-                TimeOrNow::Now => now_ns(),
-            }),
+            mtime_ns: asked.mtime.map(ns),
+            atime_ns: asked.atime.map(ns),
             ..AttributeChange::default()
-        }
+        };
+        let changes = change != AttributeChange::default();
+        changes.then_some(AttributeChange { ctime_ns: Some(now_ns), of_link: true, ..change })
     }
 
     fn uid(&self, name: &str) -> u32 {
@@ -78,8 +92,16 @@ impl OwnerIds {
     }
 
     fn number(&self, known: &Numbers, name: &str, look_up: impl FnOnce() -> Option<u32>) -> Option<u32> {
-        let mut known = self.shows_owners.then(|| known.lock())?;
-        *known.entry(name.to_owned()).or_insert_with(|| name.parse().ok().or_else(look_up))
+        let mut known = (self.shown != ShownOwners::AllOurs).then(|| known.lock())?;
+        let number = match known.get(name) {
+            Some(&(number, asked_at)) if asked_at.elapsed() < NUMBER_TIME => number,
+            _ => {
+                let number = name.parse().ok().or_else(look_up);
+                known.insert(name.to_owned(), (number, Instant::now()));
+                number
+            }
+        };
+        number.or((self.shown == ShownOwners::UnknownAsNobody).then_some(NOBODY))
     }
 }
 

@@ -1,6 +1,6 @@
 //! Which thread answers a request.
 //!
-//! One thread receives them all, and most become tasks. But a lone program that streams a file waits for each read or
+//! One thread receives them all, and most become tasks. But a lone program that streams a file waits for each
 //! write, and waking a thread takes about as long as serving one. So the receiver serves those itself if it can do so
 //! without waiting, and stays awake for the next.
 
@@ -15,46 +15,47 @@ use bytes::Bytes;
 use fuser::asynchronous::AsyncAdapter;
 use fuser::*;
 use futures::FutureExt;
+use nix::libc::O_APPEND;
+use pactfs_types::open_files::LockKind;
 use parking_lot::Mutex;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use tokio::runtime::Handle;
 
+use crate::door::DOOR_HANDLE;
 use crate::kernel::KernelRequests;
-use crate::transfers::Transfers;
+use crate::locks::{Locking, WHOLE_FILE};
+use crate::tree::Tree;
+use crate::writing::Edit;
 
 /// How long the receiver stays awake, provided that the last transfer came within that time.
 const LINGER_TIME_MAX: Duration = Duration::from_micros(500);
 
 pub struct Dispatch {
     tasks: AsyncAdapter<KernelRequests>,
-    transfers: Arc<Transfers>,
+    tree: Arc<Tree>,
     runtime: Handle,
     /// Where requests arrive. It is known only once the session has begun.
     device: Arc<OnceLock<OwnedFd>>,
-    /// Each transfer that is under way holds a clone.
-    busy: Arc<()>,
     served_at: Mutex<Instant>,
 }
 
 impl Dispatch {
     pub fn new(kernel: KernelRequests, device: Arc<OnceLock<OwnedFd>>) -> Self {
         Self {
-            transfers: kernel.transfers.clone(),
+            tree: kernel.tree.clone(),
             tasks: AsyncAdapter::with_runtime(kernel, Handle::current()),
             runtime: Handle::current(),
             device,
-            busy: Arc::default(),
             served_at: Mutex::new(Instant::now()),
         }
     }
 
+    /// It is polled here first, so that edits are taken in the order of their requests.
     fn transfer(&self, work: impl Future<Output = ()> + Send + 'static) {
-        let is_alone = Arc::strong_count(&self.busy) == 1 && !self.has_request();
         let is_streaming = self.served_at.lock().elapsed() < LINGER_TIME_MAX;
         let (_entered, mut work) = (self.runtime.enter(), Box::pin(work));
-        if !is_alone || work.as_mut().now_or_never().is_none() {
-            let busy = self.busy.clone();
-            self.runtime.spawn(work.map(|()| drop(busy)));
+        if work.as_mut().now_or_never().is_none() {
+            self.runtime.spawn(work);
             return;
         }
         let served_at = Instant::now();
@@ -92,33 +93,28 @@ impl Filesystem for Dispatch {
 
     fn read(
         &self,
-        request: &Request,
+        _: &Request,
         _: INodeNo,
         handle: FileHandle,
         offset: u64,
         size: u32,
         _: OpenFlags,
-        owner: Option<LockOwner>,
+        _: Option<LockOwner>,
         reply: ReplyData,
     ) {
-        // A read that goes past the page cache is made for some process, and names it.
-        let (transfers, reader) = (self.transfers.clone(), owner.map(|_| request.pid()));
-        let work = async move {
-            match transfers.read(handle, offset..offset + u64::from(size), reader).await {
-                Ok((parts, _filling)) => {
-                    reply.data_vectored(&Vec::from_iter(parts.iter().map(|part| IoSlice::new(part))))
-                }
+        let (tree, file) = (self.tree.clone(), self.tree.file(handle));
+        self.runtime.spawn(async move {
+            match async { tree.read(&*file?, offset..offset + u64::from(size)).await }.await {
+                Ok(parts) => reply.data_vectored(&Vec::from_iter(parts.iter().map(|part| IoSlice::new(part)))),
                 Err(fault) => reply.error(fault.into()),
             }
-        };
-        // The cache is filled ahead of its reader, by several requests at once.
-        if reader.is_none() { drop(self.runtime.spawn(work)) } else { self.transfer(work) }
+        });
     }
 
     fn write(
         &self,
         request: &Request,
-        _: INodeNo,
+        ino: INodeNo,
         handle: FileHandle,
         offset: u64,
         data: &[u8],
@@ -127,29 +123,50 @@ impl Filesystem for Dispatch {
         _: Option<LockOwner>,
         reply: ReplyWrite,
     ) {
-        let (transfers, bytes, data) = (self.transfers.clone(), data.len() as u32, Bytes::copy_from_slice(data));
-        let (thread, heard) = (request.pid(), transfers.hear_of_write(handle, how));
+        let (tree, bytes, thread) = (self.tree.clone(), data.len() as u32, request.pid());
+        if handle == DOOR_HANDLE {
+            _ = tree.node(ino).inspect(|node| node.state.lock().finish_growing());
+            return reply.written(bytes);
+        }
+        let (file, data) = (tree.file(handle), Bytes::copy_from_slice(data));
+        let edit = match how.contains(WriteFlags::FUSE_WRITE_CACHE) {
+            true => Edit::WriteBack { offset, data },
+            false => Edit::Write { offset, data, appends: flags.0 & O_APPEND != 0, thread },
+        };
         self.transfer(async move {
-            let _heard = heard;
-            match transfers.write(handle, offset, data, how, flags, thread).await {
+            match async { tree.edit(&*file?, edit).await }.await {
                 Ok(()) => reply.written(bytes),
                 Err(fault) => reply.error(fault.into()),
             }
         });
     }
 
+    /// `close` has returned already, so whatever request comes next must find the file closed.
     fn release(
         &self,
-        request: &Request,
-        ino: INodeNo,
+        _: &Request,
+        _: INodeNo,
         handle: FileHandle,
-        flags: OpenFlags,
+        _: OpenFlags,
         owner: Option<LockOwner>,
-        flushes: bool,
+        _: bool,
         reply: ReplyEmpty,
     ) {
-        self.transfers.note_closed(handle);
-        self.tasks.release(request, ino, handle, flags, owner, flushes, reply);
+        let (tree, Ok(file)) = (self.tree.clone(), self.tree.detach(handle)) else { return reply.ok() };
+        let of_fcntl = file.lock_owners().into_iter().map(|owner| (LockKind::Fcntl, owner));
+        let owners = Vec::from_iter(of_fcntl.chain(owner.map(|owner| (LockKind::Flock, owner))));
+        let releasing = (!owners.is_empty()).then(|| file.node.shared.locks.releasing.subscribe());
+        // The kernel may forget the node now, and its locks must not go with it.
+        tree.nodes.lock().keep(file.node.number);
+        reply.ok();
+        self.runtime.spawn(async move {
+            tree.release(&file).await;
+            for (kind, owner) in owners {
+                _ = tree.unlock(&Locking { file: &file, owner, kind, range: WHOLE_FILE }).await;
+            }
+            drop(releasing);
+            tree.give_back(&file.node);
+        });
     }
 
     as_tasks! {
@@ -162,6 +179,8 @@ impl Filesystem for Dispatch {
         readlink(ino: INodeNo, reply: ReplyData);
         mkdir(parent: INodeNo, name: &OsStr, mode: Mode, umask: Mode, owner: Owner, labels: &[SecurityContext<'_>],
             reply: ReplyEntry);
+        mknod(parent: INodeNo, name: &OsStr, kind: FileType, mode: Mode, umask: Mode, device: u32, owner: Owner,
+            labels: &[SecurityContext<'_>], reply: ReplyEntry);
         symlink(parent: INodeNo, name: &OsStr, target: &Path, owner: Owner, labels: &[SecurityContext<'_>],
             reply: ReplyEntry);
         link(ino: INodeNo, parent: INodeNo, name: &OsStr, reply: ReplyEntry);
@@ -174,6 +193,17 @@ impl Filesystem for Dispatch {
         open(ino: INodeNo, flags: OpenFlags, kills_set_id: bool, reply: ReplyOpen);
         flush(ino: INodeNo, handle: FileHandle, owner: LockOwner, reply: ReplyEmpty);
         fsync(ino: INodeNo, handle: FileHandle, data_only: bool, reply: ReplyEmpty);
+        fallocate(ino: INodeNo, handle: FileHandle, offset: u64, length: u64, how: FallocateFlags, reply: ReplyEmpty);
+        getlk(ino: INodeNo, handle: FileHandle, owner: LockOwner, start: u64, end: u64, how: LockType, reply: ReplyLock);
+        setlk(ino: INodeNo, handle: FileHandle, owner: LockOwner, start: u64, end: u64, how: LockType, process: u32,
+            waits: bool, reply: ReplyEmpty);
+        flock(ino: INodeNo, handle: FileHandle, owner: LockOwner, how: LockType, process: u32, waits: bool,
+            reply: ReplyEmpty);
+        getxattr(ino: INodeNo, name: &OsStr, size: u32, reply: ReplyXattr);
+        listxattr(ino: INodeNo, size: u32, reply: ReplyXattr);
+        setxattr(ino: INodeNo, name: &OsStr, value: &[u8], flags: XattrFlags, position: u32, kills_set_id: bool,
+            reply: ReplyEmpty);
+        removexattr(ino: INodeNo, name: &OsStr, reply: ReplyEmpty);
         opendir(ino: INodeNo, flags: OpenFlags, reply: ReplyOpen);
         readdir(ino: INodeNo, handle: FileHandle, offset: u64, reply: ReplyDirectory);
         releasedir(ino: INodeNo, handle: FileHandle, flags: OpenFlags, reply: ReplyEmpty);

@@ -4,6 +4,7 @@
 //! worker, whose wardens kill helpers too.
 
 use std::os::unix::process::CommandExt;
+use std::path::Path;
 use std::process::Command;
 use std::{fs, io};
 
@@ -12,21 +13,25 @@ use nix::sched::{CloneFlags, unshare};
 use nix::unistd::{Gid, Uid};
 
 /// Makes this process's later mounts its own, if the system allows that; otherwise they are like any other.
+/// Returns whether it does.
 ///
 /// # Safety
 ///
 /// The process must have no other thread.
-pub unsafe fn isolate_mounts() {
+pub unsafe fn isolate_mounts() -> bool {
     if own_mounts().is_ok() {
-        return;
+        return true;
     }
     // Some systems let anyone make a user namespace but do nothing in it, and there is no way back. So a child goes first.
     let mut scout = Command::new("sh");
     // SAFETY: with no other thread, no lock can be held at the fork, and the child may do anything.
     unsafe { scout.args(["-c", ":"]).pre_exec(own_users_and_mounts) };
-    if scout.status().is_ok() {
-        _ = own_users_and_mounts();
-    }
+    scout.status().is_ok() && own_users_and_mounts().is_ok()
+}
+
+/// Shows a mount at a second place. That takes mounts of our own.
+pub fn bind_mount(mounted: &Path, folder: &Path) -> io::Result<()> {
+    Ok(mount(Some(mounted), folder, None::<&str>, MsFlags::MS_BIND, None::<&str>)?)
 }
 
 fn own_mounts() -> io::Result<()> {

@@ -6,7 +6,7 @@ use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
 
-use rustix::process::{Pid, Signal, set_parent_process_death_signal};
+use rustix::process::Pid;
 
 /// Dropping it dismisses the shell.
 pub struct Janitor(Child);
@@ -21,19 +21,6 @@ impl Janitor {
         // A mount that answers is not ours.
         let script = r#"read -r _; stat -f "$1" || fusermount3 -uz "$1" || umount -l "$1""#;
         shell(script, [folder.as_os_str()]).spawn().map(Self)
-    }
-
-    /// Lets us finish dying. A thread that mends the page cache waits, past any signal, for reads that nobody is left
-    /// to answer, and keeps the connection open meanwhile. The caller's thread must outlive the result.
-    pub fn to_abort(folder: &Path, connection: u32) -> io::Result<Self> {
-        let script = r#"
-            abort() { echo 1 > "/sys/fs/fuse/connections/$2/abort" || umount -f "$1"; }
-            trap 'sleep 1; [ "$(ls "/proc/$PPID/task" | wc -l)" -gt 1 ] && abort "$1" "$2"; exit' USR1
-            read -r _"#;
-        let mut shell = shell(script, [folder.as_os_str(), connection.to_string().as_ref()]);
-        // SAFETY: it makes one system call, and touches no memory.
-        unsafe { shell.pre_exec(|| Ok(set_parent_process_death_signal(Some(Signal::USR1))?)) };
-        shell.spawn().map(Self)
     }
 }
 

@@ -1,206 +1,231 @@
-//! FUSE's requests but for reads and writes, each a task of its own, so that one that waits for the cluster holds up no other.
+//! FUSE's requests but for reads, writes and releases, each a task of its own, so that one that waits holds up no other.
 //!
-//! The kernel caches no name, so whatever is reached by a path is as the last commit left it. Where others can change
-//! a file it caches no stat either, since of two in flight it keeps the one that is answered first, which may be the
-//! older. And there reads and writes go past its pages, which would split an append and pad a growing file.
-//!
-//! In a transaction it caches a file's pages until the file is opened again or its stat changes. Locks are left to it,
-//! and so reach as far as this mount.
+//! The kernel keeps no stat, no missing name and no file's name, so a call by path asks the cluster once, at its last name.
+//! It keeps a folder's name for a moment, and each request in that folder checks that the name still leads there. It keeps
+//! pages for good, since a node's bytes never change behind it.
 
-use std::ffi::OsStr;
+use std::ffi::{OsStr, OsString};
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
 use fuser::asynchronous::{
-    AsyncFilesystem, AttrResponse, DirEntList, DirEntListBuilder, EntryResponse, OpenResponse, RequestContext, Result,
-    StatfsResponse,
+    AsyncFilesystem, AttrResponse, DirEntList, DirEntListBuilder, EntryResponse, LockResponse, OpenResponse,
+    RequestContext, Result, StatfsResponse,
 };
 use fuser::{
-    AccessFlags, Errno, FileHandle, FopenFlags, Forget, Generation, INodeNo, InitFlags, KernelConfig, LockOwner, Mode,
-    OpenFlags, Owner, RenameFlags, SecurityContext, SetAttr, TimeOrNow,
+    AccessFlags, Errno, FallocateFlags, FileHandle, FileType, FopenFlags, Forget, Generation, INodeNo, InitFlags,
+    KernelConfig, LockOwner, LockType, Mode, OpenFlags, Owner, RenameFlags, SecurityContext, SetAttr, XattrFlags,
 };
-use nix::libc::{O_ACCMODE, O_EXCL, O_RDONLY, O_TRUNC, O_WRONLY};
+use nix::libc::{O_ACCMODE, O_APPEND, O_EXCL, O_RDONLY, O_TRUNC, O_WRONLY};
 use pactfs_types::coordinator::{Request, Response};
-use pactfs_types::op::{AttributeChange, IfExists, Kind, Op, Removal, Stat};
+use pactfs_types::op::{IfExists, Kind, Op, Removal, Rights, Stat, Step, XattrChange};
+use pactfs_types::open_files::{LockKind, OpenAccess};
 use pactfs_types::{FsPath, NAME_BYTES_MAX, block_manager};
 
-use crate::Scope;
-use crate::attributes::{OwnerIds, TRANSFER_BYTES, now_ns};
+use crate::attributes::{OwnerIds, ShownOwners, TRANSFER_BYTES, bare_folder};
+use crate::changes::{takes_owner, xattr_name};
+use crate::door::{DOOR_FOLDER, DOOR_HANDLE};
 use crate::fault::{self, FuseError};
-use crate::file::{OpenAccess, OpenRequest, STAT_TIME};
 use crate::listings::Listings;
-use crate::nodes::{Name, Node, usual_number};
-use crate::page_cache::PageCache;
+use crate::locks::{Locking, WHOLE_FILE};
+use crate::names::TRIES_MAX;
+use crate::nodes::{Link, Name, Node, usual_number};
+use crate::opening::{OpenFile, Opening};
 use crate::read_ahead::KERNEL_AHEAD_BYTES;
-use crate::reservations::OpenReservations;
-use crate::transfers::Transfers;
-use crate::tree::MountedTree;
+use crate::tenants::{Tenant, Tenants};
+use crate::tree::Tree;
 
-const BACKGROUND_REQUESTS_MAX: u16 = 64;
-/// How often a name may be taken and freed again by others, while we try to make or open it.
-const CREATE_TRIES_MAX: usize = 1000;
+const FOLDER_NAME_TIME: Duration = Duration::from_millis(100);
+const DOOR_NAME_TIME: Duration = Duration::from_secs(1 << 30);
+/// The kernel reads ahead only while fewer requests than this wait.
+const CONGESTION_THRESHOLD: u16 = 48;
+/// Only a kernel that asks for a stat while it holds the file's lock would make anybody wait so long.
+const UNLINKING_TIME_MAX: Duration = Duration::from_secs(1);
 const STATFS_UNIT_BYTES: u64 = 4096;
 /// A participant cannot ask how full the cluster is, and programs refuse to start on a disk that seems full.
 const NOMINAL_BYTES: u64 = 1 << 50;
 
 pub struct KernelRequests {
-    tree: Arc<MountedTree>,
-    page_cache: Arc<PageCache>,
+    pub tree: Arc<Tree>,
     owner_ids: OwnerIds,
-    reservations: Arc<OpenReservations>,
-    pub transfers: Arc<Transfers>,
+    folder_name_time: Duration,
     listings: Listings,
 }
 
 impl KernelRequests {
-    pub fn new(tree: Arc<MountedTree>, page_cache: Arc<PageCache>) -> Self {
-        let owner_ids = OwnerIds::new(!tree.is_transaction());
-        Self {
-            transfers: Arc::new(Transfers::new(tree.clone(), page_cache.clone())),
-            tree,
-            page_cache,
-            owner_ids,
-            reservations: Arc::default(),
-            listings: Listings::default(),
-        }
-    }
-
-    fn entry(&self, (node, stat): (Arc<Node>, Stat)) -> EntryResponse {
-        self.entry_of(&node, &stat)
-    }
-
-    fn entry_of(&self, node: &Node, stat: &Stat) -> EntryResponse {
-        EntryResponse::new(
-            self.stat_time(),
-            Duration::ZERO,
-            self.owner_ids.attributes(node.number, stat),
-            Generation(0),
-        )
-    }
-
-    fn attributes(&self, stat: Stat) -> AttrResponse {
-        // Programs take this for the inode's number, which must be the same by each of a folder's nodes.
-        AttrResponse::new(self.stat_time(), self.owner_ids.attributes(usual_number(stat.inode), &stat))
-    }
-
-    fn stat_time(&self) -> Duration {
-        if self.tree.is_transaction() { STAT_TIME } else { Duration::ZERO }
-    }
-
-    /// Call this before an answer that holds `stat`. In a transaction the kernel keeps that, so it must not grow old here.
-    async fn before_stat(&self, node: &Node, stat: &Stat, thread: u32) {
-        if self.tree.is_transaction() {
-            return;
-        }
-        if stat.kind == Kind::File {
-            node.pages.wait_for_unlinking(thread).await;
-        }
-        self.page_cache.before_stat(node, stat, thread).await;
-    }
-
-    async fn look_up(&self, name: &Name, thread: u32) -> fault::Result<(Arc<Node>, Stat)> {
-        let (node, stat) = self.reservations.look_up(&self.tree, thread, name).await?;
-        self.before_stat(&node, &stat, thread).await;
-        Ok((node, stat))
-    }
-
-    /// For the result of a request that comes at the end of a path. If it is stale, the kernel follows that again.
-    fn end_path<T>(&self, request: &RequestContext, result: fault::Result<T>) -> Result<T> {
-        self.reservations.end(request.pid());
-        Ok(self.reservations.note(&self.tree, request.pid(), result)?)
-    }
-
-    /// For `chmod`, `link` and the like.
-    async fn change(
-        &self,
-        node: &Node,
-        thread: u32,
-        change: impl Future<Output = fault::Result<Stat>>,
-    ) -> fault::Result<Stat> {
-        if self.tree.is_transaction() { change.await } else { self.page_cache.change(node, thread, change).await }
-    }
-
-    /// Also gives the file's stat.
-    async fn open_node(
-        &self,
-        node: &Arc<Node>,
-        opening: OpenRequest,
-        thread: u32,
-    ) -> fault::Result<(OpenResponse, Stat)> {
-        let (reservation, is_transaction) = (self.reservations.claim(thread, node), self.tree.is_transaction());
-        let (truncates, mut flags) = (opening.truncates, FopenFlags::empty());
-        flags.set(FopenFlags::FOPEN_NOFLUSH, !opening.access.write);
-        flags.set(FopenFlags::FOPEN_DIRECT_IO, !is_transaction);
-        let mut state = self.tree.lock_to_look(node).await?;
-        let told = state.shown();
-        let opened =
-            self.tree.open(node, &mut state, OpenRequest { is_reserved: reservation.is_some(), ..opening }).await;
-        let may_be_pinned = node.tenure.is_leased() && node.pages.has_updaters() && node.pages.may_have_pages();
-        let (handle, stat) = (self.transfers.add(self.reservations.note(&self.tree, thread, opened)?), state.shown());
-        drop(state);
-        if is_transaction && told != stat {
-            // Or the new bytes would be cut to the old size.
-            self.page_cache.doubt_stat(node);
-        }
-        if truncates {
-            node.pages.note_forcing(thread);
-        } else if !is_transaction && !node.pages.has_shrunk() {
-            self.page_cache.mend(node, thread).await;
-            // What is left is up to date, and a read(2) may be about to put bytes in it.
-            flags.set(FopenFlags::FOPEN_KEEP_CACHE, may_be_pinned);
-        }
-        Ok((OpenResponse::new(handle, flags), stat))
-    }
-
-    /// Opens what the kernel is yet to be told of. Fails as existing if that is no file.
-    async fn open_entry(
-        &self,
-        (node, stat): (Arc<Node>, Stat),
-        opening: OpenRequest,
-        thread: u32,
-    ) -> fault::Result<(EntryResponse, OpenResponse)> {
-        let opened = match stat.kind {
-            Kind::File => self.open_node(&node, opening, thread).await,
-            Kind::Dir | Kind::Symlink | Kind::Fifo | Kind::Socket => Err(FuseError(Errno::EEXIST)),
+    pub fn new(tree: Arc<Tree>) -> Self {
+        let (shown, folder_name_time) = match tree.tenants {
+            // One user's lookup must not let another past a folder.
+            Tenants::All(_) => (ShownOwners::UnknownAsNobody, Duration::ZERO),
+            Tenants::One(_) if tree.is_transaction => (ShownOwners::AllOurs, FOLDER_NAME_TIME),
+            Tenants::One(_) => (ShownOwners::UnknownAsOurs, FOLDER_NAME_TIME),
         };
-        let (opened, stat) = opened.inspect_err(|_| self.tree.give_back(&node))?;
-        Ok((self.entry((node, stat)), opened))
+        Self { tree, owner_ids: OwnerIds::new(shown), folder_name_time, listings: Listings::default() }
+    }
+
+    async fn caller(&self, request: &RequestContext) -> fault::Result<Arc<Tenant>> {
+        self.tree.tenants.of_account(request.uid()).await
+    }
+
+    fn link_at(&self, parent: INodeNo, name: &OsStr) -> fault::Result<Link> {
+        let Name { folder, name } = Name::new(parent, name)?;
+        Ok(Link { folder: self.tree.node(folder)?, name })
+    }
+
+    /// For the kernel's own use, which counts the links that are being removed until it has taken them off itself.
+    fn kernels_stat(&self, node: &Node) -> Stat {
+        let stat = self.tree.shown(node);
+        Stat { links: stat.links + node.unlinking.receiver_count() as u32, ..stat }
+    }
+
+    fn entry(&self, node: &Node) -> EntryResponse {
+        let name_time = if node.kind == Kind::Dir { self.folder_name_time } else { Duration::ZERO };
+        let attributes = self.owner_ids.attributes(node.number, &self.kernels_stat(node));
+        EntryResponse::new(Duration::ZERO, name_time, attributes, Generation(0))
+    }
+
+    fn attributes(&self, stat: &Stat) -> AttrResponse {
+        // Programs take this for the inode's number, which must be the same by each of its nodes.
+        AttrResponse::new(Duration::ZERO, self.owner_ids.attributes(usual_number(stat.inode), stat))
+    }
+
+    /// If a result is stale, the kernel follows the caller's path again.
+    fn answer<T>(&self, request: &RequestContext, result: fault::Result<T>) -> Result<T> {
+        if matches!(result, Err(FuseError::STALE)) {
+            self.tree.threads.note_stale(request.pid());
+        }
+        Ok(result?)
+    }
+
+    fn look_up_for_door(&self, number: INodeNo) -> Result<EntryResponse> {
+        if number == DOOR_FOLDER {
+            return Ok(EntryResponse::new(Duration::ZERO, DOOR_NAME_TIME, bare_folder(number, 0o700), Generation(0)));
+        }
+        let mut nodes = self.tree.nodes.lock();
+        let node = nodes.get(number).map_err(|_| Errno::ENOENT)?;
+        nodes.keep(number);
+        drop(nodes);
+        Ok(self.entry(&node))
+    }
+
+    async fn make(
+        &self,
+        request: &RequestContext,
+        link: fault::Result<Link>,
+        what: (Kind, u16),
+        make: impl FnOnce(FsPath) -> Op,
+    ) -> Result<EntryResponse> {
+        let made = self.tree.make(&*self.caller(request).await?, &link?, what, make, |_| Step::new()).await;
+        Ok(self.entry(&self.answer(request, made)?.node))
+    }
+
+    /// The kernel has found the name missing, but another client may have taken it since.
+    async fn create_or_open(
+        &self,
+        request: &RequestContext,
+        link: &Link,
+        mode: u16,
+        flags: OpenFlags,
+    ) -> fault::Result<Arc<OpenFile>> {
+        let (tree, tenant, thread) = (&self.tree, self.caller(request).await?, request.pid());
+        for _ in 0..TRIES_MAX {
+            match tree.create(&tenant, link, mode, opening(flags)).await {
+                Err(FuseError(Errno::EEXIST)) if flags.0 & O_EXCL == 0 => {}
+                created => return created,
+            }
+            let node = match tree.look_up(&tenant, link, thread).await {
+                Err(FuseError(Errno::ENOENT)) => continue,
+                found => found?,
+            };
+            // The kernel takes the size in this answer unchecked, so a node that is in use must be opened in the usual way.
+            let is_unused = node.kind == Kind::File && node.state.lock().files.is_empty();
+            let opened = if is_unused { self.open_found(&tenant, &node, flags).await } else { Err(FuseError::STALE) };
+            match opened.inspect_err(|_| tree.give_back(&node)) {
+                Err(FuseError::STALE) if is_unused => {}
+                opened => return opened,
+            }
+        }
+        Err(FuseError::STALE)
+    }
+
+    /// The kernel takes the file for new, and so does not truncate it.
+    async fn open_found(&self, tenant: &Arc<Tenant>, node: &Arc<Node>, flags: OpenFlags) -> fault::Result<Arc<OpenFile>> {
+        let file = self.tree.open_and_secure(tenant, node, opening(flags), None).await?;
+        if flags.0 & O_TRUNC != 0
+            && file.access.write
+            && let Err(fault) = self.tree.truncate(&file, 0, true).await
+        {
+            self.tree.detach(file.handle)?;
+            self.tree.release(&file).await;
+            return Err(fault);
+        }
+        Ok(file)
+    }
+
+    async fn set_size(&self, request: &RequestContext, node: &Arc<Node>, handle: Option<FileHandle>, size: u64) -> fault::Result<()> {
+        let opened = self.tree.threads.just_opened(request.pid()).and_then(|handle| self.tree.file(handle).ok());
+        let is_callers = async |file: &OpenFile| {
+            self.caller(request).await.is_ok_and(|caller| caller.number == file.grip.tenant.number)
+        };
+        match (handle, opened) {
+            (Some(handle), _) => self.tree.truncate(&*self.tree.file(handle)?, size, false).await,
+            (None, Some(file)) if size == 0 && file.node.number == node.number && is_callers(&file).await => {
+                self.tree.truncate(&file, size, true).await
+            }
+            (None, _) => self.tree.truncate_by_path(&self.caller(request).await?, node, size).await,
+        }
+    }
+
+    /// For a call whose error its program sees.
+    fn tell(&self, file: &OpenFile, result: fault::Result<()>) -> Result<()> {
+        Ok(result.inspect_err(|_| file.node.state.lock().is_told = true)?)
+    }
+
+    async fn set_lock(&self, request: &RequestContext, asked: Locking<'_>, how: LockType, process: u32, waits: bool) -> Result<()> {
+        match how {
+            LockType::Unlock => self.tell(asked.file, self.tree.unlock(&asked).await),
+            _ => Ok(self.tree.lock(request, &asked, how == LockType::Write, process, waits).await?),
+        }
     }
 }
 
-fn opening(flags: OpenFlags) -> OpenRequest {
-    let (mode, truncates) = (flags.0 & O_ACCMODE, flags.0 & O_TRUNC != 0);
-    let access = OpenAccess { read: mode != O_WRONLY, write: mode != O_RDONLY || truncates };
-    OpenRequest { access, truncates, ..OpenRequest::default() }
+fn opening(flags: OpenFlags) -> Opening {
+    let mode = flags.0 & O_ACCMODE;
+    Opening { access: OpenAccess { read: mode != O_WRONLY, write: mode != O_RDONLY }, appends: flags.0 & O_APPEND != 0 }
+}
+
+fn opened(file: &OpenFile) -> OpenResponse {
+    OpenResponse::new(file.handle, FopenFlags::FOPEN_KEEP_CACHE)
 }
 
 impl AsyncFilesystem for KernelRequests {
     async fn init(&self, config: &mut KernelConfig) -> io::Result<()> {
-        // A kernel that refuses any of these is only slower, or slower to notice changes to an open file.
-        for wish in [InitFlags::FUSE_ATOMIC_O_TRUNC, InitFlags::FUSE_PARALLEL_DIROPS] {
+        let needs = InitFlags::FUSE_EXPLICIT_INVAL_DATA | InitFlags::FUSE_POSIX_LOCKS | InitFlags::FUSE_FLOCK_LOCKS;
+        config.add_capabilities(needs).map_err(|_| io::Error::other("a mount needs Linux 5.9 or later"))?;
+        // A kernel that refuses these is only slower. Without the second it asks for an extended attribute at every write.
+        for wish in [InitFlags::FUSE_PARALLEL_DIROPS, InitFlags::FUSE_HANDLE_KILLPRIV_V2] {
             _ = config.add_capabilities(wish);
         }
-        // Before Linux 6.6 this is refused, and so is a shared mapping of a file that is read past the page cache.
-        _ = config.add_capabilities(InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP);
-        if self.tree.is_transaction() {
-            // Elsewhere we drop outdated pages ourselves, and a new time may be only that of their own stores.
-            _ = config.add_capabilities(InitFlags::FUSE_AUTO_INVAL_DATA);
+        // With these the kernel changes a size without holding the file's lock.
+        config.remove_capabilities(InitFlags::FUSE_ASYNC_DIO | InitFlags::FUSE_ATOMIC_O_TRUNC);
+        if self.tree.is_transaction {
             _ = config.set_max_readahead(KERNEL_AHEAD_BYTES);
-        } else {
-            // A thread must wait for its transfer, or `calls` could take its next call for that.
-            config.remove_capabilities(InitFlags::FUSE_ASYNC_DIO);
         }
         _ = config.set_max_write(TRANSFER_BYTES);
-        // Fills that wait for a lease must not keep write-backs out. Read-ahead stops at the same point either way.
-        _ = config.set_max_background(if self.tree.is_transaction() { BACKGROUND_REQUESTS_MAX } else { u16::MAX });
-        _ = config.set_congestion_threshold(BACKGROUND_REQUESTS_MAX / 4 * 3);
+        // Write-backs and releases that wait must not keep others out.
+        _ = config.set_max_background(u16::MAX);
+        _ = config.set_congestion_threshold(CONGESTION_THRESHOLD);
         Ok(())
     }
 
     async fn lookup(&self, request: &RequestContext, parent: INodeNo, name: &OsStr) -> Result<EntryResponse> {
-        Ok(self.entry(self.look_up(&Name::new(parent, name)?, request.pid()).await?))
+        if let Some(number) = self.tree.door.find(parent, name) {
+            return if self.tree.door.is_visitor(request.pid()) { self.look_up_for_door(number) } else { Err(Errno::ENOENT) };
+        }
+        let (tenant, link) = (self.caller(request).await?, self.link_at(parent, name)?);
+        Ok(self.entry(&*self.answer(request, self.tree.look_up(&tenant, &link, request.pid()).await)?))
     }
 
     async fn forget(&self, forgets: &[Forget]) {
@@ -208,14 +233,24 @@ impl AsyncFilesystem for KernelRequests {
         forgets.iter().for_each(|forget| nodes.forget(forget.ino(), forget.nlookup()));
     }
 
-    async fn getattr(&self, request: &RequestContext, ino: INodeNo, _: Option<FileHandle>) -> Result<AttrResponse> {
-        let node = self.end_path(request, self.tree.node(ino))?;
-        let mut state = self.tree.lock_to_look(&node).await?;
-        state.check_no_hidden_loss()?;
-        let stat = self.tree.refresh(&node, &mut state).await.map(|()| state.shown())?;
-        drop(state);
-        self.before_stat(&node, &stat, request.pid()).await;
-        Ok(self.attributes(stat))
+    async fn getattr(&self, request: &RequestContext, ino: INodeNo, handle: Option<FileHandle>) -> Result<AttrResponse> {
+        let node = self.tree.node(ino)?;
+        if node.kind == Kind::Dir {
+            return match async { self.tree.stat_folder(&*self.caller(request).await?, &node).await }.await {
+                // Root seldom has a user, and its tools must still see that there is a mount.
+                Err(FuseError(Errno::EACCES)) if ino == INodeNo::ROOT => Ok(AttrResponse::new(Duration::ZERO, bare_folder(ino, 0))),
+                stat => Ok(self.attributes(&self.answer(request, stat)?)),
+            };
+        }
+        // With a handle it is for a read or a seek, which may hold the file's lock.
+        if handle.is_none() && !self.tree.door.is_visitor(request.pid()) {
+            self.tree.threads.end_path(request.pid());
+            self.tree.refresh(self.caller(request), &node).await?;
+            if tokio::time::timeout(UNLINKING_TIME_MAX, node.unlinking.closed()).await.is_ok() {
+                return Ok(self.attributes(&self.tree.shown(&node)));
+            }
+        }
+        Ok(self.attributes(&self.kernels_stat(&node)))
     }
 
     async fn setattr(
@@ -227,40 +262,37 @@ impl AsyncFilesystem for KernelRequests {
         _: bool,
     ) -> Result<AttrResponse> {
         let node = self.tree.node(ino)?;
-        let file = handle.and_then(|handle| self.transfers.file(handle).ok());
-        let set = self.tree.set_attributes(&node, &asked, file.as_deref(), &self.owner_ids);
-        let set = match asked.size {
-            Some(_) => set.await.inspect(|_| node.pages.note_forcing(request.pid())),
-            None => self.change(&node, request.pid(), set).await,
-        };
-        match self.end_path(request, set) {
-            Ok(stat) => Ok(self.attributes(stat)),
-            // To truncate or to touch takes only the right to write, and all else takes ownership.
-            Err(Errno::EACCES) if asked.size.is_none() && !matches!(asked.mtime, Some(TimeOrNow::Now)) => {
-                Err(Errno::EPERM)
+        let set = async {
+            match asked.size {
+                _ if self.tree.door.is_visitor(request.pid()) => Ok(()),
+                // Whatever comes with it follows from the truncation.
+                Some(size) => self.set_size(request, &node, handle, size).await,
+                None => {
+                    let Some(change) = self.owner_ids.change(&asked, &self.tree.shown(&node)) else { return Ok(()) };
+                    let takes_owner = takes_owner(&asked) || change.owner.is_some() || change.group.is_some();
+                    match self.tree.set_attributes(&*self.caller(request).await?, &node, change, takes_owner).await {
+                        Err(FuseError(Errno::EACCES)) if takes_owner => Err(FuseError(Errno::EPERM)),
+                        set => set,
+                    }
+                }
             }
-            Err(errno) => Err(errno),
-        }
+        };
+        self.answer(request, set.await)?;
+        Ok(self.attributes(&self.tree.shown(&node)))
     }
 
     async fn access(&self, request: &RequestContext, ino: INodeNo, mask: AccessFlags) -> Result<()> {
-        let node = self.end_path(request, self.tree.node(ino))?;
-        let state = self.tree.lock(&node).await?;
-        let stat = state.shown();
-        if stat.kind != Kind::File {
+        let (node, wants) = (self.tree.node(ino)?, |flag| mask.contains(flag));
+        let (read, write, execute) = (wants(AccessFlags::R_OK), wants(AccessFlags::W_OK), wants(AccessFlags::X_OK));
+        let rights = Rights { read, write, execute, own: false };
+        if node.kind == Kind::Symlink || (node.kind != Kind::Dir && rights == Rights::default()) {
             return Ok(());
         }
-        if mask.contains(AccessFlags::X_OK) && stat.mode & 0o111 == 0 {
-            return Err(Errno::EACCES);
-        }
-        match (mask.contains(AccessFlags::R_OK), mask.contains(AccessFlags::W_OK)) {
-            (false, false) => Ok(()),
-            (read, write) => Ok(self.tree.check_rights(&node, &state, OpenAccess { read, write }).await?),
-        }
+        self.answer(request, self.tree.check_rights(&*self.caller(request).await?, &node, rights).await)
     }
 
-    async fn readlink(&self, _: &RequestContext, ino: INodeNo) -> Result<PathBuf> {
-        Ok(self.tree.read_link(&*self.tree.node(ino)?).await?.into())
+    async fn readlink(&self, request: &RequestContext, ino: INodeNo) -> Result<PathBuf> {
+        Ok(self.tree.read_link(&*self.caller(request).await?, &*self.tree.node(ino)?).await?.into())
     }
 
     async fn mkdir(
@@ -273,8 +305,33 @@ impl AsyncFilesystem for KernelRequests {
         _: Owner,
         _: &[SecurityContext<'_>],
     ) -> Result<EntryResponse> {
-        let mkdir = |path: &FsPath| Ok(vec![Op::Mkdir { path: path.clone(), parents: false, mode: Some(mode.bits()) }]);
-        Ok(self.entry(self.end_path(request, self.tree.make(&Name::new(parent, name)?, mkdir).await)?))
+        let mkdir = |path| Op::Mkdir { path, parents: false, mode: Some(mode.bits()) };
+        self.make(request, self.link_at(parent, name), (Kind::Dir, mode.bits()), mkdir).await
+    }
+
+    async fn mknod(
+        &self,
+        request: &RequestContext,
+        parent: INodeNo,
+        name: &OsStr,
+        kind: FileType,
+        mode: Mode,
+        _: Mode,
+        _: u32,
+        _: Owner,
+        _: &[SecurityContext<'_>],
+    ) -> Result<EntryResponse> {
+        let (kind, mode) = match kind {
+            FileType::RegularFile => (Kind::File, mode.bits()),
+            FileType::NamedPipe => (Kind::Fifo, mode.bits()),
+            FileType::Socket => (Kind::Socket, mode.bits()),
+            _ => return Err(Errno::EPERM),
+        };
+        let mknod = |path| match kind {
+            Kind::File => Op::Create { path, if_exists: IfExists::Refuse, mode: Some(mode) },
+            _ => Op::Mknod { path, kind, mode },
+        };
+        self.make(request, self.link_at(parent, name), (kind, mode), mknod).await
     }
 
     async fn symlink(
@@ -287,23 +344,13 @@ impl AsyncFilesystem for KernelRequests {
         _: &[SecurityContext<'_>],
     ) -> Result<EntryResponse> {
         let target = target.to_str().ok_or(Errno::EILSEQ)?.to_owned();
-        let symlink = |path: &FsPath| Ok(vec![Op::Symlink { target, path: path.clone() }]);
-        Ok(self.entry(self.end_path(request, self.tree.make(&Name::new(parent, name)?, symlink).await)?))
+        self.make(request, self.link_at(parent, name), (Kind::Symlink, 0o777), |path| Op::Symlink { target, path }).await
     }
 
-    async fn link(
-        &self,
-        request: &RequestContext,
-        ino: INodeNo,
-        parent: INodeNo,
-        name: &OsStr,
-    ) -> Result<EntryResponse> {
-        let node = self.tree.node(ino)?;
-        if self.tree.lock(&node).await?.shown().kind != Kind::File {
-            return Err(Errno::EPERM);
-        }
-        let link = self.tree.link(&node, Name::new(parent, name)?);
-        Ok(self.entry_of(&node, &self.end_path(request, self.change(&node, request.pid(), link).await)?))
+    async fn link(&self, request: &RequestContext, ino: INodeNo, parent: INodeNo, name: &OsStr) -> Result<EntryResponse> {
+        let (node, link) = (self.tree.node(ino)?, self.link_at(parent, name)?);
+        self.answer(request, self.tree.link(&*self.caller(request).await?, &node, &link).await)?;
+        Ok(self.entry(&node))
     }
 
     async fn create(
@@ -318,43 +365,17 @@ impl AsyncFilesystem for KernelRequests {
         _: Owner,
         _: &[SecurityContext<'_>],
     ) -> Result<(EntryResponse, OpenResponse)> {
-        let name = Name::new(parent, name)?;
-        let create = |path: &FsPath| {
-            let change = AttributeChange { mtime_ns: Some(now_ns()), ..AttributeChange::default() };
-            let create = Op::Create { path: path.clone(), if_exists: IfExists::Refuse, mode: Some(mode.bits()) };
-            Ok(vec![create, Op::SetAttributes { path: path.clone(), change }])
-        };
-        let thread = request.pid();
-        for _ in 0..CREATE_TRIES_MAX {
-            let opened = match self.tree.make(&name, create).await {
-                Ok(made) => {
-                    self.open_entry(made, OpenRequest { is_new: true, truncates: false, ..opening(flags) }, thread)
-                        .await
-                }
-                // Another mount made it first.
-                Err(FuseError(Errno::EEXIST)) if flags.0 & O_EXCL == 0 => match self.look_up(&name, thread).await {
-                    Ok(found) => self.open_entry(found, opening(flags), thread).await,
-                    Err(FuseError(Errno::ENOENT)) => continue,
-                    Err(fault) => return self.end_path(request, Err(fault)),
-                },
-                Err(fault) => return self.end_path(request, Err(fault)),
-            };
-            match opened {
-                Err(FuseError::STALE) => {}
-                // It is no file. This has the kernel look again, and deal with what it finds.
-                Err(FuseError(Errno::EEXIST)) => break,
-                opened => return Ok(opened?),
-            }
-        }
-        Err(Errno::ESTALE)
+        self.tree.threads.end_path(request.pid());
+        let file = self.answer(request, self.create_or_open(request, &self.link_at(parent, name)?, mode.bits(), flags).await)?;
+        Ok((self.entry(&file.node), opened(&file)))
     }
 
     async fn unlink(&self, request: &RequestContext, parent: INodeNo, name: &OsStr) -> Result<()> {
-        self.end_path(request, self.tree.remove(&Name::new(parent, name)?, Removal::File, request.pid()).await)
+        Ok(self.tree.remove(&*self.caller(request).await?, &self.link_at(parent, name)?, Removal::File).await?)
     }
 
     async fn rmdir(&self, request: &RequestContext, parent: INodeNo, name: &OsStr) -> Result<()> {
-        self.end_path(request, self.tree.remove(&Name::new(parent, name)?, Removal::EmptyFolder, request.pid()).await)
+        Ok(self.tree.remove(&*self.caller(request).await?, &self.link_at(parent, name)?, Removal::EmptyFolder).await?)
     }
 
     async fn rename(
@@ -370,48 +391,172 @@ impl AsyncFilesystem for KernelRequests {
         if !RenameFlags::RENAME_NOREPLACE.contains(flags) {
             return Err(Errno::EINVAL);
         }
-        let (old, new) = (Name::new(parent, name)?, Name::new(new_parent, new_name)?);
-        self.end_path(request, self.tree.rename(&old, new, flags.is_empty(), request.pid()).await)
+        let (old, new) = (self.link_at(parent, name)?, self.link_at(new_parent, new_name)?);
+        Ok(self.tree.rename(&*self.caller(request).await?, &old, &new, flags.is_empty()).await?)
     }
 
     async fn open(&self, request: &RequestContext, ino: INodeNo, flags: OpenFlags, _: bool) -> Result<OpenResponse> {
-        Ok(self.open_node(&self.tree.node(ino)?, opening(flags), request.pid()).await?.0)
+        let (tree, thread) = (&self.tree, request.pid());
+        if tree.door.is_visitor(thread) {
+            let keeps = if tree.door.reloads(thread) { FopenFlags::empty() } else { FopenFlags::FOPEN_KEEP_CACHE };
+            return Ok(OpenResponse::new(DOOR_HANDLE, keeps | FopenFlags::FOPEN_NOFLUSH));
+        }
+        let (tenant, node) = (self.caller(request).await?, tree.node(ino)?);
+        let file = self.answer(request, tree.open(&tenant, &node, opening(flags), tree.threads.end_path(thread)).await)?;
+        if file.access.write {
+            tree.threads.note_opened(thread, file.handle);
+        }
+        Ok(opened(&file))
     }
 
-    async fn flush(&self, _: &RequestContext, _: INodeNo, handle: FileHandle, _: LockOwner) -> Result<()> {
-        let file = self.transfers.file(handle)?;
-        Ok(if file.access.write { self.transfers.sync(&file).await } else { Ok(()) }?)
+    async fn flush(&self, request: &RequestContext, _: INodeNo, handle: FileHandle, owner: LockOwner) -> Result<()> {
+        let Ok(file) = self.tree.file(handle) else { return Ok(()) };
+        let flushed = if file.access.write { self.tree.flush(&file.node, Some(request.pid())).await } else { Ok(()) };
+        let unlocked = self.tree.unlock(&Locking { file: &file, owner, kind: LockKind::Fcntl, range: WHOLE_FILE }).await;
+        file.forget_lock_owner(owner);
+        // Any child that has inherited the descriptor causes a flush, and ignores its result. So nobody counts as told.
+        if flushed.is_err() {
+            file.note_failed_close();
+        }
+        Ok(flushed.and(unlocked)?)
     }
 
-    async fn fsync(&self, _: &RequestContext, _: INodeNo, handle: FileHandle, _: bool) -> Result<()> {
-        let file = self.transfers.file(handle)?;
-        let synced = self.transfers.sync(&file).await;
-        let state = self.tree.lock(&file.node).await?;
-        Ok(file.tell_of_loss(&state).and(file.tell_of_doubt()).and(synced).and(state.check_no_hidden_loss())?)
+    async fn fsync(&self, _: &RequestContext, ino: INodeNo, handle: FileHandle, _: bool) -> Result<()> {
+        let node = self.tree.node(ino)?;
+        {
+            let state = &mut *node.state.lock();
+            if state.is_private {
+                return Ok(state.check_no_loss()?);
+            }
+            state.seal();
+        }
+        if handle == DOOR_HANDLE {
+            return Ok(());
+        }
+        self.tell(&*self.tree.file(handle)?, self.tree.commit(&node).await)
     }
 
-    async fn release(&self, _: INodeNo, handle: FileHandle, _: OpenFlags, _: Option<LockOwner>, _: bool) -> Result<()> {
-        let file = self.transfers.remove(handle)?;
-        self.tree.release(&file).await;
-        Ok(())
+    async fn fallocate(
+        &self,
+        _: &RequestContext,
+        _: INodeNo,
+        handle: FileHandle,
+        offset: u64,
+        length: u64,
+        how: FallocateFlags,
+    ) -> Result<()> {
+        Ok(self.tree.allocate(&*self.tree.file(handle)?, offset, length, how).await?)
+    }
+
+    async fn getlk(
+        &self,
+        _: &RequestContext,
+        _: INodeNo,
+        handle: FileHandle,
+        owner: LockOwner,
+        start: u64,
+        end: u64,
+        how: LockType,
+    ) -> Result<Option<LockResponse>> {
+        let file = self.tree.file(handle)?;
+        let asked = Locking { file: &file, owner, kind: LockKind::Fcntl, range: start..end.saturating_add(1) };
+        Ok(self.tree.test_lock(&asked, how == LockType::Write).await?.map(|(lock, process)| {
+            let how = if lock.is_exclusive { LockType::Write } else { LockType::Read };
+            LockResponse::new(lock.range.start, (lock.range.end - 1).min(i64::MAX as u64), how, process)
+        }))
+    }
+
+    async fn setlk(
+        &self,
+        request: &RequestContext,
+        _: INodeNo,
+        handle: FileHandle,
+        owner: LockOwner,
+        start: u64,
+        end: u64,
+        how: LockType,
+        process: u32,
+        non_blocking: bool,
+    ) -> Result<()> {
+        let file = self.tree.file(handle)?;
+        let asked = Locking { file: &file, owner, kind: LockKind::Fcntl, range: start..end.saturating_add(1) };
+        if how != LockType::Unlock {
+            file.note_lock_owner(owner);
+        }
+        self.set_lock(request, asked, how, process, !non_blocking).await
+    }
+
+    async fn flock(
+        &self,
+        request: &RequestContext,
+        _: INodeNo,
+        handle: FileHandle,
+        owner: LockOwner,
+        how: LockType,
+        process: u32,
+        non_blocking: bool,
+    ) -> Result<()> {
+        let file = self.tree.file(handle)?;
+        let asked = Locking { file: &file, owner, kind: LockKind::Flock, range: WHOLE_FILE };
+        self.set_lock(request, asked, how, process, !non_blocking).await
+    }
+
+    async fn getxattr(&self, request: &RequestContext, ino: INodeNo, name: &OsStr) -> Result<Vec<u8>> {
+        let name = xattr_name(name)?;
+        let xattrs = self.tree.xattrs(&*self.caller(request).await?, &*self.tree.node(ino)?).await?;
+        xattrs.get(name).map(|value| value.to_vec()).ok_or(Errno::NO_XATTR)
+    }
+
+    async fn listxattr(&self, request: &RequestContext, ino: INodeNo) -> Result<Vec<OsString>> {
+        match self.tree.xattrs(&*self.caller(request).await?, &*self.tree.node(ino)?).await {
+            // `ls -l` asks this of every file.
+            Err(FuseError(Errno::EACCES)) => Ok(Vec::new()),
+            xattrs => Ok(xattrs?.into_keys().map(OsString::from).collect()),
+        }
+    }
+
+    async fn setxattr(
+        &self,
+        request: &RequestContext,
+        ino: INodeNo,
+        name: &OsStr,
+        value: &[u8],
+        flags: XattrFlags,
+        _: bool,
+    ) -> Result<()> {
+        let (name, value) = (xattr_name(name)?, value.to_vec().into());
+        let change = match flags {
+            XattrFlags::XATTR_CREATE => XattrChange::Create(value),
+            XattrFlags::XATTR_REPLACE => XattrChange::Replace(value),
+            _ => XattrChange::Set(value),
+        };
+        Ok(self.tree.change_xattr(&*self.caller(request).await?, &*self.tree.node(ino)?, name, change).await?)
+    }
+
+    async fn removexattr(&self, request: &RequestContext, ino: INodeNo, name: &OsStr) -> Result<()> {
+        let (name, node) = (xattr_name(name)?, self.tree.node(ino)?);
+        Ok(self.tree.change_xattr(&*self.caller(request).await?, &node, name, XattrChange::Remove).await?)
     }
 
     /// Programs open folders just to sync or enter them, so this must not read the listing.
     async fn opendir(&self, request: &RequestContext, ino: INodeNo, _: OpenFlags) -> Result<OpenResponse> {
-        self.reservations.end(request.pid());
-        self.tree.check_may_list(ino).await?;
-        Ok(OpenResponse::new(FileHandle(self.tree.tick()), FopenFlags::empty()))
+        let (tenant, node) = (self.caller(request).await?, self.tree.node(ino)?);
+        self.tree.threads.end_path(request.pid());
+        self.tree.check_rights(&tenant, &node, Rights { read: true, ..Rights::default() }).await?;
+        let handle = FileHandle(self.tree.tick());
+        self.listings.open(handle, tenant, node);
+        Ok(OpenResponse::new(handle, FopenFlags::empty()))
     }
 
     async fn readdir(
         &self,
         _: &RequestContext,
-        ino: INodeNo,
+        _: INodeNo,
         handle: FileHandle,
         offset: u64,
         mut reply: DirEntListBuilder,
     ) -> Result<DirEntList> {
-        self.listings.read(&self.tree, ino, handle, offset, &mut reply).await?;
+        self.listings.read(&self.tree, handle, offset, &mut reply).await?;
         Ok(reply.build())
     }
 
@@ -421,10 +566,9 @@ impl AsyncFilesystem for KernelRequests {
     }
 
     async fn statfs(&self, request: &RequestContext, _: INodeNo) -> Result<StatfsResponse> {
-        self.reservations.end(request.pid());
-        let (used_bytes, free_bytes, files) = match &self.tree.scope {
-            Scope::Transaction(_) => (0, NOMINAL_BYTES, 0),
-            Scope::Everyday(client) => {
+        let (used_bytes, free_bytes, files) = match self.caller(request).await?.client.as_ref() {
+            None => (0, NOMINAL_BYTES, 0),
+            Some(client) => {
                 let answers = tokio::try_join!(
                     client.request(&Request::BlockManager(block_manager::Request::Space)),
                     client.layout()

@@ -1,58 +1,63 @@
 //! The filesystem as a folder, through FUSE. docs/guides/mount.md says what programs may expect of it.
 //!
-//! One implementation serves both [`Scope`]s, since a `Files` is either a client or a transaction. The kernel names
-//! files by number and the cluster by path, so every step begins with an `Op::Expect` that its path still leads to the
-//! file that is meant. What we remember of names can therefore be out of date, but never misdirect a change.
+//! **It never changes a file behind the kernel.** A file's node stands for one version, and its bytes and size change only
+//! by system calls on that node. So all I/O can use the page cache. One implementation serves every [`Scope`], since a
+//! `Files` is either a client or a transaction.
 //!
 //! | module | owns |
 //! |---|---|
 //! | `session`, `isolation`, `janitor` | mounting, and leaving nothing mounted |
-//! | `dispatch` | which thread answers a request |
-//! | `kernel`, `transfers`, `listings` | FUSE's requests, handles, and what the kernel may cache |
-//! | `page_cache` | keeping the kernel's pages and size of a file true while others change it |
-//! | `write_order` | keeping a transaction's pages from being filled without its writes |
-//! | `tenure` | keeping others from changing a file while its pages may be stored to |
-//! | `delivery`, `calls` | reads into a mapping, and finding out what call a thread is making |
-//! | `tree`, `nodes` | names, and the numbers by which the kernel knows them |
-//! | `file`, `draft`, `stores`, `spill`, `read_ahead` | open files: what they read, and what they have yet to commit |
-//! | `reservations` | following a path that others keep changing |
+//! | `dispatch`, `kernel`, `listings`, `threads` | FUSE's requests, and what the kernel may cache |
+//! | `tenants` | whose rights a request has |
+//! | `tree`, `nodes`, `state` | what the mount holds, and the numbers by which the kernel knows it |
+//! | `names`, `changes` | names, and attributes |
+//! | `opening`, `read_ahead`, `spill` | open files, and what they read |
+//! | `writing`, `layer`, `commits`, `upkeep` | what has yet to commit, and committing it |
+//! | `leases`, `locks` | keeping other clients out |
+//! | `door`, `following` | system calls on our own mount, and moving a node on to a newer version |
 //! | `data` | a second, read-only filesystem, which a worker serves to its tasks |
 //! | `attributes`, `fault` | stats, owners and errors as POSIX has them |
 
 mod attributes;
-mod calls;
+mod changes;
+mod commits;
 mod data;
-mod delivery;
 mod dispatch;
-mod draft;
+mod door;
 mod fault;
-mod file;
+mod following;
 mod isolation;
 mod janitor;
 mod kernel;
+mod layer;
+mod leases;
 mod listings;
+mod locks;
+mod names;
 mod nodes;
-mod page_cache;
+mod opening;
 mod read_ahead;
-mod reservations;
 mod session;
 mod spill;
-mod stores;
-mod tenure;
-mod transfers;
+mod state;
+mod tenants;
+mod threads;
 mod tree;
-mod write_order;
+mod upkeep;
+mod writing;
 
 use pactfs_client::{Client, Files};
 
 pub use crate::data::{DataMount, DataView, Viewer};
-pub use crate::isolation::isolate_mounts;
+pub use crate::isolation::{bind_mount, isolate_mounts};
 pub use crate::session::Mount;
 
 /// What a mount shows.
 pub enum Scope {
     /// The filesystem as it is. Each change of names commits at once, and a file's writes when it is closed.
     Everyday(Client),
+    /// The same for every account of this machine, with the rights of the user of its name. The key must act for any user.
+    AllUsers(Client),
     /// The filesystem as one transaction sees it. Committing that is up to its owner.
     Transaction(Files),
 }

@@ -1,7 +1,5 @@
-//! The overflow of a file that was removed while open.
-//!
-//! Such a file is written in a transaction that never commits, and a transaction has a size. When that is partly used up,
-//! further writes go to a nameless local file, which is laid over what the transaction has. A crash leaves nothing of either.
+//! Layers that a file's readers need, and that no snapshot has: the writes to a file that was removed while open, and those
+//! that another client's change followed before we had a snapshot of them. They go to a nameless local file.
 
 use std::fs::File;
 use std::io;
@@ -9,71 +7,65 @@ use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
-use bytes::Bytes;
 use fuser::Errno;
-use rangemap::RangeSet;
+use rangemap::RangeMap;
+use rustix::fs::{FallocateFlags, fallocate};
 use tokio::task::spawn_blocking;
 
 use crate::fault::{FuseError, Result};
-use crate::read_ahead::ReadSource;
+use crate::layer::{Layer, Patch};
 
 pub struct Spill {
     /// Each byte has its offset in the file.
     local: Arc<File>,
-    written: RangeSet<u64>,
-    /// How much of what lies beneath has not been truncated away.
-    kept_bytes: u64,
-    pub size: u64,
+    /// Whether a range has data there, or is zeros. Elsewhere what lies beneath shows.
+    has_data: RangeMap<u64, bool>,
 }
 
 impl Spill {
-    pub async fn over(size: u64) -> Result<Self> {
-        let local = Arc::new(on_local_disk(tempfile::tempfile).await?);
-        Ok(Self { local, written: RangeSet::new(), kept_bytes: size, size })
+    pub async fn new() -> Result<Self> {
+        Ok(Self { local: Arc::new(on_local_disk(tempfile::tempfile).await?), has_data: RangeMap::new() })
     }
 
-    pub async fn write(&mut self, offset: u64, data: Bytes) -> Result<()> {
-        let (local, end) = (self.local.clone(), offset + data.len() as u64);
-        if offset < end {
-            on_local_disk(move || local.write_all_at(&data, offset)).await?;
-            self.written.insert(offset..end);
-            self.size = self.size.max(end);
+    pub async fn add(&mut self, layer: &Layer) -> Result<()> {
+        let (local, patches) = (self.local.clone(), layer.patches_in(&(0..u64::MAX)));
+        for (offset, patch) in &patches {
+            self.has_data.insert(*offset..offset + patch.len(), matches!(patch, Patch::Data(_)));
         }
-        Ok(())
-    }
-
-    pub async fn truncate(&mut self, size: u64) {
-        self.written.remove(size..u64::MAX);
-        (self.kept_bytes, self.size) = (self.kept_bytes.min(size), size);
-        // Only to give back the space.
-        let (local, used_bytes) = (self.local.clone(), self.written.last().map_or(0, |last| last.end));
-        _ = on_local_disk(move || local.set_len(used_bytes)).await;
-    }
-
-    /// Cut short at the end of the file.
-    pub async fn read(&self, beneath: &impl ReadSource, range: Range<u64>) -> Result<Vec<u8>> {
-        let Range { start, end } = range.start.min(self.size)..range.end.min(self.size);
-        let mut data = Vec::new();
-        if self.written.gaps(&(start..end)).next().is_some_and(|gap| gap.start < self.kept_bytes) {
-            data = beneath.read(start..end.min(self.kept_bytes)).await?.to_vec();
-        }
-        data.resize((end - start) as usize, 0);
-        let parts = self.written.overlapping(start..end).map(|part| part.start.max(start)..part.end.min(end));
-        let (local, parts) = (self.local.clone(), Vec::from_iter(parts));
         on_local_disk(move || {
-            for part in parts {
-                let place = (part.start - start) as usize..(part.end - start) as usize;
-                local.read_exact_at(&mut data[place], part.start)?;
+            let size = local.metadata()?.len();
+            for (offset, patch) in patches {
+                match patch {
+                    Patch::Data(data) => local.write_all_at(&data, offset)?,
+                    // Only to give back the space.
+                    Patch::Zeros(bytes) => {
+                        let how = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+                        _ = fallocate(&*local, how, offset, bytes.min(size.saturating_sub(offset)));
+                    }
+                }
             }
-            Ok(data)
+            Ok(())
         })
         .await
+    }
+
+    pub async fn patches_in(&self, range: &Range<u64>) -> Result<Vec<(u64, Patch)>> {
+        let cut = |(part, &has_data): (&Range<u64>, _)| (part.start.max(range.start)..part.end.min(range.end), has_data);
+        let (local, parts) = (self.local.clone(), Vec::from_iter(self.has_data.overlapping(range).map(cut)));
+        let read = move |(Range { start, end }, has_data): (Range<u64>, bool)| {
+            if !has_data {
+                return Ok((start, Patch::Zeros(end - start)));
+            }
+            let mut data = vec![0; (end - start) as usize];
+            local.read_exact_at(&mut data, start).map(|()| (start, Patch::Data(data.into())))
+        };
+        on_local_disk(move || parts.into_iter().map(read).collect()).await
     }
 }
 
 async fn on_local_disk<T: Send + 'static>(work: impl FnOnce() -> io::Result<T> + Send + 'static) -> Result<T> {
     spawn_blocking(work).await.map_err(|_| FuseError::IO)?.map_err(|error| {
-        tracing::warn!("cannot keep a removed file's writes in $TMPDIR: {error}");
+        tracing::warn!("cannot keep an open file's writes in $TMPDIR: {error}");
         FuseError(Errno::from(error))
     })
 }

@@ -10,6 +10,7 @@ use crate::delegation::{Delegation, Warrant};
 use crate::figures::{Admitting, Batching, Commits, Replicating};
 use crate::format::Since;
 use crate::op::{Located, Step, StepResult};
+use crate::open_files::{Lock, SetLocks};
 use crate::quota::QuotaReport;
 use crate::ticket::{Claim, ReadTicket, Receipt, Signed, WriteTicket};
 use crate::{Error, Format, FsPath, InodeId, NodeName, Position, Reign, SessionId, TxnId, block_manager, wire};
@@ -114,12 +115,14 @@ pub enum Request {
     /// A datanode that finds no coordinator tells every namenode this about its disk. Answered by `Done`.
     Allegiance { has_filesystem: bool },
 
-    /// Waits until the client of `session` can have the file to itself. It takes the right to write. Answered by `Leased`.
-    TakeLease { session: SessionId, path: FsPath, inode: InodeId, warrant: Option<Box<Warrant>> },
-    /// Answered by `Standing`.
-    CheckLease(FileLease),
-    /// Answered by `Done`.
-    ReturnLease(FileLease),
+    /// Waits until the client of `session` can have the file to itself. It takes the right to write. Answered by `Leased`,
+    /// or after `wait_ms` by `Occupied`.
+    TakeLease { session: SessionId, path: FsPath, inode: InodeId, warrant: Option<Box<Warrant>>, wait_ms: u32 },
+    /// Ends some leases, and gives each that is kept its whole time to answer a recall again. Answered by the `Standings`
+    /// of those.
+    TendLeases { kept: Vec<FileLease>, returned: Vec<FileLease> },
+    /// Answered by `InTheWay`.
+    SetLocks(SetLocks),
 
     /// A scheduler has seen this worker's process end. Until each is next heard from, its sessions have only the usual lease.
     /// Answered by `Done`.
@@ -174,7 +177,13 @@ pub enum Response {
     Prognoses(Vec<(u64, Prognosis)>),
 
     Leased(FileLease),
-    Standing(Standing),
+    Occupied {
+        /// The holder's user and machine, in words.
+        by: String,
+    },
+    Standings(Vec<Standing>),
+    /// `None` if nothing was.
+    InTheWay(Option<Lock>),
 
     Accounts(accounts::Response),
     Revocations(Revocations),
@@ -192,10 +201,17 @@ pub struct FileLease {
     pub since: Position,
 }
 
+impl FileLease {
+    /// A file is made only once, so this needs no position.
+    pub fn of_maker(inode: InodeId, client: SessionId) -> Self {
+        Self { inode, client, since: Position(0) }
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Standing {
     Held,
-    /// It stands, but another waits, and can have it broken after [`LEASE_MS`].
+    /// It stands, but another waits, and has it broken once it has not been tended for [`LEASE_MS`].
     Recalled,
     Ended,
 }

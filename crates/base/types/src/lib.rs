@@ -19,6 +19,7 @@ pub mod format;
 mod identity;
 mod ids;
 pub mod op;
+pub mod open_files;
 mod path;
 pub mod quota;
 mod small_bytes;

@@ -11,6 +11,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+use crate::open_files::{FileVersion, Guard, OpenAccess};
 use crate::quota::{Limit, QuotaSubject};
 use crate::ticket::{Bearer, Key, ReadTicket, Signed, TICKET_RANGES_MAX, Validity};
 use crate::{BlockId, Error, FsPath, InodeId, NodeName, Position, Result, TaskLabel, TxnId};
@@ -253,6 +254,27 @@ pub enum Op {
     DeadEnd {
         path: FsPath,
     },
+
+    /// Checks the rights to a file, and answers with its [handle](crate::open_files). That serves as a held path does, in any
+    /// request and with those rights, until the file has lost its last name. A transaction that uses it conflicts with any
+    /// change to the file. With `leases`, the commit gives its client the lease of a file that the transaction has made.
+    Open {
+        path: FsPath,
+        access: OpenAccess,
+        leases: bool,
+    },
+    /// As `Expect`, and the rest of the step edits the file for the mount that has it open. Fails as existing if the file is
+    /// not at `version`, which through a handle holds at the commit too.
+    ExpectOpen {
+        path: FsPath,
+        inode: InodeId,
+        version: Option<FileVersion>,
+    },
+    /// Has the transaction's later steps refuse to edit a held file, other than after `ExpectOpen`.
+    Guard {
+        path: FsPath,
+        guard: Option<Guard>,
+    },
 }
 
 /// Nothing is stored below this.
@@ -261,6 +283,11 @@ const HELD_FOLDER: &str = "/.pactfs/held/";
 /// See [`Op::Hold`].
 pub fn held_path(file: InodeId) -> FsPath {
     format!("{HELD_FOLDER}{file}").parse().expect("an id is a valid name")
+}
+
+/// Leads to a held file as it was while its [`Stat::edits`] was this. It serves only to read.
+pub fn held_version_path(file: InodeId, edits: u32) -> FsPath {
+    held_path(file).join(&edits.to_string()).expect("a number is a valid name")
 }
 
 pub fn is_held_path(path: &FsPath) -> bool {
@@ -285,6 +312,8 @@ impl Op {
                 | Self::Revalidate { .. }
                 | Self::ReadXattrs { .. }
                 | Self::CheckRights { .. }
+                | Self::Open { .. }
+                | Self::ExpectOpen { .. }
         )
     }
 
@@ -306,7 +335,7 @@ impl Op {
         let frees = matches!(self, Remove { .. } | DeleteSnapshot { .. } | Truncate { .. } | ExpectLastLink { .. });
         let adds_nothing = matches!(
             self,
-            Label(_) | Self::ExpectLasting { .. } | Self::ChangeXattr { change: XattrChange::Remove, .. }
+            Label(_) | Self::Guard { .. } | Self::ExpectLasting { .. } | Self::ChangeXattr { change: XattrChange::Remove, .. }
         );
         // A quota is how an administrator stops whoever is filling the disks.
         !(frees || self.only_reads() || adds_nothing || matches!(self, SetQuota { .. }))
@@ -485,6 +514,10 @@ pub struct Stat {
     pub changed_by: TxnId,
     /// If one job's tasks made the latest changes, what `changed` was before the first of those. Otherwise `changed`.
     pub changed_before_job: Position,
+    /// No change after this batch has done anything but append. In format 1 it is `changed`.
+    pub rewritten: Position,
+    /// How many edits the transaction that asks has made to the file, other than after [`Op::ExpectOpen`].
+    pub edits: u32,
 }
 
 impl Stat {

@@ -22,6 +22,7 @@ use crate::auditor::Auditor;
 use crate::comparisons::Comparisons;
 use crate::disk_reserve::DiskReserve;
 use crate::file_leases::FileLeases;
+use crate::file_locks::FileLocks;
 use crate::pins::{Inheritance, Pins};
 use crate::pipeline::Pipeline;
 use crate::quotas::Overdrafts;
@@ -49,6 +50,7 @@ pub(crate) struct Coordinator {
     pub ticket_key: Key,
     pub turns: Turns,
     pub file_leases: Arc<FileLeases>,
+    pub file_locks: FileLocks,
     /// Where losers wait to run alone, so that only one at a time holds up the pipeline.
     pub alone: tokio::sync::Mutex<()>,
     pub commits: parking_lot::Mutex<Commits>,

@@ -1,11 +1,12 @@
-//! Leases on files, for mounts whose programs may store to them through mappings.
+//! Leases on files, for mounts whose programs write them in place. They only spare those programs a refusal: each commit of
+//! a mount names the version that it replaces.
 //!
 //! While a client holds one, no other's commit changes that file's bytes. Such a commit waits outside the sequencer, which
 //! *recalls* the lease, and so does a client that wants the lease itself. A file has one holder, whose own commits never
 //! wait, and leases are given in the order of [claims](Claim). So nobody starves, and no two wait for each other here.
 //!
 //! That is waiting for a client, so it is bounded. Only one who may write a file can take its lease, and that is broken if
-//! somebody waits while its holder has no session, or has ignored the recall for as long as a session lasts. The holder
+//! somebody waits while its holder has no session, or has not tended it for as long as a session lasts. The holder
 //! finds that out by asking, so no answer rests on the clock.
 //!
 //! Each lease is a row, so that a successor honours it. The table here mirrors those, and changes with them in the sequencer.
@@ -19,7 +20,7 @@ use futures::FutureExt;
 use futures::future::join_all;
 use pactfs_namespace::{Draft, ReadView, Transaction};
 use pactfs_replica::Deposed;
-use pactfs_types::coordinator::{FileLease, Refusal, Standing};
+use pactfs_types::coordinator::{FileLease, Refusal, Response, Standing};
 use pactfs_types::delegation::Warrant;
 use pactfs_types::op::{Op, WriteAt};
 use pactfs_types::ticket::Bearer;
@@ -102,6 +103,14 @@ impl Table {
         self.change(inode, |file| file.lease = Some(Lease { row, recalled: None, orphaned: Duration::ZERO }));
     }
 
+    fn tend(&mut self, lease: FileLease, opener: Bearer) -> Standing {
+        let is_held = self.find(lease, opener).is_some();
+        let Some(file) = self.files.get_mut(&lease.inode).filter(|_| is_held) else { return Standing::Ended };
+        let (is_wanted, was_recalled) = (file.is_wanted(), file.lease.as_ref().is_some_and(|it| it.recalled.is_some()));
+        file.lease.iter_mut().for_each(|lease| lease.recalled = is_wanted.then_some(Duration::ZERO));
+        if was_recalled { Standing::Recalled } else { Standing::Held }
+    }
+
     fn find(&self, lease: FileLease, opener: Bearer) -> Option<&Lease> {
         let holder = Holder { client: lease.client, opener };
         self.files.get(&lease.inode)?.lease.as_ref().filter(|it| (it.row.holder, it.row.since) == (holder, lease.since))
@@ -178,15 +187,12 @@ impl FileLeases {
 }
 
 impl Coordinator {
-    pub(crate) async fn take_lease(
+    pub(crate) async fn session_to_lease(
         self: &Arc<Self>,
         peer: &Identity,
-        applicant: Applicant<'_>,
         session: SessionId,
-        path: FsPath,
-        inode: InodeId,
         warrant: Option<&Warrant>,
-    ) -> Result<FileLease, Refusal> {
+    ) -> Result<Arc<Session>, Refusal> {
         let Some(session) = self.sessions.get_own(session, peer)? else {
             // Its end may still be on its way to the members.
             self.change_for(peer, |_, _| ()).await?;
@@ -196,6 +202,18 @@ impl Coordinator {
             self.leadership.confirm().await?;
             return Err(refusal.into());
         }
+        Ok(session)
+    }
+
+    pub(crate) async fn take_lease(
+        self: &Arc<Self>,
+        peer: &Identity,
+        applicant: Applicant<'_>,
+        session: Arc<Session>,
+        path: FsPath,
+        inode: InodeId,
+        wait: Duration,
+    ) -> Result<Response, Refusal> {
         let _waiter = self.admit_lease_request(&session.user.name)?;
         self.check_ledger_room(&session.user, 1)?;
         self.check_may_write(&session, applicant, &path, inode).await?;
@@ -203,7 +221,10 @@ impl Coordinator {
         loop {
             let mut is_next = pin!(claim.wait_for(inode, |file| file.is_next(&claim)));
             if is_next.as_mut().now_or_never().is_none() {
-                self.unless_deposed(is_next).await?;
+                match self.host.timeout(wait, self.unless_deposed(is_next)).await {
+                    Ok(waited) => waited?,
+                    Err(_) => return Ok(Response::Occupied { by: self.describe_holder(inode) }),
+                }
                 // Or a user who had queued many claims could keep a file long after he had lost that right.
                 self.check_may_write(&session, applicant, &path, inode).await?;
             }
@@ -212,7 +233,7 @@ impl Coordinator {
             }
             let (claim, session) = (claim.clone(), session.clone());
             if let Some(lease) = self.change_for(peer, move |this, draft| this.give(draft, &claim, &session)).await?? {
-                return Ok(lease);
+                return Ok(Response::Leased(lease));
             }
         }
     }
@@ -227,7 +248,7 @@ impl Coordinator {
         let mut permit = Some(self.commit_admission.admit(applicant, &session.user.name).await?);
         let write = Op::Write { path: path.clone(), at: WriteAt::Offset(0), pieces: Vec::new() };
         let (pin, probe) = (self.pins.newest(), [vec![Op::Expect { path: path.clone(), inode }, write]]);
-        let transaction = Transaction::new(TxnId::default(), session.user.clone(), pin.snapshot.clone(), 0);
+        let transaction = Transaction::new(TxnId::default(), session.user.clone(), pin.snapshot.clone(), 0).with_handle_key(self.config.key.clone());
         let probed = self.run_steps(transaction, probe.into(), false, &mut permit).await.results.remove(0);
         drop((pin, permit));
         if probed.is_err() {
@@ -250,7 +271,7 @@ impl Coordinator {
         }
         // As many as there can be open files, each of which has a transaction.
         if table.leases_by_user.get(user).is_some_and(|&leases| leases >= self.config.user_transactions_max) {
-            return Err(Error::unavailable(format!("{user} has too many files mapped for writing")));
+            return Err(Error::unavailable(format!("{user} has too many files open for writing")));
         }
         let row = LeaseRow { holder: claim.client, user: user.clone(), since: draft.position() };
         draft.set(file_leases_key().with(inode), &row);
@@ -260,19 +281,50 @@ impl Coordinator {
         lease(draft.position())
     }
 
-    pub(crate) async fn check_lease(&self, peer: &Identity, lease: FileLease) -> Result<Standing, Refusal> {
-        let standing = match self.file_leases.0.lock().find(lease, Bearer::of(peer)) {
-            Some(Lease { recalled: None, .. }) => Standing::Held,
-            Some(_) => Standing::Recalled,
-            None => Standing::Ended,
-        };
-        self.leadership.confirm().await?;
-        Ok(standing)
+    /// Call this in the sequencer, once the commit that makes the file is in the draft.
+    pub(crate) fn lease_to_maker(&self, draft: &mut Draft, file: InodeId, session: &Session) {
+        let (mut table, holder, user) = (self.file_leases.0.lock(), session.holder(), session.user.name.clone());
+        if table.leases_by_user.get(&user).is_none_or(|&leases| leases < self.config.user_transactions_max) {
+            let row = LeaseRow { holder, user, since: FileLease::of_maker(file, holder.client).since };
+            draft.set(file_leases_key().with(file), &row);
+            table.add(file, row);
+            drop(table);
+            self.charge_ledger(session, 1);
+        }
     }
 
-    pub(crate) async fn return_lease(self: &Arc<Self>, peer: &Identity, lease: FileLease) -> Result<(), Refusal> {
+    fn describe_holder(&self, file: InodeId) -> String {
+        let table = self.file_leases.0.lock();
+        let lease = table.files.get(&file).and_then(|file| file.lease.as_ref());
+        let Some((holder, user)) = lease.map(|it| (it.row.holder, it.row.user.clone())) else {
+            return "another client".to_owned();
+        };
+        drop(table);
+        let host = self.sessions.all().into_iter().filter(|it| it.holder() == holder).find_map(|it| it.host.clone());
+        host.map_or(user.clone(), |host| format!("{user} on {host}"))
+    }
+
+    pub(crate) async fn tend_leases(
+        self: &Arc<Self>,
+        peer: &Identity,
+        kept: Vec<FileLease>,
+        mut returned: Vec<FileLease>,
+    ) -> Result<Vec<Standing>, Refusal> {
+        if kept.len() + returned.len() > self.config.user_transactions_max {
+            return Err(Error::invalid("nobody holds that many leases").into());
+        }
         let opener = Bearer::of(peer);
-        self.change_for(peer, move |this, draft| this.file_leases.end(draft, lease, opener)).await
+        let standings = kept.into_iter().map(|lease| self.file_leases.0.lock().tend(lease, opener)).collect();
+        returned.retain(|&lease| self.file_leases.0.lock().find(lease, opener).is_some());
+        if returned.is_empty() {
+            self.leadership.confirm().await?;
+        } else {
+            self.change_for(peer, move |this, draft| {
+                returned.into_iter().for_each(|lease| this.file_leases.end(draft, lease, opener));
+            })
+            .await?;
+        }
+        Ok(standings)
     }
 
     /// A deposed coordinator never hears that a lease has ended.
@@ -308,7 +360,7 @@ impl Coordinator {
             }
         }
         join_all(overdue.into_iter().map(|(lease, opener)| {
-            tracing::info!(client = %lease.client, "the lease on a mapped file is broken");
+            tracing::info!(client = %lease.client, "the lease on an open file is broken");
             self.change(move |this, draft| this.file_leases.end(draft, lease, opener))
         }))
         .await;

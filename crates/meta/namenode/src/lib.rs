@@ -14,7 +14,7 @@
 //! | `takeover` | building a coordinator when this namenode is elected |
 //! | `requests`, `upkeep` | what a coordinator does when asked, and unasked |
 //! | `coordinator` | the parts that one reign consists of |
-//! | `file_leases`, `allowance` | leases on mapped files, and what one user may cost the sequencer and the disks |
+//! | `file_leases`, `file_locks`, `allowance` | leases and locks on open files, and what one user may cost the sequencer and the disks |
 //! | `sessions`, `progress` | open sessions and transactions, in memory |
 //! | `pipeline` | group commit |
 //! | `admission`, `disk_reserve`, `quotas`, `turns`, `pins`, `txn_table`, `rights` | overload, full disks, uncommitted blocks, starvation, snapshots in use, outcomes, roles |
@@ -31,6 +31,7 @@ mod config;
 mod coordinator;
 mod disk_reserve;
 mod file_leases;
+mod file_locks;
 mod node;
 mod pins;
 mod pipeline;

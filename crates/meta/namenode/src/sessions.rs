@@ -62,7 +62,7 @@ pub(crate) struct Session {
     first: Option<SessionId>,
     /// Its opener's.
     pub role: Role,
-    host: Option<String>,
+    pub host: Option<String>,
     usage: Arc<UserUsage>,
     state: Mutex<SessionState>,
     /// Held during a renewal, since what one costs depends on the one before it.

@@ -18,6 +18,7 @@ use crate::auditor::Auditor;
 use crate::coordinator::{Coordinator, reign_ms};
 use crate::disk_reserve::DiskReserve;
 use crate::file_leases::FileLeases;
+use crate::file_locks::FileLocks;
 use crate::pins::Pins;
 use crate::pipeline::Pipeline;
 use crate::revocations::StoredRevocations;
@@ -105,6 +106,7 @@ impl Coordinator {
                 read_admission: Admission::new(host, ServiceTarget::of_reads(config.read_permits_max)),
                 allowances: Allowances::default(),
                 turns: Turns::default(),
+                file_locks: FileLocks::inherit(ReadView::newest(store)),
                 file_leases: FileLeases::inherit(ReadView::newest(store)),
                 alone: tokio::sync::Mutex::new(()),
                 overdrafts: Default::default(),

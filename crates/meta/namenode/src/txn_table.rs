@@ -24,6 +24,8 @@ enum Own {
     EndedSession = 2,
     Calendar = 3,
     FileLease = 4,
+    /// Since format 2.
+    FileLocks = 5,
 }
 
 impl Own {
@@ -116,6 +118,10 @@ fn bit_of(txn: TxnId) -> u64 {
 
 pub(crate) fn calendar_key() -> Key {
     Own::Calendar.key()
+}
+
+pub(crate) fn file_locks_key() -> Key {
+    Own::FileLocks.key()
 }
 
 pub(crate) fn file_leases_key() -> Key {

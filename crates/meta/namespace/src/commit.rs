@@ -131,7 +131,8 @@ impl Draft {
         }
         for (inode, touch) in transaction.touches(merge) {
             let fragments = files.get(&inode).map_or(0, |change| self.apply_file(inode, change, &mut references));
-            self.merge_activity(transaction, inode, &touch, fragments);
+            let appends = files.get(&inode).is_some_and(|change| change.holes.is_empty());
+            self.merge_activity(transaction, inode, &touch, fragments, appends);
         }
         if let Some(keep) = transaction.writes.revives().then(|| self.view().keep()).flatten() {
             self.set_activity(keep, &InodeActivity { linked: self.position(), ..self.view().activity(keep) });
@@ -316,7 +317,7 @@ impl Draft {
         fragments
     }
 
-    fn merge_activity(&mut self, transaction: &Transaction, inode: InodeId, touch: &Touch, fragments: u32) {
+    fn merge_activity(&mut self, transaction: &Transaction, inode: InodeId, touch: &Touch, fragments: u32, appends: bool) {
         let is_new = transaction.made(inode);
         self.counters.files += u64::from(is_new && touch.kind == Kind::File);
         // A change to a folder's names replaces all that its row holds, even a set atime, so the hottest rows are never read.
@@ -332,6 +333,7 @@ impl Draft {
         }
         // Nobody can have read what this batch makes, so it needs no record of when it changed.
         if touch.changed && !is_new {
+            activity.rewritten = appends.then(|| activity.rewritten.unwrap_or(activity.changed));
             (activity.changed, activity.mtime_ns) = (self.position(), Some(self.now_ns));
             activity.changed_by = Some(transaction.id());
         }

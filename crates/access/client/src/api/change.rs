@@ -34,6 +34,15 @@ impl Change {
         Ok(Self { backend, alone, step: PendingStep::default(), held_bytes: 0 })
     }
 
+    pub(super) fn alone_in(txn: std::sync::Arc<crate::txn::owned::OwnedTxn>) -> Self {
+        Self { backend: Backend::Owned(txn, Power::Commit), alone: true, step: PendingStep::default(), held_bytes: 0 }
+    }
+
+    /// The transaction that was begun for this change alone, if one was.
+    pub fn own_transaction(&self) -> Option<pactfs_types::TxnId> {
+        if let (Backend::Owned(owner, _), true) = (&self.backend, self.alone) { Some(owner.driver.id) } else { None }
+    }
+
     /// Adds an operation that brings no bytes.
     pub fn push(&mut self, op: Op) {
         self.step.ops.push(op);

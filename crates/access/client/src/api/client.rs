@@ -7,10 +7,10 @@ use std::time::Duration;
 use pactfs_host::{Host, Network};
 use pactfs_net::TlsNetwork;
 use pactfs_types::config::{Layout, Roster};
-use pactfs_types::coordinator::{Comparison, FileLease, OpenTransaction, Outcome, Request, Response, Standing, Status};
+use pactfs_types::coordinator::{Comparison, OpenTransaction, Outcome, Request, Response, Status};
 use pactfs_types::datanode::DatanodeInfo;
 use pactfs_types::delegation::{Delegation, Warrant};
-use pactfs_types::{Error, ErrorKind, FsPath, InodeId, NodeName, Result, TxnId, User, accounts, block_manager};
+use pactfs_types::{Error, NodeName, Result, TxnId, User, accounts, block_manager};
 
 use super::backend::{Autocommit, Backend};
 use super::files::Files;
@@ -28,7 +28,7 @@ use crate::txn::owned::OwnedTxn;
 /// It dereferences to [`Files`], where each call is a transaction of its own.
 #[derive(Clone)]
 pub struct Client {
-    login: Arc<Login>,
+    pub(super) login: Arc<Login>,
     files: Files,
 }
 
@@ -76,7 +76,7 @@ impl Client {
         }
     }
 
-    fn of(login: Arc<Login>) -> Self {
+    pub(super) fn of(login: Arc<Login>) -> Self {
         Self { files: Files(Backend::Autocommit(Autocommit { login: login.clone(), at: None })), login }
     }
 
@@ -131,35 +131,6 @@ impl Client {
             Response::Transactions(open) => Ok(open),
             _ => Err(unexpected()),
         }
-    }
-
-    /// Has other clients' commits to this file's bytes wait, as a mount does while the file may be mapped for writing.
-    /// [Check](Self::check_lease) it often, and [return](Self::return_lease) it when it is recalled.
-    pub async fn take_lease(&self, path: &FsPath, inode: InodeId) -> Result<FileLease> {
-        loop {
-            let session = self.login.session().await?;
-            let warrant = self.login.warrant().cloned().map(Box::new);
-            match self.request(&Request::TakeLease { session: session.id, path: path.clone(), inode, warrant }).await {
-                Ok(Response::Leased(lease)) => return Ok(lease),
-                Ok(_) => return Err(unexpected()),
-                Err(error) if error.kind == ErrorKind::Expired && session.has_expired().await => {}
-                Err(error) => return Err(error),
-            }
-        }
-    }
-
-    /// Unless it has ended, no other client had changed the file's bytes under it when this was called.
-    pub async fn check_lease(&self, lease: FileLease) -> Result<Standing> {
-        // A holder that has none is not waited for.
-        self.login.session().await?;
-        match self.request(&Request::CheckLease(lease)).await? {
-            Response::Standing(standing) => Ok(standing),
-            _ => Err(unexpected()),
-        }
-    }
-
-    pub async fn return_lease(&self, lease: FileLease) -> Result<()> {
-        self.request(&Request::ReturnLease(lease)).await.map(drop)
     }
 
     /// The cluster's status, from the coordinator or, if there is none just now, from another namenode.

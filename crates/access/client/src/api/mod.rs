@@ -7,6 +7,7 @@ pub mod backend;
 pub mod change;
 pub mod client;
 pub mod files;
+pub mod open_files;
 pub mod pinned;
 pub mod read;
 pub mod reader;

@@ -43,10 +43,17 @@ impl Settlers {
         }
     }
 
-    /// Takes over the connection of a process that has enlisted, until that ends.
+    /// Takes over the connection of a process that has enlisted, until that ends. A second is turned away, since neither
+    /// would see what the other has gathered.
     pub async fn serve(&self, process: Option<i32>, mut connection: JoinConnection) -> io::Result<()> {
         let (asks, mut asked) = mpsc::unbounded_channel();
-        self.0.lock().push(Enlisted { process, asks });
+        {
+            let mut enlisted = self.0.lock();
+            if enlisted.iter().any(|settler| !settler.asks.is_closed()) {
+                return Ok(());
+            }
+            enlisted.push(Enlisted { process, asks });
+        }
         connection.write(&[&[0]]).await?;
         loop {
             let done = tokio::select! {

@@ -193,6 +193,8 @@ pub(crate) fn trace(step: &[Op]) -> Trace {
             | Op::ExpectLastLink { path }
             | Op::Find { seen_at: path, .. }
             | Op::CheckRights { path, .. }
+            | Op::Open { path, .. }
+            | Op::ExpectOpen { path, .. }
             | Op::Hold { path } => deeds.push(look(path, Name)),
             Op::Stat { path, follow: true }
             | Op::DeadEnd { path }
@@ -244,6 +246,7 @@ pub(crate) fn trace(step: &[Op]) -> Trace {
 | Op::CloneAt { .. }
 | Op::Label(_)
             | Op::SetQuota { .. }
+            | Op::Guard { .. }
             | Op::ExpectLasting { .. }
             | Op::KeepRemoved { .. } => {}
         }

@@ -44,6 +44,16 @@ impl Login {
         Arc::new(Self { cluster, plane, delegation: Some(Delegation::Job(warrant)), slot })
     }
 
+    /// The session by which leases know this client.
+    pub fn first(&self) -> Option<SessionId> {
+        self.slot.first.get().copied()
+    }
+
+    /// Only the first call counts.
+    pub fn set_first(&self, first: SessionId) {
+        _ = self.slot.first.set(first);
+    }
+
     pub fn warrant(&self) -> Option<&Warrant> {
         if let Some(Delegation::Job(warrant)) = &self.delegation { Some(warrant) } else { None }
     }
@@ -61,12 +71,12 @@ impl Login {
         let request = Request::OpenSession {
             as_user: self.delegation.clone(),
             host: self.cluster.options.near.clone(),
-            first: self.slot.first.get().copied(),
+            first: self.first(),
         };
         let Response::Session { id, layout, lease_ms } = self.cluster.ask_until(&request, deadline).await? else {
             return Err(unexpected());
         };
-        _ = self.slot.first.set(id);
+        self.set_first(id);
         let renew_every =
             self.cluster.options.renew_every.min(Duration::from_millis(lease_ms) / RENEWALS_PER_LEASE_MIN);
         let session = ClientSession::start(self.cluster.clone(), id, layout.check()?, renew_every);

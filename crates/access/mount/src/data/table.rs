@@ -17,7 +17,7 @@ use rustc_hash::FxHashMap;
 
 use super::shared_file::SharedFile;
 use super::view::{FoundPath, SnapshotView};
-use crate::attributes::{OwnerIds, bare_folder};
+use crate::attributes::{OwnerIds, ShownOwners, bare_folder};
 use crate::fault::{FuseError, Result};
 
 /// Programs size their buffers by it, and so fetch at least this much wherever they seek.
@@ -109,7 +109,7 @@ impl ViewNodes {
             // A task's account is its group too.
             let gid = if uid == Uid::effective().as_raw() { Gid::effective().as_raw() } else { uid };
             let blksize = PREFERRED_READ_BYTES;
-            let attributes = FileAttr { uid, gid, perm, blksize, ..OwnerIds::new(false).attributes(number, &stat) };
+            let attributes = FileAttr { uid, gid, perm, blksize, ..OwnerIds::new(ShownOwners::AllOurs).attributes(number, &stat) };
             let body = match attributes.kind {
                 FileType::Directory => NodeBody::Folder(view.clone(), path),
                 FileType::Symlink => NodeBody::Link(view.clone(), path, Box::new(stat)),

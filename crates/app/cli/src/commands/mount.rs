@@ -6,6 +6,7 @@ use anyhow::{Result, ensure};
 use clap::Args;
 use pactfs_client::{Options, TRANSACTION_VARIABLE};
 use pactfs_mount::Scope;
+use pactfs_types::Role;
 use tokio::signal::unix::{SignalKind, signal};
 use tracing::Level;
 use tracing_subscriber::filter::Targets;
@@ -15,9 +16,13 @@ use crate::context::{Context, Threads, block_on, joined_socket};
 use crate::output;
 
 #[derive(Args)]
-#[command(after_help = "Example:\n  mkdir ~/files; pactfs mount ~/files &\n\n\
+#[command(after_help = "Example:\n  mkdir ~/files; pactfs mount ~/files &\n  \
+sudo pactfs mount --all-users --cluster /etc/pactfs/mount.toml /pactfs &\n\n\
 It stays in the foreground. To unmount, interrupt it or run `fusermount3 -u DIR`.")]
 pub struct MountArgs {
+    /// As root: serve every account of this machine, each with the rights of the user of the same name
+    #[arg(long)]
+    all_users: bool,
     /// An empty folder
     dir: PathBuf,
 }
@@ -28,13 +33,20 @@ impl MountArgs {
             joined_socket().is_none(),
             "this mount would commit outside the transaction; use `pactfs run --mount`, or unset {TRANSACTION_VARIABLE}"
         );
+        if self.all_users {
+            ensure!(
+                matches!(context.config()?.credentials.identity()?.role, Role::Mount | Role::Admin),
+                "--all-users takes a key that may act for every user; make one with `pactfs node add --dir KEYS mount NAME`"
+            );
+        }
         pactfs_allocator::prefer_huge_pages();
         block_on(Threads::Many, async {
             // Its programs were told that their writes had been taken, and cannot make them again.
             let client = context.client_with(Options { waits_for_room: true, ..Options::from_env() })?;
             let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
             let mut hangup = (!ignores_hangup()).then(|| signal(SignalKind::hangup())).transpose()?;
-            let mut mount = start(Scope::Everyday(client.clone()), &self.dir).await?;
+            let scope = if self.all_users { Scope::AllUsers } else { Scope::Everyday };
+            let mut mount = start(scope(client.clone()), &self.dir).await?;
             output::note(format_args!("mounted on {}", self.dir.display()));
             tokio::select! {
                 () = mount.unmounted() => {}

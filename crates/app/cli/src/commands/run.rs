@@ -58,18 +58,19 @@ pub struct RunArgs {
     /// For a worker: an entry of its task's `outputs`
     #[arg(long, hide = true)]
     task_output: Vec<String>,
+    #[arg(skip)]
+    has_own_mounts: bool,
     #[arg(required = true, trailing_var_arg = true)]
     command: Vec<OsString>,
 }
 
 impl RunArgs {
-    pub fn run(self, context: &Context) -> Result<()> {
+    pub fn run(mut self, context: &Context) -> Result<()> {
         if self.mount {
             #[expect(unsafe_code, reason = "only a process with one thread may enter a new namespace")]
             // SAFETY: the first thread is started below.
-            unsafe {
-                pactfs_mount::isolate_mounts()
-            };
+            let has_own_mounts = unsafe { pactfs_mount::isolate_mounts() };
+            self.has_own_mounts = has_own_mounts;
         }
         if let Some(txn) = context.joined()? {
             ensure!(self.mount, "transactions do not nest; leave out `pactfs run`, or unset {TRANSACTION_VARIABLE}");
@@ -193,8 +194,14 @@ impl RunArgs {
         socket: &Path,
     ) -> Result<(RunningCommand, Option<Mounted>)> {
         let (mut mounted, mut real_dir) = (None, None);
-        if let Some(dir) = inherited_mount(socket).filter(|_| self.mount && self.mount_at.is_none()) {
+        if let Some(mut dir) = inherited_mount(socket).filter(|_| self.mount) {
             // A second mount would not see what has been written to the first one's open files.
+            if let Some(second) = self.mount_at.as_deref().map(std::path::absolute).transpose()? {
+                let (first, name) = (std::mem::replace(&mut dir, second), dir.display());
+                ensure!(self.has_own_mounts, "this transaction is mounted on {} already; use that", first.display());
+                pactfs_mount::bind_mount(&first, &dir).with_context(|| format!("cannot mount on {name}"))?;
+                command.env(MOUNTED_VARIABLE, mount_mark(socket, &dir)).env(MOUNT_VARIABLE, &dir);
+            }
             real_dir = dir.canonicalize().ok();
         } else if self.mount {
             let (dir, _temporary) = match &self.mount_at {

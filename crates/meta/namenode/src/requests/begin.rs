@@ -92,6 +92,7 @@ impl Coordinator {
         Transaction::new(open.id, open.session.user.clone(), granted.pin.snapshot.clone(), now_ns)
             .with_hindsight(granted.grant.claim.hindsight)
             .with_overwrites(self.pipeline.overwrites.clone())
+            .with_handle_key(self.config.key.clone())
             .opened_by(open.session.role)
             .with_thresholds(self.config.thresholds)
     }

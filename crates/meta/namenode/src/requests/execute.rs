@@ -262,6 +262,9 @@ impl Coordinator {
             }
             self.turns.note_loss(txn, &progress.losses, transaction, draft);
         }
+        if let Some(file) = transaction.file_to_lease().filter(|_| committed.is_ok()) {
+            self.lease_to_maker(draft, file, &open.session);
+        }
         let added = match committed {
             Ok(()) => txn_table::record(draft, txn, true, self.served_time()),
             Err(_) => txn_table::record_refusal(draft, txn, self.served_time()),

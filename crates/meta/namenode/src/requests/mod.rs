@@ -94,11 +94,15 @@ impl Coordinator {
                 Ok(Response::Outcome(outcome.ok_or_else(|| forgotten(txn))?))
             }
             Request::CheckReads { session, watched } => self.check_reads(peer, session, watched).await,
-            Request::TakeLease { session, path, inode, warrant } => {
-                self.take_lease(peer, applicant, session, path, inode, warrant.as_deref()).await.map(Response::Leased)
+            Request::TakeLease { session, path, inode, warrant, wait_ms } => {
+                let session = self.session_to_lease(peer, session, warrant.as_deref()).await?;
+                let wait = std::time::Duration::from_millis(wait_ms.into());
+                self.take_lease(peer, applicant, session, path, inode, wait).await
             }
-            Request::CheckLease(lease) => self.check_lease(peer, lease).await.map(Response::Standing),
-            Request::ReturnLease(lease) => self.return_lease(peer, lease).await.map(|()| Response::Done),
+            Request::TendLeases { kept, returned } => {
+                self.tend_leases(peer, kept, returned).await.map(Response::Standings)
+            }
+            Request::SetLocks(request) => self.set_locks(peer, applicant, request).await.map(Response::InTheWay),
             Request::Transactions => {
                 let user = peer.user().ok_or_else(|| may_not(peer))?;
                 Ok(Response::Transactions(self.sessions.transactions_seen_by(&user, self.host.now())))

@@ -35,7 +35,8 @@ impl Coordinator {
             }
         };
         check_count(&steps)?;
-        let has_small_answer = matches!(&steps[..], [step] if matches!(step[..], [Op::Stat { .. }] | [Op::Expect { .. }, Op::Stat { .. }]));
+        let is_small = |op: &Op| matches!(op, Op::Stat { .. } | Op::Expect { .. });
+        let has_small_answer = steps.len() <= 2 && steps.iter().all(|step| step.len() <= 2 && step.iter().all(is_small));
         // Such a one is as cheap to answer as to queue.
         let mut permit = match has_small_answer {
             true => None,
@@ -46,7 +47,7 @@ impl Coordinator {
         let running = async {
             let PinnedSnapshot { pin, hindsight } = pin?;
             let mut transaction =
-                Transaction::for_query(Arc::new(user), pin.snapshot.clone()).with_hindsight(hindsight);
+                Transaction::for_query(Arc::new(user), pin.snapshot.clone()).with_hindsight(hindsight).with_handle_key(self.config.key.clone());
             let _present = self.pin_present(&mut transaction);
             let mut results = run_briefly(&mut transaction, &steps, true);
             drop(permit.take());

@@ -46,6 +46,7 @@ impl Coordinator {
                 continue;
             }
             self.break_overdue_leases(round).await;
+            self.sweep_locks(round).await;
             let (silent, mut others): (Vec<_>, Vec<_>) =
                 self.sessions.all().into_iter().partition(|session| session.add_silence(round, &self.config));
             others.retain(|session| session.unrecorded_silence(&self.config).is_some());

@@ -368,7 +368,7 @@ impl Session {
 
     async fn take_lease(&self, inode: InodeId) -> Result<FileLease, ErrorKind> {
         match self
-            .ask(Request::TakeLease { session: self.id, path: path("/f"), inode, warrant: self.warrant.clone() })
+            .ask(Request::TakeLease { session: self.id, path: path("/f"), inode, warrant: self.warrant.clone(), wait_ms: u32::MAX })
             .await?
         {
             Response::Leased(lease) => Ok(lease),
@@ -377,8 +377,8 @@ impl Session {
     }
 
     async fn standing(&self, lease: FileLease) -> Standing {
-        match self.ask(Request::CheckLease(lease)).await {
-            Ok(Response::Standing(standing)) => standing,
+        match self.ask(Request::TendLeases { kept: vec![lease], returned: vec![] }).await {
+            Ok(Response::Standings(standings)) => standings[0],
             other => panic!("{other:?}"),
         }
     }
@@ -396,7 +396,7 @@ async fn only_one_who_may_write_a_file_can_take_recall_or_return_its_lease() {
     assert_eq!(eve.take_lease(inode).await, Err(ErrorKind::Denied));
     let lease = ada.take_lease(inode).await.unwrap();
     assert_eq!(eve.truncate(0).await.unwrap_err(), ErrorKind::Denied);
-    eve.ask(Request::ReturnLease(lease)).await.unwrap();
+    eve.ask(Request::TendLeases { kept: vec![], returned: vec![lease] }).await.unwrap();
     assert_eq!(ada.standing(lease).await, Standing::Held);
 }
 
@@ -411,7 +411,7 @@ async fn one_who_loses_the_right_to_write_while_he_waits_gets_no_lease() {
         let close = Op::Mkdir { path: path("/closed"), parents: false, mode: Some(0o700) };
         let hide = Op::Rename { from: path("/f"), to: path("/closed/f"), replace: false };
         ada.begin(1, vec![close, hide], true).await.unwrap();
-        ada.ask(Request::ReturnLease(lease)).await.unwrap();
+        ada.ask(Request::TendLeases { kept: vec![], returned: vec![lease] }).await.unwrap();
     };
     assert_eq!(tokio::join!(owner, eve.take_lease(inode)).1, Err(ErrorKind::NotFound));
 }
@@ -433,7 +433,7 @@ async fn a_lease_holds_back_all_commits_but_its_clients_and_never_stands_again()
         while ada.standing(lease).await != Standing::Recalled {}
         later.truncate(1).await.unwrap();
         assert!(matches!(ada.ask(Request::Outcome { txn: other.txn(2) }).await, Ok(Response::Outcome(Outcome::Open))));
-        ada.ask(Request::ReturnLease(lease)).await.unwrap();
+        ada.ask(Request::TendLeases { kept: vec![], returned: vec![lease] }).await.unwrap();
         let next = ada.take_lease(inode).await.unwrap();
         let outcome = ada.ask(Request::Outcome { txn: other.txn(2) }).await;
         assert!(matches!(outcome, Ok(Response::Outcome(Outcome::Committed))), "it has jumped the queue");
@@ -441,7 +441,7 @@ async fn a_lease_holds_back_all_commits_but_its_clients_and_never_stands_again()
     };
     let (next, truncated) = tokio::join!(holder, other.truncate(2));
     truncated.unwrap();
-    ada.ask(Request::ReturnLease(lease)).await.unwrap();
+    ada.ask(Request::TendLeases { kept: vec![], returned: vec![lease] }).await.unwrap();
     assert_eq!([ada.standing(lease).await, ada.standing(next).await], [Standing::Ended, Standing::Held]);
 }
 
@@ -464,7 +464,7 @@ async fn only_so_many_of_a_users_requests_wait_for_leases() {
     let (ada, eve) = (namenodes.session(Role::User, "ada").await, namenodes.session(Role::User, "eve").await);
     let inode = ada.make_file(0o666).await;
     let lease = ada.take_lease(inode).await.unwrap();
-    let request = Request::TakeLease { session: eve.id, path: path("/f"), inode, warrant: None };
+    let request = Request::TakeLease { session: eve.id, path: path("/f"), inode, warrant: None, wait_ms: u32::MAX };
     let ask = || eve.link.call_each(&request, Duration::from_secs(600));
     let mut requests = FuturesUnordered::from_iter((0..1025).map(|_| ask()));
     // On a busy machine some are turned away for overload.
@@ -472,7 +472,7 @@ async fn only_so_many_of_a_users_requests_wait_for_leases() {
         requests.push(ask());
     }
     assert_eq!(ada.take_lease(inode).await, Ok(lease));
-    ada.ask(Request::ReturnLease(lease)).await.unwrap();
+    ada.ask(Request::TendLeases { kept: vec![], returned: vec![lease] }).await.unwrap();
     while requests.next().await.is_some() {}
     eve.take_lease(inode).await.unwrap();
 }

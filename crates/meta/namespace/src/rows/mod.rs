@@ -141,6 +141,9 @@ pub(crate) struct InodeActivity {
     pub atime_ns: Option<i64>,
     #[serde(with = "Since::<2>")]
     pub ctime: ChangeTime,
+    /// If the last changes only appended: what `changed` was before them.
+    #[serde(with = "Since::<2>")]
+    pub rewritten: Option<Position>,
 }
 
 /// An inode's ctime, which is nearly always one of its other times and then takes one byte.
@@ -162,6 +165,7 @@ impl Default for InodeActivity {
             mtime_ns: None,
             atime_ns: None,
             ctime: ChangeTime::WhenMade,
+            rewritten: None,
             links: 1,
             linked: Position(0),
             fragments: 0,

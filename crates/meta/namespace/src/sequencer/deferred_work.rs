@@ -4,7 +4,7 @@
 //! Removing a tree, for example, commits by removing one name. The rows below it are deleted from this queue, a bounded
 //! number at a time. Each item is a row that records how far it has got, so a new coordinator simply carries on.
 //!
-//! None of this work can conflict with a transaction. No path leads to what is being deleted, and changing a file's
+//! None of this work can conflict with a transaction. No path or handle leads to what is being deleted, and changing a file's
 //! number of copies keeps the versions that validation looks at. Snapshots that still see a removed tree keep its old
 //! versions.
 
@@ -104,6 +104,9 @@ impl Draft {
         self.counters.files -= u64::from(kind == Kind::File);
         if kind == Kind::Dir {
             self.mark_removed(inode);
+        } else if kind == Kind::File {
+            // A handle still leads to its rows, and must find that it has gone.
+            self.set_activity(inode, &InodeActivity { links: 0, ..self.view().activity(inode) });
         }
         self.defer(&match kind {
             Kind::Dir => DeferredWork::DismantleFolder { folder: inode, after: None },

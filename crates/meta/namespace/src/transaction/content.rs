@@ -240,11 +240,13 @@ pub(crate) struct FileEdits {
     patch: Patch,
     /// For the bytes that edits have overwritten or cut off, the number of the last to do so, from 1.
     rewrites: RangeMap<u64, u32>,
+    /// The places in `edits` of those that no mount has made.
+    pub(super) by_commands: Vec<u32>,
 }
 
 impl FileEdits {
     pub(super) fn new(snapshot_size: u64) -> Self {
-        Self { edits: Vec::new(), patch: Patch::new(snapshot_size), rewrites: RangeMap::new() }
+        Self { edits: Vec::new(), patch: Patch::new(snapshot_size), rewrites: RangeMap::new(), by_commands: Vec::new() }
     }
 
     pub fn patch(&self) -> &Patch {
@@ -273,8 +275,24 @@ impl FileEdits {
     }
 
     pub(super) fn roll_back(&mut self, edit_count: usize) {
-        let edits = mem::replace(self, Self::new(self.patch.base_size)).edits;
-        edits.into_iter().take(edit_count).for_each(|edit| self.edit(edit).expect("these edits applied before"));
+        *self = self.first(edit_count);
+    }
+
+    fn first(&self, edit_count: usize) -> Self {
+        let by_commands = self.by_commands.iter().copied().take_while(|&place| (place as usize) < edit_count).collect();
+        let mut first = Self { by_commands, ..Self::new(self.patch.base_size) };
+        self.edits.iter().take(edit_count).for_each(|&edit| first.edit(edit).expect("these edits applied before"));
+        first
+    }
+
+    /// Of the last edit.
+    pub(super) fn note_commands_edit(&mut self) {
+        self.by_commands.push(self.edits.len() as u32 - 1);
+    }
+
+    /// They are numbered from 0. `None` if that one has not been made.
+    pub(super) fn before_commands_edit(&self, number: u32) -> Option<Self> {
+        Some(self.first(*self.by_commands.get(number as usize)? as usize))
     }
 
     /// What a read of `range` finds.

@@ -83,9 +83,11 @@ impl Transaction {
     }
 
     pub(super) fn edit(&mut self, file: InodeId, edit: FileEdit, path: &FsPath) -> Result<()> {
-        let made = self.made(file);
+        self.check_unguarded(file, edit, path)?;
+        let (made, is_mounts) = (self.made(file), self.open_files.own == Some(file));
         let snapshot_size = || if made { 0 } else { self.snapshot.view().size(file) };
         if self.writes.edit(file, edit, snapshot_size).is_ok() {
+            self.writes.contents.get_mut(&file).filter(|_| !is_mounts).into_iter().for_each(|it| it.note_commands_edit());
             return self.check_size();
         }
         if matches!(edit, FileEdit::Append(_)) {
@@ -150,7 +152,8 @@ impl Transaction {
 
     pub(super) fn locate(&mut self, path: &FsPath, offset: u64, length: u64) -> Result<Located> {
         let (file, _) = self.open_file(path, READ)?;
-        let page = self.read_page(file, offset..offset.saturating_add(length));
+        let (range, edits) = (offset..offset.saturating_add(length), self.held.version_at(path));
+        let page = self.as_of(file, edits, |this| this.read_page(file, range));
         // To find the end of the file is to read what would follow it.
         let read = offset..page.end.saturating_add(page.end_of_file.into());
         let version = self.writes.contents.get(&file).map_or(ReadVersion::unedited(file), |it| it.version(file, read));

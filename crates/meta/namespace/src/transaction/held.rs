@@ -3,6 +3,7 @@
 //! The way to one was read when it was first held, and so is validated at commit like any other.
 
 use pactfs_types::op::{Kind, Stat};
+use pactfs_types::open_files::is_handle;
 use pactfs_types::{Error, FsPath, InodeId, Result};
 use smallvec::smallvec;
 
@@ -21,7 +22,7 @@ impl Transaction {
         let entry = self.reach(path, Resolution::ToName)?.found()?;
         if entry.kind == Kind::File {
             let detour = self.trace.detour(path).map(str::to_owned);
-            self.held.asked.push(HeldFile { id: entry.inode, found_at: path.clone(), detour });
+            self.held.asked.push(HeldFile { id: entry.inode, found_at: path.clone(), detour, guard: None });
         }
         Ok(())
     }
@@ -69,9 +70,13 @@ impl Transaction {
         Ok(place)
     }
 
-    /// As `resolve`, but also for a held path. Its place says nothing of any name, so none may be made or taken there.
+    /// As `resolve`, but also for a held path or a handle. Its place says nothing of any name, so none may be made or taken there.
     pub(super) fn reach<'p>(&mut self, path: &'p FsPath, walk: Resolution) -> Result<Resolved<'p>> {
-        let Some(HeldFile { id, found_at, detour }) = self.held.files.get(path) else {
+        if is_handle(path) {
+            let entry = self.follow_handle(path)?;
+            return self.nameless(path, entry);
+        }
+        let Some((HeldFile { id, found_at, detour, .. }, _)) = self.held.file_at(path) else {
             return self.resolve(path, walk);
         };
         let entry = DirEntry { inode: *id, kind: Kind::File };

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use pactfs_types::op::{held_path, is_held_path};
+use pactfs_types::open_files::Guard;
 use pactfs_types::{FsPath, InodeId};
 
 /// About what one takes, besides its path.
@@ -17,6 +18,8 @@ pub(super) struct Held {
     pub asked: Vec<HeldFile>,
     folders: BTreeMap<FsPath, HeldFolder>,
     pub folders_asked: Vec<HeldFolder>,
+    /// By held path.
+    pub guards_asked: Vec<(FsPath, Option<Guard>)>,
     pub bytes: usize,
 }
 
@@ -26,6 +29,7 @@ pub(super) struct HeldFile {
     pub found_at: FsPath,
     /// Where that path led, if through a symbolic link.
     pub detour: Option<String>,
+    pub guard: Option<Guard>,
 }
 
 #[derive(Clone)]
@@ -42,12 +46,29 @@ impl Held {
         !self.files.is_empty() && self.files.contains_key(&held_path(file))
     }
 
+    pub fn guard(&self, file: InodeId) -> Option<Guard> {
+        if self.files.is_empty() { None } else { self.files.get(&held_path(file))?.guard }
+    }
+
+    /// The file that a held path leads to, and the count of edits if it names [a version](pactfs_types::op::held_version_path).
+    pub fn file_at(&self, path: &FsPath) -> Option<(&HeldFile, Option<u32>)> {
+        let version = || Some((self.files.get(&path.parent()?)?, Some(path.name()?.parse().ok()?)));
+        is_held_path(path).then(|| self.files.get(path).map(|file| (file, None)).or_else(version))?
+    }
+
+    pub fn version_at(&self, path: &FsPath) -> Option<u32> {
+        self.file_at(path)?.1
+    }
+
     pub fn keep_step(&mut self) {
         for file in self.asked.drain(..) {
             self.files.entry(held_path(file.id)).or_insert_with(|| {
                 self.bytes += HOLD_BYTES + file.found_at.as_str().len() + file.detour.as_ref().map_or(0, String::len);
                 file
             });
+        }
+        for (path, guard) in self.guards_asked.drain(..) {
+            self.files.entry(path).and_modify(|file| file.guard = guard);
         }
         for folder in self.folders_asked.drain(..) {
             self.folders.entry(held_path(folder.id)).or_insert_with(|| {
@@ -60,6 +81,7 @@ impl Held {
     pub fn undo_step(&mut self) {
         self.asked.clear();
         self.folders_asked.clear();
+        self.guards_asked.clear();
     }
 
     /// The held folder at or below which `path` lies, and the way from there.

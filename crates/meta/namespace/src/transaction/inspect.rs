@@ -66,6 +66,8 @@ impl Transaction {
             changed,
             changed_by,
             changed_before_job,
+            rewritten: activity.rewritten.unwrap_or(changed),
+            edits: self.commands_edits(id),
         })
     }
 

@@ -22,6 +22,7 @@ mod lasting;
 mod merge;
 mod merged;
 mod names;
+mod open_files;
 mod reads;
 mod removal;
 mod resolve;
@@ -86,6 +87,7 @@ pub struct Transaction {
     overwrites: Option<Overwrites>,
     label: Option<TaskLabel>,
     held: Held,
+    open_files: open_files::OpenFiles,
     parents: Parents,
     /// While somebody asks: the folders and links that walks pass, in order.
     way: Option<Vec<(Key, DirEntry)>>,
@@ -127,6 +129,7 @@ impl Transaction {
             overwrites: None,
             label: None,
             held: Held::default(),
+            open_files: Default::default(),
             parents: Parents::default(),
             way: None,
             sought: None,

@@ -6,7 +6,7 @@
 use std::borrow::Cow;
 use std::iter;
 
-use pactfs_types::op::{Kind, SYSTEM_FOLDER};
+use pactfs_types::op::{Kind, SYSTEM_FOLDER, is_held_path};
 use pactfs_types::{Error, FsPath, InodeId, PATH_BYTES_MAX, Result, User};
 use smallvec::SmallVec;
 
@@ -336,7 +336,8 @@ impl Transaction {
         }
         self.require_still(file, access, path)?;
         self.check_not_misled(&place, file, Some(access))?;
-        if self.expected != Some(file) || !self.owns(&inode) {
+        let is_open = self.expected == Some(file) || (is_held_path(path) && self.held.has(file));
+        if !(is_open && self.owns(&inode) || self.is_opened_for(path, access)) {
             self.require(&inode, access, path)?;
         }
         Ok((file, inode))

@@ -28,7 +28,7 @@ impl Transaction {
     /// gives up, and the same step must be run next. Running it then has the same effect as if this had not been tried.
     pub fn run_within(&mut self, step: &[Op], budget: &mut usize) -> Option<StepResult> {
         let inodes_made = self.inodes_made;
-        (self.expected, self.work_left) = (None, Some(*budget));
+        (self.expected, self.open_files.own, self.work_left) = (None, None, Some(*budget));
         self.trace.begin_step();
         let mut answer_bytes = 0;
         let run_one = |op| {
@@ -102,6 +102,11 @@ impl Transaction {
             Op::Revalidate { path, since } => return self.revalidate(path, *since).map(Answer::Revalidation),
             Op::ReadXattrs { path } => return self.read_xattrs(path).map(Answer::Xattrs),
             Op::CheckRights { path, rights } => return self.check_rights(path, *rights).map(|()| Answer::Done),
+            Op::Open { path, access, leases } => return self.open_handle(path, *access, *leases).map(Answer::Path),
+            Op::ExpectOpen { path, inode, version } => {
+                return self.expect_open(path, *inode, *version).map(|()| Answer::Done);
+            }
+            Op::Guard { path, guard } => return self.guard(path, *guard).map(|()| Answer::Done),
             Op::Hold { path } => return self.hold(path).map(|()| Answer::Done),
             Op::HoldFolder { path } => return self.hold_folder(path).map(Answer::Stat),
             Op::HasRead { path, offset, length } => {

@@ -183,6 +183,9 @@ impl Trace {
             | Op::CheckRights { path, .. }
             | Op::Expect { path, .. }
             | Op::Hold { path }
+            | Op::Open { path, .. }
+            | Op::ExpectOpen { path, .. }
+            | Op::Guard { path, .. }
             | Op::HoldFolder { path }
             | Op::Find { seen_at: path, .. }
             | Op::DeadEnd { path }

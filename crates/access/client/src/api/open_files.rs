@@ -1,0 +1,105 @@
+//! Leases and locks, which a mount takes for the files that it has open.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use pactfs_types::coordinator::{FileLease, Request, Response, Standing, Start};
+use pactfs_types::delegation::Delegation;
+use pactfs_types::open_files::{Lock, SetLocks};
+use pactfs_types::{ErrorKind, FsPath, InodeId, Result};
+
+use super::change::Change;
+use super::client::Client;
+use crate::link::errors::unexpected;
+use crate::txn::login::Login;
+use crate::txn::owned::OwnedTxn;
+use crate::txn::session::ClientSession;
+
+static LOCK_REQUESTS: AtomicU64 = AtomicU64::new(1);
+
+impl Client {
+    /// As [`Self::acting_as`], but the result and `other` count as one client where leases are concerned. Both must have
+    /// the same key, and `other` must have had a session.
+    pub fn acting_as_beside(&self, name: &str, other: &Self) -> Self {
+        let login = Login::new(self.login.plane.clone(), Some(Delegation::Registered(name.to_owned())));
+        other.login.first().into_iter().for_each(|first| login.set_first(first));
+        Self::of(login)
+    }
+
+    /// Has other clients' commits to this file's bytes wait. [Tend](Self::tend_leases) it often. If another still has it
+    /// after `wait`, which must be less than the timeout, this gives who that is.
+    pub async fn take_lease(&self, path: &FsPath, inode: InodeId, wait: Duration) -> Result<Result<FileLease, String>> {
+        loop {
+            let (session, warrant) = (self.login.session().await?, self.login.warrant().cloned().map(Box::new));
+            let wait_ms = u32::try_from(wait.as_millis()).unwrap_or(u32::MAX);
+            let request = Request::TakeLease { session: session.id, path: path.clone(), inode, warrant, wait_ms };
+            match self.request(&request).await {
+                Ok(Response::Leased(lease)) => return Ok(Ok(lease)),
+                Ok(Response::Occupied { by }) => return Ok(Err(by)),
+                Ok(_) => return Err(unexpected()),
+                Err(error) if error.kind == ErrorKind::Expired && session.has_expired().await => {}
+                Err(error) => return Err(error),
+            }
+        }
+    }
+
+    /// The one that came with a file that this client has made and [opened](pactfs_types::op::Op::Open).
+    pub fn lease_of_new_file(&self, inode: InodeId) -> FileLease {
+        FileLease::of_maker(inode, self.login.first().unwrap_or(inode.txn.session))
+    }
+
+    /// Gives back some leases, and keeps others from being broken for a while. Tells how each of those stands.
+    pub async fn tend_leases(&self, kept: Vec<FileLease>, returned: Vec<FileLease>) -> Result<Vec<Standing>> {
+        // A holder that has none is not waited for.
+        self.login.session().await?;
+        let count = kept.len();
+        match self.request(&Request::TendLeases { kept, returned }).await? {
+            Response::Standings(standings) if standings.len() == count => Ok(standings),
+            _ => Err(unexpected()),
+        }
+    }
+
+    pub async fn lock_holder(&self) -> Result<LockHolder> {
+        Ok(LockHolder { client: self.clone(), session: self.login.session().await? })
+    }
+}
+
+/// One session of a client, which it keeps alive. Once that has expired, all that is done through this fails as expired.
+#[derive(Clone)]
+pub struct LockHolder {
+    client: Client,
+    session: Arc<ClientSession>,
+}
+
+impl LockHolder {
+    /// Replaces all its locks on the file that `handle` opens, or else gives another's lock that is in the way.
+    pub async fn set_locks(&self, handle: &FsPath, locks: Vec<Lock>) -> Result<Option<Lock>> {
+        self.ask(handle, locks, false).await
+    }
+
+    /// Another's lock that would be in the way of this one.
+    pub async fn test_lock(&self, handle: &FsPath, lock: Lock) -> Result<Option<Lock>> {
+        self.ask(handle, vec![lock], true).await
+    }
+
+    async fn ask(&self, handle: &FsPath, locks: Vec<Lock>, is_test: bool) -> Result<Option<Lock>> {
+        let (session, number) = (self.session.id, LOCK_REQUESTS.fetch_add(1, Ordering::Relaxed));
+        let request = Request::SetLocks(SetLocks { session, handle: handle.clone(), number, locks, is_test });
+        match self.client.request(&request).await? {
+            Response::InTheWay(lock) => Ok(lock),
+            _ => Err(unexpected()),
+        }
+    }
+
+    /// A change that can commit only while the locks stand.
+    pub fn change(&self) -> Change {
+        let (login, session) = (self.client.login.clone(), self.session.clone());
+        let driver = session.begin(&login.plane, Start::Fresh, login.warrant().cloned());
+        Change::alone_in(Arc::new(OwnedTxn { driver, session, login }))
+    }
+
+    pub async fn has_expired(&self) -> bool {
+        self.session.has_expired().await
+    }
+}

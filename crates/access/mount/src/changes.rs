@@ -1,0 +1,202 @@
+//! Attributes, extended ones too, and sizes.
+
+use std::ffi::OsStr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use fuser::{Errno, FallocateFlags, SetAttr, TimeOrNow};
+use pactfs_types::FsPath;
+use pactfs_types::op::{
+    Answer, AttributeChange, FILE_BYTES_MAX, Kind, Op, Rights, Stat, XATTR_PREFIX, XattrChange, Xattrs,
+};
+use pactfs_types::open_files::OpenAccess;
+
+use crate::attributes::now_ns;
+use crate::fault::{FuseError, Result};
+use crate::nodes::Node;
+use crate::opening::{OpenFile, Opening};
+use crate::tenants::Tenant;
+use crate::tree::{Tree, answers_of, last_stat, stat_op};
+use crate::writing::Edit;
+
+/// How old the answer to `fstat` may be. A call by path has just looked its file up.
+const STAT_AGE_MAX: Duration = Duration::from_millis(50);
+
+/// Whoever may write a file may set its times to now, but only its owner may choose them, or its mode.
+pub fn takes_owner(asked: &SetAttr) -> bool {
+    let is_chosen = |time| matches!(time, Some(TimeOrNow::SpecificTime(_)));
+    asked.mode.is_some() || is_chosen(asked.atime) || is_chosen(asked.mtime)
+}
+
+impl Tree {
+    /// What the kernel is to be told of a node.
+    pub fn shown(&self, node: &Node) -> Stat {
+        self.with_folder_time(node.state.lock().stat.clone())
+    }
+
+    fn with_folder_time(&self, mut stat: Stat) -> Stat {
+        if let Some(&time_ns) = self.folder_times.lock().get(&stat.inode) {
+            (stat.mtime_ns, stat.ctime_ns) = (time_ns, time_ns);
+        }
+        stat
+    }
+
+    /// The kernel may have kept a folder's name, so this is what finds out whether that still leads there.
+    pub async fn stat_folder(&self, tenant: &Tenant, node: &Node) -> Result<Stat> {
+        if node.state.lock().stat.links == 0 {
+            return Ok(self.shown(node));
+        }
+        let asked_at = self.tick();
+        let stat = last_stat(self.ask(tenant, node, |path| vec![stat_op(path)]).await?)?;
+        node.state.lock().learn(&stat, asked_at);
+        Ok(self.with_folder_time(stat))
+    }
+
+    /// For anything but a folder. What has gone keeps the stat that it had.
+    pub async fn refresh(&self, caller: impl Future<Output = Result<Arc<Tenant>>>, node: &Node) -> Result<()> {
+        let opener = {
+            let state = node.state.lock();
+            if state.refreshed.elapsed() < STAT_AGE_MAX || state.stat.links == 0 {
+                return Ok(());
+            }
+            state.files.first().map(|file| file.grip.tenant.clone())
+        };
+        let is_open = opener.is_some();
+        let (tenant, asked_at) = (if let Some(opener) = opener { opener } else { caller.await? }, self.tick());
+        match self.ask(&tenant, node, |path| vec![stat_op(path)]).await.and_then(last_stat) {
+            Ok(stat) => _ = node.state.lock().learn(&stat, asked_at),
+            Err(FuseError::STALE) if is_open => node.state.lock().note_gone(),
+            Err(FuseError::STALE | FuseError(Errno::EACCES)) => {}
+            Err(fault) => return Err(fault),
+        }
+        Ok(())
+    }
+
+    pub async fn check_rights(&self, tenant: &Tenant, node: &Node, rights: Rights) -> Result<()> {
+        if node.state.lock().stat.links == 0 {
+            return Ok(());
+        }
+        self.ask(tenant, node, |path| vec![Op::CheckRights { path: path.clone(), rights }]).await.map(drop)
+    }
+
+    /// The kernel holds the node's lock, so no write is under way.
+    pub async fn set_attributes(
+        self: &Arc<Self>,
+        tenant: &Tenant,
+        node: &Arc<Node>,
+        change: AttributeChange,
+        takes_owner: bool,
+    ) -> Result<()> {
+        let sets_only_times = change.mode.is_none() && change.owner.is_none() && change.group.is_none();
+        let is_dirty = {
+            let state = &mut *node.state.lock();
+            let is_maker = state.files.iter().any(|file| file.is_maker && file.grip.tenant.number == tenant.number);
+            let joins_writes = is_maker && sets_only_times && state.loss.is_none() && state.open.is_some();
+            if joins_writes || state.is_private {
+                apply(&change, &mut state.stat);
+                if let Some(layer) = &mut state.open {
+                    layer.times.mtime_ns = change.mtime_ns.or(layer.times.mtime_ns);
+                    layer.times.atime_ns = change.atime_ns.or(layer.times.atime_ns);
+                    layer.times.ctime_ns = change.ctime_ns;
+                }
+                return Ok(());
+            }
+            state.seal();
+            state.is_dirty()
+        };
+        if is_dirty {
+            self.commit(node).await?;
+        }
+        let step = |path: &FsPath| {
+            let check = takes_owner.then(|| Op::CheckRights { path: path.clone(), rights: Rights { own: true, ..Rights::default() } });
+            check.into_iter().chain([Op::SetAttributes { path: path.clone(), change: change.clone() }, stat_op(path)]).collect()
+        };
+        let stat = answers_of(self.run_on(&tenant.files, tenant, node, step).await?.1).and_then(last_stat);
+        if change.mtime_ns.is_some() {
+            self.folder_times.lock().remove(&node.inode);
+        }
+        let state = &mut *node.state.lock();
+        apply(&change, &mut state.stat);
+        _ = stat.inspect(|stat| state.take_attributes(stat));
+        state.changed_at = self.tick();
+        Ok(())
+    }
+
+    /// It commits with the writes that follow, or at once if those would be appends. `is_at_open` if it is for `O_TRUNC`.
+    pub async fn truncate(self: &Arc<Self>, file: &OpenFile, size: u64, is_at_open: bool) -> Result<()> {
+        let node = &file.node;
+        if size > FILE_BYTES_MAX {
+            return Err(FuseError(Errno::EFBIG));
+        }
+        // Those who wait for a lock file keep doing this, which must not outdate its holder's node.
+        if is_at_open && size == 0 && node.state.lock().stat.size == 0 {
+            return self.set_attributes(&file.grip.tenant, node, AttributeChange::written_at(now_ns()), false).await;
+        }
+        self.edit(file, Edit::Truncate(size)).await?;
+        if file.appends {
+            node.state.lock().seal();
+            // The kernel will keep the old size if this fails, so the node is of no more use.
+            self.commit(node).await.inspect_err(|&fault| self.lose(node, fault))?;
+        }
+        Ok(())
+    }
+
+    /// For `truncate`, which commits at once.
+    pub async fn truncate_by_path(self: &Arc<Self>, tenant: &Arc<Tenant>, node: &Arc<Node>, size: u64) -> Result<()> {
+        let opening = Opening { access: OpenAccess { read: false, write: true }, appends: true };
+        let file = self.open_and_secure(tenant, node, opening, None).await?;
+        let truncated = self.truncate(&file, size, true).await;
+        self.detach(file.handle)?;
+        self.release(&file).await;
+        truncated
+    }
+
+    /// No space is set aside, so that only a file's size and holes change.
+    pub async fn allocate(self: &Arc<Self>, file: &OpenFile, offset: u64, length: u64, how: FallocateFlags) -> Result<()> {
+        let end = offset.checked_add(length).filter(|&end| end <= FILE_BYTES_MAX).ok_or(FuseError(Errno::EFBIG))?;
+        if !FallocateFlags::all().contains(how) {
+            return Err(FuseError(Errno::EOPNOTSUPP));
+        }
+        if how.intersects(FallocateFlags::FALLOC_FL_PUNCH_HOLE | FallocateFlags::FALLOC_FL_ZERO_RANGE) {
+            self.edit(file, Edit::Punch(offset..end)).await?;
+        }
+        if !how.contains(FallocateFlags::FALLOC_FL_KEEP_SIZE) && end > file.node.state.lock().stat.size {
+            self.edit(file, Edit::Extend(end)).await?;
+        }
+        Ok(())
+    }
+
+    pub async fn xattrs(&self, tenant: &Tenant, node: &Node) -> Result<Xattrs> {
+        if !matches!(node.kind, Kind::File | Kind::Dir) || node.state.lock().stat.links == 0 {
+            return Ok(Xattrs::new());
+        }
+        match self.ask(tenant, node, |path| vec![Op::ReadXattrs { path: path.clone() }]).await?.pop() {
+            Some(Answer::Xattrs(xattrs)) => Ok(xattrs),
+            _ => Err(FuseError::IO),
+        }
+    }
+
+    pub async fn change_xattr(&self, tenant: &Tenant, node: &Node, name: &str, change: XattrChange) -> Result<()> {
+        let step = |path: &FsPath| vec![Op::ChangeXattr { path: path.clone(), name: name.into(), change: change.clone() }];
+        match self.run_on(&tenant.files, tenant, node, step).await {
+            Err(FuseError(Errno::ENOENT)) => Err(FuseError(Errno::NO_XATTR)),
+            Err(FuseError(Errno::EINVAL)) => Err(FuseError(Errno::ENOSPC)),
+            changed => changed.map(|_| node.state.lock().stat.ctime_ns = now_ns()),
+        }
+    }
+}
+
+fn apply(change: &AttributeChange, stat: &mut Stat) {
+    stat.mode = change.mode.unwrap_or(stat.mode);
+    stat.mtime_ns = change.mtime_ns.unwrap_or(stat.mtime_ns);
+    stat.atime_ns = change.atime_ns.unwrap_or(stat.atime_ns);
+    stat.ctime_ns = change.ctime_ns.unwrap_or(stat.ctime_ns);
+}
+
+/// The kernel and `ls` ask after other namespaces all the time, so those are refused without a request to the cluster.
+pub fn xattr_name(name: &OsStr) -> Result<&str> {
+    if !name.as_encoded_bytes().starts_with(XATTR_PREFIX.as_bytes()) {
+        return Err(FuseError(Errno::EOPNOTSUPP));
+    }
+    name.to_str().filter(|&name| name != XATTR_PREFIX).ok_or(FuseError(Errno::EINVAL))
+}

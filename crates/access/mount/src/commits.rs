@@ -1,0 +1,257 @@
+//! Committing layers, one at a time and in order.
+//!
+//! Each commit names the version that it replaces, and is refused if the file has another. Safety rests on that, and on no
+//! lease or clock. Appends are then sent again for the true end, and their node is no version of the file any more. Other
+//! writes are lost, and every call that writes to their node fails from then on.
+//!
+//! A layer is kept until its outcome is known. After an outage it is sent again, if its first try is found to have aborted.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use fuser::Errno;
+use pactfs_types::coordinator::Outcome;
+use pactfs_types::op::{Op, Stat};
+use pactfs_types::{Error, ErrorKind, FsPath, TxnId};
+use tokio::sync::RwLock;
+
+use crate::fault::{FuseError, Result};
+use crate::layer::Layer;
+use crate::nodes::Node;
+use crate::spill::Spill;
+use crate::tree::{Tree, describe};
+
+/// After a conflict, or the end of a session.
+const RESENDS_MAX: u32 = 8;
+const SIBLING_LOOK_GAP: Duration = Duration::from_millis(5);
+
+impl Tree {
+    /// Commits the layers that are sealed. Fails if any of the node's writes has been lost.
+    pub async fn commit(self: &Arc<Self>, node: &Arc<Node>) -> Result<()> {
+        let last = node.state.lock().sealed.back().map_or(0, |layer| layer.number);
+        self.commit_through(node, last).await
+    }
+
+    pub async fn commit_through(self: &Arc<Self>, node: &Arc<Node>, last: u64) -> Result<()> {
+        let began = Instant::now();
+        let next = || {
+            let state = node.state.lock();
+            state.check_no_loss()?;
+            match (state.sealed.front().filter(|layer| layer.number <= last), state.setback) {
+                // An outage must not cost each of a file's writers a timeout in turn.
+                (Some(_), Some((at, fault))) if at > began && began.elapsed() >= self.timeout => Err(fault),
+                (layer, _) => Ok(layer.cloned()),
+            }
+        };
+        while next()?.is_some() {
+            let turn = node.shared.turn.lock().await;
+            let Some(layer) = next()? else { break };
+            if self.must_wait_for_sibling(node) {
+                drop(turn);
+                if began.elapsed() >= self.timeout {
+                    return Err(self.set_back(node, FuseError(Errno::EBUSY)));
+                }
+                tokio::time::sleep(SIBLING_LOOK_GAP).await;
+                continue;
+            }
+            self.commit_layer(node, &layer).await?;
+        }
+        Ok(())
+    }
+
+    /// Our own lease does not hold back an older node's appends, which would cost a newer one its writes in place.
+    fn must_wait_for_sibling(&self, node: &Node) -> bool {
+        let is_older = {
+            let state = node.state.lock();
+            state.is_retired && !state.is_secured && !state.is_private
+        };
+        let is_secured = |other: &Arc<Node>| other.number != node.number && other.state.lock().is_secured;
+        let must_wait = is_older && self.versions_of(node).iter().any(is_secured);
+        if must_wait && !self.is_transaction {
+            node.shared.tenure.lock().iter_mut().for_each(|tenure| tenure.is_recalled = true);
+            self.lease_news.notify_one();
+        }
+        must_wait && !self.is_transaction
+    }
+
+    async fn commit_layer(self: &Arc<Self>, node: &Node, layer: &Layer) -> Result<()> {
+        let (is_private, doubt) = {
+            let state = node.state.lock();
+            (state.is_private, state.doubt)
+        };
+        if is_private {
+            return self.keep_for_readers(node, layer).await.inspect_err(|&fault| self.lose(node, fault));
+        }
+        if let Some((txn, client)) = doubt.zip(layer.author.tenant.client.as_ref()) {
+            match client.abort(txn).await {
+                Ok(Outcome::Committed) => return self.note_committed(node, layer, Some(txn)).await,
+                Ok(Outcome::Aborted) => node.state.lock().doubt = None,
+                Ok(Outcome::Open) => return Err(self.set_back(node, FuseError::IO)),
+                Err(error) if error.kind == ErrorKind::Unavailable => return Err(self.set_back(node, error.into())),
+                Err(error) => return Err(self.lose_to(node, error.into())),
+            }
+        }
+        let mut resends = 0;
+        loop {
+            let is_diverged = node.state.lock().is_diverged;
+            if is_diverged && !layer.only_appends {
+                return Err(self.lose_to(node, FuseError::STALE));
+            }
+            let (txn, sent) = self.send(node, layer).await;
+            let Err(error) = sent else { return self.note_committed(node, layer, txn).await };
+            let holder = node.shared.locks.holder(&layer.author.tenant);
+            match error.kind {
+                ErrorKind::Exists if layer.only_appends && !is_diverged => {
+                    node.state.lock().diverge();
+                    if self.must_wait_for_sibling(node) {
+                        return Ok(());
+                    }
+                }
+                ErrorKind::Exists | ErrorKind::NotFound => {
+                    tracing::warn!("another client has changed or removed {}", describe(node));
+                    return Err(self.lose_to(node, FuseError::STALE));
+                }
+                _ if self.is_transaction => return Err(self.lose_to(node, error.into())),
+                ErrorKind::Expired if holder.is_some() && holder.expect("it is there").has_expired().await => {
+                    self.lose_locks(node, &layer.author.tenant);
+                    return Err(self.lose_to(node, FuseError::IO));
+                }
+                ErrorKind::Conflict | ErrorKind::Expired if resends < RESENDS_MAX => resends += 1,
+                ErrorKind::Conflict | ErrorKind::Expired | ErrorKind::Unavailable | ErrorKind::Unknown => {
+                    node.state.lock().doubt = txn.filter(|_| error.kind == ErrorKind::Unknown);
+                    return Err(self.set_back(node, error.into()));
+                }
+                ErrorKind::NoSpace if error.is_shortage() => return Err(self.set_back(node, error.into())),
+                // It overwrites more extents than one commit may.
+                ErrorKind::NoSpace if !error.is_over_quota() && !layer.only_appends && halve(node, layer) => return Ok(()),
+                _ => return Err(self.lose_to(node, error.into())),
+            }
+        }
+    }
+
+    /// Also gives its transaction, if it had one of its own.
+    async fn send(&self, node: &Node, layer: &Layer) -> (Option<TxnId>, pactfs_types::Result<()>) {
+        let mut txn = None;
+        if self.is_transaction {
+            // A job is judged by the paths that its tasks have written, so a name comes before the held path.
+            let _paths = self.paths.read().await;
+            if let Some(link) = node.names().into_iter().next()
+                && let Ok(path) = link.path()
+            {
+                match self.send_to(node, layer, &path, &mut txn).await {
+                    Err(Error { kind: ErrorKind::NotFound | ErrorKind::NotADirectory | ErrorKind::Denied, .. }) => {
+                        self.nodes.lock().remove_name(node, &link);
+                    }
+                    sent => return (txn, sent),
+                }
+            }
+        }
+        let sent = self.send_to(node, layer, &layer.author.path, &mut txn).await;
+        (txn, sent)
+    }
+
+    async fn send_to(&self, node: &Node, layer: &Layer, path: &FsPath, txn: &mut Option<TxnId>) -> pactfs_types::Result<()> {
+        let tenant = &layer.author.tenant;
+        let mut change = match node.shared.locks.holder(tenant) {
+            Some(holder) => holder.change(),
+            None => tenant.files.change().await?,
+        };
+        *txn = change.own_transaction();
+        let staged = layer.stage(&change).await?;
+        let (path, inode) = (path.clone(), node.inode);
+        {
+            let state = &mut *node.state.lock();
+            txn.iter().for_each(|&txn| state.note_sending(txn));
+            change.push(match state.is_diverged {
+                // To a transaction's other nodes this is as a command's append.
+                true => Op::Expect { path: path.clone(), inode },
+                false => Op::ExpectOpen { path: path.clone(), inode, version: Some(state.version) },
+            });
+        }
+        change.extend(layer.ops(&path, staged));
+        change.apply().await
+    }
+
+    /// Readers get a new base with the layer in it, or else keep the layer.
+    async fn note_committed(&self, node: &Node, layer: &Layer, txn: Option<TxnId>) -> Result<()> {
+        let reader = {
+            let state = &mut *node.state.lock();
+            state.version.by = txn.unwrap_or(state.version.by);
+            (state.settled_size, state.changed_at, state.doubt, state.setback) = (layer.size, self.tick(), None, None);
+            let Some(reader) = state.reader() else {
+                (state.base, state.spill) = (None, None);
+                state.sealed.pop_front();
+                return Ok(());
+            };
+            if self.is_transaction && !state.is_diverged {
+                let stat = Stat { size: layer.size, edits: state.version.edits, ..state.stat.clone() };
+                state.base = Some(Arc::new(self.base_from(reader.tenant.files.clone(), &reader, stat)));
+                state.sealed.pop_front();
+                return Ok(());
+            }
+            Some(reader).filter(|_| !state.is_diverged)
+        };
+        if let Some(reader) = reader
+            && let Ok(base) = self.pin(&reader).await
+        {
+            let state = &mut *node.state.lock();
+            if state.is_version_of(&base.stat) {
+                state.stat.changed = base.stat.changed;
+                (state.base, state.spill) = (Some(Arc::new(base)), None);
+                state.sealed.pop_front();
+                return Ok(());
+            }
+        }
+        if self.keep_for_readers(node, layer).await.is_err() {
+            // It has committed, so only they must fail.
+            let state = &mut *node.state.lock();
+            (state.base, state.spill, state.is_retired) = (None, None, true);
+            state.sealed.pop_front();
+        }
+        Ok(())
+    }
+
+    /// Moves the first layer to the spill.
+    async fn keep_for_readers(&self, node: &Node, layer: &Layer) -> Result<()> {
+        let spill = node.state.lock().spill.clone();
+        let spill = if let Some(spill) = spill { spill } else { Arc::new(RwLock::new(Spill::new().await?)) };
+        spill.write().await.add(layer).await?;
+        let state = &mut *node.state.lock();
+        state.spill = Some(spill).filter(|_| !state.files.is_empty());
+        state.sealed.pop_front();
+        Ok(())
+    }
+
+    fn set_back(&self, node: &Node, fault: FuseError) -> FuseError {
+        node.state.lock().setback = Some((Instant::now(), fault));
+        fault
+    }
+
+    fn lose_to(&self, node: &Node, fault: FuseError) -> FuseError {
+        self.lose(node, fault);
+        fault
+    }
+
+    /// The node's layers will never commit.
+    pub fn lose(&self, node: &Node, fault: FuseError) {
+        let mut state = node.state.lock();
+        if state.loss.is_none() {
+            state.loss = Some(fault);
+            state.diverge();
+            state.layers().for_each(Layer::cancel_charge);
+            drop(state);
+            self.note_failure("write to", node, fault);
+            self.lease_news.notify_one();
+        }
+    }
+}
+
+/// Replaces the first layer by its halves, if it has any.
+fn halve(node: &Node, layer: &Layer) -> bool {
+    let state = &mut *node.state.lock();
+    let Some([first, second]) = layer.halves(state.settled_size) else { return false };
+    state.sealed.pop_front();
+    state.sealed.push_front(Arc::new(second));
+    state.sealed.push_front(Arc::new(first));
+    true
+}

@@ -1,0 +1,97 @@
+//! The door: when we need something of the kernel, we make a system call on our own mount.
+//!
+//! Each visit is a thread that opens a node by a hidden name, which only such threads are shown. It first gives up its share
+//! in our descriptors. So if we are killed the connection closes, which ends its wait.
+//!
+//! Most visits take the kernel's lock on the file. So a request may wait for one only if the kernel sends it without that
+//! lock or a folder's, as it does `OPEN`, `FLUSH`, `RELEASE` and `SETLK`. Nobody may wait while holding a file's turn.
+
+use std::ffi::OsStr;
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use fuser::{FileHandle, INodeNo};
+use nix::libc;
+use nix::sys::signal::SigSet;
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use rustix::fs::{Timespec, Timestamps, UTIME_NOW, futimens};
+
+/// The folder of the hidden names. The kernel keeps it, so that a visit needs no lock on the top folder.
+pub const DOOR_FOLDER: INodeNo = INodeNo(u64::MAX - 1);
+pub const DOOR_HANDLE: FileHandle = FileHandle(0);
+
+pub enum Errand {
+    /// Has the kernel write back what was stored through mappings, and send an `FSYNC` between two writes. It also proves
+    /// that an `unlink` which was under way has finished.
+    Collect,
+    /// Writes the rest of the last page at this offset, which we discard, and has the kernel take our size.
+    Grow(u64, Bytes),
+    /// Has the kernel drop its pages, and take our size.
+    Reload,
+}
+
+pub struct Door {
+    mounted_on: PathBuf,
+    name: String,
+    /// The threads that are visiting, and whether each has come to reload.
+    visitors: Arc<Mutex<FxHashMap<u32, bool>>>,
+}
+
+impl Door {
+    pub fn new(mounted_on: PathBuf) -> Self {
+        Self { mounted_on, name: format!(".pactfs-door-{:032x}", rand::random::<u128>()), visitors: Arc::default() }
+    }
+
+    pub fn is_visitor(&self, thread: u32) -> bool {
+        self.visitors.lock().contains_key(&thread)
+    }
+
+    pub fn reloads(&self, thread: u32) -> bool {
+        self.visitors.lock().get(&thread) == Some(&true)
+    }
+
+    /// The node that a visitor means by a name.
+    pub fn find(&self, folder: INodeNo, name: &OsStr) -> Option<INodeNo> {
+        match folder {
+            INodeNo::ROOT => (name == self.name.as_str()).then_some(DOOR_FOLDER),
+            DOOR_FOLDER => name.to_str()?.parse().ok().map(INodeNo),
+            _ => None,
+        }
+    }
+
+    pub async fn visit(&self, node: INodeNo, errand: Errand) -> io::Result<()> {
+        let (path, visitors) = (self.mounted_on.join(&self.name).join(node.0.to_string()), self.visitors.clone());
+        let visit = move || {
+            // A handler would use a descriptor.
+            SigSet::all().thread_block()?;
+            // SAFETY: other threads keep their descriptors, and this one uses none of those. It must not even wake a task.
+            if unsafe { libc::syscall(libc::SYS_close_range, 0, u32::MAX, libc::CLOSE_RANGE_UNSHARE) } != 0 {
+                return Err(io::Error::last_os_error());
+            }
+            let thread = rustix::thread::gettid().as_raw_pid() as u32;
+            visitors.lock().insert(thread, matches!(errand, Errand::Reload));
+            let writes = matches!(&errand, Errand::Grow(_, rest) if !rest.is_empty());
+            let done = File::options().read(!writes).write(writes).open(path).and_then(|file| run(&file, errand));
+            visitors.lock().remove(&thread);
+            done
+        };
+        let joined = tokio::task::spawn_blocking(|| std::thread::Builder::new().spawn(visit).map(|it| it.join())).await;
+        joined??.map_err(|_| io::Error::other("the door's thread has panicked"))?
+    }
+}
+
+fn run(file: &File, errand: Errand) -> io::Result<()> {
+    match errand {
+        Errand::Collect => return file.sync_data(),
+        Errand::Grow(offset, rest) => file.write_all_at(&rest, offset)?,
+        Errand::Reload => {}
+    }
+    // The kernel may ignore the size in a stat, but not that in its answer to this.
+    let now = Timespec { tv_sec: 0, tv_nsec: UTIME_NOW };
+    Ok(futimens(file, &Timestamps { last_access: now, last_modification: now })?)
+}

@@ -1,0 +1,150 @@
+//! The two ways in which an open node moves on to a newer version. Both go through the door, so the kernel is never surprised.
+//!
+//! A node that is only read follows others' appends, which change no byte that it has. A node on which a lock is taken is
+//! reloaded, as on NFS, because whoever takes a lock means to see what its last holder wrote.
+
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use bytes::Bytes;
+use fuser::INodeNo;
+use futures::future::join_all;
+use pactfs_types::ErrorKind;
+use pactfs_types::op::{Stat, StepResult};
+use rustc_hash::FxHashMap;
+
+use crate::door::Errand;
+use crate::fault::{FuseError, Result};
+use crate::nodes::Node;
+use crate::opening::OpenFile;
+use crate::read_ahead::ReadSource;
+use crate::state::State;
+use crate::tenants::Grip;
+use crate::tree::{Tree, describe, last_stat, stat_op};
+
+pub const POLL_GAP: Duration = Duration::from_millis(20);
+/// With more files than this to poll, each is polled less often.
+const POLLS_AT_ONCE_MAX: usize = 64;
+
+impl State {
+    fn may_follow(&self, newest: &Stat) -> bool {
+        let is_plain = !self.has_writers() && !self.has_layers() && self.spill.is_none() && self.shifting_to.is_none();
+        let base = self.base.as_ref().filter(|base| is_plain && self.is_version_of(&base.stat));
+        base.is_some_and(|base| newest.file_version() != self.version && newest.continues(&base.stat))
+    }
+}
+
+impl Tree {
+    /// Asks about the files that are open for reading, for as long as an everyday mount runs. The kernel sends no request for
+    /// a `sendfile` or a page fault past the size that it knows.
+    pub async fn poll(this: Weak<Self>) -> Option<()> {
+        let mut due = Vec::<INodeNo>::new();
+        loop {
+            tokio::time::sleep(POLL_GAP).await;
+            let this = this.upgrade()?;
+            if due.is_empty() {
+                due.extend(this.active.lock().keys());
+            }
+            let mut asked = FxHashMap::<usize, Vec<(Arc<Node>, Grip)>>::default();
+            let watched = std::iter::from_fn(|| due.pop()).filter_map(|number| {
+                let node = this.node(number).ok()?;
+                let state = node.state.lock();
+                let grip = state.reader().filter(|_| state.stat.links > 0 && state.refreshed.elapsed() >= POLL_GAP / 2)?;
+                Some((node.clone(), grip))
+            });
+            watched.take(POLLS_AT_ONCE_MAX).for_each(|it| asked.entry(it.1.tenant.number).or_default().push(it));
+            join_all(asked.into_values().map(|nodes| this.poll_for_tenant(nodes))).await;
+        }
+    }
+
+    async fn poll_for_tenant(self: &Arc<Self>, nodes: Vec<(Arc<Node>, Grip)>) {
+        let (asked_at, steps) = (self.tick(), nodes.iter().map(|(_, grip)| vec![stat_op(&grip.path)]).collect());
+        let results: Vec<StepResult> = nodes[0].1.tenant.files.run_steps(steps).await.unwrap_or_default();
+        for ((node, grip), result) in nodes.into_iter().zip(results) {
+            let mut state = node.state.lock();
+            match result.map(last_stat) {
+                Ok(Ok(stat)) => {
+                    state.learn(&stat, asked_at);
+                    if state.may_follow(&stat) {
+                        let (tree, node) = (self.clone(), node.clone());
+                        tokio::spawn(async move { tree.follow(&node, &grip).await });
+                    }
+                }
+                Err(error) if error.kind == ErrorKind::NotFound => state.note_gone(),
+                _ => {}
+            }
+        }
+    }
+
+    /// The kernel pads the last page with zeros, so the rest of that is written before the size moves past it.
+    async fn follow(&self, node: &Node, grip: &Grip) -> Option<()> {
+        let _shifting = node.shifting.try_lock().ok()?;
+        let (newest, end) = (self.pin(grip).await.ok()?, node.state.lock().stat.size);
+        let page_end = end.next_multiple_of(rustix::param::page_size() as u64).min(newest.size());
+        let rest = if end < page_end { newest.read(end..page_end).await.ok()? } else { Bytes::new() };
+        {
+            let _turn = node.shared.turn.lock().await;
+            let state = &mut *node.state.lock();
+            if !state.may_follow(&newest.stat) || state.stat.size != end || rest.len() as u64 != page_end.saturating_sub(end) {
+                return None;
+            }
+            state.is_retired = true;
+            state.move_to(newest);
+            if rest.is_empty() {
+                state.finish_growing();
+            }
+        }
+        let grown = self.door.visit(node.number, Errand::Grow(end, rest)).await;
+        let state = &mut *node.state.lock();
+        // As when it is being run. It keeps the bytes that it had.
+        if grown.is_err() && state.shifting_to != Some(state.stat.size) {
+            state.diverge();
+        }
+        state.shifting_to = None;
+        None
+    }
+
+    /// For a file on which a lock has just been taken.
+    pub async fn catch_up(self: &Arc<Self>, file: &OpenFile) -> Result<()> {
+        let node = &file.node;
+        if self.is_transaction || (file.appends && !file.access.read) || node.state.lock().is_private {
+            return Ok(());
+        }
+        let _shifting = node.shifting.lock().await;
+        {
+            let _turn = node.shared.turn.lock().await;
+            match file.grip.tenant.files.lstat(&file.grip.path).await {
+                Ok(stat) if !node.state.lock().is_version_of(&stat) => {}
+                Ok(_) => return Ok(()),
+                Err(error) if error.kind == ErrorKind::NotFound => return Ok(()),
+                Err(error) => return Err(error.into()),
+            }
+        }
+        // What was written in place before the lock was taken is lost, and its node with it.
+        self.collect(node).await?;
+        {
+            let _turn = node.shared.turn.lock().await;
+            let grip = node.state.lock().reader().unwrap_or_else(|| file.grip.clone());
+            let newest = match self.pin(&grip).await {
+                Err(FuseError::STALE) => return Ok(()),
+                pinned => pinned?,
+            };
+            let mut state = node.state.lock();
+            if state.has_layers() {
+                return Err(FuseError::STALE);
+            }
+            state.move_to(newest);
+            state.finish_growing();
+            (state.is_secured, state.changed_at) = (false, self.tick());
+            drop(state);
+            self.make_current(node);
+        }
+        let reloaded = self.door.visit(node.number, Errand::Reload).await;
+        node.state.lock().shifting_to = None;
+        reloaded.map_err(|error| {
+            tracing::warn!("cannot bring {} up to date for its lock: {error}", describe(node));
+            self.lose(node, FuseError::IO);
+            FuseError::IO
+        })
+    }
+}

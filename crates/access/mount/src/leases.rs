@@ -1,0 +1,363 @@
+//! One mount at a time writes a file in place.
+//!
+//! A node is *secured* once it has been found to be the newest version under the file's lease. Until then it takes only
+//! appends. The lease spares writers the refusal of their commits, and nothing else rests on it. It is kept for as long as
+//! the file is open for writing in place, unless another client wants it and our writers are idle.
+//!
+//! A transaction takes no lease, so that tasks can overwrite parts of one file side by side. It has its commands refused
+//! instead, by a [`Guard`].
+
+use std::sync::{Arc, Weak};
+use std::time::{Duration, Instant};
+
+use fuser::Errno;
+use futures::future::join_all;
+use pactfs_client::Client;
+use pactfs_types::coordinator::{FileLease, Standing};
+use pactfs_types::op::{Op, held_path};
+use pactfs_types::open_files::Guard;
+use pactfs_types::ErrorKind;
+use rustc_hash::FxHashMap;
+use tokio::sync::OwnedMutexGuard;
+use tokio::time::{sleep, timeout};
+
+use crate::fault::{FuseError, Result};
+use crate::nodes::Node;
+use crate::opening::{OpenFile, Opening, guard_for};
+use crate::tenants::Tenant;
+use crate::tree::{Tree, describe, last_stat, stat_op};
+
+/// How long after its last write in place a node keeps a lease that another wants.
+pub const WRITER_IDLE_TIME: Duration = Duration::from_secs(10);
+/// The same after an open. Many programs open for writing what they only read or lock.
+const OPENER_IDLE_TIME: Duration = Duration::from_millis(200);
+/// So an open that can also read waits only this long, and leaves the lease to its first write.
+const OPENER_WAIT_MAX: Duration = Duration::from_secs(1);
+/// How long a lease is kept for the second try of an open that was stale.
+const RETRY_TIME: Duration = Duration::from_secs(1);
+/// Between questions whether another wants a lease.
+const TENDING_GAP: Duration = Duration::from_millis(20);
+/// Between requests, so that one returns many.
+const RETURNING_GAP: Duration = Duration::from_millis(4);
+
+pub struct Tenure {
+    tenant: Arc<Tenant>,
+    hold: Hold,
+    taken: Instant,
+    /// Until when it is kept though nothing needs it.
+    kept_until: Instant,
+    pub is_recalled: bool,
+    emptying: Emptying,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Hold {
+    Lease(FileLease),
+    Guard(Guard),
+}
+
+/// Of the stores that idle mappings may have, before the lease is given up.
+#[derive(Clone, Copy, PartialEq)]
+enum Emptying {
+    NotBegun,
+    UnderWay,
+    Done,
+}
+
+/// Taking.
+impl Tree {
+    pub async fn secure_at_open(self: &Arc<Self>, file: &OpenFile, is_retry: bool) -> Result<()> {
+        let guard = guard_for(Opening { access: file.access, appends: file.appends });
+        let secured = match guard {
+            None => return Ok(()),
+            Some(guard) if self.is_transaction => self.secure_within(file, guard, Duration::ZERO, false).await,
+            Some(_) if file.appends => return Ok(()),
+            Some(guard) => {
+                let wait = if file.access.read { OPENER_WAIT_MAX.min(self.timeout) } else { self.timeout };
+                self.secure_within(file, guard, wait, !is_retry).await
+            }
+        };
+        match secured {
+            Err(FuseError(Errno::EBUSY)) if file.access.read => Ok(()),
+            // There is no third try. If the file has been replaced meanwhile, the writes hear of it.
+            Err(FuseError::STALE) if is_retry => Ok(()),
+            secured => secured,
+        }
+    }
+
+    /// Call this before an edit in place.
+    pub async fn secure(self: &Arc<Self>, file: &OpenFile) -> Result<()> {
+        self.secure_within(file, Guard::InPlace, self.timeout, false).await
+    }
+
+    async fn secure_within(self: &Arc<Self>, file: &OpenFile, guard: Guard, wait: Duration, queues: bool) -> Result<()> {
+        let (node, grip, deadline) = (&file.node, &file.grip, Instant::now() + wait);
+        let leasing = timeout(if wait.is_zero() { self.timeout } else { wait }, node.shared.leasing.lock());
+        let _leasing = leasing.await.map_err(|_| FuseError(Errno::EBUSY))?;
+        if node.state.lock().is_private {
+            return Ok(());
+        }
+        match &grip.tenant.client {
+            Some(client) => {
+                if queues {
+                    self.make_way(file).await;
+                }
+                self.take_lease(client, file, deadline, wait >= self.timeout).await?;
+            }
+            None => self.set_guard(file, guard).await?,
+        }
+        if guard == Guard::Appending || self.note_opened(node) {
+            return Ok(());
+        }
+        let _turn = node.shared.turn.lock().await;
+        let stat = last_stat(grip.tenant.files.run(vec![stat_op(&grip.path)]).await.map_err(FuseError::of_known_file)?)?;
+        let is_newest = {
+            let state = &mut *node.state.lock();
+            // A commit in doubt may be what has changed it, and the next one will tell.
+            let is_newest = state.is_version_of(&stat) || state.doubt == Some(stat.changed_by);
+            state.is_secured = is_newest && state.shifting_to.is_none() && state.loss.is_none();
+            state.is_retired |= !is_newest;
+            state.is_secured
+        };
+        let kept_until = Instant::now() + if is_newest { Duration::ZERO } else { RETRY_TIME };
+        node.shared.tenure.lock().iter_mut().for_each(|tenure| tenure.kept_until = kept_until);
+        if !is_newest {
+            return Err(FuseError::STALE);
+        }
+        self.make_current(node);
+        self.note_opened(node);
+        Ok(())
+    }
+
+    /// Returns whether it is secured.
+    fn note_opened(&self, node: &Node) -> bool {
+        let state = &mut *node.state.lock();
+        if state.is_secured {
+            state.busy_until = state.busy_until.max(Instant::now() + OPENER_IDLE_TIME);
+        }
+        state.is_secured
+    }
+
+    /// For a node that has been found, with the file's turn, to be the newest version.
+    pub fn make_current(&self, node: &Node) {
+        let nodes = self.nodes.lock();
+        for version in nodes.of_inode(node.inode) {
+            let state = &mut *version.state.lock();
+            state.is_retired = version.number != node.number;
+            state.is_secured &= !state.is_retired;
+        }
+    }
+
+    /// Otherwise a program that opens a file again and again would keep its lease for good.
+    async fn make_way(&self, opener: &OpenFile) {
+        let node = &opener.node;
+        let wanted = node.shared.tenure.lock().as_ref().filter(|it| it.is_recalled).map(|it| (it.tenant.clone(), it.hold));
+        if let Some((tenant, Hold::Lease(lease))) = wanted
+            && !self.is_needed(node, Some(opener))
+            && self.unsecure(node)
+            && let Some(client) = &tenant.client
+            && client.tend_leases(Vec::new(), vec![lease]).await.is_ok()
+        {
+            self.end_tenure(node);
+        }
+    }
+
+    async fn take_lease(&self, client: &Client, file: &OpenFile, deadline: Instant, is_last: bool) -> Result<()> {
+        while file.node.shared.tenure.lock().is_none() {
+            let wait = deadline.saturating_duration_since(Instant::now()).min(self.timeout / 2);
+            match client.take_lease(&file.grip.path, file.node.inode, wait).await {
+                Ok(Ok(lease)) => self.begin_tenure(file, Hold::Lease(lease)),
+                Ok(Err(_)) if Instant::now() < deadline => {}
+                Ok(Err(holder)) => {
+                    if is_last {
+                        tracing::warn!("{} is being written in place by {holder}", describe(&file.node));
+                    }
+                    return Err(FuseError(Errno::EBUSY));
+                }
+                // Its mode has changed since it was opened, which must not stop its descriptors.
+                Err(error) if error.kind == ErrorKind::Denied && !error.is_revocation() => break,
+                Err(error) => return Err(FuseError::of_known_file(error)),
+            }
+        }
+        Ok(())
+    }
+
+    async fn set_guard(&self, file: &OpenFile, guard: Guard) -> Result<()> {
+        let held = file.node.shared.tenure.lock().as_ref().map(|tenure| tenure.hold);
+        if held != Some(Hold::Guard(Guard::InPlace)) && held != Some(Hold::Guard(guard)) {
+            file.grip.tenant.files.run(vec![Op::Guard { path: file.grip.path.clone(), guard: Some(guard) }]).await?;
+            self.begin_tenure(file, Hold::Guard(guard));
+        }
+        Ok(())
+    }
+
+    /// It came with the step that made the file.
+    pub fn note_new_files_lease(&self, file: &OpenFile) {
+        let (node, guard) = (&file.node, guard_for(Opening { access: file.access, appends: file.appends }));
+        let hold = match &file.grip.tenant.client {
+            Some(client) => file.writes_in_place().then(|| Hold::Lease(client.lease_of_new_file(node.inode))),
+            None => guard.map(Hold::Guard),
+        };
+        let Some(hold) = hold else { return };
+        self.begin_tenure(file, hold);
+        node.state.lock().is_secured = hold != Hold::Guard(Guard::Appending);
+        self.note_opened(node);
+    }
+
+    fn begin_tenure(&self, file: &OpenFile, hold: Hold) {
+        let (node, tenant, taken) = (&file.node, file.grip.tenant.clone(), Instant::now());
+        let tenure = Tenure { tenant, hold, taken, kept_until: taken, is_recalled: false, emptying: Emptying::NotBegun };
+        if node.shared.tenure.lock().replace(tenure).is_none() {
+            self.nodes.lock().keep(node.number);
+            self.leased.lock().insert(node.inode, node.clone());
+        }
+    }
+}
+
+/// What one request does for one tenant's leases.
+#[derive(Default)]
+struct Round {
+    kept: Vec<(Arc<Node>, FileLease)>,
+    returned: Vec<(Arc<Node>, FileLease, OwnedMutexGuard<()>)>,
+}
+
+/// Giving up.
+impl Tree {
+    fn is_needed(&self, node: &Node, but: Option<&OpenFile>) -> bool {
+        self.versions_of(node).iter().any(|version| {
+            let state = version.state.lock();
+            let mut others = state.files.iter().filter(|file| but.is_none_or(|but| but.handle != file.handle));
+            state.has_writes_in_place() || (state.is_secured && !state.is_private && others.any(|it| it.writes_in_place()))
+        })
+    }
+
+    /// Returns false if some node has taken a write in place meanwhile.
+    fn unsecure(&self, node: &Node) -> bool {
+        self.versions_of(node).iter().all(|version| {
+            let state = &mut *version.state.lock();
+            let is_clean = !state.has_writes_in_place();
+            state.is_secured &= !is_clean;
+            is_clean
+        })
+    }
+
+    fn end_tenure(&self, node: &Node) {
+        self.versions_of(node).iter().for_each(|version| version.state.lock().is_secured = false);
+        let kept = self.leased.lock().remove(&node.inode);
+        node.shared.tenure.lock().take();
+        kept.inspect(|kept| self.give_back(kept));
+    }
+
+    /// Runs for as long as an everyday mount does.
+    pub async fn tend_leases(this: Weak<Self>) -> Option<()> {
+        let news = this.upgrade()?.lease_news.clone();
+        loop {
+            _ = timeout(TENDING_GAP, news.notified()).await;
+            if this.upgrade()?.tend_once(false).await {
+                sleep(RETURNING_GAP).await;
+            }
+        }
+    }
+
+    /// Returns whether it has asked anything.
+    pub async fn tend_once(self: &Arc<Self>, is_last: bool) -> bool {
+        let mut rounds = FxHashMap::<usize, (Client, Round)>::default();
+        let leased = Vec::from_iter(self.leased.lock().values().cloned());
+        for node in leased {
+            let leasing = node.shared.leasing.clone().try_lock_owned().ok();
+            let held = node.shared.tenure.lock().as_ref().map(|it| (it.tenant.clone(), it.hold, it.taken));
+            let Some((tenant, Hold::Lease(lease), taken)) = held else { continue };
+            let Some(client) = &tenant.client else { continue };
+            let returning = leasing.filter(|_| is_last || (self.may_give_up(&node) && self.unsecure(&node)));
+            if returning.is_some() || taken.elapsed() >= TENDING_GAP {
+                let (_, round) = rounds.entry(tenant.number).or_insert_with(|| (client.clone(), Round::default()));
+                match returning {
+                    Some(leasing) => round.returned.push((node, lease, leasing)),
+                    None => round.kept.push((node, lease)),
+                }
+            }
+        }
+        !join_all(rounds.into_values().map(|(client, round)| self.run_round(client, round))).await.is_empty()
+    }
+
+    fn may_give_up(self: &Arc<Self>, node: &Arc<Node>) -> bool {
+        let (now, is_needed, versions) = (Instant::now(), self.is_needed(node, None), self.versions_of(node));
+        let is_idle = versions.iter().all(|version| version.state.lock().busy_until <= now);
+        let mut tenure = node.shared.tenure.lock();
+        let Some(tenure) = tenure.as_mut() else { return false };
+        if !is_needed {
+            return tenure.kept_until <= now;
+        }
+        match (tenure.is_recalled && is_idle, tenure.emptying) {
+            (false, Emptying::Done) => tenure.emptying = Emptying::NotBegun,
+            (false, _) | (true, Emptying::UnderWay) => {}
+            (true, Emptying::NotBegun) => {
+                let (tree, node) = (self.clone(), node.clone());
+                tenure.emptying = Emptying::UnderWay;
+                tokio::spawn(async move {
+                    join_all(versions.iter().map(|version| tree.collect(version))).await;
+                    node.shared.tenure.lock().iter_mut().for_each(|tenure| tenure.emptying = Emptying::Done);
+                    tree.lease_news.notify_one();
+                });
+            }
+            (true, Emptying::Done) => {
+                tenure.emptying = Emptying::NotBegun;
+                return true;
+            }
+        }
+        false
+    }
+
+    /// If it fails the next one tries again. Failing that, the coordinator breaks a lease that somebody waits for.
+    async fn run_round(&self, client: Client, Round { kept, returned }: Round) {
+        let leases = (kept.iter().map(|(_, lease)| *lease).collect(), returned.iter().map(|it| it.1).collect());
+        let Ok(standings) = client.tend_leases(leases.0, leases.1).await else { return };
+        returned.iter().for_each(|(node, ..)| self.end_tenure(node));
+        for ((node, lease), standing) in kept.into_iter().zip(standings) {
+            let leasing = node.shared.leasing.try_lock();
+            let mut tenure = node.shared.tenure.lock();
+            let Some(held) = tenure.as_mut().filter(|tenure| tenure.hold == Hold::Lease(lease)) else { continue };
+            held.is_recalled = standing == Standing::Recalled;
+            drop(tenure);
+            if standing == Standing::Ended && leasing.is_ok() {
+                self.end_tenure(&node);
+            }
+        }
+    }
+
+    /// Lets a transaction's commands change the files that are no longer open for writing. Call it once those have settled.
+    pub async fn lower_guards(&self) {
+        let (mut leased, mut lowered) = (Vec::from_iter(self.leased.lock().values().cloned()), Vec::new());
+        leased.sort_by_key(|node| node.inode);
+        for node in leased {
+            let leasing = node.shared.leasing.clone().lock_owned().await;
+            let needs = |version: &Arc<Node>| {
+                let state = version.state.lock();
+                let of_layers = state.is_dirty().then_some(Guard::InPlace).filter(|_| state.has_writes_in_place());
+                let of_files = state.files.iter().map(|it| guard_for(Opening { access: it.access, appends: it.appends }));
+                Vec::from_iter(of_files.chain([of_layers]).flatten())
+            };
+            let guards = Vec::from_iter(self.versions_of(&node).iter().flat_map(needs));
+            let held = node.shared.tenure.lock().as_ref().map(|tenure| (tenure.tenant.clone(), tenure.hold));
+            let guard = guards.first().copied();
+            if let Some((tenant, hold)) = held
+                && !guards.contains(&Guard::InPlace)
+                && guard.map(Hold::Guard) != Some(hold)
+                && self.unsecure(&node)
+            {
+                lowered.push((node, tenant, guard, leasing));
+            }
+        }
+        for some in lowered.chunks(1024) {
+            let steps = some.iter().map(|(node, _, guard, _)| vec![Op::Guard { path: held_path(node.inode), guard: *guard }]);
+            if some[0].1.files.run_steps(steps.collect()).await.is_ok() {
+                for (node, _, guard, _) in some {
+                    match guard {
+                        Some(guard) => node.shared.tenure.lock().iter_mut().for_each(|it| it.hold = Hold::Guard(*guard)),
+                        None => self.end_tenure(node),
+                    }
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,301 @@
+//! `flock` and `fcntl` locks. They are kept by inode, since the kernel would give one lock on each version of a file.
+//!
+//! We settle matters among this mount's owners, and the coordinator among sessions, each of which holds the union of its
+//! owners' locks. What was written under a lock commits before that is released, and whoever gets a lock is
+//! [brought up to date](Tree::catch_up). A transaction's locks reach only as far as its mount.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use fuser::asynchronous::RequestContext;
+use fuser::{Errno, LockOwner};
+use pactfs_client::LockHolder;
+use pactfs_types::open_files::{Lock, LockKind};
+use pactfs_types::ErrorKind;
+use parking_lot::Mutex;
+use rangemap::RangeMap;
+use rustc_hash::FxHashMap;
+use tokio::sync::{Notify, watch};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::fault::{FuseError, Result};
+use crate::nodes::Node;
+use crate::opening::OpenFile;
+use crate::tenants::{Grip, Tenant};
+use crate::tree::{Tree, describe};
+
+pub const WHOLE_FILE: Range<u64> = 0..u64::MAX;
+/// Between tries for a lock that another mount holds. It doubles each time.
+const TRY_GAPS: Range<Duration> = Duration::from_millis(2)..Duration::from_millis(100);
+/// The kernel tells a mount that a `flock` has ended only after `close` has returned. So even a caller that will not wait
+/// tries for this long.
+const RELEASE_TIME: Duration = Duration::from_millis(20);
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Owner {
+    kind: LockKind,
+    number: u64,
+    tenant: usize,
+}
+
+#[derive(Clone, Default)]
+struct Owned {
+    process: u32,
+    is_exclusive: RangeMap<u64, bool>,
+}
+
+#[derive(Clone, Default)]
+struct Table(BTreeMap<Owner, Owned>);
+
+impl Table {
+    /// With the process that holds it.
+    fn in_the_way(&self, owner: Owner, wanted: &Lock) -> Option<(Lock, u32)> {
+        let others = self.0.iter().filter(|(other, _)| other.number != owner.number);
+        let mut locks = others.flat_map(|(other, owned)| locks_of(other.kind, &owned.is_exclusive).map(|it| (it, owned.process)));
+        locks.find(|(lock, _)| lock.excludes(wanted))
+    }
+
+    fn set(&mut self, owner: Owner, process: u32, range: Range<u64>, is_exclusive: Option<bool>) {
+        let owned = self.0.entry(owner).or_insert(Owned { process, ..Owned::default() });
+        match is_exclusive {
+            Some(is_exclusive) => owned.is_exclusive.insert(range, is_exclusive),
+            None => owned.is_exclusive.remove(range),
+        }
+        self.0.retain(|_, owned| !owned.is_exclusive.is_empty());
+    }
+
+    fn union(&self, tenant: usize) -> Vec<Lock> {
+        let mut unions = BTreeMap::<LockKind, RangeMap<u64, bool>>::new();
+        for (owner, owned) in self.0.iter().filter(|(owner, _)| owner.tenant == tenant) {
+            unions.entry(owner.kind).or_default().extend(owned.is_exclusive.iter().map(|(range, &it)| (range.clone(), it)));
+        }
+        unions.iter().flat_map(|(&kind, union)| locks_of(kind, union)).collect()
+    }
+}
+
+fn locks_of(kind: LockKind, ranges: &RangeMap<u64, bool>) -> impl Iterator<Item = Lock> {
+    ranges.iter().map(move |(range, &is_exclusive)| Lock { kind, range: range.clone(), is_exclusive })
+}
+
+/// Those of one file.
+#[derive(Default)]
+pub struct Locks {
+    table: Mutex<Table>,
+    /// By tenant. It has one for as long as the coordinator may have locks of its.
+    holders: Mutex<FxHashMap<usize, LockHolder>>,
+    /// Held to change either.
+    changing: tokio::sync::Mutex<()>,
+    freed: Notify,
+    /// Each `RELEASE` that is to end a lock holds a receiver.
+    pub releasing: watch::Sender<()>,
+}
+
+impl Locks {
+    pub fn holder(&self, tenant: &Tenant) -> Option<LockHolder> {
+        self.holders.lock().get(&tenant.number).cloned()
+    }
+}
+
+/// What a caller asks about.
+pub struct Locking<'a> {
+    pub file: &'a OpenFile,
+    pub owner: LockOwner,
+    pub kind: LockKind,
+    pub range: Range<u64>,
+}
+
+impl Locking<'_> {
+    fn owner(&self) -> Owner {
+        Owner { kind: self.kind, number: self.owner.0, tenant: self.file.grip.tenant.number }
+    }
+
+    fn lock(&self, is_exclusive: bool) -> Lock {
+        Lock { kind: self.kind, range: self.range.clone(), is_exclusive }
+    }
+
+    /// Whether its owner has a lock in its range, and if so whether that is exclusive.
+    fn held(&self) -> Option<bool> {
+        let table = self.file.node.shared.locks.table.lock();
+        table.0.get(&self.owner())?.is_exclusive.overlapping(&self.range).map(|(_, &it)| it).max()
+    }
+}
+
+impl Tree {
+    /// A lock that would be in the way, with its process if that is on this machine.
+    pub async fn test_lock(&self, asked: &Locking<'_>, is_exclusive: bool) -> Result<Option<(Lock, u32)>> {
+        let (Grip { tenant, path }, locks) = (&asked.file.grip, &asked.file.node.shared.locks);
+        let local = locks.table.lock().in_the_way(asked.owner(), &asked.lock(is_exclusive));
+        let Some(client) = tenant.client.as_ref().filter(|_| local.is_none()) else { return Ok(local) };
+        let holder = if let Some(holder) = locks.holder(tenant) { holder } else { client.lock_holder().await? };
+        Ok(holder.test_lock(path, asked.lock(is_exclusive)).await?.map(|lock| (lock, 0)))
+    }
+
+    pub async fn lock(
+        self: &Arc<Self>,
+        request: &RequestContext,
+        asked: &Locking<'_>,
+        is_exclusive: bool,
+        process: u32,
+        waits: bool,
+    ) -> Result<()> {
+        let (locks, began, mut gap) = (&asked.file.node.shared.locks, Instant::now(), TRY_GAPS.start);
+        if asked.held() == Some(true) && !is_exclusive {
+            self.commit_under_lock(asked).await?;
+        }
+        loop {
+            locks.releasing.closed().await;
+            let freed = locks.freed.notified();
+            let Some(is_local) = self.try_lock(asked, is_exclusive, process).await? else { break };
+            if asked.kind == LockKind::Flock && asked.held().is_some() {
+                // As on Linux, or two who both convert a shared lock would wait for each other.
+                self.unlock(asked).await?;
+            } else if !waits && (is_local || asked.kind == LockKind::Fcntl || began.elapsed() >= RELEASE_TIME) {
+                return Err(FuseError(Errno::EAGAIN));
+            } else if waits {
+                _ = request.interruptible(timeout(gap, freed)).await.map_err(FuseError)?;
+            } else {
+                sleep(gap).await;
+            }
+            gap = TRY_GAPS.end.min(2 * gap);
+        }
+        if let Err(fault) = self.catch_up(asked.file).await {
+            return self.unlock(asked).await.and(Err(fault));
+        }
+        Ok(())
+    }
+
+    /// If it is refused: whether that is for a lock of this mount.
+    async fn try_lock(self: &Arc<Self>, asked: &Locking<'_>, is_exclusive: bool, process: u32) -> Result<Option<bool>> {
+        let (OpenFile { node, grip, .. }, tenant) = (asked.file, &asked.file.grip.tenant);
+        let locks = &node.shared.locks;
+        let _changing = locks.changing.lock().await;
+        let mut table = locks.table.lock().clone();
+        if table.in_the_way(asked.owner(), &asked.lock(is_exclusive)).is_some() {
+            return Ok(Some(true));
+        }
+        let before = table.union(tenant.number);
+        table.set(asked.owner(), process, asked.range.clone(), Some(is_exclusive));
+        if let Some(client) = &tenant.client {
+            let holder = if let Some(holder) = locks.holder(tenant) { holder } else { client.lock_holder().await? };
+            match holder.set_locks(&grip.path, table.union(tenant.number)).await {
+                Ok(Some(_)) => return Ok(Some(false)),
+                Ok(None) => _ = locks.holders.lock().insert(tenant.number, holder),
+                Err(error) if error.kind == ErrorKind::Expired && holder.has_expired().await => {
+                    if before.is_empty() {
+                        locks.holders.lock().remove(&tenant.number);
+                        return Ok(Some(false));
+                    }
+                    self.lose_locks(node, tenant);
+                    return Err(FuseError(Errno::ENOLCK));
+                }
+                Err(error) => {
+                    tracing::warn!("cannot lock {}: {error}", describe(node));
+                    // It may have been given all the same.
+                    locks.holders.lock().insert(tenant.number, holder);
+                    self.report_locks_later(node, grip);
+                    return Err(FuseError(Errno::ENOLCK));
+                }
+            }
+        }
+        *locks.table.lock() = table;
+        locks.freed.notify_waiters();
+        Ok(None)
+    }
+
+    async fn commit_under_lock(self: &Arc<Self>, asked: &Locking<'_>) -> Result<()> {
+        let node = &asked.file.node;
+        for version in self.versions_of(node) {
+            let is_written = {
+                let state = version.state.lock();
+                state.loss.is_none() && (state.is_dirty() || state.may_have_stores())
+            };
+            if is_written {
+                self.collect(&version).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// It is released even if this fails, which means that what was written under it has not committed.
+    pub async fn unlock(self: &Arc<Self>, asked: &Locking<'_>) -> Result<()> {
+        let Some(was_exclusive) = asked.held() else { return Ok(()) };
+        let (node, locks) = (&asked.file.node, &asked.file.node.shared.locks);
+        let mut committed = Ok(());
+        if !self.is_transaction && (was_exclusive || node.state.lock().is_dirty()) {
+            committed = self.commit_under_lock(asked).await;
+            // They must not commit once another may have had the lock.
+            if committed.is_err() {
+                self.lose_dirty(node);
+            }
+            node.state.lock().busy_until = std::time::Instant::now();
+        }
+        let _changing = locks.changing.lock().await;
+        locks.table.lock().set(asked.owner(), 0, asked.range.clone(), None);
+        if !self.report_locks(node, &asked.file.grip).await {
+            self.report_locks_later(node, &asked.file.grip);
+        }
+        locks.freed.notify_waiters();
+        committed
+    }
+
+    fn lose_dirty(&self, node: &Node) {
+        for version in self.versions_of(node) {
+            if version.state.lock().is_dirty() {
+                self.lose(&version, FuseError::IO);
+            }
+        }
+    }
+
+    /// Has the coordinator release what the table no longer has. Call this while `changing`. False if that must be done again.
+    async fn report_locks(&self, node: &Node, Grip { tenant, path }: &Grip) -> bool {
+        let locks = &node.shared.locks;
+        let Some(holder) = locks.holder(tenant) else { return true };
+        let union = locks.table.lock().union(tenant.number);
+        let is_last = union.is_empty();
+        match holder.set_locks(path, union).await {
+            Ok(_) if is_last => _ = locks.holders.lock().remove(&tenant.number),
+            Ok(_) => {}
+            Err(error) if error.kind == ErrorKind::Unavailable => return false,
+            Err(_) if is_last => _ = locks.holders.lock().remove(&tenant.number),
+            Err(error) if error.kind == ErrorKind::Expired => self.lose_locks(node, tenant),
+            // There would be too many ranges. More stays locked than is asked, until the next change.
+            Err(error) => tracing::warn!("cannot unlock a part of {}: {error}", describe(node)),
+        }
+        true
+    }
+
+    fn report_locks_later(self: &Arc<Self>, node: &Arc<Node>, grip: &Grip) {
+        let (tree, node, grip) = (Arc::downgrade(self), node.clone(), grip.clone());
+        // Or a newer node of the file would begin with a table of its own.
+        self.nodes.lock().keep(node.number);
+        tokio::spawn(async move {
+            loop {
+                sleep(TRY_GAPS.end).await;
+                let (tree, _changing) = (tree.upgrade()?, node.shared.locks.changing.lock().await);
+                if tree.report_locks(&node, &grip).await {
+                    return Some(tree.give_back(&node));
+                }
+            }
+        });
+    }
+
+    /// The session that held a tenant's locks has ended, so others may have had them. Its open files can be written no more.
+    pub fn lose_locks(&self, node: &Node, tenant: &Tenant) {
+        tracing::warn!("the locks on {} were lost with the mount's session", describe(node));
+        for version in self.versions_of(node) {
+            let is_affected = {
+                let state = version.state.lock();
+                state.is_dirty() || state.files.iter().any(|it| it.access.write && it.grip.tenant.number == tenant.number)
+            };
+            if is_affected {
+                self.lose(&version, FuseError::IO);
+            }
+        }
+        let locks = &node.shared.locks;
+        locks.table.lock().0.retain(|owner, _| owner.tenant != tenant.number);
+        locks.holders.lock().remove(&tenant.number);
+        locks.freed.notify_waiters();
+    }
+}

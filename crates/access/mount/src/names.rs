@@ -1,0 +1,277 @@
+//! Names: looking them up, listing, making, moving and removing them. Each is one request.
+//!
+//! Nothing here reads a folder's listing unless a program does. That is why transactions that make different files in
+//! one folder do not conflict: a folder's stat holds nothing that they change, but for its time.
+
+use std::sync::Arc;
+
+use fuser::{Errno, INodeNo};
+use pactfs_client::{Answered, Files};
+use pactfs_types::op::{Answer, AttributeChange, Detail, Entry, Kind, Op, PAGE_MAX, Removal, Stat, Step};
+use pactfs_types::{FsPath, InodeId};
+
+use crate::attributes::now_ns;
+use crate::door::Errand;
+use crate::fault::{FuseError, Result};
+use crate::nodes::{Link, Node, join};
+use crate::state::bare_stat;
+use crate::tenants::Tenant;
+use crate::threads::Reservation;
+use crate::tree::{
+    STICKY_AND_OPEN, Tree, answers_of, expect_folder, known_paths, last_stat, planting_probes, run_checked,
+    shows_planting, stat_op,
+};
+
+/// How often our own changes to a file, or others' moves of it, may overtake a question about it.
+pub const TRIES_MAX: usize = 100;
+/// That of the first inode that a transaction makes.
+const FIRST_INDEX: u32 = 2;
+
+/// What a step has made.
+pub struct Made {
+    pub node: Arc<Node>,
+    pub stat: Stat,
+    /// `None` if they were lost, and it has since gone from its place.
+    pub answers: Option<Vec<Answer>>,
+}
+
+impl Tree {
+    /// The kernel must be told of the node, or it must be given back. That holds for all here that give one.
+    pub async fn look_up(&self, tenant: &Tenant, link: &Link, thread: u32) -> Result<Arc<Node>> {
+        let reserves = self.threads.begin_lookup(thread) && !self.is_transaction;
+        for _ in 0..TRIES_MAX {
+            let files = if reserves { tenant.files.consistent().await? } else { tenant.files.clone() };
+            let asked_at = self.tick();
+            let stat = last_stat(answers_of(self.run_at(&files, link, |path| vec![stat_op(path)]).await?.1)?)?;
+            let Some(node) = self.nodes.lock().remember(link, stat, asked_at) else { continue };
+            if reserves && node.kind == Kind::File {
+                self.threads.reserve(thread, Reservation { node: node.number, tenant: tenant.number, files });
+            }
+            return Ok(node);
+        }
+        Err(FuseError::STALE)
+    }
+
+    /// Runs an operation that makes something new, and then those that `then` gives, which only ask.
+    pub async fn make(
+        &self,
+        tenant: &Tenant,
+        link: &Link,
+        (kind, mode): (Kind, u16),
+        make: impl FnOnce(FsPath) -> Op,
+        then: impl Fn(&FsPath) -> Step,
+    ) -> Result<Made> {
+        let (asked_at, time_ns) = (self.tick(), now_ns());
+        let ask = |path: &FsPath| then(path).into_iter().chain([stat_op(path)]);
+        let step = |path: &FsPath| {
+            // By the clock that times our writes, or `make` could not tell what came first.
+            let change = AttributeChange { of_link: true, atime_ns: Some(time_ns), ..AttributeChange::written_at(time_ns) };
+            [make(path.clone()), Op::SetAttributes { path: path.clone(), change }].into_iter().chain(ask(path)).collect()
+        };
+        let (stat, answers) = match self.run_at(&tenant.files, link, step).await? {
+            (_, Answered::With(answers)) => (last_stat(answers.clone())?, Some(answers)),
+            // It has committed, whatever has happened since.
+            (path, Answered::Lost(txn)) => {
+                let inode = InodeId { txn, index: FIRST_INDEX };
+                let step = [Op::Expect { path: path.clone(), inode }].into_iter().chain(ask(&path));
+                let answers = tenant.files.run(step.collect()).await.ok();
+                let stat = answers.clone().and_then(|answers| last_stat(answers).ok());
+                (stat.unwrap_or_else(|| bare_stat(inode, kind, mode, time_ns)), answers)
+            }
+        };
+        self.note_names_changed(&link.folder);
+        let mut nodes = self.nodes.lock();
+        // Another thread may have looked it up and changed it already.
+        let node = nodes.remember(link, stat.clone(), asked_at).or_else(|| nodes.at(link).inspect(|it| nodes.keep(it.number)));
+        Ok(Made { node: node.ok_or(FuseError::STALE)?, stat, answers })
+    }
+
+    fn note_names_changed(&self, folder: &Node) {
+        if self.is_transaction {
+            self.folder_times.lock().insert(folder.inode, now_ns());
+        }
+    }
+
+    pub async fn link(self: &Arc<Self>, tenant: &Tenant, node: &Arc<Node>, link: &Link) -> Result<()> {
+        self.commit_for_new_name(node).await?;
+        let mut targets = known_paths(node);
+        for _ in 0..TRIES_MAX {
+            let target = if targets.is_empty() { self.find(tenant, node).await? } else { targets.remove(0) };
+            let (_paths, path) = (self.paths.read().await, link.path()?);
+            let mut checks = expect_folder(&link.folder)?;
+            checks.push(Op::Expect { path: target.clone(), inode: node.inode });
+            let ops = vec![Op::Link { target, path: path.clone() }, stat_op(&path)];
+            let stat = match run_checked(&tenant.files, checks, ops).await {
+                Err(FuseError::STALE) => {
+                    tenant.files.run(expect_folder(&link.folder)?).await.map_err(FuseError::of_known_file)?;
+                    continue;
+                }
+                answered => answers_of(answered?).and_then(last_stat).ok(),
+            };
+            self.note_names_changed(&link.folder);
+            let mut nodes = self.nodes.lock();
+            nodes.keep(node.number);
+            nodes.add_name(node, link.clone());
+            let state = &mut *node.state.lock();
+            state.stat.links += 1;
+            stat.inspect(|stat| state.take_attributes(stat));
+            state.changed_at = self.tick();
+            return Ok(());
+        }
+        Err(FuseError::STALE)
+    }
+
+    /// A path to a file that has none of the names that we know: it has been moved or linked, or its folder has been moved.
+    async fn find(&self, tenant: &Tenant, node: &Node) -> Result<FsPath> {
+        let find = async |files: &Files, node: &Node| {
+            let find = Op::Find { inode: node.inode, seen_at: node.path().unwrap_or_else(|_| FsPath::root()) };
+            let found = files.run(vec![find]).await.map_err(FuseError::of_known_file)?.pop();
+            if let Some(Answer::Path(path)) = found { Ok(path) } else { Err(FuseError::IO) }
+        };
+        let files = tenant.files.consistent().await?;
+        match (find(&files, node).await, node.names().first()) {
+            (Err(FuseError::STALE), Some(Link { folder, name })) => {
+                let path = join(&find(&files, folder).await?, name)?;
+                let is_same = Op::Expect { path: path.clone(), inode: node.inode };
+                files.run(vec![is_same]).await.map(|_| path).map_err(FuseError::of_known_file)
+            }
+            (found, _) => found,
+        }
+    }
+
+    /// Whoever links or renames a file into place means its bytes to be there first. The kernel holds the file's lock.
+    async fn commit_for_new_name(self: &Arc<Self>, node: &Arc<Node>) -> Result<()> {
+        node.state.lock().seal();
+        for version in self.versions_of(node).iter().filter(|_| node.kind == Kind::File) {
+            let is_awaited = {
+                let state = &mut *version.state.lock();
+                // Its lock is not held, but only its own thread's rename can rely on a write that is under way.
+                state.seal();
+                state.is_dirty() || (state.loss.is_some() && !state.is_told && state.has_writers())
+            };
+            if is_awaited {
+                self.commit(version).await?;
+            }
+        }
+        Ok(())
+    }
+
+    pub async fn read_link(&self, tenant: &Tenant, node: &Node) -> Result<String> {
+        let target = node.state.lock().stat.target.clone().ok_or(FuseError(Errno::EINVAL))?;
+        let Some(link) = node.names().into_iter().next() else { return Ok(target) };
+        // Only there is it worth a request, which in a transaction also reads the target.
+        let mode = link.folder.state.lock().stat.mode;
+        let is_shared = mode & STICKY_AND_OPEN == STICKY_AND_OPEN || link.folder.number == INodeNo::ROOT;
+        if is_shared && shows_planting(tenant.files.run_steps(planting_probes(&link.path()?)).await?) {
+            return Err(FuseError(Errno::EACCES));
+        }
+        Ok(target)
+    }
+
+    /// A whole folder, at one snapshot.
+    pub async fn list(&self, tenant: &Tenant, folder: &Node, detail: Detail) -> Result<Vec<Entry>> {
+        let list = |path: &FsPath| vec![Op::List { path: path.clone(), after: None, limit: PAGE_MAX, detail }];
+        match self.ask(tenant, folder, list).await?.pop() {
+            Some(Answer::Listing(page)) if !page.more => Ok(page.entries),
+            _ => {
+                let files = tenant.files.consistent().await?;
+                let (_paths, path) = (self.paths.read().await, folder.path()?);
+                files.run(expect_folder(folder)?).await.map_err(FuseError::of_known_file)?;
+                files.list(&path, detail).await.map_err(FuseError::of_known_file)
+            }
+        }
+    }
+
+    pub async fn remove(self: &Arc<Self>, tenant: &Tenant, link: &Link, what: Removal) -> Result<()> {
+        let remove = async |first: Step| {
+            let (_paths, path) = (self.paths.read().await, link.path()?);
+            let ops = first.into_iter().chain([Op::Remove { path, what }]).collect();
+            run_checked(&tenant.files, expect_folder(&link.folder)?, ops).await.map(drop)
+        };
+        self.take_name(link, remove).await
+    }
+
+    pub async fn rename(self: &Arc<Self>, tenant: &Tenant, old: &Link, new: &Link, replace: bool) -> Result<()> {
+        let moved = self.nodes.lock().at(old);
+        if let Some(moved) = &moved {
+            self.commit_for_new_name(moved).await?;
+        }
+        let rename = async |first: Step| {
+            let _paths = match moved.as_ref().is_some_and(|moved| moved.kind == Kind::Dir) {
+                true => (None, Some(self.paths.write().await)),
+                false => (Some(self.paths.read().await), None),
+            };
+            let checks = [expect_folder(&old.folder)?, expect_folder(&new.folder)?].concat();
+            let ops = first.into_iter().chain([Op::Rename { from: old.path()?, to: new.path()?, replace }]).collect();
+            run_checked(&tenant.files, checks, ops).await?;
+            self.note_names_changed(&old.folder);
+            if let Some(moved) = &moved {
+                let mut nodes = self.nodes.lock();
+                nodes.remove_name(moved, old);
+                nodes.add_name(moved, new.clone());
+            }
+            Ok(())
+        };
+        let replaced = self.nodes.lock().at(new).filter(|_| replace);
+        // Between two links of one file it does nothing.
+        match replaced.filter(|replaced| moved.as_ref().is_none_or(|moved| moved.inode != replaced.inode)) {
+            Some(_) => self.take_name(new, rename).await,
+            None => rename(Step::new()).await.inspect(|()| self.note_names_changed(&new.folder)),
+        }
+    }
+
+    /// Runs a step that takes a name from what has it. `run` must put the operations that it is given before its own.
+    async fn take_name<F: Future<Output = Result<()>>>(self: &Arc<Self>, link: &Link, run: impl Fn(Step) -> F) -> Result<()> {
+        let Some(node) = self.nodes.lock().at(link) else {
+            return run(Step::new()).await.inspect(|()| self.note_names_changed(&link.folder));
+        };
+        let links = node.state.lock().stat.links;
+        // The kernel takes one off its own count afterwards, and refuses to link a file whose count is zero.
+        let unlinking = (node.kind == Kind::File && links > 1).then(|| node.unlinking.subscribe());
+        let mut open = self.versions_of(&node);
+        open.retain(|version| !self.is_transaction && !version.state.lock().files.is_empty());
+        let has_died = if open.is_empty() || links > 1 {
+            run(Step::new()).await.map(|()| links <= 1)
+        } else {
+            self.take_last_name(&node, &open, link, run).await
+        }?;
+        self.note_names_changed(&link.folder);
+        self.nodes.lock().remove_name(&node, link);
+        for version in self.versions_of(&node).iter().filter(|it| node.kind != Kind::Dir || it.number == node.number) {
+            let state = &mut *version.state.lock();
+            state.stat.links = if has_died { 0 } else { links.saturating_sub(1).max(1) };
+            (state.stat.ctime_ns, state.changed_at) = (now_ns(), self.tick());
+        }
+        if let Some(unlinking) = unlinking {
+            let tree = self.clone();
+            tokio::spawn(async move { drop((tree.door.visit(node.number, Errand::Collect).await, unlinking)) });
+        }
+        Ok(())
+    }
+
+    /// For a file that is open. Another client may link or move it up to the very commit, and writes to a file that lives on
+    /// must not be kept private: so it is the commit that says whether it has died.
+    async fn take_last_name<F: Future<Output = Result<()>>>(
+        self: &Arc<Self>,
+        node: &Node,
+        open: &[Arc<Node>],
+        link: &Link,
+        run: impl Fn(Step) -> F,
+    ) -> Result<bool> {
+        let _turn = node.shared.turn.lock().await;
+        for version in open {
+            self.pin_for_good(version).await?;
+        }
+        let path = link.path()?;
+        match run(vec![Op::Expect { path: path.clone(), inode: node.inode }, Op::ExpectLastLink { path }]).await {
+            Err(FuseError(Errno::ENOENT | Errno::EEXIST)) => return run(Step::new()).await.map(|()| false),
+            ran => ran?,
+        }
+        for version in open {
+            let state = &mut *version.state.lock();
+            (state.is_private, state.is_retired) = (true, true);
+        }
+        self.lease_news.notify_one();
+        Ok(true)
+    }
+}

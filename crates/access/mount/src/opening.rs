@@ -1,0 +1,408 @@
+//! Opening, reading and closing files.
+//!
+//! `open` checks rights once, and gets a [`Grip`] by which the file is reached from then on. A node's first reader also pins
+//! its version, in a transaction that never commits. So whoever changes or removes the file, its readers read on.
+
+use std::ops::Range;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Weak};
+
+use bytes::Bytes;
+use fuser::{Errno, FileHandle, LockOwner};
+use pactfs_client::Files;
+use pactfs_types::op::{Answer, IfExists, Kind, Op, Rights, Stat, Step, held_path, held_version_path};
+use pactfs_types::open_files::{Guard, OpenAccess};
+use pactfs_types::{ErrorKind, FsPath, InodeId};
+use parking_lot::Mutex;
+use rangemap::RangeSet;
+
+use crate::fault::{FuseError, Result};
+use crate::layer::lay_over;
+use crate::names::Made;
+use crate::nodes::{Link, Node};
+use crate::read_ahead::{ReadAhead, ReadSource};
+use crate::state::Base;
+use crate::tenants::{Grip, Tenant};
+use crate::threads::Reservation;
+use crate::tree::{Tree, answers_of, describe, last_stat, stat_op};
+
+#[derive(Clone, Copy)]
+pub struct Opening {
+    pub access: OpenAccess,
+    pub appends: bool,
+}
+
+pub struct OpenFile {
+    pub handle: FileHandle,
+    pub node: Arc<Node>,
+    pub grip: Grip,
+    pub access: OpenAccess,
+    pub appends: bool,
+    /// Whether this call made the file, whose owner its user therefore is.
+    pub is_maker: bool,
+    /// Whether a `close` has failed to commit its writes.
+    has_failed_to_close: AtomicBool,
+    /// Those that have taken `fcntl` locks through it. One of them may be the open file itself, which no flush names.
+    lock_owners: Mutex<Vec<LockOwner>>,
+    /// With the base that it reads.
+    read_ahead: Mutex<(Weak<Base>, ReadAhead)>,
+}
+
+impl OpenFile {
+    pub fn writes_in_place(&self) -> bool {
+        self.access.write && !self.appends
+    }
+
+    pub fn note_failed_close(&self) {
+        self.has_failed_to_close.store(true, Ordering::Relaxed);
+    }
+
+    pub fn note_lock_owner(&self, owner: LockOwner) {
+        let mut owners = self.lock_owners.lock();
+        if !owners.contains(&owner) {
+            owners.push(owner);
+        }
+    }
+
+    /// A process's locks end when it closes any descriptor of the file.
+    pub fn forget_lock_owner(&self, owner: LockOwner) {
+        self.lock_owners.lock().retain(|other| *other != owner);
+    }
+
+    /// Those that are left when it is released.
+    pub fn lock_owners(&self) -> Vec<LockOwner> {
+        self.lock_owners.lock().clone()
+    }
+}
+
+/// Opening.
+impl Tree {
+    /// `retry` is what [`Threads::end_path`](crate::threads::Threads::end_path) gave.
+    pub async fn open(
+        self: &Arc<Self>,
+        tenant: &Arc<Tenant>,
+        node: &Arc<Node>,
+        opening: Opening,
+        retry: Option<Option<Reservation>>,
+    ) -> Result<Arc<OpenFile>> {
+        if retry.is_none() && !opening.appends && self.commit_other_versions(node).await {
+            return Err(FuseError::STALE);
+        }
+        let _shifting = if opening.access.write { Some(node.shifting.lock().await) } else { None };
+        self.open_and_secure(tenant, node, opening, retry).await
+    }
+
+    /// As `open`, but it never waits for the door.
+    pub async fn open_and_secure(
+        self: &Arc<Self>,
+        tenant: &Arc<Tenant>,
+        node: &Arc<Node>,
+        opening: Opening,
+        retry: Option<Option<Reservation>>,
+    ) -> Result<Arc<OpenFile>> {
+        let is_retry = retry.is_some();
+        let is_ours = |it: &Reservation| (it.node, it.tenant) == (node.number, tenant.number);
+        let file = self.attach(tenant, node, opening, retry.flatten().filter(is_ours)).await?;
+        if let Err(fault) = self.secure_at_open(&file, is_retry).await {
+            self.detach(file.handle)?;
+            self.release(&file).await;
+            return Err(fault);
+        }
+        Ok(file)
+    }
+
+    /// What this mount has appended through an older node is in no newer one until it has committed. Returns whether any has.
+    async fn commit_other_versions(self: &Arc<Self>, node: &Node) -> bool {
+        let mut has_committed = false;
+        for other in self.versions_of(node).iter().filter(|other| other.number != node.number) {
+            let is_due = other.state.lock().is_dirty();
+            has_committed |= is_due && !node.state.lock().is_secured && self.flush(other, None).await.is_ok();
+        }
+        has_committed
+    }
+
+    async fn attach(
+        &self,
+        tenant: &Arc<Tenant>,
+        node: &Arc<Node>,
+        opening: Opening,
+        reservation: Option<Reservation>,
+    ) -> Result<Arc<OpenFile>> {
+        let access = opening.access;
+        let pins = access.read && node.state.lock().reader().is_none();
+        let _turn = if pins { Some(node.shared.turn.lock().await) } else { None };
+        let files = if pins { tenant.files.consistent().await? } else { tenant.files.clone() };
+        let (asked_at, mut opened) = (self.tick(), self.open_in(files, tenant, node, access).await);
+        let older = {
+            let state = &mut *node.state.lock();
+            let is_usable = match &opened {
+                Ok((_, found)) => {
+                    state.learn(&found.stat, asked_at);
+                    !pins || state.is_version_of(&found.stat)
+                }
+                Err(fault) => *fault != FuseError::STALE,
+            };
+            // The lookup found this version, so the call may have it even if it has been replaced since.
+            let own = state.base.as_ref().filter(|base| base.tenant.number == tenant.number).map(|it| it.files.clone());
+            reservation.map(|reserved| reserved.files).or(own).filter(|_| !is_usable)
+        };
+        if let Some(older) = older {
+            opened = self.open_in(older, tenant, node, access).await;
+        }
+        let (grip, found) = opened?;
+        let mut state = node.state.lock();
+        if pins && state.base.as_ref().is_some_and(|base| base.stat.file_version() == found.stat.file_version()) {
+            // The same bytes, by a handle that may read them.
+            state.base = Some(Arc::new(found));
+        } else if pins && state.is_version_of(&found.stat) {
+            (state.base, state.spill) = (Some(Arc::new(found)), None);
+        } else if access.read && state.reader().is_none() {
+            state.is_retired |= pins && !state.has_layers();
+            return Err(FuseError::STALE);
+        }
+        let file = self.new_file(node, grip, opening, false);
+        state.files.push(file.clone());
+        drop(state);
+        self.register(&file);
+        Ok(file)
+    }
+
+    /// The base is good only if `files` is a transaction.
+    async fn open_in(&self, files: Files, tenant: &Arc<Tenant>, node: &Node, access: OpenAccess) -> Result<(Grip, Base)> {
+        let rights = Rights { read: access.read, write: access.write, ..Rights::default() };
+        let step = |path: &FsPath| {
+            let check = Op::CheckRights { path: path.clone(), rights };
+            vec![check, self.open_op(path, access, false), stat_op(path)]
+        };
+        let answers = answers_of(self.run_on(&files, tenant, node, step).await?.1)?;
+        let grip = self.grip_from(tenant, node.inode, &answers)?;
+        let base = self.base_from(files, &grip, last_stat(answers)?);
+        Ok((grip, base))
+    }
+
+    fn open_op(&self, path: &FsPath, access: OpenAccess, leases: bool) -> Op {
+        let path = path.clone();
+        if self.is_transaction { Op::Hold { path } } else { Op::Open { path, access, leases } }
+    }
+
+    fn grip_from(&self, tenant: &Arc<Tenant>, inode: InodeId, answers: &[Answer]) -> Result<Grip> {
+        let handle = answers.iter().find_map(|it| if let Answer::Path(path) = it { Some(path.clone()) } else { None });
+        let path = if self.is_transaction { held_path(inode) } else { handle.ok_or(FuseError::IO)? };
+        Ok(Grip { tenant: tenant.clone(), path })
+    }
+
+    pub fn base_from(&self, files: Files, grip: &Grip, stat: Stat) -> Base {
+        let path = if self.is_transaction { held_version_path(stat.inode, stat.edits) } else { grip.path.clone() };
+        Base { tenant: grip.tenant.clone(), files, path, stat }
+    }
+
+    /// The file's newest version.
+    pub async fn pin(&self, grip: &Grip) -> Result<Base> {
+        let (files, mut results) = grip.tenant.files.consistent_with(|| vec![vec![stat_op(&grip.path)]]).await?;
+        let answers = results.pop().ok_or(FuseError::IO)?.map_err(FuseError::of_known_file)?;
+        Ok(self.base_from(files, grip, last_stat(answers)?))
+    }
+
+    /// For an open file that is about to lose its last name, with its turn. It can then still be opened through `/proc`.
+    pub async fn pin_for_good(&self, node: &Node) -> Result<()> {
+        let grip = {
+            let state = node.state.lock();
+            state.reader().or_else(|| state.files.first().map(|file| file.grip.clone()))
+        };
+        let Some(grip) = grip else { return Ok(()) };
+        match self.pin(&grip).await {
+            Ok(base) => {
+                let state = &mut *node.state.lock();
+                if state.is_version_of(&base.stat) {
+                    (state.base, state.spill) = (Some(Arc::new(base)), None);
+                }
+                Ok(())
+            }
+            Err(FuseError::STALE | FuseError(Errno::EACCES)) => Ok(()),
+            Err(fault) => Err(fault),
+        }
+    }
+
+    /// Fails as existing if the name is taken.
+    pub async fn create(&self, tenant: &Arc<Tenant>, link: &Link, mode: u16, opening: Opening) -> Result<Arc<OpenFile>> {
+        let (access, guard) = (opening.access, guard_for(opening));
+        let create = |path| Op::Create { path, if_exists: IfExists::Refuse, mode: Some(mode) };
+        let open = |path: &FsPath| -> Step {
+            let guard = (self.is_transaction && access.write).then(|| Op::Guard { path: path.clone(), guard });
+            [self.open_op(path, access, access.write && !opening.appends)].into_iter().chain(guard).collect()
+        };
+        let Made { node, stat, answers } = self.make(tenant, link, (Kind::File, mode), create, open).await?;
+        let grip = answers.and_then(|answers| self.grip_from(tenant, node.inode, &answers).ok());
+        let has_gone = grip.is_none();
+        let grip = grip.unwrap_or_else(|| Grip { tenant: tenant.clone(), path: held_path(node.inode) });
+        let file = self.new_file(&node, grip, opening, true);
+        // Nothing is read from an empty base, so that needs no snapshot.
+        let base = match stat.size {
+            _ if !access.read => Ok(None),
+            0 => Ok(Some(self.base_from(tenant.files.clone(), &file.grip, stat))),
+            _ => self.pin(&file.grip).await.map(Some),
+        };
+        {
+            let state = &mut *node.state.lock();
+            state.files.push(file.clone());
+            if let Ok(Some(base)) = base.map(|base| base.filter(|base| state.is_version_of(&base.stat))) {
+                state.base.get_or_insert(Arc::new(base));
+            }
+            if has_gone {
+                state.diverge();
+                state.loss = Some(FuseError::STALE);
+            }
+        }
+        self.register(&file);
+        if !has_gone {
+            self.note_new_files_lease(&file);
+        }
+        Ok(file)
+    }
+
+    fn new_file(&self, node: &Arc<Node>, grip: Grip, Opening { access, appends }: Opening, is_maker: bool) -> Arc<OpenFile> {
+        let (handle, (has_failed_to_close, lock_owners, read_ahead)) = (FileHandle(self.tick()), Default::default());
+        Arc::new(OpenFile { handle, node: node.clone(), grip, access, appends, is_maker, has_failed_to_close, lock_owners, read_ahead })
+    }
+
+    fn register(&self, file: &Arc<OpenFile>) {
+        self.open_files.lock().insert(file.handle, file.clone());
+        if self.active.lock().insert(file.node.number, file.node.clone()).is_none() {
+            self.nodes.lock().keep(file.node.number);
+        }
+    }
+
+    pub fn file(&self, handle: FileHandle) -> Result<Arc<OpenFile>> {
+        self.open_files.lock().get(&handle).cloned().ok_or(FuseError(Errno::EBADF))
+    }
+}
+
+/// How a transaction must guard a file that is opened so.
+pub fn guard_for(Opening { access, appends }: Opening) -> Option<Guard> {
+    access.write.then_some(if appends && !access.read { Guard::Appending } else { Guard::InPlace })
+}
+
+/// Closing.
+impl Tree {
+    /// The kernel does not wait for us to release a handle. So call this in the order of its requests, and then `release`.
+    pub fn detach(&self, handle: FileHandle) -> Result<Arc<OpenFile>> {
+        let file = self.open_files.lock().remove(&handle).ok_or(FuseError(Errno::EBADF))?;
+        let mut state = file.node.state.lock();
+        state.files.retain(|other| other.handle != handle);
+        if file.access.write && !state.has_writers() {
+            state.seal();
+        }
+        drop(state);
+        self.closed.notify_waiters();
+        Ok(file)
+    }
+
+    /// Pages of a mapping are written after the last close, so there may be layers to commit even now.
+    pub async fn release(self: &Arc<Self>, file: &OpenFile) {
+        let node = &file.node;
+        if file.access.write {
+            let is_given_up = {
+                let state = node.state.lock();
+                let is_told = state.is_told || file.has_failed_to_close.load(Ordering::Relaxed);
+                state.setback.filter(|_| state.is_dirty() && is_told && !state.has_writers())
+            };
+            match is_given_up {
+                // Its program has heard that they failed, and may have done something else about it.
+                Some((_, fault)) => {
+                    let _turn = node.shared.turn.lock().await;
+                    self.lose(node, fault);
+                }
+                None if node.state.lock().is_dirty() => _ = self.commit(node).await,
+                None => {}
+            }
+            self.lease_news.notify_one();
+        }
+        self.tidy(node);
+    }
+
+    /// Lets go of what a node no longer needs.
+    pub fn tidy(&self, node: &Node) {
+        let mut active = self.active.lock();
+        let mut state = node.state.lock();
+        if state.reader().is_none() && (state.files.is_empty() || !state.is_private) {
+            (state.base, state.spill) = (None, None);
+        }
+        if state.files.is_empty() && !state.is_dirty() {
+            if state.has_layers() {
+                state.diverge();
+            }
+            (state.sealed, state.open) = Default::default();
+            drop(state);
+            if active.remove(&node.number).is_some() {
+                self.give_back(node);
+            }
+        }
+    }
+}
+
+/// Reading.
+impl Tree {
+    /// The kernel would take a short answer for the end of the file.
+    pub async fn read(&self, file: &OpenFile, range: Range<u64>) -> Result<Vec<Bytes>> {
+        let (range, base, spill, layers) = {
+            let state = file.node.state.lock();
+            let range = range.start..range.end.min(state.stat.size);
+            if range.is_empty() {
+                return Ok(Vec::new());
+            }
+            let layers = Vec::from_iter(state.layers().flat_map(|layer| layer.patches_in(&range)));
+            (range, state.base.clone(), state.spill.clone(), layers)
+        };
+        let mut patches = match spill {
+            Some(spill) => spill.read().await.patches_in(&range).await?,
+            None => Vec::new(),
+        };
+        patches.extend(layers);
+        let patched = RangeSet::from_iter(patches.iter().map(|(offset, patch)| *offset..offset + patch.len()));
+        let mut parts = Vec::new();
+        if let Some(gap) = patched.gaps(&range).next() {
+            let base = base.ok_or(FuseError::STALE)?;
+            if gap.start < base.size() {
+                parts = self.read_base(file, base.clone(), range.start..range.end.min(base.size())).await?;
+            }
+        }
+        let wanted = (range.end - range.start) as usize;
+        if patches.is_empty() && parts.iter().map(Bytes::len).sum::<usize>() == wanted {
+            return Ok(parts);
+        }
+        let mut bytes = parts.concat();
+        bytes.resize(wanted, 0);
+        lay_over(&mut bytes, range.start, &patches);
+        Ok(vec![bytes.into()])
+    }
+
+    async fn read_base(&self, file: &OpenFile, base: Arc<Base>, range: Range<u64>) -> Result<Vec<Bytes>> {
+        let fetched = {
+            let (read, read_ahead) = &mut *file.read_ahead.lock();
+            if !std::ptr::eq(read.as_ptr(), &*base) {
+                (*read, *read_ahead) = (Arc::downgrade(&base), ReadAhead::default());
+            }
+            read_ahead.read(&base, range.clone(), &self.read_ahead_budget)
+        };
+        if let Ok(parts) = fetched.await {
+            return Ok(parts);
+        }
+        // It may have been fetched ahead long ago, during an outage that is over.
+        let error = match base.read(range.clone()).await {
+            Ok(data) => return Ok(vec![data]),
+            Err(error) => error,
+        };
+        if self.is_transaction || matches!(error.kind, ErrorKind::Corrupt | ErrorKind::Unavailable) {
+            return Err(error.into());
+        }
+        // Its pin may have expired while we were paused, or have been another user's who has been revoked.
+        let newest = self.pin(&file.grip).await?;
+        if newest.stat.file_version() != base.stat.file_version() && !newest.stat.continues(&base.stat) {
+            tracing::warn!("{} has changed, and the version that was open is no longer kept: {error}", describe(&file.node));
+            return Err(FuseError::STALE);
+        }
+        let renewed = Arc::new(Base { stat: base.stat.clone(), ..newest });
+        file.node.state.lock().base.iter_mut().filter(|own| Arc::ptr_eq(own, &base)).for_each(|own| *own = renewed.clone());
+        Ok(vec![renewed.read(range).await?])
+    }
+}

@@ -1,0 +1,263 @@
+//! What we hold of one node.
+//!
+//! A file's bytes are its [`Base`], then its [`Spill`] if it has one, then its [`Layer`]s from the oldest on. Its size is
+//! exactly the kernel's, because both change only during a system call on the node.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Instant;
+
+use bytes::Bytes;
+use pactfs_client::Files;
+use pactfs_types::op::{Kind, Stat};
+use pactfs_types::open_files::FileVersion;
+use pactfs_types::{FsPath, InodeId, Position, TxnId};
+use tokio::sync::RwLock;
+
+use crate::fault::{FuseError, Result};
+use crate::layer::Layer;
+use crate::opening::OpenFile;
+use crate::read_ahead::ReadSource;
+use crate::spill::Spill;
+use crate::tenants::{Grip, Tenant};
+
+/// How many of a node's earlier versions it recognizes.
+const LINEAGE_MAX: usize = 8;
+
+/// Where one version of a file can be read, whatever becomes of the file.
+pub struct Base {
+    pub tenant: Arc<Tenant>,
+    /// A transaction that never commits, or the mounted one.
+    pub files: Files,
+    pub path: FsPath,
+    pub stat: Stat,
+}
+
+impl ReadSource for Base {
+    fn size(&self) -> u64 {
+        self.stat.size
+    }
+
+    async fn read(&self, range: Range<u64>) -> pactfs_types::Result<Bytes> {
+        self.files.read_range(&self.path, range.start, range.end - range.start).await
+    }
+}
+
+/// What a stat from the cluster says of a node.
+#[derive(PartialEq, Eq)]
+pub enum Verdict {
+    Current,
+    /// A change of ours has overtaken the stat.
+    Unclear,
+    /// The node has been retired for it.
+    Outdated,
+}
+
+pub struct State {
+    /// As programs see it. `changed` is only as late as a stat has shown.
+    pub stat: Stat,
+    /// The tick at which the last stat was asked for, and that at which our own last change was answered.
+    asked_at: u64,
+    pub changed_at: u64,
+    pub refreshed: Instant,
+    /// What the node holds, but for its layers.
+    pub version: FileVersion,
+    /// The commits that gave it its last versions, and one that may be under way.
+    lineage: VecDeque<TxnId>,
+    /// Whether lookups pass it over.
+    pub is_retired: bool,
+    /// Whether the node is no version of the file at all, as when others have appended between our appends.
+    pub is_diverged: bool,
+    /// Whether this mount has removed the file's last name. Its writes then stay here.
+    pub is_private: bool,
+    /// Whether it was found to be the newest version under the lease that we hold.
+    pub is_secured: bool,
+    /// While the door moves it on: the size that it is to have.
+    pub shifting_to: Option<u64>,
+    /// Until when it keeps a lease that another wants.
+    pub busy_until: Instant,
+
+    pub files: Vec<Arc<OpenFile>>,
+    /// It has one while it has readers.
+    pub base: Option<Arc<Base>>,
+    pub spill: Option<Arc<RwLock<Spill>>>,
+    /// Those that take no more edits, and wait to commit.
+    pub sealed: VecDeque<Arc<Layer>>,
+    pub open: Option<Layer>,
+    /// The size without any layer.
+    pub settled_size: u64,
+    /// The thread that made the last write.
+    pub last_writer: u32,
+    /// Whether a task is committing it in the background.
+    pub is_draining: bool,
+    /// A commit of the first layer whose outcome we have yet to learn.
+    pub doubt: Option<TxnId>,
+    /// When a commit last failed but kept its layer, and why.
+    pub setback: Option<(Instant, FuseError)>,
+    /// Why its layers will never commit. They stay for its readers.
+    pub loss: Option<FuseError>,
+    /// Whether a writer has heard that its last writes have not committed.
+    pub is_told: bool,
+}
+
+impl State {
+    pub fn new(stat: Stat, asked_at: u64) -> Self {
+        Self {
+            version: stat.file_version(),
+            settled_size: stat.size,
+            stat,
+            asked_at,
+            changed_at: 0,
+            refreshed: Instant::now(),
+            lineage: VecDeque::new(),
+            is_retired: false,
+            is_diverged: false,
+            is_private: false,
+            is_secured: false,
+            shifting_to: None,
+            busy_until: Instant::now(),
+            files: Vec::new(),
+            base: None,
+            spill: None,
+            sealed: VecDeque::new(),
+            open: None,
+            last_writer: 0,
+            is_draining: false,
+            doubt: None,
+            setback: None,
+            loss: None,
+            is_told: false,
+        }
+    }
+
+    /// Takes from `stat` what is true of this node.
+    pub fn learn(&mut self, stat: &Stat, asked_at: u64) -> Verdict {
+        let (version, own) = (stat.file_version(), &self.stat);
+        let is_ours = stat.kind != Kind::File
+            || !self.is_diverged && (version == self.version || self.lineage.contains(&version.by));
+        if asked_at < self.changed_at {
+            let agrees = (stat.mode, stat.links, &stat.owner, &stat.group) == (own.mode, own.links, &own.owner, &own.group);
+            return if is_ours && agrees { Verdict::Current } else { Verdict::Unclear };
+        }
+        let is_older = (stat.changed, stat.edits) < (own.changed, own.edits);
+        if asked_at > self.asked_at && !self.is_private {
+            self.asked_at = asked_at;
+            self.take_attributes(stat);
+        }
+        self.is_retired |= !is_ours && !is_older;
+        if is_ours || is_older { Verdict::Current } else { Verdict::Outdated }
+    }
+
+    /// Times and the like are those of a version, but mode, owner and links are the file's.
+    pub fn take_attributes(&mut self, stat: &Stat) {
+        self.refreshed = Instant::now();
+        if stat.kind != Kind::File || (self.is_version_of(stat) && !self.has_layers() && stat.size == self.stat.size) {
+            self.stat = stat.clone();
+        } else {
+            let Stat { mode, owner, group, links, copies, .. } = stat.clone();
+            self.stat = Stat { mode, owner, group, links, copies, ..self.stat.clone() };
+        }
+    }
+
+    /// Certain only for a stat that was asked for with the file's turn.
+    pub fn is_version_of(&self, stat: &Stat) -> bool {
+        !self.is_diverged && stat.file_version() == self.version && stat.size == self.settled_size
+    }
+
+    /// Makes it the version that `base` has. It must have no layer.
+    pub fn move_to(&mut self, base: Base) {
+        let size = self.stat.size;
+        (self.version, self.settled_size) = (base.stat.file_version(), base.stat.size);
+        (self.stat, self.shifting_to) = (Stat { size, ..base.stat.clone() }, Some(base.stat.size));
+        (self.base, self.spill, self.is_diverged) = (Some(Arc::new(base)), None, false);
+        self.lineage.clear();
+    }
+
+    /// The kernel is about to learn the size of the version that the node is moving to.
+    pub fn finish_growing(&mut self) {
+        self.stat.size = self.shifting_to.unwrap_or(self.stat.size);
+    }
+
+    pub fn note_sending(&mut self, txn: TxnId) {
+        self.lineage.retain(|&other| other != self.version.by);
+        self.lineage.truncate(LINEAGE_MAX - 2);
+        self.lineage.push_front(self.version.by);
+        self.lineage.push_front(txn);
+    }
+
+    pub fn diverge(&mut self) {
+        (self.is_diverged, self.is_retired, self.is_secured) = (true, true, false);
+    }
+
+    pub fn note_gone(&mut self) {
+        (self.stat.links, self.is_retired, self.refreshed) = (0, true, Instant::now());
+    }
+
+    pub fn layers(&self) -> impl Iterator<Item = &Layer> {
+        self.sealed.iter().map(|layer| &**layer).chain(&self.open)
+    }
+
+    pub fn has_layers(&self) -> bool {
+        self.layers().next().is_some()
+    }
+
+    /// Whether some of them may yet commit.
+    pub fn is_dirty(&self) -> bool {
+        self.has_layers() && self.loss.is_none() && !self.is_private
+    }
+
+    /// Unless this is called between two writes, an append may be torn.
+    pub fn seal(&mut self) {
+        if let Some(mut layer) = self.open.take() {
+            layer.close_tail();
+            self.sealed.push_back(Arc::new(layer));
+        }
+    }
+
+    pub fn check_no_loss(&self) -> Result<()> {
+        self.loss.map_or(Ok(()), Err)
+    }
+
+    pub fn reader(&self) -> Option<Grip> {
+        self.files.iter().find(|file| file.access.read).map(|file| file.grip.clone())
+    }
+
+    pub fn has_writers(&self) -> bool {
+        self.files.iter().any(|file| file.access.write)
+    }
+
+    /// Whether it may be mapped for writing.
+    pub fn may_have_stores(&self) -> bool {
+        self.files.iter().any(|file| file.access.read && file.access.write)
+    }
+
+    /// Whether another's commit would cost it writes that it has accepted.
+    pub fn has_writes_in_place(&self) -> bool {
+        self.is_dirty() && self.layers().any(|layer| !layer.only_appends)
+    }
+}
+
+/// For what the cluster has not described.
+pub fn bare_stat(inode: InodeId, kind: Kind, mode: u16, time_ns: i64) -> Stat {
+    let changed = Position(0);
+    Stat {
+        inode,
+        kind,
+        size: 0,
+        mode,
+        owner: String::new(),
+        group: String::new(),
+        copies: 0,
+        target: None,
+        mtime_ns: time_ns,
+        ctime_ns: time_ns,
+        atime_ns: time_ns,
+        links: 1,
+        changed,
+        changed_by: inode.txn,
+        changed_before_job: changed,
+        rewritten: changed,
+        edits: 0,
+    }
+}

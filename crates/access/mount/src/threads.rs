@@ -1,0 +1,70 @@
+//! What we remember of a thread from one request of a system call to the next.
+//!
+//! The kernel looks a file up in one request and opens it in another, and others may change it in between. Told that it is
+//! stale, the kernel starts again, but only once. So on that second try a lookup takes a snapshot, in which the open cannot
+//! fail. Doing so for every lookup would cost a transaction for each.
+
+use std::time::{Duration, Instant};
+
+use fuser::{FileHandle, INodeNo};
+use pactfs_client::Files;
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+
+/// The next request never comes if the name has gone altogether, or the thread has.
+const NOTE_TIME_MAX: Duration = Duration::from_secs(30);
+
+/// The snapshot at which a node was looked up.
+pub struct Reservation {
+    pub node: INodeNo,
+    pub tenant: usize,
+    pub files: Files,
+}
+
+enum Note {
+    Retrying(Option<Reservation>),
+    /// The truncation of `O_TRUNC` comes next, and names no handle.
+    Opened(FileHandle),
+}
+
+/// By the kernel's numbers for them.
+#[derive(Default)]
+pub struct Threads(Mutex<FxHashMap<u32, (Note, Instant)>>);
+
+impl Threads {
+    pub fn note_stale(&self, thread: u32) {
+        self.0.lock().insert(thread, (Note::Retrying(None), Instant::now()));
+    }
+
+    pub fn note_opened(&self, thread: u32, handle: FileHandle) {
+        self.0.lock().insert(thread, (Note::Opened(handle), Instant::now()));
+    }
+
+    /// Returns whether the thread is on its second try.
+    pub fn begin_lookup(&self, thread: u32) -> bool {
+        let mut notes = self.0.lock();
+        let is_retrying = matches!(notes.get(&thread), Some((Note::Retrying(_), _)));
+        if !is_retrying {
+            notes.remove(&thread);
+        }
+        is_retrying
+    }
+
+    pub fn reserve(&self, thread: u32, reservation: Reservation) {
+        self.0.lock().entry(thread).and_modify(|(note, _)| *note = Note::Retrying(Some(reservation)));
+    }
+
+    /// For a request that comes at the end of a path. Gives what was reserved, if the thread was on its second try.
+    pub fn end_path(&self, thread: u32) -> Option<Option<Reservation>> {
+        if let (Note::Retrying(reservation), _) = self.0.lock().remove(&thread)? { Some(reservation) } else { None }
+    }
+
+    /// What the thread has opened for writing, if it has looked nothing up since.
+    pub fn just_opened(&self, thread: u32) -> Option<FileHandle> {
+        if let (Note::Opened(handle), _) = self.0.lock().get(&thread)? { Some(*handle) } else { None }
+    }
+
+    pub fn forget_old(&self) {
+        self.0.lock().retain(|_, (_, since)| since.elapsed() < NOTE_TIME_MAX);
+    }
+}

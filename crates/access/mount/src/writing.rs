@@ -1,0 +1,242 @@
+//! Taking edits into layers, within one bound on memory for all files.
+//!
+//! The kernel splits a write at pages, and sends an `FSYNC` only between two. So appends are sealed only then, or when
+//! something else shows that their call has returned. Otherwise another mount's could land in the middle of one.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use fuser::Errno;
+use pactfs_types::op::{AttributeChange, FILE_BYTES_MAX};
+
+use crate::attributes::now_ns;
+use crate::door::Errand;
+use crate::fault::{FuseError, Result};
+use crate::layer::{LAYER_BYTES_MAX, Layer};
+use crate::leases::WRITER_IDLE_TIME;
+use crate::nodes::Node;
+use crate::opening::OpenFile;
+use crate::state::State;
+use crate::tree::{Tree, describe};
+
+/// Of all layers together. Each that is being sent takes as much again.
+const BUFFERS_BYTES_MAX: usize = 256 << 20;
+/// Of one file. Its writers wait while it has more.
+const SEALED_MAX: usize = 2;
+/// A single append that is longer is not kept whole.
+const APPENDS_BYTES_MAX: usize = 2 * LAYER_BYTES_MAX;
+const ROOM_LOOK_GAP: Duration = Duration::from_millis(2);
+
+pub enum Edit {
+    /// By a system call. It `appends` if its descriptor has `O_APPEND`.
+    Write { offset: u64, data: Bytes, appends: bool, thread: u32 },
+    /// Of pages that were stored to through a mapping.
+    WriteBack { offset: u64, data: Bytes },
+    Truncate(u64),
+    Extend(u64),
+    Punch(Range<u64>),
+}
+
+impl Tree {
+    /// Edits are taken in the order in which these futures are first polled.
+    pub async fn edit(self: &Arc<Self>, file: &OpenFile, edit: Edit) -> Result<()> {
+        let node = &file.node;
+        let _order = node.order.lock().await;
+        if let Edit::WriteBack { .. } = edit {
+            // Its program has gone on, so it is taken come what may. Its commit finds out if the node is out of date.
+            _ = self.wait_for_room(node).await;
+            return self.take(file, edit).inspect_err(|&fault| self.lose(node, fault));
+        }
+        self.wait_for_room(node).await?;
+        let is_allowed = {
+            let state = node.state.lock();
+            state.is_secured || state.is_private || state.loss.is_some() || edit.appends_to(&state)
+        };
+        if !is_allowed {
+            self.secure(file).await?;
+        }
+        self.take(file, edit)
+    }
+
+    fn take(self: &Arc<Self>, file: &OpenFile, edit: Edit) -> Result<()> {
+        let mut guard = file.node.state.lock();
+        let state = &mut *guard;
+        state.is_told |= state.loss.is_some() && !matches!(edit, Edit::WriteBack { .. });
+        state.check_no_loss()?;
+        if self.has_ended.load(Ordering::SeqCst) {
+            return Err(FuseError(Errno::ENOTCONN));
+        } else if state.shifting_to.is_some() {
+            return Err(FuseError::STALE);
+        }
+        let appends = edit.appends_to(state);
+        let sealed = state.sealed.len();
+        match edit {
+            Edit::Write { offset, data, .. } if offset > FILE_BYTES_MAX - data.len() as u64 => {
+                return Err(FuseError(Errno::EFBIG));
+            }
+            Edit::Write { offset, data, thread, .. } => {
+                state.last_writer = thread;
+                self.write(file, state, offset, data, appends);
+            }
+            Edit::WriteBack { offset, mut data } => {
+                data.truncate(usize::try_from(state.stat.size.saturating_sub(offset)).unwrap_or(usize::MAX));
+                self.write(file, state, offset, data, false);
+            }
+            Edit::Truncate(size) => self.change_layer(file, state, false, |layer| layer.truncate(size)),
+            Edit::Extend(size) => self.change_layer(file, state, false, |layer| layer.extend(size)),
+            Edit::Punch(range) => self.change_layer(file, state, false, |layer| layer.punch(range)),
+        }
+        let is_due = state.sealed.len() > sealed || state.open.as_ref().is_some_and(Layer::is_full);
+        drop(guard);
+        if is_due {
+            self.drain_soon(&file.node, false);
+        }
+        Ok(())
+    }
+
+    fn write(&self, file: &OpenFile, state: &mut State, mut offset: u64, mut data: Bytes, appends: bool) {
+        while !data.is_empty() {
+            self.change_layer(file, state, appends, |layer| {
+                let room = if appends { usize::MAX } else { LAYER_BYTES_MAX.saturating_sub(layer.written_bytes) };
+                let part = data.split_to(data.len().min(room.max(1)));
+                let end = offset + part.len() as u64;
+                layer.write(std::mem::replace(&mut offset, end), part);
+            });
+        }
+    }
+
+    fn change_layer(&self, file: &OpenFile, state: &mut State, appends: bool, change: impl FnOnce(&mut Layer)) {
+        // Each user's writes commit with that user's rights.
+        if state.open.as_ref().is_some_and(|layer| layer.author.tenant.number != file.grip.tenant.number) {
+            state.seal();
+        }
+        let (size, time_ns) = (state.stat.size, now_ns());
+        let layer = state.open.get_or_insert_with(|| Layer::new(self.tick(), file.grip.clone(), size, &self.buffers));
+        change(layer);
+        layer.only_appends &= appends;
+        layer.times = AttributeChange { atime_ns: layer.times.atime_ns, ..AttributeChange::written_at(time_ns) };
+        (state.stat.size, state.stat.mtime_ns, state.stat.ctime_ns) = (layer.size, time_ns, time_ns);
+        if layer.is_full() && (!layer.only_appends || layer.written_bytes >= APPENDS_BYTES_MAX) {
+            state.seal();
+        }
+        state.is_told = false;
+        if !appends {
+            state.busy_until = Instant::now() + WRITER_IDLE_TIME;
+        }
+    }
+
+    async fn wait_for_room(self: &Arc<Self>, node: &Arc<Node>) -> Result<()> {
+        let oldest = {
+            let state = node.state.lock();
+            state.sealed.front().filter(|_| state.sealed.len() > SEALED_MAX && state.loss.is_none()).map(|it| it.number)
+        };
+        if let Some(oldest) = oldest {
+            self.commit_through(node, oldest).await?;
+        }
+        if self.buffers.bytes() <= BUFFERS_BYTES_MAX / 4 * 3 {
+            return Ok(());
+        }
+        let began = Instant::now();
+        // Appends that are still to be sealed may be waiting for this very call to return, so only sealed layers are awaited.
+        while self.make_room() && self.buffers.bytes() > BUFFERS_BYTES_MAX {
+            if began.elapsed() > self.timeout {
+                tracing::warn!("a write is refused, since earlier ones have filled the mount's buffers and do not commit");
+                return Err(FuseError::IO);
+            }
+            tokio::time::sleep(ROOM_LOOK_GAP).await;
+        }
+        Ok(())
+    }
+
+    /// Has the largest open layer commit, if those hold half the buffers. Returns whether any layer is on its way.
+    fn make_room(self: &Arc<Self>) -> bool {
+        let (mut open_bytes, mut largest, mut has_sealed) = (0, None, false);
+        for node in self.active_nodes() {
+            let state = node.state.lock();
+            let bytes = state.open.as_ref().filter(|_| state.loss.is_none()).map_or(0, |layer| layer.written_bytes);
+            (open_bytes, has_sealed) = (open_bytes + bytes, has_sealed || (!state.sealed.is_empty() && state.loss.is_none()));
+            if !state.is_draining && largest.as_ref().is_none_or(|(most, _)| bytes > *most) {
+                largest = Some((bytes, node.clone()));
+            }
+        }
+        if let Some((_, node)) = largest.filter(|_| open_bytes > BUFFERS_BYTES_MAX / 2) {
+            let mut state = node.state.lock();
+            if state.open.as_ref().is_some_and(|layer| !layer.only_appends) {
+                state.seal();
+                has_sealed = true;
+            }
+            drop(state);
+            self.drain_soon(&node, true);
+        }
+        has_sealed
+    }
+
+    /// Commits a node's sealed layers in the background, and its open one if that is full or `all` is set.
+    pub fn drain_soon(self: &Arc<Self>, node: &Arc<Node>, mut all: bool) {
+        if std::mem::replace(&mut node.state.lock().is_draining, true) {
+            return;
+        }
+        let (tree, node) = (self.clone(), node.clone());
+        tokio::spawn(async move {
+            loop {
+                if std::mem::take(&mut all) || node.state.lock().open.as_ref().is_some_and(Layer::is_full) {
+                    tree.seal_between_writes(&node, None).await;
+                }
+                let has_failed = tree.commit(&node).await.is_err();
+                let state = &mut *node.state.lock();
+                if has_failed || (state.sealed.is_empty() && !state.open.as_ref().is_some_and(Layer::is_full)) {
+                    state.is_draining = false;
+                    break;
+                }
+            }
+            tree.tidy(&node);
+        });
+    }
+
+    /// It may wait for the door. `thread` is one that is known to be in no write.
+    async fn seal_between_writes(&self, node: &Node, thread: Option<u32>) {
+        let open = {
+            let state = &mut *node.state.lock();
+            let is_between = thread.is_some_and(|thread| thread != 0 && thread == state.last_writer);
+            match &state.open {
+                Some(layer) if layer.only_appends && !is_between && state.has_writers() => layer.number,
+                _ => return state.seal(),
+            }
+        };
+        if let Err(error) = self.door.visit(node.number, Errand::Collect).await {
+            tracing::debug!("cannot tell whether an append is under way: {error}");
+            let state = &mut *node.state.lock();
+            if state.open.as_ref().is_some_and(|layer| layer.number == open) {
+                state.seal();
+            }
+        }
+    }
+
+    /// Commits all that has been written to a node. It may wait for the door.
+    pub async fn flush(self: &Arc<Self>, node: &Arc<Node>, thread: Option<u32>) -> Result<()> {
+        if node.state.lock().is_private {
+            return node.state.lock().check_no_loss();
+        }
+        self.seal_between_writes(node, thread).await;
+        self.commit(node).await
+    }
+
+    /// As `flush`, but first has the kernel write back what was stored through mappings.
+    pub async fn collect(self: &Arc<Self>, node: &Arc<Node>) -> Result<()> {
+        let is_dirty = node.state.lock().may_have_stores();
+        // A write-back that fails is noted as a loss.
+        if is_dirty && let Err(error) = self.door.visit(node.number, Errand::Collect).await {
+            tracing::debug!("cannot collect the stores to {}: {error}", describe(node));
+        }
+        self.flush(node, None).await
+    }
+}
+
+impl Edit {
+    fn appends_to(&self, state: &State) -> bool {
+        matches!(self, Self::Write { offset, appends: true, .. } if *offset == state.stat.size)
+    }
+}
