@@ -108,8 +108,12 @@ impl Tree {
             self.commit(node).await?;
         }
         let step = |path: &FsPath| {
-            let check = takes_owner.then(|| Op::CheckRights { path: path.clone(), rights: Rights { own: true, ..Rights::default() } });
-            check.into_iter().chain([Op::SetAttributes { path: path.clone(), change: change.clone() }, stat_op(path)]).collect()
+            let check = takes_owner
+                .then(|| Op::CheckRights { path: path.clone(), rights: Rights { own: true, ..Rights::default() } });
+            check
+                .into_iter()
+                .chain([Op::SetAttributes { path: path.clone(), change: change.clone() }, stat_op(path)])
+                .collect()
         };
         let stat = answers_of(self.run_on(&tenant.files, tenant, node, step).await?.1).and_then(last_stat);
         if change.mtime_ns.is_some() {
@@ -152,7 +156,13 @@ impl Tree {
     }
 
     /// No space is set aside, so that only a file's size and holes change.
-    pub async fn allocate(self: &Arc<Self>, file: &OpenFile, offset: u64, length: u64, how: FallocateFlags) -> Result<()> {
+    pub async fn allocate(
+        self: &Arc<Self>,
+        file: &OpenFile,
+        offset: u64,
+        length: u64,
+        how: FallocateFlags,
+    ) -> Result<()> {
         let end = offset.checked_add(length).filter(|&end| end <= FILE_BYTES_MAX).ok_or(FuseError(Errno::EFBIG))?;
         if !FallocateFlags::all().contains(how) {
             return Err(FuseError(Errno::EOPNOTSUPP));
@@ -177,7 +187,8 @@ impl Tree {
     }
 
     pub async fn change_xattr(&self, tenant: &Tenant, node: &Node, name: &str, change: XattrChange) -> Result<()> {
-        let step = |path: &FsPath| vec![Op::ChangeXattr { path: path.clone(), name: name.into(), change: change.clone() }];
+        let step =
+            |path: &FsPath| vec![Op::ChangeXattr { path: path.clone(), name: name.into(), change: change.clone() }];
         match self.run_on(&tenant.files, tenant, node, step).await {
             Err(FuseError(Errno::ENOENT)) => Err(FuseError(Errno::NO_XATTR)),
             Err(FuseError(Errno::EINVAL)) => Err(FuseError(Errno::ENOSPC)),

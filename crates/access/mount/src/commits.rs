@@ -123,7 +123,9 @@ impl Tree {
                 }
                 ErrorKind::NoSpace if error.is_shortage() => return Err(self.set_back(node, error.into())),
                 // It overwrites more extents than one commit may.
-                ErrorKind::NoSpace if !error.is_over_quota() && !layer.only_appends && halve(node, layer) => return Ok(()),
+                ErrorKind::NoSpace if !error.is_over_quota() && !layer.only_appends && halve(node, layer) => {
+                    return Ok(());
+                }
                 _ => return Err(self.lose_to(node, error.into())),
             }
         }
@@ -150,7 +152,13 @@ impl Tree {
         (txn, sent)
     }
 
-    async fn send_to(&self, node: &Node, layer: &Layer, path: &FsPath, txn: &mut Option<TxnId>) -> pactfs_types::Result<()> {
+    async fn send_to(
+        &self,
+        node: &Node,
+        layer: &Layer,
+        path: &FsPath,
+        txn: &mut Option<TxnId>,
+    ) -> pactfs_types::Result<()> {
         let tenant = &layer.author.tenant;
         let mut change = match node.shared.locks.holder(tenant) {
             Some(holder) => holder.change(),

@@ -49,7 +49,8 @@ impl Tree {
             let watched = std::iter::from_fn(|| due.pop()).filter_map(|number| {
                 let node = this.node(number).ok()?;
                 let state = node.state.lock();
-                let grip = state.reader().filter(|_| state.stat.links > 0 && state.refreshed.elapsed() >= POLL_GAP / 2)?;
+                let grip =
+                    state.reader().filter(|_| state.stat.links > 0 && state.refreshed.elapsed() >= POLL_GAP / 2)?;
                 Some((node.clone(), grip))
             });
             watched.take(POLLS_AT_ONCE_MAX).for_each(|it| asked.entry(it.1.tenant.number).or_default().push(it));
@@ -85,7 +86,10 @@ impl Tree {
         {
             let _turn = node.shared.turn.lock().await;
             let state = &mut *node.state.lock();
-            if !state.may_follow(&newest.stat) || state.stat.size != end || rest.len() as u64 != page_end.saturating_sub(end) {
+            if !state.may_follow(&newest.stat)
+                || state.stat.size != end
+                || rest.len() as u64 != page_end.saturating_sub(end)
+            {
                 return None;
             }
             state.is_retired = true;

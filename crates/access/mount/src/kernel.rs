@@ -151,7 +151,12 @@ impl KernelRequests {
     }
 
     /// The kernel takes the file for new, and so does not truncate it.
-    async fn open_found(&self, tenant: &Arc<Tenant>, node: &Arc<Node>, flags: OpenFlags) -> fault::Result<Arc<OpenFile>> {
+    async fn open_found(
+        &self,
+        tenant: &Arc<Tenant>,
+        node: &Arc<Node>,
+        flags: OpenFlags,
+    ) -> fault::Result<Arc<OpenFile>> {
         let file = self.tree.open_and_secure(tenant, node, opening(flags), None).await?;
         if flags.0 & O_TRUNC != 0
             && file.access.write
@@ -164,7 +169,13 @@ impl KernelRequests {
         Ok(file)
     }
 
-    async fn set_size(&self, request: &RequestContext, node: &Arc<Node>, handle: Option<FileHandle>, size: u64) -> fault::Result<()> {
+    async fn set_size(
+        &self,
+        request: &RequestContext,
+        node: &Arc<Node>,
+        handle: Option<FileHandle>,
+        size: u64,
+    ) -> fault::Result<()> {
         let opened = self.tree.threads.just_opened(request.pid()).and_then(|handle| self.tree.file(handle).ok());
         let is_callers = async |file: &OpenFile| {
             self.caller(request).await.is_ok_and(|caller| caller.number == file.grip.tenant.number)
@@ -183,7 +194,14 @@ impl KernelRequests {
         Ok(result.inspect_err(|_| file.node.state.lock().is_told = true)?)
     }
 
-    async fn set_lock(&self, request: &RequestContext, asked: Locking<'_>, how: LockType, process: u32, waits: bool) -> Result<()> {
+    async fn set_lock(
+        &self,
+        request: &RequestContext,
+        asked: Locking<'_>,
+        how: LockType,
+        process: u32,
+        waits: bool,
+    ) -> Result<()> {
         match how {
             LockType::Unlock => self.tell(asked.file, self.tree.unlock(&asked).await),
             _ => Ok(self.tree.lock(request, &asked, how == LockType::Write, process, waits).await?),
@@ -222,7 +240,11 @@ impl AsyncFilesystem for KernelRequests {
 
     async fn lookup(&self, request: &RequestContext, parent: INodeNo, name: &OsStr) -> Result<EntryResponse> {
         if let Some(number) = self.tree.door.find(parent, name) {
-            return if self.tree.door.is_visitor(request.pid()) { self.look_up_for_door(number) } else { Err(Errno::ENOENT) };
+            return if self.tree.door.is_visitor(request.pid()) {
+                self.look_up_for_door(number)
+            } else {
+                Err(Errno::ENOENT)
+            };
         }
         let (tenant, link) = (self.caller(request).await?, self.link_at(parent, name)?);
         Ok(self.entry(&*self.answer(request, self.tree.look_up(&tenant, &link, request.pid()).await)?))
@@ -233,12 +255,19 @@ impl AsyncFilesystem for KernelRequests {
         forgets.iter().for_each(|forget| nodes.forget(forget.ino(), forget.nlookup()));
     }
 
-    async fn getattr(&self, request: &RequestContext, ino: INodeNo, handle: Option<FileHandle>) -> Result<AttrResponse> {
+    async fn getattr(
+        &self,
+        request: &RequestContext,
+        ino: INodeNo,
+        handle: Option<FileHandle>,
+    ) -> Result<AttrResponse> {
         let node = self.tree.node(ino)?;
         if node.kind == Kind::Dir {
             return match async { self.tree.stat_folder(&*self.caller(request).await?, &node).await }.await {
                 // Root seldom has a user, and its tools must still see that there is a mount.
-                Err(FuseError(Errno::EACCES)) if ino == INodeNo::ROOT => Ok(AttrResponse::new(Duration::ZERO, bare_folder(ino, 0))),
+                Err(FuseError(Errno::EACCES)) if ino == INodeNo::ROOT => {
+                    Ok(AttrResponse::new(Duration::ZERO, bare_folder(ino, 0)))
+                }
                 stat => Ok(self.attributes(&self.answer(request, stat)?)),
             };
         }
@@ -344,10 +373,17 @@ impl AsyncFilesystem for KernelRequests {
         _: &[SecurityContext<'_>],
     ) -> Result<EntryResponse> {
         let target = target.to_str().ok_or(Errno::EILSEQ)?.to_owned();
-        self.make(request, self.link_at(parent, name), (Kind::Symlink, 0o777), |path| Op::Symlink { target, path }).await
+        self.make(request, self.link_at(parent, name), (Kind::Symlink, 0o777), |path| Op::Symlink { target, path })
+            .await
     }
 
-    async fn link(&self, request: &RequestContext, ino: INodeNo, parent: INodeNo, name: &OsStr) -> Result<EntryResponse> {
+    async fn link(
+        &self,
+        request: &RequestContext,
+        ino: INodeNo,
+        parent: INodeNo,
+        name: &OsStr,
+    ) -> Result<EntryResponse> {
         let (node, link) = (self.tree.node(ino)?, self.link_at(parent, name)?);
         self.answer(request, self.tree.link(&*self.caller(request).await?, &node, &link).await)?;
         Ok(self.entry(&node))
@@ -366,7 +402,8 @@ impl AsyncFilesystem for KernelRequests {
         _: &[SecurityContext<'_>],
     ) -> Result<(EntryResponse, OpenResponse)> {
         self.tree.threads.end_path(request.pid());
-        let file = self.answer(request, self.create_or_open(request, &self.link_at(parent, name)?, mode.bits(), flags).await)?;
+        let file =
+            self.answer(request, self.create_or_open(request, &self.link_at(parent, name)?, mode.bits(), flags).await)?;
         Ok((self.entry(&file.node), opened(&file)))
     }
 
@@ -402,7 +439,8 @@ impl AsyncFilesystem for KernelRequests {
             return Ok(OpenResponse::new(DOOR_HANDLE, keeps | FopenFlags::FOPEN_NOFLUSH));
         }
         let (tenant, node) = (self.caller(request).await?, tree.node(ino)?);
-        let file = self.answer(request, tree.open(&tenant, &node, opening(flags), tree.threads.end_path(thread)).await)?;
+        let file =
+            self.answer(request, tree.open(&tenant, &node, opening(flags), tree.threads.end_path(thread)).await)?;
         if file.access.write {
             tree.threads.note_opened(thread, file.handle);
         }
@@ -412,7 +450,8 @@ impl AsyncFilesystem for KernelRequests {
     async fn flush(&self, request: &RequestContext, _: INodeNo, handle: FileHandle, owner: LockOwner) -> Result<()> {
         let Ok(file) = self.tree.file(handle) else { return Ok(()) };
         let flushed = if file.access.write { self.tree.flush(&file.node, Some(request.pid())).await } else { Ok(()) };
-        let unlocked = self.tree.unlock(&Locking { file: &file, owner, kind: LockKind::Fcntl, range: WHOLE_FILE }).await;
+        let unlocked =
+            self.tree.unlock(&Locking { file: &file, owner, kind: LockKind::Fcntl, range: WHOLE_FILE }).await;
         file.forget_lock_owner(owner);
         // Any child that has inherited the descriptor causes a flush, and ignores its result. So nobody counts as told.
         if flushed.is_err() {

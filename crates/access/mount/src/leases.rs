@@ -13,10 +13,10 @@ use std::time::{Duration, Instant};
 use fuser::Errno;
 use futures::future::join_all;
 use pactfs_client::Client;
+use pactfs_types::ErrorKind;
 use pactfs_types::coordinator::{FileLease, Standing};
 use pactfs_types::op::{Op, held_path};
 use pactfs_types::open_files::Guard;
-use pactfs_types::ErrorKind;
 use rustc_hash::FxHashMap;
 use tokio::sync::OwnedMutexGuard;
 use tokio::time::{sleep, timeout};
@@ -90,7 +90,13 @@ impl Tree {
         self.secure_within(file, Guard::InPlace, self.timeout, false).await
     }
 
-    async fn secure_within(self: &Arc<Self>, file: &OpenFile, guard: Guard, wait: Duration, queues: bool) -> Result<()> {
+    async fn secure_within(
+        self: &Arc<Self>,
+        file: &OpenFile,
+        guard: Guard,
+        wait: Duration,
+        queues: bool,
+    ) -> Result<()> {
         let (node, grip, deadline) = (&file.node, &file.grip, Instant::now() + wait);
         let leasing = timeout(if wait.is_zero() { self.timeout } else { wait }, node.shared.leasing.lock());
         let _leasing = leasing.await.map_err(|_| FuseError(Errno::EBUSY))?;
@@ -110,7 +116,8 @@ impl Tree {
             return Ok(());
         }
         let _turn = node.shared.turn.lock().await;
-        let stat = last_stat(grip.tenant.files.run(vec![stat_op(&grip.path)]).await.map_err(FuseError::of_known_file)?)?;
+        let stat =
+            last_stat(grip.tenant.files.run(vec![stat_op(&grip.path)]).await.map_err(FuseError::of_known_file)?)?;
         let is_newest = {
             let state = &mut *node.state.lock();
             // A commit in doubt may be what has changed it, and the next one will tell.
@@ -151,7 +158,8 @@ impl Tree {
     /// Otherwise a program that opens a file again and again would keep its lease for good.
     async fn make_way(&self, opener: &OpenFile) {
         let node = &opener.node;
-        let wanted = node.shared.tenure.lock().as_ref().filter(|it| it.is_recalled).map(|it| (it.tenant.clone(), it.hold));
+        let wanted =
+            node.shared.tenure.lock().as_ref().filter(|it| it.is_recalled).map(|it| (it.tenant.clone(), it.hold));
         if let Some((tenant, Hold::Lease(lease))) = wanted
             && !self.is_needed(node, Some(opener))
             && self.unsecure(node)
@@ -206,7 +214,8 @@ impl Tree {
 
     fn begin_tenure(&self, file: &OpenFile, hold: Hold) {
         let (node, tenant, taken) = (&file.node, file.grip.tenant.clone(), Instant::now());
-        let tenure = Tenure { tenant, hold, taken, kept_until: taken, is_recalled: false, emptying: Emptying::NotBegun };
+        let tenure =
+            Tenure { tenant, hold, taken, kept_until: taken, is_recalled: false, emptying: Emptying::NotBegun };
         if node.shared.tenure.lock().replace(tenure).is_none() {
             self.nodes.lock().keep(node.number);
             self.leased.lock().insert(node.inode, node.clone());
@@ -227,7 +236,8 @@ impl Tree {
         self.versions_of(node).iter().any(|version| {
             let state = version.state.lock();
             let mut others = state.files.iter().filter(|file| but.is_none_or(|but| but.handle != file.handle));
-            state.has_writes_in_place() || (state.is_secured && !state.is_private && others.any(|it| it.writes_in_place()))
+            state.has_writes_in_place()
+                || (state.is_secured && !state.is_private && others.any(|it| it.writes_in_place()))
         })
     }
 
@@ -334,7 +344,8 @@ impl Tree {
             let needs = |version: &Arc<Node>| {
                 let state = version.state.lock();
                 let of_layers = state.is_dirty().then_some(Guard::InPlace).filter(|_| state.has_writes_in_place());
-                let of_files = state.files.iter().map(|it| guard_for(Opening { access: it.access, appends: it.appends }));
+                let of_files =
+                    state.files.iter().map(|it| guard_for(Opening { access: it.access, appends: it.appends }));
                 Vec::from_iter(of_files.chain([of_layers]).flatten())
             };
             let guards = Vec::from_iter(self.versions_of(&node).iter().flat_map(needs));
@@ -349,11 +360,14 @@ impl Tree {
             }
         }
         for some in lowered.chunks(1024) {
-            let steps = some.iter().map(|(node, _, guard, _)| vec![Op::Guard { path: held_path(node.inode), guard: *guard }]);
+            let steps =
+                some.iter().map(|(node, _, guard, _)| vec![Op::Guard { path: held_path(node.inode), guard: *guard }]);
             if some[0].1.files.run_steps(steps.collect()).await.is_ok() {
                 for (node, _, guard, _) in some {
                     match guard {
-                        Some(guard) => node.shared.tenure.lock().iter_mut().for_each(|it| it.hold = Hold::Guard(*guard)),
+                        Some(guard) => {
+                            node.shared.tenure.lock().iter_mut().for_each(|it| it.hold = Hold::Guard(*guard))
+                        }
                         None => self.end_tenure(node),
                     }
                 }

@@ -31,7 +31,13 @@ impl Listings {
     }
 
     /// Adds names from `offset` on, until `reply` is full. At 0 the folder is read afresh.
-    pub async fn read(&self, tree: &Tree, handle: FileHandle, offset: u64, reply: &mut DirEntListBuilder) -> Result<()> {
+    pub async fn read(
+        &self,
+        tree: &Tree,
+        handle: FileHandle,
+        offset: u64,
+        reply: &mut DirEntListBuilder,
+    ) -> Result<()> {
         let mut folder = self.0.lock().remove(&handle).ok_or(FuseError(Errno::EBADF))?;
         folder.entries.take_if(|_| offset == 0);
         let read = folder.read(tree, offset, reply).await;

@@ -12,8 +12,8 @@ use std::time::Duration;
 use fuser::asynchronous::RequestContext;
 use fuser::{Errno, LockOwner};
 use pactfs_client::LockHolder;
-use pactfs_types::open_files::{Lock, LockKind};
 use pactfs_types::ErrorKind;
+use pactfs_types::open_files::{Lock, LockKind};
 use parking_lot::Mutex;
 use rangemap::RangeMap;
 use rustc_hash::FxHashMap;
@@ -53,7 +53,8 @@ impl Table {
     /// With the process that holds it.
     fn in_the_way(&self, owner: Owner, wanted: &Lock) -> Option<(Lock, u32)> {
         let others = self.0.iter().filter(|(other, _)| other.number != owner.number);
-        let mut locks = others.flat_map(|(other, owned)| locks_of(other.kind, &owned.is_exclusive).map(|it| (it, owned.process)));
+        let mut locks =
+            others.flat_map(|(other, owned)| locks_of(other.kind, &owned.is_exclusive).map(|it| (it, owned.process)));
         locks.find(|(lock, _)| lock.excludes(wanted))
     }
 
@@ -69,7 +70,10 @@ impl Table {
     fn union(&self, tenant: usize) -> Vec<Lock> {
         let mut unions = BTreeMap::<LockKind, RangeMap<u64, bool>>::new();
         for (owner, owned) in self.0.iter().filter(|(owner, _)| owner.tenant == tenant) {
-            unions.entry(owner.kind).or_default().extend(owned.is_exclusive.iter().map(|(range, &it)| (range.clone(), it)));
+            unions
+                .entry(owner.kind)
+                .or_default()
+                .extend(owned.is_exclusive.iter().map(|(range, &it)| (range.clone(), it)));
         }
         unions.iter().flat_map(|(&kind, union)| locks_of(kind, union)).collect()
     }
@@ -287,7 +291,8 @@ impl Tree {
         for version in self.versions_of(node) {
             let is_affected = {
                 let state = version.state.lock();
-                state.is_dirty() || state.files.iter().any(|it| it.access.write && it.grip.tenant.number == tenant.number)
+                state.is_dirty()
+                    || state.files.iter().any(|it| it.access.write && it.grip.tenant.number == tenant.number)
             };
             if is_affected {
                 self.lose(&version, FuseError::IO);

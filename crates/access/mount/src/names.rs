@@ -65,8 +65,12 @@ impl Tree {
         let ask = |path: &FsPath| then(path).into_iter().chain([stat_op(path)]);
         let step = |path: &FsPath| {
             // By the clock that times our writes, or `make` could not tell what came first.
-            let change = AttributeChange { of_link: true, atime_ns: Some(time_ns), ..AttributeChange::written_at(time_ns) };
-            [make(path.clone()), Op::SetAttributes { path: path.clone(), change }].into_iter().chain(ask(path)).collect()
+            let change =
+                AttributeChange { of_link: true, atime_ns: Some(time_ns), ..AttributeChange::written_at(time_ns) };
+            [make(path.clone()), Op::SetAttributes { path: path.clone(), change }]
+                .into_iter()
+                .chain(ask(path))
+                .collect()
         };
         let (stat, answers) = match self.run_at(&tenant.files, link, step).await? {
             (_, Answered::With(answers)) => (last_stat(answers.clone())?, Some(answers)),
@@ -82,7 +86,8 @@ impl Tree {
         self.note_names_changed(&link.folder);
         let mut nodes = self.nodes.lock();
         // Another thread may have looked it up and changed it already.
-        let node = nodes.remember(link, stat.clone(), asked_at).or_else(|| nodes.at(link).inspect(|it| nodes.keep(it.number)));
+        let node =
+            nodes.remember(link, stat.clone(), asked_at).or_else(|| nodes.at(link).inspect(|it| nodes.keep(it.number)));
         Ok(Made { node: node.ok_or(FuseError::STALE)?, stat, answers })
     }
 
@@ -221,7 +226,11 @@ impl Tree {
     }
 
     /// Runs a step that takes a name from what has it. `run` must put the operations that it is given before its own.
-    async fn take_name<F: Future<Output = Result<()>>>(self: &Arc<Self>, link: &Link, run: impl Fn(Step) -> F) -> Result<()> {
+    async fn take_name<F: Future<Output = Result<()>>>(
+        self: &Arc<Self>,
+        link: &Link,
+        run: impl Fn(Step) -> F,
+    ) -> Result<()> {
         let Some(node) = self.nodes.lock().at(link) else {
             return run(Step::new()).await.inspect(|()| self.note_names_changed(&link.folder));
         };

@@ -168,7 +168,13 @@ impl Tree {
     }
 
     /// The base is good only if `files` is a transaction.
-    async fn open_in(&self, files: Files, tenant: &Arc<Tenant>, node: &Node, access: OpenAccess) -> Result<(Grip, Base)> {
+    async fn open_in(
+        &self,
+        files: Files,
+        tenant: &Arc<Tenant>,
+        node: &Node,
+        access: OpenAccess,
+    ) -> Result<(Grip, Base)> {
         let rights = Rights { read: access.read, write: access.write, ..Rights::default() };
         let step = |path: &FsPath| {
             let check = Op::CheckRights { path: path.clone(), rights };
@@ -224,7 +230,13 @@ impl Tree {
     }
 
     /// Fails as existing if the name is taken.
-    pub async fn create(&self, tenant: &Arc<Tenant>, link: &Link, mode: u16, opening: Opening) -> Result<Arc<OpenFile>> {
+    pub async fn create(
+        &self,
+        tenant: &Arc<Tenant>,
+        link: &Link,
+        mode: u16,
+        opening: Opening,
+    ) -> Result<Arc<OpenFile>> {
         let (access, guard) = (opening.access, guard_for(opening));
         let create = |path| Op::Create { path, if_exists: IfExists::Refuse, mode: Some(mode) };
         let open = |path: &FsPath| -> Step {
@@ -260,9 +272,25 @@ impl Tree {
         Ok(file)
     }
 
-    fn new_file(&self, node: &Arc<Node>, grip: Grip, Opening { access, appends }: Opening, is_maker: bool) -> Arc<OpenFile> {
+    fn new_file(
+        &self,
+        node: &Arc<Node>,
+        grip: Grip,
+        Opening { access, appends }: Opening,
+        is_maker: bool,
+    ) -> Arc<OpenFile> {
         let (handle, (has_failed_to_close, lock_owners, read_ahead)) = (FileHandle(self.tick()), Default::default());
-        Arc::new(OpenFile { handle, node: node.clone(), grip, access, appends, is_maker, has_failed_to_close, lock_owners, read_ahead })
+        Arc::new(OpenFile {
+            handle,
+            node: node.clone(),
+            grip,
+            access,
+            appends,
+            is_maker,
+            has_failed_to_close,
+            lock_owners,
+            read_ahead,
+        })
     }
 
     fn register(&self, file: &Arc<OpenFile>) {
@@ -398,11 +426,20 @@ impl Tree {
         // Its pin may have expired while we were paused, or have been another user's who has been revoked.
         let newest = self.pin(&file.grip).await?;
         if newest.stat.file_version() != base.stat.file_version() && !newest.stat.continues(&base.stat) {
-            tracing::warn!("{} has changed, and the version that was open is no longer kept: {error}", describe(&file.node));
+            tracing::warn!(
+                "{} has changed, and the version that was open is no longer kept: {error}",
+                describe(&file.node)
+            );
             return Err(FuseError::STALE);
         }
         let renewed = Arc::new(Base { stat: base.stat.clone(), ..newest });
-        file.node.state.lock().base.iter_mut().filter(|own| Arc::ptr_eq(own, &base)).for_each(|own| *own = renewed.clone());
+        file.node
+            .state
+            .lock()
+            .base
+            .iter_mut()
+            .filter(|own| Arc::ptr_eq(own, &base))
+            .for_each(|own| *own = renewed.clone());
         Ok(vec![renewed.read(range).await?])
     }
 }

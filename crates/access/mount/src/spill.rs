@@ -50,7 +50,8 @@ impl Spill {
     }
 
     pub async fn patches_in(&self, range: &Range<u64>) -> Result<Vec<(u64, Patch)>> {
-        let cut = |(part, &has_data): (&Range<u64>, _)| (part.start.max(range.start)..part.end.min(range.end), has_data);
+        let cut =
+            |(part, &has_data): (&Range<u64>, _)| (part.start.max(range.start)..part.end.min(range.end), has_data);
         let (local, parts) = (self.local.clone(), Vec::from_iter(self.has_data.overlapping(range).map(cut)));
         let read = move |(Range { start, end }, has_data): (Range<u64>, bool)| {
             if !has_data {

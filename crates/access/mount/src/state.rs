@@ -137,7 +137,8 @@ impl State {
         let is_ours = stat.kind != Kind::File
             || !self.is_diverged && (version == self.version || self.lineage.contains(&version.by));
         if asked_at < self.changed_at {
-            let agrees = (stat.mode, stat.links, &stat.owner, &stat.group) == (own.mode, own.links, &own.owner, &own.group);
+            let agrees =
+                (stat.mode, stat.links, &stat.owner, &stat.group) == (own.mode, own.links, &own.owner, &own.group);
             return if is_ours && agrees { Verdict::Current } else { Verdict::Unclear };
         }
         let is_older = (stat.changed, stat.edits) < (own.changed, own.edits);

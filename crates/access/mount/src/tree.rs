@@ -109,7 +109,8 @@ impl Tree {
 
     /// For something that a program was told had been done.
     pub fn note_failure(&self, verb: &str, node: &Node, FuseError(errno): FuseError) {
-        let failure = format!("could not {verb} {}: {}", describe(node), std::io::Error::from_raw_os_error(errno.code()));
+        let failure =
+            format!("could not {verb} {}: {}", describe(node), std::io::Error::from_raw_os_error(errno.code()));
         tracing::warn!("{failure}");
         self.first_failure.lock().get_or_insert(failure);
     }

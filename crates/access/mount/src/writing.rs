@@ -32,9 +32,17 @@ const ROOM_LOOK_GAP: Duration = Duration::from_millis(2);
 
 pub enum Edit {
     /// By a system call. It `appends` if its descriptor has `O_APPEND`.
-    Write { offset: u64, data: Bytes, appends: bool, thread: u32 },
+    Write {
+        offset: u64,
+        data: Bytes,
+        appends: bool,
+        thread: u32,
+    },
     /// Of pages that were stored to through a mapping.
-    WriteBack { offset: u64, data: Bytes },
+    WriteBack {
+        offset: u64,
+        data: Bytes,
+    },
     Truncate(u64),
     Extend(u64),
     Punch(Range<u64>),
@@ -143,7 +151,9 @@ impl Tree {
         // Appends that are still to be sealed may be waiting for this very call to return, so only sealed layers are awaited.
         while self.make_room() && self.buffers.bytes() > BUFFERS_BYTES_MAX {
             if began.elapsed() > self.timeout {
-                tracing::warn!("a write is refused, since earlier ones have filled the mount's buffers and do not commit");
+                tracing::warn!(
+                    "a write is refused, since earlier ones have filled the mount's buffers and do not commit"
+                );
                 return Err(FuseError::IO);
             }
             tokio::time::sleep(ROOM_LOOK_GAP).await;
@@ -157,7 +167,8 @@ impl Tree {
         for node in self.active_nodes() {
             let state = node.state.lock();
             let bytes = state.open.as_ref().filter(|_| state.loss.is_none()).map_or(0, |layer| layer.written_bytes);
-            (open_bytes, has_sealed) = (open_bytes + bytes, has_sealed || (!state.sealed.is_empty() && state.loss.is_none()));
+            (open_bytes, has_sealed) =
+                (open_bytes + bytes, has_sealed || (!state.sealed.is_empty() && state.loss.is_none()));
             if !state.is_draining && largest.as_ref().is_none_or(|(most, _)| bytes > *most) {
                 largest = Some((bytes, node.clone()));
             }

@@ -335,7 +335,10 @@ impl Op {
         let frees = matches!(self, Remove { .. } | DeleteSnapshot { .. } | Truncate { .. } | ExpectLastLink { .. });
         let adds_nothing = matches!(
             self,
-            Label(_) | Self::Guard { .. } | Self::ExpectLasting { .. } | Self::ChangeXattr { change: XattrChange::Remove, .. }
+            Label(_)
+                | Self::Guard { .. }
+                | Self::ExpectLasting { .. }
+                | Self::ChangeXattr { change: XattrChange::Remove, .. }
         );
         // A quota is how an administrator stops whoever is filling the disks.
         !(frees || self.only_reads() || adds_nothing || matches!(self, SetQuota { .. }))

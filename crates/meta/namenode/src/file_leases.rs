@@ -248,7 +248,8 @@ impl Coordinator {
         let mut permit = Some(self.commit_admission.admit(applicant, &session.user.name).await?);
         let write = Op::Write { path: path.clone(), at: WriteAt::Offset(0), pieces: Vec::new() };
         let (pin, probe) = (self.pins.newest(), [vec![Op::Expect { path: path.clone(), inode }, write]]);
-        let transaction = Transaction::new(TxnId::default(), session.user.clone(), pin.snapshot.clone(), 0).with_handle_key(self.config.key.clone());
+        let transaction = Transaction::new(TxnId::default(), session.user.clone(), pin.snapshot.clone(), 0)
+            .with_handle_key(self.config.key.clone());
         let probed = self.run_steps(transaction, probe.into(), false, &mut permit).await.results.remove(0);
         drop((pin, permit));
         if probed.is_err() {

@@ -317,7 +317,14 @@ impl Draft {
         fragments
     }
 
-    fn merge_activity(&mut self, transaction: &Transaction, inode: InodeId, touch: &Touch, fragments: u32, appends: bool) {
+    fn merge_activity(
+        &mut self,
+        transaction: &Transaction,
+        inode: InodeId,
+        touch: &Touch,
+        fragments: u32,
+        appends: bool,
+    ) {
         let is_new = transaction.made(inode);
         self.counters.files += u64::from(is_new && touch.kind == Kind::File);
         // A change to a folder's names replaces all that its row holds, even a set atime, so the hottest rows are never read.

@@ -221,7 +221,9 @@ fn check_allowed(op: &Op) -> Result<()> {
     }
     if let Op::Open { path, .. } = op {
         // What is done through a handle would leave no trace of its path for a job to be judged by.
-        return Err(Error::invalid(format!("{path} can be held, but not opened, inside another process's transaction")));
+        return Err(Error::invalid(format!(
+            "{path} can be held, but not opened, inside another process's transaction"
+        )));
     }
     op.check_user_note()
 }

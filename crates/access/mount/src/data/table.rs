@@ -109,7 +109,8 @@ impl ViewNodes {
             // A task's account is its group too.
             let gid = if uid == Uid::effective().as_raw() { Gid::effective().as_raw() } else { uid };
             let blksize = PREFERRED_READ_BYTES;
-            let attributes = FileAttr { uid, gid, perm, blksize, ..OwnerIds::new(ShownOwners::AllOurs).attributes(number, &stat) };
+            let attributes =
+                FileAttr { uid, gid, perm, blksize, ..OwnerIds::new(ShownOwners::AllOurs).attributes(number, &stat) };
             let body = match attributes.kind {
                 FileType::Directory => NodeBody::Folder(view.clone(), path),
                 FileType::Symlink => NodeBody::Link(view.clone(), path, Box::new(stat)),

@@ -48,7 +48,8 @@ impl NamenodeState {
         }
 
         let snapshot = Snapshot::new(self.store.clone(), grant.snapshot);
-        let mut query = Transaction::for_query(Arc::new(session.user), snapshot).with_handle_key(self.config.key.clone());
+        let mut query =
+            Transaction::for_query(Arc::new(session.user), snapshot).with_handle_key(self.config.key.clone());
         let locate = Op::Locate { path: request.path.clone(), offset: request.offset, length: request.length };
         let mut located = match query.run(&[locate]).map(|mut answers| answers.pop()) {
             Ok(Some(Answer::Located(located))) if located.is_solid(request.length) => located,

@@ -36,7 +36,8 @@ impl Coordinator {
         };
         check_count(&steps)?;
         let is_small = |op: &Op| matches!(op, Op::Stat { .. } | Op::Expect { .. });
-        let has_small_answer = steps.len() <= 2 && steps.iter().all(|step| step.len() <= 2 && step.iter().all(is_small));
+        let has_small_answer =
+            steps.len() <= 2 && steps.iter().all(|step| step.len() <= 2 && step.iter().all(is_small));
         // Such a one is as cheap to answer as to queue.
         let mut permit = match has_small_answer {
             true => None,
@@ -46,8 +47,9 @@ impl Coordinator {
         let confirming = self.leadership.confirm();
         let running = async {
             let PinnedSnapshot { pin, hindsight } = pin?;
-            let mut transaction =
-                Transaction::for_query(Arc::new(user), pin.snapshot.clone()).with_hindsight(hindsight).with_handle_key(self.config.key.clone());
+            let mut transaction = Transaction::for_query(Arc::new(user), pin.snapshot.clone())
+                .with_hindsight(hindsight)
+                .with_handle_key(self.config.key.clone());
             let _present = self.pin_present(&mut transaction);
             let mut results = run_briefly(&mut transaction, &steps, true);
             drop(permit.take());

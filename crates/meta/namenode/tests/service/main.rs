@@ -368,7 +368,13 @@ impl Session {
 
     async fn take_lease(&self, inode: InodeId) -> Result<FileLease, ErrorKind> {
         match self
-            .ask(Request::TakeLease { session: self.id, path: path("/f"), inode, warrant: self.warrant.clone(), wait_ms: u32::MAX })
+            .ask(Request::TakeLease {
+                session: self.id,
+                path: path("/f"),
+                inode,
+                warrant: self.warrant.clone(),
+                wait_ms: u32::MAX,
+            })
             .await?
         {
             Response::Leased(lease) => Ok(lease),

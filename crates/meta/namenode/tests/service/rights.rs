@@ -152,7 +152,9 @@ async fn a_worker_takes_a_lease_only_while_it_has_a_warrant() {
     let warrant = namenodes.start_job().await;
     let task = namenodes.worker(&warrant).await.unwrap();
     let inode = task.make_file(0o644).await;
-    task.ask(Request::TendLeases { kept: vec![], returned: vec![task.take_lease(inode).await.unwrap()] }).await.unwrap();
+    task.ask(Request::TendLeases { kept: vec![], returned: vec![task.take_lease(inode).await.unwrap()] })
+        .await
+        .unwrap();
 
     let bare = Session { link: task.link.clone(), id: task.id, warrant: None };
     assert_eq!(bare.take_lease(inode).await, Err(ErrorKind::Denied));

@@ -87,7 +87,12 @@ impl Transaction {
         let (made, is_mounts) = (self.made(file), self.open_files.own == Some(file));
         let snapshot_size = || if made { 0 } else { self.snapshot.view().size(file) };
         if self.writes.edit(file, edit, snapshot_size).is_ok() {
-            self.writes.contents.get_mut(&file).filter(|_| !is_mounts).into_iter().for_each(|it| it.note_commands_edit());
+            self.writes
+                .contents
+                .get_mut(&file)
+                .filter(|_| !is_mounts)
+                .into_iter()
+                .for_each(|it| it.note_commands_edit());
             return self.check_size();
         }
         if matches!(edit, FileEdit::Append(_)) {

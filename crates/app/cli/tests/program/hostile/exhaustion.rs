@@ -143,7 +143,8 @@ async fn requests_that_wait_count_for_what_they_take() {
         session: eve.open_session().await,
         path: path("/f"),
         inode: stat.inode,
-        warrant: None, wait_ms: u32::MAX
+        warrant: None,
+        wait_ms: u32::MAX,
     })
     .await
     .unwrap();

@@ -18,11 +18,14 @@ async fn a_lease_is_not_given_to_one_who_lost_her_right_while_she_waited() {
     let Ok([Answer::Stat(stat)]) = results[0].as_deref() else { panic!("{results:?}") };
     let take = async || {
         let session = eve.open_session().await;
-        eve.ask(Request::TakeLease { session, path: path("/f"), inode: stat.inode, warrant: None, wait_ms: u32::MAX }).await
+        eve.ask(Request::TakeLease { session, path: path("/f"), inode: stat.inode, warrant: None, wait_ms: u32::MAX })
+            .await
     };
     let Ok(Response::Leased(first)) = take().await else { panic!("no lease") };
     let closing = async {
-        while matches!(eve.ask(Request::TendLeases { kept: vec![first], returned: vec![] }).await, Ok(Response::Standings(it)) if it == [Standing::Held]) {}
+        while matches!(eve.ask(Request::TendLeases { kept: vec![first], returned: vec![] }).await, Ok(Response::Standings(it)) if it == [Standing::Held])
+        {
+        }
         target.cluster.sh("pactfs chmod 644 /f");
         // On a very busy machine it has been broken already, and passed on while that was still right.
         let was_held = matches!(eve.ask(Request::TendLeases { kept: vec![first], returned: vec![] }).await, Ok(Response::Standings(it)) if it == [Standing::Recalled]);
