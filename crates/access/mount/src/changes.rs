@@ -2,7 +2,7 @@
 
 use std::ffi::OsStr;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use fuser::{Errno, FallocateFlags, SetAttr, TimeOrNow};
 use pactfs_types::FsPath;
@@ -13,14 +13,17 @@ use pactfs_types::open_files::OpenAccess;
 
 use crate::attributes::now_ns;
 use crate::fault::{FuseError, Result};
+use crate::following::POLL_GAP;
 use crate::nodes::Node;
 use crate::opening::{OpenFile, Opening};
-use crate::tenants::Tenant;
+use crate::tenants::{Tenant, Tenants};
 use crate::tree::{Tree, answers_of, last_stat, stat_op};
 use crate::writing::Edit;
 
-/// How old the answer to `fstat` may be. A call by path has just looked its file up.
-const STAT_AGE_MAX: Duration = Duration::from_millis(50);
+/// A `stat` by path has just looked its file up, and most programs follow an open by an `fstat`. Any later one asks again.
+const STAT_AGE_MAX: Duration = Duration::from_millis(1);
+/// Only a kernel that asks for a stat while it holds the file's lock would make anybody wait so long for the door.
+pub const DOOR_TIME_MAX: Duration = Duration::from_secs(1);
 
 /// Whoever may write a file may set its times to now, but only its owner may choose them, or its mode.
 pub fn takes_owner(asked: &SetAttr) -> bool {
@@ -46,17 +49,31 @@ impl Tree {
         if node.state.lock().stat.links == 0 {
             return Ok(self.shown(node));
         }
-        let asked_at = self.tick();
+        // Another tenant's right to it says nothing of this one's.
+        if matches!(self.tenants, Tenants::One(_)) && !self.trust_left(node).is_zero() {
+            return Ok(self.shown(node));
+        }
+        let asked = self.asking();
         let stat = last_stat(self.ask(tenant, node, |path| vec![stat_op(path)]).await?)?;
-        node.state.lock().learn(&stat, asked_at);
+        node.state.lock().learn(&stat, asked.tick);
+        self.trust(node, asked);
         Ok(self.with_folder_time(stat))
     }
 
     /// For anything but a folder. What has gone keeps the stat that it had.
-    pub async fn refresh(&self, caller: impl Future<Output = Result<Arc<Tenant>>>, node: &Node) -> Result<()> {
+    pub async fn refresh(
+        self: &Arc<Self>,
+        caller: impl Future<Output = Result<Arc<Tenant>>>,
+        node: &Arc<Node>,
+    ) -> Result<()> {
         let opener = {
             let state = node.state.lock();
-            if state.refreshed.elapsed() < STAT_AGE_MAX || state.stat.links == 0 {
+            let is_ours = state.is_secured && state.refreshed.elapsed() < POLL_GAP;
+            if state.looked_up.elapsed() < STAT_AGE_MAX
+                || state.stat.links == 0
+                || is_ours
+                || state.trusted_until > Instant::now()
+            {
                 return Ok(());
             }
             state.files.first().map(|file| file.grip.tenant.clone())
@@ -64,7 +81,11 @@ impl Tree {
         let is_open = opener.is_some();
         let (tenant, asked_at) = (if let Some(opener) = opener { opener } else { caller.await? }, self.tick());
         match self.ask(&tenant, node, |path| vec![stat_op(path)]).await.and_then(last_stat) {
-            Ok(stat) => _ = node.state.lock().learn(&stat, asked_at),
+            Ok(stat) => {
+                if let Some(following) = self.learn_and_follow(node, &stat, asked_at) {
+                    _ = tokio::time::timeout(DOOR_TIME_MAX, following).await;
+                }
+            }
             Err(FuseError::STALE) if is_open => node.state.lock().note_gone(),
             Err(FuseError::STALE | FuseError(Errno::EACCES)) => {}
             Err(fault) => return Err(fault),
@@ -116,6 +137,9 @@ impl Tree {
                 .collect()
         };
         let stat = answers_of(self.run_on(&tenant.files, tenant, node, step).await?.1).and_then(last_stat);
+        if node.kind == Kind::Dir && change.mode.is_some_and(|mode| mode & 0o500 != 0o500) {
+            self.forget_listings();
+        }
         if change.mtime_ns.is_some() {
             self.folder_times.lock().remove(&node.inode);
         }

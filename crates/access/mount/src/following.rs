@@ -12,6 +12,7 @@ use futures::future::join_all;
 use pactfs_types::ErrorKind;
 use pactfs_types::op::{Stat, StepResult};
 use rustc_hash::FxHashMap;
+use tokio::task::JoinHandle;
 
 use crate::door::Errand;
 use crate::fault::{FuseError, Result};
@@ -61,26 +62,34 @@ impl Tree {
     async fn poll_for_tenant(self: &Arc<Self>, nodes: Vec<(Arc<Node>, Grip)>) {
         let (asked_at, steps) = (self.tick(), nodes.iter().map(|(_, grip)| vec![stat_op(&grip.path)]).collect());
         let results: Vec<StepResult> = nodes[0].1.tenant.files.run_steps(steps).await.unwrap_or_default();
-        for ((node, grip), result) in nodes.into_iter().zip(results) {
-            let mut state = node.state.lock();
+        for ((node, _), result) in nodes.into_iter().zip(results) {
             match result.map(last_stat) {
-                Ok(Ok(stat)) => {
-                    state.learn(&stat, asked_at);
-                    if state.may_follow(&stat) {
-                        let (tree, node) = (self.clone(), node.clone());
-                        tokio::spawn(async move { tree.follow(&node, &grip).await });
-                    }
-                }
-                Err(error) if error.kind == ErrorKind::NotFound => state.note_gone(),
+                Ok(Ok(stat)) if node.shifting.try_lock().is_ok() => _ = self.learn_and_follow(&node, &stat, asked_at),
+                Err(error) if error.kind == ErrorKind::NotFound => node.state.lock().note_gone(),
                 _ => {}
             }
         }
     }
 
+    /// Gives a task that ends when the node has what `stat` shows to have been appended, if it is to have that.
+    pub fn learn_and_follow(
+        self: &Arc<Self>,
+        node: &Arc<Node>,
+        stat: &Stat,
+        asked_at: u64,
+    ) -> Option<JoinHandle<Option<()>>> {
+        let state = &mut *node.state.lock();
+        state.learn(stat, asked_at);
+        let is_due = !self.is_transaction && (state.may_follow(stat) || state.shifting_to.is_some());
+        let (tree, node, grip) = (self.clone(), node.clone(), state.reader().filter(|_| is_due)?);
+        Some(tokio::spawn(async move { tree.follow(&node, &grip).await }))
+    }
+
     /// The kernel pads the last page with zeros, so the rest of that is written before the size moves past it.
     async fn follow(&self, node: &Node, grip: &Grip) -> Option<()> {
-        let _shifting = node.shifting.try_lock().ok()?;
+        let _shifting = node.shifting.lock().await;
         let (newest, end) = (self.pin(grip).await.ok()?, node.state.lock().stat.size);
+        node.state.lock().may_follow(&newest.stat).then_some(())?;
         let page_end = end.next_multiple_of(rustix::param::page_size() as u64).min(newest.size());
         let rest = if end < page_end { newest.read(end..page_end).await.ok()? } else { Bytes::new() };
         {
@@ -126,6 +135,11 @@ impl Tree {
         }
         // What was written in place before the lock was taken is lost, and its node with it.
         self.collect(node).await?;
+        for other in self.versions_of(node) {
+            if other.state.lock().has_writes_in_place() {
+                _ = self.flush(&other, None).await;
+            }
+        }
         {
             let _turn = node.shared.turn.lock().await;
             let grip = node.state.lock().reader().unwrap_or_else(|| file.grip.clone());

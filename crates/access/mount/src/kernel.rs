@@ -25,7 +25,7 @@ use pactfs_types::open_files::{LockKind, OpenAccess};
 use pactfs_types::{FsPath, NAME_BYTES_MAX, block_manager};
 
 use crate::attributes::{OwnerIds, ShownOwners, TRANSFER_BYTES, bare_folder};
-use crate::changes::{takes_owner, xattr_name};
+use crate::changes::{DOOR_TIME_MAX, takes_owner, xattr_name};
 use crate::door::{DOOR_FOLDER, DOOR_HANDLE};
 use crate::fault::{self, FuseError};
 use crate::listings::Listings;
@@ -35,14 +35,13 @@ use crate::nodes::{Link, Name, Node, usual_number};
 use crate::opening::{OpenFile, Opening};
 use crate::read_ahead::KERNEL_AHEAD_BYTES;
 use crate::tenants::{Tenant, Tenants};
+use crate::threads::Try;
 use crate::tree::Tree;
 
 const FOLDER_NAME_TIME: Duration = Duration::from_millis(100);
 const DOOR_NAME_TIME: Duration = Duration::from_secs(1 << 30);
 /// The kernel reads ahead only while fewer requests than this wait.
 const CONGESTION_THRESHOLD: u16 = 48;
-/// Only a kernel that asks for a stat while it holds the file's lock would make anybody wait so long.
-const UNLINKING_TIME_MAX: Duration = Duration::from_secs(1);
 const STATFS_UNIT_BYTES: u64 = 4096;
 /// A participant cannot ask how full the cluster is, and programs refuse to start on a disk that seems full.
 const NOMINAL_BYTES: u64 = 1 << 50;
@@ -80,21 +79,34 @@ impl KernelRequests {
         Stat { links: stat.links + node.unlinking.receiver_count() as u32, ..stat }
     }
 
-    fn entry(&self, node: &Node) -> EntryResponse {
-        let name_time = if node.kind == Kind::Dir { self.folder_name_time } else { Duration::ZERO };
-        let attributes = self.owner_ids.attributes(node.number, &self.kernels_stat(node));
-        EntryResponse::new(Duration::ZERO, name_time, attributes, Generation(0))
+    /// For how long the kernel may keep what we know of a node.
+    fn time_to_keep(&self, node: &Node) -> Duration {
+        let is_for_all = matches!(self.tree.tenants, Tenants::All(_));
+        if is_for_all || !node.unlinking.is_closed() { Duration::ZERO } else { self.tree.trust_left(node) }
     }
 
-    fn attributes(&self, stat: &Stat) -> AttrResponse {
+    fn entry(&self, node: &Node) -> EntryResponse {
+        let (time, is_calm) = (self.time_to_keep(node), !self.tree.nodes.lock().is_restless(node));
+        let name_time = if node.kind == Kind::Dir && is_calm { time.max(self.folder_name_time) } else { time };
+        // This answer gives the node's own number for the inode's, which programs must not see unless they are the same.
+        let stat_time = if node.number == usual_number(node.inode) { time } else { Duration::ZERO };
+        let attributes = self.owner_ids.attributes(node.number, &self.kernels_stat(node));
+        EntryResponse::new(stat_time, name_time, attributes, Generation(0))
+    }
+
+    fn attributes(&self, node: &Node, stat: &Stat) -> AttrResponse {
         // Programs take this for the inode's number, which must be the same by each of its nodes.
-        AttrResponse::new(Duration::ZERO, self.owner_ids.attributes(usual_number(stat.inode), stat))
+        AttrResponse::new(self.time_to_keep(node), self.owner_ids.attributes(usual_number(stat.inode), stat))
     }
 
     /// If a result is stale, the kernel follows the caller's path again.
     fn answer<T>(&self, request: &RequestContext, result: fault::Result<T>) -> Result<T> {
+        self.answer_with_retry(request, result, Try::Second)
+    }
+
+    fn answer_with_retry<T>(&self, request: &RequestContext, result: fault::Result<T>, next: Try) -> Result<T> {
         if matches!(result, Err(FuseError::STALE)) {
-            self.tree.threads.note_stale(request.pid());
+            self.tree.threads.note_stale(request.pid(), next);
         }
         Ok(result?)
     }
@@ -268,18 +280,18 @@ impl AsyncFilesystem for KernelRequests {
                 Err(FuseError(Errno::EACCES)) if ino == INodeNo::ROOT => {
                     Ok(AttrResponse::new(Duration::ZERO, bare_folder(ino, 0)))
                 }
-                stat => Ok(self.attributes(&self.answer(request, stat)?)),
+                stat => Ok(self.attributes(&node, &self.answer(request, stat)?)),
             };
         }
         // With a handle it is for a read or a seek, which may hold the file's lock.
         if handle.is_none() && !self.tree.door.is_visitor(request.pid()) {
             self.tree.threads.end_path(request.pid());
             self.tree.refresh(self.caller(request), &node).await?;
-            if tokio::time::timeout(UNLINKING_TIME_MAX, node.unlinking.closed()).await.is_ok() {
-                return Ok(self.attributes(&self.tree.shown(&node)));
+            if tokio::time::timeout(DOOR_TIME_MAX, node.unlinking.closed()).await.is_ok() {
+                return Ok(self.attributes(&node, &self.tree.shown(&node)));
             }
         }
-        Ok(self.attributes(&self.kernels_stat(&node)))
+        Ok(self.attributes(&node, &self.kernels_stat(&node)))
     }
 
     async fn setattr(
@@ -307,7 +319,7 @@ impl AsyncFilesystem for KernelRequests {
             }
         };
         self.answer(request, set.await)?;
-        Ok(self.attributes(&self.tree.shown(&node)))
+        Ok(self.attributes(&node, &self.tree.shown(&node)))
     }
 
     async fn access(&self, request: &RequestContext, ino: INodeNo, mask: AccessFlags) -> Result<()> {
@@ -439,8 +451,10 @@ impl AsyncFilesystem for KernelRequests {
             return Ok(OpenResponse::new(DOOR_HANDLE, keeps | FopenFlags::FOPEN_NOFLUSH));
         }
         let (tenant, node) = (self.caller(request).await?, tree.node(ino)?);
-        let file =
-            self.answer(request, tree.open(&tenant, &node, opening(flags), tree.threads.end_path(thread)).await)?;
+        let opening = opening(flags);
+        let next = if opening.access.write && !opening.appends { Try::Second } else { Try::SecondAlone };
+        let file = tree.open(&tenant, &node, opening, tree.threads.end_path(thread)).await;
+        let file = self.answer_with_retry(request, file, next)?;
         if file.access.write {
             tree.threads.note_opened(thread, file.handle);
         }
@@ -581,7 +595,13 @@ impl AsyncFilesystem for KernelRequests {
     async fn opendir(&self, request: &RequestContext, ino: INodeNo, _: OpenFlags) -> Result<OpenResponse> {
         let (tenant, node) = (self.caller(request).await?, self.tree.node(ino)?);
         self.tree.threads.end_path(request.pid());
-        self.tree.check_rights(&tenant, &node, Rights { read: true, ..Rights::default() }).await?;
+        // With a maximum age the listing is worth having anyway, and proves the right to it.
+        let may_fetch = !self.tree.max_age.is_zero() && node.state.lock().stat.links > 0;
+        if !may_fetch {
+            self.tree.check_rights(&tenant, &node, Rights { read: true, ..Rights::default() }).await?;
+        } else if !self.tree.has_listed(&tenant, &node) {
+            self.answer(request, self.tree.recall_or_list(&tenant, &node).await)?;
+        }
         let handle = FileHandle(self.tree.tick());
         self.listings.open(handle, tenant, node);
         Ok(OpenResponse::new(handle, FopenFlags::empty()))

@@ -31,8 +31,8 @@ use crate::tree::{Tree, describe, last_stat, stat_op};
 pub const WRITER_IDLE_TIME: Duration = Duration::from_secs(10);
 /// The same after an open. Many programs open for writing what they only read or lock.
 const OPENER_IDLE_TIME: Duration = Duration::from_millis(200);
-/// So an open that can also read waits only this long, and leaves the lease to its first write.
-const OPENER_WAIT_MAX: Duration = Duration::from_secs(1);
+/// An open that waits for a lease asks this often whether the file has been locked.
+const OPENER_LOOK_GAP: Duration = Duration::from_secs(1);
 /// How long a lease is kept for the second try of an open that was stale.
 const RETRY_TIME: Duration = Duration::from_secs(1);
 /// Between questions whether another wants a lease.
@@ -64,21 +64,20 @@ enum Emptying {
     Done,
 }
 
+#[derive(Clone, Copy, PartialEq)]
+enum Occasion {
+    Open,
+    /// It has its lease from the first try.
+    SecondOpen,
+    Edit,
+}
+
 /// Taking.
 impl Tree {
     pub async fn secure_at_open(self: &Arc<Self>, file: &OpenFile, is_retry: bool) -> Result<()> {
         let guard = guard_for(Opening { access: file.access, appends: file.appends });
-        let secured = match guard {
-            None => return Ok(()),
-            Some(guard) if self.is_transaction => self.secure_within(file, guard, Duration::ZERO, false).await,
-            Some(_) if file.appends => return Ok(()),
-            Some(guard) => {
-                let wait = if file.access.read { OPENER_WAIT_MAX.min(self.timeout) } else { self.timeout };
-                self.secure_within(file, guard, wait, !is_retry).await
-            }
-        };
-        match secured {
-            Err(FuseError(Errno::EBUSY)) if file.access.read => Ok(()),
+        let Some(guard) = guard.filter(|_| self.is_transaction || !file.appends) else { return Ok(()) };
+        match self.secure_for(file, guard, if is_retry { Occasion::SecondOpen } else { Occasion::Open }).await {
             // There is no third try. If the file has been replaced meanwhile, the writes hear of it.
             Err(FuseError::STALE) if is_retry => Ok(()),
             secured => secured,
@@ -87,28 +86,24 @@ impl Tree {
 
     /// Call this before an edit in place.
     pub async fn secure(self: &Arc<Self>, file: &OpenFile) -> Result<()> {
-        self.secure_within(file, Guard::InPlace, self.timeout, false).await
+        self.secure_for(file, Guard::InPlace, Occasion::Edit).await
     }
 
-    async fn secure_within(
-        self: &Arc<Self>,
-        file: &OpenFile,
-        guard: Guard,
-        wait: Duration,
-        queues: bool,
-    ) -> Result<()> {
-        let (node, grip, deadline) = (&file.node, &file.grip, Instant::now() + wait);
-        let leasing = timeout(if wait.is_zero() { self.timeout } else { wait }, node.shared.leasing.lock());
+    async fn secure_for(self: &Arc<Self>, file: &OpenFile, guard: Guard, occasion: Occasion) -> Result<()> {
+        let (node, grip, deadline) = (&file.node, &file.grip, Instant::now() + self.timeout);
+        let leasing = timeout(self.timeout, node.shared.leasing.lock());
         let _leasing = leasing.await.map_err(|_| FuseError(Errno::EBUSY))?;
         if node.state.lock().is_private {
             return Ok(());
         }
         match &grip.tenant.client {
             Some(client) => {
-                if queues {
+                if occasion == Occasion::Open {
                     self.make_way(file).await;
                 }
-                self.take_lease(client, file, deadline, wait >= self.timeout).await?;
+                if !self.take_lease(client, file, deadline, occasion).await? {
+                    return Ok(());
+                }
             }
             None => self.set_guard(file, guard).await?,
         }
@@ -170,16 +165,27 @@ impl Tree {
         }
     }
 
-    async fn take_lease(&self, client: &Client, file: &OpenFile, deadline: Instant, is_last: bool) -> Result<()> {
+    /// Returns false for the open of a file that another client has locked. Its program will most likely ask for a lock
+    /// before it writes, and must be able to find out that it cannot have one.
+    async fn take_lease(
+        &self,
+        client: &Client,
+        file: &OpenFile,
+        deadline: Instant,
+        occasion: Occasion,
+    ) -> Result<bool> {
+        let is_edit = occasion == Occasion::Edit;
+        let mut wait_max = if is_edit { self.timeout / 2 } else { Duration::ZERO };
         while file.node.shared.tenure.lock().is_none() {
-            let wait = deadline.saturating_duration_since(Instant::now()).min(self.timeout / 2);
+            let wait = deadline.saturating_duration_since(Instant::now()).min(wait_max);
             match client.take_lease(&file.grip.path, file.node.inode, wait).await {
                 Ok(Ok(lease)) => self.begin_tenure(file, Hold::Lease(lease)),
-                Ok(Err(_)) if Instant::now() < deadline => {}
-                Ok(Err(holder)) => {
-                    if is_last {
-                        tracing::warn!("{} is being written in place by {holder}", describe(&file.node));
-                    }
+                Ok(Err(occupant)) if occupant.is_locked && !is_edit => return Ok(false),
+                Ok(Err(_)) if Instant::now() < deadline => {
+                    wait_max = wait_max.max(OPENER_LOOK_GAP).min(self.timeout / 2)
+                }
+                Ok(Err(occupant)) => {
+                    tracing::warn!("{} is being written in place by {}", describe(&file.node), occupant.name);
                     return Err(FuseError(Errno::EBUSY));
                 }
                 // Its mode has changed since it was opened, which must not stop its descriptors.
@@ -187,7 +193,7 @@ impl Tree {
                 Err(error) => return Err(FuseError::of_known_file(error)),
             }
         }
-        Ok(())
+        Ok(true)
     }
 
     async fn set_guard(&self, file: &OpenFile, guard: Guard) -> Result<()> {

@@ -10,7 +10,7 @@
 //! | `dispatch`, `kernel`, `listings`, `threads` | FUSE's requests, and what the kernel may cache |
 //! | `tenants` | whose rights a request has |
 //! | `tree`, `nodes`, `state` | what the mount holds, and the numbers by which the kernel knows it |
-//! | `names`, `changes` | names, and attributes |
+//! | `names`, `changes`, `recall` | names, attributes, and what is remembered of them |
 //! | `opening`, `read_ahead`, `spill` | open files, and what they read |
 //! | `writing`, `layer`, `commits`, `upkeep` | what has yet to commit, and committing it |
 //! | `leases`, `locks` | keeping other clients out |
@@ -37,6 +37,7 @@ mod names;
 mod nodes;
 mod opening;
 mod read_ahead;
+mod recall;
 mod session;
 mod spill;
 mod state;

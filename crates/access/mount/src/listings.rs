@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use fuser::asynchronous::DirEntListBuilder;
 use fuser::{Errno, FileHandle, FileType, INodeNo};
-use pactfs_types::op::{Detail, Entry};
+use pactfs_types::op::Entry;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
@@ -57,7 +57,7 @@ impl OpenFolder {
         let dots = [(".", usual_number(self.node.inode)), ("..", above)];
         for place in offset as usize.. {
             if self.entries.is_none() && place >= dots.len() {
-                self.entries = Some(tree.list(&self.tenant, &self.node, Detail::Names).await?);
+                self.entries = Some(tree.recall_or_list(&self.tenant, &self.node).await?);
             }
             let (name, number, kind) =
                 match place.checked_sub(dots.len()).map(|index| self.entries.as_ref()?.get(index)) {

@@ -14,9 +14,10 @@ use crate::attributes::now_ns;
 use crate::door::Errand;
 use crate::fault::{FuseError, Result};
 use crate::nodes::{Link, Node, join};
+use crate::recall::{Asked, Recalled};
 use crate::state::bare_stat;
 use crate::tenants::Tenant;
-use crate::threads::Reservation;
+use crate::threads::{Reservation, Try};
 use crate::tree::{
     STICKY_AND_OPEN, Tree, answers_of, expect_folder, known_paths, last_stat, planting_probes, run_checked,
     shows_planting, stat_op,
@@ -38,15 +39,34 @@ pub struct Made {
 impl Tree {
     /// The kernel must be told of the node, or it must be given back. That holds for all here that give one.
     pub async fn look_up(&self, tenant: &Tenant, link: &Link, thread: u32) -> Result<Arc<Node>> {
-        let reserves = self.threads.begin_lookup(thread) && !self.is_transaction;
+        let this_try = self.threads.begin_lookup(thread);
+        let reserves = this_try != Try::First && !self.is_transaction;
+        match if this_try == Try::First { self.recall_name(tenant, link).await } else { Recalled::Unknown } {
+            Recalled::Missing => return Err(FuseError(Errno::ENOENT)),
+            Recalled::Found(stat, asked) => {
+                let node = self.nodes.lock().remember(link, *stat, asked.tick);
+                if let Some(node) = node {
+                    self.trust(&node, asked);
+                    return Ok(node);
+                }
+            }
+            Recalled::Unknown => {}
+        }
         for _ in 0..TRIES_MAX {
             let files = if reserves { tenant.files.consistent().await? } else { tenant.files.clone() };
-            let asked_at = self.tick();
-            let stat = last_stat(answers_of(self.run_at(&files, link, |path| vec![stat_op(path)]).await?.1)?)?;
-            let Some(node) = self.nodes.lock().remember(link, stat, asked_at) else { continue };
+            let asked @ Asked { tick: asked_at, .. } = self.asking();
+            let (path, answered) = self.run_at(&files, link, |path| vec![stat_op(path)]).await?;
+            let stat = last_stat(answers_of(answered)?)?;
+            let mut nodes = self.nodes.lock();
+            let Some(mut node) = nodes.remember(link, stat.clone(), asked_at) else { continue };
             if reserves && node.kind == Kind::File {
-                self.threads.reserve(thread, Reservation { node: node.number, tenant: tenant.number, files });
+                if this_try == Try::SecondAlone && !node.state.lock().is_secured {
+                    let shared = std::mem::replace(&mut node, nodes.add_retired(link, stat, asked_at));
+                    nodes.forget(shared.number, 1);
+                }
+                self.threads.reserve(thread, Reservation { node: node.number, tenant: tenant.number, files, path });
             }
+            self.trust(&node, asked);
             return Ok(node);
         }
         Err(FuseError::STALE)
@@ -61,7 +81,7 @@ impl Tree {
         make: impl FnOnce(FsPath) -> Op,
         then: impl Fn(&FsPath) -> Step,
     ) -> Result<Made> {
-        let (asked_at, time_ns) = (self.tick(), now_ns());
+        let (asked, time_ns) = (self.asking(), now_ns());
         let ask = |path: &FsPath| then(path).into_iter().chain([stat_op(path)]);
         let step = |path: &FsPath| {
             // By the clock that times our writes, or `make` could not tell what came first.
@@ -72,7 +92,9 @@ impl Tree {
                 .chain(ask(path))
                 .collect()
         };
-        let (stat, answers) = match self.run_at(&tenant.files, link, step).await? {
+        let ran = self.run_at(&tenant.files, link, step).await;
+        self.note_name(link, false);
+        let (stat, answers) = match ran? {
             (_, Answered::With(answers)) => (last_stat(answers.clone())?, Some(answers)),
             // It has committed, whatever has happened since.
             (path, Answered::Lost(txn)) => {
@@ -86,9 +108,15 @@ impl Tree {
         self.note_names_changed(&link.folder);
         let mut nodes = self.nodes.lock();
         // Another thread may have looked it up and changed it already.
-        let node =
-            nodes.remember(link, stat.clone(), asked_at).or_else(|| nodes.at(link).inspect(|it| nodes.keep(it.number)));
-        Ok(Made { node: node.ok_or(FuseError::STALE)?, stat, answers })
+        let node = nodes.remember(link, stat.clone(), asked.tick);
+        let node = node.or_else(|| nodes.at(link).inspect(|it| nodes.keep(it.number))).ok_or(FuseError::STALE)?;
+        drop(nodes);
+        self.trust(&node, asked);
+        // Its listing must not let its maker do more than its mode does.
+        if kind == Kind::Dir && mode & 0o500 == 0o500 {
+            self.remember_entries(tenant, &node, asked, &[]);
+        }
+        Ok(Made { node, stat, answers })
     }
 
     fn note_names_changed(&self, folder: &Node) {
@@ -106,7 +134,9 @@ impl Tree {
             let mut checks = expect_folder(&link.folder)?;
             checks.push(Op::Expect { path: target.clone(), inode: node.inode });
             let ops = vec![Op::Link { target, path: path.clone() }, stat_op(&path)];
-            let stat = match run_checked(&tenant.files, checks, ops).await {
+            let ran = run_checked(&tenant.files, checks, ops).await;
+            self.note_name(link, false);
+            let stat = match ran {
                 Err(FuseError::STALE) => {
                     tenant.files.run(expect_folder(&link.folder)?).await.map_err(FuseError::of_known_file)?;
                     continue;
@@ -191,7 +221,9 @@ impl Tree {
         let remove = async |first: Step| {
             let (_paths, path) = (self.paths.read().await, link.path()?);
             let ops = first.into_iter().chain([Op::Remove { path, what }]).collect();
-            run_checked(&tenant.files, expect_folder(&link.folder)?, ops).await.map(drop)
+            let ran = run_checked(&tenant.files, expect_folder(&link.folder)?, ops).await;
+            self.note_name(link, ran.is_ok());
+            ran.map(drop)
         };
         self.take_name(link, remove).await
     }
@@ -208,7 +240,9 @@ impl Tree {
             };
             let checks = [expect_folder(&old.folder)?, expect_folder(&new.folder)?].concat();
             let ops = first.into_iter().chain([Op::Rename { from: old.path()?, to: new.path()?, replace }]).collect();
-            run_checked(&tenant.files, checks, ops).await?;
+            let ran = run_checked(&tenant.files, checks, ops).await;
+            [old, new].into_iter().for_each(|link| self.note_name(link, false));
+            ran?;
             self.note_names_changed(&old.folder);
             if let Some(moved) = &moved {
                 let mut nodes = self.nodes.lock();

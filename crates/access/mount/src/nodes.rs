@@ -9,6 +9,8 @@
 use std::collections::hash_map::Entry;
 use std::ffi::OsStr;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::{Duration, Instant};
 
 use fuser::{Errno, INodeNo};
 use pactfs_types::op::{Kind, Stat};
@@ -24,6 +26,7 @@ use crate::state::{State, Verdict};
 
 /// The most hard links remembered of one file.
 const NAMES_MAX: usize = 8;
+const RESTLESS_TIME: Duration = Duration::from_secs(10);
 
 pub struct Node {
     pub number: INodeNo,
@@ -51,6 +54,18 @@ pub struct SharedInode {
     pub leasing: Arc<tokio::sync::Mutex<()>>,
     pub tenure: Mutex<Option<Tenure>>,
     pub locks: Locks,
+    names_changed_at: AtomicU64,
+}
+
+impl SharedInode {
+    /// Of a folder: the tick at which this mount last did.
+    pub fn names_changed_at(&self) -> u64 {
+        self.names_changed_at.load(Ordering::SeqCst)
+    }
+
+    pub fn note_names_changed(&self, tick: u64) {
+        self.names_changed_at.fetch_max(tick, Ordering::SeqCst);
+    }
 }
 
 #[derive(Clone, PartialEq, Eq, Hash)]
@@ -115,6 +130,9 @@ pub struct Nodes {
     by_inode: FxHashMap<InodeId, Vec<Arc<Node>>>,
     /// What the kernel was last told of each name.
     by_name: FxHashMap<Name, INodeNo>,
+    replaced: FxHashMap<Name, Instant>,
+    /// The tick of our last change to what lives on, and has no node any more.
+    forgotten_change_at: u64,
 }
 
 /// The same on every mount and at every time, as programs that remember inode numbers like it.
@@ -146,6 +164,15 @@ impl Nodes {
         self.by_inode.get(&inode).cloned().unwrap_or_default()
     }
 
+    /// Whether a stat that was asked for at that tick may lack a change of ours, or one that we have seen.
+    pub fn has_changed_since(&self, inode: InodeId, tick: u64) -> bool {
+        let has_changed = |node: &Arc<Node>| {
+            let state = node.state.lock();
+            state.changed_at.max(node.shared.names_changed_at()) > tick || (state.is_retired && state.asked_at > tick)
+        };
+        self.forgotten_change_at > tick || self.by_inode.get(&inode).into_iter().flatten().any(has_changed)
+    }
+
     /// The node for a stat that was asked for at that tick. It counts as told to the kernel. `None` if we must ask again.
     pub fn remember(&mut self, link: &Link, stat: Stat, asked_at: u64) -> Option<Arc<Node>> {
         let mut found = None;
@@ -155,15 +182,37 @@ impl Nodes {
                 continue;
             }
             match state.learn(&stat, asked_at) {
-                Verdict::Current => found = Some(node.clone()),
+                Verdict::Current => (found, state.looked_up) = (Some(node.clone()), Instant::now()),
                 Verdict::Unclear => return None,
                 Verdict::Outdated => {}
             }
+        }
+        if stat.kind == Kind::Dir && self.at(link).is_some_and(|before| before.inode != stat.inode) {
+            self.replaced.insert(link.key(), Instant::now());
         }
         let node = found.unwrap_or_else(|| self.add(stat, asked_at));
         self.keep(node.number);
         self.add_name(&node, link.clone());
         Some(node)
+    }
+
+    /// As `remember`, but no other lookup will give this node.
+    pub fn add_retired(&mut self, link: &Link, stat: Stat, asked_at: u64) -> Arc<Node> {
+        let node = self.add(stat, asked_at);
+        node.state.lock().is_retired = true;
+        self.keep(node.number);
+        node.names.lock().push(link.clone());
+        node
+    }
+
+    /// Whether another client has lately replaced the folder of this name. The kernel should then not keep the name, or a
+    /// call would waste its first try on it.
+    pub fn is_restless(&self, node: &Node) -> bool {
+        !self.replaced.is_empty() && node.names().iter().any(|link| self.replaced.contains_key(&link.key()))
+    }
+
+    pub fn forget_old_replacements(&mut self) {
+        self.replaced.retain(|_, at| at.elapsed() < RESTLESS_TIME);
     }
 
     fn add(&mut self, stat: Stat, asked_at: u64) -> Arc<Node> {
@@ -223,6 +272,8 @@ impl Nodes {
             return;
         }
         let (node, _) = known.remove();
+        let changed_at = Some(node.state.lock()).filter(|state| state.stat.links > 0).map_or(0, |it| it.changed_at);
+        self.forgotten_change_at = self.forgotten_change_at.max(changed_at);
         node.names().iter().for_each(|link| self.unindex(number, link));
         if let Entry::Occupied(mut others) = self.by_inode.entry(node.inode) {
             others.get_mut().retain(|other| other.number != number);

@@ -6,6 +6,7 @@
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
+use std::time::Instant;
 
 use bytes::Bytes;
 use fuser::{Errno, FileHandle, LockOwner};
@@ -129,61 +130,82 @@ impl Tree {
         reservation: Option<Reservation>,
     ) -> Result<Arc<OpenFile>> {
         let access = opening.access;
-        let pins = access.read && node.state.lock().reader().is_none();
-        let _turn = if pins { Some(node.shared.turn.lock().await) } else { None };
-        let files = if pins { tenant.files.consistent().await? } else { tenant.files.clone() };
-        let (asked_at, mut opened) = (self.tick(), self.open_in(files, tenant, node, access).await);
-        let older = {
-            let state = &mut *node.state.lock();
-            let is_usable = match &opened {
-                Ok((_, found)) => {
-                    state.learn(&found.stat, asked_at);
-                    !pins || state.is_version_of(&found.stat)
-                }
-                Err(fault) => *fault != FuseError::STALE,
-            };
-            // The lookup found this version, so the call may have it even if it has been replaced since.
-            let own = state.base.as_ref().filter(|base| base.tenant.number == tenant.number).map(|it| it.files.clone());
-            reservation.map(|reserved| reserved.files).or(own).filter(|_| !is_usable)
-        };
-        if let Some(older) = older {
-            opened = self.open_in(older, tenant, node, access).await;
+        loop {
+            let pins = access.read && node.state.lock().reader().is_none();
+            let _turn = if pins { Some(node.shared.turn.lock().await) } else { None };
+            let (grip, found) = self.open_version(tenant, node, access, pins, reservation.as_ref()).await?;
+            let mut state = node.state.lock();
+            if pins && state.base.as_ref().is_some_and(|base| base.stat.file_version() == found.stat.file_version()) {
+                // The same bytes, by a handle that may read them.
+                state.base = Some(Arc::new(found));
+            } else if pins && state.is_version_of(&found.stat) {
+                (state.base, state.spill) = (Some(Arc::new(found)), None);
+            } else if pins && state.reader().is_none() {
+                state.is_retired |= !state.has_layers();
+                return Err(FuseError::STALE);
+            } else if access.read && state.reader().is_none() {
+                // Its last reader has just left.
+                continue;
+            }
+            let file = self.new_file(node, grip, opening, false);
+            state.files.push(file.clone());
+            state.looked_up = Instant::now();
+            drop(state);
+            self.register(&file);
+            return Ok(file);
         }
-        let (grip, found) = opened?;
-        let mut state = node.state.lock();
-        if pins && state.base.as_ref().is_some_and(|base| base.stat.file_version() == found.stat.file_version()) {
-            // The same bytes, by a handle that may read them.
-            state.base = Some(Arc::new(found));
-        } else if pins && state.is_version_of(&found.stat) {
-            (state.base, state.spill) = (Some(Arc::new(found)), None);
-        } else if access.read && state.reader().is_none() {
-            state.is_retired |= pins && !state.has_layers();
-            return Err(FuseError::STALE);
-        }
-        let file = self.new_file(node, grip, opening, false);
-        state.files.push(file.clone());
-        drop(state);
-        self.register(&file);
-        Ok(file)
     }
 
-    /// The base is good only if `files` is a transaction.
-    async fn open_in(
+    /// The lookup found the node's version, so the call may have that even if it has been replaced since. The base is good
+    /// only if this `pins`.
+    async fn open_version(
         &self,
-        files: Files,
         tenant: &Arc<Tenant>,
         node: &Node,
         access: OpenAccess,
+        pins: bool,
+        reservation: Option<&Reservation>,
     ) -> Result<(Grip, Base)> {
         let rights = Rights { read: access.read, write: access.write, ..Rights::default() };
         let step = |path: &FsPath| {
-            let check = Op::CheckRights { path: path.clone(), rights };
-            vec![check, self.open_op(path, access, false), stat_op(path)]
+            vec![Op::CheckRights { path: path.clone(), rights }, self.open_op(path, access, false), stat_op(path)]
         };
-        let answers = answers_of(self.run_on(&files, tenant, node, step).await?.1)?;
-        let grip = self.grip_from(tenant, node.inode, &answers)?;
-        let base = self.base_from(files, &grip, last_stat(answers)?);
-        Ok((grip, base))
+        let opened = |files: Files, answers: Vec<Answer>| {
+            let grip = self.grip_from(tenant, node.inode, &answers)?;
+            let base = self.base_from(files, &grip, last_stat(answers)?);
+            Ok((grip, base))
+        };
+        let asked_at = self.tick();
+        let (mut files, mut answered);
+        let mut has_asked = false;
+        loop {
+            files = if pins { tenant.files.consistent().await? } else { tenant.files.clone() };
+            answered = self.run_on(&files, tenant, node, step).await;
+            // The session may have ended unnoticed, as it does when its user leaves a group.
+            if !pins || std::mem::replace(&mut has_asked, true) || !files.has_lost_its_session().await {
+                break;
+            }
+        }
+        let newest = answered.and_then(|(_, answered)| opened(files, answers_of(answered)?));
+        let older = {
+            let state = &mut *node.state.lock();
+            match &newest {
+                Ok((_, found)) => {
+                    state.learn(&found.stat, asked_at);
+                    if !pins || state.is_version_of(&found.stat) {
+                        return newest;
+                    }
+                }
+                Err(FuseError::STALE) => {}
+                Err(_) => return newest,
+            }
+            let own = state.base.as_ref().filter(|base| base.tenant.number == tenant.number && !self.is_transaction);
+            let own = own.map(|base| (base.files.clone(), base.path.clone()));
+            reservation.map(|reserved| (reserved.files.clone(), reserved.path.clone())).or(own)
+        };
+        let Some((files, path)) = older else { return newest };
+        let answers = files.run(step(&path)).await.map_err(FuseError::of_known_file)?;
+        opened(files, answers)
     }
 
     fn open_op(&self, path: &FsPath, access: OpenAccess, leases: bool) -> Op {

@@ -44,6 +44,12 @@ pub struct Mount {
 impl Mount {
     /// Serves `folder` on the caller's runtime, which must have several threads.
     pub async fn start(scope: Scope, folder: &Path) -> Result<Self> {
+        Self::start_trusting(scope, folder, Duration::ZERO).await
+    }
+
+    /// As `start`, but names and stats may lack others' commits of the last `max_age`. A transaction has no use for that.
+    pub async fn start_trusting(scope: Scope, folder: &Path, max_age: Duration) -> Result<Self> {
+        let max_age = if matches!(scope, Scope::Transaction(_)) { Duration::ZERO } else { max_age };
         let mut config = Config::default();
         if let Scope::AllUsers(_) = scope {
             let advice = "leave out --all-users to mount for yourself";
@@ -51,7 +57,7 @@ impl Mount {
             config.acl = SessionACL::All;
         }
         let folder = check_folder(folder).and_then(|()| Ok(folder.canonicalize()?))?;
-        let (tree, device) = (Arc::new(Tree::new(scope, folder.clone()).await?), Arc::new(OnceLock::new()));
+        let (tree, device) = (Arc::new(Tree::new(scope, folder.clone(), max_age).await?), Arc::new(OnceLock::new()));
         let kernel = Dispatch::new(KernelRequests::new(tree.clone()), device.clone());
         let (mut session, janitor) = tokio::task::block_in_place(|| mount(kernel, &folder, config))?;
         _ = device.set(session.as_fd().try_clone_to_owned()?);

@@ -58,9 +58,13 @@ pub struct State {
     /// As programs see it. `changed` is only as late as a stat has shown.
     pub stat: Stat,
     /// The tick at which the last stat was asked for, and that at which our own last change was answered.
-    asked_at: u64,
+    pub asked_at: u64,
     pub changed_at: u64,
     pub refreshed: Instant,
+    /// When a call by path last found it.
+    pub looked_up: Instant,
+    /// Until when its name and stat may be given unasked.
+    pub trusted_until: Instant,
     /// What the node holds, but for its layers.
     pub version: FileVersion,
     /// The commits that gave it its last versions, and one that may be under way.
@@ -110,6 +114,8 @@ impl State {
             asked_at,
             changed_at: 0,
             refreshed: Instant::now(),
+            looked_up: Instant::now(),
+            trusted_until: Instant::now(),
             lineage: VecDeque::new(),
             is_retired: false,
             is_diverged: false,

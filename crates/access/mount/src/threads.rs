@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 
 use fuser::{FileHandle, INodeNo};
 use pactfs_client::Files;
+use pactfs_types::FsPath;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
@@ -19,10 +20,21 @@ pub struct Reservation {
     pub node: INodeNo,
     pub tenant: usize,
     pub files: Files,
+    pub path: FsPath,
+}
+
+/// What a thread's lookups must do.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Try {
+    First,
+    /// Take a snapshot.
+    Second,
+    /// Also give a node of its own, which nobody can move on before it is opened. That is no use for writing in place.
+    SecondAlone,
 }
 
 enum Note {
-    Retrying(Option<Reservation>),
+    Retrying(Try, Option<Reservation>),
     /// The truncation of `O_TRUNC` comes next, and names no handle.
     Opened(FileHandle),
 }
@@ -32,31 +44,32 @@ enum Note {
 pub struct Threads(Mutex<FxHashMap<u32, (Note, Instant)>>);
 
 impl Threads {
-    pub fn note_stale(&self, thread: u32) {
-        self.0.lock().insert(thread, (Note::Retrying(None), Instant::now()));
+    pub fn note_stale(&self, thread: u32, next: Try) {
+        self.0.lock().insert(thread, (Note::Retrying(next, None), Instant::now()));
     }
 
     pub fn note_opened(&self, thread: u32, handle: FileHandle) {
         self.0.lock().insert(thread, (Note::Opened(handle), Instant::now()));
     }
 
-    /// Returns whether the thread is on its second try.
-    pub fn begin_lookup(&self, thread: u32) -> bool {
+    pub fn begin_lookup(&self, thread: u32) -> Try {
         let mut notes = self.0.lock();
-        let is_retrying = matches!(notes.get(&thread), Some((Note::Retrying(_), _)));
-        if !is_retrying {
-            notes.remove(&thread);
+        if let Some((Note::Retrying(next, _), _)) = notes.get(&thread) {
+            return *next;
         }
-        is_retrying
+        notes.remove(&thread);
+        Try::First
     }
 
     pub fn reserve(&self, thread: u32, reservation: Reservation) {
-        self.0.lock().entry(thread).and_modify(|(note, _)| *note = Note::Retrying(Some(reservation)));
+        if let Some((Note::Retrying(_, reserved), _)) = self.0.lock().get_mut(&thread) {
+            *reserved = Some(reservation);
+        }
     }
 
     /// For a request that comes at the end of a path. Gives what was reserved, if the thread was on its second try.
     pub fn end_path(&self, thread: u32) -> Option<Option<Reservation>> {
-        if let (Note::Retrying(reservation), _) = self.0.lock().remove(&thread)? { Some(reservation) } else { None }
+        if let (Note::Retrying(_, reservation), _) = self.0.lock().remove(&thread)? { Some(reservation) } else { None }
     }
 
     /// What the thread has opened for writing, if it has looked nothing up since.

@@ -23,6 +23,7 @@ use crate::layer::Buffers;
 use crate::nodes::{Link, Node, Nodes};
 use crate::opening::OpenFile;
 use crate::read_ahead::ReadAheadBudget;
+use crate::recall::Recall;
 use crate::state::bare_stat;
 use crate::tenants::{Tenant, Tenants};
 use crate::threads::Threads;
@@ -33,6 +34,9 @@ pub struct Tree {
     pub tenants: Tenants,
     pub is_transaction: bool,
     pub timeout: Duration,
+    /// For how long names and stats are trusted.
+    pub max_age: Duration,
+    pub recall: Mutex<Recall>,
     pub nodes: Mutex<Nodes>,
     /// Held for reading while a path from `nodes` is in use, and for writing while we move a folder.
     pub paths: RwLock<()>,
@@ -55,7 +59,7 @@ pub struct Tree {
 }
 
 impl Tree {
-    pub async fn new(scope: Scope, mounted_on: PathBuf) -> pactfs_types::Result<Self> {
+    pub async fn new(scope: Scope, mounted_on: PathBuf, max_age: Duration) -> pactfs_types::Result<Self> {
         let (root, timeout) = match &scope {
             Scope::Everyday(client) => (client.stat(&FsPath::root()).await?, client.timeout()),
             Scope::Transaction(files) => (files.stat(&FsPath::root()).await?, Options::default().timeout),
@@ -66,6 +70,8 @@ impl Tree {
             is_transaction: matches!(scope, Scope::Transaction(_)),
             tenants: Tenants::new(scope),
             timeout,
+            max_age,
+            recall: Mutex::default(),
             nodes: Mutex::new(Nodes::new(root)),
             paths: RwLock::default(),
             open_files: Mutex::default(),

@@ -177,10 +177,7 @@ pub enum Response {
     Prognoses(Vec<(u64, Prognosis)>),
 
     Leased(FileLease),
-    Occupied {
-        /// The holder's user and machine, in words.
-        by: String,
-    },
+    Occupied(Occupant),
     Standings(Vec<Standing>),
     /// `None` if nothing was.
     InTheWay(Option<Lock>),
@@ -199,6 +196,15 @@ pub struct FileLease {
     pub client: SessionId,
     /// The batch that gave it, so that none which has ended can stand again.
     pub since: Position,
+}
+
+/// Who has a lease that was not given.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Occupant {
+    /// Its user and machine, in words.
+    pub name: String,
+    /// Whether another client has a lock on the file, whose programs therefore take turns by themselves.
+    pub is_locked: bool,
 }
 
 impl FileLease {

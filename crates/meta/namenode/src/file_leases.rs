@@ -20,7 +20,7 @@ use futures::FutureExt;
 use futures::future::join_all;
 use pactfs_namespace::{Draft, ReadView, Transaction};
 use pactfs_replica::Deposed;
-use pactfs_types::coordinator::{FileLease, Refusal, Response, Standing};
+use pactfs_types::coordinator::{FileLease, Occupant, Refusal, Response, Standing};
 use pactfs_types::delegation::Warrant;
 use pactfs_types::op::{Op, WriteAt};
 use pactfs_types::ticket::Bearer;
@@ -223,7 +223,10 @@ impl Coordinator {
             if is_next.as_mut().now_or_never().is_none() {
                 match self.host.timeout(wait, self.unless_deposed(is_next)).await {
                     Ok(waited) => waited?,
-                    Err(_) => return Ok(Response::Occupied { by: self.describe_holder(inode) }),
+                    Err(_) => {
+                        let (name, is_locked) = (self.describe_holder(inode), self.is_locked_against(inode, &session));
+                        return Ok(Response::Occupied(Occupant { name, is_locked }));
+                    }
                 }
                 // Or a user who had queued many claims could keep a file long after he had lost that right.
                 self.check_may_write(&session, applicant, &path, inode).await?;

@@ -98,8 +98,9 @@ impl Coordinator {
         }
         self.check_ledger_room(&session.user, request.locks.len())?;
         let _permit = self.commit_admission.admit(applicant, &session.user.name).await?;
-        let set = move |this: &Self, draft: &mut Draft| this.replace_locks(draft, &session, handle.inode, request);
-        Ok(self.change_for(peer, move |this, draft| set(this, draft)).await??)
+        Ok(self
+            .change_for(peer, move |this, draft| this.replace_locks(draft, &session, handle.inode, request))
+            .await??)
     }
 
     fn replace_locks(
@@ -138,6 +139,11 @@ impl Coordinator {
         drop(table);
         self.charge_ledger(session, added);
         Ok(None)
+    }
+
+    pub(crate) fn is_locked_against(&self, file: InodeId, session: &Session) -> bool {
+        let table = self.file_locks.0.lock();
+        table.files.get(&file).into_iter().flatten().any(|(&id, list)| id != session.id && !list.row.locks.is_empty())
     }
 
     /// Removes the lists of sessions that have ended, which bind nobody any more, and those that have long been empty.

@@ -4,13 +4,15 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use pactfs_types::coordinator::{FileLease, Request, Response, Standing, Start};
+use pactfs_types::coordinator::{FileLease, Occupant, Request, Response, Standing, Start};
 use pactfs_types::delegation::Delegation;
 use pactfs_types::open_files::{Lock, SetLocks};
 use pactfs_types::{ErrorKind, FsPath, InodeId, Result};
 
+use super::backend::Backend;
 use super::change::Change;
 use super::client::Client;
+use super::files::Files;
 use crate::link::errors::unexpected;
 use crate::txn::login::Login;
 use crate::txn::owned::OwnedTxn;
@@ -29,14 +31,19 @@ impl Client {
 
     /// Has other clients' commits to this file's bytes wait. [Tend](Self::tend_leases) it often. If another still has it
     /// after `wait`, which must be less than the timeout, this gives who that is.
-    pub async fn take_lease(&self, path: &FsPath, inode: InodeId, wait: Duration) -> Result<Result<FileLease, String>> {
+    pub async fn take_lease(
+        &self,
+        path: &FsPath,
+        inode: InodeId,
+        wait: Duration,
+    ) -> Result<Result<FileLease, Occupant>> {
         loop {
             let (session, warrant) = (self.login.session().await?, self.login.warrant().cloned().map(Box::new));
             let wait_ms = u32::try_from(wait.as_millis()).unwrap_or(u32::MAX);
             let request = Request::TakeLease { session: session.id, path: path.clone(), inode, warrant, wait_ms };
             match self.request(&request).await {
                 Ok(Response::Leased(lease)) => return Ok(Ok(lease)),
-                Ok(Response::Occupied { by }) => return Ok(Err(by)),
+                Ok(Response::Occupied(occupant)) => return Ok(Err(occupant)),
                 Ok(_) => return Err(unexpected()),
                 Err(error) if error.kind == ErrorKind::Expired && session.has_expired().await => {}
                 Err(error) => return Err(error),
@@ -62,6 +69,13 @@ impl Client {
 
     pub async fn lock_holder(&self) -> Result<LockHolder> {
         Ok(LockHolder { client: self.clone(), session: self.login.session().await? })
+    }
+}
+
+impl Files {
+    /// Whether this is a transaction that has failed because its session had ended. Another would begin in a new one.
+    pub async fn has_lost_its_session(&self) -> bool {
+        matches!(&self.0, Backend::Owned(owner, _) if !owner.driver.is_open() && owner.session.has_expired().await)
     }
 }
 

@@ -1,6 +1,7 @@
 //! `mount`: the filesystem as a folder, for every day. `run --mount` is the same within one transaction.
 
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use clap::Args;
@@ -23,6 +24,12 @@ pub struct MountArgs {
     /// As root: serve every account of this machine, each with the rights of the user of the same name
     #[arg(long)]
     all_users: bool,
+    // Spares most requests for names and stats, which makes walking a tree several times as fast. Off, since a program
+    // could then miss a commit that it has been told of. Turn it on for software and other trees that seldom change. See
+    // journal/versioned-mount.md.
+    /// Trust names and stats for this long, such as 1s. They may then lack what others have committed in that time
+    #[arg(long, value_name = "TIME", value_parser = pactfs_types::units::parse_duration_or_seconds)]
+    max_age: Option<Duration>,
     /// An empty folder
     dir: PathBuf,
 }
@@ -46,7 +53,7 @@ impl MountArgs {
             let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
             let mut hangup = (!ignores_hangup()).then(|| signal(SignalKind::hangup())).transpose()?;
             let scope = if self.all_users { Scope::AllUsers } else { Scope::Everyday };
-            let mut mount = start(scope(client.clone()), &self.dir).await?;
+            let mut mount = start(scope(client.clone()), &self.dir, self.max_age.unwrap_or_default()).await?;
             output::note(format_args!("mounted on {}", self.dir.display()));
             tokio::select! {
                 () = mount.unmounted() => {}
@@ -73,9 +80,9 @@ fn ignores_hangup() -> bool {
 }
 
 /// Programs get only a number for an error, so the mount's own account of it goes to stderr.
-pub async fn start(scope: Scope, dir: &Path) -> Result<pactfs_mount::Mount> {
+pub async fn start(scope: Scope, dir: &Path, max_age: Duration) -> Result<pactfs_mount::Mount> {
     let to_stderr = tracing_subscriber::fmt::layer().with_writer(std::io::stderr).with_ansi(false);
     let warnings = Targets::new().with_target("pactfs_mount", Level::WARN);
     _ = tracing_subscriber::registry().with(to_stderr).with(warnings).try_init();
-    pactfs_mount::Mount::start(scope, dir).await
+    pactfs_mount::Mount::start_trusting(scope, dir, max_age).await
 }

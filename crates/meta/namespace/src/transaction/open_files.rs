@@ -48,7 +48,8 @@ impl Transaction {
         }
         self.check_not_misled(&place, file, Some(rights))?;
         let inode = self.read_inode(file)?;
-        if self.expected != Some(file) || !self.owns(&inode) {
+        // Whoever has just made a file may use it, whatever its mode.
+        if !(self.owns(&inode) && (self.expected == Some(file) || self.made(file))) {
             self.require(&inode, rights, path)?;
         }
         if leases && self.made(file) {

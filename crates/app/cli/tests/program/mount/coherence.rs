@@ -2,12 +2,13 @@
 
 use std::fs;
 use std::fs::File;
+use std::io::ErrorKind::StaleNetworkFileHandle;
 use std::io::{IoSlice, Read, Seek, SeekFrom, Write};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::time::SystemTime;
 
-use rustix::io::{ReadWriteFlags, pwritev2};
+use rustix::io::{Errno, ReadWriteFlags, pwritev2};
 use rustix::mm::{MapFlags, MsyncFlags, ProtFlags, mmap, msync, munmap};
 
 use super::everyday::check_during;
@@ -48,8 +49,12 @@ impl Mapping {
     }
 
     fn sync(&self) {
+        self.try_sync().unwrap();
+    }
+
+    fn try_sync(&self) -> Result<(), Errno> {
         // SAFETY: as above.
-        unsafe { msync(self.at(0).cast(), self.bytes, MsyncFlags::SYNC) }.unwrap();
+        unsafe { msync(self.at(0).cast(), self.bytes, MsyncFlags::SYNC) }
     }
 }
 
@@ -78,19 +83,20 @@ fn overwrite(path: &Path, offset: u64, data: &[u8]) {
 }
 
 #[test]
-fn a_write_at_the_end_goes_to_the_true_end() {
+fn a_write_at_the_end_goes_to_the_true_end_or_is_refused() {
     let Some(cluster) = cluster(&[]) else { return };
     let (here, there) = (Mounted::new(&cluster, "here"), Mounted::new(&cluster, "there"));
-    for appender in [&here, &there] {
+    for (appender, locks, lands) in [(&here, false, true), (&there, true, true), (&there, false, false)] {
         cluster.put("/f", b"first,");
         let mut file = File::options().read(true).write(true).open(here.path("f")).unwrap();
         file.set_modified(SystemTime::now()).unwrap();
-        let write_at_end = || {
-            append(&appender.path("f"), b"confirmed,");
-            file.seek(SeekFrom::End(0)).and_then(|_| file.write_all(b"mine")).and_then(|()| file.sync_all())
-        };
-        std::thread::scope(|scope| scope.spawn(write_at_end).join()).unwrap().unwrap();
-        assert_eq!(cluster.cat("/f"), b"first,confirmed,mine");
+        append(&appender.path("f"), b"confirmed,");
+        if locks {
+            file.lock().unwrap();
+        }
+        let written = file.seek(SeekFrom::End(0)).and_then(|_| file.write_all(b"mine")).and_then(|()| file.sync_all());
+        assert_eq!(written.map_err(|error| error.kind()), if lands { Ok(()) } else { Err(StaleNetworkFileHandle) });
+        assert_eq!(cluster.cat("/f"), if lands { &b"first,confirmed,mine"[..] } else { b"first,confirmed," });
     }
     cluster.put("/g", b"");
     let writers = [b"aa", b"bb"].map(|data| (File::options().write(true).open(here.path("g")).unwrap(), data));
@@ -112,15 +118,9 @@ fn a_store_through_a_mapping_undoes_no_other_write_to_its_page() {
     second.store(1, b'B').sync();
     assert_eq!(cluster.cat("/f"), b"AB..more");
 
-    // Each page is dirty before the other's commit, and written back after it.
-    let theirs = Mapping::new(&there.path("f"), 4, true);
-    for byte in b'a'..=b'j' {
-        first.store(0, byte).store(3, byte);
-        theirs.store(1, byte).sync();
-        overwrite(&there.path("f"), 2, &[byte]);
-        first.sync();
-        assert_eq!(cluster.cat("/f"), [&[byte; 4], &b"more"[..]].concat());
-    }
+    overwrite(&there.path("f"), 2, b"C");
+    assert_eq!(first.store(3, b'D').try_sync(), Err(Errno::STALE));
+    assert_eq!(cluster.cat("/f"), b"ABC.more");
 }
 
 #[test]
@@ -154,24 +154,27 @@ fn writes_survive_beside_a_program_that_keeps_storing_to_their_page() {
     assert_eq!(cluster.cat("/f")[1..=100], [b'X'; 100]);
 }
 
-/// The polling that shows such changes is all that happens here: nobody asks the mount for a stat.
+/// The polling that shows the append is all that happens here: nobody asks the mount for a stat.
 #[test]
-fn mappings_and_sendfile_follow_commits() {
+fn mappings_and_sendfile_share_their_mounts_writes_and_follow_only_appends_of_others() {
     let Some(cluster) = cluster(&[]) else { return };
     let (here, there) = (Mounted::new(&cluster, "here"), Mounted::new(&cluster, "there"));
     cluster.put("/f", b"old");
-    let (writer, reader) = (Mapping::new(&here.path("f"), 3, true), Mapping::new(&here.path("f"), 3, false));
+    let (writer, reader) = (Mapping::new(&here.path("f"), 3, true), Mapping::new(&here.path("f"), 5, false));
     writer.store(0, b'A');
     assert_eq!(reader.load(0), b'A');
     writer.sync();
+    drop(writer);
     let sender = File::open(here.path("f")).unwrap();
     assert_eq!(sent(&sender, 0, 9), b"Ald");
-    overwrite(&there.path("f"), 1, b"B");
-    eventually("the mapping has followed", || reader.load(1) == b'B');
+    fs::set_permissions(here.path("f"), fs::metadata(here.path("f")).unwrap().permissions()).unwrap();
     append(&there.path("f"), b"er");
-    eventually("sendfile has followed", || sent(&sender, 0, 9) == b"ABder");
-    fs::write(here.path("f"), "").unwrap();
-    assert_eq!(sent(&sender, 0, 9), b"");
+    eventually("sendfile has followed", || sent(&sender, 0, 9) == b"Alder");
+    assert_eq!(reader.load(4), b'r');
+    overwrite(&there.path("f"), 1, b"B");
+    append(&there.path("f"), b"!");
+    assert_eq!(fs::read(here.path("f")).unwrap(), b"ABder!");
+    assert_eq!((sender.metadata().unwrap().len(), sent(&sender, 0, 9), reader.load(1)), (5, b"Alder".to_vec(), b'l'));
 }
 
 #[test]
@@ -179,18 +182,16 @@ fn a_file_that_is_cut_and_grows_again_is_sent_without_zeros() {
     let Some(cluster) = cluster(&[]) else { return };
     let (here, there) = (Mounted::new(&cluster, "here"), Mounted::new(&cluster, "there"));
     for first_size in [1 << 20, 3] {
-        cluster.put("/f", &vec![b'b'; first_size]);
-        let mut file = File::options().read(true).write(true).open(here.path("f")).unwrap();
+        cluster.put("/f", &vec![b'a'; first_size]);
+        let earlier = File::open(here.path("f")).unwrap();
         fs::write(there.path("f"), "bbb").unwrap();
-        eventually("it has been cut", || file.read_at(&mut [0; 9], 0).unwrap() == 3);
+        let mut file = File::open(here.path("f")).unwrap();
         assert_eq!(sent(&file, 0, 3), b"bbb");
-        if first_size == 3 {
-            file.set_len(3).unwrap();
-        }
         append(&there.path("f"), b"ccc");
         assert_eq!(file.metadata().unwrap().len(), 6);
         assert_eq!(sent(&file, 0, 9), b"bbbccc");
         assert_eq!(file.seek(SeekFrom::End(0)).unwrap(), 6);
+        assert!(sent(&earlier, 0, 2 << 20) == vec![b'a'; first_size]);
     }
 }
 
@@ -208,15 +209,16 @@ fn one_who_only_reads_makes_no_writer_fail() {
 
 /// The mount once went by size and time, and could pair a snapshot's bytes with a later commit's time.
 #[test]
-fn an_open_file_follows_a_change_that_keeps_its_size_and_time() {
+fn a_change_that_keeps_size_and_time_is_seen_by_the_next_open_and_by_no_earlier_one() {
     let Some(cluster) = cluster(&[]) else { return };
     let (here, there) = (Mounted::new(&cluster, "here"), Mounted::new(&cluster, "there"));
-    cluster.put("/f", b"old");
-    let (open, mut read) = (File::open(here.path("f")).unwrap(), [0; 3]);
-    let time = open.metadata().unwrap().modified().unwrap();
-    overwrite(&there.path("f"), 0, b"new");
-    File::open(there.path("f")).unwrap().set_modified(time).unwrap();
-    assert_eq!(open.metadata().unwrap().modified().unwrap(), time);
-    open.read_exact_at(&mut read, 0).unwrap();
-    assert_eq!(&read, b"new");
+    for is_cached in [false, true] {
+        cluster.put("/f", b"old");
+        let open = File::open(here.path("f")).unwrap();
+        let time = open.metadata().unwrap().modified().unwrap();
+        assert!(!is_cached || sent(&open, 0, 9) == b"old");
+        overwrite(&there.path("f"), 0, b"new");
+        File::open(there.path("f")).unwrap().set_modified(time).unwrap();
+        assert_eq!((fs::read(here.path("f")).unwrap(), sent(&open, 0, 9)), (b"new".to_vec(), b"old".to_vec()));
+    }
 }

@@ -2,7 +2,7 @@
 
 use pactfs_types::Role;
 
-use super::{Mounted, cluster, python, tracing_cluster};
+use super::{Mounted, cluster, python};
 use crate::namenode_disks::SmallDisks;
 use crate::support::{Cluster, can_mount, eventually, small};
 
@@ -70,25 +70,35 @@ fn a_mount_waits_for_room_on_the_namenodes() {
 }
 
 #[test]
-fn until_a_writer_knows_that_its_writes_are_lost_nobody_is_shown_the_file_without_them() {
+fn writes_that_full_namenodes_refuse_are_still_shown_and_commit_once_there_is_room() {
     let Some(SmallDisks(cluster)) = &can_mount().then(|| SmallDisks::new(small())).flatten() else { return };
     let _mounted = Mounted::with_flags(cluster, "mount", &["--timeout", "5s"]);
     cluster.put("/f", b"old");
     cluster.sh("touch mount/session");
     fill_namenodes(cluster);
     let program = r#"
-        def attempt(call):
-            try:
-                return call()
-            except OSError as error:
-                return errno.errorcode[error.errno]
+        import glob
         writer, reader = os.open("mount/f", os.O_WRONLY), os.open("mount/f", os.O_RDONLY)
         os.write(writer, b"newer")
-        print(attempt(lambda: os.read(reader, 9)), attempt(lambda: os.fstat(writer).st_size))
-        subprocess.run("rm cluster/nn?/ballast", shell=True, check=True)
-        print(attempt(lambda: open("mount/f").read()), attempt(lambda: os.rename("mount/f", "mount/g")))
-        print(attempt(lambda: os.ftruncate(writer, 1)), attempt(lambda: open("mount/f").read()))"#;
-    assert_eq!(cluster.sh(&python(cluster, program)), "ENOSPC ENOSPC\nENOSPC ENOSPC\nENOSPC old\n");
+        print(attempt(os.fsync, writer), attempt(os.rename, "mount/f", "mount/g"))
+        print(os.read(reader, 9), os.fstat(writer).st_size, open("mount/f").read())
+        [os.unlink(ballast) for ballast in glob.glob("cluster/nn?/ballast")]
+        os.fsync(writer)"#;
+    assert_eq!(cluster.sh(&python(cluster, program)), "ENOSPC ENOSPC\nb'newer' 5 newer\n");
+    assert_eq!(cluster.cat("/f"), b"newer");
+}
+
+#[test]
+fn until_its_writer_knows_of_a_loss_a_file_cannot_be_put_in_place() {
+    let Some(cluster) = cluster(&["python3"]) else { return };
+    let _mounted = Mounted::new(&cluster, "mount");
+    cluster.sh("touch mount/draft; pactfs quota set --user admin --bytes 1");
+    let program = r#"
+        writer = os.open("mount/draft", os.O_WRONLY)
+        os.write(writer, b"newer")
+        print(attempt(os.close, os.dup(writer)), attempt(os.rename, "mount/draft", "mount/final"))
+        print(attempt(os.write, writer, b"!"), attempt(os.fsync, writer), os.listdir("mount"))"#;
+    assert_eq!(cluster.sh(&python(&cluster, program)), "EDQUOT EDQUOT\nEDQUOT EDQUOT ['draft']\n");
 }
 
 #[test]
@@ -115,16 +125,16 @@ fn a_mount_that_is_stopped_in_an_outage_waits_for_all_its_files_at_once() {
 }
 
 #[test]
-fn a_write_with_flags_of_its_own_goes_where_they_say() {
-    let Some(cluster) = tracing_cluster() else { return };
+fn a_write_with_flags_of_its_own_goes_where_they_say_or_is_refused() {
+    let Some(cluster) = cluster(&["python3"]) else { return };
     let _mounted = Mounted::new(&cluster, "mount");
     cluster.put("/log", b"first,");
     let program = r#"
         log, RWF_NOAPPEND = os.open("mount/log", os.O_WRONLY), 0x20
-        for _ in range(2):
-            os.system("printf other, | pactfs write --append /log")
-            os.pwritev(log, [b"mine,"], 0, os.RWF_APPEND)
-            os.fsync(log)
+        os.pwritev(log, [b"mine,"], 0, os.RWF_APPEND)
+        # It waits until this mount's writer has been idle for long enough.
+        os.system("printf other, | pactfs write --append /log")
+        assert attempt(os.pwritev, log, [b"late,"], 0, os.RWF_APPEND) == "ESTALE"
         log = os.open("mount/log", os.O_WRONLY | os.O_APPEND)
         try:
             os.pwritev(log, [b"F"], 0, RWF_NOAPPEND)
@@ -133,63 +143,102 @@ fn a_write_with_flags_of_its_own_goes_where_they_say() {
             os.system("printf F | pactfs write --offset 0 /log")
         os.close(log)"#;
     cluster.sh(&python(&cluster, program));
-    assert_eq!(cluster.sh("pactfs cat /log"), "First,other,mine,other,mine,");
+    assert_eq!(cluster.sh("pactfs cat /log"), "First,mine,other,");
 }
 
-/// The read takes longer to fail than writes wait to be committed, so that too has been tried by its second failure.
+/// Each fsync leaves a commit in doubt. The append must land once.
 #[test]
-fn an_outage_costs_an_idle_writer_nothing_and_its_readers_only_that_time() {
+fn an_outage_costs_a_writer_nothing_and_its_readers_only_that_time() {
     let Some(cluster) = cluster(&["python3"]) else { return };
-    let _mounted = Mounted::with_flags(&cluster, "mount", &["--timeout", "10s"]);
-    cluster.put("/f", b"old");
+    let _mounted = Mounted::with_flags(&cluster, "mount", &["--timeout", "3s"]);
     let program = r#"
         import signal
-        def read():
-            try:
-                return os.pread(reader, 9, 0)
-            except OSError as error:
-                assert error.errno == errno.EIO
         def until(holds):
             deadline = time.monotonic() + 60
             while not holds():
                 assert time.monotonic() < deadline
                 time.sleep(0.1)
-        writer, reader = os.open("mount/f", os.O_WRONLY), os.open("mount/f", os.O_RDONLY)
+        writer, appender = os.open("mount/f", os.O_WRONLY), os.open("mount/log", os.O_WRONLY | os.O_APPEND)
+        reader, unread = os.open("mount/f", os.O_RDONLY), os.open("mount/unread", os.O_RDONLY)
         os.write(writer, b"new")
+        os.write(appender, b"new")
         try:
-            [os.kill(int(namenode), signal.SIGSTOP) for namenode in sys.argv[1:]]
-            [until(lambda: read() is None) for _ in range(2)]
+            [os.kill(int(node), signal.SIGSTOP) for node in sys.argv[1:]]
+            print(attempt(os.fsync, writer), attempt(os.fsync, appender), attempt(os.pread, unread, 3, 0))
+            print(os.pread(reader, 3, 0))
         finally:
-            [os.kill(int(namenode), signal.SIGCONT) for namenode in sys.argv[1:]]
-        until(lambda: read() == b"new")
-        os.close(writer)"#;
-    let namenodes = ["nn1", "nn2", "nn3"].map(|name| cluster.node(name).unwrap().pid.unwrap().to_string()).join(" ");
-    cluster.sh(&format!("{} {namenodes}", python(&cluster, program)));
-    assert_eq!(cluster.cat("/f"), b"new");
+            [os.kill(int(node), signal.SIGCONT) for node in sys.argv[1:]]
+        until(lambda: attempt(os.pread, unread, 3, 0) == b"old")
+        until(lambda: attempt(os.fsync, writer) is attempt(os.fsync, appender) is None)"#;
+    for role in [Role::Namenode, Role::Datanode] {
+        ["/f", "/log", "/unread"].into_iter().for_each(|file| cluster.put(file, b"old"));
+        let nodes = cluster.ps().into_iter().filter(|node| node.role == role);
+        let nodes = Vec::from_iter(nodes.map(|node| node.pid.unwrap().to_string())).join(" ");
+        assert_eq!(cluster.sh(&format!("{} {nodes}", python(&cluster, program))), "EIO EIO EIO\nb'new'\n");
+        assert_eq!(cluster.sh("pactfs cat /f /log"), "newoldnew");
+    }
 }
 
-/// To close a copy of the descriptor loses the writes, and does not count as being told.
+/// Its program may have done something else about them.
 #[test]
-fn after_a_loss_others_wait_for_the_writer_to_close() {
+fn writes_whose_close_has_failed_never_commit_later() {
     let Some(cluster) = cluster(&["python3"]) else { return };
-    let _mounted = Mounted::with_flags(&cluster, "mount", &["--timeout", "10s"]);
+    let _mounted = Mounted::with_flags(&cluster, "mount", &["--timeout", "3s"]);
     cluster.put("/f", b"old");
     let program = r#"
-        import concurrent.futures, contextlib
-        writer, reader = os.open("mount/f", os.O_WRONLY), os.open("mount/f", os.O_RDONLY)
+        writer = os.open("mount/f", os.O_WRONLY)
         [os.kill(int(datanode), 9) for datanode in sys.argv[1:]]
         os.write(writer, b"newer")
-        with contextlib.suppress(OSError):
-            os.close(os.dup(writer))
-            sys.exit("nothing was lost")
-        looks = [lambda: os.fstat(reader), lambda: os.fstat(os.open("mount/f", os.O_RDONLY))]
-        looks = [concurrent.futures.ThreadPoolExecutor().submit(look) for look in looks]
-        # If they have yet to begin, the test proves less but still passes.
-        concurrent.futures.wait(looks, 1)
-        with contextlib.suppress(OSError):
-            os.close(writer)
-        print([look.result().st_size for look in looks])"#;
-    let datanodes = cluster.ps().into_iter().filter(|node| node.role == Role::Datanode);
-    let datanodes = Vec::from_iter(datanodes.map(|node| node.pid.unwrap().to_string())).join(" ");
-    assert_eq!(cluster.sh(&format!("{} {datanodes}", python(&cluster, program))), "[3, 3]\n");
+        print(attempt(os.close, writer))"#;
+    let datanodes = Vec::from_iter(cluster.ps().into_iter().filter(|node| node.role == Role::Datanode));
+    let processes = Vec::from_iter(datanodes.iter().map(|node| node.pid.unwrap().to_string())).join(" ");
+    assert_eq!(cluster.sh(&format!("{} {processes}", python(&cluster, program))), "EIO\n");
+    eventually("it is shown without them", || cluster.sh("stat -c %s mount/f") == "3\n");
+    datanodes.iter().for_each(|node| cluster.start(&node.name).unwrap());
+    cluster.wait_until_ready().unwrap();
+    assert_eq!(cluster.sh("pactfs cat /f; cat mount/f"), "oldold");
+}
+
+#[test]
+fn a_mount_that_was_paused_past_its_session_loses_only_what_another_has_written_meanwhile() {
+    let Some(cluster) = cluster(&["python3"]) else { return };
+    let mounted = [Mounted::new(&cluster, "here"), Mounted::with_flags(&cluster, "there", &["--timeout", "300s"])];
+    ["/kept", "/lost", "/locked", "/unread"].into_iter().for_each(|file| cluster.put(file, b"old"));
+    let program = r#"
+        import signal
+        files = [os.open(f"here/{name}", os.O_WRONLY) for name in ("kept", "lost", "locked")]
+        unread = os.open("here/unread", os.O_RDONLY)
+        fcntl.flock(files[2], fcntl.LOCK_EX)
+        [os.write(file, b"new") for file in files]
+        os.kill(int(sys.argv[1]), signal.SIGSTOP)
+        try:
+            with open("there/locked") as locked, open("there/lost", "w") as lost:
+                fcntl.flock(locked, fcntl.LOCK_EX)
+                lost.write("theirs")
+        finally:
+            os.kill(int(sys.argv[1]), signal.SIGCONT)
+        print(*[attempt(os.fsync, file) for file in files], os.read(unread, 9))"#;
+    let said = cluster.sh(&format!("{} {}", python(&cluster, program), mounted[0].process.id()));
+    assert_eq!(said, "None ESTALE EIO b'old'\n");
+    assert_eq!(cluster.sh("pactfs cat /kept /lost /locked"), "newtheirsold");
+}
+
+/// Together they are four times what the mount may hold.
+#[test]
+fn all_files_that_are_being_written_share_one_bound_on_memory() {
+    let shape = pactfs_cluster::ClusterShape {
+        layout: pactfs_types::config::Layout { block_bytes: 64 << 20, copies: 3 },
+        ..small()
+    };
+    let Some(cluster) = super::cluster_with(shape, &["python3"]) else { return };
+    let mounted = Mounted::new(&cluster, "mount");
+    let program = r#"
+        chunk, files = os.urandom(1 << 16), [open(f"mount/{name}", "wa"[name % 2] + "b", 0) for name in range(64)]
+        for _ in range(256):
+            [file.write(chunk) for file in files]
+        [file.close() for file in files]
+        assert all(subprocess.check_output(["pactfs", "cat", f"/{name}"]) == chunk * 256 for name in (0, 63))"#;
+    cluster.sh(&python(&cluster, program));
+    let peak_mib = crate::support::peak_memory_mib(mounted.process.id()).unwrap();
+    assert!(peak_mib < 900, "{peak_mib} MiB");
 }

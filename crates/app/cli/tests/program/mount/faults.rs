@@ -11,7 +11,7 @@ use pactfs_cluster::ClusterShape;
 use pactfs_types::Role;
 use rustix::process::Signal;
 
-use super::{Mounted, cluster, cluster_with, has_mounts, python, skip};
+use super::{Mounted, cluster, cluster_with, has_mounts, python};
 use crate::support::{Cluster, eventually, random_bytes, small};
 
 fn coordinator(cluster: &Cluster) -> String {
@@ -79,14 +79,15 @@ fn a_mounted_transaction_survives_a_failover() {
 }
 
 #[test]
-fn fsync_fails_if_the_cluster_is_gone() {
+fn fsync_fails_if_the_cluster_is_gone_and_succeeds_only_once_the_bytes_are_safe() {
     let Some(cluster) = cluster(&[]) else { return };
     let mounted = Mounted::with_flags(&cluster, "mount", &["--timeout", "5s"]);
     let mut file = File::create(mounted.path("f")).unwrap();
     cluster.down().unwrap();
-    assert!(file.write_all(b"lost").and_then(|()| file.sync_all()).is_err());
+    assert!(file.write_all(b"kept").and_then(|()| file.sync_all()).is_err());
     cluster.up().unwrap();
-    assert!(file.sync_all().is_err(), "a second fsync must not say that the lost bytes are safe");
+    eventually("they have been sent again", || file.sync_all().is_ok());
+    assert_eq!(cluster.cat("/f"), b"kept");
     fs::write(mounted.path("f"), "saved").unwrap();
     assert_eq!(cluster.cat("/f"), b"saved");
 }
@@ -128,24 +129,23 @@ fn a_hangup_ends_a_mount_with_its_writes_committed_unless_it_was_told_to_ignore_
     assert_eq!(fs::read(immune.path("f")).unwrap(), b"new");
 }
 
-/// Its thread that drops a page waited for a read of that page, and so kept open the connection whose end would fail it.
+/// Its door waits for a write, which waits for a read, and must not keep open the connection whose end would fail that.
 #[test]
-fn a_mount_that_is_killed_while_it_mends_a_page_dies() {
+fn a_mount_that_is_killed_while_its_door_waits_dies() {
     let Some(cluster) = cluster(&[]) else { return };
     let mut mounted = Mounted::new(&cluster, "mount");
-    let lists_connections = fs::read_dir("/sys/fs/fuse/connections").is_ok_and(|mut found| found.next().is_some());
-    if !lists_connections && !rustix::process::geteuid().is_root() {
-        return skip("only root can abort a connection here");
-    }
     cluster.put("/f", b"old");
-    let (reading, writing) = (File::open(mounted.path("f")), File::options().write(true).open(mounted.path("f")));
+    let (reading, writing) =
+        (File::open(mounted.path("f")), File::options().read(true).write(true).open(mounted.path("f")));
     for datanode in cluster.ps().into_iter().filter(|node| node.role == Role::Datanode) {
         cluster.pause(&datanode.name).unwrap();
     }
     // Nothing shows when each has got stuck. If one is late, the test proves less but still passes.
     std::thread::spawn(|| rustix::fs::sendfile(tempfile::tempfile().unwrap(), reading.unwrap(), None, 3));
     std::thread::sleep(Duration::from_millis(200));
-    std::thread::spawn(|| writing.unwrap().write_all_at(b"new", 1 << 20));
+    std::thread::spawn(|| writing.unwrap().write_all_at(b"new", 1));
+    std::thread::sleep(Duration::from_millis(200));
+    mounted.signal(Signal::TERM);
     std::thread::sleep(Duration::from_millis(200));
     mounted.signal(Signal::KILL);
     eventually("it has died", || mounted.process.try_wait().unwrap().is_some());

@@ -5,7 +5,6 @@ use std::io::{Seek, SeekFrom, Write};
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use rustix::fs::{AtFlags, StatxFlags, statx};
 use rustix::mm::{MapFlags, ProtFlags, mmap, munmap};
 
 use super::everyday::check_during;
@@ -168,7 +167,8 @@ fn sendfile_sees_the_growth_of_a_file_that_has_had_no_pages() {
     let mounted = Mounted::new(&cluster, "mount");
     cluster.put("/d/f", b"old");
     let (file, copy) = (File::open(mounted.path("d/f")).unwrap(), tempfile::tempfile().unwrap());
-    let moved = File::create_new(mounted.path("d/g")).unwrap();
+    cluster.put("/d/g", b"");
+    let moved = File::open(mounted.path("d/g")).unwrap();
     cluster.sh("printf new | pactfs write --append /d/f");
     eventually("it is sent", || rustix::fs::sendfile(&copy, &file, Some(&mut 3), 9) == Ok(3));
     drop(file);
@@ -177,14 +177,17 @@ fn sendfile_sees_the_growth_of_a_file_that_has_had_no_pages() {
 }
 
 #[test]
-fn the_kernel_learns_where_an_appender_will_write() {
+fn an_appender_that_has_missed_anothers_append_writes_after_it() {
     let Some(cluster) = cluster(&[]) else { return };
     let mounted = Mounted::new(&cluster, "mount");
     cluster.put("/f", b"old");
     let mut file = File::options().append(true).open(mounted.path("f")).unwrap();
-    cluster.sh("printf other | pactfs write --append /f");
-    let unasked = || statx(&file, "", AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC, StatxFlags::SIZE).unwrap();
-    eventually("it has the size", || unasked().stx_size == 8);
-    file.write_all(b"!").unwrap();
-    assert_eq!(file.stream_position().unwrap(), 9);
+    for _ in 0..2 {
+        cluster.sh("printf other | pactfs write --append /f");
+        file.write_all(b"!").and_then(|()| file.sync_all()).unwrap();
+    }
+    assert_eq!(
+        (cluster.cat("/f"), fs::read(mounted.path("f")).unwrap()),
+        (b"oldother!other!".into(), b"oldother!other!".into())
+    );
 }

@@ -29,7 +29,6 @@ struct Rival {
 enum Due {
     ChangedSince(Position),
     Holds(u8),
-    IsAsLongAs(u64),
 }
 
 impl Rival {
@@ -39,7 +38,6 @@ impl Rival {
         let is_due = match due {
             Due::ChangedSince(since) => self.client.stat(&path("/f")).await.unwrap().changed > since,
             Due::Holds(byte) => self.client.read_range(&path("/f"), 0, TO_THE_END).await.unwrap().contains(&byte),
-            Due::IsAsLongAs(size) => self.client.stat(&path("/f")).await.unwrap().size >= size,
         };
         if is_due {
             self.client.run(vec![op]).await.unwrap();
@@ -110,17 +108,20 @@ async fn mount_with_rival(cluster: &Cluster, appends: bool) -> (Mount, Arc<Rival
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn readers_of_a_renamed_file_find_an_append_where_it_has_landed() {
+async fn an_append_lands_once_in_a_file_that_others_append_to_and_rename_and_its_reader_keeps_its_version() {
     let Some(cluster) = block_in_place(|| cluster(&["python3"])) else { return };
     let (_mount, rival) = mount_with_rival(&cluster, true).await;
     block_in_place(|| cluster.put("/f", b"old"));
     *rival.plan.lock().await = Some((Due::Holds(b'!'), Op::Rename { from: path("/f"), to: path("/g"), replace: true }));
     let program = "
         file = os.open('mount/f', os.O_RDWR | os.O_APPEND)
+        before = os.pread(file, 1 << 20, 0)
         os.write(file, b'!')
         os.fsync(file)
-        print(os.pread(file, 1 << 20, 0).decode(), end='')";
-    block_in_place(|| assert_eq!(cluster.sh(&python(&cluster, program)), cluster.sh("pactfs cat /g")));
+        assert os.pread(file, 1 << 20, 0) == before + b'!'
+        print(before.decode(), end='')";
+    let (before, saved) = block_in_place(|| (cluster.sh(&python(&cluster, program)), cluster.sh("pactfs cat /g")));
+    assert!(saved.starts_with(&before) && saved.replace('.', "") == "old!", "{before}, and then {saved}");
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -155,28 +156,23 @@ async fn readers_keep_what_their_mount_has_committed_just_before_the_file_goes()
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn readers_of_a_removed_file_find_no_hole_where_another_had_written() {
+async fn a_writer_that_has_missed_an_append_is_refused_and_finds_no_hole_where_that_is() {
     let Some(cluster) = block_in_place(|| cluster(&["python3"])) else { return };
-    let (_mount, rival) = mount_with_rival(&cluster, false).await;
-    for (change, expected) in [("os.pwrite(file, b'!', 6)", "oldnew!"), ("os.ftruncate(file, 7)", "oldnew\0")] {
+    let _mount = mount_with_rival(&cluster, false).await;
+    for change in ["os.pwrite, file, b'!', 6", "os.ftruncate, file, 7"] {
         block_in_place(|| cluster.put("/f", b"old"));
-        *rival.plan.lock().await = Some((Due::IsAsLongAs(7), Op::Remove { path: path("/f"), what: Removal::File }));
         let program = format!(
             "
         file = os.open('mount/f', os.O_RDWR)
         subprocess.run(['pactfs', 'write', '--append', '/f'], input=b'new', check=True)
-        {change}
-        os.fsync(file)
-        assert not os.path.exists('mount/f')
-        print(os.pread(file, 9, 0).decode(), end='')"
+        print(attempt({change}), os.pread(file, 9, 0), open('mount/f').read())"
         );
-        assert_eq!(block_in_place(|| cluster.sh(&python(&cluster, &program))), expected);
+        assert_eq!(block_in_place(|| cluster.sh(&python(&cluster, &program))), "ESTALE b'old' oldnew\n");
     }
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn nor_if_the_coordinator_was_slow_to_tell_of_that() {
-    const SLOWNESS: std::time::Duration = std::time::Duration::from_secs(3);
+async fn so_is_one_whose_lease_was_broken_while_it_heard_nothing() {
     let Some(cluster) = block_in_place(|| cluster(&["python3"])) else { return };
     let (_mount, rival) = mount_with_rival(&cluster, false).await;
     block_in_place(|| cluster.put("/f", b"old"));
@@ -185,22 +181,17 @@ async fn nor_if_the_coordinator_was_slow_to_tell_of_that() {
         os.mkdir('opened')
         while not os.path.exists('appended'):
             time.sleep(0.01)
-        os.pwrite(file, b'!', 6)
-        os.fsync(file)
-        assert not os.path.exists('mount/f')
-        print(os.pread(file, 9, 0).decode(), end='')";
+        print(attempt(lambda: (os.pwrite(file, b'!', 6), os.fsync(file))), open('mount/f').read(), end='')";
     let scratch = cluster.scratch().to_owned();
     let delaying = tokio::spawn(async move {
         block_in_place(|| crate::support::eventually("it is open", || scratch.join("opened").exists()));
         // The mount gets no answer while this is held.
-        let mut plan = rival.plan.lock().await;
-        *plan = Some((Due::IsAsLongAs(7), Op::Remove { path: path("/f"), what: Removal::File }));
+        let _plan = rival.plan.lock().await;
         let mut change = rival.client.change().await.unwrap();
         change.write(&path("/f"), WriteAt::End, "new".into()).await.unwrap();
         change.apply().await.unwrap();
         std::fs::create_dir(scratch.join("appended")).unwrap();
-        tokio::time::sleep(SLOWNESS).await;
     });
-    assert_eq!(block_in_place(|| cluster.sh(&python(&cluster, program))), "oldnew!");
+    assert_eq!(block_in_place(|| cluster.sh(&python(&cluster, program))), "ESTALE oldnew");
     delaying.await.unwrap();
 }

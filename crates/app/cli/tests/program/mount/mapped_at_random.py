@@ -1,6 +1,6 @@
 """Several processes on each mount store, write and read at random in the same few pages, and check a plain model.
 
-Each takes a lock of the local machine on a slot of four bytes, so that there is one right answer. Nobody calls `fstat`, and the
+Each takes a lock on the file through its own mount, so that there is one right answer. Nobody calls `fstat`, and the
 bytes are drawn from two letters, so most stores put back something that another has overwritten, or change nothing. No call may fail.
 Usage: mapped_at_random.py CALLS MOUNT...
 """
@@ -11,7 +11,6 @@ import mmap
 import os
 import random
 import sys
-import tempfile
 import traceback
 
 CALLS, MOUNTS = int(sys.argv[1]), sys.argv[2:]
@@ -73,11 +72,11 @@ def work(mount):
     os.mkdir(names[0])
     for _ in range(CALLS):
         number, slot = draw.randrange(FILES), draw.randrange(len(PLACES))
-        fcntl.lockf(locks, fcntl.LOCK_EX, 1, number * len(PLACES) + slot)
+        fcntl.flock(mapped[number].file, fcntl.LOCK_EX)
         call(draw, mapped[number], models[number], PLACES[slot])
-        fcntl.lockf(locks, fcntl.LOCK_UN)
+        fcntl.flock(mapped[number].file, fcntl.LOCK_UN)
         if (choice := draw.random()) < 0.1:
-            # A rename stops all that uses a name on its mount.
+            # A folder's rename stops all that uses a name on its mount.
             os.rename(*names)
             names.reverse()
         elif choice < 0.15:
@@ -87,7 +86,7 @@ def work(mount):
             os.posix_fadvise(mapped[number].file, 0, 0, os.POSIX_FADV_DONTNEED)
 
 
-locks, models = tempfile.TemporaryFile(), [mmap.mmap(-1, 3 * PAGE) for _ in range(FILES)]
+models = [mmap.mmap(-1, 3 * PAGE) for _ in range(FILES)]
 for number, model in enumerate(models):
     model[:FIRST_SIZE] = b"A" * FIRST_SIZE
     with open(f"{MOUNTS[0]}/f{number}", "wb") as file:

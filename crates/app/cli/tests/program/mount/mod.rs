@@ -1,5 +1,6 @@
 //! Mounts, for every day and of one transaction. `scripts/test` installs the programs that these need.
 
+mod all_users;
 mod coherence;
 mod commands_beside;
 mod durability;
@@ -7,14 +8,17 @@ mod everyday;
 mod faults;
 mod growth;
 mod late_answers;
+mod locks;
 mod lost_answers;
+mod mappings;
+mod max_age;
 mod moved_folders;
 mod open_files;
-mod outdated_pages;
+mod posix;
+mod races;
 mod shared_transaction;
 mod tools;
 mod transaction;
-mod watching;
 
 use std::io::{BufRead, BufReader};
 use std::path::{Path, PathBuf};
@@ -45,22 +49,16 @@ fn cluster(programs: &[&str]) -> Option<Cluster> {
     cluster_with(small(), programs)
 }
 
-/// For a test with Python, whose mounts must be allowed to trace it.
-fn tracing_cluster() -> Option<Cluster> {
-    if !Command::new("cat").arg(format!("/proc/{}/syscall", std::process::id())).output().unwrap().status.success() {
-        skip("a process may not trace its user's others here");
-        return None;
-    }
-    cluster(&["python3"])
-}
-
-/// Saves a Python program that has the usual modules, and gives the command that runs it.
+/// Saves a Python program that has the usual modules, and `attempt`, which gives a call's result or the name of its
+/// error. It gives the command that runs it.
 ///
 /// A test whose writes must stay uncommitted makes them there. Any child that another test starts closes a copy of this
 /// process's descriptors, which commits.
 fn python(cluster: &Cluster, program: &str) -> String {
     let file = cluster.scratch().join(format!("{}.py", rand::random::<u64>()));
-    let start = "import errno, mmap, os, socket, subprocess, sys, threading, time\nif True:";
+    let start = "import errno, fcntl, mmap, os, socket, subprocess, sys, threading, time\n\
+        def attempt(call, *arguments):\n try: return call(*arguments)\n \
+        except OSError as error: return errno.errorcode[error.errno]\nif True:";
     std::fs::write(&file, format!("{start}{program}")).unwrap();
     format!("python3 {}", file.display())
 }

@@ -1,36 +1,37 @@
-//! A program goes on working in a folder that somebody else has moved.
+//! Folders that somebody else has moved. Calls in them are stale, and files that are open in them go on working.
 
-use super::{Mounted, cluster, python, tracing_cluster};
+use super::{Mounted, cluster, python};
 
 #[test]
-fn every_kind_of_call_follows_a_working_folder() {
+fn every_kind_of_call_in_a_working_folder_that_has_moved_is_stale_until_that_is_entered_again() {
     let Some(cluster) = cluster(&["python3"]) else { return };
     let _mounted = Mounted::new(&cluster, "mount");
     let program = r#"
-        top = "/" + sys.argv[1]
-        os.chdir(os.environ.get("PACTFS_MOUNT", "mount") + top + "/0/work")
+        top, mount = "/" + sys.argv[1], os.path.abspath(os.environ.get("PACTFS_MOUNT", "mount"))
         os.environ["PACTFS_CLUSTER"] = sys.argv[2]
-        folder = os.open(".", os.O_RDONLY)
         calls = [
             lambda: os.stat("f").st_size,
             lambda: open("f").read(),
-            lambda: os.access("missing", os.F_OK),
-            lambda: os.listdir(folder),
+            lambda: os.stat(".").st_size,
+            lambda: os.listdir(os.open(".", os.O_RDONLY)),
             lambda: open("g", "x").close(),
             lambda: os.rename("g", "h"),
-            lambda: os.fchmod(folder, 0o750),
+            lambda: os.chmod(".", 0o750),
             lambda: os.unlink("f"),
             lambda: os.listdir("."),
         ]
+        os.chdir(f"{mount}{top}/0/work")
         for count, call in enumerate(calls):
             old, new = f"{top}/{count}", f"{top}/{count + 1}"
             move = f"mv {old} {new}" if count % 2 else f"mkdir {new}; pactfs mv {old}/work {new}/work"
             subprocess.run(["sh", "-ec", f"pactfs {move}; pactfs mkdir -p {old}/work"], check=True, cwd="/")
+            assert attempt(call) == "ESTALE", count
+            os.chdir(f"{mount}{new}/work")
             print(call(), end=" ")"#;
     for (top, prefix) in [("everyday", ""), ("txn", "pactfs run --mount --")] {
         cluster.put(&format!("/{top}/0/work/f"), b"ok");
         let said = cluster.sh(&format!("{prefix} {} {top} $(realpath $PACTFS_CLUSTER)", python(&cluster, program)));
-        assert_eq!(said, "2 ok False ['f'] None None None None ['h'] ");
+        assert_eq!(said, "2 ok 0 ['f'] None None None None ['h'] ");
         assert_eq!(cluster.sh(&format!("stat -c %a mount/{top}/9/work; ls mount/{top}/9/work")), "750\nh\n");
     }
 }
@@ -61,24 +62,23 @@ fn a_call_is_not_answered_from_what_an_earlier_one_saw_of_a_moved_folder() {
             thread.join()
 
         change("pactfs mv $0/0 $0/1")
-        print(os.access("in/new", os.F_OK, dir_fd=outer))
+        print(attempt(lambda: os.stat("in/new", dir_fd=outer)))
         change("pactfs mv $0/1 $0/2; pactfs mv $0/2/in/old $0/2/in/new; echo other | pactfs put - $0/1/in/old")
-        print(os.access(sys.argv[2], os.F_OK, dir_fd=inner))"#;
+        print(attempt(lambda: os.stat(sys.argv[2], dir_fd=inner)))"#;
     for (kind, prefix) in [("everyday", ""), ("txn", "pactfs run --mount --")] {
-        for (name, expected) in [("new", "False\nTrue\n"), ("old", "False\nFalse\n")] {
+        for name in ["new", "old"] {
             cluster.put(&format!("/{kind}-{name}/0/in/old"), b"ok");
             let said = cluster.sh(&format!("{prefix} {} {kind}-{name} {name}", python(&cluster, program)));
-            assert_eq!(said, expected, "{kind}, {name}");
+            assert_eq!(said, "ESTALE\nESTALE\n", "{kind}, {name}");
         }
     }
 }
 
 #[test]
 fn a_call_that_ends_with_no_request_leaves_no_old_folder_for_the_next() {
-    let Some(cluster) = tracing_cluster() else { return };
+    let Some(cluster) = cluster(&["python3"]) else { return };
     let _mounted = [Mounted::new(&cluster, "here"), Mounted::new(&cluster, "there")];
     let program = r#"
-        import contextlib
         calls = {
             "path": lambda: os.open("in", os.O_PATH, dir_fd=outer),
             "readlink": lambda: os.readlink("in/link", dir_fd=outer),
@@ -92,11 +92,10 @@ fn a_call_that_ends_with_no_request_leaves_no_old_folder_for_the_next() {
                 os.symlink("old", f"there/{top}/0/in/link")
                 outer, inner = (os.open(f"here/{top}/{path}", os.O_RDONLY) for path in ("0", "0/in"))
                 os.rename(f"there/{top}/0", f"there/{top}/1")
-                with contextlib.suppress(FileExistsError, NotADirectoryError):
-                    call()
+                attempt(call)
                 os.rename(f"there/{top}/1", f"there/{top}/2")
                 os.rename(f"there/{top}/2/in/old", f"there/{top}/2/in/new")
-                assert os.access(name, os.F_OK, dir_fd=inner) == (name == "new"), (way, name)"#;
+                assert attempt(lambda: os.stat(name, dir_fd=inner)) == "ESTALE", (way, name)"#;
     cluster.sh(&python(&cluster, program));
 }
 
@@ -115,6 +114,7 @@ fn open_files_follow_their_folder() {
         os.write(writer, b"new")
         os.close(writer)
         os.ftruncate(cutter, 1)
+        os.close(cutter)
         print(os.pread(reader, os.fstat(reader).st_size, 0))"#;
     assert_eq!(cluster.sh(&python(&cluster, program)), "b'oldnew'\n");
     assert_eq!(cluster.sh("pactfs cat /write.2/f /cut.2/f /write/f /cut/f"), "oldnewootherother");
@@ -234,4 +234,13 @@ fn a_writer_keeps_a_link_whose_folder_has_moved() {
         os.close(file)"#;
     cluster.sh(&python(&cluster, program));
     assert_eq!(cluster.cat("/moved/file"), b"new");
+}
+
+#[test]
+fn an_open_file_can_be_linked_after_its_folder_has_moved_or_another_link_has_gone() {
+    let Some(cluster) = cluster(&[]) else { return };
+    let _mounted = Mounted::new(&cluster, "mount");
+    cluster.sh("mkdir mount/d; exec 3> mount/d/f 4> mount/g; echo f >&3; echo g >&4; ln mount/g mount/backup
+        pactfs mv /d /e; pactfs rm /backup; ln -L /dev/fd/3 mount/one; ln -L /dev/fd/4 mount/two");
+    assert_eq!(cluster.sh("pactfs cat /one /two"), "f\ng\n");
 }

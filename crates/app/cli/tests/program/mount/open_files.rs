@@ -47,6 +47,7 @@ fn an_open_file_outlives_the_removal_of_another_of_its_links() {
     let mut file = File::options().read(true).append(true).open(mounted.path("f")).unwrap();
     cluster.sh("mkdir mount/backup; ln mount/f mount/backup/f; pactfs rm -r /backup");
     cluster.sh("printf two, | pactfs write --append /f");
+    file.lock().unwrap();
     assert_eq!(read_all(&file), b"one,two,");
     file.write_all(b"three").and_then(|()| file.sync_all()).unwrap();
     assert_eq!(cluster.cat("/f"), b"one,two,three");
@@ -194,4 +195,28 @@ fn a_writer_is_not_hindered_by_a_link_that_another_keeps_making_and_removing() {
         fs::remove_file(there.path("backup")).unwrap();
     });
     assert_eq!(cluster.cat("/log").len(), 200);
+}
+
+#[test]
+fn rights_are_checked_only_when_a_file_is_opened() {
+    let Some(cluster) = cluster(&["python3"]) else { return };
+    cluster.add_user("ann", "lab");
+    let _mounted = Mounted::with_flags(&cluster, "mount", &["--cluster", "ann.toml"]);
+    let program = r#"
+        os.chdir(os.environ.get("PACTFS_MOUNT", "mount"))
+        for case in "made", "file", "folder":
+            os.mkdir(home := sys.argv[1] + case)
+            file = os.open(f"{home}/f", os.O_RDWR | os.O_CREAT, 0 if case == "made" else 0o600)
+            case == "made" or os.chmod(*((f"{home}/f", 0) if case == "file" else (home, 0o600)))
+            os.write(file, b"mine")
+            os.fsync(file)
+            os.posix_fadvise(file, 0, 0, os.POSIX_FADV_DONTNEED)
+            print(os.pread(file, 9, 0), attempt(open, f"{home}/f"))"#;
+    for (name, prefix) in [("e", ""), ("t", "pactfs run --cluster ann.toml --mount --")] {
+        assert_eq!(cluster.sh(&format!("{prefix} {} {name}", python(&cluster, program))), "b'mine' EACCES\n".repeat(3));
+        assert_eq!(cluster.sh(&format!("pactfs cat /{name}{{made,file,folder}}/f")), "mine".repeat(3));
+    }
+    cluster.sh("printf old | pactfs put - /shared; pactfs chmod 666 /shared
+        exec 3< mount/shared 4>> mount/shared; pactfs chmod 600 /shared; printf new >&4; test $(cat <&3) = oldnew");
+    assert_eq!(cluster.cat("/shared"), b"oldnew");
 }

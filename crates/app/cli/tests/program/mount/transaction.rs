@@ -35,12 +35,24 @@ fn different_files_in_one_folder_do_not_conflict_but_a_listing_does() {
     assert_eq!(cluster.sh("pactfs ls /d"), "a\nrival.a\nrival.b\n");
 }
 
+/// They are more than a transaction can hold.
 #[test]
 fn a_lost_write_stops_the_commit_even_if_the_command_ignores_it() {
-    let Some(cluster) = cluster(&[]) else { return };
-    let script = "exec 3> $PACTFS_MOUNT/f; pactfs mv /f /g; echo lost >&3; exit 0";
-    cluster.try_sh(&format!("pactfs run --mount -- sh -c '{script}'")).failed(1, "could not write to /f");
+    let Some(cluster) = cluster(&["python3"]) else { return };
+    let program = r#"
+        file = os.open(os.environ["PACTFS_MOUNT"] + "/f", os.O_WRONLY | os.O_CREAT)
+        for offset in range(0, 300_000, 2):
+            attempt(os.pwrite, file, b"x", offset)"#;
+    let run = format!("pactfs run --mount -- {}", super::python(&cluster, program));
+    cluster.try_sh(&run).failed(1, "could not write to /f");
     assert_eq!(cluster.sh("pactfs ls /"), "");
+}
+
+#[test]
+fn a_file_that_a_command_moves_can_still_be_written() {
+    let Some(cluster) = cluster(&[]) else { return };
+    let script = "exec 3> $PACTFS_MOUNT/f; pactfs mv /f /g; echo other | pactfs put - /f; echo kept >&3";
+    assert_eq!(cluster.sh(&format!("pactfs run --mount -- sh -ec '{script}'; pactfs cat /g /f")), "kept\nother\n");
 }
 
 #[test]

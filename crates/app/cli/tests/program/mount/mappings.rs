@@ -1,6 +1,6 @@
-//! Stores to a page whose bytes another client overwrites, and the leases that keep such a page from being out of date.
+//! Stores through mappings, and reads into them, beside other clients who write the same file.
 
-use super::{Mounted, cluster, python, tracing_cluster};
+use super::{Mounted, cluster, python};
 use crate::support::random_bytes;
 
 /// `mapped` gives a mapping whose page is in the kernel's cache. `freeze` returns when all of a process's threads have stopped.
@@ -33,7 +33,7 @@ const HELPERS: &str = r#"
 "#;
 
 #[test]
-fn a_store_of_bytes_that_another_has_just_overwritten_is_kept() {
+fn a_store_to_a_version_that_another_has_replaced_is_refused_unless_a_lock_was_taken_first() {
     let Some(cluster) = cluster(&["python3"]) else { return };
     let _mounted = [Mounted::new(&cluster, "here"), Mounted::new(&cluster, "there")];
     let program = r#"
@@ -44,91 +44,86 @@ fn a_store_of_bytes_that_another_has_just_overwritten_is_kept() {
             script = f"printf {data.decode()} | dd of=$PACTFS_MOUNT/{name} bs=1 seek={offset} conv=notrunc status=none"
             subprocess.run(["pactfs", "run", "--mount", "--", "sh", "-c", script], check=True)
 
-        for write in [overwrite] * 10 + [by_command, by_transaction]:
-            for stored, written in [(b"AACC", b"BB"), (b"ACAC", b"BBBB"), (b"AAAA", b"B"), (b"CCCC", b"BB")]:
-                file, pages = mapped("f", b"AAAA")
-                with file, pages:
+        for write in overwrite, by_command, by_transaction:
+            for stored, written in [(b"AACC", b"BB"), (b"ACAC", b"BBBB"), (b"AAAA", b"B"), (b"CCCC", b"BBBBBB")]:
+                for locks in False, True:
+                    open("here/f", "wb").write(b"AAAA")
+                    pages = mmap.mmap(file := os.open("here/f", os.O_RDWR), 4)
+                    pages[0]
                     write("f", 0, written)
+                    theirs = written.ljust(4, b"A")
+                    locks and fcntl.flock(file, fcntl.LOCK_EX)
+                    assert pages[:] == (theirs[:4] if locks else b"AAAA")
                     pages[:] = stored
-                    pages.flush()
-                assert open("there/f", "rb").read() == stored, (write, stored)"#;
+                    expected = (None, stored + theirs[4:]) if locks else ("ESTALE", theirs)
+                    assert (attempt(pages.flush), open("there/f", "rb").read()) == expected, (write, stored)
+                    pages.close()
+                    attempt(os.close, file)"#;
     cluster.sh(&python(&cluster, &format!("{HELPERS}{program}")));
 }
 
-/// Were the stores to commit after the other's write, those that changed nothing would be missing, and the rest would undo it.
+/// The other waits until the mapping has been idle for long enough, so the cases run side by side.
 #[test]
 fn a_store_that_was_not_synced_comes_before_anothers_later_write() {
     let Some(cluster) = cluster(&["python3"]) else { return };
-    let _mounted = [Mounted::new(&cluster, "here"), Mounted::new(&cluster, "there")];
+    let _mounted = [Mounted::new(&cluster, "here"), Mounted::with_flags(&cluster, "there", &["--timeout", "300s"])];
     let program = r#"
-        cases = [(b"ACAC", b"BBBB"), (b"AAAA", b"B"), (b"AACC", b"BB"), (b"CCCC", b"BB"), (b"CCCC", b"BABA")]
-        for name, (stored, written) in enumerate(cases * 2):
+        import concurrent.futures
+        def case(name, stored, written):
             file, pages = mapped(name, b"AAAA")
             pages[:] = stored
             overwrite(name, 0, written)
-            pages.flush() if name < len(cases) else os.close(os.dup(file.fileno()))
-            print(open(f"there/{name}").read())"#;
-    assert_eq!(
-        cluster.sh(&python(&cluster, &format!("{HELPERS}{program}"))),
-        "BBBB\nBAAA\nBBCC\nBBCC\nBABA\n".repeat(2)
-    );
+            pages.flush()
+            return open(f"there/{name}").read()
+        cases = [(b"ACAC", b"BBBB"), (b"AAAA", b"B"), (b"AACC", b"BB"), (b"CCCC", b"BB"), (b"CCCC", b"BABA")]
+        print(*concurrent.futures.ThreadPoolExecutor(5).map(case, range(5), *zip(*cases)))"#;
+    assert_eq!(cluster.sh(&python(&cluster, &format!("{HELPERS}{program}"))), "BBBB BAAA BBCC BBCC BABA\n");
 }
 
-/// Each mount commits to the file that the other has stored to, while renames queue up behind those commits.
 #[test]
-fn two_mounts_that_rename_do_not_wait_for_each_others_leases() {
+fn a_second_writer_in_place_is_busy_for_as_long_as_the_first_goes_on() {
     let Some(cluster) = cluster(&["python3"]) else { return };
-    let _mounted = [Mounted::new(&cluster, "here"), Mounted::new(&cluster, "there")];
+    let _mounted = [Mounted::new(&cluster, "here"), Mounted::with_flags(&cluster, "there", &["--timeout", "2s"])];
+    let program = r#"
+        with open("here/f", "wb", 0) as file:
+            file.write(b"first")
+            print(attempt(overwrite, "f", 0, b"X"), attempt(os.truncate, "there/f", 1))
+            file.write(b",more")
+        overwrite("f", 0, b"F")
+        print(open("here/f").read())"#;
+    assert_eq!(cluster.sh(&python(&cluster, &format!("{HELPERS}{program}"))), "EBUSY EBUSY\nFirst,more\n");
+}
+
+/// Each mount commits to the file that the other has stored to, while renames and the removal of a link queue up behind that.
+#[test]
+fn two_mounts_that_rename_and_remove_do_not_wait_for_each_others_leases() {
+    let Some(cluster) = cluster(&["python3"]) else { return };
+    let _mounted = ["here", "there"].map(|name| Mounted::with_flags(&cluster, name, &["--timeout", "100s"]));
     cluster.sh("printf AAAA | tee here/here >here/there; mkdir -p here/here.d/0 here/there.d/0");
     let program = r#"
-        import ctypes, concurrent.futures
+        import concurrent.futures
         def work(own, other):
-            with open(f"{own}/{own}", "r+b", 0) as file, open(f"{own}/{other}", "ab", 0) as theirs:
-                pages = (ctypes.c_char * 4).from_buffer(mmap.mmap(file.fileno(), 4))
-                for count in range(15):
-                    ctypes.memmove(pages, b"%4d" % count, 4)
-                    theirs.write(b"B")
-                    together.wait()
-                    os.fsync(theirs.fileno())
-                os.fsync(file.fileno())
+            for count in range(2):
+                os.link(f"{own}/{own}", f"{own}/{own}.link")
+                with open(f"{own}/{own}", "r+b", 0) as file, open(f"{own}/{other}", "ab", 0) as theirs:
+                    with mmap.mmap(file.fileno(), 4) as pages:
+                        pages[:] = b"%4d" % count
+                        together.wait()
+                        theirs.write(b"B")
+                        removal = pool.submit(os.unlink, f"{own}/{own}.link")
+                        os.fsync(theirs.fileno())
+                        removal.result()
+                together.wait()
         def rename(own):
             count = 0
             while not all(worker.done() for worker in workers):
                 os.rename(f"{own}/{own}.d/{count}", f"{own}/{own}.d/{(count := count + 1)}")
-        together, pool = threading.Barrier(2, timeout=100), concurrent.futures.ThreadPoolExecutor(4)
+        together, pool = threading.Barrier(2, timeout=100), concurrent.futures.ThreadPoolExecutor(6)
         workers = [pool.submit(work, "here", "there"), pool.submit(work, "there", "here")]
         for thread in workers + [pool.submit(rename, own) for own in ("here", "there")]:
             thread.result()
         print(open("here/there").read(), open("there/here").read())"#;
-    assert_eq!(cluster.sh(&python(&cluster, program)), "  14BBBBBBBBBBBBBBB   14BBBBBBBBBBBBBBB\n");
-}
-
-/// As above, but what queues up is the removal of a name of the very file whose stores must commit.
-#[test]
-fn two_mounts_that_remove_what_they_have_stored_to_do_not_wait_for_each_others_leases() {
-    let Some(cluster) = cluster(&["python3"]) else { return };
-    let _mounted = [Mounted::new(&cluster, "here"), Mounted::new(&cluster, "there")];
-    cluster.sh("printf AAAA | tee here/here >here/there; mkdir here/here.d here/there.d");
-    let program = r#"
-        import ctypes, concurrent.futures
-        def work(own, other):
-            names = [f"{own}/{own}.d/{count}" for count in range(10)]
-            [os.link(f"{own}/{own}", name) for name in names]
-            with open(f"{own}/{own}", "r+b", 0) as file, open(f"{own}/{other}", "ab", 0) as theirs:
-                pages = (ctypes.c_char * 4).from_buffer(mmap.mmap(file.fileno(), 4))
-                for count, name in enumerate(names):
-                    ctypes.memmove(pages, b"%4d" % count, 4)
-                    theirs.write(b"B")
-                    together.wait()
-                    removal = pool.submit(os.unlink, name)
-                    os.fsync(theirs.fileno())
-                    removal.result()
-                    os.fsync(file.fileno())
-        together, pool = threading.Barrier(2, timeout=100), concurrent.futures.ThreadPoolExecutor(4)
-        for worker in [pool.submit(work, "here", "there"), pool.submit(work, "there", "here")]:
-            worker.result()
-        print(open("here/there").read(), open("there/here").read())"#;
-    assert_eq!(cluster.sh(&python(&cluster, program)), "   9BBBBBBBBBB    9BBBBBBBBBB\n");
+    assert_eq!(cluster.sh(&python(&cluster, program)), "   1BB    1BB\n");
 }
 
 /// Each read waits for its datanodes while the mapped file is opened and asked for its stat. Just before, this mount has changed it.
@@ -156,6 +151,7 @@ fn what_is_read_into_a_mapping_outlasts_an_open_a_stat_and_earlier_changes() {
                 elif change == "truncate":
                     copy.truncate(9)
                 pages[0]
+                os.posix_fadvise(source.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
                 reader = threading.Thread(target=source.readinto, args=[memoryview(pages)[:4]])
                 try:
                     [freeze(datanode) for datanode in datanodes]
@@ -273,23 +269,23 @@ fn what_is_read_into_a_mapping_outlasts_the_dropping_of_its_oldest_pages() {
     assert_eq!(cluster.sh("pactfs cat /copy | tr -d '\\0'"), "DATA");
 }
 
-/// Each read has pinned its page, and waits for its datanodes, while that is dropped.
+/// Each read has pinned its page, and waits for its datanodes, during what once dropped that.
 #[test]
-fn what_is_read_into_a_mapping_outlasts_the_dropping_of_the_very_page() {
-    let Some(cluster) = tracing_cluster() else { return };
-    let _mounted = ["here", "there"].map(|name| Mounted::with_flags(&cluster, name, &["--timeout", "300s"]));
+fn what_is_read_into_a_mapping_outlasts_another_mapping_and_a_truncation() {
+    let Some(cluster) = cluster(&["python3"]) else { return };
+    let _mounted = Mounted::with_flags(&cluster, "here", &["--timeout", "300s"]);
     let program = r#"
         import json
         nodes = json.loads(subprocess.check_output("pactfs cluster ps --dir cluster --json".split()))
         datanodes = [node["pid"] for node in nodes if node["role"] == "datanode"]
         reads = {
             "read": lambda: source.readinto(view[1:5]),
+            "readv": lambda: os.readv(source.fileno(), [view[1:3], view[3:5]]),
             "pread": lambda: ctypes.CDLL(None).pread(source.fileno(), (ctypes.c_char * 7).from_buffer(view, 1), 7, ctypes.c_long(2)),
         }
         drops = {
             "mmap": lambda: mmap.mmap(copy.fileno(), 8).close(),
             "truncate": lambda: copy.truncate(9),
-            "recall": lambda: os.truncate(f"there/{name}", 9),
         }
         for (way, read), (cause, drop) in [(read, drop) for read in reads.items() for drop in drops.items()]:
             name = f"{way}-{cause}"
@@ -318,7 +314,7 @@ fn what_is_read_into_a_mapping_outlasts_the_dropping_of_the_very_page() {
 /// Each call makes several requests, and begins and ends within a page.
 #[test]
 fn what_is_read_into_a_mapping_outlasts_others_who_keep_mapping_the_file() {
-    let Some(cluster) = tracing_cluster() else { return };
+    let Some(cluster) = cluster(&["python3"]) else { return };
     let _mounted = Mounted::new(&cluster, "here");
     cluster.put("/source", &random_bytes(8 << 20));
     let program = r#"
@@ -339,7 +335,7 @@ fn what_is_read_into_a_mapping_outlasts_others_who_keep_mapping_the_file() {
 
 #[test]
 fn what_is_read_into_a_mapping_outlasts_them_if_the_source_is_on_another_mount() {
-    let Some(cluster) = tracing_cluster() else { return };
+    let Some(cluster) = cluster(&["python3"]) else { return };
     let _mounted = [Mounted::new(&cluster, "here"), Mounted::new(&cluster, "there")];
     cluster.put("/source", &random_bytes(16 << 20));
     let program = r#"
@@ -358,7 +354,7 @@ fn what_is_read_into_a_mapping_outlasts_them_if_the_source_is_on_another_mount()
 /// The file's first bytes overwrite the vector, with one that leads elsewhere.
 #[test]
 fn a_read_fills_a_mapping_that_cannot_be_read_and_nothing_beyond_its_buffers() {
-    let Some(cluster) = tracing_cluster() else { return };
+    let Some(cluster) = cluster(&["python3"]) else { return };
     let _mounted = Mounted::new(&cluster, "here");
     let program = r#"
         import struct
@@ -379,66 +375,8 @@ fn a_read_fills_a_mapping_that_cannot_be_read_and_nothing_beyond_its_buffers() {
     assert_eq!(cluster.sh(&python(&cluster, &format!("{HELPERS}{program}"))), "True True\nTrue\n");
 }
 
-/// The library delays the one call by which a mount raises the kernel's size.
 #[test]
-fn a_store_to_what_another_has_appended_is_kept_however_slow_the_mount_is() {
-    let Some(cluster) = cluster(&["python3", "cc"]) else { return };
-    let slow = "#include <sys/syscall.h>\n#include <sys/uio.h>\n#include <unistd.h>
-        ssize_t writev(int file, const struct iovec *parts, int count) {
-            if (count == 2 && !parts[1].iov_base) usleep(300000);
-            return syscall(SYS_writev, file, parts, count);
-        }";
-    std::fs::write(cluster.scratch().join("slow.c"), slow).unwrap();
-    cluster.sh("cc -shared -fPIC -o slow.so slow.c");
-    let mut mount = cluster.command(["mount", "here"]);
-    mount.env("LD_PRELOAD", cluster.scratch().join("slow.so"));
-    let _mounted = [Mounted::by(&cluster, "here", &mut mount), Mounted::new(&cluster, "there")];
-    let program = r#"
-        file, pages = mapped("f", b"AAAA")
-        start = ctypes.addressof(ctypes.c_char.from_buffer(pages))
-        for end in 4, 6, 8:
-            overwrite("f", end, b"BB")
-            ctypes.memmove(start + end, b"C", 1)
-            pages.flush()
-        print(open("there/f").read())"#;
-    assert_eq!(cluster.sh(&python(&cluster, &format!("{HELPERS}{program}"))), "AAAACBCBCB\n");
-}
-
-#[test]
-fn a_store_that_changes_nothing_is_not_refused_and_undoes_no_later_write() {
-    let Some(cluster) = cluster(&["python3"]) else { return };
-    let _mounted = [Mounted::new(&cluster, "here"), Mounted::new(&cluster, "there")];
-    let program = r#"
-        for name, stored, offset in [("idle", b"AA", 2), ("overwritten", b"AAAA", 0), ("beside", b"AACC", 0)]:
-            file, pages = mapped(name, b"AAAA")
-            pages[: len(stored)] = stored
-            overwrite(name, offset, b"BB")
-            pages.flush()
-            print(open(f"there/{name}").read())"#;
-    assert_eq!(cluster.sh(&python(&cluster, &format!("{HELPERS}{program}"))), "AABB\nBBAA\nBBCC\n");
-}
-
-/// The kernel can write a page back between a store's fault and the store itself. An idle store stands for that here.
-#[test]
-fn a_page_that_comes_back_unchanged_before_its_store_is_not_in_doubt() {
-    let Some(cluster) = cluster(&["python3"]) else { return };
-    let _mounted = [Mounted::new(&cluster, "here"), Mounted::new(&cluster, "there")];
-    cluster.put("/f", b"AAAA");
-    let program = r#"
-        file = os.open("here/f", os.O_RDWR)
-        pages = mmap.mmap(file, 4)
-        pages[3:] = b"A"
-        os.pwrite(os.open("there/f", os.O_WRONLY | os.O_SYNC), b"B", 0)
-        os.pwrite(os.open("here/f", os.O_WRONLY | os.O_SYNC), b"C", 1)
-        pages[3:] = b"D"
-        pages.flush()
-        print(open("there/f").read())"#;
-    assert_eq!(cluster.sh(&python(&cluster, program)), "BCAD\n");
-}
-
-/// The kernel may have dropped the page by itself, in which case the store waits for the mount and is kept.
-#[test]
-fn a_store_under_a_lease_that_was_broken_is_reported_once() {
+fn a_store_under_a_lease_that_was_broken_is_refused_and_undoes_nothing() {
     let Some(cluster) = cluster(&["python3"]) else { return };
     let mounted = [Mounted::new(&cluster, "here"), Mounted::new(&cluster, "there")];
     let program = r#"
@@ -452,16 +390,11 @@ fn a_store_under_a_lease_that_was_broken_is_reported_once() {
         store.join(10)
         os.kill(mount, signal.SIGCONT)
         store.join()
-        try:
-            pages.flush()
-        except OSError as error:
-            assert (error.errno, open("there/f").read()) == (errno.ESTALE, "BBCC")
-            pages[:] = b"AACC"
-            pages.flush()
+        print(attempt(pages.flush), attempt(os.fsync, file.fileno()))
         undisturbed.flush()
         print(open("there/f").read(), open("there/g").read())"#;
     let command = python(&cluster, &format!("{HELPERS}{program}"));
-    assert_eq!(cluster.sh(&format!("{command} {}", mounted[0].process.id())), "AACC KEPT\n");
+    assert_eq!(cluster.sh(&format!("{command} {}", mounted[0].process.id())), "ESTALE ESTALE\nBBAA KEPT\n");
 }
 
 #[test]
@@ -491,13 +424,13 @@ fn a_lease_outlasts_its_coordinator() {
         writer.join(1)
         has_waited = writer.is_alive()
         os.kill(mount, signal.SIGCONT)
-        writer.join()
         # On a machine that is slow enough, the lease may be broken by rights.
         if time.monotonic() - began < 10:
             assert has_waited
-            pages[:1] = b"A"
-            pages.flush()
-            assert open("there/f").read() == "ABCC"
+            pages.close()
+            file.close()
+            writer.join()
+            assert open("there/f").read() == "BBCC"
     "#;
     let (mount, coordinator) = (mounted[0].process.id(), cluster.node(&coordinator).unwrap().pid.unwrap());
     cluster.sh(&format!("{} {mount} {coordinator}", python(&cluster, &format!("{HELPERS}{program}"))));

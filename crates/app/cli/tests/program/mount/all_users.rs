@@ -1,0 +1,153 @@
+//! One mount for every account of the machine, attacked from real accounts that every Linux has: `daemon` and `bin` are
+//! users, in one group that the machine does not know. `nobody` and root are not.
+
+use super::{Mounted, cluster};
+use crate::documents::run_examples;
+use crate::support::{Cluster, PROGRAM, skip};
+
+/// `as ACCOUNT SCRIPT` runs a script in the mount. `refused` succeeds if its command fails for want of rights.
+const HELPERS: &str = r#"
+    refused() { local said; ! said=$("$@" 2>&1) && grep -qE 'denied|not permitted' <<< $said || { echo "let in: $* $said"; return 1; } >&2; }
+    python() { PATH=/usr/bin:/usr/local/bin python3 -c "import fcntl, os, pwd, socket"$'\n'"$1"; }
+    as() { setpriv --reuid $1 --regid $(id -g $1) --clear-groups bash -eo pipefail -c "cd $TOP; $2"; }
+    export -f refused python; export TOP=$PWD/mount LC_ALL=C
+"#;
+
+fn machine() -> Option<Cluster> {
+    let cluster = cluster(&["setpriv", "runuser", "/usr/bin/python3"])?;
+    if !rustix::process::geteuid().is_root() {
+        skip("it takes root");
+        return None;
+    }
+    cluster.add_user("daemon", "lab-of-both");
+    cluster.add_user("bin", "lab-of-both");
+    cluster.sh("chmod 755 .; pactfs node add --dir cluster mount machine");
+    Some(cluster)
+}
+
+#[track_caller]
+fn check(script: &str) {
+    let Some(cluster) = machine() else { return };
+    let flags = ["--all-users", "--cluster", "cluster/nodes/machine.toml"];
+    let _mounted = Mounted::with_flags(&cluster, "mount", &flags);
+    cluster.sh(&format!("{HELPERS}{script}"));
+}
+
+#[test]
+fn each_account_has_its_own_users_rights_whatever_another_has_just_used() {
+    check(
+        r#"
+        as daemon 'mkdir -m 700 closed; mkdir closed/inner; echo secret | tee closed/inner/f private > shared; ln -s f closed/inner/l
+            chmod 600 private; chmod 660 shared; python "os.setxattr(\"private\", \"user.a\", b\"1\")"'
+        coproc as daemon 'exec 3< private 4< closed/inner/f; cd closed/inner; ls -l . l > /dev/null; cat f >&2; echo; read'
+        read <&${COPROC[0]}
+        as bin 'for use in stat "stat --cached=always" cat readlink\ -v rm; do refused $use closed/inner/l; done
+            refused ls closed; refused python "os.open(\"closed\", 0)"
+            refused ls closed/inner; refused cd closed; refused touch closed/new; test ! -r private
+            for use in cat "chmod 666" "truncate -s 0" touch "rm -f"; do refused $use private; done; refused ln private mine
+            refused python "os.getxattr(\"private\", \"user.a\")"
+            echo more >> shared; echo mine > bins; test $(stat -c %U private) = daemon'
+        echo >&${COPROC[1]}; wait
+        test "$(pactfs cat /shared)" = "$(printf 'secret\nmore')"; pactfs ls -l /bins | grep -q ' bin '
+
+        for account in root nobody; do as_stranger="setpriv --reuid $account"
+            for use in cat stat touch; do refused $as_stranger $use mount/shared; done; refused $as_stranger ls mount
+        done
+        mountpoint -q mount; grep " $TOP " /proc/mounts | grep -q nosuid,nodev
+        pactfs user add root --out root.toml; ls mount; refused cat mount/private; refused chown root mount/private"#,
+    );
+}
+
+#[test]
+fn a_revoked_user_can_fetch_no_more_even_of_the_files_that_are_open() {
+    check(
+        r#"
+        as daemon 'echo old > f'
+        coproc as daemon 'exec 3< f; head -c 1 <&3; echo; read; refused cat f; refused ls; refused stat f
+            until refused python "os.posix_fadvise(3, 0, 0, os.POSIX_FADV_DONTNEED); os.pread(3, 1, 0)"; do :; done'
+        read <&${COPROC[0]}; pactfs user revoke daemon; echo >&${COPROC[1]}; wait $!
+        as bin 'cat f'
+        pactfs user add daemon --out again.toml; as daemon 'echo new > g'"#,
+    );
+}
+
+#[test]
+fn leaving_a_group_costs_the_next_open_only_that_groups_rights() {
+    check(
+        r#"
+        as daemon 'echo ours > ours; chmod 640 ours'; as bin 'echo mine > mine; cat ours'
+        pactfs user set bin --group other; as bin 'cat mine; refused cat ours'
+        pactfs user set bin --no-groups; as bin 'echo more >> mine'"#,
+    );
+}
+
+#[test]
+fn a_passed_descriptor_gives_its_bytes_and_nothing_more() {
+    check(
+        r#"
+        as daemon 'mkdir -m 700 d; echo secret > d/f'
+        # Root opens them as daemon, and then becomes bin.
+        python "if True:
+            def become(name): os.seteuid(0); os.seteuid(pwd.getpwnam(name).pw_uid)
+            def refused(call, *arguments, **options):
+                try: call(*arguments, **options)
+                except PermissionError: return
+                raise SystemExit(f'let in: {call} {arguments}')
+            become('daemon'); folder, file = os.open('mount/d', os.O_RDONLY), os.open('mount/d/f', os.O_RDONLY)
+            become('bin')
+            assert os.pread(file, 9, 0) == b'secret\n' and os.fstat(file).st_size == 7
+            refused(os.fchmod, file, 0o666); refused(os.utime, file); refused(os.setxattr, file, 'user.a', b'')
+            refused(os.open, f'/proc/self/fd/{file}', os.O_RDWR); refused(os.truncate, f'/proc/self/fd/{file}', 0)
+            refused(os.link, f'/proc/self/fd/{file}', 'mount/mine', src_dir_fd=folder, follow_symlinks=True)
+            refused(os.open, 'f', os.O_RDONLY, dir_fd=folder); refused(os.unlink, 'f', dir_fd=folder)
+            refused(os.fchmod, folder, 0o777); refused(os.fchdir, folder)
+        ""#,
+    );
+}
+
+#[test]
+fn accounts_meet_at_locks_and_at_the_fifos_and_sockets_that_both_may_use() {
+    check(
+        r#"
+        as daemon 'mkfifo -m 660 both; mkfifo -m 600 own; python "socket.socket(socket.AF_UNIX).bind(\"socket\")"; echo 0 > n; chmod 660 n'
+        as daemon 'echo hello > both' & test $(as bin 'cat both') = hello; wait $!
+        as bin 'refused cat own; refused tee own < /dev/null; test ! -S socket'; as daemon 'test -p own -a -S socket'
+
+        # Each keeps the file open, so only the lock makes it commit its write and see the other's.
+        add='python "f = os.open(\"n\", os.O_RDWR)
+for _ in range(40): fcntl.lockf(f, fcntl.LOCK_EX); os.pwrite(f, b\"%d\n\" % (int(os.pread(f, 9, 0)) + 1), 0); fcntl.lockf(f, fcntl.LOCK_UN)"'
+        as daemon "$add" & as bin "$add"; wait $!; test $(pactfs cat /n) = 80
+
+        # Closing any descriptor of the file gives the lock up too.
+        as daemon 'python "f = os.open(\"n\", os.O_RDWR); fcntl.lockf(f, fcntl.LOCK_EX); os.pwrite(f, b\"99\", 0)
+os.close(os.open(\"n\", os.O_RDONLY)); g = os.open(\"closed\", os.O_CREAT); os.open(\"both\", os.O_RDONLY)"' &
+        until pactfs stat /closed &> /dev/null; do kill -0 $!; sleep 0.1; done
+        seen=$(pactfs cat /n); as bin ': > both'; wait $!; test $seen = 99"#,
+    );
+}
+
+#[test]
+fn the_helper_for_fstab_returns_once_mounted_and_says_why_if_it_cannot() {
+    let Some(cluster) = machine() else { return };
+    let helper = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../deploy/mount.pactfs");
+    let mount = |options| format!("{HELPERS} mkdir -p mount; {helper} pactfs mount -n -o rw,_netdev,{options}");
+    cluster.try_sh(&mount("cluster=bin.toml")).failed(32, "may act for every user");
+    cluster.try_sh(&mount("ro")).failed(1, "not supported");
+    let mount = mount("suid,dev,cluster=cluster/nodes/machine.toml");
+    cluster
+        .sh(&format!("{mount}; trap 'umount mount' EXIT; as bin 'touch f'; findmnt -S pactfs -O nosuid,nodev mount"));
+
+    // The build folder may be closed to other accounts.
+    let as_another = format!(
+        "cp {PROGRAM} cluster/nodes/machine.toml .; chmod 644 machine.toml
+        setpriv --reuid bin ./pactfs --cluster machine.toml mount --all-users mount"
+    );
+    cluster.try_sh(&as_another).failed(1, "only root");
+}
+
+#[test]
+fn the_guides_examples_run() {
+    let Some(cluster) = machine() else { return };
+    // A mount that a failure left running would keep us waiting for its output.
+    run_examples(&cluster, "docs/guides/mount.md".as_ref(), "trap 'kill $(jobs -p) 2> /dev/null || true' EXIT");
+}

@@ -1,0 +1,127 @@
+//! `flock` and `fcntl` locks, across mounts.
+
+use super::{Mounted, cluster, python};
+
+fn said_by(program: &str) -> Option<String> {
+    let cluster = cluster(&["python3"])?;
+    let mounted = [Mounted::new(&cluster, "here"), Mounted::new(&cluster, "there")];
+    cluster.put("/f", b"0");
+    let coordinator = cluster.node(cluster.json("status")["coordinator"].as_str().unwrap()).unwrap();
+    Some(cluster.sh(&format!("{} {} {}", python(&cluster, program), mounted[0].process.id(), coordinator.pid.unwrap())))
+}
+
+#[test]
+fn a_flock_excludes_other_mounts_and_other_versions_and_outlasts_its_coordinator() {
+    let program = r#"
+        def tried(folder, how):
+            with open(f"{folder}/f") as file:
+                return attempt(fcntl.flock, file, how | fcntl.LOCK_NB) or "got"
+        holder = open("here/f")
+        for held in fcntl.LOCK_SH, fcntl.LOCK_EX:
+            fcntl.flock(holder, held)
+            open("there/f", "w").write("a new version")
+            print(*[tried(folder, how) for folder in ("here", "there") for how in (fcntl.LOCK_SH, fcntl.LOCK_EX)])
+        os.kill(int(sys.argv[2]), 9)
+        print(tried("there", fcntl.LOCK_SH))
+        holder.close()
+        print(tried("here", fcntl.LOCK_EX), fcntl.flock(open("there/f"), fcntl.LOCK_EX))"#;
+    let Some(said) = said_by(program) else { return };
+    assert_eq!(said, "got EAGAIN got EAGAIN\nEAGAIN EAGAIN EAGAIN EAGAIN\nEAGAIN\ngot None\n");
+}
+
+#[test]
+fn fcntl_locks_go_by_range_and_end_with_any_close_or_with_their_open_file() {
+    let program = r#"
+        import struct
+        here, there = (os.open(f"{folder}/f", os.O_RDWR) for folder in ("here", "there"))
+        def free():
+            def is_free(start):
+                asked = struct.pack("hhqqi", fcntl.F_WRLCK, 0, start, 1, 0)
+                return struct.unpack("hhqqi", fcntl.fcntl(there, fcntl.F_GETLK, asked))[0] == fcntl.F_UNLCK
+            return "".join(".x"[not is_free(start)] for start in range(8))
+        fcntl.lockf(here, fcntl.LOCK_EX, 5, 1)
+        fcntl.lockf(here, fcntl.LOCK_UN, 1, 3)
+        print(free(), attempt(fcntl.lockf, there, fcntl.LOCK_SH | fcntl.LOCK_NB, 2, 3), fcntl.lockf(there, fcntl.LOCK_EX, 1, 3))
+        fcntl.flock(there, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        open("here/f").close()
+        print(free())
+        fcntl.fcntl(here, fcntl.F_OFD_SETLK, struct.pack("hhqqi", fcntl.F_WRLCK, 0, 6, 0, 0))
+        open("here/f").close()
+        print(free())
+        os.close(here)
+        fcntl.lockf(there, fcntl.LOCK_EX)"#;
+    let Some(said) = said_by(program) else { return };
+    assert_eq!(said, ".xx.xx.. EAGAIN None\n........\n......xx\n");
+}
+
+/// Each keeps the file open, so only the lock makes it commit its write and see the others'.
+#[test]
+fn whoever_gets_a_lock_sees_what_its_last_holder_wrote() {
+    let program = r#"
+        for lock in fcntl.flock, fcntl.lockf:
+            for folder in ["here", "there"] * 2:
+                if not os.fork():
+                    file = os.open(f"{folder}/f", os.O_RDWR)
+                    for _ in range(30):
+                        lock(file, fcntl.LOCK_EX)
+                        os.pwrite(file, b"%d" % (int(os.pread(file, 9, 0)) + 1), 0)
+                        lock(file, fcntl.LOCK_UN)
+                    os._exit(0)
+            assert not any([os.wait()[1] for _ in range(4)])
+            print(open("here/f").read())"#;
+    let Some(said) = said_by(program) else { return };
+    assert_eq!(said, "120\n240\n");
+}
+
+#[test]
+fn sqlite_on_two_mounts_loses_no_row() {
+    let program = r#"
+        import sqlite3
+        with sqlite3.connect("here/db") as setup:
+            setup.execute("create table rows (writer, count)")
+        setup.close()
+        for writer, folder in enumerate(["here", "there"] * 2):
+            if not os.fork():
+                db = sqlite3.connect(f"{folder}/db", timeout=200)
+                for count in range(25):
+                    with db:
+                        db.execute("insert into rows values (?, ?)", (writer, count))
+                os._exit(0)
+        assert not any([os.wait()[1] for _ in range(4)])
+        db = sqlite3.connect("there/db")
+        print(*db.execute("select count(*) from rows").fetchone(), *db.execute("pragma integrity_check").fetchone())"#;
+    let Some(said) = said_by(program) else { return };
+    assert_eq!(said, "100 ok\n");
+}
+
+/// As Python's `filelock` does.
+#[test]
+fn those_who_keep_opening_a_lock_file_to_try_it_do_not_hinder_its_holder() {
+    let program = r#"
+        holder = os.open("here/lock", os.O_RDWR | os.O_CREAT | os.O_TRUNC)
+        fcntl.flock(holder, fcntl.LOCK_EX)
+        for _ in range(5):
+            with open("there/lock", "w+") as file:
+                assert attempt(fcntl.flock, file, fcntl.LOCK_EX | fcntl.LOCK_NB) == "EAGAIN"
+        os.write(holder, b"mine")
+        os.close(holder)
+        print(open("there/lock").read())"#;
+    let Some(said) = said_by(program) else { return };
+    assert_eq!(said, "mine\n");
+}
+
+#[test]
+fn a_wait_for_a_lock_can_be_interrupted_and_ends_when_the_holders_mount_dies() {
+    let program = r#"
+        import signal
+        holder, waiter = open("here/f"), open("there/f")
+        fcntl.flock(holder, fcntl.LOCK_EX)
+        signal.signal(signal.SIGALRM, lambda *_: os.close(-1))
+        signal.setitimer(signal.ITIMER_REAL, 0.2, 0.2)
+        print(attempt(fcntl.flock, waiter, fcntl.LOCK_EX), signal.setitimer(signal.ITIMER_REAL, 0) and "")
+        os.kill(int(sys.argv[1]), 9)
+        print(fcntl.flock(waiter, fcntl.LOCK_EX), flush=True)
+        os._exit(0)"#;
+    let Some(said) = said_by(program) else { return };
+    assert_eq!(said, "EBADF \nNone\n");
+}

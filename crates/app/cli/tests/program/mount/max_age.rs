@@ -1,0 +1,49 @@
+//! `mount --max-age`, which may miss others' changes for a while, but never its own.
+
+use super::{Mounted, cluster, python};
+use crate::support::eventually;
+
+#[test]
+fn others_changes_are_missed_only_for_that_long() {
+    let Some(cluster) = cluster(&[]) else { return };
+    cluster.sh("echo old | pactfs put - /d/f; echo old | pactfs put - /d/gone");
+    let _mounted = [("long", "1h"), ("short", "200ms")]
+        .map(|(name, age)| Mounted::with_flags(&cluster, name, &["--max-age", age]));
+    let look = |mount| cluster.sh(&format!("cd {mount}/d; stat -c '%n %s' *; test -e new || echo none"));
+    assert_eq!([look("long"), look("short")], ["f 4\ngone 4\nnone\n"; 2]);
+    cluster.sh("echo newer | pactfs put - /d/f; pactfs mv /d/gone /d/new");
+    assert_eq!(look("long"), "f 4\ngone 4\nnone\n");
+    eventually("it is seen", || {
+        cluster.try_sh("cd short/d; test ! -e gone -a -e new -a $(stat -c %s f) = 6").code == Some(0)
+    });
+}
+
+#[test]
+fn changes_are_still_checked_and_its_own_are_never_missed() {
+    let Some(cluster) = cluster(&["python3"]) else { return };
+    cluster.sh("for name in f gone log; do printf old | pactfs put - /d/$name; done");
+    let _mounted = Mounted::with_flags(&cluster, "mount", &["--max-age", "1h"]);
+    let program = r#"
+        folder = os.open("mount/d", os.O_RDONLY)
+        def look():
+            print(*[f"{name}:{os.stat(name, dir_fd=folder).st_size}" for name in os.listdir(folder)])
+        look()
+        theirs = "printf newer | pactfs put - /d/f; pactfs mv /d/gone /d/new; printf ! | pactfs write --append /d/log"
+        subprocess.run(theirs, shell=True, check=True)
+        os.fchdir(folder)
+        print(open("f").read(), attempt(open, "gone"), attempt(open, "new", "x"))
+        with open("log", "a") as log, open("f", "r+") as file:
+            log.write("mine")
+            file.write("N")
+        print(open("log").read(), open("f").read())
+        os.rename("f", "g")
+        os.unlink("new")
+        os.mkdir("made")
+        os.link("g", "made/h")
+        print(os.listdir("made"), os.stat("g").st_nlink)
+        look()"#;
+    assert_eq!(
+        cluster.sh(&python(&cluster, program)),
+        "f:3 gone:3 log:3\nnewer ENOENT EEXIST\nold!mine Newer\n['h'] 2\ng:5 log:8 made:0\n"
+    );
+}
