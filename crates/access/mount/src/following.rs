@@ -17,7 +17,7 @@ use tokio::task::JoinHandle;
 use crate::door::Errand;
 use crate::fault::{FuseError, Result};
 use crate::nodes::Node;
-use crate::opening::OpenFile;
+use crate::open_file::OpenFile;
 use crate::read_ahead::ReadSource;
 use crate::state::State;
 use crate::tenants::Grip;

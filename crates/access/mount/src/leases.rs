@@ -23,8 +23,8 @@ use tokio::time::{sleep, timeout};
 
 use crate::fault::{FuseError, Result};
 use crate::nodes::Node;
-use crate::opening::{OpenFile, Opening, guard_for};
-use crate::tenants::Tenant;
+use crate::open_file::OpenFile;
+use crate::tenure::{Emptying, Hold, Tenure};
 use crate::tree::{Tree, describe, last_stat, stat_op};
 
 /// How long after its last write in place a node keeps a lease that another wants.
@@ -40,30 +40,6 @@ const TENDING_GAP: Duration = Duration::from_millis(20);
 /// Between requests, so that one returns many.
 const RETURNING_GAP: Duration = Duration::from_millis(4);
 
-pub struct Tenure {
-    tenant: Arc<Tenant>,
-    hold: Hold,
-    taken: Instant,
-    /// Until when it is kept though nothing needs it.
-    kept_until: Instant,
-    pub is_recalled: bool,
-    emptying: Emptying,
-}
-
-#[derive(Clone, Copy, PartialEq)]
-enum Hold {
-    Lease(FileLease),
-    Guard(Guard),
-}
-
-/// Of the stores that idle mappings may have, before the lease is given up.
-#[derive(Clone, Copy, PartialEq)]
-enum Emptying {
-    NotBegun,
-    UnderWay,
-    Done,
-}
-
 #[derive(Clone, Copy, PartialEq)]
 enum Occasion {
     Open,
@@ -75,8 +51,7 @@ enum Occasion {
 /// Taking.
 impl Tree {
     pub async fn secure_at_open(self: &Arc<Self>, file: &OpenFile, is_retry: bool) -> Result<()> {
-        let guard = guard_for(Opening { access: file.access, appends: file.appends });
-        let Some(guard) = guard.filter(|_| self.is_transaction || !file.appends) else { return Ok(()) };
+        let Some(guard) = file.guard().filter(|_| self.is_transaction || !file.appends) else { return Ok(()) };
         match self.secure_for(file, guard, if is_retry { Occasion::SecondOpen } else { Occasion::Open }).await {
             // There is no third try. If the file has been replaced meanwhile, the writes hear of it.
             Err(FuseError::STALE) if is_retry => Ok(()),
@@ -207,7 +182,7 @@ impl Tree {
 
     /// It came with the step that made the file.
     pub fn note_new_files_lease(&self, file: &OpenFile) {
-        let (node, guard) = (&file.node, guard_for(Opening { access: file.access, appends: file.appends }));
+        let (node, guard) = (&file.node, file.guard());
         let hold = match &file.grip.tenant.client {
             Some(client) => file.writes_in_place().then(|| Hold::Lease(client.lease_of_new_file(node.inode))),
             None => guard.map(Hold::Guard),
@@ -350,8 +325,7 @@ impl Tree {
             let needs = |version: &Arc<Node>| {
                 let state = version.state.lock();
                 let of_layers = state.is_dirty().then_some(Guard::InPlace).filter(|_| state.has_writes_in_place());
-                let of_files =
-                    state.files.iter().map(|it| guard_for(Opening { access: it.access, appends: it.appends }));
+                let of_files = state.files.iter().map(|it| it.guard());
                 Vec::from_iter(of_files.chain([of_layers]).flatten())
             };
             let guards = Vec::from_iter(self.versions_of(&node).iter().flat_map(needs));

@@ -10,10 +10,10 @@
 //! | `dispatch`, `kernel`, `listings`, `threads` | FUSE's requests, and what the kernel may cache |
 //! | `tenants` | whose rights a request has |
 //! | `tree`, `nodes`, `state` | what the mount holds, and the numbers by which the kernel knows it |
-//! | `names`, `changes`, `recall` | names, attributes, and what is remembered of them |
-//! | `opening`, `read_ahead`, `spill` | open files, and what they read |
+//! | `names`, `changes`, `recall`, `listing_cache` | names, attributes, and what is remembered of them |
+//! | `opening`, `open_file`, `opener`, `reading`, `read_ahead`, `spill` | open files, and what they read |
 //! | `writing`, `layer`, `commits`, `upkeep` | what has yet to commit, and committing it |
-//! | `leases`, `locks` | keeping other clients out |
+//! | `leases`, `tenure`, `locks`, `lock_table` | keeping other clients out |
 //! | `door`, `following` | system calls on our own mount, and moving a node on to a newer version |
 //! | `data` | a second, read-only filesystem, which a worker serves to its tasks |
 //! | `attributes`, `fault` | stats, owners and errors as POSIX has them |
@@ -31,17 +31,23 @@ mod janitor;
 mod kernel;
 mod layer;
 mod leases;
+mod listing_cache;
 mod listings;
+mod lock_table;
 mod locks;
 mod names;
 mod nodes;
+mod open_file;
+mod opener;
 mod opening;
 mod read_ahead;
+mod reading;
 mod recall;
 mod session;
 mod spill;
 mod state;
 mod tenants;
+mod tenure;
 mod threads;
 mod tree;
 mod upkeep;

@@ -4,25 +4,20 @@
 //! owners' locks. What was written under a lock commits before that is released, and whoever gets a lock is
 //! [brought up to date](Tree::catch_up). A transaction's locks reach only as far as its mount.
 
-use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use fuser::asynchronous::RequestContext;
 use fuser::{Errno, LockOwner};
-use pactfs_client::LockHolder;
 use pactfs_types::ErrorKind;
 use pactfs_types::open_files::{Lock, LockKind};
-use parking_lot::Mutex;
-use rangemap::RangeMap;
-use rustc_hash::FxHashMap;
-use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::fault::{FuseError, Result};
+use crate::lock_table::Owner;
 use crate::nodes::Node;
-use crate::opening::OpenFile;
+use crate::open_file::OpenFile;
 use crate::tenants::{Grip, Tenant};
 use crate::tree::{Tree, describe};
 
@@ -32,75 +27,6 @@ const TRY_GAPS: Range<Duration> = Duration::from_millis(2)..Duration::from_milli
 /// The kernel tells a mount that a `flock` has ended only after `close` has returned. So even a caller that will not wait
 /// tries for this long.
 const RELEASE_TIME: Duration = Duration::from_millis(20);
-
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-struct Owner {
-    kind: LockKind,
-    number: u64,
-    tenant: usize,
-}
-
-#[derive(Clone, Default)]
-struct Owned {
-    process: u32,
-    is_exclusive: RangeMap<u64, bool>,
-}
-
-#[derive(Clone, Default)]
-struct Table(BTreeMap<Owner, Owned>);
-
-impl Table {
-    /// With the process that holds it.
-    fn in_the_way(&self, owner: Owner, wanted: &Lock) -> Option<(Lock, u32)> {
-        let others = self.0.iter().filter(|(other, _)| other.number != owner.number);
-        let mut locks =
-            others.flat_map(|(other, owned)| locks_of(other.kind, &owned.is_exclusive).map(|it| (it, owned.process)));
-        locks.find(|(lock, _)| lock.excludes(wanted))
-    }
-
-    fn set(&mut self, owner: Owner, process: u32, range: Range<u64>, is_exclusive: Option<bool>) {
-        let owned = self.0.entry(owner).or_insert(Owned { process, ..Owned::default() });
-        match is_exclusive {
-            Some(is_exclusive) => owned.is_exclusive.insert(range, is_exclusive),
-            None => owned.is_exclusive.remove(range),
-        }
-        self.0.retain(|_, owned| !owned.is_exclusive.is_empty());
-    }
-
-    fn union(&self, tenant: usize) -> Vec<Lock> {
-        let mut unions = BTreeMap::<LockKind, RangeMap<u64, bool>>::new();
-        for (owner, owned) in self.0.iter().filter(|(owner, _)| owner.tenant == tenant) {
-            unions
-                .entry(owner.kind)
-                .or_default()
-                .extend(owned.is_exclusive.iter().map(|(range, &it)| (range.clone(), it)));
-        }
-        unions.iter().flat_map(|(&kind, union)| locks_of(kind, union)).collect()
-    }
-}
-
-fn locks_of(kind: LockKind, ranges: &RangeMap<u64, bool>) -> impl Iterator<Item = Lock> {
-    ranges.iter().map(move |(range, &is_exclusive)| Lock { kind, range: range.clone(), is_exclusive })
-}
-
-/// Those of one file.
-#[derive(Default)]
-pub struct Locks {
-    table: Mutex<Table>,
-    /// By tenant. It has one for as long as the coordinator may have locks of its.
-    holders: Mutex<FxHashMap<usize, LockHolder>>,
-    /// Held to change either.
-    changing: tokio::sync::Mutex<()>,
-    freed: Notify,
-    /// Each `RELEASE` that is to end a lock holds a receiver.
-    pub releasing: watch::Sender<()>,
-}
-
-impl Locks {
-    pub fn holder(&self, tenant: &Tenant) -> Option<LockHolder> {
-        self.holders.lock().get(&tenant.number).cloned()
-    }
-}
 
 /// What a caller asks about.
 pub struct Locking<'a> {
@@ -121,8 +47,7 @@ impl Locking<'_> {
 
     /// Whether its owner has a lock in its range, and if so whether that is exclusive.
     fn held(&self) -> Option<bool> {
-        let table = self.file.node.shared.locks.table.lock();
-        table.0.get(&self.owner())?.is_exclusive.overlapping(&self.range).map(|(_, &it)| it).max()
+        self.file.node.shared.locks.table.lock().held(self.owner(), &self.range)
     }
 }
 
@@ -172,7 +97,7 @@ impl Tree {
 
     /// If it is refused: whether that is for a lock of this mount.
     async fn try_lock(self: &Arc<Self>, asked: &Locking<'_>, is_exclusive: bool, process: u32) -> Result<Option<bool>> {
-        let (OpenFile { node, grip, .. }, tenant) = (asked.file, &asked.file.grip.tenant);
+        let (node, grip, tenant) = (&asked.file.node, &asked.file.grip, &asked.file.grip.tenant);
         let locks = &node.shared.locks;
         let _changing = locks.changing.lock().await;
         let mut table = locks.table.lock().clone();
@@ -299,7 +224,7 @@ impl Tree {
             }
         }
         let locks = &node.shared.locks;
-        locks.table.lock().0.retain(|owner, _| owner.tenant != tenant.number);
+        locks.table.lock().remove_tenant(tenant.number);
         locks.holders.lock().remove(&tenant.number);
         locks.freed.notify_waiters();
     }

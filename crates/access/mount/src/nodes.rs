@@ -20,9 +20,9 @@ use rustc_hash::FxHashMap;
 use tokio::sync::watch;
 
 use crate::fault::{FuseError, Result};
-use crate::leases::Tenure;
-use crate::locks::Locks;
+use crate::lock_table::Locks;
 use crate::state::{State, Verdict};
+use crate::tenure::Tenure;
 
 /// The most hard links remembered of one file.
 const NAMES_MAX: usize = 8;

@@ -1,80 +1,26 @@
-//! Opening, reading and closing files.
+//! Opening and closing files.
 //!
 //! `open` checks rights once, and gets a [`Grip`] by which the file is reached from then on. A node's first reader also pins
 //! its version, in a transaction that never commits. So whoever changes or removes the file, its readers read on.
 
-use std::ops::Range;
-use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 use std::time::Instant;
 
-use bytes::Bytes;
-use fuser::{Errno, FileHandle, LockOwner};
+use fuser::{Errno, FileHandle};
 use pactfs_client::Files;
 use pactfs_types::op::{Answer, IfExists, Kind, Op, Rights, Stat, Step, held_path, held_version_path};
-use pactfs_types::open_files::{Guard, OpenAccess};
-use pactfs_types::{ErrorKind, FsPath, InodeId};
-use parking_lot::Mutex;
-use rangemap::RangeSet;
+use pactfs_types::open_files::OpenAccess;
+use pactfs_types::{FsPath, InodeId};
 
 use crate::fault::{FuseError, Result};
-use crate::layer::lay_over;
 use crate::names::Made;
 use crate::nodes::{Link, Node};
-use crate::read_ahead::{ReadAhead, ReadSource};
+use crate::open_file::OpenFile;
+use crate::opener::{Opener, Opening};
 use crate::state::Base;
 use crate::tenants::{Grip, Tenant};
 use crate::threads::Reservation;
-use crate::tree::{Tree, answers_of, describe, last_stat, stat_op};
-
-#[derive(Clone, Copy)]
-pub struct Opening {
-    pub access: OpenAccess,
-    pub appends: bool,
-}
-
-pub struct OpenFile {
-    pub handle: FileHandle,
-    pub node: Arc<Node>,
-    pub grip: Grip,
-    pub access: OpenAccess,
-    pub appends: bool,
-    /// Whether this call made the file, whose owner its user therefore is.
-    pub is_maker: bool,
-    /// Whether a `close` has failed to commit its writes.
-    has_failed_to_close: AtomicBool,
-    /// Those that have taken `fcntl` locks through it. One of them may be the open file itself, which no flush names.
-    lock_owners: Mutex<Vec<LockOwner>>,
-    /// With the base that it reads.
-    read_ahead: Mutex<(Weak<Base>, ReadAhead)>,
-}
-
-impl OpenFile {
-    pub fn writes_in_place(&self) -> bool {
-        self.access.write && !self.appends
-    }
-
-    pub fn note_failed_close(&self) {
-        self.has_failed_to_close.store(true, Ordering::Relaxed);
-    }
-
-    pub fn note_lock_owner(&self, owner: LockOwner) {
-        let mut owners = self.lock_owners.lock();
-        if !owners.contains(&owner) {
-            owners.push(owner);
-        }
-    }
-
-    /// A process's locks end when it closes any descriptor of the file.
-    pub fn forget_lock_owner(&self, owner: LockOwner) {
-        self.lock_owners.lock().retain(|other| *other != owner);
-    }
-
-    /// Those that are left when it is released.
-    pub fn lock_owners(&self) -> Vec<LockOwner> {
-        self.lock_owners.lock().clone()
-    }
-}
+use crate::tree::{Tree, answers_of, last_stat, stat_op};
 
 /// Opening.
 impl Tree {
@@ -148,7 +94,7 @@ impl Tree {
                 continue;
             }
             let file = self.new_file(node, grip, opening, false);
-            state.files.push(file.clone());
+            state.files.push(file.opener.clone());
             state.looked_up = Instant::now();
             drop(state);
             self.register(&file);
@@ -259,7 +205,7 @@ impl Tree {
         mode: u16,
         opening: Opening,
     ) -> Result<Arc<OpenFile>> {
-        let (access, guard) = (opening.access, guard_for(opening));
+        let (access, guard) = (opening.access, opening.guard());
         let create = |path| Op::Create { path, if_exists: IfExists::Refuse, mode: Some(mode) };
         let open = |path: &FsPath| -> Step {
             let guard = (self.is_transaction && access.write).then(|| Op::Guard { path: path.clone(), guard });
@@ -278,7 +224,7 @@ impl Tree {
         };
         {
             let state = &mut *node.state.lock();
-            state.files.push(file.clone());
+            state.files.push(file.opener.clone());
             if let Ok(Some(base)) = base.map(|base| base.filter(|base| state.is_version_of(&base.stat))) {
                 state.base.get_or_insert(Arc::new(base));
             }
@@ -301,18 +247,7 @@ impl Tree {
         Opening { access, appends }: Opening,
         is_maker: bool,
     ) -> Arc<OpenFile> {
-        let (handle, (has_failed_to_close, lock_owners, read_ahead)) = (FileHandle(self.tick()), Default::default());
-        Arc::new(OpenFile {
-            handle,
-            node: node.clone(),
-            grip,
-            access,
-            appends,
-            is_maker,
-            has_failed_to_close,
-            lock_owners,
-            read_ahead,
-        })
+        OpenFile::new(Opener { handle: FileHandle(self.tick()), grip, access, appends, is_maker }, node.clone())
     }
 
     fn register(&self, file: &Arc<OpenFile>) {
@@ -325,11 +260,6 @@ impl Tree {
     pub fn file(&self, handle: FileHandle) -> Result<Arc<OpenFile>> {
         self.open_files.lock().get(&handle).cloned().ok_or(FuseError(Errno::EBADF))
     }
-}
-
-/// How a transaction must guard a file that is opened so.
-pub fn guard_for(Opening { access, appends }: Opening) -> Option<Guard> {
-    access.write.then_some(if appends && !access.read { Guard::Appending } else { Guard::InPlace })
 }
 
 /// Closing.
@@ -353,7 +283,7 @@ impl Tree {
         if file.access.write {
             let is_given_up = {
                 let state = node.state.lock();
-                let is_told = state.is_told || file.has_failed_to_close.load(Ordering::Relaxed);
+                let is_told = state.is_told || file.has_failed_to_close();
                 state.setback.filter(|_| state.is_dirty() && is_told && !state.has_writers())
             };
             match is_given_up {
@@ -387,81 +317,5 @@ impl Tree {
                 self.give_back(node);
             }
         }
-    }
-}
-
-/// Reading.
-impl Tree {
-    /// The kernel would take a short answer for the end of the file.
-    pub async fn read(&self, file: &OpenFile, range: Range<u64>) -> Result<Vec<Bytes>> {
-        let (range, base, spill, layers) = {
-            let state = file.node.state.lock();
-            let range = range.start..range.end.min(state.stat.size);
-            if range.is_empty() {
-                return Ok(Vec::new());
-            }
-            let layers = Vec::from_iter(state.layers().flat_map(|layer| layer.patches_in(&range)));
-            (range, state.base.clone(), state.spill.clone(), layers)
-        };
-        let mut patches = match spill {
-            Some(spill) => spill.read().await.patches_in(&range).await?,
-            None => Vec::new(),
-        };
-        patches.extend(layers);
-        let patched = RangeSet::from_iter(patches.iter().map(|(offset, patch)| *offset..offset + patch.len()));
-        let mut parts = Vec::new();
-        if let Some(gap) = patched.gaps(&range).next() {
-            let base = base.ok_or(FuseError::STALE)?;
-            if gap.start < base.size() {
-                parts = self.read_base(file, base.clone(), range.start..range.end.min(base.size())).await?;
-            }
-        }
-        let wanted = (range.end - range.start) as usize;
-        if patches.is_empty() && parts.iter().map(Bytes::len).sum::<usize>() == wanted {
-            return Ok(parts);
-        }
-        let mut bytes = parts.concat();
-        bytes.resize(wanted, 0);
-        lay_over(&mut bytes, range.start, &patches);
-        Ok(vec![bytes.into()])
-    }
-
-    async fn read_base(&self, file: &OpenFile, base: Arc<Base>, range: Range<u64>) -> Result<Vec<Bytes>> {
-        let fetched = {
-            let (read, read_ahead) = &mut *file.read_ahead.lock();
-            if !std::ptr::eq(read.as_ptr(), &*base) {
-                (*read, *read_ahead) = (Arc::downgrade(&base), ReadAhead::default());
-            }
-            read_ahead.read(&base, range.clone(), &self.read_ahead_budget)
-        };
-        if let Ok(parts) = fetched.await {
-            return Ok(parts);
-        }
-        // It may have been fetched ahead long ago, during an outage that is over.
-        let error = match base.read(range.clone()).await {
-            Ok(data) => return Ok(vec![data]),
-            Err(error) => error,
-        };
-        if self.is_transaction || matches!(error.kind, ErrorKind::Corrupt | ErrorKind::Unavailable) {
-            return Err(error.into());
-        }
-        // Its pin may have expired while we were paused, or have been another user's who has been revoked.
-        let newest = self.pin(&file.grip).await?;
-        if newest.stat.file_version() != base.stat.file_version() && !newest.stat.continues(&base.stat) {
-            tracing::warn!(
-                "{} has changed, and the version that was open is no longer kept: {error}",
-                describe(&file.node)
-            );
-            return Err(FuseError::STALE);
-        }
-        let renewed = Arc::new(Base { stat: base.stat.clone(), ..newest });
-        file.node
-            .state
-            .lock()
-            .base
-            .iter_mut()
-            .filter(|own| Arc::ptr_eq(own, &base))
-            .for_each(|own| *own = renewed.clone());
-        Ok(vec![renewed.read(range).await?])
     }
 }

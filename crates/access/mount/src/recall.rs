@@ -4,7 +4,6 @@
 //! stale an answer can be rests on that clock: every open and every change is still checked by the coordinator. A transaction
 //! knows the folders that it has made, until one of its commands runs. Neither hides a change of this mount's.
 
-use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use fuser::Errno;
@@ -13,41 +12,13 @@ use pactfs_types::{FsPath, InodeId};
 use rustc_hash::FxHashMap;
 
 use crate::fault::{FuseError, Result};
+use crate::listing_cache::{Asked, Listing, ListingCache, Remembered};
 use crate::nodes::{Link, Node};
 use crate::tenants::Tenant;
 use crate::tree::Tree;
 
 /// A larger folder is listed only when a program asks.
 const UNASKED_ENTRIES_MAX: u32 = 1024;
-
-#[derive(Default)]
-pub struct Recall {
-    /// By folder, and then by tenant.
-    folders: FxHashMap<InodeId, FxHashMap<usize, Remembered>>,
-    /// The tick at which all was last forgotten.
-    cleared_at: u64,
-}
-
-struct Remembered {
-    asked: Asked,
-    listing: Listing,
-}
-
-/// When an answer was asked for.
-#[derive(Clone, Copy)]
-pub struct Asked {
-    pub tick: u64,
-    pub time: Instant,
-}
-
-enum Listing {
-    /// One name has been looked up there. A second makes it worth listing.
-    Visited,
-    /// It is being fetched, or is too long, or may not be read.
-    Lacking,
-    /// A name that this mount has changed since has no stat.
-    Known(BTreeMap<String, Option<Stat>>),
-}
 
 pub enum Recalled {
     Missing,
@@ -171,7 +142,7 @@ impl Tree {
 
     /// For when rights have changed, or a command may have changed anything.
     pub fn forget_listings(&self) {
-        *self.recall.lock() = Recall { folders: FxHashMap::default(), cleared_at: self.tick() };
+        *self.recall.lock() = ListingCache { folders: FxHashMap::default(), cleared_at: self.tick() };
     }
 
     pub fn forget_old_listings(&self) {

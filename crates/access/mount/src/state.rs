@@ -17,7 +17,7 @@ use tokio::sync::RwLock;
 
 use crate::fault::{FuseError, Result};
 use crate::layer::Layer;
-use crate::opening::OpenFile;
+use crate::opener::Opener;
 use crate::read_ahead::ReadSource;
 use crate::spill::Spill;
 use crate::tenants::{Grip, Tenant};
@@ -82,7 +82,7 @@ pub struct State {
     /// Until when it keeps a lease that another wants.
     pub busy_until: Instant,
 
-    pub files: Vec<Arc<OpenFile>>,
+    pub files: Vec<Opener>,
     /// It has one while it has readers.
     pub base: Option<Arc<Base>>,
     pub spill: Option<Arc<RwLock<Spill>>>,

@@ -20,10 +20,11 @@ use crate::Scope;
 use crate::door::Door;
 use crate::fault::{FuseError, Result};
 use crate::layer::Buffers;
+use crate::listing_cache::ListingCache;
 use crate::nodes::{Link, Node, Nodes};
-use crate::opening::OpenFile;
+use crate::open_file::OpenFile;
+use crate::opener::Opener;
 use crate::read_ahead::ReadAheadBudget;
-use crate::recall::Recall;
 use crate::state::bare_stat;
 use crate::tenants::{Tenant, Tenants};
 use crate::threads::Threads;
@@ -36,7 +37,7 @@ pub struct Tree {
     pub timeout: Duration,
     /// For how long names and stats are trusted.
     pub max_age: Duration,
-    pub recall: Mutex<Recall>,
+    pub recall: Mutex<ListingCache>,
     pub nodes: Mutex<Nodes>,
     /// Held for reading while a path from `nodes` is in use, and for writing while we move a folder.
     pub paths: RwLock<()>,
@@ -146,7 +147,7 @@ impl Tree {
         node: &Node,
         ops: impl Fn(&FsPath) -> Step,
     ) -> Result<(FsPath, Answered)> {
-        let is_tenants = |file: &&Arc<OpenFile>| file.grip.tenant.number == tenant.number;
+        let is_tenants = |file: &&Opener| file.grip.tenant.number == tenant.number;
         let grip = node.state.lock().files.iter().find(is_tenants).map(|file| file.grip.path.clone());
         let run = async |path: FsPath| {
             let answered = run_checked(files, vec![Op::Expect { path: path.clone(), inode: node.inode }], ops(&path));

@@ -18,7 +18,7 @@ use crate::fault::{FuseError, Result};
 use crate::layer::{LAYER_BYTES_MAX, Layer};
 use crate::leases::WRITER_IDLE_TIME;
 use crate::nodes::Node;
-use crate::opening::OpenFile;
+use crate::open_file::OpenFile;
 use crate::state::State;
 use crate::tree::{Tree, describe};
 

@@ -524,6 +524,15 @@ pub struct Stat {
 }
 
 impl Stat {
+    pub fn file_version(&self) -> FileVersion {
+        FileVersion { by: self.changed_by, edits: self.edits }
+    }
+
+    /// Whether the file has at most been appended to since a snapshot showed it as `older`.
+    pub fn continues(&self, older: &Self) -> bool {
+        self.edits == older.edits && self.rewritten <= older.changed && older.changed <= self.changed
+    }
+
     /// Text that differs whenever the bytes of a file may, whatever has been done to its size and its times.
     pub fn version(&self) -> String {
         format!("{}-{}-{}", self.inode, self.changed.0, self.changed_by)

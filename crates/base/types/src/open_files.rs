@@ -7,7 +7,6 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::op::Stat;
 use crate::ticket::{Claim, Key, Signed};
 use crate::{FsPath, InodeId, SessionId, TxnId, wire};
 
@@ -67,19 +66,8 @@ pub fn is_handle(path: &FsPath) -> bool {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FileVersion {
     pub by: TxnId,
-    /// See [`Stat::edits`].
+    /// See [`Stat::edits`](crate::op::Stat::edits).
     pub edits: u32,
-}
-
-impl Stat {
-    pub fn file_version(&self) -> FileVersion {
-        FileVersion { by: self.changed_by, edits: self.edits }
-    }
-
-    /// Whether the file has at most been appended to since a snapshot showed it as `older`.
-    pub fn continues(&self, older: &Self) -> bool {
-        self.edits == older.edits && self.rewritten <= older.changed && older.changed <= self.changed
-    }
 }
 
 /// How a transaction's mount has a file open. See [`Op::Guard`](crate::op::Op::Guard).

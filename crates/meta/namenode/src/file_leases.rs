@@ -12,26 +12,18 @@
 //! Each lease is a row, so that a successor honours it. The table here mirrors those, and changes with them in the sequencer.
 
 use std::collections::BTreeMap;
-use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::FutureExt;
-use futures::future::join_all;
 use pactfs_namespace::{Draft, ReadView, Transaction};
-use pactfs_replica::Deposed;
-use pactfs_types::coordinator::{FileLease, Occupant, Refusal, Response, Standing};
-use pactfs_types::delegation::Warrant;
-use pactfs_types::op::{Op, WriteAt};
+use pactfs_types::coordinator::{FileLease, Standing};
 use pactfs_types::ticket::Bearer;
-use pactfs_types::{Error, FsPath, Identity, InodeId, Position, SessionId, TxnId};
+use pactfs_types::{Error, InodeId, Position, User};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
-use crate::admission::Applicant;
-use crate::coordinator::Coordinator;
-use crate::rights::check_still_acts_for;
+use crate::config::Config;
 use crate::sessions::{Holder, Session};
 use crate::txn_table::file_leases_key;
 
@@ -136,6 +128,11 @@ impl Claim {
         }
     }
 
+    /// For a claim on one file: until it can take the lease, or its client has that.
+    pub async fn is_next(&self) {
+        self.wait_for(self.files[0], |file| file.is_next(self)).await;
+    }
+
     async fn wait_for(&self, inode: InodeId, is_ready: impl Fn(&File) -> bool) {
         let mut changed = self.leases.0.lock().files[&inode].changed.subscribe();
         while !is_ready(&self.leases.0.lock().files[&inode]) {
@@ -177,196 +174,93 @@ impl FileLeases {
         Claim { leases: self.clone(), number, client, files }
     }
 
-    fn end(&self, draft: &mut Draft, lease: FileLease, opener: Bearer) {
+    /// `None` unless it is the claim's turn. Also tells whether the lease is new. A user may have `leases_max`.
+    pub fn give(
+        &self,
+        draft: &mut Draft,
+        claim: &Claim,
+        user: &User,
+        leases_max: usize,
+    ) -> Result<Option<(FileLease, bool)>, Error> {
+        let (mut table, inode, name) = (self.0.lock(), claim.files[0], &user.name);
+        let lease = |since| FileLease { inode, client: claim.client.client, since };
+        match &table.files[&inode] {
+            file if !file.is_next(claim) => return Ok(None),
+            File { lease: Some(own), .. } => return Ok(Some((lease(own.row.since), false))),
+            File { lease: None, .. } => {}
+        }
+        // One user's claims may have waited for each other for hours.
+        if draft.view().bars_writer(inode, user) {
+            return Err(Error::denied(format!("{name} may no longer write this file")));
+        }
+        if table.leases_by_user.get(name).is_some_and(|&leases| leases >= leases_max) {
+            return Err(Error::unavailable(format!("{name} has too many files open for writing")));
+        }
+        let row = LeaseRow { holder: claim.client, user: name.clone(), since: draft.position() };
+        draft.set(file_leases_key().with(inode), &row);
+        table.add(inode, row);
+        Ok(Some((lease(draft.position()), true)))
+    }
+
+    /// Returns whether it has, which it does not if the user has `leases_max`.
+    pub fn give_to_maker(&self, draft: &mut Draft, file: InodeId, session: &Session, leases_max: usize) -> bool {
+        let (mut table, holder, user) = (self.0.lock(), session.holder(), session.user.name.clone());
+        let has_room = table.leases_by_user.get(&user).is_none_or(|&leases| leases < leases_max);
+        if has_room {
+            let row = LeaseRow { holder, user, since: FileLease::of_maker(file, holder.client).since };
+            draft.set(file_leases_key().with(file), &row);
+            table.add(file, row);
+        }
+        has_room
+    }
+
+    /// With the name of its user.
+    pub fn holder(&self, file: InodeId) -> Option<(Holder, String)> {
+        self.0.lock().files.get(&file)?.lease.as_ref().map(|it| (it.row.holder, it.row.user.clone()))
+    }
+
+    pub fn tend(&self, lease: FileLease, opener: Bearer) -> Standing {
+        self.0.lock().tend(lease, opener)
+    }
+
+    pub fn stands(&self, lease: FileLease, opener: Bearer) -> bool {
+        self.0.lock().find(lease, opener).is_some()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.lock().files.is_empty()
+    }
+
+    /// Counts a round of upkeep, and gives the leases to break. An orphan that nobody wants is kept for long, so that a
+    /// mount that was only paused has lost nothing.
+    pub fn age(
+        &self,
+        round: Duration,
+        has_session: impl Fn(&Holder) -> bool,
+        config: &Config,
+    ) -> Vec<(FileLease, Bearer)> {
+        let mut overdue = Vec::new();
+        for (&inode, file) in &mut self.0.lock().files {
+            let is_wanted = file.is_wanted();
+            let Some(Lease { row: LeaseRow { holder, since, .. }, recalled, orphaned }) = &mut file.lease else {
+                continue;
+            };
+            let is_live = has_session(holder);
+            *orphaned = if is_live { Duration::ZERO } else { *orphaned + round };
+            *recalled = recalled.map(|time| time + round);
+            let has_failed = !is_live || *recalled > Some(config.lease);
+            if (is_wanted && has_failed) || *orphaned > config.outcome_retention {
+                overdue.push((FileLease { inode, client: holder.client, since: *since }, holder.opener));
+            }
+        }
+        overdue
+    }
+
+    pub fn end(&self, draft: &mut Draft, lease: FileLease, opener: Bearer) {
         let mut table = self.0.lock();
         let Some(user) = table.find(lease, opener).map(|found| found.row.user.clone()) else { return };
         draft.remove(file_leases_key().with(lease.inode));
         table.leases_by_user.entry(user).and_modify(|leases| *leases -= 1);
         table.change(lease.inode, |file| file.lease = None);
-    }
-}
-
-impl Coordinator {
-    pub(crate) async fn session_to_lease(
-        self: &Arc<Self>,
-        peer: &Identity,
-        session: SessionId,
-        warrant: Option<&Warrant>,
-    ) -> Result<Arc<Session>, Refusal> {
-        let Some(session) = self.sessions.get_own(session, peer)? else {
-            // Its end may still be on its way to the members.
-            self.change_for(peer, |_, _| ()).await?;
-            return Err(Error::expired(format!("session {session} has expired")).into());
-        };
-        if let Err(refusal) = check_still_acts_for(ReadView::newest(&self.store), peer, &session.user, warrant) {
-            self.leadership.confirm().await?;
-            return Err(refusal.into());
-        }
-        Ok(session)
-    }
-
-    pub(crate) async fn take_lease(
-        self: &Arc<Self>,
-        peer: &Identity,
-        applicant: Applicant<'_>,
-        session: Arc<Session>,
-        path: FsPath,
-        inode: InodeId,
-        wait: Duration,
-    ) -> Result<Response, Refusal> {
-        let _waiter = self.admit_lease_request(&session.user.name)?;
-        self.check_ledger_room(&session.user, 1)?;
-        self.check_may_write(&session, applicant, &path, inode).await?;
-        let claim = Arc::new(self.file_leases.claim([inode], session.holder()));
-        loop {
-            let mut is_next = pin!(claim.wait_for(inode, |file| file.is_next(&claim)));
-            if is_next.as_mut().now_or_never().is_none() {
-                match self.host.timeout(wait, self.unless_deposed(is_next)).await {
-                    Ok(waited) => waited?,
-                    Err(_) => {
-                        let (name, is_locked) = (self.describe_holder(inode), self.is_locked_against(inode, &session));
-                        return Ok(Response::Occupied(Occupant { name, is_locked }));
-                    }
-                }
-                // Or a user who had queued many claims could keep a file long after he had lost that right.
-                self.check_may_write(&session, applicant, &path, inode).await?;
-            }
-            if applicant.caller.has_gone() {
-                return Err(Refusal::Busy("nobody waits for this lease any more".into()));
-            }
-            let (claim, session) = (claim.clone(), session.clone());
-            if let Some(lease) = self.change_for(peer, move |this, draft| this.give(draft, &claim, &session)).await?? {
-                return Ok(Response::Leased(lease));
-            }
-        }
-    }
-
-    async fn check_may_write(
-        self: &Arc<Self>,
-        session: &Session,
-        applicant: Applicant<'_>,
-        path: &FsPath,
-        inode: InodeId,
-    ) -> Result<(), Refusal> {
-        let mut permit = Some(self.commit_admission.admit(applicant, &session.user.name).await?);
-        let write = Op::Write { path: path.clone(), at: WriteAt::Offset(0), pieces: Vec::new() };
-        let (pin, probe) = (self.pins.newest(), [vec![Op::Expect { path: path.clone(), inode }, write]]);
-        let transaction = Transaction::new(TxnId::default(), session.user.clone(), pin.snapshot.clone(), 0)
-            .with_handle_key(self.config.key.clone());
-        let probed = self.run_steps(transaction, probe.into(), false, &mut permit).await.results.remove(0);
-        drop((pin, permit));
-        if probed.is_err() {
-            self.leadership.confirm().await?;
-        }
-        Ok(probed.map(drop)?)
-    }
-
-    fn give(&self, draft: &mut Draft, claim: &Claim, session: &Session) -> Result<Option<FileLease>, Error> {
-        let (mut table, inode, user) = (self.file_leases.0.lock(), claim.files[0], &session.user.name);
-        let lease = |since| Ok(Some(FileLease { inode, client: claim.client.client, since }));
-        match &table.files[&inode] {
-            file if !file.is_next(claim) => return Ok(None),
-            File { lease: Some(own), .. } => return lease(own.row.since),
-            File { lease: None, .. } => {}
-        }
-        // One user's claims may have waited for each other for hours.
-        if draft.view().bars_writer(inode, &session.user) {
-            return Err(Error::denied(format!("{user} may no longer write this file")));
-        }
-        // As many as there can be open files, each of which has a transaction.
-        if table.leases_by_user.get(user).is_some_and(|&leases| leases >= self.config.user_transactions_max) {
-            return Err(Error::unavailable(format!("{user} has too many files open for writing")));
-        }
-        let row = LeaseRow { holder: claim.client, user: user.clone(), since: draft.position() };
-        draft.set(file_leases_key().with(inode), &row);
-        table.add(inode, row);
-        drop(table);
-        self.charge_ledger(session, 1);
-        lease(draft.position())
-    }
-
-    /// Call this in the sequencer, once the commit that makes the file is in the draft.
-    pub(crate) fn lease_to_maker(&self, draft: &mut Draft, file: InodeId, session: &Session) {
-        let (mut table, holder, user) = (self.file_leases.0.lock(), session.holder(), session.user.name.clone());
-        if table.leases_by_user.get(&user).is_none_or(|&leases| leases < self.config.user_transactions_max) {
-            let row = LeaseRow { holder, user, since: FileLease::of_maker(file, holder.client).since };
-            draft.set(file_leases_key().with(file), &row);
-            table.add(file, row);
-            drop(table);
-            self.charge_ledger(session, 1);
-        }
-    }
-
-    fn describe_holder(&self, file: InodeId) -> String {
-        let table = self.file_leases.0.lock();
-        let lease = table.files.get(&file).and_then(|file| file.lease.as_ref());
-        let Some((holder, user)) = lease.map(|it| (it.row.holder, it.row.user.clone())) else {
-            return "another client".to_owned();
-        };
-        drop(table);
-        let host = self.sessions.all().into_iter().filter(|it| it.holder() == holder).find_map(|it| it.host.clone());
-        host.map_or(user.clone(), |host| format!("{user} on {host}"))
-    }
-
-    pub(crate) async fn tend_leases(
-        self: &Arc<Self>,
-        peer: &Identity,
-        kept: Vec<FileLease>,
-        mut returned: Vec<FileLease>,
-    ) -> Result<Vec<Standing>, Refusal> {
-        if kept.len() + returned.len() > self.config.user_transactions_max {
-            return Err(Error::invalid("nobody holds that many leases").into());
-        }
-        let opener = Bearer::of(peer);
-        let standings = kept.into_iter().map(|lease| self.file_leases.0.lock().tend(lease, opener)).collect();
-        returned.retain(|&lease| self.file_leases.0.lock().find(lease, opener).is_some());
-        if returned.is_empty() {
-            self.leadership.confirm().await?;
-        } else {
-            self.change_for(peer, move |this, draft| {
-                returned.into_iter().for_each(|lease| this.file_leases.end(draft, lease, opener));
-            })
-            .await?;
-        }
-        Ok(standings)
-    }
-
-    /// A deposed coordinator never hears that a lease has ended.
-    pub(crate) async fn unless_deposed(&self, waiting: impl Future<Output = ()>) -> Result<(), Deposed> {
-        tokio::select! {
-            biased;
-            () = waiting => Ok(()),
-            _ = self.leadership.deposed() => Err(Deposed),
-        }
-    }
-
-    /// An orphan that nobody wants is kept for long, so that a mount that was only paused has lost nothing.
-    pub(crate) async fn break_overdue_leases(self: &Arc<Self>, round: Duration) {
-        if self.file_leases.0.lock().files.is_empty() {
-            return;
-        }
-        let mut live: BTreeMap<SessionId, Vec<Bearer>> = BTreeMap::new();
-        for Holder { client, opener } in self.sessions.all().iter().map(|session| session.holder()) {
-            live.entry(client).or_default().push(opener);
-        }
-        let mut overdue = Vec::new();
-        for (&inode, file) in &mut self.file_leases.0.lock().files {
-            let is_wanted = file.is_wanted();
-            let Some(Lease { row: LeaseRow { holder, since, .. }, recalled, orphaned }) = &mut file.lease else {
-                continue;
-            };
-            let is_live = live.get(&holder.client).is_some_and(|openers| openers.contains(&holder.opener));
-            *orphaned = if is_live { Duration::ZERO } else { *orphaned + round };
-            *recalled = recalled.map(|time| time + round);
-            let has_failed = !is_live || *recalled > Some(self.config.lease);
-            if (is_wanted && has_failed) || *orphaned > self.config.outcome_retention {
-                overdue.push((FileLease { inode, client: holder.client, since: *since }, holder.opener));
-            }
-        }
-        join_all(overdue.into_iter().map(|(lease, opener)| {
-            tracing::info!(client = %lease.client, "the lease on an open file is broken");
-            self.change(move |this, draft| this.file_leases.end(draft, lease, opener))
-        }))
-        .await;
     }
 }

@@ -7,6 +7,8 @@ mod begin;
 mod early_validation;
 mod end;
 mod execute;
+mod file_leases;
+mod file_locks;
 mod leases;
 mod query;
 mod quotas;

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use pactfs_types::op::{held_path, is_held_path};
 use pactfs_types::open_files::Guard;
+use pactfs_types::ticket::Key;
 use pactfs_types::{FsPath, InodeId};
 
 /// About what one takes, besides its path.
@@ -90,4 +91,14 @@ impl Held {
         let (top, folder) = self.folders.get_key_value(&FsPath::root().join(&top).ok()?)?;
         Some((folder.clone(), path.below(top)?))
     }
+}
+
+/// What it knows of the files that a mount has open.
+#[derive(Default)]
+pub(super) struct OpenFiles {
+    /// Signs handles.
+    pub key: Option<Key>,
+    /// The file that the running step edits for its mount.
+    pub own: Option<InodeId>,
+    pub to_lease: Option<InodeId>,
 }

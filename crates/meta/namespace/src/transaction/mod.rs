@@ -87,7 +87,7 @@ pub struct Transaction {
     overwrites: Option<Overwrites>,
     label: Option<TaskLabel>,
     held: Held,
-    open_files: open_files::OpenFiles,
+    open_files: holds::OpenFiles,
     parents: Parents,
     /// While somebody asks: the folders and links that walks pass, in order.
     way: Option<Vec<(Key, DirEntry)>>,

@@ -17,14 +17,6 @@ use super::content::FileEdit;
 use super::resolve::{READ, Resolution, WRITE};
 use crate::rows::{DirEntry, InodeActivity};
 
-#[derive(Default)]
-pub(super) struct OpenFiles {
-    key: Option<Key>,
-    /// The file that the running step edits for its mount.
-    pub own: Option<InodeId>,
-    to_lease: Option<InodeId>,
-}
-
 impl Transaction {
     /// Lets it sign and honour handles.
     pub fn with_handle_key(mut self, key: Key) -> Self {

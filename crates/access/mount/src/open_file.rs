@@ -1,0 +1,64 @@
+//! An open file: what the kernel's handle stands for.
+
+use std::ops::Deref;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Weak};
+
+use fuser::LockOwner;
+use parking_lot::Mutex;
+
+use crate::nodes::Node;
+use crate::opener::Opener;
+use crate::read_ahead::ReadAhead;
+use crate::state::Base;
+
+pub struct OpenFile {
+    pub opener: Opener,
+    pub node: Arc<Node>,
+    /// With the base that it reads.
+    pub read_ahead: Mutex<(Weak<Base>, ReadAhead)>,
+    /// Whether a `close` has failed to commit its writes.
+    has_failed_to_close: AtomicBool,
+    /// Those that have taken `fcntl` locks through it. One of them may be the open file itself, which no flush names.
+    lock_owners: Mutex<Vec<LockOwner>>,
+}
+
+impl Deref for OpenFile {
+    type Target = Opener;
+
+    fn deref(&self) -> &Opener {
+        &self.opener
+    }
+}
+
+impl OpenFile {
+    pub fn new(opener: Opener, node: Arc<Node>) -> Arc<Self> {
+        let (read_ahead, has_failed_to_close, lock_owners) = Default::default();
+        Arc::new(Self { opener, node, read_ahead, has_failed_to_close, lock_owners })
+    }
+
+    pub fn has_failed_to_close(&self) -> bool {
+        self.has_failed_to_close.load(Ordering::Relaxed)
+    }
+
+    pub fn note_failed_close(&self) {
+        self.has_failed_to_close.store(true, Ordering::Relaxed);
+    }
+
+    pub fn note_lock_owner(&self, owner: LockOwner) {
+        let mut owners = self.lock_owners.lock();
+        if !owners.contains(&owner) {
+            owners.push(owner);
+        }
+    }
+
+    /// A process's locks end when it closes any descriptor of the file.
+    pub fn forget_lock_owner(&self, owner: LockOwner) {
+        self.lock_owners.lock().retain(|other| *other != owner);
+    }
+
+    /// Those that are left when it is released.
+    pub fn lock_owners(&self) -> Vec<LockOwner> {
+        self.lock_owners.lock().clone()
+    }
+}

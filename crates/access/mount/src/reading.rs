@@ -1,0 +1,90 @@
+//! Reading an open file: its base, with its spill and layers laid over that.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use pactfs_types::ErrorKind;
+use rangemap::RangeSet;
+
+use crate::fault::{FuseError, Result};
+use crate::layer::lay_over;
+use crate::open_file::OpenFile;
+use crate::read_ahead::{ReadAhead, ReadSource};
+use crate::state::Base;
+use crate::tree::{Tree, describe};
+
+impl Tree {
+    /// The kernel would take a short answer for the end of the file.
+    pub async fn read(&self, file: &OpenFile, range: Range<u64>) -> Result<Vec<Bytes>> {
+        let (range, base, spill, layers) = {
+            let state = file.node.state.lock();
+            let range = range.start..range.end.min(state.stat.size);
+            if range.is_empty() {
+                return Ok(Vec::new());
+            }
+            let layers = Vec::from_iter(state.layers().flat_map(|layer| layer.patches_in(&range)));
+            (range, state.base.clone(), state.spill.clone(), layers)
+        };
+        let mut patches = match spill {
+            Some(spill) => spill.read().await.patches_in(&range).await?,
+            None => Vec::new(),
+        };
+        patches.extend(layers);
+        let patched = RangeSet::from_iter(patches.iter().map(|(offset, patch)| *offset..offset + patch.len()));
+        let mut parts = Vec::new();
+        if let Some(gap) = patched.gaps(&range).next() {
+            let base = base.ok_or(FuseError::STALE)?;
+            if gap.start < base.size() {
+                parts = self.read_base(file, base.clone(), range.start..range.end.min(base.size())).await?;
+            }
+        }
+        let wanted = (range.end - range.start) as usize;
+        if patches.is_empty() && parts.iter().map(Bytes::len).sum::<usize>() == wanted {
+            return Ok(parts);
+        }
+        let mut bytes = parts.concat();
+        bytes.resize(wanted, 0);
+        lay_over(&mut bytes, range.start, &patches);
+        Ok(vec![bytes.into()])
+    }
+
+    async fn read_base(&self, file: &OpenFile, base: Arc<Base>, range: Range<u64>) -> Result<Vec<Bytes>> {
+        let fetched = {
+            let (read, read_ahead) = &mut *file.read_ahead.lock();
+            if !std::ptr::eq(read.as_ptr(), &*base) {
+                (*read, *read_ahead) = (Arc::downgrade(&base), ReadAhead::default());
+            }
+            read_ahead.read(&base, range.clone(), &self.read_ahead_budget)
+        };
+        if let Ok(parts) = fetched.await {
+            return Ok(parts);
+        }
+        // It may have been fetched ahead long ago, during an outage that is over.
+        let error = match base.read(range.clone()).await {
+            Ok(data) => return Ok(vec![data]),
+            Err(error) => error,
+        };
+        if self.is_transaction || matches!(error.kind, ErrorKind::Corrupt | ErrorKind::Unavailable) {
+            return Err(error.into());
+        }
+        // Its pin may have expired while we were paused, or have been another user's who has been revoked.
+        let newest = self.pin(&file.grip).await?;
+        if newest.stat.file_version() != base.stat.file_version() && !newest.stat.continues(&base.stat) {
+            tracing::warn!(
+                "{} has changed, and the version that was open is no longer kept: {error}",
+                describe(&file.node)
+            );
+            return Err(FuseError::STALE);
+        }
+        let renewed = Arc::new(Base { stat: base.stat.clone(), ..newest });
+        file.node
+            .state
+            .lock()
+            .base
+            .iter_mut()
+            .filter(|own| Arc::ptr_eq(own, &base))
+            .for_each(|own| *own = renewed.clone());
+        Ok(vec![renewed.read(range).await?])
+    }
+}

@@ -1,0 +1,33 @@
+//! What we hold to keep other writers off a file: its lease, or in a transaction a guard. `leases` takes and returns those.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use pactfs_types::coordinator::FileLease;
+use pactfs_types::open_files::Guard;
+
+use crate::tenants::Tenant;
+
+pub struct Tenure {
+    pub tenant: Arc<Tenant>,
+    pub hold: Hold,
+    pub taken: Instant,
+    /// Until when it is kept though nothing needs it.
+    pub kept_until: Instant,
+    pub is_recalled: bool,
+    pub emptying: Emptying,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Hold {
+    Lease(FileLease),
+    Guard(Guard),
+}
+
+/// Of the stores that idle mappings may have, before the lease is given up.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Emptying {
+    NotBegun,
+    UnderWay,
+    Done,
+}
