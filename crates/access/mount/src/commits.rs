@@ -97,7 +97,7 @@ impl Tree {
             if is_diverged && !layer.only_appends {
                 return Err(self.lose_to(node, FuseError::STALE));
             }
-            let (txn, sent) = self.send(node, layer).await;
+            let (txn, sent) = self.send(node, layer, |_| None).await;
             let Err(error) = sent else { return self.note_committed(node, layer, txn).await };
             let holder = node.shared.locks.holder(&layer.author.tenant);
             match error.kind {
@@ -131,8 +131,13 @@ impl Tree {
         }
     }
 
-    /// Also gives its transaction, if it had one of its own.
-    async fn send(&self, node: &Node, layer: &Layer) -> (Option<TxnId>, pactfs_types::Result<()>) {
+    /// `first` may give an edit to make before the layer's. Also gives its transaction, if it had one of its own.
+    pub async fn send(
+        &self,
+        node: &Node,
+        layer: &Layer,
+        first: impl Fn(&FsPath) -> Option<Op>,
+    ) -> (Option<TxnId>, pactfs_types::Result<()>) {
         let mut txn = None;
         if self.is_transaction {
             // A job is judged by the paths that its tasks have written, so a name comes before the held path.
@@ -140,7 +145,7 @@ impl Tree {
             if let Some(link) = node.names().into_iter().next()
                 && let Ok(path) = link.path()
             {
-                match self.send_to(node, layer, &path, &mut txn).await {
+                match self.send_to(node, layer, first(&path), &path, &mut txn).await {
                     Err(Error { kind: ErrorKind::NotFound | ErrorKind::NotADirectory | ErrorKind::Denied, .. }) => {
                         self.nodes.lock().remove_name(node, &link);
                     }
@@ -148,7 +153,7 @@ impl Tree {
                 }
             }
         }
-        let sent = self.send_to(node, layer, &layer.author.path, &mut txn).await;
+        let sent = self.send_to(node, layer, first(&layer.author.path), &layer.author.path, &mut txn).await;
         (txn, sent)
     }
 
@@ -156,6 +161,7 @@ impl Tree {
         &self,
         node: &Node,
         layer: &Layer,
+        first: Option<Op>,
         path: &FsPath,
         txn: &mut Option<TxnId>,
     ) -> pactfs_types::Result<()> {
@@ -176,7 +182,7 @@ impl Tree {
                 false => Op::ExpectOpen { path: path.clone(), inode, version: Some(state.version) },
             });
         }
-        change.extend(layer.ops(&path, staged));
+        change.extend(first.into_iter().chain(layer.ops(&path, staged)));
         change.apply().await
     }
 
@@ -184,8 +190,7 @@ impl Tree {
     async fn note_committed(&self, node: &Node, layer: &Layer, txn: Option<TxnId>) -> Result<()> {
         let reader = {
             let state = &mut *node.state.lock();
-            state.version.by = txn.unwrap_or(state.version.by);
-            (state.settled_size, state.changed_at, state.doubt, state.setback) = (layer.size, self.tick(), None, None);
+            state.note_committed(layer.size, txn, self.tick());
             let Some(reader) = state.reader() else {
                 (state.base, state.spill) = (None, None);
                 state.sealed.pop_front();
@@ -235,7 +240,7 @@ impl Tree {
         fault
     }
 
-    fn lose_to(&self, node: &Node, fault: FuseError) -> FuseError {
+    pub fn lose_to(&self, node: &Node, fault: FuseError) -> FuseError {
         self.lose(node, fault);
         fault
     }

@@ -194,6 +194,8 @@ impl Filesystem for Dispatch {
         flush(ino: INodeNo, handle: FileHandle, owner: LockOwner, reply: ReplyEmpty);
         fsync(ino: INodeNo, handle: FileHandle, data_only: bool, reply: ReplyEmpty);
         fallocate(ino: INodeNo, handle: FileHandle, offset: u64, length: u64, how: FallocateFlags, reply: ReplyEmpty);
+        copy_file_range(from: INodeNo, source: FileHandle, start: u64, to: INodeNo, target: FileHandle, offset: u64,
+            length: u64, flags: CopyFileRangeFlags, reply: ReplyCopyFileRange);
         getlk(ino: INodeNo, handle: FileHandle, owner: LockOwner, start: u64, end: u64, how: LockType, reply: ReplyLock);
         setlk(ino: INodeNo, handle: FileHandle, owner: LockOwner, start: u64, end: u64, how: LockType, process: u32,
             waits: bool, reply: ReplyEmpty);

@@ -15,8 +15,9 @@ use fuser::asynchronous::{
     RequestContext, Result, StatfsResponse,
 };
 use fuser::{
-    AccessFlags, Errno, FallocateFlags, FileHandle, FileType, FopenFlags, Forget, Generation, INodeNo, InitFlags,
-    KernelConfig, LockOwner, LockType, Mode, OpenFlags, Owner, RenameFlags, SecurityContext, SetAttr, XattrFlags,
+    AccessFlags, CopyFileRangeFlags, Errno, FallocateFlags, FileHandle, FileType, FopenFlags, Forget, Generation,
+    INodeNo, InitFlags, KernelConfig, LockOwner, LockType, Mode, OpenFlags, Owner, RenameFlags, SecurityContext,
+    SetAttr, XattrFlags,
 };
 use nix::libc::{O_ACCMODE, O_APPEND, O_EXCL, O_RDONLY, O_TRUNC, O_WRONLY};
 use pactfs_types::coordinator::{Request, Response};
@@ -55,12 +56,13 @@ pub struct KernelRequests {
 }
 
 impl KernelRequests {
-    pub fn new(tree: Arc<Tree>) -> Self {
+    pub fn new(tree: Arc<Tree>, max_age: Option<Duration>) -> Self {
+        let usual_time = max_age.map_or(FOLDER_NAME_TIME, |age| age.min(FOLDER_NAME_TIME));
         let (shown, folder_name_time) = match tree.tenants {
             // One user's lookup must not let another past a folder.
             Tenants::All(_) => (ShownOwners::UnknownAsNobody, Duration::ZERO),
-            Tenants::One(_) if tree.is_transaction => (ShownOwners::AllOurs, FOLDER_NAME_TIME),
-            Tenants::One(_) => (ShownOwners::UnknownAsOurs, FOLDER_NAME_TIME),
+            Tenants::One(_) if tree.is_transaction => (ShownOwners::AllOurs, usual_time),
+            Tenants::One(_) => (ShownOwners::UnknownAsOurs, usual_time),
         };
         Self { tree, owner_ids: OwnerIds::new(shown), folder_name_time, listings: Listings::default() }
     }
@@ -500,6 +502,22 @@ impl AsyncFilesystem for KernelRequests {
         how: FallocateFlags,
     ) -> Result<()> {
         Ok(self.tree.allocate(&*self.tree.file(handle)?, offset, length, how).await?)
+    }
+
+    async fn copy_file_range(
+        &self,
+        _: &RequestContext,
+        _: INodeNo,
+        source: FileHandle,
+        start: u64,
+        _: INodeNo,
+        target: FileHandle,
+        offset: u64,
+        length: u64,
+        _: CopyFileRangeFlags,
+    ) -> Result<u64> {
+        let (source, target) = (self.tree.file(source)?, self.tree.file(target)?);
+        Ok(self.tree.copy(&source, start, &target, offset, length).await?)
     }
 
     async fn getlk(

@@ -27,9 +27,7 @@ use crate::open_file::OpenFile;
 use crate::tenure::{Emptying, Hold, Tenure};
 use crate::tree::{Tree, describe, last_stat, stat_op};
 
-/// How long after its last write in place a node keeps a lease that another wants.
-pub const WRITER_IDLE_TIME: Duration = Duration::from_secs(10);
-/// The same after an open. Many programs open for writing what they only read or lock.
+/// How long after an open a node keeps a lease that another wants. Many programs open for writing what they only read or lock.
 const OPENER_IDLE_TIME: Duration = Duration::from_millis(200);
 /// An open that waits for a lease asks this often whether the file has been locked.
 const OPENER_LOOK_GAP: Duration = Duration::from_secs(1);

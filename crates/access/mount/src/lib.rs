@@ -12,7 +12,7 @@
 //! | `tree`, `nodes`, `state` | what the mount holds, and the numbers by which the kernel knows it |
 //! | `names`, `changes`, `recall`, `listing_cache` | names, attributes, and what is remembered of them |
 //! | `opening`, `open_file`, `opener`, `reading`, `read_ahead`, `spill` | open files, and what they read |
-//! | `writing`, `layer`, `commits`, `upkeep` | what has yet to commit, and committing it |
+//! | `writing`, `layer`, `commits`, `copying`, `upkeep` | what has yet to commit, and committing it |
 //! | `leases`, `tenure`, `locks`, `lock_table` | keeping other clients out |
 //! | `door`, `following` | system calls on our own mount, and moving a node on to a newer version |
 //! | `data` | a second, read-only filesystem, which a worker serves to its tasks |
@@ -21,6 +21,7 @@
 mod attributes;
 mod changes;
 mod commits;
+mod copying;
 mod data;
 mod dispatch;
 mod door;

@@ -44,12 +44,13 @@ pub struct Mount {
 impl Mount {
     /// Serves `folder` on the caller's runtime, which must have several threads.
     pub async fn start(scope: Scope, folder: &Path) -> Result<Self> {
-        Self::start_trusting(scope, folder, Duration::ZERO).await
+        Self::start_trusting(scope, folder, None).await
     }
 
-    /// As `start`, but names and stats may lack others' commits of the last `max_age`. A transaction has no use for that.
-    pub async fn start_trusting(scope: Scope, folder: &Path, max_age: Duration) -> Result<Self> {
-        let max_age = if matches!(scope, Scope::Transaction(_)) { Duration::ZERO } else { max_age };
+    /// As `start`, but names and stats may lack others' commits of the last `max_age`. That bounds how long the kernel keeps a
+    /// folder's name too. A transaction has no use for it.
+    pub async fn start_trusting(scope: Scope, folder: &Path, max_age: Option<Duration>) -> Result<Self> {
+        let max_age = max_age.filter(|_| !matches!(scope, Scope::Transaction(_)));
         let mut config = Config::default();
         if let Scope::AllUsers(_) = scope {
             let advice = "leave out --all-users to mount for yourself";
@@ -57,8 +58,9 @@ impl Mount {
             config.acl = SessionACL::All;
         }
         let folder = check_folder(folder).and_then(|()| Ok(folder.canonicalize()?))?;
-        let (tree, device) = (Arc::new(Tree::new(scope, folder.clone(), max_age).await?), Arc::new(OnceLock::new()));
-        let kernel = Dispatch::new(KernelRequests::new(tree.clone()), device.clone());
+        let (tree, device) =
+            (Arc::new(Tree::new(scope, folder.clone(), max_age.unwrap_or_default()).await?), Arc::new(OnceLock::new()));
+        let kernel = Dispatch::new(KernelRequests::new(tree.clone(), max_age), device.clone());
         let (mut session, janitor) = tokio::task::block_in_place(|| mount(kernel, &folder, config))?;
         _ = device.set(session.as_fd().try_clone_to_owned()?);
         tokio::spawn(Tree::keep_up(Arc::downgrade(&tree)));

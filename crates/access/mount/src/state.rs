@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use pactfs_client::Files;
@@ -22,6 +22,8 @@ use crate::read_ahead::ReadSource;
 use crate::spill::Spill;
 use crate::tenants::{Grip, Tenant};
 
+/// How long after its last write in place a node keeps a lease that another wants.
+const WRITER_IDLE_TIME: Duration = Duration::from_secs(10);
 /// How many of a node's earlier versions it recognizes.
 const LINEAGE_MAX: usize = 8;
 
@@ -191,6 +193,19 @@ impl State {
         self.lineage.truncate(LINEAGE_MAX - 2);
         self.lineage.push_front(self.version.by);
         self.lineage.push_front(txn);
+    }
+
+    /// A transaction's mount has no `txn` for each commit.
+    pub fn note_committed(&mut self, size: u64, txn: Option<TxnId>, tick: u64) {
+        self.version.by = txn.unwrap_or(self.version.by);
+        (self.settled_size, self.changed_at, self.doubt, self.setback) = (size, tick, None, None);
+    }
+
+    pub fn note_written(&mut self, size: u64, time_ns: i64, appends: bool) {
+        (self.stat.size, self.stat.mtime_ns, self.stat.ctime_ns, self.is_told) = (size, time_ns, time_ns, false);
+        if !appends {
+            self.busy_until = Instant::now() + WRITER_IDLE_TIME;
+        }
     }
 
     pub fn diverge(&mut self) {

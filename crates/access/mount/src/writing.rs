@@ -16,7 +16,6 @@ use crate::attributes::now_ns;
 use crate::door::Errand;
 use crate::fault::{FuseError, Result};
 use crate::layer::{LAYER_BYTES_MAX, Layer};
-use crate::leases::WRITER_IDLE_TIME;
 use crate::nodes::Node;
 use crate::open_file::OpenFile;
 use crate::state::State;
@@ -126,14 +125,11 @@ impl Tree {
         change(layer);
         layer.only_appends &= appends;
         layer.times = AttributeChange { atime_ns: layer.times.atime_ns, ..AttributeChange::written_at(time_ns) };
-        (state.stat.size, state.stat.mtime_ns, state.stat.ctime_ns) = (layer.size, time_ns, time_ns);
+        let size = layer.size;
         if layer.is_full() && (!layer.only_appends || layer.written_bytes >= APPENDS_BYTES_MAX) {
             state.seal();
         }
-        state.is_told = false;
-        if !appends {
-            state.busy_until = Instant::now() + WRITER_IDLE_TIME;
-        }
+        state.note_written(size, time_ns, appends);
     }
 
     async fn wait_for_room(self: &Arc<Self>, node: &Arc<Node>) -> Result<()> {

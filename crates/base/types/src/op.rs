@@ -275,6 +275,15 @@ pub enum Op {
         path: FsPath,
         guard: Option<Guard>,
     },
+    /// As copy_file_range(2), by sharing blocks: it copies no further than the end of `from`. Fails as existing if that is
+    /// not at `version`, and as invalid if the range has more than [`PAGE_MAX`] extents.
+    CloneRange {
+        from: FsPath,
+        version: Option<FileVersion>,
+        range: Range<u64>,
+        to: FsPath,
+        offset: u64,
+    },
 }
 
 /// Nothing is stored below this.

@@ -159,9 +159,11 @@ impl OwnBlocks {
                         }
                         pieces.iter().for_each(|piece| state.blocks[piece.block_index as usize].named = true);
                     }
-                    Op::Rename { .. } | Op::Remove { .. } | Op::Clone { .. } | Op::CloneAt { .. } => {
-                        self.seal_all(&mut state)
-                    }
+                    Op::Rename { .. }
+                    | Op::Remove { .. }
+                    | Op::Clone { .. }
+                    | Op::CloneAt { .. }
+                    | Op::CloneRange { .. } => self.seal_all(&mut state),
                     _ => {}
                 }
             }

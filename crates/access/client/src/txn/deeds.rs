@@ -236,6 +236,7 @@ pub(crate) fn trace(step: &[Op]) -> Trace {
                 let copy = Deed::Clone { from: from.clone(), to: to.clone(), follows: !recursive };
                 deeds.extend([look(from, if *recursive { Name } else { Target }), copy]);
             }
+            Op::CloneRange { from, to, .. } => deeds.extend([look(from, Target), Deed::Write(to.clone())]),
             Op::Link { target, path } => {
                 deeds.extend([look(target, Target), Deed::Link { from: target.clone(), to: path.clone() }]);
             }

@@ -53,7 +53,7 @@ impl MountArgs {
             let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
             let mut hangup = (!ignores_hangup()).then(|| signal(SignalKind::hangup())).transpose()?;
             let scope = if self.all_users { Scope::AllUsers } else { Scope::Everyday };
-            let mut mount = start(scope(client.clone()), &self.dir, self.max_age.unwrap_or_default()).await?;
+            let mut mount = start(scope(client.clone()), &self.dir, self.max_age).await?;
             output::note(format_args!("mounted on {}", self.dir.display()));
             tokio::select! {
                 () = mount.unmounted() => {}
@@ -80,7 +80,7 @@ fn ignores_hangup() -> bool {
 }
 
 /// Programs get only a number for an error, so the mount's own account of it goes to stderr.
-pub async fn start(scope: Scope, dir: &Path, max_age: Duration) -> Result<pactfs_mount::Mount> {
+pub async fn start(scope: Scope, dir: &Path, max_age: Option<Duration>) -> Result<pactfs_mount::Mount> {
     let to_stderr = tracing_subscriber::fmt::layer().with_writer(std::io::stderr).with_ansi(false);
     let warnings = Targets::new().with_target("pactfs_mount", Level::WARN);
     _ = tracing_subscriber::registry().with(to_stderr).with(warnings).try_init();

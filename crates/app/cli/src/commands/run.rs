@@ -209,7 +209,7 @@ impl RunArgs {
                 None => private_folder().map(|folder| (folder.path().to_owned(), Some(EmptyFolder(folder.keep()))))?,
             };
             real_dir = dir.canonicalize().ok();
-            let mount = mount::start(Scope::Transaction(txn), &dir, Duration::ZERO).await?;
+            let mount = mount::start(Scope::Transaction(txn), &dir, None).await?;
             mount.settle_for_participants(socket).await?;
             mounted = Some(Mounted { mount, _temporary });
             command.env(MOUNTED_VARIABLE, mount_mark(socket, &dir)).env(MOUNT_VARIABLE, dir);

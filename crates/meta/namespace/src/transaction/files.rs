@@ -7,6 +7,7 @@ use pactfs_types::coordinator::SIDE_READ_BYTES_MAX;
 use pactfs_types::op::{
     self, FILE_BYTES_MAX, Located, LocatedBlock, PAGE_MAX, Piece, ReadVersion, Revalidation, WriteAt,
 };
+use pactfs_types::open_files::FileVersion;
 use pactfs_types::{BlockId, Error, FsPath, InodeId, Position, Result};
 use rustc_hash::FxHashMap;
 
@@ -135,6 +136,32 @@ impl Transaction {
         }
         edits.extend((stored_to < size).then_some(FileEdit::Truncate(size)));
         Ok(edits)
+    }
+
+    pub(super) fn clone_range(
+        &mut self,
+        from: &FsPath,
+        version: Option<FileVersion>,
+        range: Range<u64>,
+        to: &FsPath,
+        offset: u64,
+    ) -> Result<()> {
+        let (original, _) = self.open_file(from, READ)?;
+        self.expect_version(from, original, version)?;
+        let (file, inode) = self.open_file(to, WRITE)?;
+        let page = self.read_page(original, range.clone());
+        self.spend(page.extents.len())?;
+        if page.end < range.end && !page.end_of_file {
+            return Err(Error::invalid(format!("that range of {from} is in too many pieces to be cloned at once")));
+        } else if page.end == range.start {
+            return Ok(());
+        }
+        let end = offset.saturating_add(page.end - range.start);
+        self.disarm(file, inode);
+        self.edit(file, FileEdit::Extend(end), to)?;
+        self.edit(file, FileEdit::Punch { start: offset, end }, to)?;
+        let moved = |extent: FileExtent| FileExtent { offset: extent.offset - range.start + offset, ..extent };
+        page.extents.into_iter().try_for_each(|extent| self.edit(file, FileEdit::Write(moved(extent)), to))
     }
 
     /// A side read found all of the range in the snapshot's extents, so we need not look for them again. A client that

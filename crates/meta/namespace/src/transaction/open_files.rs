@@ -75,11 +75,16 @@ impl Transaction {
 
     pub(super) fn expect_open(&mut self, path: &FsPath, inode: InodeId, version: Option<FileVersion>) -> Result<()> {
         self.expect(path, inode)?;
-        let by = self.activity(inode).changed_by.unwrap_or(inode.txn);
-        if version.is_some_and(|version| version != FileVersion { by, edits: self.commands_edits(inode) }) {
+        self.expect_version(path, inode, version)?;
+        self.open_files.own = Some(inode);
+        Ok(())
+    }
+
+    pub(super) fn expect_version(&mut self, path: &FsPath, file: InodeId, version: Option<FileVersion>) -> Result<()> {
+        let by = self.activity(file).changed_by.unwrap_or(file.txn);
+        if version.is_some_and(|version| version != FileVersion { by, edits: self.commands_edits(file) }) {
             return Err(Error::exists(format!("{} has a newer version", self.trace.resolved(path))));
         }
-        self.open_files.own = Some(inode);
         Ok(())
     }
 

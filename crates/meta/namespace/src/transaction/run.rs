@@ -126,6 +126,9 @@ impl Transaction {
             Op::Rename { from, to, replace } => self.rename(from, to, *replace)?,
             Op::Clone { from, to, recursive } => self.clone_to(from, to, *recursive)?,
             Op::CloneAt { snapshot, from, to, recursive } => self.clone_at(snapshot, from, to, *recursive)?,
+            Op::CloneRange { from, version, range, to, offset } => {
+                self.clone_range(from, *version, range.clone(), to, *offset)?
+            }
             Op::Remove { path, what } => self.remove(path, *what)?,
             Op::Link { target, path } => self.link(target, path)?,
             Op::Symlink { target, path } => self.symlink(target, path)?,

@@ -197,7 +197,7 @@ impl Trace {
             Op::Write { path, .. } | Op::Extend { path, .. } | Op::PunchHole { path, .. } => on(Action::Write, path),
             Op::Truncate { path, size } => with(on(Action::Truncate, path), &format!("size {size}")),
             Op::Rename { from, to, .. } => between(Action::Rename, from, to),
-            Op::Clone { from, to, .. } => between(Action::Copy, from, to),
+            Op::Clone { from, to, .. } | Op::CloneRange { from, to, .. } => between(Action::Copy, from, to),
             Op::CloneAt { snapshot, from, to, .. } => {
                 let path = Some(self.past_detour.as_deref().unwrap_or(from.as_str()).to_owned());
                 with(Access { path, ..between(Action::Copy, from, to) }, &format!("at {snapshot}"))

@@ -206,6 +206,16 @@ impl Model {
                 let data = self.file(path).map(|file| &mut self.nodes[file].data)?;
                 data.iter_mut().take(range.end as _).skip(range.start as _).for_each(|byte| *byte = 0);
             }
+            Op::CloneRange { from, range, to, offset, .. } => {
+                let (from, to, offset) = (self.file(from)?, self.file(to)?, *offset as usize);
+                let part =
+                    Vec::from_iter(self.nodes[from].data.iter().take(range.end as _).skip(range.start as _).copied());
+                if !part.is_empty() {
+                    let data = &mut self.nodes[to].data;
+                    data.resize(data.len().max(offset + part.len()), 0);
+                    data[offset..][..part.len()].copy_from_slice(&part);
+                }
+            }
             Op::Mknod { path, kind, mode } => {
                 let place = self.walk(path, false, false)?;
                 self.make(&place, *kind, *mode)?;

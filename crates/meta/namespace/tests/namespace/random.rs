@@ -26,6 +26,8 @@ enum Workload {
     Copies,
     /// Each step copies a file of many pieces, or a copy of one, and edits and reads both before and afterwards.
     Loans,
+    /// As `Copies`, but most copies are of a range, into a file that exists.
+    Ranges,
     /// As `Everything`, by several users. The model knows no permissions, so only the twin judges these.
     Users,
     /// As `Users`, but most steps begin by making their missing parents, and folders are often removed.
@@ -34,7 +36,7 @@ enum Workload {
 
 impl Workload {
     fn has_model(self) -> bool {
-        matches!(self, Self::Everything | Self::Bytes | Self::Copies | Self::Loans)
+        matches!(self, Self::Everything | Self::Bytes | Self::Copies | Self::Loans | Self::Ranges)
     }
 }
 
@@ -103,7 +105,7 @@ impl World {
         if self.workload == Workload::Bytes {
             return self.pick(&["/a", "/a", "/a", "/b"]).into();
         }
-        if matches!(self.workload, Workload::Copies | Workload::Loans) {
+        if matches!(self.workload, Workload::Copies | Workload::Loans | Workload::Ranges) {
             return self.pick(&["/a", "/a", "/b", "/c"]).into();
         }
         (0..self.pick(&[1, 1, 1, 2, 2, 3])).map(|_| self.pick(&["/a", "/b", "/c"])).collect()
@@ -117,10 +119,12 @@ impl World {
         let choice = match self.workload {
             Workload::Copies => self.pick(&[-2, 0, 0, 0, 0, 6, 9, 11, 18, 19, 19, 19, 23, 26, 30, 38, 42]),
             Workload::Loans => self.pick(&[-2, -1, 0, 0, 6, 9, 11, 11, 17, 19, 19, 38]),
+            Workload::Ranges => self.pick(&[-3, -3, -3, -2, -1, 0, 0, 6, 9, 11, 11, 17, 18, 19, 30]),
             _ => self.rng.random_range(-2..choices),
         };
         parse(&match choice {
             23 if self.workload == Workload::Copies => format!("create {path}"),
+            -3 => format!("cp-range {path} {offset} {length} {other} {}", self.rng.random_range(0..40)),
             -2 => format!("punch {path} {offset} {length}"),
             -1 => format!("extend {path} {offset}"),
             0..6 => format!("write {path} {offset} {data}"),
@@ -437,6 +441,12 @@ fn so_are_copies_that_only_borrow_their_originals_extents() {
     }
     check_with(Workload::Loans, Thresholds { round_extents_max: 1, ..Thresholds::USUAL });
     check_with(Workload::Everything, Thresholds::LEAST);
+}
+
+#[test]
+fn so_are_copies_of_ranges() {
+    check(Workload::Ranges);
+    check_with(Workload::Ranges, Thresholds::LEAST);
 }
 
 #[test]

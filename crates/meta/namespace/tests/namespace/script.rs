@@ -128,6 +128,10 @@ pub fn parse(text: &str) -> Vec<Action> {
         "truncate" => Op::Truncate { path: path(1), size: number(2) },
         "extend" => Op::Extend { path: path(1), size: number(2) },
         "punch" => Op::PunchHole { path: path(1), range: number(2)..number(2) + number(3) },
+        "cp-range" => {
+            let range = number(2)..number(2) + number(3);
+            Op::CloneRange { from: path(1), version: None, range, to: path(4), offset: number(5) }
+        }
         "mkfifo" => Op::Mknod { path: path(1), kind: Kind::Fifo, mode: mode().unwrap_or(0o644) },
         "xattrs" => Op::ReadXattrs { path: path(1) },
         "xattr" => xattr(XattrChange::Set(value())),

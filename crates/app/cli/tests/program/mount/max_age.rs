@@ -47,3 +47,19 @@ fn changes_are_still_checked_and_its_own_are_never_missed() {
         "f:3 gone:3 log:3\nnewer ENOENT EEXIST\nold!mine Newer\n['h'] 2\ng:5 log:8 made:0\n"
     );
 }
+
+#[test]
+fn with_an_age_of_zero_not_even_a_folders_name_is_kept() {
+    let Some(cluster) = cluster(&["python3"]) else { return };
+    let _mounted = (Mounted::with_flags(&cluster, "here", &["--max-age", "0s"]), Mounted::new(&cluster, "there"));
+    let program = r#"
+        def after(change, name):
+            os.mkdir(f"here/{name}")
+            os.rmdir(f"there/{name}")
+            change(f"there/{name}")
+            return f"here/{name}"
+        print(attempt(os.stat, after(len, "gone") + "/.."))
+        print(open(after(os.mknod, "file"), "w").write("new"))
+        print(os.fstat(os.open(after(os.mkdir, "folder"), os.O_PATH)).st_ino == os.stat("there/folder").st_ino)"#;
+    assert_eq!(cluster.sh(&python(&cluster, program)), "ENOENT\n3\nTrue\n");
+}

@@ -3,6 +3,7 @@
 mod all_users;
 mod coherence;
 mod commands_beside;
+mod copies;
 mod durability;
 mod everyday;
 mod faults;
