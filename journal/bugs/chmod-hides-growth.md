@@ -1,4 +1,6 @@
-# For a second after `chmod` or `O_TRUNC`, `sendfile` and mappings miss another mount's growth (open)
+# For a second after `chmod` or `O_TRUNC`, `sendfile` and mappings miss another mount's growth
+
+**Gone** with [the new mount](../versioned-mount.md), by its rules 1 and 4. The test is `mount::growth::a_file_grows_for_all_though_a_living_thread_has_changed_its_mode`. What follows is about the old mount.
 
 **Showed.** After a `chmod`, `sendfile` saw each of another mount's appends only after 1.0 s. A random check once died of `SIGBUS` in reading a mapping 0.5 s after the growth.
 

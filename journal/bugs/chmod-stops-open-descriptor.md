@@ -1,4 +1,6 @@
-# A mode that is closed after `open` stops reads by the open descriptor (open)
+# A mode that is closed after `open` stops reads by the open descriptor
+
+**Gone** with [the new mount](../versioned-mount.md), by its rule 6. The test is `mount::open_files::rights_are_checked_only_when_a_file_is_opened`. What follows is about the old mount.
 
 **Showed.** An ordinary user could not read back a file that she had made with mode 200, or had given mode 000 while it was open. When its folder lost `x`, her unclosed writes failed with `EACCES`.
 

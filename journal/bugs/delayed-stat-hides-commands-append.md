@@ -1,4 +1,6 @@
-# Under `run --mount`, a new `open` and `read` can miss a command's append (open)
+# Under `run --mount`, a new `open` and `read` can miss a command's append
+
+**Gone** with [the new mount](../versioned-mount.md), by its rule 8. The test is `mount::commands_beside::no_open_lacks_a_commands_append_beside_a_stat_and_the_removal_of_a_link`. What follows is about the old mount.
 
 **Showed.** A link of a file was removed, and another thread asked for the file's stat. After `pactfs write --append` had returned, about 100 reads of 200 lacked its byte.
 

@@ -1,4 +1,6 @@
-# A link by descriptor fails with `ENOENT` after another mount's move or removal (open)
+# A link by descriptor fails with `ENOENT` after another mount's move or removal
+
+**Gone** with [the new mount](../versioned-mount.md), by its rule 6. The test is `mount::moved_folders::an_open_file_can_be_linked_after_its_folder_has_moved_or_another_link_has_gone`. What follows is about the old mount.
 
 **Showed.** `ln -L /proc/self/fd/N` failed though the file had its name, after another mount had moved its folder, or had removed another link that this mount saw last. Neither showed if the same mount made the change, or after a pause of 7 s. Nothing is lost. `654ad15` shows it too.
 

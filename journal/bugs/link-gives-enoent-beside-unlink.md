@@ -1,4 +1,6 @@
-# `link` can fail with `ENOENT` while another link of the file is being removed (open)
+# `link` can fail with `ENOENT` while another link of the file is being removed
+
+**Gone** with [the new mount](../versioned-mount.md), by its rule 4. The test is `mount::races::a_link_is_made_beside_the_removal_of_another_and_stats`. What follows is about the old mount.
 
 **Showed.** On one mount two processes each linked a file and removed their link, and two asked for its stat. Within a few hundred rounds `link` said that the file did not exist.
 

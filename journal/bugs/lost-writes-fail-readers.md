@@ -1,4 +1,6 @@
-# After an outage had cost a writer its writes, the file's readers on that mount failed at once (open)
+# After an outage had cost a writer its writes, the file's readers on that mount failed at once
+
+**Gone** with [the new mount](../versioned-mount.md), by its rule 7. The test is `mount::durability::an_outage_costs_a_writer_nothing_and_its_readers_only_that_time`. What follows is about the old mount.
 
 **Showed.** In [the promise check](../runs/promise-checks.md) of `dc9dd36`, two namenodes were paused for 34 s and a writer's commit timed out. Two readers of that file on the same mount got `EIO` after waiting only 3 s,
 as the cluster came back. No bytes were wrong. By itself, with a `--timeout` of 5 s, a reader fails at once while the mount reads another file, and succeeds when the writer has closed.

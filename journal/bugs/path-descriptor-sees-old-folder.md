@@ -1,4 +1,6 @@
-# After `O_PATH`, a thread can see a twice-moved folder as it was (open)
+# After `O_PATH`, a thread can see a twice-moved folder as it was
+
+**Gone** with [the new mount](../versioned-mount.md), by its rule 5, which makes it an error. The test is `mount::moved_folders::a_call_that_ends_with_no_request_leaves_no_old_folder_for_the_next`. What follows is about the old mount.
 
 **Showed.** A thread opened a folder with `O_PATH`, on the kernel's second try. Another mount then moved it and made a file there, which the thread's next call
 did not find by that descriptor. An independent review found it. It takes two moves within a minute, and no `stat` or `open` on that mount by that thread in between.

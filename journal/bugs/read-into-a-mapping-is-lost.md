@@ -1,5 +1,7 @@
 # A `read` straight into a writable mapping can be lost
 
+[The new mount](../versioned-mount.md) drops no page, which leaves one case: an `O_DIRECT` read has pinned its pages when the kernel drops them, as it does after any change of size and when a lock reloads the file. The script shows that one. What follows is about the old mount.
+
 **Showed.** An independent review had one program read a file of an everyday mount, 1 MiB at a time, into a mapping of another, with an `msync` after every fourth. Every call succeeded, and
 about 300 of 16,384 pages held zeros. `e9bd3a6` got that right, but it too loses the bytes if the mapped file is opened during such a read.
 A second review lost them in three tries of four with a lone program that gave the file its size by a `write`, as NumPy's `memmap` does.

@@ -1,4 +1,6 @@
-# Under `run --mount`, a read-only mapping misses a command's changes (open)
+# Under `run --mount`, a read-only mapping misses a command's changes
+
+**Gone** with [the new mount](../versioned-mount.md), by its rule 1, which makes it the contract. The test is `mount::commands_beside::a_reader_keeps_its_version_whatever_commands_do`. What follows is about the old mount.
 
 **Showed.** A program mapped a file that it had opened with `O_RDONLY`, and ran `pactfs write` and `pactfs truncate` on it. 3 s later the mapping still showed the old bytes, in every run. With `O_RDWR` it showed the new ones. `654ad15` shows it too.
 

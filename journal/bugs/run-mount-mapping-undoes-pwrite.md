@@ -1,4 +1,6 @@
-# Under `run --mount`, a mapping undid a `pwrite` to its page (open)
+# Under `run --mount`, a mapping undid a `pwrite` to its page
+
+**Gone** with [the new mount](../versioned-mount.md), by its rule 1. The test is `mount::commands_beside::a_busy_mapping_undoes_no_write_to_its_page`. What follows is about the old mount.
 
 **Showed.** One process wrote single bytes, another stored through a mapping to another byte of that page, and two more asked for the file's stat. `run` exited 0, and the committed file lacked 15 of 7,594 writes.
 

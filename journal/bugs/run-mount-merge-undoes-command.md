@@ -1,4 +1,6 @@
-# Under `run --mount`, a mapping can undo a command's write between two of its stores (open)
+# Under `run --mount`, a mapping can undo a command's write between two of its stores
+
+**Gone** with [the new mount](../versioned-mount.md), by its rule 8. The test is `mount::commands_beside::a_command_cannot_change_a_file_that_is_open_for_writing_until_it_is_closed`. What follows is about the old mount.
 
 **Showed.** One process stored to both ends of a page and called `msync`, while `pactfs write` wrote other bytes of it. `run` exited 0, and the file lacked 3 to 10 of 100 to 300 writes, in 6 runs of 6.
 

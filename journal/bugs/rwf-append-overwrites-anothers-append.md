@@ -1,4 +1,6 @@
-# `RWF_APPEND` overwrote another client's append (open)
+# `RWF_APPEND` overwrote another client's append
+
+**Gone** with [the new mount](../versioned-mount.md), by its rule 2. The test is `mount::durability::a_write_with_flags_of_its_own_goes_where_they_say_or_is_refused`. What follows is about the old mount.
 
 **Showed.** A file was open on a mount, and another client appended to it. Two seconds later `pwritev2` with `RWF_APPEND` wrote over those bytes. `RWF_NOAPPEND` was ignored too.
 

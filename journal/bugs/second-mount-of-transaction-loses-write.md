@@ -1,4 +1,6 @@
-# Two mounts of one transaction missed each other's writes (open)
+# Two mounts of one transaction missed each other's writes
+
+**Gone** with [the new mount](../versioned-mount.md), by its rule 8. The test is `mount::commands_beside::a_second_mount_of_the_transaction_is_the_first_in_another_place`. What follows is about the old mount.
 
 **Showed.** Under `run --mount` a program wrote to a file and kept it open. A nested `run --mount` read the old bytes, and wrote and closed. The earlier write committed over the later.
 

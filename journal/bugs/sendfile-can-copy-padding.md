@@ -1,4 +1,6 @@
-# `sendfile` can copy the padding of a file's last page (open)
+# `sendfile` can copy the padding of a file's last page
+
+**Gone** with [the new mount](../versioned-mount.md), by its rules 1 and 4. The test is `mount::races::sendfile_copies_no_padding_while_one_mount_appends_and_another_truncates`. What follows is about the old mount.
 
 **Showed.** With one mount truncating a file ten times a second while another appended to it and sent it, 8 copies had zeros in 103 truncations. The
 same loops on a local disk gave zeros too, in one run of two.

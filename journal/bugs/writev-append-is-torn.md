@@ -1,4 +1,6 @@
-# A `writev` of over 256 parts can be torn by another append (open)
+# A `writev` of over 256 parts can be torn by another append
+
+**Gone** with [the new mount](../versioned-mount.md), by its rule 3. The test is `mount::races::appends_of_many_parts_from_two_mounts_land_whole`. What follows is about the old mount.
 
 **Showed.** Two mounts appended records of 4,000 bytes in 400 parts, under `O_DSYNC`. 74 of 80 were interleaved. With 200 parts none was.
 

@@ -1,0 +1,79 @@
+# A mount that never changes a file behind the kernel
+
+## The problem
+
+[The first mount](mount.md) had 19 open bugs, several of which lost confirmed writes. Most had one cause: another client's commit changed the size and pages of an inode that the kernel was using,
+and FUSE has no atomic way to do that. Direct I/O, reading `/proc`, comparing pages and writing into other processes' memory each patched one consequence.
+It was slow too: importing pandas took 9 s, and `tar x` three times as long as on GlusterFS.
+
+## The rules
+
+1. **A node's bytes and size change only by system calls on it.** A file's node stands for one version. When another client has changed the file, the next lookup gets a new node, and old descriptors keep theirs. So all I/O can use the page cache.
+2. **Only the newest version can be written in place, by one mount at a time.** Each commit names the version that it replaces. Safety rests on that check, and the lease only spares writers its refusal.
+3. **Appenders need no lease**, and commit at the true end. The kernel splits a write at pages, so appends commit only up to an `FSYNC`, which it never sends in the middle of one.
+4. **When we need something of the kernel, we make a system call.** *The door* opens a node by a hidden name, to collect stores, to mark the end of a write, to follow an append, or to reload a file for a lock.
+5. **A call by path costs one query, at its last name.** The kernel keeps folders' names for 100 ms, and each request checks that its folder is still at its path.
+6. **An open file is addressed by inode**, through a signed handle that carries the rights that `open` checked.
+7. **Uncommitted bytes are kept until their outcome is known.**
+8. **`run --mount` is the same code, and commands are just another client.** It takes no lease, so tasks still overwrite parts of one file side by side. It has commands refused instead.
+
+## What was rejected
+
+These were measured on a throwaway model: a FUSE server with two mounts of one versioned store in memory.
+
+| candidate | why not |
+|---|---|
+| Passthrough to a local file | It reads at 94% of local speed, but needs `CAP_SYS_ADMIN`. An unfilled range reads as zeros with no request, and writes send nothing. |
+| One node, with pages recalled as in CephFS | A recall must drop pages and change the size of a live inode, which is the old cause. |
+| The kernel's write-back cache | Writes of 8 KiB are 2.5 times as fast. But it sends whole pages, so tasks that write side by side would conflict. |
+| Commits that wait for mounts to drop a name | Two mounts in one folder deadlocked 7 times in 72 changes. |
+| A feed of changes | It saves load, but no round trip. |
+| Leaving locks to the kernel | It gave one lock twice, on two versions of a file. |
+
+Removing a rule from the model brought faults back: 381 torn records without rule 3, 152 failed links without the door, and 1,355 stale calls without rule 5's check. A `LOOKUP` that waited for the door deadlocked at once.
+
+| failures in tries of 3 s, on two mounts | the old mount | GlusterFS 10.3 | the model |
+|---|---|---|---|
+| pages lost by `O_DIRECT` into a mapping | 6,452 in 20,480 | 0 | 0 in 229,376 |
+| that, beside a truncation | 663 in 12,288 | 27,158 in 36,864 | 6,444 in 86,016 |
+| passes that mixed versions | 53 in 217 | 278 in 370 | 0 in 221 |
+| torn records in a shared log | 683 in 964 | 30 in 2,282 | 0 in 7,621 |
+| confirmed stores lost | 0 in 115 | 238 in 477 | 0 in 5,989 |
+| stale `stat` or `open` after a `close` | 0 in 89 | 209 in 212 | 0 in 8,559 |
+
+## What the model left out
+
+- **The door is a thread**, and not the model's child process. It first gives up its share in our descriptors, so if the mount is killed the connection closes and its wait ends.
+- **Locks** are rows at the coordinator, and end with their session. A locked file's writes commit in that session, so a holder that has lost its locks can commit nothing more.
+  Taking a lock reloads the node, as on NFS. Without that, SQLite's long-lived descriptor would never see another machine's commit.
+- **An open for writing takes the lease, but gives way after 200 ms if it has not written**, and does not wait at all for a file that another client has locked. SQLite and `filelock` open for writing what they only read or lock.
+- **A stale `open` gets one more try from the kernel.** On that try the lookup takes a snapshot, or keeps the lease, so that the open cannot fail again.
+- **`cp`** arrives as `copy_file_range`, and becomes one `CloneRange` of up to 1 GiB. The existing `Clone` would not do: it makes a new inode, and the kernel asks for at most 4 GiB at a time.
+  In every case but the plain one we decline, and the kernel copies the bytes.
+- **The three corners of rule 5** stay by default. Closing them costs a query for each folder in each path, so that is left to `--max-age 0s`.
+
+## Tests that were replaced
+
+Each asserted something that the rules withdraw. All are in `crates/app/cli/tests/program/mount`.
+
+| withdrawn | old test | its replacement asserts |
+|---|---|---|
+| An open file follows rewrites. | `mappings_and_sendfile_follow_commits` | `mappings_and_sendfile_share_their_mounts_writes_and_follow_only_appends_of_others` |
+| | `an_open_file_follows_a_change_that_keeps_its_size_and_time` | `a_change_that_keeps_size_and_time_is_seen_by_the_next_open_and_by_no_earlier_one` |
+| | `a_mapping_that_is_being_read_follows_a_commands_truncation` | `a_reader_keeps_its_version_whatever_commands_do` |
+| | `readers_of_a_renamed_file_find_an_append_where_it_has_landed` | `an_append_lands_once_in_a_file_that_others_append_to_and_rename_and_its_reader_keeps_its_version` |
+| Two clients write one file in place at once. | `a_write_at_the_end_goes_to_the_true_end`, `a_write_with_flags_of_its_own_goes_where_they_say` | the same, `_or_is_refused` |
+| | `the_kernel_learns_where_an_appender_will_write` | `an_appender_that_has_missed_anothers_append_writes_after_it` |
+| | `readers_of_a_removed_file_find_no_hole_where_another_had_written`, `nor_if_the_coordinator_was_slow_to_tell_of_that` | `a_writer_that_has_missed_an_append_is_refused_and_finds_no_hole_where_that_is`, `so_is_one_whose_lease_was_broken_while_it_heard_nothing` |
+| | `a_store_of_bytes_that_another_has_just_overwritten_is_kept`, `a_store_to_what_another_has_appended_is_kept_however_slow_the_mount_is` | `a_store_to_a_version_that_another_has_replaced_is_refused_unless_a_lock_was_taken_first` |
+| A mapping commits only the bytes that differ. | `a_store_under_a_lease_that_was_broken_is_reported_once`, `a_store_that_changes_nothing_is_not_refused_and_undoes_no_later_write`, `a_page_that_comes_back_unchanged_before_its_store_is_not_in_doubt` | `a_store_under_a_lease_that_was_broken_is_refused_and_undoes_nothing` |
+| A command changes a file that is mapped. | `a_busy_mapping_undoes_no_commands_write_and_loses_no_later_store`, `a_mapping_undoes_no_commands_write_between_two_of_its_stores` | `a_command_cannot_change_a_file_that_is_open_for_writing_until_it_is_closed` |
+| An outage loses writes. | `until_a_writer_knows_that_its_writes_are_lost_nobody_is_shown_the_file_without_them` | `writes_that_full_namenodes_refuse_are_still_shown_and_commit_once_there_is_room`, `until_its_writer_knows_of_a_loss_a_file_cannot_be_put_in_place` |
+| | `an_outage_costs_an_idle_writer_nothing_and_its_readers_only_that_time`, `after_a_loss_others_wait_for_the_writer_to_close` | `an_outage_costs_a_writer_nothing_and_its_readers_only_that_time`, `writes_whose_close_has_failed_never_commit_later` |
+| | `fsync_fails_if_the_cluster_is_gone` | the same, `_and_succeeds_only_once_the_bytes_are_safe` |
+| A working folder is followed. | `every_kind_of_call_follows_a_working_folder` | `every_kind_of_call_in_a_working_folder_that_has_moved_is_stale_until_that_is_entered_again` |
+| The mount mends and drops pages. | `a_mount_that_is_killed_while_it_mends_a_page_dies` | `a_mount_that_is_killed_while_its_door_waits_dies` |
+| | `what_is_read_into_a_mapping_outlasts_the_dropping_of_the_very_page` | `what_is_read_into_a_mapping_outlasts_another_mapping_and_a_truncation` |
+
+Two tests of mounts that wait for each other's leases became one, `two_mounts_that_rename_and_remove_do_not_wait_for_each_others_leases`.
+`a_file_that_is_known_to_have_grown_is_not_asked_about_while_it_commits` counted the requests of code that has gone, and has no replacement.
