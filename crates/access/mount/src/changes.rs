@@ -35,7 +35,7 @@ pub fn takes_owner(asked: &SetAttr) -> bool {
 impl Tree {
     /// What the kernel is to be told of a node.
     pub fn shown(&self, node: &Node) -> Stat {
-        self.with_folder_time(node.state.lock().stat.clone())
+        self.with_folder_time(Stat { kind: node.kind, ..node.state.lock().stat.clone() })
     }
 
     fn with_folder_time(&self, mut stat: Stat) -> Stat {

@@ -262,7 +262,11 @@ impl AsyncFilesystem for KernelRequests {
             };
         }
         let (tenant, link) = (self.caller(request).await?, self.link_at(parent, name)?);
-        Ok(self.entry(&*self.answer(request, self.tree.look_up(&tenant, &link, request.pid()).await)?))
+        let mut node = self.answer(request, self.tree.look_up(&tenant, &link, request.pid()).await)?;
+        if node.kind.is_special() && matches!(self.tree.tenants, Tenants::All(_)) {
+            node = self.answer(request, self.tree.guard_special(&tenant, &link, node).await)?;
+        }
+        Ok(self.entry(&node))
     }
 
     async fn forget(&self, forgets: &[Forget]) {

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use fuser::{Errno, INodeNo};
 use pactfs_client::{Answered, Files};
-use pactfs_types::op::{Answer, AttributeChange, Detail, Entry, Kind, Op, PAGE_MAX, Removal, Stat, Step};
+use pactfs_types::op::{Answer, AttributeChange, Detail, Entry, Kind, Op, PAGE_MAX, Removal, Rights, Stat, Step};
 use pactfs_types::{FsPath, InodeId};
 
 use crate::attributes::now_ns;
@@ -71,6 +71,25 @@ impl Tree {
             return Ok(node);
         }
         Err(FuseError::STALE)
+    }
+
+    /// The kernel opens FIFOs and sockets without asking us. So a tenant who may not use one is given a file in its place,
+    /// which cannot be opened. A FIFO takes both rights, since we never learn which end is opened.
+    pub async fn guard_special(&self, tenant: &Tenant, link: &Link, node: Arc<Node>) -> Result<Arc<Node>> {
+        let to_use = Rights { read: node.kind == Kind::Fifo, write: true, ..Rights::default() };
+        let mut checked = self.check_rights(tenant, &node, to_use).await;
+        if checked == Err(FuseError(Errno::EACCES)) {
+            checked = self.check_rights(tenant, &node, Rights { own: true, ..Rights::default() }).await;
+        }
+        let Err(fault) = checked else { return Ok(node) };
+        self.give_back(&node);
+        if fault != FuseError(Errno::EACCES) {
+            return Err(fault);
+        }
+        let stat = node.state.lock().stat.clone();
+        let stand_in = self.nodes.lock().add_retired(link, Stat { kind: Kind::File, ..stat.clone() }, self.tick());
+        stand_in.state.lock().stat = stat;
+        Ok(stand_in)
     }
 
     /// Runs an operation that makes something new, and then those that `then` gives, which only ask.

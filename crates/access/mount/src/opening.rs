@@ -47,6 +47,9 @@ impl Tree {
         opening: Opening,
         retry: Option<Option<Reservation>>,
     ) -> Result<Arc<OpenFile>> {
+        if node.state.lock().stat.kind != Kind::File {
+            return Err(FuseError(Errno::EACCES));
+        }
         let is_retry = retry.is_some();
         let is_ours = |it: &Reservation| (it.node, it.tenant) == (node.number, tenant.number);
         let file = self.attach(tenant, node, opening, retry.flatten().filter(is_ours)).await?;

@@ -225,7 +225,8 @@ impl Draft {
 
     pub(crate) fn set_activity(&mut self, inode: InodeId, activity: &InodeActivity) {
         // These are the hottest rows, and most have nothing to say that the shorter row of format 1 does not.
-        let is_plain = activity.atime_ns.is_none() && activity.ctime == ChangeTime::default();
+        let is_plain =
+            activity.atime_ns.is_none() && activity.rewritten.is_none() && activity.ctime == ChangeTime::default();
         (if is_plain { Format::FIRST } else { self.format }).apply(|| self.set(InodeActivity::key(inode), activity));
     }
 

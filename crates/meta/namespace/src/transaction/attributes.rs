@@ -56,7 +56,9 @@ impl Transaction {
         }
         let entry = DirEntry { inode: id, kind: old.kind };
         if new != old || change.mtime_ns.or(change.atime_ns).or(change.ctime_ns).is_some() {
-            self.require_owner_or_writer(&old, path)?;
+            if !self.is_opened_for(path, WRITE) {
+                self.require_owner_or_writer(&old, path)?;
+            }
             let touch = self.writes.touch(entry);
             touch.mtime_ns = change.mtime_ns.or(touch.mtime_ns);
             touch.atime_ns = change.atime_ns.or(touch.atime_ns);

@@ -30,7 +30,7 @@ impl Transaction {
             )));
         }
         self.require_format_2("extended attributes")?;
-        let place = self.resolve(path, Resolution::ThroughLinks)?;
+        let place = self.reach(path, Resolution::ThroughLinks)?;
         let id = place.found()?.inode;
         self.check_not_misled(&place, id, Some(WRITE))?;
         let inode = self.read_inode(id)?;

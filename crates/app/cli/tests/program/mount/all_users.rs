@@ -135,7 +135,7 @@ fn the_helper_for_fstab_returns_once_mounted_and_says_why_if_it_cannot() {
     cluster.try_sh(&mount("ro")).failed(1, "not supported");
     let mount = mount("suid,dev,cluster=cluster/nodes/machine.toml");
     cluster
-        .sh(&format!("{mount}; trap 'umount mount' EXIT; as bin 'touch f'; findmnt -S pactfs -O nosuid,nodev mount"));
+        .sh(&format!("{mount}; trap 'umount mount' EXIT; as bin 'touch f'; findmnt -S pactfs -O nosuid,nodev -M $TOP"));
 
     // The build folder may be closed to other accounts.
     let as_another = format!(

@@ -17,7 +17,7 @@ fn cp_shares_blocks_on_both_kinds_of_mount() {
         "{cp} mount/f mount/new; {cp} mount/new mount/replaced
         pactfs run --mount -- sh -ec 'cd $PACTFS_MOUNT; {cp} f first; {cp} first second; cmp f second'"
     ));
-    let blocks = |name| cluster.sh(&format!("pactfs blocks --json /{name} | grep -o '\"id\":\"[^\"]*'"));
+    let blocks = |name| cluster.sh(&format!("pactfs blocks --json /{name} | grep -o '\"block\":\"[^\"]*'"));
     for copy in ["new", "replaced", "first", "second"] {
         assert_eq!(blocks(copy), blocks("f"), "{copy}");
     }
