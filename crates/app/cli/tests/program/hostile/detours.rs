@@ -17,16 +17,7 @@ use super::*;
 
 /// A transaction's first request, which leaves it open.
 async fn run(peer: &Peer<'_>, txn: TxnId, steps: Vec<Step>) -> Vec<StepResult> {
-    let execute = Execute {
-        txn,
-        start: Start::Fresh,
-        number: 0,
-        steps,
-        receipts: vec![],
-        commit: false,
-        waits_for_room: false,
-        warrant: None,
-    };
+    let execute = first_request(txn, steps);
     match peer.coordinator.call(&Request::Execute(execute), LONG).await.expect("it is answered") {
         Ok(Response::Executed(Executed::Open { results, .. })) => results,
         other => panic!("{other:?}"),
@@ -151,16 +142,7 @@ async fn requests_about_no_session_do_not_fill_the_sequencers_queue() {
     let addr = target.cluster.node(&target.coordinator).unwrap().addr;
     let (session, txn) = (SessionId(1), TxnId { session: SessionId(1), seq: 0 });
     let renewal = Renewal { session, reign: Reign(0), next_seq: 0, open: vec![] };
-    let execute = Execute {
-        txn,
-        start: Start::Fresh,
-        number: 0,
-        steps: vec![],
-        receipts: vec![],
-        commit: false,
-        waits_for_room: false,
-        warrant: None,
-    };
+    let execute = first_request(txn, vec![]);
     let allocate = Request::Allocate { txn, first: 0, count: 1, copies: 2, near: None, avoid: vec![], stored_bytes: 0 };
     for request in [Request::CloseSession { session }, Request::Renew(renewal), Request::Execute(execute), allocate] {
         let head = wire::encode(&request);

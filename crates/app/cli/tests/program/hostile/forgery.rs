@@ -169,16 +169,7 @@ async fn nor_can_they_end_it_while_it_is_being_opened() {
             1 => Request::CloseSession { session: txn.session },
             _ => {
                 let (steps, receipts) = Default::default();
-                Request::Execute(Execute {
-                    txn,
-                    start: Start::Fresh,
-                    number: 0,
-                    steps,
-                    receipts,
-                    commit: false,
-                    waits_for_room: false,
-                    warrant: None,
-                })
+                Request::Execute(Execute { receipts, ..first_request(txn, steps) })
             }
         };
         let attacks = futures::future::join_all((0..64).map(|_| eve.ask(attack.clone())));

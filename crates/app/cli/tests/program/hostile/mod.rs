@@ -34,6 +34,12 @@ use crate::support::{Cluster, small};
 
 const LONG: Duration = Duration::from_secs(120);
 
+/// The request that begins a transaction, and leaves it open.
+fn first_request(txn: TxnId, steps: Vec<Step>) -> Execute {
+    let (start, receipts) = (Start::Fresh, vec![]);
+    Execute { txn, start, number: 0, steps, receipts, commit: false, waits_for_room: false, warrant: None }
+}
+
 /// A cluster with a file that no attack may read or change.
 struct Target {
     cluster: Cluster,
@@ -104,16 +110,7 @@ impl Peer<'_> {
 
     /// A transaction's first request.
     async fn commit(&self, txn: TxnId, step: Step, receipts: Vec<Signed<Receipt>>) -> Result<Executed, Refusal> {
-        let execute = Execute {
-            txn,
-            start: Start::Fresh,
-            number: 0,
-            steps: vec![step],
-            receipts,
-            commit: true,
-            waits_for_room: false,
-            warrant: None,
-        };
+        let execute = Execute { receipts, commit: true, ..first_request(txn, vec![step]) };
         match self.ask(Request::Execute(execute)).await? {
             Response::Executed(executed) => Ok(executed),
             other => panic!("{other:?}"),

@@ -42,16 +42,7 @@ async fn the_coordinator_takes_any_transaction() {
         for _ in 0..3 {
             let txn = TxnId { seq: fuzzer.number(64), ..eve.begin().await };
             let receipts = eve.store(&eve.ticket(txn).await, b"bytes").await;
-            open.push(Execute {
-                txn,
-                start: Start::Fresh,
-                number: 0,
-                steps: vec![],
-                receipts,
-                commit: false,
-                waits_for_room: false,
-                warrant: None,
-            });
+            open.push(Execute { receipts, ..first_request(txn, vec![]) });
         }
         while !open.is_empty() {
             let mut execute = open.swap_remove(fuzzer.number(8) as usize % open.len());

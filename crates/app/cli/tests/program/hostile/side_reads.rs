@@ -12,16 +12,7 @@ impl Peer<'_> {
         let (path, offset, length) = (path("/public"), 0, 5);
         let steps = vec![vec![Op::Locate { path: path.clone(), offset, length }]];
         let txn = self.begin().await;
-        let execute = Execute {
-            txn,
-            start: Start::Fresh,
-            number: 0,
-            steps,
-            receipts: vec![],
-            commit: false,
-            waits_for_room: false,
-            warrant: None,
-        };
+        let execute = first_request(txn, steps);
         let answer = self.ask(Request::Execute(execute)).await;
         let Ok(Response::Executed(Executed::Open { grant, mut results })) = answer else { panic!("{answer:?}") };
         let Answer::Located(located) = results.remove(0).unwrap().remove(0) else { panic!("it is not located") };
