@@ -43,3 +43,45 @@ The difference is within the noise. It is not quite like for like: the merge's t
 92 core-seconds against 104 (medians), so the nodes use about 10 more than those of `53304d3` did.
 
 A release build took 531 s there, and 586 s for `53304d3`, most of it on one core. `abba8b6` takes 130 s. So `scripts/demo` builds the profile `quick`, and only packages and benchmarks pay for the last 4%.
+
+## Checks from outside
+
+These ran once each, on a `quick` build of the tree just after the merge (`9ac2a94c`), before the mount and the staleness of jobs were rewritten. Builds ran beside them, for a
+load of 35 to 50 on 32 cores, so the times are no benchmarks.
+
+| check | result |
+|---|---|
+| `failover` | passed; the longest stall was 0.64 s, with the coordinator paused |
+| `jobs`, `pipelines`, `tools`, `transactions` | passed |
+| `reclaim` | passed; 337 MiB fell to 48 MiB within 30 s |
+| `storm` | passed; 6,000 commits across a failover took 0.82 s |
+| `export-keeps-swapped-files`, `snakemake-chmod-undoes-other-rule` | both bugs are gone |
+| the 162 reproductions of earlier bugs | 158 passed, and the other four follow |
+
+| reproduction | result | cause |
+|---|---|---|
+| `pyarrow-publishes-half-a-file` | fails | It asserts [withdrawn behaviour](python-without-guesses.md#tests-of-withdrawn-behaviour). |
+| `fsspec-commit-publishes-half-a-file`, `python-run-commits-without-a-file` | cannot tell | The same: their controls leave a file open, which a commit now refuses. |
+| `one-user-fills-a-nodes-memory` | cannot tell | It offers `pactfs/4` to `pactfs/9` in the handshake, and the protocol is now named `pactfs-format/2`. A copy that offers that name passes: 48 connections took the coordinator to 1,053 MiB, and its limit is 2,048 MiB of growth. |
+
+The 13 reproductions that use Python first ran before the wheel was built, and could not import it. Their results are those of a second run, with fsspec 2027.1.0.
+
+## Installing outside the checkout
+
+From a clone of `9ac2a94c`, `scripts/package` took 12 minutes under that load. About 8 of those were the last step of the release build, on one core.
+
+| installed by | then ran, from another folder |
+|---|---|
+| `apt install` of the .deb | a troubled night at a scale of 0.25, with all 40 outputs right; the k-mer and variant examples that the package holds |
+| `pip install` of the wheel | the Python guide's job, read back through fsspec |
+| `cargo install --git file://…` | the same night, with all 40 outputs right. It shared the clone's build folder, so it compiled nothing anew. |
+| `pip install git+file://…` | the Python guide's job |
+
+The systemd units were not started. Reading the packages found three faults. No page said how to install from a git URL, and `cargo install` ignores the repository's
+`.cargo/config.toml`, which saves each command 50 ms, so the documented command sets that variable. The .deb's description named a mount helper that the merge left out. The Snakemake
+and Spark packages still called themselves 0.1.0.
+
+## The quick tier
+
+At first `scripts/test-quick` ran every unit test. The simulator's scripts are unit tests too, and one of them had not ended after about three minutes, when the run was stopped.
+Without the simulator, 270 tests take 16 s. Building them took 2 minutes more, with the dependencies built already.
