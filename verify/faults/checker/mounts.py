@@ -4,6 +4,7 @@ Single calls on a mount, and mounted transactions, are also in the history with 
 """
 
 import errno
+import itertools
 import zlib
 
 import content
@@ -19,6 +20,7 @@ WHOLE = "".join(content.PARTS)
 def check_races(history):
     judges: dict = {"grow": _grow, "replace": _replace, "remove": _remove, "usurp": _usurp, "claim": _claim}
     judges |= {"grow_sent": _grow, "grow_mapped": _grow, "trickle": _grow, "paint": _paint, "count": _count}
+    judges |= {"rewrite": _replace, "hold_lock": _hold_lock}
     judges |= dict.fromkeys(["write_through", "start_afresh", "paint_beside", "seek_end"], _confirmed)
     for race in history.events["race"]:
         for seen in race["seen"]:
@@ -74,6 +76,20 @@ def _count(_seed, lock, least, most, found):
         return "a count under a lock went wrong"
 
 
+def _hold_lock(_seed: int, lock: str, turns: list[dict], total: int | None) -> str | None:
+    """A holder may have lost its lock only after a long wait, and then must have saved nothing."""
+    holders = [turn for turn in turns if turn["saved"] or turn["ended"] - turn["asked"] < PATIENCE_S]
+    if any(a["got"] < b["left"] and b["got"] < a["left"] for a, b in itertools.combinations(holders, 2)):
+        return "two mounts held one lock at once"
+    for turn in holders:
+        earlier = [other for other in turns if other["got"] < turn["got"]]
+        if turn["found"] is not None and not sum(other["saved"] for other in earlier) <= turn["found"] <= len(earlier):
+            return "a holder of a lock did not see what its last holder had written"
+    if total not in (None, len(turns)):
+        return "a count under a lock went wrong"
+    return None
+
+
 def _replace(seed, least, size, crc):
     number = size - len(content.edition(seed, 0))
     if number < 0 or crc != zlib.crc32(content.edition(seed, number)):
@@ -85,14 +101,12 @@ def _replace(seed, least, size, crc):
 def _remove(_seed, rival, removed, taken, saved, own, kept):
     if removed != (rival == "link" or not taken):
         return "the two calls' answers fit no order"
-    if not taken and not saved:
-        return "a file that was removed while open could not be written"
-    if saved and own != WHOLE:
+    if not saved:
+        return "a file that was removed or renamed while open could not be written"
+    if own != WHOLE:
         return "a descriptor did not read what it had written"
-    if taken and saved and kept != WHOLE:
+    if taken and kept != WHOLE:
         return "`fsync` succeeded, but the file's other name lacks the bytes"
-    if taken and not (kept.startswith(content.PARTS[0]) and WHOLE.startswith(kept)):
-        return "the file's other name lacks committed bytes, or has others"
 
 
 def _usurp(_seed, saved, kept):

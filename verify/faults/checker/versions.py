@@ -6,12 +6,14 @@ Reads of failed transactions count too, since those are also promised one consis
 """
 
 import collections
+import itertools
 import posixpath
 import zlib
 from dataclasses import dataclass, field
 
 import content
 from checker.cells import infer_cells
+from checker.history import Txn
 from load.generation import PARCELS
 
 
@@ -70,16 +72,18 @@ class Inference:
                 for txn, op, own in self._ops["read"].get(path, [])
                 if (seen := self._others_part(txn, op, own)) is not None
             ]
-            order = max((seen for _, seen in reads), key=len, default=[])
+            reads = [(txn, *_split_off_uncommitted(txn, seen, appends)) for txn, seen in reads]
+            order = max((seen for _, seen, _ in reads), key=len, default=[])
             if not self._is_explained(path, order, appends):
                 continue
             self._orders[path] = order
             versions = self.things[path]
             versions.writers = [appends[token] for token in order]
             versions.unseen = [appends[token] for token in appends.keys() - set(order) if appends[token].committed]
-            for txn, seen in reads:
+            for txn, seen, tail in reads:
                 if seen == order[: len(seen)]:
-                    versions.reads.append((txn, len(seen), len(seen)))
+                    landed = itertools.takewhile(lambda pair: pair[0] == pair[1], zip(tail, order[len(seen) :]))
+                    versions.reads.append((txn, len(seen), len(seen) + len(list(landed))))
                 elif self._is_explained(path, seen, appends):
                     self._report("durable", f"{path} has two histories: {txn} read {seen}, and another read {order}")
             for txn, op, own in self._ops["size"].get(path, []):
@@ -188,6 +192,16 @@ def _uncommitted_on_its_mount(txn, writers):
     if txn.purpose != "mount":
         return 0
     return sum(writer.client == txn.client and writer.start < txn.end and txn.start < writer.end for writer in writers)
+
+
+def _split_off_uncommitted(txn: Txn, tokens: list[int], appends: dict[int, Txn]) -> tuple[list[int], list[int]]:
+    """A read on an everyday mount may end with such appends, once each. They may yet land later in the file, or be lost."""
+    end = len(tokens)
+    while end and (token := tokens[end - 1]) in appends and _uncommitted_on_its_mount(txn, [appends[token]]):
+        if tokens.count(token) > 1:
+            break
+        end -= 1
+    return tokens[:end], tokens[end:]
 
 
 def _replay(changes):

@@ -16,7 +16,7 @@ from load.harsh import Harsh
 from load.jobs import Job
 from load.ledgers import Ledgers
 from load.lull import Lull
-from load.mounts import HARSH_RACES, PAGE_AND_LOCK_RACES, RACES, Mount, race
+from load.mounts import HARSH_RACES, HOLDING_RACES, PAGE_AND_LOCK_RACES, RACES, Mount, race
 from load.operations import Operations
 from load.patching import Patching
 from load.table import OWNERS
@@ -121,6 +121,9 @@ class Load:
             self.operations.build()
             for work in self.operations.workloads():
                 self._repeat(work)
+        # Last, so that a seed deals the other workloads what it always did.
+        if self.mounts:
+            self._repeat(self._race_holding)
 
     def rush(self, seconds):
         """Drops the pauses between transactions, so that a fault finds many commits in flight."""
@@ -254,6 +257,11 @@ class Load:
         if self.observer.call("mkdir", path=folder)["ok"]:
             race(self.recorder, draw, names, self.mounts, folder)
         self._remove(folder)
+
+    def _race_holding(self, draw: random.Random) -> None:
+        """Locks are promised to outlast a failover only once an upgrade is finalized."""
+        if not self.operations or self.operations.finalized.wait(0.5):
+            self._race(draw, HOLDING_RACES)
 
     def _at_snapshot(self, draw, pause_s):
         """Reads a named snapshot now and then, while its files are overwritten and faults come and go."""

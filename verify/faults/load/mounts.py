@@ -18,6 +18,7 @@ HARNESS = Path(__file__).resolve().parent.parent
 SYSCALLS = HARNESS / "load/syscalls.py"
 RACES = ["grow", "grow", "replace", "remove", "remove", "usurp", "claim"]
 PAGE_AND_LOCK_RACES = ["grow_sent", "grow_sent", "grow_mapped", "trickle", "paint", "count"]
+HOLDING_RACES = ["hold_lock", "hold_lock", "hold_lock", "rewrite"]
 HARSH_RACES = ["write_through", "start_afresh", "paint_beside", "seek_end"]
 
 

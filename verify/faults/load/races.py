@@ -144,28 +144,42 @@ class Race:
         self._repeat(contend)
 
     def paint_beside(self):
-        """A mapping stays in use while either mount writes elsewhere in its pages. They take turns."""
+        """A mapping stays in use while either mount writes elsewhere in its pages. They take turns.
+
+        Once the other mount has written, the mapping is of an old version. Its store may be refused, but undoes nothing.
+        """
         draw, size = self._draw, 3 * 4096 + 100
         expected = bytearray(size)
 
         def stroke(parity):
-            start, data = 16 * draw.randrange(size // 16) + 8 * parity, draw.randbytes(8)
-            expected[start : start + 8] = data
-            return start, data
+            return 16 * draw.randrange(size // 16) + 8 * parity, draw.randbytes(8)
 
-        def take_turns():
+        def take_turns(pages, side):
             _load(pages)
-            with opened("file", os.O_WRONLY, draw.choice([self.near, self.far])) as other:
+            with opened("file", os.O_WRONLY, side) as other:
                 start, data = stroke(1)
                 os.pwrite(other, data, start)
-            _store(pages, *stroke(0))
-            pages.flush()
+                expected[start : start + 8] = data
+            start, data = stroke(0)
+            _store(pages, start, data)
+            with self._unless_stale() if side == self.far else contextlib.nullcontext():
+                pages.flush()
+                expected[start : start + 8] = data
             self._compare(expected)
+
+        def keep_mapped():
+            file = os.open("file", os.O_RDWR, dir_fd=self.near)
+            # A mapping has a descriptor of its own, whose `close` Python does not check.
+            with mmap.mmap(file, size) as pages:
+                os.close(file)
+                while draw.random() < 0.8:
+                    take_turns(pages, self.near)
+                if draw.random() < 0.3:
+                    take_turns(pages, self.far)
 
         self._put("file", bytes(size), self.near)
         if SHARES_MAPPINGS:
-            with opened("file", os.O_RDWR, self.near) as file, mmap.mmap(file, size) as pages:
-                self._repeat(take_turns)
+            self._repeat(keep_mapped)
 
     def seek_end(self):
         """Two descriptors on one mount take turns at the end of a file, by `O_APPEND`, `lseek` or `RWF_APPEND`."""
@@ -208,14 +222,54 @@ class Race:
         self._put("counter", b"%8d" % 0, self.near)
         self._repeat(*[lambda side=side: add(side) for side in sides])
 
-    def replace(self):
+    def hold_lock(self):
+        """Both mounts add to a counter under its own lock, which some hold for seconds so that faults find them so.
+
+        Each opens the file before it has the lock, and so must be brought up to date.
+        """
+        take, turns = self._draw.choice([_take_flock, _take_range_lock]), []
+
+        def add(side):
+            time.sleep(self._draw.uniform(0, 0.02))
+            asked = now()
+            with opened("counter", os.O_RDWR, side) as file:
+                take(file)
+                turns.append(turn := dict(asked=asked, got=now(), found=None, saved=False))
+                try:
+                    turn["found"] = found = int(read_on(file))
+                    time.sleep(self._draw.choice([0, 0, 0.05, 2]))
+                    write_all(file, b"%8d" % (found + 1))
+                finally:
+                    turn["left"] = turn["ended"] = now()
+                try:
+                    os.fsync(file)
+                    turn["saved"] = True
+                finally:
+                    turn["ended"] = now()
+
+        self._put("counter", b"%8d" % 0, self.near)
+        self._repeat(lambda: add(self.near), lambda: add(self.far))
+        self.seen.append(dict(lock=take.__name__, turns=turns, total=None))
+        if not self.errors:
+            self.seen[0]["total"] = int(self._text("counter"))
+
+    def rewrite(self):
+        """One mount rewrites a file in place, with one write. Readers on the other keep the version that they opened."""
+        self.replace(in_place=True)
+
+    def replace(self, in_place=False):
         """One mount renames new versions into place. Several threads on the other read, some of them slowly."""
         committed = 0
 
         def publish():
             nonlocal committed
-            self._put("next", content.edition(self._seed, committed + 1), self.near)
-            os.rename("next", "file", src_dir_fd=self.near, dst_dir_fd=self.near)
+            edition = content.edition(self._seed, committed + 1)
+            if in_place:
+                with opened("file", os.O_WRONLY, self.near) as file:
+                    write_all(file, edition)
+            else:
+                self._put("next", edition, self.near)
+                os.rename("next", "file", src_dir_fd=self.near, dst_dir_fd=self.near)
             committed += 1
 
         def watch():
@@ -353,14 +407,13 @@ class Race:
     @contextlib.contextmanager
     def _flock(self, side):
         with opened("file", os.O_RDWR, side) as file:
-            fcntl.flock(file, fcntl.LOCK_EX)
+            _take_flock(file)
             yield True
 
     @contextlib.contextmanager
     def _range_lock(self, side):
-        """The kind that belongs to the open file, since the other kind does not keep threads apart."""
         with opened("file", os.O_RDWR, side) as file:
-            fcntl.fcntl(file, fcntl.F_OFD_SETLKW, struct.pack("hhqqi4x", fcntl.F_WRLCK, os.SEEK_SET, 0, 1, 0))
+            _take_range_lock(file)
             yield True
 
     @contextlib.contextmanager
@@ -389,6 +442,15 @@ class Race:
     def _note(self, **sighting):
         if sighting not in self.seen[-10:]:
             self.seen.append(sighting)
+
+
+def _take_flock(file: int) -> None:
+    fcntl.flock(file, fcntl.LOCK_EX)
+
+
+def _take_range_lock(file: int) -> None:
+    """The kind that belongs to the open file, since the other kind does not keep threads apart."""
+    fcntl.fcntl(file, fcntl.F_OFD_SETLKW, struct.pack("hhqqi4x", fcntl.F_WRLCK, os.SEEK_SET, 0, 1, 0))
 
 
 def _read_by_sendfile(file):

@@ -303,6 +303,33 @@ class Mounts(Case):
             after = txn(6, read("/x", 100, 200), start=22, end=23)
             self.check(broken, *commits, held, measured, after, audit)
 
+    def test_a_read_may_end_with_its_own_mounts_open_append_but_must_show_commits(self) -> None:
+        commits = txn(1, append("/x", 100)), txn(2, append("/x", 200), start=22, end=23)
+        audit = later(5, read("/x", 100, 200, 300))
+        for broken, held, tokens in [
+            ("", self.call(3, append("/x", 300), end=30), [100, 300]),
+            ("fresh serializable", self.call(3, append("/x", 300), end=30), [300]),
+            ("durable", txn(3, append("/x", 300), end=30), [100, 300]),
+            ("serializable", self.call(3, append("/x", 300), end=30), [100, 300, 300]),
+        ]:
+            self.check(broken, *commits, held, self.call(4, read("/x", *tokens), start=20, end=21), audit)
+
+    def test_a_lock_has_one_holder_who_sees_what_the_last_one_saved(self) -> None:
+        first = dict(asked=0, got=1, left=3, ended=4, found=0, saved=True)
+        second = dict(asked=0, got=5, left=6, ended=7, found=1, saved=True)
+        expired = dict(left=30, ended=31, saved=False)
+        cases: list[tuple[str, dict, dict, int | None]] = [
+            ("", {}, {}, 2),
+            ("mounts", {}, {}, 1),
+            ("mounts", {}, dict(found=0), 2),
+            ("mounts", {}, dict(got=2), 2),
+            ("mounts", dict(saved=False), dict(got=2, found=0), None),
+            ("", expired, dict(got=22, left=23, found=0), None),
+            ("mounts", expired | dict(saved=True), dict(got=22, left=23), None),
+        ]
+        for broken, one, other, total in cases:
+            self.check(broken, self.race("hold_lock", dict(lock="", turns=[first | one, second | other], total=total)))
+
     def test_a_change_that_failed_may_have_committed(self):
         failure = dict(op="create", error="gone")
         self.check("", self.call(1, create("/d/a"), failure, result="unknown"), later(2, listing("/d", "a")))
@@ -346,6 +373,7 @@ class Mounts(Case):
                     dict(kept=content.PARTS[0]),
                     dict(own=""),
                     dict(saved=False, kept=""),
+                    dict(saved=False, kept=content.PARTS[0]),
                     dict(saved=False, taken=False),
                 ],
             ),
