@@ -10,7 +10,7 @@ use pactfs_types::config::{Layout, Roster};
 use pactfs_types::coordinator::{Comparison, OpenTransaction, Outcome, Request, Response, Status};
 use pactfs_types::datanode::DatanodeInfo;
 use pactfs_types::delegation::{Delegation, Warrant};
-use pactfs_types::{Error, NodeName, Result, TxnId, User, accounts, block_manager};
+use pactfs_types::{Error, ErrorKind, NodeName, Result, TxnId, User, accounts, block_manager};
 
 use super::backend::{Autocommit, Backend};
 use super::files::Files;
