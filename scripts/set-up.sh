@@ -1,5 +1,7 @@
 # Sourced by the other scripts, from the repository's root. It installs what building needs, and only what is missing.
 
+this_file=$PWD/scripts/set-up.sh
+
 # Installs Debian packages, as root or through sudo. Fails if it cannot.
 install_packages() {
     (($#)) || return 0
@@ -7,7 +9,8 @@ install_packages() {
     command -v apt-get > /dev/null || return 1
     ((EUID == 0)) || { command -v sudo > /dev/null && apt=(sudo "${apt[@]}"); } || return 1
     echo "Installing $*" >&2
-    "${apt[@]}" update && "${apt[@]}" install --yes --no-install-recommends "$@" > /dev/null
+    # Suites run side by side, and apt does not wait for its locks. This file stands in for them.
+    { flock 9 && "${apt[@]}" update && "${apt[@]}" install --yes --no-install-recommends "$@" > /dev/null 9<&-; } 9< "$this_file"
 }
 
 # Each argument is PROGRAM:PACKAGE, or one name for both. Fails, naming the packages, if some are still missing.
