@@ -42,6 +42,7 @@ says what was measured and what was only reasoned. Figures are of the code at th
 | [lost-blocks](lost-blocks.md) | How does `status` count lost blocks, and `fsck` name their files? |
 | [read-only-disks](read-only-disks.md) | What does a datanode do on a disk that has gone read-only? |
 | [top-folder](top-folder.md) | Why does a deployed cluster start with its top folder closed, and how? |
+| [witnesses](witnesses.md) | How do datanodes notice that the namenodes have been rolled back, without a false alarm? |
 | [copysets](copysets.md) | How does a worker write to few datanodes, and what does that cost repair? |
 | [taking-a-disk](taking-a-disk.md) | When is it safe to take a disk, and what may an operator be told while the coordinator does not know? |
 | [backup](backup.md) | What is in a backup, and how does a restore keep the lost future from coming back? |

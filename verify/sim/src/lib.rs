@@ -18,7 +18,7 @@
 //! | `workload`, `history`, `model` | what clients do, what they saw, and what they should have |
 //! | `jobs` | the jobs that they submit, and how their commands behave |
 //! | `nemesis`, `wiretap` | faults, and aiming them |
-//! | `story`, `check` | what must hold, and by when |
+//! | `story`, `rollback`, `check` | what must hold, and by when |
 //!
 //! It cannot see races between threads, since a task or a piece of blocking work runs until it waits. Nor does it run
 //! TLS, the store's real engine, or a task's processes, pipes and folders.
@@ -35,6 +35,7 @@ mod machine;
 mod model;
 mod nemesis;
 mod operator;
+mod rollback;
 #[cfg(test)]
 mod scripts;
 mod story;

@@ -26,6 +26,7 @@ use pactfs_types::{CopyId, ErrorKind, FsPath, Identity, Role};
 
 use crate::knobs::Knobs;
 use crate::machine::{Image, Process};
+use crate::operator::{replace_disk, wait_safe};
 use crate::world::{DATANODE_LOSSES, World};
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -183,6 +184,48 @@ fn a_commit_that_only_read_is_still_committed_after_a_failover() {
         replace_coordinator(&world);
         client.close().await;
         assert_eq!(client.outcome(txn.id()).await, Ok(Outcome::Committed));
+    });
+}
+
+#[test]
+fn namenodes_that_are_rolled_back_have_no_newer_block_deleted() {
+    for seed in 0..40 {
+        let world = World::new(seed);
+        world.is_winding_down.store(true, Relaxed);
+        world.machines.iter().for_each(|machine| world.start(machine.name));
+        let drilled = world.clone();
+        assert_eq!(
+            world.run(async move { crate::rollback::drill(&drilled).await }).verdict,
+            Ok(()),
+            "from seed {seed}"
+        );
+    }
+}
+
+/// The wiretap fails the run at any word of a rollback.
+#[test]
+fn a_datanode_that_was_away_while_every_namenode_got_a_new_disk_tells_of_no_rollback() {
+    play(6, |world| async move {
+        let (client, operator) = (world.client(Role::User), world.client(Role::Admin));
+        client.put(&path("/file"), "precious".into()).await.unwrap();
+        until(&world, || world.check_blocks_at_rest().is_ok()).await;
+        let away = world.all(Role::Datanode).next().unwrap();
+        until(&world, || away.disk().open("witness").is_ok()).await;
+        away.kill();
+        for (round, namenode) in world.all(Role::Namenode).enumerate() {
+            for nth in 0..100 {
+                client.mkdir(&path(&format!("/{round}-{nth}"))).await.unwrap();
+            }
+            replace_disk(&world, namenode).await;
+            world.host.sleep(5 * SECOND).await;
+            while operator.status().await.unwrap().members.len() < world.all(Role::Namenode).count() {
+                world.host.sleep(SECOND).await;
+            }
+            world.host.sleep(5 * SECOND).await;
+        }
+        world.start(away.name);
+        wait_safe(&world, &operator, &Default::default()).await;
+        assert!(operator.status().await.unwrap().writable);
     });
 }
 

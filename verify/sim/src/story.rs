@@ -60,7 +60,12 @@ pub async fn tell(world: Arc<World>) -> StoryVerdict {
     story.within(RESUME_TIME, "the replicas agree", || async { world.check_replicas_agree() }).await?;
     // Repair and compaction have moved bytes since.
     let order = story.within(RESUME_TIME, "everything can be read", || story.read_everything()).await?;
-    serial::check(&world.history.records(), &order)
+    serial::check(&world.history.records(), &order)?;
+    if world.dice.percent(10) {
+        user.close().await;
+        crate::rollback::drill(world).await?;
+    }
+    Ok(())
 }
 
 pub async fn tell_of_jobs(world: Arc<World>) -> StoryVerdict {

@@ -8,7 +8,7 @@ use std::sync::{Arc, Weak};
 use futures::channel::oneshot;
 use pactfs_commit::{Epoch, Message, Process, View};
 use pactfs_job_api::protocol;
-use pactfs_types::coordinator::{Execute, Grant, Held, Request, Start};
+use pactfs_types::coordinator::{Execute, Grant, Held, Refusal, Request, Response, Start};
 use pactfs_types::{Formats, NodeName, wire};
 use rustc_hash::FxBuildHasher;
 
@@ -73,6 +73,7 @@ pub struct Wiretap {
     pub replaced_disk: Option<NodeName>,
     /// Nobody need ever notice that.
     pub has_a_datanode_rotted: bool,
+    is_rolled_back: bool,
 }
 
 struct Trap {
@@ -84,6 +85,10 @@ struct Trap {
 impl Wiretap {
     pub fn proposals(&self) -> usize {
         self.proposals.len()
+    }
+
+    pub fn forget_history(&mut self) {
+        *self = Self { is_rolled_back: true, has_a_datanode_rotted: self.has_a_datanode_rotted, ..Self::default() };
     }
 
     /// Whether the newest active view was proposed after so many others.
@@ -117,7 +122,7 @@ impl Wiretap {
             PEER_SERVICE if passage.frame.call == 0 => self.hear_peer(passage)?,
             PEER_SERVICE => (Some(Moment::CatchUp), None),
             _ if passage.frame.withdrawn().is_some() => (None, None),
-            COORDINATOR_SERVICE if passage.is_answer => (Some(Moment::Answer), None),
+            COORDINATOR_SERVICE if passage.is_answer => (Some(self.hear_answer(passage)?), None),
             COORDINATOR_SERVICE => (self.hear_request(passage), None),
             SCHEDULER_SERVICE if passage.is_answer => (Some(Moment::Orders), None),
             SCHEDULER_SERVICE => (hear_worker(passage), None),
@@ -178,6 +183,17 @@ impl Wiretap {
             _ => return Ok((None, None)),
         };
         Ok((Some(moment), epoch))
+    }
+
+    fn hear_answer(&self, passage: &Passage<'_>) -> Result<Moment, String> {
+        let answer: Result<Response, Refusal> =
+            Formats::KNOWN.newest.decode(&passage.frame.head).expect("namenodes send answers");
+        match answer {
+            Ok(Response::Orders(orders)) if orders.is_rolled_back && !self.is_rolled_back => {
+                Err(format!("a false alarm: {} tells {} of a rollback", passage.from, passage.to))
+            }
+            _ => Ok(Moment::Answer),
+        }
     }
 
     fn hear_request(&mut self, passage: &Passage<'_>) -> Option<Moment> {

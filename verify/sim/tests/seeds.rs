@@ -31,6 +31,8 @@ fn every_promise_holds_under_every_kind_of_fault() {
         "commits",
         "copies deleted",
         "drills",
+        "rollbacks accepted",
+        "rollbacks undone",
         "errors: conflict",
         "errors: unknown",
     ]) {

@@ -126,7 +126,10 @@ impl LocalCluster {
     pub fn up(&self) -> Result<()> {
         let mut started = Vec::new();
         let result = self.start_stopped(self.blueprint.nodes(), &mut started).and_then(|()| self.wait_until_ready());
-        result.inspect_err(|_| _ = end(&started))
+        if result.as_ref().is_err_and(|error| !error.is::<ready::AwaitsOperator>()) {
+            _ = end(&started);
+        }
+        result
     }
 
     /// Returns once a write can commit and all nodes have joined. Fails if one is stopped.

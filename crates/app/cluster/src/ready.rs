@@ -8,13 +8,19 @@ use pactfs_client::{Client, ClientConfig, Options};
 use pactfs_host::{Host, Network};
 use pactfs_job_api::JobClient;
 use pactfs_net::TlsNetwork;
-use pactfs_types::Role;
+use pactfs_types::coordinator::Request;
+use pactfs_types::{Role, block_manager};
 
 use crate::Blueprint;
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(2);
 const POLL_PAUSE: Duration = Duration::from_millis(10);
 const ALIVE_CHECK_PERIOD: Duration = Duration::from_millis(500);
+
+/// The nodes are running, and writes wait for a command that needs them to.
+#[derive(Debug, thiserror::Error)]
+#[error("the nodes are running, but writes cannot commit. {0}")]
+pub struct AwaitsOperator(String);
 
 /// Returns once a write can commit and every node has joined, or as soon as `check_alive` fails.
 pub fn wait(
@@ -31,6 +37,9 @@ pub fn wait(
         let client = Client::new(host, network, &config.roster, options);
         let (started, mut checked) = (Instant::now(), Instant::now());
         while let Err(missing) = check_joined(blueprint, &client, &jobs).await {
+            if missing.is::<AwaitsOperator>() {
+                return Err(missing);
+            }
             if checked.elapsed() > ALIVE_CHECK_PERIOD {
                 check_alive()?;
                 checked = Instant::now();
@@ -53,7 +62,13 @@ async fn check_joined(blueprint: &Blueprint, client: &Client, jobs: &JobClient) 
         ensure!(joined >= planned(role), "{joined} of {} {}s have joined", planned(role), role.name());
         Ok(())
     };
-    let status = client.status().await?;
+    let mut status = client.status().await?;
+    if status.writable {
+        // This waits for each datanode's first report, which may tell of a rollback.
+        client.request(&Request::BlockManager(block_manager::Request::Space)).await?;
+        status = client.status().await?;
+    }
+    ensure!(!status.is_rolled_back, AwaitsOperator(status.advice.join(" ")));
     ensure!(status.writable, "writes cannot commit. {}", status.advice.join(" "));
     all_joined(Role::Namenode, status.members.len())?;
     ensure!(status.arbiter.is_some() || planned(Role::Arbiter) == 0, "no arbiter has joined");

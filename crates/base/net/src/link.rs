@@ -126,12 +126,20 @@ impl CoordinatorLink {
         self.0.known.lock().reign
     }
 
+    /// Lets any reign count again, since namenodes that were rolled back may have a lower one. Calls still go where they
+    /// did until a coordinator is found. Only for an owner that judges reigns by itself.
+    pub fn forget_reign(&self) {
+        self.0.known.lock().reign = Reign::default();
+        // Those under way wait for a reign after the forgotten one.
+        self.0.searches.iter().for_each(|search| *search.lock() = Weak::new());
+    }
+
     /// Sends `request` until a coordinator answers it. The answer is from the reign returned, or from a later one.
     pub async fn call(&self, request: &Request, deadline: Instant) -> Result<(Reign, Response), LinkError> {
         let lane = CallPriority::of(request);
         let (host, next_reign) = (self.0.host_of(lane), |after| self.next_reign_in(lane, after));
         let (mut resend_after, mut failed, mut trouble) = (RESEND_AFTER, 0, None);
-        let (mut _searching, mut possibly_sent) = (None, false);
+        let (mut _searching, mut possibly_sent, mut was_busy) = (None, false, false);
         let patience = if matches!(request, Request::Renew(_)) { RENEWAL_PATIENCE } else { PATIENCE };
         let (began, first_deadline) = (host.now(), deadline);
         let allowed = first_deadline - began;
@@ -162,6 +170,7 @@ impl CoordinatorLink {
             };
             let answer = channel.call_until(request, Bytes::new(), give_up).await.map(|(answer, _)| answer);
             possibly_sent |= !matches!(answer, Err(CallError::Unreachable(_)));
+            let follows_refusal = std::mem::replace(&mut was_busy, matches!(answer, Ok(Err(Refusal::Busy(_)))));
             let why = match answer {
                 Ok(Ok(response)) => {
                     *self.0.last_served.lock() = Some(host.now());
@@ -178,6 +187,8 @@ impl CoordinatorLink {
                     format!("{name} is no longer the coordinator, and nobody else is yet")
                 }
                 Err(CallError::TimedOut) if self.reign() > reign => continue,
+                // The deadline cut this try short, so the refusal before it is the better reason.
+                Err(CallError::TimedOut) if follows_refusal && resend_at == deadline => continue,
                 Err(error) => {
                     resend_after *= if error == CallError::TimedOut { 2 } else { 1 };
                     format!("coordinator {name}: {error}")
@@ -197,7 +208,7 @@ impl CoordinatorLink {
         }
         let trouble = trouble.or_else(|| self.0.known.lock().trouble.clone());
         let trouble = trouble.unwrap_or_else(|| "no namenode is the coordinator".to_owned());
-        let why = format!("{trouble}; `pactfs status` says what is missing");
+        let why = format!("{}; `pactfs status` says what is missing", trouble.trim_end_matches('.'));
         Err(if possibly_sent { LinkError::GaveUp(why) } else { LinkError::NotSent(why) })
     }
 

@@ -30,6 +30,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::checksum::BlockSum;
+use crate::history::{HistoryMark, RollbackLoss};
 use crate::ticket::{ReadTicket, Signed};
 use crate::{BlockId, CopyId, FilesystemId, Incarnation, NodeName, Position, Reign, TxnId};
 
@@ -55,6 +56,10 @@ pub struct Report {
     pub sequence: Option<ReportSequence>,
     /// The one that its disk belongs to, if any yet. The block manager of another refuses the report with `Failed`.
     pub filesystem: Option<FilesystemId>,
+    /// What it has seen of that filesystem's history.
+    pub marks: Vec<HistoryMark>,
+    /// The highest that it has heard of. It obeys no lower one, unless [`Orders::is_rolled_back`].
+    pub reign: Reign,
     pub incarnation: Incarnation,
     pub location: Location,
     pub used_bytes: u64,
@@ -131,11 +136,15 @@ pub struct Orders {
     pub filesystem: FilesystemId,
     /// The clock by which this reign's tickets expire.
     pub now_ms: u64,
+    /// The coordinator is confirmed, though it lacks one of [`Report::marks`] or its reign is below [`Report::reign`].
+    pub is_rolled_back: bool,
     /// If not, the report was out of sequence, as the first to each coordinator is, and nothing below is set. The
     /// datanode makes its waiting copies new again, queues all copies that it knows are corrupt, keeps the report's
     /// news for the next one, and sends that at once.
     pub heard: bool,
     pub pause_ms: u32,
+    /// Takes the place of [`Report::marks`].
+    pub mark: Option<HistoryMark>,
     /// It is to tell its readers so, and to keep trying its disk.
     pub is_sick: bool,
     /// One for each of [`News::stored`], in order.
@@ -162,8 +171,10 @@ impl Orders {
             sequence,
             filesystem,
             now_ms,
+            is_rolled_back: false,
             heard: false,
             pause_ms: 0,
+            mark: None,
             is_sick: false,
             verdicts: Vec::new(),
             ended: Vec::new(),
@@ -281,6 +292,11 @@ pub enum Request {
     Rebalance { within_percent: u8 },
     /// Records that a machine, with all its datanodes, is in this rack. Answered by `Done`.
     SetRack { host: String, rack: String },
+    /// Answered by `RollbackLoss`.
+    RollbackLoss,
+    /// Gives up the commits that the namenodes lack, and so their blocks. `generation` is that of the rollback's newest
+    /// mark, so that a repeat accepts no later rollback. Answered by `Done`.
+    AcceptRollback { generation: u32 },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -299,6 +315,8 @@ pub enum Response {
     Rebalancing {
         bytes_to_move: u64,
     },
+    /// `None` if no rollback is pending.
+    RollbackLoss(Option<Box<RollbackLoss>>),
 }
 
 /// How far a survey has got. Only the coordinator that wrote it reads it.

@@ -387,6 +387,8 @@ pub struct Status {
     pub members: Vec<NodeName>,
     pub arbiter: Option<NodeName>,
     pub writable: bool,
+    /// Writes wait because a datanode has seen commits that the namenodes lack.
+    pub is_rolled_back: bool,
     /// `from` is the coordinator, and has just made sure that it has no successor.
     pub is_confirmed: bool,
     /// What is missing and what to do about it, a sentence each.

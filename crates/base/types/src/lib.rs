@@ -16,6 +16,7 @@ pub mod delegation;
 mod error;
 pub mod figures;
 pub mod format;
+pub mod history;
 mod identity;
 mod ids;
 pub mod op;

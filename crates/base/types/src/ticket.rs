@@ -10,6 +10,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 use crate::checksum::BlockSum;
+use crate::history::HistoryMark;
 use crate::{BlockId, CopyId, Incarnation, NodeName, Reign, wire};
 
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -93,6 +94,8 @@ pub struct WriteTicket {
     pub datanodes: Vec<NodeName>,
     pub bearer: Bearer,
     pub validity: Validity,
+    /// The datanode keeps it, so that namenodes which are rolled back cannot take the block for garbage.
+    pub mark: Option<HistoryMark>,
 }
 
 /// The most ranges in one [`ReadTicket`]. A ticket goes with every read of any of them, so it must stay small.

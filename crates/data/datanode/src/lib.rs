@@ -7,7 +7,8 @@
 //! ```
 //!
 //! Beside these, `redaction` blanks the bytes that a reader may not see, `vitals` measures the datanode's speed for its
-//! reports, `probe` finds out whether its disk is still there, and `filesystem_id` ties the disk to one filesystem.
+//! reports, `probe` finds out whether its disk is still there, `filesystem_id` ties the disk to one filesystem, and
+//! `witness` records how far that filesystem's history has got.
 //!
 //! A datanode decides nothing about the life of a block. It deletes a copy only when it is told to, and knows nothing
 //! of files.
@@ -26,6 +27,7 @@ mod service;
 pub mod store;
 mod ticket_gate;
 mod vitals;
+mod witness;
 
 use std::io;
 use std::sync::Arc;
@@ -42,6 +44,7 @@ use crate::reporter::Reporter;
 use crate::service::BlockService;
 use crate::store::BlockStore;
 use crate::ticket_gate::TicketGate;
+use crate::witness::Witness;
 
 /// Refuses a data folder that another version wrote, and writes nothing. Call it before [`Datanode::start`].
 pub fn check_format(disk: &dyn Disk) -> io::Result<()> {
@@ -66,6 +69,7 @@ impl Datanode {
         let Config { name, tunables, .. } = config;
         let store = BlockStore::open(host.clone(), disk.clone(), config.capacity_bytes, tunables.clone())?;
         let filesystem = filesystem_id::recover(&*disk, store.last_block().is_some())?;
+        let witness = Arc::new(Witness::recover(&*disk, filesystem));
         vitals::remove_trial(&*disk);
         let incarnation = Incarnation(host.random());
         let gate = Arc::new(TicketGate::new(name, config.ticket_key));
@@ -80,6 +84,7 @@ impl Datanode {
             incarnation,
             receipt_key: config.receipt_key,
             gate: gate.clone(),
+            witness: witness.clone(),
             store: store.clone(),
             received_bytes: Default::default(),
             sent_bytes: Default::default(),
@@ -90,6 +95,7 @@ impl Datanode {
             disk: disk.clone(),
             link: CoordinatorLink::new(&host.vital(), &vital(&network), &config.roster),
             gate,
+            witness: witness.clone(),
             store: store.clone(),
             fetcher: Arc::new(Fetcher::new(host.clone(), network, store.clone(), tunables.fetch_timeout)),
             location: Location { addr: config.addr, host: config.host, rack: config.rack },
@@ -101,6 +107,7 @@ impl Datanode {
             serve(&host, listener, move |call| served.clone().answer(call)),
             host.vital().spawn(reporter.run()),
             host.spawn(store.clone().tidy()),
+            host.spawn(witness.keep_writing(host.clone(), disk.clone())),
             host.spawn(probe::keep_trying(host.clone(), store.clone())),
             host.vital().spawn(store.meter.clone().watch_waking(host.vital())),
             host.spawn(store.meter.clone().try_disk_while_sick(host.clone(), disk)),

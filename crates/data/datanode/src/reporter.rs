@@ -15,6 +15,7 @@ use pactfs_types::block_manager::{
     Check, Checked, Fetch, ITEMS_MAX, Location, News, Orders, Probe, Report, ReportSequence,
 };
 use pactfs_types::coordinator::{Request, Response};
+use pactfs_types::history::HistoryMark;
 use pactfs_types::{BlockId, CopyId, FilesystemId, Incarnation};
 use tokio::sync::{mpsc, watch};
 
@@ -22,6 +23,7 @@ use crate::fetch::Fetcher;
 use crate::outbox::{Findings, NewsOutbox};
 use crate::store::BlockStore;
 use crate::ticket_gate::TicketGate;
+use crate::witness::Witness;
 use crate::{filesystem_id, probe, scrub};
 
 /// After this long without an answer the report is written afresh.
@@ -40,6 +42,7 @@ pub struct Reporter {
     pub disk: Arc<dyn Disk>,
     pub link: CoordinatorLink,
     pub gate: Arc<TicketGate>,
+    pub witness: Arc<Witness>,
     pub store: Arc<BlockStore>,
     pub fetcher: Arc<Fetcher>,
     pub location: Location,
@@ -120,9 +123,12 @@ impl Reporting {
             news.fetching = self.fetches.keys().take(ITEMS_MAX).copied().collect();
         }
         let (overflowed, usage) = (news.has_more || news.deleted.len() == ITEMS_MAX, node.store.usage());
+        let marks = node.witness.marks();
         let report = Report {
             sequence: self.sequence,
             filesystem: node.filesystem,
+            marks: marks.clone(),
+            reign: node.gate.reign(),
             incarnation: node.incarnation,
             location: node.location.clone(),
             used_bytes: usage.used_bytes,
@@ -142,12 +148,18 @@ impl Reporting {
             Ok((_, Response::Orders(orders))) => *orders,
             Ok(_) => return self.complain("the coordinator's answer was not orders".to_owned()),
             Err(LinkError::Failed(error)) => return self.stop_serving(error.to_string()),
-            Err(error) => return self.complain(error.to_string()),
+            Err(error) => {
+                node.link.forget_reign();
+                return self.complain(error.to_string());
+            }
         };
         if let Some(ours) = node.filesystem.filter(|ours| *ours != orders.filesystem) {
             let theirs = orders.filesystem;
             return self
                 .stop_serving(format!("this disk belongs to filesystem {ours}, and the namenodes hold {theirs}"));
+        }
+        if orders.is_rolled_back {
+            node.gate.forget_reigns_above(orders.sequence.reign);
         }
         if orders.sequence.reign < node.gate.reign() {
             return self.complain(format!("the coordinator of reign {} has been superseded", orders.sequence.reign));
@@ -157,17 +169,20 @@ impl Reporting {
             tracing::info!(reign = %orders.sequence.reign, "reporting to the coordinator");
         }
         let pause = if orders.heard && !overflowed { orders.pause_ms } else { 0 };
-        self.obey(&news, orders).await;
+        self.obey(&news, &marks, orders).await;
         Duration::from_millis(pause.into())
     }
 
-    async fn obey(&mut self, news: &News, mut orders: Orders) {
+    async fn obey(&mut self, news: &News, quoted: &[HistoryMark], mut orders: Orders) {
         let received = self.node.host.now();
         self.record_filesystem(orders.filesystem).await;
         self.sequence = Some(orders.sequence);
         self.node.gate.open(orders.sequence.reign, orders.now_ms, &orders.revoked, received);
         if !orders.heard {
             return self.outbox.unheard();
+        }
+        if let Some(mark) = orders.mark {
+            self.node.witness.note_orders(quoted, orders.sequence.reign, mark);
         }
         self.node.store.meter.set_sick(orders.is_sick);
         // Before the verdicts, since its list may have been read before they were reached.
@@ -188,7 +203,10 @@ impl Reporting {
         while self.node.filesystem.is_none() {
             let disk = self.node.disk.clone();
             match host.blocking(move || filesystem_id::record(&*disk, filesystem)).await {
-                Ok(()) => self.node.filesystem = Some(filesystem),
+                Ok(()) => {
+                    self.node.filesystem = Some(filesystem);
+                    self.node.witness.set_filesystem(filesystem);
+                }
                 Err(error) if matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded) => {
                     host.sleep(self.complain("the disk is too full to record its filesystem".to_owned())).await;
                 }

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
+use futures::future::join;
 use pactfs_host::Host;
 use pactfs_net::{Call, Caller, Reply};
 use pactfs_types::block_manager::StoredCopy;
@@ -14,6 +15,7 @@ use pactfs_types::{Incarnation, NodeName};
 use crate::redaction::{Admitted, redact};
 use crate::store::{BlockPart, BlockStore, WholeBlock};
 use crate::ticket_gate::TicketGate;
+use crate::witness::Witness;
 
 const GET_RANGES_MAX: usize = 4096;
 /// About as long to decompress as waking another thread and being woken by it.
@@ -25,6 +27,7 @@ pub struct BlockService {
     pub incarnation: Incarnation,
     pub receipt_key: Key,
     pub gate: Arc<TicketGate>,
+    pub witness: Arc<Witness>,
     pub store: Arc<BlockStore>,
     pub received_bytes: AtomicU64,
     pub sent_bytes: AtomicU64,
@@ -48,11 +51,13 @@ impl BlockService {
         self.received_bytes.fetch_add(body.len() as u64, Ordering::Relaxed);
         let whole = WholeBlock { block, bytes: put.block_bytes, checksum: Some(put.block_sum) };
         let part = BlockPart::new(whole, put.offset, put.chunks, body)?.written_by(bearer).sent_by(caller);
-        Ok(self.store.put(part).await?.map_or(Response::PartTaken, |stored| self.receipt(stored)))
+        let (_, stored) = join(self.witness.note_ticket(&put.ticket.claim), self.store.put(part)).await;
+        Ok(stored?.map_or(Response::PartTaken, |stored| self.receipt(stored)))
     }
 
     async fn sign_again(&self, bearer: Bearer, ticket: &Signed<WriteTicket>) -> Result<Response, Refusal> {
         let block = self.gate.admit_owner(ticket, bearer, self.host.now())?;
+        self.witness.note_ticket(&ticket.claim).await;
         Ok(self.receipt(self.store.vouch(block).await?))
     }
 

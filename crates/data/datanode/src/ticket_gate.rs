@@ -89,6 +89,14 @@ impl TicketGate {
         state.revocations.extend(revoked.iter().filter(|txn| state.revoked.insert(**txn)).map(|txn| (now, *txn)));
     }
 
+    /// Lets a lower reign count, since namenodes that were rolled back know nothing of the later ones.
+    pub fn forget_reigns_above(&self, reign: Reign) {
+        let clock = &mut self.state.lock().clock;
+        if clock.reign > reign {
+            *clock = TicketClock::default();
+        }
+    }
+
     /// Refuses all tickets until the next orders.
     pub fn close(&self) {
         self.state.lock().open = false;

@@ -20,6 +20,14 @@ impl Shared {
             }
             Request::Holders(block) => Response::Holders(self.holders(block)?),
             _ if from.role != Role::Admin => return Err(Error::denied("only an administrator may do this").into()),
+            Request::RollbackLoss => Response::RollbackLoss(self.rollback_loss().map(Box::new)),
+            Request::AcceptRollback { generation } => {
+                self.accept_rollback(generation).await.map(|()| Response::Done)?
+            }
+            // The rows cannot say which disks the newer commits need.
+            Request::Survey { .. } | Request::Forget { .. } if self.rollback().is_some() => {
+                Response::Waiting(self.rollback().map(|it| it.advice()).unwrap_or_default())
+            }
             Request::Fsck { id } => Response::Fsck(self.fsck(id).await?),
             Request::Survey { only, so_far } => self.survey(only, so_far).await?,
             Request::Drain(name) => self.set_draining(name, true).await.map(|()| Response::Done)?,

@@ -36,8 +36,6 @@ const IMPATIENT_ROUNDS: u32 = 12;
 /// The block manager's own transactions, each of which gathers one block.
 pub struct Gatherings {
     next_seq: u64,
-    /// What this reign passed over. Only a history that we lack can have such blocks, so they are kept.
-    leap: std::ops::Range<u64>,
     /// What datanodes have reported storing for each that is open.
     open: BTreeMap<u64, Vec<Receipt>>,
 }
@@ -45,8 +43,7 @@ pub struct Gatherings {
 impl Gatherings {
     pub fn load(view: ReadView, host: &Host) -> Self {
         let next_seq = view.get(&Key::new(Table::Gatherings)).unwrap_or(FIRST_SEQ);
-        let leap = next_seq..host.leap_from(next_seq);
-        Self { next_seq: leap.end, leap, open: BTreeMap::new() }
+        Self { next_seq: host.leap_from(next_seq), open: BTreeMap::new() }
     }
 
     pub fn owns(txn: TxnId) -> bool {
@@ -55,8 +52,7 @@ impl Gatherings {
 
     /// `None` for a client's transaction.
     pub fn has_ended(&self, txn: TxnId) -> Option<bool> {
-        Self::owns(txn)
-            .then(|| txn.seq < self.next_seq && !self.leap.contains(&txn.seq) && !self.open.contains_key(&txn.seq))
+        Self::owns(txn).then(|| txn.seq < self.next_seq && !self.open.contains_key(&txn.seq))
     }
 
     pub fn note(&mut self, receipt: Receipt) {
@@ -82,7 +78,7 @@ impl Shared {
             self.host.sleep(self.config.compaction_gap).await;
             let is_busy =
                 self.coordinator.sequencing_time() - sequenced > self.config.compaction_gap.mul_f64(BUSY_SHARE);
-            if is_busy && round != IMPATIENT_ROUNDS {
+            if is_busy && round != IMPATIENT_ROUNDS || self.rollback().is_some() {
                 continue;
             }
             let quiet_since = if round == IMPATIENT_ROUNDS { Position::NEWEST } else { before_the_gap };

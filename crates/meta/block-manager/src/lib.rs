@@ -8,6 +8,7 @@
 //!
 //! - **A copy is deleted only on a decided, irreversible fact**: a row dooms it, or its transaction has ended for good
 //!   and its block has no row. Silence, age and absence from a scan delete nothing.
+//! - **Nothing is deleted while a datanode has seen a commit that the rows lack**, until an administrator accepts that.
 //! - **The block manager dooms a good copy only in the batch that sees enough others**, on datanodes that are reporting and
 //!   have been inventoried since they started, and that are spread as widely.
 //! - **All that safety rests on is in rows.** The rest (who is live, cursors, fetches in flight) is lost with the
@@ -21,6 +22,7 @@
 //! | `registry`, `health`, `placement` | the datanodes; which of them are sick; where copies go |
 //! | `receipts` | which copies a commit may count on |
 //! | `reports`, `verdicts`, `watches` | the dialogue with each datanode; what becomes of each copy that it reports |
+//! | `rollback` | noticing that the namenodes have been rolled back |
 //! | `inventory`, `fsck` | comparing disks with rows |
 //! | `fetches`, `repair`, `spread`, `room`, `evacuation`, `compaction` | making new copies, and the reasons to |
 //! | `uncommitted` | where the blocks of open transactions are, so that those are repaired too |
@@ -42,6 +44,7 @@ mod registry;
 mod repair;
 mod reports;
 mod room;
+mod rollback;
 mod shared;
 mod spread;
 mod survey;
@@ -59,6 +62,7 @@ use pactfs_types::block_manager::{Orders, Report, Request, Response};
 use pactfs_types::config::{COPIES_MAX, COPIES_MIN, Layout};
 use pactfs_types::coordinator::Refusal;
 use pactfs_types::datanode::{DatanodeInfo, Sickness};
+use pactfs_types::history::{BatchId, HistoryMark, Rollback};
 use pactfs_types::ticket::{Key, Receipt, Signed};
 use pactfs_types::{BlockId, FilesystemId, Identity, NodeName, Position, Reign, TxnId};
 
@@ -78,6 +82,10 @@ pub trait Coordinator: Send + Sync + 'static {
     fn sequence(&self, change: RowChange) -> BoxFuture<'static, Result<(), Refusal>>;
     /// Resolves once it is known that no later coordinator had taken over. Concurrent callers share the cost.
     fn confirm(&self) -> BoxFuture<'static, Result<(), Refusal>>;
+    /// The last batch that this reign has applied, if its name is known.
+    fn last_batch(&self) -> Option<BatchId>;
+    /// Whether the store has applied this very batch.
+    fn holds(&self, batch: BatchId) -> BoxFuture<'static, bool>;
     /// Whether decided rows show that `txn` can never commit anything more. It is also called inside the sequencer.
     fn has_ended(&self, txn: TxnId) -> bool;
     /// The oldest snapshot of any transaction that may still commit. One that is too new can cause a needless conflict,
@@ -142,6 +150,16 @@ impl BlockManager {
     pub fn place(&self, copies: u8, near: Option<&str>, avoid: &[NodeName]) -> Result<Vec<NodeName>, Refusal> {
         let wish = PlacementRequest { copies, spares: self.shared.config.spares, near, avoid };
         placement::place(&self.shared.registry.read(), &wish, &mut self.shared.rng())
+    }
+
+    /// What a write ticket is to carry.
+    pub fn history_mark(&self) -> Option<HistoryMark> {
+        self.shared.history_mark()
+    }
+
+    /// While there is one, users' commits are to wait.
+    pub fn rollback(&self) -> Option<Rollback> {
+        self.shared.rollback()
     }
 
     /// Why [`Self::place`] would refuse any block just now, if it would.

@@ -16,6 +16,7 @@ use pactfs_types::block_manager::{
     ITEMS_MAX, Location, News, Orders, Probe, Report, ReportSequence, Source, StoredCopy, Verdict,
 };
 use pactfs_types::coordinator::Refusal;
+use pactfs_types::history::MARKS_MAX;
 use pactfs_types::ticket::Receipt;
 use pactfs_types::{CopyId, Error, Identity, Incarnation, NodeName, Position, Role};
 
@@ -35,6 +36,9 @@ pub struct ReportState {
     row_in_doubt: bool,
     /// This coordinator saw the datanode join, and no inventory of it had been left unfinished.
     joined_settled: bool,
+    /// At its last report, whether a rollback was pending, and whether it had seen commits that we lack.
+    rollback_was_pending: bool,
+    was_ahead: bool,
     revocations_told: u64,
     /// Its last report ended a fetch. The next tick may have another for it, which should not wait for a heartbeat.
     has_fetched: bool,
@@ -68,11 +72,24 @@ impl Shared {
         let name = self.admit(from, &report)?;
         let dialogue = self.states.lock().entry(name).or_default().clone();
         let mut dialogue = dialogue.lock().await;
+        let is_ahead = self.hear_marks(name, &report.marks).await?;
+        let is_outranked = report.reign > self.reign;
+        if is_outranked {
+            // Either we are deposed, or that reign was in a history that has been left, perhaps before it gave any mark.
+            self.coordinator.confirm().await?;
+        }
+        let (is_rolled_back, is_pending) = (is_ahead || is_outranked, self.rollback().is_some());
+        if is_pending != dialogue.rollback_was_pending || is_ahead && !dialogue.was_ahead {
+            // Its disk is not what the rows say, or it awaits verdicts that were withheld. So it begins as if it were new.
+            dialogue.cue += 1;
+            dialogue.row_in_doubt = true;
+        }
+        (dialogue.rollback_was_pending, dialogue.was_ahead) = (is_pending, is_ahead);
         if report.sequence != Some(ReportSequence { reign: self.reign, number: dialogue.cue }) {
             // The last orders may never have arrived.
             self.fetches.lock().abandon_all_on(name);
             self.inventories.lock().entry(name).and_modify(|inventory| inventory.abandon_slice());
-            return Ok(self.no_orders(&dialogue));
+            return Ok(Orders { is_rolled_back, ..self.no_orders(&dialogue) });
         }
         dialogue.cue += 1;
         let written_in = std::mem::replace(&mut dialogue.sequence_drawn_in, self.registry.read().mark());
@@ -81,20 +98,26 @@ impl Shared {
         let gauges = Gauges::of(&report);
         let Report { incarnation, location, news, .. } = report;
         self.register(&mut dialogue, name, incarnation, location, gauges).await?;
+        if is_pending {
+            self.note_telling(name);
+        }
         let _in_hand = HeldTicket::take(self, name);
         self.hangups.lock().insert(name, Box::new(has_hung_up));
 
         let (is_idle, has_more) = (news.stored.is_empty() && news.deleted.is_empty(), news.has_more);
         let probed = news.probed.filter(|probe| probe.reign == self.reign);
         dialogue.has_fetched = news.stored.iter().any(|it| self.fetches.lock().targets(it.copy.block).contains(&name));
-        let verdicts = self.hear(name, incarnation, news).await?;
+        let news = Arc::new(news);
+        let verdicts = self.hear(name, incarnation, news.clone()).await?;
         if !has_more {
             let mut registry = self.registry.write();
             registry.told_all(name, written_in);
             probed.into_iter().for_each(|probe| registry.probed(name, probe.mark));
         }
         self.coordinator.confirm().await?;
-        Ok(self.orders(&mut dialogue, name, verdicts, is_idle).await)
+        let mut orders = self.orders(&mut dialogue, name, verdicts, is_idle).await;
+        self.guard_orders(&news.stored, &mut orders);
+        Ok(Orders { is_rolled_back, ..orders })
     }
 
     fn admit(&self, from: &Identity, report: &Report) -> Result<NodeName, Error> {
@@ -107,6 +130,9 @@ impl Shared {
                 "this data folder belongs to filesystem {other}, and the namenodes hold {ours}; \
                  restore the namenodes' disks, or start the datanode on an empty folder"
             )));
+        }
+        if report.marks.len() > if report.filesystem.is_some() { MARKS_MAX } else { 0 } {
+            return Err(Error::invalid("the report has too many marks"));
         }
         let (News { stored, deleted, missing, corrupt, fetched, unfetched, fetching, .. }, at) =
             (&report.news, &report.location);
@@ -172,11 +198,10 @@ impl Shared {
         self: &Arc<Self>,
         name: NodeName,
         incarnation: Incarnation,
-        news: News,
+        news: Arc<News>,
     ) -> Result<Vec<Verdict>, Refusal> {
         let harmless: Vec<_> = news.stored.iter().map(|stored| self.harmless_verdict(name, stored.copy)).collect();
         let rows_stand = news.deleted.is_empty() && news.missing.is_empty() && news.corrupt.is_empty();
-        let news = Arc::new(news);
         let verdicts = match harmless.iter().copied().collect::<Option<Vec<_>>>() {
             Some(verdicts) if rows_stand => verdicts,
             _ => {

@@ -28,6 +28,7 @@ use crate::inventory::{Inventory, SLICE_READERS};
 use crate::receipts::BadCopies;
 use crate::registry::DatanodeTable;
 use crate::reports::ReportState;
+use crate::rollback::Rollbacks;
 use crate::uncommitted::Uncommitted;
 use crate::watches::Watches;
 use crate::{Config, Coordinator, Setup};
@@ -54,6 +55,7 @@ pub struct Shared {
     pub uncommitted: Mutex<Uncommitted>,
     pub fetches: Mutex<Fetches>,
     pub gatherings: Mutex<Gatherings>,
+    pub rollbacks: Mutex<Rollbacks>,
     pub rebalance: Mutex<Rebalance>,
     pub forgettings: Mutex<BTreeMap<NodeName, Forgetting>>,
     pub stranded: Mutex<StrandedCount>,
@@ -68,6 +70,7 @@ impl Shared {
             registry: RwLock::new(DatanodeTable::load(view, layout.block_bytes)),
             bad_copies: Mutex::new(BadCopies::load(view)),
             gatherings: Mutex::new(Gatherings::load(view, &host)),
+            rollbacks: Mutex::new(Rollbacks::load(view, store.applied())),
             states: Mutex::default(),
             hangups: Mutex::default(),
             inventories: Mutex::default(),

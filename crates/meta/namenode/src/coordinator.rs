@@ -81,6 +81,7 @@ impl Coordinator {
         if commits {
             // Better refused now than after its steps have run, when a repeat could not be told from a new request.
             self.check_writable()?;
+            self.check_no_rollback()?;
         }
         let admission = if commits { &self.commit_admission } else { &self.read_admission };
         admission.admit(applicant, &user.name).await
@@ -98,7 +99,16 @@ impl Coordinator {
         }
     }
 
+    /// What users commit on older rows would be lost when the newer ones are put back. Sessions go on, so that they can read.
+    pub fn check_no_rollback(&self) -> Result<(), Refusal> {
+        self.block_manager.rollback().map_or(Ok(()), |rollback| Err(Refusal::Busy(rollback.advice())))
+    }
+
     pub fn add_figures(&self, status: &mut Status) {
+        if let Some(rollback) = self.block_manager.rollback() {
+            (status.writable, status.is_rolled_back) = (false, true);
+            status.advice.insert(0, rollback.advice());
+        }
         let foreign = self.foreign_datanodes.lock().clone();
         if let Some(first) = foreign.first() {
             status.advice.push(format!(

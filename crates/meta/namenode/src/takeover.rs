@@ -8,6 +8,7 @@ use pactfs_host::{BoxFuture, Host, Instant, Task};
 use pactfs_namespace::{Draft, ReadView};
 use pactfs_replica::{Deposed, Leadership};
 use pactfs_types::coordinator::Refusal;
+use pactfs_types::history::BatchId;
 use pactfs_types::{FilesystemId, Position, TxnId};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -157,6 +158,15 @@ impl pactfs_block_manager::Coordinator for ForBlockManager {
         })
     }
 
+    fn last_batch(&self) -> Option<BatchId> {
+        self.leadership.last_batch()
+    }
+
+    fn holds(&self, batch: BatchId) -> BoxFuture<'static, bool> {
+        let leadership = self.leadership.clone();
+        Box::pin(async move { leadership.holds(batch).await })
+    }
+
     fn has_ended(&self, txn: TxnId) -> bool {
         let Some(this) = self.coordinator.upgrade() else { return false };
         // "No" is always safe, and for a session that is open it needs no row decoded.
@@ -166,9 +176,7 @@ impl pactfs_block_manager::Coordinator for ForBlockManager {
         let ended = txn_table::has_ended(ReadView::newest(&this.store), txn);
         // The block manager looks for the transaction's blocks next, and frees those that it does not find.
         this.store.finish_applying();
-        // Only a history that we lack can have made such blocks, and the operator may yet return to it.
-        let is_foreign = this.sessions.leap.get().is_some_and(|leap| leap.contains(&txn.session));
-        ended && !is_foreign && !this.leadership.is_deposed()
+        ended && !this.leadership.is_deposed()
     }
 
     fn oldest_snapshot(&self) -> Position {

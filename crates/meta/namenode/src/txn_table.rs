@@ -4,8 +4,6 @@
 //! good, when it gets a bit in an outcome row, when a renewal leaves it out, or when its session ends. Outcome rows
 //! hold 64 transactions each, so a batch of commits mostly shares a few.
 
-use std::ops::Range;
-
 use pactfs_host::Host;
 use pactfs_namespace::{Draft, Key, ReadView, Table};
 use pactfs_types::coordinator::Outcome;
@@ -150,11 +148,10 @@ fn last_session(view: ReadView) -> SessionId {
     view.get(&Own::LastSession.key()).unwrap_or_default()
 }
 
-/// The ids that a reign passes over, since they may have been given out before the namenodes were rolled back: blocks are
-/// named by them.
-pub(crate) fn leap(view: ReadView, host: &Host) -> Range<SessionId> {
-    let last = last_session(view).0;
-    SessionId(last + 1)..SessionId(host.leap_from(last))
+/// A reign's first id. Those just after the last may have been given out before the namenodes were rolled back, and blocks
+/// are named by them.
+pub(crate) fn leap(view: ReadView, host: &Host) -> SessionId {
+    SessionId(host.leap_from(last_session(view).0))
 }
 
 pub(crate) fn new_session_id(draft: &mut Draft, first: SessionId) -> SessionId {

@@ -3,14 +3,16 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
+use pactfs_commit::{Epoch, Mark};
 use pactfs_store::Store;
 use pactfs_types::batch::Batch;
 use pactfs_types::coordinator::{Comparison, Refusal};
+use pactfs_types::history::BatchId;
 use pactfs_types::{NodeName, Position, Reign, wire};
 use tokio::sync::{Notify, SetOnce};
 
-use crate::compare;
 use crate::shared::ReplicaState;
+use crate::{compare, lineage};
 
 /// This process is no longer the coordinator. What it had appended may or may not commit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -77,6 +79,10 @@ impl Tenure {
     }
 }
 
+fn batch_id(Mark { position, born, .. }: Mark) -> BatchId {
+    BatchId { position, epoch: (born.counter, born.proposer) }
+}
+
 impl Leadership {
     pub(crate) fn new(shared: Arc<ReplicaState>, tenure: Arc<Tenure>) -> Self {
         Self { shared, tenure }
@@ -128,6 +134,20 @@ impl Leadership {
     pub async fn confirm(&self) -> Result<(), Deposed> {
         let verdict = self.shared.with(|core| if core.is_in(&self.tenure) { core.read() } else { None });
         *verdict.ok_or(Deposed)?.wait().await
+    }
+
+    /// The last batch that this reign has applied. It reads no disk.
+    pub fn last_batch(&self) -> Option<BatchId> {
+        let mark = self.shared.log.mark_at(Position(self.tenure.applied.load(Ordering::Acquire)))?;
+        (mark.born != Epoch::default()).then(|| batch_id(mark))
+    }
+
+    /// Whether our store has applied this very batch, however far the log has been trimmed.
+    pub async fn holds(&self, batch: BatchId) -> bool {
+        // An epoch has one log.
+        self.last_batch().is_some_and(|last| last.epoch == batch.epoch && last.position >= batch.position)
+            || self.shared.blocking(move |it| lineage::mark_at(&it.store, batch.position).map(batch_id)).await
+                == Some(batch)
     }
 
     /// The members of the view that we coordinate.

@@ -32,7 +32,7 @@ use pactfs_commit::{NamenodeMachine, Names};
 use pactfs_host::{Disk, Host, Listener, Network, Task};
 use pactfs_store::Store;
 use pactfs_types::figures::Replicating;
-use pactfs_types::{NodeName, Role};
+use pactfs_types::{NodeName, Position, Role};
 
 pub use arbiter::Arbiter;
 pub use config::Config;
@@ -46,6 +46,11 @@ use crate::shared::ReplicaState;
 /// Fails if `disk` holds a namenode's log in another format. Call it before anything there is opened: it writes nothing.
 pub fn check_format(disk: &dyn Disk) -> io::Result<()> {
     DiskLog::check_format(disk)
+}
+
+/// Appends the batches of a `log/*.cut` to a stopped namenode's log, as decided. Returns the position of the last.
+pub fn recover_cut(disk: Arc<dyn Disk>, store: &Store, cut: &[u8]) -> io::Result<Position> {
+    log::recovery::recover_cut(&DiskLog::open(disk, applier::past_of(store), &Config::default())?, cut)
 }
 
 /// Runs until dropped.

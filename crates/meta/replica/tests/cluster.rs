@@ -471,8 +471,9 @@ impl Trial {
     /// Follows the runbook.
     async fn recover_last_commit(&mut self) {
         let [cut] = &self.log_files("nn1", ".cut")[..] else { panic!("not one copy of the last commit") };
-        fs::copy(cut, self.cluster.folder_of("nn1-backup").join("disk/log/100000000000.segment")).unwrap();
+        let cut = fs::read(cut).unwrap();
         self.restore_all();
+        self.cluster.recover_cut("nn1", &cut);
         self.start_all();
         self.check().await;
         for (_, store) in self.cluster.nodes.values().filter_map(|node| node.namenode.as_ref()) {

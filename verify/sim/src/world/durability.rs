@@ -39,7 +39,7 @@ impl World {
         }
     }
 
-    fn good_copies(&self, block: BlockId) -> usize {
+    pub fn good_copies(&self, block: BlockId) -> usize {
         let held = self.all(Role::Datanode).filter_map(|machine| machine.blocks()?.held(block));
         held.filter(|held| held.condition == Condition::Good).count()
     }

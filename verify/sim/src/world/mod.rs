@@ -176,6 +176,13 @@ impl World {
         furthest.clone()
     }
 
+    /// The namenodes have all been restored, so what was decided before binds them no longer.
+    pub fn forget_history(&self) {
+        self.all(Role::Namenode).for_each(|machine| machine.state.lock().store = None);
+        (*self.furthest.lock(), *self.snapshots.lock()) = (Store::in_memory(), Snapshots::default());
+        self.wiretap.lock().forget_history();
+    }
+
     pub fn count(&self, what: impl Into<String>) {
         *self.tally.lock().entry(what.into()).or_default() += 1;
     }

@@ -294,7 +294,13 @@ impl World {
                 let datanodes: Vec<_> = self.datanodes.iter().map(|info| info.name).collect();
                 let ticket = |index| {
                     let block = BlockId { txn, index };
-                    KEY.sign(WriteTicket { block, datanodes: datanodes.clone(), bearer, validity: VALIDITY })
+                    KEY.sign(WriteTicket {
+                        block,
+                        datanodes: datanodes.clone(),
+                        bearer,
+                        validity: VALIDITY,
+                        mark: None,
+                    })
                 };
                 Response::Tickets((first..first + count).map(ticket).collect())
             }

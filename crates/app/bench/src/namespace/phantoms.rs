@@ -63,6 +63,8 @@ async fn report(host: Host, link: CoordinatorLink, location: Location) {
     let (sequence, filesystem, news) = Default::default();
     let (used_bytes, free_bytes) = (1 << 42, 1 << 44);
     let mut report = Report {
+        marks: Vec::new(),
+        reign: Default::default(),
         sequence,
         filesystem,
         incarnation: INCARNATION,

@@ -30,6 +30,20 @@ pub enum AdminCommand {
         #[arg(long, conflicts_with = "namenode")]
         withdraw: bool,
     },
+    /// After the namenodes were restored on purpose: give up the newer commits, and let writes go on
+    ///
+    /// Without --yes it only says which commits and blocks would be given up.
+    #[command(after_help = "Example:\n  pactfs admin accept-rollback --yes")]
+    AcceptRollback {
+        /// Do it. The newer blocks are then deleted, for good
+        #[arg(long)]
+        yes: bool,
+    },
+    /// Put the commits of a `log/*.cut` back into a stopped namenode's log. Run it on that machine, as the folder's owner
+    #[command(
+        after_help = "Example:\n  pactfs admin recover-cut 812-7-3fa9.cut --config nn1.toml --data /var/lib/pactfs/nn1"
+    )]
+    RecoverCut(super::recover_cut::RecoverCutArgs),
     /// Wait until it is safe to take away any one disk or machine: a datanode's, a namenode's or an arbiter's
     ///
     /// If there are several racks, it also waits until every block is in two. If all datanodes are on one machine, that machine can never be taken, but one of its disks can.
@@ -84,6 +98,8 @@ impl AdminCommand {
         }
         let (request, mut done) = match self {
             Self::DeclareLost { namenode, .. } => return declare_lost(context, client, namenode).await,
+            Self::AcceptRollback { yes } => return super::rollback::accept(context, client, yes).await,
+            Self::RecoverCut(_) => unreachable!("it needs no client"),
             Self::Upgrade(upgrade) => return upgrade.run(context, client).await,
             Self::Drain { datanode } => {
                 ask_block_manager(client, block_manager::Request::Drain(datanode)).await?;

@@ -80,6 +80,7 @@ async fn status(context: &Context, client: &Client) -> Result<()> {
         "arbiter": status.arbiter,
         "scheduler": scheduler,
         "writable": status.writable,
+        "rolled_back": status.is_rolled_back,
         "open_transactions": status.open_transactions,
         "clients_unheard": status.clients_unheard,
         "in_doubt_batches": status.in_doubt_batches,

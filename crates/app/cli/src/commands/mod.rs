@@ -19,6 +19,8 @@ mod mount;
 mod node;
 mod put;
 mod quota;
+mod recover_cut;
+mod rollback;
 mod run;
 mod setup;
 mod transactions;
@@ -134,6 +136,7 @@ impl Command {
             Self::Dashboard(dashboard) => crate::context::block_on(One, dashboard.run(context)),
             Self::Quota(quota) => context.with_client(One, async |client| quota.run(context, client).await),
             Self::Audit(audit) => context.with_client(One, async |client| audit.run(context, client).await),
+            Self::Admin(admin::AdminCommand::RecoverCut(recovery)) => recovery.run(context),
             Self::Admin(admin) => context.with_client(One, async |client| admin.run(context, client).await),
             Self::Cluster(cluster) => cluster.run(context),
             Self::Init(init) => init.run(context),

@@ -303,13 +303,9 @@ impl NodeBase {
         listen(&*self.network, &self.listen_addr)
     }
 
-    fn owner(&self) -> String {
-        format!("{} of cluster {}", self.config.name, self.config.credentials.cluster_id())
-    }
-
     /// Nothing is written in a folder that `open` refuses.
     fn claim<T>(&self, data: &Path, open: impl FnOnce(&LocalDisk) -> Result<T>) -> Result<(DataFolder, T)> {
-        DataFolder::claim(data, &self.owner(), open).with_context(|| cannot_use(data))
+        DataFolder::claim(data, &owner(&self.config), open).with_context(|| cannot_use(data))
     }
 
     fn replica_config(&self) -> Result<pactfs_replica::Config> {
@@ -402,7 +398,7 @@ impl NodeBase {
 
     fn start_worker(&self, flags: &WorkerFlags, hides_processes: bool, context: &Context) -> Result<Arc<Worker>> {
         // Nothing in it outlasts the process, so it has no format.
-        let disk = LocalDisk::claim(&flags.data, &self.owner()).with_context(|| cannot_use(&flags.data))?;
+        let disk = LocalDisk::claim(&flags.data, &owner(&self.config)).with_context(|| cannot_use(&flags.data))?;
         if flags.task_accounts.is_some() {
             std::fs::set_permissions(&flags.data, PermissionsExt::from_mode(0o711))?;
         } else {
@@ -443,6 +439,11 @@ const NO_KEYS: &str = "this node's file lacks its keys; copy it again from the f
 
 fn listen(network: &dyn Network, addr: &str) -> Result<Box<dyn Listener>> {
     network.listen(addr).with_context(|| cannot_listen(addr))
+}
+
+/// What a node's data folder is labelled with.
+pub fn owner(config: &NodeConfig) -> String {
+    format!("{} of cluster {}", config.name, config.credentials.cluster_id())
 }
 
 fn cannot_use(data: &Path) -> String {

@@ -196,6 +196,7 @@ fn no_block_id_is_used_again_after_the_namenodes_are_restored() {
     while_stopped(r#"cp -a "$folder" "$folder.old""#);
     let lost = write("secret");
     while_stopped(r#"rm -r "$folder"; mv "$folder.old" "$folder""#);
+    cluster.sh("pactfs admin accept-rollback --yes");
     let later = write("public");
     assert!(later.iter().all(|id| !lost.contains(id)), "{lost:?} came again as {later:?}");
 }

@@ -138,7 +138,7 @@ fn a_namenode_keeps_commits_that_a_view_of_older_backups_lacks() {
     cluster.sh("for n in $(seq 300); do pactfs mkdir /newer-$n; done; pactfs admin wait-safe");
     cluster.down().unwrap();
     cluster.sh("mv cluster/nn1 newest; rm -r cluster/nn?; mv backup/nn? cluster");
-    cluster.up().unwrap();
+    cluster.try_sh("pactfs cluster up --dir cluster").failed(1, "have been rolled back");
     cluster.kill("nn1").unwrap();
     cluster.sh("rm -r cluster/nn1; mv newest cluster/nn1");
     cluster.start("nn1").unwrap();

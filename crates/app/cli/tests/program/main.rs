@@ -33,6 +33,7 @@ mod operations;
 mod quotas;
 mod recorded_folders;
 mod revoking;
+mod rollbacks;
 mod run;
 mod slow_links;
 mod snapshots;

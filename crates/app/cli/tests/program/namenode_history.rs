@@ -1,10 +1,9 @@
 //! Namenodes never take one history, or none at all, for another.
 
-use serde_json::json;
-
 use crate::last_copy::{await_advice, genome, start_all_but, with_genome};
 use crate::namenode_disks::SmallDisks;
-use crate::support::{Cluster, base64, eventually, small};
+use crate::rollbacks::up_and_accept;
+use crate::support::{Cluster, eventually, small};
 
 fn holds(cluster: &Cluster, name: &str, words: &str) -> bool {
     cluster.try_sh(&format!("grep -q {words} cluster/{name}/store/rows")).code == Some(0)
@@ -27,7 +26,7 @@ pub fn overtaken() -> Cluster {
     commit_and_flush(&cluster, "the-next-commit");
     cluster.down().unwrap();
     cluster.sh("mv cluster/nn1 newer; rm -r cluster/nn?; mv backup/nn? cluster");
-    cluster.up().unwrap();
+    up_and_accept(&cluster);
     cluster.sh("for n in $(seq 100); do pactfs mkdir /$n; done; pactfs admin wait-safe");
     // Each start begins a segment, so that without the earlier ones the log is as if trimmed.
     cluster.down().unwrap();
@@ -60,7 +59,7 @@ fn a_namenode_keeps_commits_that_older_backups_have_run_far_past() {
 
     cluster.down().unwrap();
     cluster.sh("rm -r cluster/nn?; mv newer cluster/nn1");
-    cluster.up().unwrap();
+    up_and_accept(&cluster);
     cluster.sh("pactfs ls /the-newer-commit");
 }
 
@@ -167,47 +166,4 @@ fn a_first_start_goes_on_without_a_datanode_once_that_has_been_removed() {
     ["nn1", "nn2", "nn3"].iter().for_each(|name| cluster.kill(name).unwrap());
     start_all_but(&cluster, &["dn4"]);
     eventually("a filesystem is made", || is_writable(&cluster));
-}
-
-#[test]
-fn a_coordinator_on_older_rows_keeps_the_blocks_of_sessions_that_it_never_opened() {
-    let cluster = with_genome();
-    cluster.down().unwrap();
-    cluster.sh("cp -r cluster/nn3 older");
-    cluster.up().unwrap();
-    cluster.sh("echo newer | pactfs put - /new");
-    let mut batch = cluster.batch();
-    for _ in 0..64 {
-        batch.ok(json!({"op": "begin", "txn": "t"}));
-        batch.ok(json!({"op": "append", "txn": "t", "path": "/log", "data": base64("x".repeat(100))}));
-        batch.ok(json!({"op": "commit", "txn": "t"}));
-    }
-    drop(batch);
-    eventually("the log is compacted", || cluster.json("blocks /log").as_array().unwrap().len() < 64);
-    cluster.sh("pactfs admin wait-safe");
-    cluster.down().unwrap();
-    cluster.sh("mkdir newer; cp -r cluster/nn? cluster/dn? newer");
-
-    // Only the first coordinator knows what it passed over, so it is tried again if that one did not last.
-    eventually("one coordinator has judged every copy", || {
-        cluster.sh("rm -r cluster/nn? cluster/dn?; cp -r older cluster/nn3; cp -r newer/dn? cluster");
-        cluster.sh("truncate -s 0 cluster/logs/nn?.log");
-        start_all_but(&cluster, &["dn1", "dn2", "dn3", "dn4"]);
-        eventually("they serve", || is_writable(&cluster));
-        let reign = cluster.json("status")["reign"].clone();
-        cluster.sh("pactfs mkdir /meanwhile");
-        start_all_but(&cluster, &[]);
-        cluster.sh("timeout 120 pactfs admin wait-safe; echo garbage-of-its-own | pactfs put - /own; pactfs rm /own");
-        eventually("garbage is reclaimed", || {
-            cluster.try_sh("grep -rq garbage-of-its-own cluster/dn?").code == Some(1)
-        });
-        let has_lasted = cluster.json("status")["reign"] == reign
-            && cluster.try_sh("grep -q 'no longer the coordinator' cluster/logs/nn?.log").code == Some(1);
-        cluster.down().unwrap();
-        has_lasted
-    });
-    cluster.sh("rm -r cluster/nn?; mv newer/nn? cluster");
-    cluster.up().unwrap();
-    assert_eq!(cluster.sh("pactfs cat /new"), "newer\n");
-    assert_eq!(cluster.sh("pactfs cat /log"), "x".repeat(6400));
 }

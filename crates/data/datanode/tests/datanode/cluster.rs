@@ -171,8 +171,13 @@ impl Node {
     }
 
     pub fn write_ticket(&self, block: &Block, validity: Validity) -> Signed<WriteTicket> {
-        let ticket =
-            WriteTicket { block: block.id, datanodes: vec![self.name], bearer: Bearer::of(&alice()), validity };
+        let ticket = WriteTicket {
+            block: block.id,
+            datanodes: vec![self.name],
+            bearer: Bearer::of(&alice()),
+            validity,
+            mark: None,
+        };
         MASTER_KEY.for_tickets().sign(ticket)
     }
 

@@ -116,6 +116,8 @@ impl Datanode {
         Report {
             sequence: self.cue,
             filesystem: None,
+            marks: Vec::new(),
+            reign: Default::default(),
             incarnation: self.incarnation,
             location: self.location.clone(),
             used_bytes,

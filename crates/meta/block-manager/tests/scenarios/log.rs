@@ -10,6 +10,7 @@ use pactfs_namespace::{Draft, Sequencer};
 use pactfs_store::Store;
 use pactfs_types::batch::Batch;
 use pactfs_types::coordinator::Refusal;
+use pactfs_types::history::BatchId;
 use pactfs_types::{Position, TxnId};
 use parking_lot::Mutex;
 
@@ -101,6 +102,14 @@ impl Coordinator for Log {
 
     fn confirm(&self) -> BoxFuture<'static, Result<(), Refusal>> {
         Box::pin(std::future::ready(if self.state.lock().deposed { Err(Refusal::NotCoordinator) } else { Ok(()) }))
+    }
+
+    fn last_batch(&self) -> Option<BatchId> {
+        Some(BatchId { position: self.store.applied(), ..BatchId::default() })
+    }
+
+    fn holds(&self, batch: BatchId) -> BoxFuture<'static, bool> {
+        Box::pin(std::future::ready(batch.epoch == Default::default() && batch.position <= self.store.applied()))
     }
 
     fn has_ended(&self, txn: TxnId) -> bool {

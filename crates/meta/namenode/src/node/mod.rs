@@ -272,6 +272,7 @@ impl NamenodeState {
             members: replica.members,
             arbiter: replica.arbiter,
             writable: false,
+            is_rolled_back: false,
             is_confirmed: false,
             advice: replica.advice,
             layout: self.config.layout,

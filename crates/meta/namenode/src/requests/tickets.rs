@@ -34,10 +34,11 @@ impl Coordinator {
             self.change_for(peer, |_, _| ()).await?;
             return Err(expired(txn).into());
         }
-        let (bearer, validity) = (Bearer::of(peer), self.validity());
+        self.check_no_rollback()?;
+        let (bearer, validity, mark) = (Bearer::of(peer), self.validity(), self.block_manager.history_mark());
         let tickets = indexes.map(|index| {
             let datanodes = self.block_manager.place(copies, near, avoid)?;
-            Ok(self.ticket_key.sign(WriteTicket { block: BlockId { txn, index }, datanodes, bearer, validity }))
+            Ok(self.ticket_key.sign(WriteTicket { block: BlockId { txn, index }, datanodes, bearer, validity, mark }))
         });
         tickets.collect::<Result<_, _>>().map(Response::Tickets)
     }

@@ -81,6 +81,8 @@ pub enum Table {
     Lost = 81,
     /// The block manager's: the one row that counts its own transactions.
     Gatherings = 82,
+    /// The block manager's: the one row about rollbacks of the namenodes, if there has been any. Since format 2.
+    Rollback = 83,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]

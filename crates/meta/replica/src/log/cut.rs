@@ -2,7 +2,7 @@
 //!
 //! Nearly always they were aborted. But if the others were restored from backups, they may be the last copy of acknowledged
 //! commits whose decision we had yet to write down, and nothing on any disk tells the two apart. So we rejoin without them,
-//! and never delete the copy. It is a whole segment, which an operator can put into the log of a backup.
+//! and never delete the copy. An operator can have it [appended](super::recovery) to the log of a backup.
 
 use std::io;
 
@@ -11,8 +11,8 @@ use pactfs_host::{Disk, replace_file};
 
 use super::{FOLDER, record};
 
-/// What the runbook has the copy renamed to. A record's sum covers it, and it must follow every segment of any backup.
-pub const SEGMENT: u64 = 100_000_000_000;
+/// A copy is laid out as a segment. Its sums cover this, where a segment's cover its number.
+const SUM_SEED: u64 = 100_000_000_000;
 
 /// A crash leaves all of the copy or none. Doing it again gives the same file.
 pub fn keep(disk: &dyn Disk, log_epoch: Epoch, tail: Tail) -> io::Result<()> {
@@ -20,11 +20,18 @@ pub fn keep(disk: &dyn Disk, log_epoch: Epoch, tail: Tail) -> io::Result<()> {
     let (name, count) =
         (format!("{FOLDER}/{}-{}-{:x}.cut", position.0, born.counter, born.proposer.0), tail.entries.len());
     // Whoever puts it back wants these batches to count.
-    let content = record::whole_segment(SEGMENT, &Splice { log_epoch, tail, decided: position });
+    let content = record::whole_segment(SUM_SEED, &Splice { log_epoch, tail, decided: position });
     replace_file(disk, &name, &content).inspect_err(|_| _ = disk.remove(&format!("{name}.new")))?;
     tracing::warn!(
         count,
         "keeping undecided batches as `{name}`; they were aborted, unless namenodes have been restored"
     );
     Ok(())
+}
+
+/// What [`keep`] wrote, or `None` if this is not all of that.
+pub fn read(copy: &[u8]) -> Option<Splice> {
+    let mut found = None;
+    record::scan_records(SUM_SEED, copy, |_, splice| found = Some(splice));
+    found
 }

@@ -10,6 +10,7 @@ mod cut;
 mod index;
 mod promise;
 mod record;
+pub mod recovery;
 #[cfg(test)]
 mod tests;
 

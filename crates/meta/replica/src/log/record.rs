@@ -96,8 +96,12 @@ pub fn is_intact_through(file: &dyn File, last: RecordAddress) -> io::Result<boo
 }
 
 /// Passes each intact splice of a segment to `each`, up to the first that is not.
-pub fn scan_segment(number: u64, file: &dyn File, mut each: impl FnMut(RecordAddress, Splice)) -> io::Result<()> {
-    let content = file.read_all()?;
+pub fn scan_segment(number: u64, file: &dyn File, each: impl FnMut(RecordAddress, Splice)) -> io::Result<()> {
+    file.read_all().map(|content| scan_records(number, &content, each))
+}
+
+/// The same, for a segment's `content`.
+pub fn scan_records(number: u64, content: &[u8], mut each: impl FnMut(RecordAddress, Splice)) {
     let mut place = RecordAddress { segment: number, offset: 0 };
     while let Some(payload) = parse_record(place, &content[place.offset as usize..]) {
         if place.offset > 0 {
@@ -106,7 +110,6 @@ pub fn scan_segment(number: u64, file: &dyn File, mut each: impl FnMut(RecordAdd
         }
         place.offset += (HEADER_BYTES + payload.len()) as u64;
     }
-    Ok(())
 }
 
 pub fn read_splice(file: &dyn File, place: RecordAddress) -> io::Result<Splice> {

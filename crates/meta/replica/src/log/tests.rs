@@ -222,6 +222,34 @@ fn batches_are_copied_only_if_they_are_cut_and_are_not_cut_without_a_copy() {
     drop(log);
     assert_eq!(folder.recovered(0), (3, "a x".into()));
 
-    fs::rename(folder.path("log/3-1-0.cut"), folder.path(&segment_name(cut::SEGMENT))).unwrap();
-    assert_eq!(folder.recovered(0), (2, "a b c".into()));
+    let copy = fs::read(folder.path("log/3-1-0.cut")).unwrap();
+    for _ in 0..2 {
+        assert_eq!(recovery::recover_cut(&folder.open(0, 4096), &copy).unwrap(), Position(3));
+        assert_eq!(folder.recovered(0), (3, "a b c".into()));
+        assert_eq!(folder.open(0, 4096).stored().unwrap().undecided.after, mark(3, 1));
+    }
+    assert!(folder.path("log/2-3-0.cut").exists(), "what it replaces is copied in its turn");
+}
+
+#[test]
+fn a_copy_of_cut_batches_is_refused_by_a_log_that_it_does_not_follow() {
+    let source = Folder::new();
+    let log = source.open(0, 4096);
+    log.write(&[splice(1, mark(0, 0), &["a", "b", "c"], 2)]).unwrap();
+    log.write(&[splice(2, mark(2, 1), &["x"], 2)]).unwrap();
+    let copy = fs::read(source.path("log/3-1-0.cut")).unwrap();
+
+    let check = |writes: &[LogWrite], copy: &[u8], words: &str| {
+        let folder = Folder::new();
+        folder.open(0, 4096).write(writes).unwrap();
+        let before = folder.recovered(0);
+        let refusal = recovery::recover_cut(&folder.open(0, 4096), copy).unwrap_err().to_string();
+        assert!(refusal.contains(words), "{refusal}");
+        assert_eq!(folder.recovered(0), before);
+    };
+    let both = || splice(1, mark(0, 0), &["a", "b"], 2);
+    check(&[splice(1, mark(0, 0), &["a"], 1)], &copy, "restore a newer backup");
+    check(&[both(), splice(2, mark(2, 1), &["x"], 3)], &copy, "other commits in its place");
+    check(&[splice(7, mark(0, 0), &["a", "b"], 2)], &copy, "another filesystem");
+    check(&[both()], &copy[..copy.len() - 1], "is damaged");
 }

@@ -92,6 +92,15 @@ impl Cluster {
         self.folder.path().join(name)
     }
 
+    pub fn recover_cut(&self, name: &str, cut: &[u8]) {
+        let claim = |folder, owner| {
+            let inner = claim_once_released(&self.folder_of(name).join(folder), owner);
+            Arc::new(Fillable { inner, is_full: Arc::default(), is_hung: Arc::default(), free_bytes: None })
+        };
+        let store = stallable::open_store(claim("store", "store"), Default::default());
+        pactfs_replica::recover_cut(claim("disk", name), &store, cut).unwrap();
+    }
+
     pub fn start_node(&mut self, name: &str) {
         self.start_node_with_room(name, None);
     }

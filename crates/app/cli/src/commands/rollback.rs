@@ -1,0 +1,70 @@
+//! `admin accept-rollback`: giving up the commits that restored namenodes lack.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, bail};
+use pactfs_client::Client;
+use pactfs_types::block_manager::{Request, Response};
+use pactfs_types::history::{Rollback, RollbackLoss};
+use serde_json::json;
+
+use super::asking::{UNEXPECTED, ask_block_manager};
+use crate::context::Context;
+use crate::{output, units};
+
+/// For the datanodes to compare their disks with the rows. After that the figures are those found so far.
+const COUNTING_TIME_MAX: Duration = Duration::from_secs(10);
+const COUNTING_PAUSE: Duration = Duration::from_millis(100);
+
+pub async fn accept(context: &Context, client: &Client, yes: bool) -> Result<()> {
+    let Some(RollbackLoss { rollback, blocks, bytes, uncounted, .. }) = count_loss(client).await? else {
+        let nothing = || "no datanode has seen a commit that the namenodes lack, so there is nothing to accept".into();
+        return context.announce(&json!({"rolled_back": false, "accepted": false}), nothing);
+    };
+    let Rollback { newest, witness, resumed_at } = rollback;
+    if yes {
+        ask_block_manager(client, Request::AcceptRollback { generation: newest.generation }).await?;
+    }
+    let (newest_batch, seen_ms) = (newest.batch.position, newest.wall_clock_s.saturating_mul(1000));
+    let answer = json!({
+        "rolled_back": true,
+        "accepted": yes,
+        "resumed_at_batch": resumed_at,
+        "newest_batch": newest_batch,
+        "newest_seen_ms": seen_ms,
+        "witness": witness,
+        "blocks": blocks,
+        "bytes": bytes,
+        "datanodes_uncounted": uncounted,
+    });
+    context.announce(&answer, || {
+        let (seen, size) = (units::date(seen_ms), units::size(bytes));
+        let mut lines = vec![
+            format!("The namenodes went on from batch {resumed_at}."),
+            format!("They lack the commits that led to batch {newest_batch}, which {witness} saw at {seen}."),
+            format!("Blocks on the datanodes that no file now has: {blocks} ({size})."),
+        ];
+        if !uncounted.is_empty() {
+            lines.push(format!("There may be more on {}.", output::list(&uncounted)));
+        }
+        lines.push(match yes {
+            true => "Those commits are given up, and their blocks will be deleted. Writes go on.".into(),
+            false => "Nothing has changed. To give those commits up and delete their blocks, add --yes.".into(),
+        });
+        lines.join("\n")
+    })
+}
+
+async fn count_loss(client: &Client) -> Result<Option<RollbackLoss>> {
+    // It is answered once every datanode has reported, or is down. Until then one may yet tell of a rollback.
+    ask_block_manager(client, Request::Space).await?;
+    let began = Instant::now();
+    loop {
+        match ask_block_manager(client, Request::RollbackLoss).await? {
+            Response::RollbackLoss(Some(loss)) if loss.is_counting && began.elapsed() < COUNTING_TIME_MAX => {}
+            Response::RollbackLoss(loss) => return Ok(loss.map(|loss| *loss)),
+            _ => bail!(UNEXPECTED),
+        }
+        tokio::time::sleep(COUNTING_PAUSE).await;
+    }
+}

@@ -1,0 +1,204 @@
+//! Namenodes that go back to older rows cost no newer block, and there is a way back to the newer commits.
+
+use serde_json::json;
+
+use crate::last_copy::{await_advice, genome, start_all_but, with_genome};
+use crate::support::{Cluster, base64, eventually};
+
+const ROLLED_BACK: &str = "The namenodes have been rolled back";
+const RESTORE: &str = "rm -r cluster/nn?; cp -a backup/nn? cluster";
+
+fn up_rolled_back(cluster: &Cluster) {
+    cluster.try_sh("pactfs cluster up --dir cluster").failed(1, "pactfs admin accept-rollback");
+}
+
+/// Starts a stopped cluster after a restore that was meant.
+pub fn up_and_accept(cluster: &Cluster) {
+    up_rolled_back(cluster);
+    cluster.sh("pactfs admin accept-rollback --yes");
+    cluster.up().unwrap();
+}
+
+/// A running cluster, with its namenodes' folders as they were before it started in `backup`.
+fn backed_up() -> Cluster {
+    let cluster = with_genome();
+    cluster.down().unwrap();
+    cluster.sh("mkdir backup; cp -a cluster/nn? backup");
+    cluster.up().unwrap();
+    cluster
+}
+
+fn is_stored(cluster: &Cluster, words: &str) -> bool {
+    cluster.try_sh(&format!("grep -rq {words} cluster/dn?/segments")).code == Some(0)
+}
+
+/// Returns once every datanode has had a verdict on each of its copies, and says how many blocks have no row.
+fn judged_blocks(cluster: &Cluster) -> u64 {
+    let loss = || cluster.json("admin accept-rollback");
+    eventually("every copy is judged", || loss()["datanodes_uncounted"] == json!([]));
+    loss()["blocks"].as_u64().unwrap()
+}
+
+#[test]
+fn namenodes_that_start_without_their_newest_disks_have_no_newer_block_deleted() {
+    let cluster = with_genome();
+    cluster.kill("nn3").unwrap();
+    // The datanodes stop before their next report, so only the ticket has told them of the view without nn3.
+    cluster.sh("echo newer | pactfs put - /new; pactfs cluster down --dir cluster");
+    cluster.sh("mkdir disks; mv cluster/nn1 cluster/nn2 disks");
+    for _ in 0..2 {
+        up_rolled_back(&cluster);
+        assert_eq!(cluster.json("status")["writable"], false);
+        cluster.try_sh("pactfs mkdir /meanwhile --timeout 1s").failed(1, ROLLED_BACK);
+        assert_eq!(genome(&cluster), "precious\n");
+        assert_eq!(judged_blocks(&cluster), 1);
+        cluster.down().unwrap();
+    }
+    cluster.sh("rm -r cluster/nn?; mv disks/nn? cluster");
+    cluster.up().unwrap();
+    assert_eq!(cluster.sh("pactfs cat /new"), "newer\n");
+}
+
+#[test]
+fn a_datanode_that_missed_the_newer_commits_does_not_speak_for_those_that_saw_them() {
+    let cluster = with_genome();
+    cluster.kill("dn4").unwrap();
+    cluster.down().unwrap();
+    cluster.sh("mkdir backup; cp -a cluster/nn? backup");
+    start_all_but(&cluster, &["dn4"]);
+    cluster.sh("echo newer | pactfs put - /new");
+    let mut batch = cluster.batch();
+    for _ in 0..64 {
+        batch.ok(json!({"op": "begin", "txn": "t"}));
+        batch.ok(json!({"op": "append", "txn": "t", "path": "/log", "data": base64("x".repeat(100))}));
+        batch.ok(json!({"op": "commit", "txn": "t"}));
+    }
+    drop(batch);
+    eventually("the log is compacted", || cluster.json("blocks /log").as_array().unwrap().len() < 64);
+    cluster.down().unwrap();
+    cluster.sh(&format!("mkdir newer; cp -a cluster/nn? newer; {RESTORE}"));
+
+    // The older rows pass the position of the newer ones, and then their coordinator changes.
+    cluster.sh("cat cluster/dn4/witness > seen || true");
+    start_all_but(&cluster, &["dn1", "dn2", "dn3"]);
+    cluster.sh("for n in $(seq 100); do pactfs mkdir /$n; done");
+    eventually("dn4 has seen these commits", || cluster.try_sh("cmp seen cluster/dn4/witness").code == Some(1));
+    cluster.down().unwrap();
+    up_rolled_back(&cluster);
+    assert!(judged_blocks(&cluster) >= 2);
+    // The alarm is in the rows, so it outlasts its witnesses.
+    cluster.down().unwrap();
+    start_all_but(&cluster, &["dn1", "dn2", "dn3"]);
+    await_advice(&cluster, ROLLED_BACK);
+
+    // dn4 has seen the commits that are now given up in their turn.
+    cluster.down().unwrap();
+    cluster.sh("rm -r cluster/nn?; mv newer/nn? cluster");
+    up_and_accept(&cluster);
+    assert_eq!(cluster.sh("pactfs cat /new"), "newer\n");
+    assert_eq!(cluster.sh("pactfs cat /log"), "x".repeat(6400));
+}
+
+#[test]
+fn accepting_a_rollback_frees_its_blocks_also_on_a_datanode_that_returns_later_and_covers_no_second_one() {
+    let cluster = backed_up();
+    assert_eq!(cluster.json("admin accept-rollback --yes"), json!({"rolled_back": false, "accepted": false}));
+    cluster.sh("for n in $(seq 10); do echo given-up-$n | pactfs put - /new$n; done; pactfs admin wait-safe");
+    cluster.down().unwrap();
+    cluster.sh(RESTORE);
+    let holder = cluster.sh("grep -rl given-up cluster/dn?/segments | head -1 | cut -d/ -f2");
+    start_all_but(&cluster, &[holder.trim()]);
+    await_advice(&cluster, ROLLED_BACK);
+    let preview = cluster.sh("pactfs admin accept-rollback");
+    assert!(
+        preview.contains("no file now has: 10 (") && preview.contains(&format!("more on {}", holder.trim())),
+        "{preview}"
+    );
+    let ada = cluster.add_user("ada", "lab");
+    let as_ada = format!("PACTFS_CLUSTER={ada:?} pactfs admin accept-rollback --yes");
+    cluster.try_sh(&as_ada).failed(1, "only an administrator");
+    assert_eq!(cluster.json("status")["rolled_back"], true);
+
+    cluster.sh("pactfs admin accept-rollback --yes; pactfs mkdir /afterwards");
+    cluster.up().unwrap();
+    eventually("the newer blocks are deleted", || !is_stored(&cluster, "given-up"));
+    cluster.sh("pactfs admin wait-safe; pactfs fsck; echo second | pactfs put - /second");
+
+    cluster.down().unwrap();
+    cluster.sh(RESTORE);
+    up_rolled_back(&cluster);
+    assert_eq!(judged_blocks(&cluster), 1);
+}
+
+#[test]
+fn a_witness_file_that_is_old_ruined_or_missing_raises_no_alarm() {
+    let cluster = with_genome();
+    cluster.down().unwrap();
+    cluster.sh("cp cluster/dn1/witness old");
+    cluster.up().unwrap();
+    cluster.sh("echo more | pactfs put - /more; pactfs cluster down --dir cluster");
+    cluster.sh(
+        "cd cluster; cp ../old dn1/witness; rm dn2/witness; : > dn3/witness; head -c 8192 /dev/urandom > dn4/witness",
+    );
+    cluster.up().unwrap();
+    cluster.sh("echo again | pactfs put - /again; pactfs admin wait-safe; pactfs fsck");
+}
+
+/// Leaves `backup`, and in `newer` nn1's folder with a vote for `mkdir folder` that it has not written down as decided.
+fn back_up_just_before(cluster: &Cluster, folder: &str) {
+    cluster.sh("pactfs admin wait-safe; rm -rf backup newer; mkdir backup");
+    let namenodes = cluster.ps().into_iter().filter(|node| node.name.starts_with("nn"));
+    let pids = String::from_iter(namenodes.map(|node| format!("{} ", node.pid.unwrap())));
+    let mut batch = cluster.batch();
+    batch.ok(json!({"op": "begin", "txn": "t"}));
+    batch.ok(json!({"op": "mkdir", "txn": "t", "path": folder}));
+    cluster.sh(&format!("kill -STOP {pids}; cp -a --sparse=always cluster/nn? backup; kill -CONT {pids}"));
+    batch.ok(json!({"op": "commit", "txn": "t"}));
+    cluster.sh(&format!("kill -9 {pids}"));
+    drop(batch);
+    cluster.down().unwrap();
+    cluster.sh("cp -a cluster/nn1 newer");
+}
+
+/// The datanodes may or may not have heard of the last commit.
+fn up_whatever_was_witnessed(cluster: &Cluster) {
+    if cluster.up().is_err() {
+        cluster.sh("pactfs admin accept-rollback --yes");
+        cluster.up().unwrap();
+    }
+}
+
+#[test]
+fn cut_commits_are_recovered_any_number_of_times_through_one_namenode() {
+    let cluster = with_genome();
+    let recover = "pactfs admin recover-cut cut --config cluster/nodes/nn1.toml --data cluster/nn1";
+    let mut names = (0..).map(|nth| format!("/last-{nth}"));
+    let mut recovered = Vec::new();
+    // nn1 cuts nothing if it had written the decision down.
+    for _ in 0..2 {
+        eventually("nn1 has cut the last commit", || {
+            let last = names.next().unwrap();
+            back_up_just_before(&cluster, &last);
+            cluster.sh(&format!("{RESTORE}; rm -f cluster/nn1/log/*.cut newer/log/*.cut"));
+            up_whatever_was_witnessed(&cluster);
+            cluster.kill("nn1").unwrap();
+            cluster.sh("pactfs mkdir /instead-$RANDOM$RANDOM; rm -r cluster/nn1; cp -a newer cluster/nn1");
+            cluster.sh(": > cluster/logs/nn1.log; pactfs cluster start --dir cluster nn1");
+            let has_chosen = "grep -qE 'lacks commits that we have|keeping undecided' cluster/logs/nn1.log";
+            eventually("nn1 has chosen", || cluster.try_sh(has_chosen).code == Some(0));
+            let is_cut = cluster.try_sh("cp cluster/nn1/log/*.cut cut").code == Some(0);
+            if is_cut {
+                cluster.try_sh(recover).failed(1, "in use by another process");
+            }
+            cluster.down().unwrap();
+            cluster.sh(RESTORE);
+            if is_cut {
+                cluster.sh(&format!("{recover}; {recover}"));
+                recovered.push(last);
+            }
+            up_whatever_was_witnessed(&cluster);
+            is_cut
+        });
+        recovered.iter().for_each(|folder| _ = cluster.sh(&format!("pactfs stat {folder}")));
+    }
+}

@@ -1,0 +1,194 @@
+//! Noticing that the namenodes have been rolled back, before that costs a block.
+//!
+//! A copy with no row is garbage only if the rows are the newest that there ever were. The namenodes cannot know that, but
+//! each datanode keeps [marks](pactfs_types::history) of their history. If a confirmed coordinator lacks one, it records a
+//! [`Rollback`]. From then on it orders no deletion on any datanode, and hands out no mark, so the newer folders can be put
+//! back as if nothing had happened. Only an administrator ends that. A new coordinator holds back in the same way until it
+//! has heard from every datanode that is up, so it does not matter which reports first.
+//!
+//! No ordinary fault can look the same: a mark names a decided batch, and every later coordinator holds all of those.
+//!
+//! Accepting raises the *generation* above that of every mark seen. So a datanode that returns later, with another mark of
+//! the history that was given up, raises no second alarm, while a second rollback does.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use pactfs_namespace::{Key, ReadView, Table};
+use pactfs_types::block_manager::{Orders, StoredCopy, Verdict};
+use pactfs_types::coordinator::Refusal;
+use pactfs_types::history::{HistoryMark, Rollback, RollbackLoss};
+use pactfs_types::{BlockId, NodeName, Position};
+use serde::{Deserialize, Serialize};
+
+use crate::shared::Shared;
+
+/// At 64 MiB a block, this is 128 TiB.
+const COUNTED_BLOCKS_MAX: usize = 1 << 21;
+
+/// Since format 2. It is written in format 1 too, whose program does not read its table.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+struct RollbackRow {
+    generation: u32,
+    pending: Option<Rollback>,
+}
+
+impl RollbackRow {
+    fn read(view: ReadView) -> Self {
+        view.get(&Key::new(Table::Rollback)).unwrap_or_default()
+    }
+
+    /// Whether a mark that the namenodes lack tells more than this row does.
+    fn is_behind(&self, mark: HistoryMark) -> bool {
+        let rank = |mark: HistoryMark| (mark.generation, mark.batch.position);
+        mark.generation >= self.generation && self.pending.is_none_or(|known| rank(mark) > rank(known.newest))
+    }
+}
+
+#[derive(Default)]
+pub struct Rollbacks {
+    /// A copy of the decided row, so that commits need not read it.
+    row: RollbackRow,
+    took_over_at: Position,
+    has_heard_all: bool,
+    /// The sizes of the blocks with no row that have been reported while a rollback is pending.
+    unnamed: BTreeMap<BlockId, u32>,
+    /// The datanodes that have begun to tell of those.
+    telling: BTreeSet<NodeName>,
+}
+
+impl Rollbacks {
+    pub fn load(view: ReadView, took_over_at: Position) -> Self {
+        Self { row: RollbackRow::read(view), took_over_at, ..Self::default() }
+    }
+}
+
+impl Shared {
+    pub fn rollback(&self) -> Option<Rollback> {
+        self.rollbacks.lock().row.pending
+    }
+
+    /// For datanodes to keep. There is none while a rollback is pending.
+    pub fn history_mark(&self) -> Option<HistoryMark> {
+        let RollbackRow { generation, pending: None } = self.rollbacks.lock().row else { return None };
+        let wall_clock_s = self.host.wall_clock().as_secs();
+        Some(HistoryMark { generation, batch: self.coordinator.last_batch()?, wall_clock_s })
+    }
+
+    fn reread_rollback(&self) -> RollbackRow {
+        let mut rollbacks = self.rollbacks.lock();
+        rollbacks.row = RollbackRow::read(self.view());
+        if rollbacks.row.pending.is_none() {
+            (rollbacks.unnamed, rollbacks.telling) = Default::default();
+        }
+        rollbacks.row
+    }
+
+    /// Whether the datanode has seen a commit that we lack. If nobody has accepted that, a decided row now says so.
+    pub async fn hear_marks(self: &Arc<Self>, witness: NodeName, marks: &[HistoryMark]) -> Result<bool, Refusal> {
+        if self.rollback().is_some() {
+            // Whoever accepted it may have hung up before the batch was decided.
+            self.reread_rollback();
+        }
+        let mut lacks_any = false;
+        for &newest in marks {
+            if self.coordinator.holds(newest.batch).await {
+                continue;
+            }
+            // A deposed coordinator lacks its successor's commits.
+            self.coordinator.confirm().await?;
+            lacks_any = true;
+            if self.reread_rollback().is_behind(newest) {
+                self.record_rollback(witness, newest).await?;
+            }
+        }
+        Ok(lacks_any)
+    }
+
+    async fn record_rollback(self: &Arc<Self>, witness: NodeName, newest: HistoryMark) -> Result<(), Refusal> {
+        self.sequence(move |shared, draft| {
+            let row = RollbackRow::read(draft.view());
+            if row.is_behind(newest) {
+                let resumed_at = row.pending.map_or_else(|| shared.rollbacks.lock().took_over_at, |it| it.resumed_at);
+                let rollback = Rollback { newest, witness, resumed_at };
+                tracing::error!("{}", rollback.advice());
+                draft.set(Key::new(Table::Rollback), &RollbackRow { pending: Some(rollback), ..row });
+            }
+        })
+        .await?;
+        self.reread_rollback();
+        Ok(())
+    }
+
+    /// The last step of all orders that answer a heard report. They give a mark and delete copies only if no rollback is
+    /// pending, and no datanode that may tell of one is still awaited.
+    pub fn guard_orders(&self, stored: &[StoredCopy], orders: &mut Orders) {
+        // In this order, since a rollback may be noticed in between.
+        let (has_heard_all, mark, is_pending) = (self.has_heard_all(), self.history_mark(), self.rollback().is_some());
+        if has_heard_all && !is_pending {
+            orders.mark = mark;
+            return;
+        }
+        orders.delete.clear();
+        for (stored, verdict) in stored.iter().zip(&mut orders.verdicts).filter(|(_, it)| **it == Verdict::Delete) {
+            *verdict = Verdict::Open;
+            // It is to ask again in its next report, unless an administrator is awaited.
+            orders.ended.extend((!is_pending).then_some(stored.copy.block.txn));
+        }
+        if is_pending {
+            self.count_unnamed(stored);
+        }
+    }
+
+    /// Whether each datanode has reported to this coordinator, or has been found silent.
+    fn has_heard_all(&self) -> bool {
+        let has_heard_all = self.rollbacks.lock().has_heard_all;
+        if !has_heard_all && self.registry.read().require_all_heard().is_err() {
+            return false;
+        }
+        self.rollbacks.lock().has_heard_all = true;
+        true
+    }
+
+    fn count_unnamed(&self, stored: &[StoredCopy]) {
+        let unnamed = Vec::from_iter(stored.iter().filter(|it| self.view().block(it.copy.block).is_none()));
+        let mut rollbacks = self.rollbacks.lock();
+        let room = COUNTED_BLOCKS_MAX - rollbacks.unnamed.len();
+        rollbacks.unnamed.extend(unnamed.into_iter().take(room).map(|it| (it.copy.block, it.bytes)));
+    }
+
+    /// The datanode's inventory has begun again, since the rollback was noticed.
+    pub fn note_telling(&self, name: NodeName) {
+        self.rollbacks.lock().telling.insert(name);
+    }
+
+    pub fn rollback_loss(&self) -> Option<RollbackLoss> {
+        let (registry, rollbacks) = (self.registry.read(), self.rollbacks.lock());
+        let rollback = rollbacks.row.pending?;
+        let is_full = rollbacks.unnamed.len() == COUNTED_BLOCKS_MAX;
+        let uncounted =
+            registry.all().filter(|it| is_full || !it.row.inventoried || !rollbacks.telling.contains(&it.name));
+        Some(RollbackLoss {
+            rollback,
+            blocks: rollbacks.unnamed.len() as u64,
+            bytes: rollbacks.unnamed.values().copied().map(u64::from).sum(),
+            is_counting: !is_full && uncounted.clone().any(|it| it.is_live()),
+            uncounted: uncounted.map(|it| it.name).collect(),
+        })
+    }
+
+    /// Does nothing if the rollback that the caller saw, whose newest mark was of `generation`, is accepted already.
+    pub async fn accept_rollback(self: &Arc<Self>, generation: u32) -> Result<(), Refusal> {
+        self.sequence(move |_, draft| {
+            let row = RollbackRow::read(draft.view());
+            if let Some(Rollback { newest, .. }) = row.pending.filter(|_| generation >= row.generation) {
+                tracing::warn!(through = %newest.batch.position, "an administrator has accepted the rollback");
+                let accepted = RollbackRow { generation: newest.generation.saturating_add(1), pending: None };
+                draft.set(Key::new(Table::Rollback), &accepted);
+            }
+        })
+        .await?;
+        self.reread_rollback();
+        Ok(())
+    }
+}
