@@ -12,7 +12,7 @@
 //! |---|---|
 //! | `node` | the server, and the requests that any namenode answers |
 //! | `takeover` | building a coordinator when this namenode is elected |
-//! | `requests`, `upkeep` | what a coordinator does when asked, and unasked |
+//! | `requests`, `upkeep`, `charging` | what a coordinator does when asked and unasked, and counting that against a user's allowance |
 //! | `coordinator` | the parts that one reign consists of |
 //! | `file_leases`, `file_locks`, `allowance` | leases and locks on open files, and what one user may cost the sequencer and the disks |
 //! | `sessions`, `progress` | open sessions and transactions, in memory |
@@ -26,6 +26,7 @@
 mod admission;
 mod allowance;
 mod auditor;
+mod charging;
 mod comparisons;
 mod config;
 mod coordinator;

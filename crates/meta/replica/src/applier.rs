@@ -5,14 +5,13 @@
 use std::io;
 use std::sync::Arc;
 
-use pactfs_commit::{Epoch, Mark, Past, Recovered};
-use pactfs_store::{Origin, Store};
+use pactfs_commit::Recovered;
+use pactfs_store::Store;
 use pactfs_types::batch::Batch;
-use pactfs_types::{Incarnation, Position, wire};
+use pactfs_types::{Position, wire};
 
-use crate::log::DiskLog;
+use crate::log::{DiskLog, is_full};
 use crate::shared::ReplicaState;
-use crate::writer::is_full;
 use crate::{Config, lineage};
 
 /// Applying this much takes about as long as handing it to another thread and back, and too little to delay a heartbeat.
@@ -29,26 +28,12 @@ fn apply(log: &DiskLog, store: &Store, position: Position, batch: &[u8]) {
     store.apply(position, &batch);
 }
 
-/// The filesystem that the store holds, and how much of it.
-pub fn past_of(store: &Store) -> Past {
-    Past { origin: epoch_of(store.origin()), position: store.applied() }
-}
-
-pub fn epoch_of([counter, proposer]: Origin) -> Epoch {
-    Epoch { counter, proposer: Incarnation(proposer) }
-}
-
-/// Call this before the store is taken to `mark`.
-pub fn set_origin(store: &Store, mark: Mark) {
-    store.set_origin([mark.origin.counter, mark.origin.proposer.0]);
-}
-
 /// At start: applies the decided batches that the store had not flushed, and returns the rest of the log.
 pub fn replay(log: &DiskLog, store: &Store, config: &Config) -> io::Result<Recovered> {
     let stored = log.stored()?;
     while store.applied() < stored.undecided.after.position {
         let tail = log.read(store.applied(), stored.undecided.after.position, config.fetch_bytes)?;
-        set_origin(store, tail.last());
+        lineage::set_origin(store, tail.last());
         for (mark, entry) in tail.marks().skip(1).zip(&tail.entries) {
             apply(log, store, mark.position, &entry.batch);
         }
@@ -76,7 +61,10 @@ pub async fn apply_decided(shared: Arc<ReplicaState>) {
         let bytes: usize = decided.iter().map(|(_, batch)| batch.len()).sum();
         let apply_all = move |shared: &ReplicaState| {
             shared.log.set_decided(last);
-            set_origin(&shared.store, shared.log.mark_at(last).expect("a batch is logged before it is applied"));
+            lineage::set_origin(
+                &shared.store,
+                shared.log.mark_at(last).expect("a batch is logged before it is applied"),
+            );
             for (position, batch) in decided {
                 apply(&shared.log, &shared.store, position, &batch);
                 // From this thread, which saves those who wait for the decision one more wake-up.

@@ -12,8 +12,8 @@ use pactfs_store::{Digest, Page, PageCursor};
 use pactfs_types::{NodeName, Position, wire};
 use serde::{Deserialize, Serialize};
 
+use crate::findings::Condition;
 use crate::lineage::Kinship;
-use crate::scrub::Condition;
 use crate::shared::ReplicaState;
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -22,9 +22,9 @@ use tokio::sync::mpsc;
 
 use crate::call::{PeerCaller, Request, Response};
 use crate::lineage::Kinship;
+use crate::log::is_full;
 use crate::shared::ReplicaState;
-use crate::writer::is_full;
-use crate::{applier, aside, lineage};
+use crate::{aside, lineage};
 
 /// Enough to keep the source busy through one of the import's writes. Its store grows for as long as the fetch lasts.
 const PAGES_AHEAD: usize = 16;
@@ -220,7 +220,7 @@ async fn replace_store(
     let _held = shared.store_lock.lock().await;
     let replacing = shared.blocking(move |ReplicaState { log, store, .. }| {
         let before = store.origin();
-        applier::set_origin(store, mark);
+        lineage::set_origin(store, mark);
         log.import(mark, || replace(store)).inspect_err(|_| store.set_origin(before))
     });
     let replaced = replacing.await;

@@ -12,7 +12,8 @@ use pactfs_types::{Error, NodeName, Position, Result};
 
 use crate::Leadership;
 use crate::call::{PeerCaller, Request, Response};
-use crate::scrub::{self, Condition};
+use crate::findings::Condition;
+use crate::scrub;
 use crate::source::freeze;
 
 fn failed() -> Error {
@@ -30,64 +31,70 @@ async fn dial_members(leadership: &Leadership) -> Result<Vec<PeerCaller>> {
         .ok_or_else(failed)
 }
 
-/// Why some member's disk cannot be counted on, if one cannot.
-pub async fn doubt_about_disks(leadership: &Leadership) -> Option<String> {
-    let shared = &leadership.shared;
-    let Ok(mut callers) = dial_members(leadership).await else { return Some("a name-replica does not answer".into()) };
-    let (ours, theirs) =
-        join(scrub::look(shared), ask_all(&mut callers, Request::Look, shared.config.dial_timeout)).await;
-    let mut all =
-        callers.iter().map(|it| it.peer).zip(theirs).chain([(shared.peers.me.name, Some(Response::Condition(ours)))]);
-    all.find_map(|(name, answer)| match answer {
-        Some(Response::Condition(Condition::Sound)) => None,
-        Some(Response::Condition(Condition::Unread)) => {
-            Some(format!("{name} has yet to read its whole disk since it started"))
+impl Leadership {
+    /// Why some member's files cannot be counted on, if they cannot. This reads none of them.
+    pub async fn doubt_about_disks(&self) -> Option<String> {
+        let shared = &self.shared;
+        let Ok(mut callers) = dial_members(self).await else { return Some("a name-replica does not answer".into()) };
+        let (ours, theirs) =
+            join(scrub::look(shared), ask_all(&mut callers, Request::Look, shared.config.dial_timeout)).await;
+        let mut all = callers
+            .iter()
+            .map(|it| it.peer)
+            .zip(theirs)
+            .chain([(shared.peers.me.name, Some(Response::Condition(ours)))]);
+        all.find_map(|(name, answer)| match answer {
+            Some(Response::Condition(Condition::Sound)) => None,
+            Some(Response::Condition(Condition::Unread)) => {
+                Some(format!("{name} has yet to read its whole disk since it started"))
+            }
+            Some(Response::Condition(Condition::Damaged)) => Some(format!("{name}'s files are damaged or gone")),
+            _ => Some(format!("{name} does not answer for its disk")),
+        })
+    }
+
+    /// Has every member read its disk, and compares their stores at one position. Fails if a member does not answer.
+    pub async fn compare_replicas(&self) -> Result<Comparison> {
+        let (shared, me) = (&self.shared, self.shared.peers.me.name);
+        let _held = shared.compare_lock.lock().await;
+        let mut callers = dial_members(self).await?;
+        let (ours, theirs) = join(scrub::scrub_now(shared), ask_all(&mut callers, Request::Scrub, Duration::MAX)).await;
+        let mut damaged = shared.with(|core| core.node.status().damaged);
+        damaged.extend((ours.ok_or_else(failed)? == Condition::Damaged).then_some(me));
+        for (caller, answer) in callers.iter().zip(theirs) {
+            let Some(Response::Condition(condition)) = answer else { return Err(failed()) };
+            damaged.extend((condition == Condition::Damaged).then_some(caller.peer));
         }
-        Some(Response::Condition(Condition::Damaged)) => Some(format!("{name}'s files are damaged or gone")),
-        _ => Some(format!("{name} does not answer for its disk")),
-    })
-}
+        if !damaged.is_empty() {
+            damaged.sort_unstable();
+            damaged.dedup();
+            // A digest would meet the bad page, and so stop its namenode.
+            return Ok(Comparison { damaged, odd: Vec::new() });
+        }
 
-pub async fn compare_replicas(leadership: &Leadership) -> Result<Comparison> {
-    let (shared, me) = (&leadership.shared, leadership.shared.peers.me.name);
-    let _held = shared.compare_lock.lock().await;
-    let mut callers = dial_members(leadership).await?;
-    let (ours, theirs) = join(scrub::scrub_now(shared), ask_all(&mut callers, Request::Scrub, Duration::MAX)).await;
-    let mut damaged = shared.with(|core| core.node.status().damaged);
-    damaged.extend((ours.ok_or_else(failed)? == Condition::Damaged).then_some(me));
-    for (caller, answer) in callers.iter().zip(theirs) {
-        let Some(Response::Condition(condition)) = answer else { return Err(failed()) };
-        damaged.extend((condition == Condition::Damaged).then_some(caller.peer));
-    }
-    if !damaged.is_empty() {
-        damaged.sort_unstable();
-        damaged.dedup();
-        // A digest would meet the bad page, and so stop its namenode.
-        return Ok(Comparison { damaged, odd: Vec::new() });
-    }
+        // The first connections may have been idle for too long.
+        let mut callers = dial_members(self).await?;
+        let pause = Pause::begin(self).ok_or_else(failed)?;
+        let decided = shared.host.timeout(shared.config.fetch_timeout, self.decided(pause.at)).await;
+        decided.ok().and_then(Result::ok).ok_or_else(failed)?;
+        let (ours, _) = freeze(shared, Some(pause.at)).await.ok_or_else(failed)?;
+        let frozen = ask_all(&mut callers, Request::Freeze(Some(pause.at)), shared.config.compare_hold).await;
+        drop(pause);
+        if !frozen.iter().all(|answer| matches!(answer, Some(Response::Frozen(_)))) {
+            return Err(failed());
+        }
 
-    // The first connections may have been idle for too long.
-    let mut callers = dial_members(leadership).await?;
-    let pause = Pause::begin(leadership).ok_or_else(failed)?;
-    let decided = shared.host.timeout(shared.config.fetch_timeout, leadership.decided(pause.at)).await;
-    decided.ok().and_then(Result::ok).ok_or_else(failed)?;
-    let (ours, _) = freeze(shared, Some(pause.at)).await.ok_or_else(failed)?;
-    let frozen = ask_all(&mut callers, Request::Freeze(Some(pause.at)), shared.config.compare_hold).await;
-    drop(pause);
-    if !frozen.iter().all(|answer| matches!(answer, Some(Response::Frozen(_)))) {
-        return Err(failed());
+        let ours = shared.host.blocking(move || ours.digest());
+        let theirs = ask_all(&mut callers, Request::Digest, Duration::MAX).await;
+        let mut digests = vec![(me, ours.await)];
+        for (caller, answer) in callers.iter().zip(theirs) {
+            let Some(Response::Digest(digest)) = answer else { return Err(failed()) };
+            digests.push((caller.peer, digest));
+        }
+        let is_odd = |digest| 2 * digests.iter().filter(|(_, other)| *other == digest).count() <= digests.len();
+        let odd: Vec<NodeName> = digests.iter().filter(|(_, digest)| is_odd(*digest)).map(|(name, _)| *name).collect();
+        Ok(Comparison { damaged, odd })
     }
-
-    let ours = shared.host.blocking(move || ours.digest());
-    let theirs = ask_all(&mut callers, Request::Digest, Duration::MAX).await;
-    let mut digests = vec![(me, ours.await)];
-    for (caller, answer) in callers.iter().zip(theirs) {
-        let Some(Response::Digest(digest)) = answer else { return Err(failed()) };
-        digests.push((caller.peer, digest));
-    }
-    let is_odd = |digest| 2 * digests.iter().filter(|(_, other)| *other == digest).count() <= digests.len();
-    let odd: Vec<NodeName> = digests.iter().filter(|(_, digest)| is_odd(*digest)).map(|(name, _)| *name).collect();
-    Ok(Comparison { damaged, odd })
 }
 
 async fn ask_all(callers: &mut [PeerCaller], request: Request, limit: Duration) -> Vec<Option<Response>> {

@@ -1,82 +1,23 @@
 //! What a coordinator's service sees of the protocol: append, wait for the decision, confirm a read.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::Ordering;
 
 use pactfs_commit::{Epoch, Mark};
 use pactfs_store::Store;
 use pactfs_types::batch::Batch;
-use pactfs_types::coordinator::{Comparison, Refusal};
 use pactfs_types::history::BatchId;
 use pactfs_types::{NodeName, Position, Reign, wire};
-use tokio::sync::{Notify, SetOnce};
 
+use crate::lineage;
 use crate::shared::ReplicaState;
-use crate::{compare, lineage};
-
-/// This process is no longer the coordinator. What it had appended may or may not commit.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("this namenode is no longer the coordinator")]
-pub struct Deposed;
-
-impl From<Deposed> for Refusal {
-    fn from(_: Deposed) -> Self {
-        Self::NotCoordinator
-    }
-}
+use crate::tenure::{Deposed, Tenure};
 
 /// One reign. It lasts through the view changes that this process leads.
 #[derive(Clone)]
 pub struct Leadership {
     pub(crate) shared: Arc<ReplicaState>,
     pub(crate) tenure: Arc<Tenure>,
-}
-
-/// How a reign is going. It is changed only under the core's lock, and read without.
-pub struct Tenure {
-    reign: Reign,
-    /// The end of the log that it inherited.
-    pub began_at: Position,
-    appended: AtomicU64,
-    /// Stops when the reign ends, since later positions may hold another's batches.
-    applied: AtomicU64,
-    progress: Notify,
-    is_writable: AtomicBool,
-    ended: SetOnce<()>,
-}
-
-impl Tenure {
-    pub fn new(reign: Reign, began_at: Position, applied: Position) -> Self {
-        let (appended, applied) = (began_at.0.into(), applied.0.into());
-        Self {
-            reign,
-            began_at,
-            appended,
-            applied,
-            progress: Notify::new(),
-            is_writable: true.into(),
-            ended: SetOnce::new(),
-        }
-    }
-
-    pub fn appended(&self) -> Position {
-        Position(self.appended.load(Ordering::Relaxed))
-    }
-
-    pub fn set_applied(&self, applied: Position) {
-        self.applied.store(applied.0, Ordering::Release);
-        self.progress.notify_waiters();
-    }
-
-    pub fn set_writable(&self, is_writable: bool) {
-        self.is_writable.store(is_writable, Ordering::Relaxed);
-    }
-
-    pub fn end(&self) {
-        self.set_writable(false);
-        _ = self.ended.set(());
-        self.progress.notify_waiters();
-    }
 }
 
 fn batch_id(Mark { position, born, .. }: Mark) -> BatchId {
@@ -172,15 +113,5 @@ impl Leadership {
     /// False while the view cannot commit and an attempt to change it has failed. Appended batches then wait.
     pub fn is_writable(&self) -> bool {
         self.tenure.is_writable.load(Ordering::Relaxed)
-    }
-
-    /// Why some member's files cannot be counted on, if they cannot. This reads none of them.
-    pub async fn doubt_about_disks(&self) -> Option<String> {
-        compare::doubt_about_disks(self).await
-    }
-
-    /// Has every member read its disk, and compares their stores at one position. Fails if a member does not answer.
-    pub async fn compare_replicas(&self) -> pactfs_types::Result<Comparison> {
-        compare::compare_replicas(self).await
     }
 }

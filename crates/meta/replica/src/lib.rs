@@ -15,6 +15,7 @@ mod call;
 mod catch_up;
 mod compare;
 mod config;
+mod findings;
 mod leadership;
 mod lineage;
 mod log;
@@ -22,6 +23,7 @@ mod peers;
 mod scrub;
 mod shared;
 mod source;
+mod tenure;
 mod writer;
 
 use std::io;
@@ -36,8 +38,9 @@ use pactfs_types::{NodeName, Position, Role};
 
 pub use arbiter::Arbiter;
 pub use config::Config;
-pub use leadership::{Deposed, Leadership};
+pub use leadership::Leadership;
 pub use pactfs_commit::{BATCH_BYTES_MAX, ReplicaStatus, Settings};
+pub use tenure::Deposed;
 
 use crate::log::DiskLog;
 use crate::peers::Peers;
@@ -50,7 +53,7 @@ pub fn check_format(disk: &dyn Disk) -> io::Result<()> {
 
 /// Appends the batches of a `log/*.cut` to a stopped namenode's log, as decided. Returns the position of the last.
 pub fn recover_cut(disk: Arc<dyn Disk>, store: &Store, cut: &[u8]) -> io::Result<Position> {
-    log::recovery::recover_cut(&DiskLog::open(disk, applier::past_of(store), &Config::default())?, cut)
+    log::recovery::recover_cut(&DiskLog::open(disk, lineage::past_of(store), &Config::default())?, cut)
 }
 
 /// Runs until dropped.
@@ -70,7 +73,7 @@ impl Replica {
         config: Config,
     ) -> io::Result<Self> {
         let peers = Peers::new(&host, network, Role::Namenode, &config)?;
-        let log = DiskLog::open(disk.clone(), applier::past_of(&store), &config)?;
+        let log = DiskLog::open(disk.clone(), lineage::past_of(&store), &config)?;
         let mut stored = applier::replay(&log, &store, &config)?;
         let set_aside = aside::take_stock(&log, &store, &mut stored)?;
         let node = NamenodeMachine::new(peers.me, Names::of(&config.roster), config.settings.clone(), stored);

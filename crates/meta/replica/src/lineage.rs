@@ -6,17 +6,30 @@
 
 use std::io;
 
-use pactfs_commit::{Epoch, Mark};
-use pactfs_store::{Relic, Store};
+use pactfs_commit::{Epoch, Mark, Past};
+use pactfs_store::{Origin, Relic, Store};
 use pactfs_types::batch::Mutation;
-use pactfs_types::{Position, wire};
+use pactfs_types::{Incarnation, Position, wire};
 use serde::{Deserialize, Serialize};
 
-use crate::applier::{epoch_of, past_of};
 use crate::shared::ReplicaState;
 
 /// No batch names a row in this table.
 const TABLE: u8 = 0xf0;
+
+/// The filesystem that the store holds, and how much of it.
+pub fn past_of(store: &Store) -> Past {
+    Past { origin: epoch_of(store.origin()), position: store.applied() }
+}
+
+fn epoch_of([counter, proposer]: Origin) -> Epoch {
+    Epoch { counter, proposer: Incarnation(proposer) }
+}
+
+/// Call this before the store is taken to `mark`.
+pub fn set_origin(store: &Store, mark: Mark) {
+    store.set_origin([mark.origin.counter, mark.origin.proposer.0]);
+}
 
 /// Later positions sort first, so that a scan from a position meets its own epoch.
 fn key(position: Position) -> Vec<u8> {

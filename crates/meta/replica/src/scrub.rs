@@ -9,9 +9,9 @@ use std::time::Duration;
 
 use pactfs_commit::Damage;
 use pactfs_store::engine::Scrub;
-use serde::{Deserialize, Serialize};
 
 use crate::aside;
+use crate::findings::Condition;
 use crate::shared::ReplicaState;
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
@@ -21,39 +21,6 @@ const STEP_TIME_MAX: Duration = Duration::from_secs(20);
 const DAMAGED_PAUSE: Duration = Duration::from_secs(5);
 /// In the background, the disk is left alone for this many times as long as each read took.
 const REST_FACTOR: u32 = 3;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Condition {
-    Sound,
-    /// This process has yet to read all of it once. It may be a backup that was taken while the node ran.
-    Unread,
-    Damaged,
-}
-
-/// What is known of the store.
-#[derive(Clone, Copy, Default)]
-pub struct Findings {
-    has_been_read: bool,
-    /// How often it has been replaced. What a scrub found before that is void.
-    imports: u64,
-    /// How often it has been found damaged. A scrub that was under way may have passed that page while it was sound.
-    alarms: u64,
-    is_damaged: bool,
-}
-
-impl Findings {
-    pub fn note_import(&mut self) {
-        (self.imports, self.is_damaged) = (self.imports + 1, false);
-    }
-
-    /// A whole scrub has ended, which began when `before` was known.
-    fn note_scrub(&mut self, before: Self, found_damage: bool) {
-        self.has_been_read = true;
-        if self.imports == before.imports && (found_damage || self.alarms == before.alarms) {
-            (self.alarms, self.is_damaged) = (self.alarms + u64::from(found_damage), found_damage);
-        }
-    }
-}
 
 /// Reads the beginning of the store, which is all of a small one, before any peer has heard of us. Blocks.
 pub fn scrub_at_start(shared: &ReplicaState) {
@@ -138,21 +105,5 @@ pub async fn look_forever(shared: Arc<ReplicaState>) {
             may_hold_damaged = !aside::settle_by_asking(&shared).await;
         }
         shared.host.sleep(LOOK_EVERY).await;
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn only_a_scrub_that_began_after_damage_was_found_clears_it() {
-        let mut findings = Findings::default();
-        let before = findings;
-        findings.note_scrub(before, true);
-        findings.note_scrub(before, false);
-        assert!(findings.is_damaged);
-        findings.note_scrub(findings, false);
-        assert!(!findings.is_damaged);
     }
 }

@@ -7,19 +7,18 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use pactfs_commit::{Effect, Event, LogWrite, Mark, NamenodeMachine, Settings};
-use pactfs_host::{Frame, Host};
+use pactfs_host::Host;
 use pactfs_store::Store;
-use pactfs_types::{NodeName, Position};
+use pactfs_types::Position;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, SetOnce};
 
+use crate::Config;
 use crate::brake::WriteThrottle;
-use crate::leadership::Tenure;
+use crate::findings::Findings;
 use crate::log::DiskLog;
-use crate::peers::{Links, Node, Peers};
-use crate::scrub::Findings;
-use crate::source::Inbound;
-use crate::{Config, Deposed};
+use crate::peers::{Links, Peers};
+use crate::tenure::{Deposed, Tenure};
 
 /// A read hangs once it has taken this many times what counts as a stalled write.
 const HUNG_READ_STALLS: u32 = 4;
@@ -167,6 +166,25 @@ impl ReplicaState {
         result
     }
 
+    pub fn step(&self, event: Event) {
+        self.with(|core| {
+            let is_tick = matches!(event, Event::Tick { .. });
+            if is_tick {
+                // Counted in ticks, so that a pause of the whole process accuses no disk.
+                let Settings { tick, stall, .. } = self.config.settings;
+                let age = |read| core.oldest_read.filter(|(was, _)| *was == read).map_or(tick, |(_, age)| age + tick);
+                core.oldest_read = self.store.oldest_read().map(|read| (read, age(read)));
+                if core.oldest_read.is_some_and(|(_, age)| age > stall.saturating_mul(HUNG_READ_STALLS)) {
+                    core.node.note_hung_read();
+                }
+            }
+            core.node.step(event);
+            if let Some(tenure) = core.tenure.as_ref().filter(|_| is_tick) {
+                tenure.set_writable(core.node.serving().is_some());
+            }
+        });
+    }
+
     /// See [`Host::blocking`].
     pub fn blocking<T, F>(self: &Arc<Self>, work: F) -> impl Future<Output = T> + Send + use<T, F>
     where
@@ -253,40 +271,5 @@ impl Core {
             self.rounds.push_back((round, Arc::default()));
         }
         self.rounds.back().map(|(_, verdict)| verdict.clone())
-    }
-}
-
-impl Node for ReplicaState {
-    type Inbound = Inbound;
-
-    fn step(&self, event: Event) {
-        self.with(|core| {
-            let is_tick = matches!(event, Event::Tick { .. });
-            if is_tick {
-                // Counted in ticks, so that a pause of the whole process accuses no disk.
-                let Settings { tick, stall, .. } = self.config.settings;
-                let age = |read| core.oldest_read.filter(|(was, _)| *was == read).map_or(tick, |(_, age)| age + tick);
-                core.oldest_read = self.store.oldest_read().map(|read| (read, age(read)));
-                if core.oldest_read.is_some_and(|(_, age)| age > stall.saturating_mul(HUNG_READ_STALLS)) {
-                    core.node.note_hung_read();
-                }
-            }
-            core.node.step(event);
-            if let Some(tenure) = core.tenure.as_ref().filter(|_| is_tick) {
-                tenure.set_writable(core.node.serving().is_some());
-            }
-        });
-    }
-
-    fn hears(&self, peer: NodeName) -> bool {
-        self.with(|core| core.node.hears(peer))
-    }
-
-    fn outstays(self: &Arc<Self>, session: &Inbound, peer: NodeName) -> impl Future<Output = ()> + Send {
-        session.outstays(self, peer)
-    }
-
-    async fn answer(self: &Arc<Self>, session: &mut Inbound, call: Frame) -> Option<Frame> {
-        session.answer(self, call).await
     }
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use pactfs_commit::{Damage, Epoch, Mark, Standing, Tail};
+use pactfs_commit::{Damage, Epoch, Event, Mark, Standing, Tail};
 use pactfs_host::Frame;
 use pactfs_store::Checkpoint;
 use pactfs_types::{NodeName, Position, wire};
@@ -11,6 +11,7 @@ use pactfs_types::{NodeName, Position, wire};
 use crate::call::{Request, Response};
 use crate::lineage::{Kinship, kinship};
 use crate::log::{Hold, LogLookup};
+use crate::peers::Node;
 use crate::scrub;
 use crate::shared::ReplicaState;
 
@@ -93,6 +94,26 @@ impl Inbound {
         let (checkpoint, mark) = freeze(shared, at).await.unzip();
         self.frozen = checkpoint.map(Arc::new);
         mark.map_or(Response::Unable, Response::Frozen)
+    }
+}
+
+impl Node for ReplicaState {
+    type Inbound = Inbound;
+
+    fn step(&self, event: Event) {
+        ReplicaState::step(self, event);
+    }
+
+    fn hears(&self, peer: NodeName) -> bool {
+        self.with(|core| core.node.hears(peer))
+    }
+
+    fn outstays(self: &Arc<Self>, session: &Inbound, peer: NodeName) -> impl Future<Output = ()> + Send {
+        session.outstays(self, peer)
+    }
+
+    async fn answer(self: &Arc<Self>, session: &mut Inbound, call: Frame) -> Option<Frame> {
+        session.answer(self, call).await
     }
 }
 

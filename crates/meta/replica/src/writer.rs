@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use pactfs_commit::Event;
 
-use crate::peers::Node;
+use crate::log::is_full;
 use crate::shared::ReplicaState;
 
 pub async fn write_log(shared: Arc<ReplicaState>) {
@@ -49,8 +49,4 @@ fn report(shared: &ReplicaState, result: io::Result<()>, success: Event) -> bool
         Err(error) => shared.host.halt(&format!("cannot write the log: {error}")),
     }
     result.is_err()
-}
-
-pub fn is_full(error: &io::Error) -> bool {
-    matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
 }

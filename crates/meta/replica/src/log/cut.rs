@@ -9,7 +9,7 @@ use std::io;
 use pactfs_commit::{Epoch, Mark, Splice, Tail};
 use pactfs_host::{Disk, replace_file};
 
-use super::{FOLDER, record};
+use super::record::{self, FOLDER};
 
 /// A copy is laid out as a segment. Its sums cover this, where a segment's cover its number.
 const SUM_SEED: u64 = 100_000_000_000;

@@ -25,11 +25,9 @@ use parking_lot::Mutex;
 
 use self::index::LogIndex;
 use self::promise::{PromiseFile, Watch};
-use self::record::{ASIDE_SUFFIX, OpenSegment, RecordAddress, SUFFIX, file_name, segment_name};
+use self::record::{ASIDE_SUFFIX, FOLDER, OpenSegment, RecordAddress, SUFFIX, file_name, segment_name};
 use crate::Config;
-use crate::writer::is_full;
 
-const FOLDER: &str = "log";
 /// The mark of the last checkpoint that was to replace the store. It goes with the next record, which says the same.
 /// Left there, it would make a log that has gone on seem to fit a store that had gone back.
 const IMPORT_FILE: &str = "log/import";
@@ -433,6 +431,10 @@ impl DiskLog {
         drop(contents);
         doomed.into_iter().rev().try_for_each(|(number, _)| self.disk.remove(&segment_name(number)))
     }
+}
+
+pub fn is_full(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
 }
 
 fn read_import(disk: &dyn Disk) -> io::Result<Option<Mark>> {

@@ -11,8 +11,7 @@ use pactfs_commit::Splice;
 use pactfs_host::{Disk, FRAME_BYTES_MAX, File};
 use pactfs_types::wire;
 
-use super::FOLDER;
-
+pub const FOLDER: &str = "log";
 const HEADER_BYTES: usize = 8;
 const FORMAT: &[u8] = b"pactfs log 5";
 const _: () = assert!(pactfs_store::FORMAT == 7, "a young folder's rows are all in its log, so change that format too");
