@@ -279,7 +279,7 @@ One file for each bug that was found in `e9bd3a6` or in its fixes. Each ends wit
 | [old-datanode-folder-is-touched](old-datanode-folder-is-touched.md) | An old data folder was accepted, or was changed before it was refused |
 | [old-import-hides-lost-store](old-import-hides-lost-store.md) | A namenode that had once given up its store threw its log away when it lost the next |
 | [older-backups-overtake-newer-namenode](older-backups-overtake-newer-namenode.md) | A namenode's newer commits were replaced, if the others were restored from backups and had run far past it |
-| [older-rows-delete-newer-blocks](older-rows-delete-newer-blocks.md) | Namenodes that serve older rows have the newer blocks deleted |
+| [older-rows-delete-newer-blocks](older-rows-delete-newer-blocks.md) | Namenodes that serve older rows had the newer blocks deleted |
 | [one-bad-read-stops-repair-for-good](one-bad-read-stops-repair-for-good.md) | One failed read of a block's last copy stopped its repair for good |
 | [one-commit-stalls-all-commits](one-commit-stalls-all-commits.md) | One commit could keep the sequencer for half a minute |
 | [one-failed-read-ends-removed-file](one-failed-read-ends-removed-file.md) | One read that timed out ended a mount's replaced or removed open file for good |
@@ -490,7 +490,7 @@ One file for each bug that was found in `e9bd3a6` or in its fixes. Each ends wit
 | [tidying-kept-tree-changes-snapshot](tidying-kept-tree-changes-snapshot.md) | Removing part of a kept tree gave a closed file away in a snapshot, and refused an open one |
 | [tidying-removes-others-folders](tidying-removes-others-folders.md) | Removing an account's leftovers also removed other people's folders |
 | [tight-member-fills-its-disk-with-its-log](tight-member-fills-its-disk-with-its-log.md) | A namenode that rejoined on a tight disk filled it with its own log, for good |
-| [tight-namenode-repeats-checkpoints](tight-namenode-repeats-checkpoints.md) | A namenode with almost no room takes one checkpoint after another while a heavy load lasts |
+| [tight-namenode-repeats-checkpoints](tight-namenode-repeats-checkpoints.md) | A namenode with almost no room took one checkpoint after another while a heavy load lasted |
 | [tight-namenode-takes-needless-checkpoints](tight-namenode-takes-needless-checkpoints.md) | A namenode on a tight disk took a checkpoint for a backlog that it had room for |
 | [tight-namenode-waits-for-timed-flushes](tight-namenode-waits-for-timed-flushes.md) | A namenode on a tight disk caught up more slowly than the others committed |
 | [tracking-of-late-work-harms-sound-programs](tracking-of-late-work-harms-sound-programs.md) | Keeping track of a block's late work slowed or stopped sound programs |

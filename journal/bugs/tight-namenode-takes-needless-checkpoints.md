@@ -11,6 +11,6 @@
 **Cost.** On a tight disk, catching up goes at the pace of the flushes. With under 40 MiB to spare beside its store, a namenode may still take one checkpoint after another until the load falls or it is given room.
 
 **Attempt to break it.** An independent review started a tight namenode under a load of 13 MiB of rows a second, and broke it twice.
-It [caught up more slowly than the others committed](tight-namenode-waits-for-timed-flushes.md), which is fixed. With less room [the checkpoints do repeat](tight-namenode-repeats-checkpoints.md), which is open.
+It [caught up more slowly than the others committed](tight-namenode-waits-for-timed-flushes.md), which is fixed. With less room [the checkpoints do repeat](tight-namenode-repeats-checkpoints.md), which is fixed too.
 
 **Found by.** An independent review; see [namenodes-fixes](../reviews/namenodes-fixes.md).

@@ -7,7 +7,7 @@
 **Fix.** It asks for the flush (`replica/catch_up.rs`, `replica/applier.rs`).
 
 **Test.** `a_namenode_with_little_room_flushes_as_often_as_catching_up_needs` in `replica/tests/cluster.rs`, where no flush ever falls due. It made no progress without the fix.
-The first case, which is `SPARE=120 bugs/open/tight-namenode-repeats-checkpoints`, then rejoined in 1 s.
+The first case, with 120 MiB free, then rejoined in 1 s.
 
 **Cost.** More and smaller flushes, while such a namenode catches up.
 

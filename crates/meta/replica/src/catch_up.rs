@@ -7,7 +7,7 @@
 //! Batches take room twice, in the log and in the store, and a log is trimmed only once the store has been flushed. So on a
 //! tight disk we flush between pieces. With no room even so, or no store to lose, we tell the source how long a backlog we have
 //! room for, and take a checkpoint in place of a longer one. Under load that leaves a backlog too, and another would gain
-//! little, so after one we go on with less room.
+//! little. So after one we go on with less room, and without even that we say how much we need, and wait.
 //!
 //! A checkpoint destroys our store, so its source must first find our last batch in its own [`lineage`].
 
@@ -73,6 +73,9 @@ async fn step(shared: &Arc<ReplicaState>, caller: &mut PeerCaller, ours: &Standi
     match caller.call(&Request::Fetch { standing: *ours, backlog_bytes_max }, shared.config.fetch_timeout).await? {
         Response::Batches(tail) if tail.entries.is_empty() => shared.host.sleep(shared.config.settings.tick).await,
         Response::Batches(tail) => shared.with(|core| core.node.learn(ours, &tail)),
+        Response::NeedCheckpoint if backlog_bytes_max.is_some() && shared.with(|core| core.has_fresh_store) => {
+            await_room_for_batches(shared, ours).await;
+        }
         Response::NeedCheckpoint => take_checkpoint(shared, caller, ours).await?,
         refusal => return refused(shared, caller, ours, &refusal),
     }
@@ -88,17 +91,31 @@ async fn backlog_bytes_max(shared: &Arc<ReplicaState>, ours: &Standing) -> Optio
         if shared.with(|core| core.has_fresh_store) { config.fetch_bytes } else { config.settings.recent_bytes };
     let step_bytes = (config.fetch_bytes + rest_bytes) as u64;
     let mut bytes = shared.blocking(room_for_batches).await?;
-    if bytes < step_bytes && store.unflushed_bytes() >= config.fetch_bytes as u64 / 2 {
+    // The last piece may still be applied during the first flush.
+    let mut has_timed_out = false;
+    while bytes < step_bytes && store.unflushed_bytes() >= config.fetch_bytes as u64 / 2 && !has_timed_out {
         let applied = store.applied();
         shared.with(|core| core.awaited_flush = applied);
         shared.wake_flusher.notify_one();
-        _ = host.timeout(2 * config.flush_interval, shared.until(|_| (store.flushed() >= applied).then_some(()))).await;
+        let flushed = shared.until(|_| (store.flushed() >= applied).then_some(()));
+        has_timed_out = host.timeout(2 * config.flush_interval, flushed).await.is_err();
         bytes = shared.blocking(room_for_batches).await?;
     }
     // Under load each checkpoint leaves a backlog, so a store that can go on must not be given up for another.
     let enough_bytes = if ours.decided.position == Position(0) { 2 * config.flush_bytes } else { step_bytes };
     // So short a one is no more than a member must be able to take.
     (bytes < enough_bytes).then_some(bytes.max(2 * config.reserve_bytes))
+}
+
+/// Another checkpoint would leave the same backlog, until the load has fallen. So the next is tried only after a long wait.
+async fn await_room_for_batches(shared: &Arc<ReplicaState>, ours: &Standing) {
+    let free_bytes = shared.blocking(|shared| shared.log.free_bytes().unwrap_or(0)).await;
+    let needed_bytes = (2 * shared.config.fetch_bytes as u64 + shared.store.unflushed_bytes()) * DISK_BYTES_PER_BYTE;
+    let (free_mib, needed_mib) = (free_bytes >> 20, needed_bytes.div_ceil(1 << 20));
+    tracing::warn!("catching up under this load needs {needed_mib} MiB free beside the store, and has {free_mib}");
+    if !await_room(shared, ours, free_bytes).await {
+        shared.with(|core| core.has_fresh_store = false);
+    }
 }
 
 fn room_for_batches(ReplicaState { log, store, .. }: &ReplicaState) -> Option<u64> {
@@ -170,11 +187,11 @@ async fn make_room(shared: &Arc<ReplicaState>, ours: &Standing) {
     }
 }
 
-/// A checkpoint needs more than `tried_bytes`. Each try fills our disk and burdens its source, so with nothing left to
-/// give up we say that we are full, until there is more room or the others' stores may have shrunk.
-async fn await_room(shared: &Arc<ReplicaState>, ours: &Standing, tried_bytes: u64) {
+/// Catching up needs more than `tried_bytes`. Each checkpoint fills our disk and burdens its source, so we say that we are
+/// full, until there is more room or the others' stores or load may have shrunk. Returns whether it ended before its time.
+async fn await_room(shared: &Arc<ReplicaState>, ours: &Standing, tried_bytes: u64) -> bool {
     if !shared.with(|core| core.node.begin_lacking_room(ours)) {
-        return;
+        return true;
     }
     let has_more = move |shared: &ReplicaState| {
         shared.log.free_bytes().is_ok_and(|bytes| bytes > tried_bytes + shared.config.reserve_bytes)
@@ -184,6 +201,7 @@ async fn await_room(shared: &Arc<ReplicaState>, ours: &Standing, tried_bytes: u6
         shared.host.sleep(shared.config.full_retry).await;
     }
     shared.with(|core| core.node.end_lacking_room());
+    shared.host.now() < deadline
 }
 
 /// Receives a checkpoint beside the store. A crash leaves the store as it was.
@@ -221,7 +239,10 @@ async fn replace_store(
     let replacing = shared.blocking(move |ReplicaState { log, store, .. }| {
         let before = store.origin();
         lineage::set_origin(store, mark);
-        log.import(mark, || replace(store)).inspect_err(|_| store.set_origin(before))
+        log.import(mark, || replace(store)).inspect_err(|_| store.set_origin(before))?;
+        // The old log would keep the room that the backlog needs until the next flush, which also meets any error again.
+        _ = log.trim(|| store.flushed(), &[], true);
+        Ok(())
     });
     let replaced = replacing.await;
     if let Some(error) = replaced.as_ref().err().filter(|error| !is_full(error)) {

@@ -346,6 +346,7 @@ async fn a_namenode_with_little_room_flushes_as_often_as_catching_up_needs() {
 async fn with_a_tight_namenode(free_bytes: u64, scenario: impl AsyncFnOnce(&mut Trial, &str)) {
     let mut config = Config { flush_interval: Duration::from_secs(86_400), fetch_bytes: 2048, ..Config::default() };
     (config.reserve_bytes, config.settings.recent_bytes) = (512, 8192);
+    config.full_retry = Duration::from_millis(50);
     let trial = async {
         let mut trial = Trial { cluster: Cluster::start(config), acknowledged: 0 };
         let [_, away, _] = trial.cluster.whole().await;
@@ -387,6 +388,20 @@ async fn a_namenode_with_little_room_rejoins_though_each_checkpoint_leaves_more_
             if fs::read_dir(&folder).unwrap().map(Result::unwrap).any(is_import) {
                 trial.write(40).await;
             }
+        }
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn a_namenode_with_no_room_for_what_a_checkpoint_leaves_says_so_and_takes_no_other_meanwhile() {
+    with_a_tight_namenode(8 << 10, async |trial, tight| {
+        let node = &trial.cluster.nodes[tight];
+        let (replica, flush_turn) = (node.namenode.clone().unwrap().0, node.flush_turn.clone());
+        // Its disk never fills, so it says this only while it waits.
+        while !replica.status().advice.iter().any(|advice| advice.contains("has a full disk")) {
+            let _stalled = flush_turn.lock().await;
+            trial.write(40).await;
         }
     })
     .await;

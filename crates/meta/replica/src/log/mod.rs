@@ -35,6 +35,8 @@ const IMPORT_FILE: &str = "log/import";
 const READ_BATCHES_MAX: usize = 8192;
 /// The most batches that are kept for a namenode that is away. Each takes 32 bytes of memory, in the index.
 const ABSENCE_BATCHES_MAX: u64 = 2 << 20;
+/// Only whole segments are trimmed, so a long one would take the room that removals and catching up need.
+const SLACK_BYTES_PER_SEGMENT_BYTE: u64 = 4;
 
 pub struct DiskLog {
     disk: Arc<dyn Disk>,
@@ -70,8 +72,8 @@ struct LogContents {
     segments: BTreeMap<u64, (Arc<dyn File>, u64)>,
     holds: Vec<Weak<Position>>,
     is_full: bool,
-    /// At the last trim, the disk had room for less than one more segment.
-    is_tight: bool,
+    /// What the disk had free beyond one whole segment, at the start or the last trim.
+    slack_bytes: u64,
     /// The newest segment in which a scrub has found damage. It is trimmed as soon as the store allows.
     damaged_segment: u64,
 }
@@ -108,7 +110,8 @@ impl DiskLog {
         Self::check_format(&*disk)?;
         disk.create_folder(FOLDER)?;
         let promise = PromiseFile::open(&*disk)?;
-        let mut contents = LogContents::default();
+        let slack_bytes = disk.space()?.free_bytes.saturating_sub(config.segment_bytes);
+        let mut contents = LogContents { slack_bytes, ..LogContents::default() };
         let LogContents { index, segments, .. } = &mut contents;
         for number in record::segment_numbers(&*disk, SUFFIX)? {
             let file = disk.open(&segment_name(number))?;
@@ -231,9 +234,9 @@ impl DiskLog {
     }
 
     fn segment_with_room<'a>(&self, appender: &'a mut Appender) -> io::Result<&'a mut OpenSegment> {
-        let LogContents { damaged_segment: damaged, is_tight, .. } = *self.contents.lock();
-        // Only whole segments are trimmed, so a long one would take the last of the room that removals need.
-        let bytes_max = if is_tight { self.segment_bytes.min(self.reserve_bytes / 2) } else { self.segment_bytes };
+        let LogContents { damaged_segment: damaged, slack_bytes, .. } = *self.contents.lock();
+        let bytes_max =
+            (slack_bytes / SLACK_BYTES_PER_SEGMENT_BYTE).max(self.reserve_bytes / 2).min(self.segment_bytes);
         let is_usable = |segment: &OpenSegment| segment.used_bytes < bytes_max && segment.number > damaged;
         let segment = match appender.segment.take().filter(is_usable) {
             Some(segment) => segment,
@@ -409,9 +412,10 @@ impl DiskLog {
         // An absence never takes more of the disk than it leaves free, and what is kept just in case takes far less.
         let free_bytes = self.free_bytes()?;
         let absence_bytes_max = self.absence_bytes_max.min(free_bytes);
-        let retained_bytes = self.retained_bytes.min(free_bytes / 4);
+        let slack_bytes = free_bytes.saturating_sub(self.segment_bytes);
+        let retained_bytes = self.retained_bytes.min(slack_bytes / 4);
         let mut contents = self.contents.lock();
-        contents.is_tight = free_bytes < self.segment_bytes;
+        contents.slack_bytes = slack_bytes;
         let is_short = contents.is_full || is_store_full || contents.is_damaged();
         let held = contents.holds.iter().filter_map(Weak::upgrade).map(|hold| *hold);
         let awaited = others.iter().copied().filter(|other| contents.can_keep(*other, absence_bytes_max));
