@@ -7,6 +7,7 @@
 **Fix.** It first looks whether the lease is still its own.
 
 **Test.** `a_deposed_scheduler_does_not_shorten_a_paused_workers_lease` failed without the fix. It was not tried on real processes.
+It first asserted that no attempt was interrupted. That also counts a stand-in which is rightly called off, as happens when the idle worker speaks a moment before the busy one. It now asserts that the first command is still running.
 
 **Cost.** One more query when a worker ends.
 

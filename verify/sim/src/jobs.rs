@@ -3,6 +3,7 @@
 //! Schedulers and workers are the production ones, but for the [`pactfs_worker::Script`] that replaces tasks' processes.
 
 use std::collections::BTreeMap;
+use std::sync::Weak;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -62,6 +63,9 @@ pub struct Execution {
     pub fails: bool,
     pub changes: bool,
     pub stdout: Bytes,
+    /// Lives until the command ends or is stopped.
+    #[cfg_attr(not(test), expect(dead_code, reason = "only a script asks"))]
+    pub running: Weak<()>,
 }
 
 #[derive(Default)]

@@ -212,6 +212,8 @@ fn a_deposed_scheduler_does_not_shorten_a_paused_workers_lease() {
             world.host.sleep(5 * SECOND).await;
         }
         let status = jobs.status("job0").await.unwrap();
-        assert_eq!((status.state, status.counters.interrupted_attempts), (JobState::Running, 0));
+        assert_eq!(status.state, JobState::Running);
+        // A stand-in may have come and gone, if the other worker was the first to speak again.
+        assert_eq!(world.jobs.lock().executions[0].running.strong_count(), 1, "the first attempt was stopped");
     });
 }

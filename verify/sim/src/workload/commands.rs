@@ -25,13 +25,15 @@ async fn execute(world: Arc<World>, host: Host, input: ScriptInput) -> Option<Sc
     let (dice, task) = (&world.dice, (input.stage, input.task));
     let plan = world.knobs.jobs.iter().find(|plan| plan.name == input.job).expect("each job has a plan");
     let habits = if input.stage == Stage::Reduce { &plan.reduce_habits } else { &plan.map_habits };
+    let alive = Arc::new(());
     let (number, fails, changes, stdout) = {
         let executions = &mut world.jobs.lock().executions;
         let failures = executions.iter().filter(|it| it.job_id == input.job_id && it.task == task && it.fails).count();
         let fails = plan.doomed == Some(task) || (failures + 1 < MAX_ATTEMPTS && dice.percent(habits.fails));
         let (number, changes) = (executions.len(), dice.percent(habits.changes));
         let stdout = print(dice, plan, &input, number);
-        executions.push(Execution { job_id: input.job_id.clone(), task, fails, changes, stdout: stdout.clone() });
+        let (job_id, running) = (input.job_id.clone(), Arc::downgrade(&alive));
+        executions.push(Execution { job_id, task, fails, changes, stdout: stdout.clone(), running });
         (number, fails, changes, stdout)
     };
     tracing::info!(job = plan.name, input.job_id, ?task, input.attempt, number, fails, changes, "EXECUTION");
