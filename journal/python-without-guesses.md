@@ -20,7 +20,7 @@ State rules that can be kept, and delete the rest. [The guide](../docs/guides/py
 | transactions | `txn.filesystem()` is bound for life. `with spec.transaction` has fsspec's meaning. | `_workers.py` (189), `OuterBlock`, `_FilledStack`, `_Ending` |
 | caches | They are fsspec's. We give them an exact `ukey`. | `_layers.py` (394), the patches of `FSMap`, the compressors that were registered again |
 
-The package went from 3,226 lines of Python to 2,390, so 836 went. Its Rust grew from 596 lines to 740. `fsspec.py` is split into the shared filesystem, `_backend.py` and `_copying.py`.
+The package went from 3,226 lines of Python to 2,400, so 826 went. Its Rust grew from 596 lines to 740. `fsspec.py` is split into the shared filesystem, `_backend.py` and `_copying.py`.
 Beside 10 million objects, a transaction on an `ExitStack` that wrote a small gzip file took 4.2, 2.0 and 1.1 ms of CPU. On Python 3.14, 5,101 real signals
 into `with spec.transaction` lost no later write.
 
@@ -61,7 +61,11 @@ At first such a file got only a `RuntimeWarning`. [An independent test](reviews/
 
 The exit is checked in glibc's `on_exit`. Python's `atexit` does not know the status, and could set it only by `os._exit`, which skips the flush of local files.
 The price is one `FileLost` too many after a library has both raised and dropped its files, as `pyarrow.dataset.write_dataset` does.
-Tests that drop a file outside a transaction now also expect the report, and any other test fails if it leaves one. `test_a_started_one_that_is_never_ended…` expects exit 1 in place of 0.
+Tests that drop such a file now also expect the report, and any other test fails if it leaves one.
+
+The rule covers binary files that are opened through fsspec, since every library takes its files that way. Commit `9f277437` applied it to all files, and to a
+`start_transaction` that is never ended. That broke programs which 0.1.0's guide allows: the outside recorder drops files to discard them, one reproduction carries on
+after Ctrl-C has skipped a file's `__exit__`, and one exits with a transaction open. Those cases are back to a warning.
 
 ## The open bugs
 
@@ -69,7 +73,7 @@ Tests that drop a file outside a transaction now also expect the report, and any
 |---|---|---|
 | `pyarrow-publishes-half-a-file` | the rule for `close` | `test_a_transaction_takes_back_such_a_file_if_the_failure_leaves_its_block`, `test_closing_a_file_beneath_an_open_writer_saves_just_what_reached_it` |
 | `commit-refuses-finished-file` | a commit refuses every open file, and takes every closed one | `test_a_commit_takes_a_closed_file_whatever_holds_it` |
-| `ctrl-c-leaves-started-transaction-open` | cannot happen to `txn.filesystem()`; the old form exits 1 | `test_ctrl_c_lets_no_bound_transaction_swallow_later_writes_however_it_was_begun` |
+| `ctrl-c-leaves-started-transaction-open` | cannot happen to `txn.filesystem()`; the old form warns at exit | `test_ctrl_c_lets_no_bound_transaction_swallow_later_writes_however_it_was_begun` |
 | `queued-work-outlives-failed-transaction` | cannot happen to `txn.filesystem()` | `test_work_that_outlives_a_failed_block_commits_nothing` |
 | `cached-patch-undoes-own-transactions-write` | an upload is one write of the whole file | `test_a_caches_upload_belongs_to_the_transaction_beneath` |
 | `cache-keeps-failed-runs-write`, `compressed-cache-keeps-aborted-write` | exact with `check_files=True` | `test_nor_of_a_run_that_fails`, `test_nor_of_fsspecs_own_block` |

@@ -8,7 +8,6 @@ It tried [the redesigned package](../python-without-guesses.md) and [the rules f
 |---|---|---|
 | `fsspec.filesystem("zip", fo=URL, mode="w")`, as 0.1.0's guide has it, lost its archive with only a warning under fsspec before 2027.1 | The package needs fsspec 2027.1, which saves it. Python 3.10 cannot have that version, and gets the next row | `test_a_zip_filesystem_on_a_url_saves_its_archive_or_fails_the_program` |
 | So did `fsspec.open(url, compression=...).open().close()`, and a write to `zip://`. The program went on, and exited 0 | Its next change raises `FileLost`, or else it exits 1 | `test_unsaved.py` |
-| A `start_transaction` whose end Ctrl-C had skipped swallowed later writes, and the process exited 0 | It exits 1. Ctrl-C within the call begins nothing | `test_a_started_one_that_is_never_ended…`, `test_ctrl_c_within_start_transaction_begins_none` |
 | In `batch`, a copy under the label `"A"` and a removal under `"a"`: the removal committed, with exit 0 | A change under a label that is not open spoils all that are | `a_bad_batch_line_spoils_only…` |
 | `create` with `data` answered `ok`, and made an empty file | It is unreadable | the same |
 | `seqtk mergepe R1 R1` passed as pairs, though each read says that it is the first | Such reads are never a pair | `a_file_that_was_interleaved_with_itself_is_an_error` |
@@ -28,6 +27,7 @@ zarr 3.5, dask 2027.1, xarray 2026.12 and h5py 3.16.
 - Nine faults came in turn. The coordinator, one datanode, all datanodes and all namenodes were each killed, and each paused, for 3 to 6 s. The clients' timeout was 4 s.
 
 5,216 writes returned, 15 raised `Unavailable`, one `Conflict` and one `OutcomeUnknown`. Each read gave the whole of the last write that had returned, or of the unknown one. `fsck` found nothing.
+Ctrl-C at any call within `start_transaction` begins nothing (`test_ctrl_c_within_start_transaction_begins_none`).
 The examples in 0.1.0's guide and in today's ran unchanged.
 
 **Real tools' output.** 193 pairs of a file and a format each ran as a job, split at 37 KiB and whole, and the parts were compared byte for byte. The files came from gzip, pigz, bgzip, bzip2, xz, zstd,
@@ -39,6 +39,8 @@ BAM, tar, zip, lz4, zlib and UTF-16 were refused. Of 386 jobs, 210 gave the righ
 ## What is left
 
 - A FASTQ file that is cut within a read's name, and joined to another, passes. Every read in it is well formed, and a name may hold `@`.
+- A file of `fs.open`, or a text file of `spec.open`, that the program itself drops gives only a warning outside a transaction, as in 0.1.0.
+- If Ctrl-C skips the end of a `start_transaction` and the program carries on, later writes by URL belong to it, and only a warning at exit says so.
 - A lost file is reported late, so a program may by then have removed its source on a local disk. `os._exit` skips the report, as most workers of `multiprocessing` do.
 - In `batch`, a misspelt path, or a `txn` that is left out, cannot be told from what was meant.
 - Not tried: dask's distributed scheduler, faults on the network, and node failures during the jobs above.

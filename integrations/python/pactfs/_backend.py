@@ -415,7 +415,11 @@ class Backend(AbstractFileSystem):
 
         check_may_name_file(path)
         files = self._files if "r" in mode and "+" not in mode else self._files_to_change
-        return files._open(self._strip_protocol(path), mode, True, layers)
+        file = files._open(self._strip_protocol(path), mode, True, layers)
+        # Libraries take their files this way, and may drop one that the program never sees, and so cannot close.
+        if "b" in mode and file.writable() and not files._in_transaction:
+            _io.raw_of(file).owe_to_process()
+        return file
 
     def _is_one(self, path: Any) -> bool:
         """Whether it is a name rather than a list or a pattern."""

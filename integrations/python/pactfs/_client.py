@@ -130,8 +130,6 @@ class Client(Files):
     def _opened_for_writing(self, file: IO[Any]) -> None:
         if self.joined:
             _io.raw_of(file).owe_to(self._native)
-        else:
-            _io.raw_of(file).owe_to_process()
 
 
 class _Part(Files):

@@ -7,8 +7,8 @@ Python has one `close` for "done" and for "clean up", and libraries call it for 
 Python states. A file is discarded if an exception leaves its block, if it is closed while this thread handles a newer
 exception or runs a `__del__`, or if it is never closed. Any other `close` saves it.
 
-No exception tells the program of the last two. So the file's transaction refuses to commit, or if it has none, the
-process's next change or its exit fails (src/unsaved.rs).
+No exception tells the program of the last two. So the file's transaction refuses to commit. Outside one, a
+binary file of fsspec's, which a library may hold, fails the process's next change or its exit (src/unsaved.rs).
 """
 
 from __future__ import annotations

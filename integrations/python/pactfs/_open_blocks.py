@@ -12,8 +12,6 @@ import multiprocessing
 import os
 import uuid
 
-from . import _native
-
 _open: dict[object, tuple[str, io.FileIO]] = {}
 
 
@@ -22,14 +20,16 @@ def add(block: object, identity: str) -> None:
     _open[block] = identity, file
     # One that an interrupt has leaked stays empty.
     file.truncate(1)
-    _native.note_unsaved(id(block), "an fsspec transaction was never ended, so nothing since its start is saved")
 
 
 def remove(block: object) -> None:
-    _native.note_ended(id(block), False)
     if block in _open:
         _open[block][1].close()
         del _open[block]
+
+
+def any_here() -> bool:
+    return bool(_open)
 
 
 def any_for(identity: str) -> bool:

@@ -6,12 +6,14 @@ on a shared object, which `Transaction.filesystem` does without.
 
 from __future__ import annotations
 
+import atexit
 import contextvars
 import functools
 import hashlib
 import multiprocessing.util
 import os
 import sys
+import warnings
 import weakref
 from typing import Any, cast
 
@@ -93,6 +95,12 @@ class _RealTransaction(fsspec.transaction.Transaction):
             self.fs._transaction = None
             super().complete(False)
         self._must_leave = False
+
+
+@atexit.register
+def _warn_if_open() -> None:
+    if _open_blocks.any_here():
+        warnings.warn("an fsspec transaction was never ended, so nothing since its start is saved", RuntimeWarning)
 
 
 def _begun_for(identity: str) -> _RealTransaction | None:

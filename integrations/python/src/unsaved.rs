@@ -1,4 +1,4 @@
-//! What this process has written outside a transaction and not saved, so that it cannot be lost in silence.
+//! Files that libraries are writing outside a transaction, so that none can be lost in silence.
 //!
 //! A finalizer cannot raise. So, as with a failed write-back in Linux, a later call reports the loss. If none does,
 //! the process does not exit 0, as Python does not when it cannot flush stdout. This is kept here, and not in Python,
@@ -14,7 +14,7 @@ use pyo3::prelude::*;
 
 struct Unsaved {
     process: u32,
-    /// What to tell the user, by Python's `id` of the file or transaction.
+    /// What to tell the user, by Python's `id` of the file.
     open: BTreeMap<usize, String>,
     lost: Vec<String>,
 }

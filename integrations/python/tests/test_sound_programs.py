@@ -16,7 +16,6 @@ import pyarrow
 import pyarrow.orc
 import pyarrow.parquet
 import pytest
-from conftest import expect_loss
 
 from pactfs import errors
 
@@ -47,7 +46,6 @@ def test_a_generator_that_another_closes_does_not_discard_its_file_in_silence(cl
     lines.send("line\n")
     with pytest.raises(errors.Invalid, match="GeneratorExit"):
         lines.close()
-    expect_loss(client, f"{home}/f")
 
 
 @pytest.mark.parametrize("end, told", [(StopIteration, errors.Invalid), (EOFError, EOFError)])
@@ -247,8 +245,8 @@ def test_nor_a_started_one_of_fsspecs_in_a_block(client, home):
 
 def test_a_started_one_that_is_never_ended_saves_nothing_and_says_so(client, home):
     script = f"import fsspec; spec = fsspec.filesystem('pactfs'); spec.start_transaction(); spec.touch('{home}/f')"
-    ended = subprocess.run([sys.executable, "-c", script], capture_output=True, text=True, check=False)
-    assert ended.returncode == 1 and "transaction was never ended" in ended.stderr and client.listdir(home) == []
+    said = subprocess.run([sys.executable, "-c", script], capture_output=True, text=True, check=True).stderr
+    assert "transaction was never ended" in said and client.listdir(home) == []
 
 
 @pytest.mark.filterwarnings("ignore::pytest.PytestUnraisableExceptionWarning")

@@ -1,4 +1,4 @@
-"""Outside a transaction, a file that is lost where nothing can be raised fails the next change, or else the exit."""
+"""Outside a transaction, a file that a library drops unsaved fails the next change, or else the exit."""
 
 import contextlib
 import gc
@@ -25,12 +25,12 @@ LOSING = {
     "compressor": COMPRESSOR,
     "text": "file = fsspec.open(url, 'w', compression='bz2').open(); file.write('new'); file.close(); del file\n",
     "zip://": "with fsspec.open(f'zip://a::{url}', 'wb', zip={'mode': 'w'}) as file: file.write(b'new')\ndel file\n",
-    "dropped": "fs.open(path, 'w').write('new')\n",
+    "dropped": "spec.open(path, 'wb').write(b'new')\n",
     **({} if ARCHIVE_IS_SAVED else {"archive": ARCHIVE + "del archive\n"}),
 }
 START = """
 import atexit, gc, os, sys, fsspec, pactfs
-fs, path = pactfs.connect(), sys.argv[1]
+fs, spec, path = pactfs.connect(), fsspec.filesystem("pactfs"), sys.argv[1]
 url = f"pactfs://{path}"
 """
 
@@ -50,7 +50,7 @@ def test_a_program_cannot_go_on_to_remove_the_source_of_a_lost_file(client, home
     assert (client.read(f"{home}/f"), client.read(f"{home}/f.source")) == (b"old", b"new")
 
 
-@pytest.mark.parametrize("script", [*LOSING.values(), "kept = fs.open(path, 'w'); kept.write('new')"])
+@pytest.mark.parametrize("script", [*LOSING.values(), "kept = spec.open(path, 'wb'); kept.write(b'new')"])
 def test_nor_can_it_exit_as_a_success(client, home, script):
     ended = run(script, f"{home}/f")
     assert ended.returncode == 1 and f"pactfs: {home}/f was left unfinished" in ended.stderr
@@ -70,10 +70,11 @@ def test_a_zip_filesystem_on_a_url_saves_its_archive_or_fails_the_program(client
     [
         (COMPRESSOR + "sys.exit(3)", 3),
         (COMPRESSOR + "try: fs.put(path, b'')\nexcept pactfs.errors.FileLost: pass", 0),
-        ("with fs.open(path, 'w'): sys.exit(0)", 1),
-        ("try:\n  with fs.open(path, 'w'): 1 / 0\nexcept ZeroDivisionError: pass", 0),
-        ("atexit.register(fs.open(path, 'w').close)", 0),
-        ("with fs.open(path, 'w'):\n  if not os.fork(): sys.exit(0)\n  assert os.wait()[1] == 0", 0),
+        ("with spec.open(path, 'wb'): sys.exit(0)", 1),
+        ("try:\n  with spec.open(path, 'wb'): 1 / 0\nexcept ZeroDivisionError: pass", 0),
+        ("fs.open(path, 'wb').write(b'dropped by the program itself'); fs.put(path, b'')", 0),
+        ("atexit.register(spec.open(path, 'wb').close)", 0),
+        ("with spec.open(path, 'wb'):\n  if not os.fork(): sys.exit(0)\n  assert os.wait()[1] == 0", 0),
     ],
 )
 def test_only_a_success_that_would_hide_a_loss_gets_another_status(home, script, status):
@@ -101,7 +102,7 @@ CHANGES = {
 def test_any_change_reports_it_once_and_changes_nothing(client, home, way):
     txn = client.transaction()
     txn.put(f"{home}/done", b"")
-    client.open(f"{home}/f", "wb").write(b"half")
+    fsspec.filesystem("pactfs").open(f"{home}/f", "wb").write(b"half")
     with pytest.raises(errors.FileLost, match=f"{home}/f was left"), contextlib.suppress(OSError, ValueError):
         CHANGES[way](client, txn, f"{home}/done")
     client.put(f"{home}/later", b"")
