@@ -66,6 +66,7 @@ Tests that drop such a file now also expect the report, and any other test fails
 The rule covers binary files that are opened through fsspec, since every library takes its files that way. Commit `9f277437` applied it to all files, and to a
 `start_transaction` that is never ended. That broke programs which 0.1.0's guide allows: the outside recorder drops files to discard them, one reproduction carries on
 after Ctrl-C has skipped a file's `__exit__`, and one exits with a transaction open. Those cases are back to a warning.
+The recorder had meanwhile gained a check of the wider rule. That is removed, so its Python lane is again the one that tested 0.1.0.
 
 ## The open bugs
 
