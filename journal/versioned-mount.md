@@ -77,3 +77,28 @@ Each asserted something that the rules withdraw. All are in `crates/app/cli/test
 
 Two tests of mounts that wait for each other's leases became one, `two_mounts_that_rename_and_remove_do_not_wait_for_each_others_leases`.
 `a_file_that_is_known_to_have_grown_is_not_asked_about_while_it_commits` counted the requests of code that has gone, and has no replacement.
+
+Some tests kept their names, and changed what they expect:
+
+- `what_one_mount_has_closed_another_sees_at_once`: a new open sees a rewrite, and an old one does not.
+- `writes_that_are_yet_to_commit_do_not_hide_anothers_size`: a `stat` must have the other's append, but may lack its own mount's uncommitted one. The `open` that follows must have both.
+- `a_folder_that_another_has_moved_can_be_moved_again_and_keeps_its_number` and two in `moved_folders`: a descriptor of a moved folder gives `ESTALE`.
+- `mapped_at_random.py` takes its lock through the mount, and no longer on the local disk.
+- `a_lost_write_stops_the_commit_even_if_the_command_ignores_it` loses its write to the transaction's limit, since a rename no longer loses one.
+- `what_is_read_into_a_mapping_outlasts_an_open_a_stat_and_earlier_changes` reads a new source each time. It had dropped one source's pages by `fadvise`, and in one run of eight they stayed, so that its read did not wait.
+
+Three reproductions of bugs that had been mended assert that an open file follows rewrites.
+
+| reproduction | its replacement |
+|---|---|
+| `open-file-stays-stale` | `a_change_that_keeps_size_and_time_is_seen_by_the_next_open_and_by_no_earlier_one`, `a_reader_sees_one_version_of_a_file_that_another_mount_keeps_rewriting` and `no_stat_lacks_a_commit_that_came_before_it` |
+| `mapping-stays-stale` | `mappings_and_sendfile_share_their_mounts_writes_and_follow_only_appends_of_others` |
+| `open-file-loses-its-name` | `an_open_file_outlives_the_removal_of_another_of_its_links` and `an_open_file_keeps_its_name_however_many_other_links_come_and_go` |
+
+## What the tests found
+
+- **No open file followed an append.** The row that says when a file was last rewritten was stored in its short form, which lacks that field.
+- **A descriptor's writes were refused after another user's `chmod`**, because each commit also sets the file's time, and that did not honour the handle.
+- **`cp -a` dropped extended attributes**, since those could not be set through a handle.
+- **Any account could open another's FIFO** on a mount for all users. The kernel opens those without asking, so a lookup now gives a stranger a file in its place.
+- **One test stalled all the others** for a minute. It held uncommitted writes through an outage, and each child that any test started closed a copy of that descriptor, and so waited for their commit.

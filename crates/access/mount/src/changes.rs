@@ -35,12 +35,13 @@ pub fn takes_owner(asked: &SetAttr) -> bool {
 impl Tree {
     /// What the kernel is to be told of a node.
     pub fn shown(&self, node: &Node) -> Stat {
-        self.with_folder_time(Stat { kind: node.kind, ..node.state.lock().stat.clone() })
+        self.with_naming_time(Stat { kind: node.kind, ..node.state.lock().stat.clone() })
     }
 
-    fn with_folder_time(&self, mut stat: Stat) -> Stat {
-        if let Some(&time_ns) = self.folder_times.lock().get(&stat.inode) {
-            (stat.mtime_ns, stat.ctime_ns) = (time_ns, time_ns);
+    fn with_naming_time(&self, mut stat: Stat) -> Stat {
+        if let Some(&time_ns) = self.naming_times.lock().get(&stat.inode) {
+            stat.mtime_ns = if stat.kind == Kind::Dir { time_ns } else { stat.mtime_ns };
+            stat.ctime_ns = stat.ctime_ns.max(time_ns);
         }
         stat
     }
@@ -58,7 +59,7 @@ impl Tree {
         let stat = last_stat(self.ask(tenant, node, |path| vec![stat_op(path)]).await?)?;
         node.state.lock().learn(&stat, asked.tick);
         self.trust(node, asked);
-        Ok(self.with_folder_time(stat))
+        Ok(self.with_naming_time(stat))
     }
 
     /// For anything but a folder. What has gone keeps the stat that it had.
@@ -142,7 +143,7 @@ impl Tree {
             self.forget_listings();
         }
         if change.mtime_ns.is_some() {
-            self.folder_times.lock().remove(&node.inode);
+            self.naming_times.lock().remove(&node.inode);
         }
         let state = &mut *node.state.lock();
         apply(&change, &mut state.stat);

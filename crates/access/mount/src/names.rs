@@ -139,9 +139,10 @@ impl Tree {
         Ok(Made { node, stat, answers })
     }
 
-    fn note_names_changed(&self, folder: &Node) {
+    /// Those in a folder, or those of anything else.
+    fn note_names_changed(&self, node: &Node) {
         if self.is_transaction {
-            self.folder_times.lock().insert(folder.inode, now_ns());
+            self.naming_times.lock().insert(node.inode, now_ns());
         }
     }
 
@@ -163,7 +164,7 @@ impl Tree {
                 }
                 answered => answers_of(answered?).and_then(last_stat).ok(),
             };
-            self.note_names_changed(&link.folder);
+            [&link.folder, node].into_iter().for_each(|node| self.note_names_changed(node));
             let mut nodes = self.nodes.lock();
             nodes.keep(node.number);
             nodes.add_name(node, link.clone());
@@ -299,6 +300,9 @@ impl Tree {
             self.take_last_name(&node, &open, link, run).await
         }?;
         self.note_names_changed(&link.folder);
+        if !has_died {
+            self.note_names_changed(&node);
+        }
         self.nodes.lock().remove_name(&node, link);
         for version in self.versions_of(&node).iter().filter(|it| node.kind != Kind::Dir || it.number == node.number) {
             let state = &mut *version.state.lock();

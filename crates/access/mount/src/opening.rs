@@ -274,6 +274,7 @@ impl Tree {
         state.files.retain(|other| other.handle != handle);
         if file.access.write && !state.has_writers() {
             state.seal();
+            state.busy_until = Instant::now();
         }
         drop(state);
         self.closed.notify_waiters();

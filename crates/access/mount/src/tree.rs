@@ -48,8 +48,8 @@ pub struct Tree {
     /// A node of each file whose lease we hold, kept likewise.
     pub leased: Mutex<FxHashMap<InodeId, Arc<Node>>>,
     pub lease_news: Arc<Notify>,
-    /// When we last changed a folder's names. A transaction itself has one time for all of those.
-    pub folder_times: Mutex<FxHashMap<InodeId, i64>>,
+    /// When we last changed a folder's names, or a file's links. A transaction itself has one time for all of those.
+    pub naming_times: Mutex<FxHashMap<InodeId, i64>>,
     pub threads: Threads,
     pub door: Door,
     pub buffers: Buffers,
@@ -80,7 +80,7 @@ impl Tree {
             active: Mutex::default(),
             leased: Mutex::default(),
             lease_news: Arc::default(),
-            folder_times: Mutex::default(),
+            naming_times: Mutex::default(),
             threads: Threads::default(),
             door: Door::new(mounted_on),
             buffers: Buffers::default(),

@@ -1,7 +1,7 @@
 //! Nodes, mounts and workers die while files are in use.
 
 use std::fs::{self, File};
-use std::io::{Read, Write};
+use std::io::{BufRead, BufReader, Read, Write};
 use std::os::unix::fs::FileExt;
 use std::process::Stdio;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
@@ -80,14 +80,27 @@ fn a_mounted_transaction_survives_a_failover() {
 
 #[test]
 fn fsync_fails_if_the_cluster_is_gone_and_succeeds_only_once_the_bytes_are_safe() {
-    let Some(cluster) = cluster(&[]) else { return };
+    let Some(cluster) = cluster(&["python3"]) else { return };
     let mounted = Mounted::with_flags(&cluster, "mount", &["--timeout", "5s"]);
-    let mut file = File::create(mounted.path("f")).unwrap();
+    let program = r#"
+        file = os.open("mount/f", os.O_WRONLY | os.O_CREAT)
+        print("open", flush=True)
+        input()
+        print(attempt(lambda: os.write(file, b"kept") and os.fsync(file)), flush=True)
+        while input():
+            print(attempt(os.fsync, file), flush=True)"#;
+    let mut writer = cluster.prepare("sh");
+    writer.args(["-c", &python(&cluster, program)]).stdin(Stdio::piped()).stdout(Stdio::piped());
+    let mut writer = writer.spawn().unwrap();
+    let (mut asks, mut said) = (writer.stdin.take().unwrap(), BufReader::new(writer.stdout.take().unwrap()).lines());
+    assert_eq!(said.next().unwrap().unwrap(), "open");
+    let mut sync = || writeln!(asks, "sync").and_then(|()| said.next().unwrap()).unwrap();
     cluster.down().unwrap();
-    assert!(file.write_all(b"kept").and_then(|()| file.sync_all()).is_err());
+    assert_eq!(sync(), "EIO");
     cluster.up().unwrap();
-    eventually("they have been sent again", || file.sync_all().is_ok());
+    eventually("they have been sent again", || sync() == "None");
     assert_eq!(cluster.cat("/f"), b"kept");
+    writeln!(asks).and_then(|()| writer.wait()).unwrap();
     fs::write(mounted.path("f"), "saved").unwrap();
     assert_eq!(cluster.cat("/f"), b"saved");
 }

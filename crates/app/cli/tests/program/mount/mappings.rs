@@ -131,13 +131,13 @@ fn two_mounts_that_rename_and_remove_do_not_wait_for_each_others_leases() {
 fn what_is_read_into_a_mapping_outlasts_an_open_a_stat_and_earlier_changes() {
     let Some(cluster) = cluster(&["python3"]) else { return };
     let _mounted = Mounted::with_flags(&cluster, "here", &["--timeout", "300s"]);
-    cluster.put("/source", b"DATA");
     let program = r#"
         import json
         nodes = json.loads(subprocess.check_output("pactfs cluster ps --dir cluster --json".split()))
         datanodes = [node["pid"] for node in nodes if node["role"] == "datanode"]
         for change in "none", "store", "write", "extend", "truncate":
-            with open("here/source", "rb", 0) as source, open(f"here/{change}", "w+b", 0) as copy:
+            subprocess.run(["pactfs", "put", "-", f"/{change}.in"], input=b"DATA", check=True)
+            with open(f"here/{change}.in", "rb", 0) as source, open(f"here/{change}", "w+b", 0) as copy:
                 copy.truncate(8)
                 pages = mmap.mmap(copy.fileno(), 8)
                 pages[0]
@@ -151,7 +151,6 @@ fn what_is_read_into_a_mapping_outlasts_an_open_a_stat_and_earlier_changes() {
                 elif change == "truncate":
                     copy.truncate(9)
                 pages[0]
-                os.posix_fadvise(source.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
                 reader = threading.Thread(target=source.readinto, args=[memoryview(pages)[:4]])
                 try:
                     [freeze(datanode) for datanode in datanodes]
