@@ -204,7 +204,8 @@ impl Tree {
                 sleep(TRY_GAPS.end).await;
                 let (tree, _changing) = (tree.upgrade()?, node.shared.locks.changing.lock().await);
                 if tree.report_locks(&node, &grip).await {
-                    return Some(tree.give_back(&node));
+                    tree.give_back(&node);
+                    return Some(());
                 }
             }
         });
