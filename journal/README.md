@@ -41,6 +41,7 @@ says what was measured and what was only reasoned. Figures are of the code at th
 | [racks](racks.md) | Who says which rack a machine is in, and how do blocks stay in two when racks fill up? |
 | [lost-blocks](lost-blocks.md) | How does `status` count lost blocks, and `fsck` name their files? |
 | [read-only-disks](read-only-disks.md) | What does a datanode do on a disk that has gone read-only? |
+| [block-manager-parts](block-manager-parts.md) | How is the block manager divided, and who owns which state? |
 | [top-folder](top-folder.md) | Why does a deployed cluster start with its top folder closed, and how? |
 | [witnesses](witnesses.md) | How do datanodes notice that the namenodes have been rolled back, without a false alarm? |
 | [copysets](copysets.md) | How does a worker write to few datanodes, and what does that cost repair? |

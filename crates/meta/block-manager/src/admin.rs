@@ -7,42 +7,59 @@ use pactfs_types::config::DEFAULT_RACK;
 use pactfs_types::coordinator::Refusal;
 use pactfs_types::{Error, Identity, NodeName, Role};
 
-use crate::registry::Presence;
+use crate::context::Context;
+use crate::forgetting::Forgetter;
+use crate::fsck::Checker;
+use crate::rebalance::Rebalancer;
+use crate::registry::{Presence, Registry};
 use crate::reports::LOCATION_BYTES_MAX;
-use crate::shared::Shared;
+use crate::rollback::RollbackGuard;
+use crate::survey::Surveyor;
+use crate::uncommitted::OpenBlocks;
 
-impl Shared {
+pub struct Admin {
+    pub context: Arc<Context>,
+    pub registry: Arc<Registry>,
+    pub open_blocks: Arc<OpenBlocks>,
+    pub rollbacks: Arc<RollbackGuard>,
+    pub checker: Arc<Checker>,
+    pub surveyor: Arc<Surveyor>,
+    pub forgetter: Arc<Forgetter>,
+    pub rebalancer: Arc<Rebalancer>,
+}
+
+impl Admin {
     pub async fn serve(self: &Arc<Self>, from: &Identity, request: Request) -> Result<Response, Refusal> {
         let response = match request {
             Request::Space => {
                 self.registry.read().require_all_heard()?;
                 Response::Space(self.space())
             }
-            Request::Holders(block) => Response::Holders(self.holders(block)?),
+            Request::Holders(block) => Response::Holders(self.open_blocks.holders(block)?),
             _ if from.role != Role::Admin => return Err(Error::denied("only an administrator may do this").into()),
-            Request::RollbackLoss => Response::RollbackLoss(self.rollback_loss().map(Box::new)),
+            Request::RollbackLoss => Response::RollbackLoss(self.rollbacks.rollback_loss().map(Box::new)),
             Request::AcceptRollback { generation } => {
-                self.accept_rollback(generation).await.map(|()| Response::Done)?
+                self.rollbacks.accept_rollback(generation).await.map(|()| Response::Done)?
             }
             // The rows cannot say which disks the newer commits need.
-            Request::Survey { .. } | Request::Forget { .. } if self.rollback().is_some() => {
-                Response::Waiting(self.rollback().map(|it| it.advice()).unwrap_or_default())
+            Request::Survey { .. } | Request::Forget { .. } if self.rollbacks.rollback().is_some() => {
+                Response::Waiting(self.rollbacks.rollback().map(|it| it.advice()).unwrap_or_default())
             }
-            Request::Fsck { id } => Response::Fsck(self.fsck(id).await?),
-            Request::Survey { only, so_far } => self.survey(only, so_far).await?,
+            Request::Fsck { id } => Response::Fsck(self.checker.poll(id).await?),
+            Request::Survey { only, so_far } => self.surveyor.survey(only, so_far).await?,
             Request::Drain(name) => self.set_draining(name, true).await.map(|()| Response::Done)?,
             Request::Undrain(name) => self.set_draining(name, false).await.map(|()| Response::Done)?,
             Request::SetRack { host, rack } => self.set_rack(host, rack).await.map(|()| Response::Done)?,
-            Request::Forget { datanode, force } => self.forget_page(datanode, force).await?,
-            Request::Rebalance { within_percent } => self.rebalance(within_percent)?,
+            Request::Forget { datanode, force } => self.forgetter.forget_page(datanode, force).await?,
+            Request::Rebalance { within_percent } => self.rebalancer.poll(within_percent)?,
         };
         // What a deposed coordinator knows may be hours old.
-        self.coordinator.confirm().await?;
+        self.context.coordinator.confirm().await?;
         Ok(response)
     }
 
     pub fn space(&self) -> Space {
-        let counters = self.view().counters();
+        let counters = self.context.view().counters();
         let mut space = Space {
             files: counters.files,
             blocks: counters.blocks,
@@ -64,8 +81,8 @@ impl Shared {
             let why = format!("a rack needs a name of 1 to {LOCATION_BYTES_MAX} bytes, other than {DEFAULT_RACK:?}");
             return Err(Error::invalid(why).into());
         }
-        let change = self.sequence(move |shared, draft| {
-            let mut registry = shared.registry.write();
+        let change = self.context.sequence(self, move |this, draft| {
+            let mut registry = this.registry.write();
             if registry.all().all(|datanode| datanode.row.location.host != host) {
                 return Err(Error::not_found(format!("no datanode is on a machine {host}; `pactfs df` lists them")));
             }
@@ -77,8 +94,8 @@ impl Shared {
     }
 
     async fn set_draining(self: &Arc<Self>, name: NodeName, draining: bool) -> Result<(), Refusal> {
-        let change = self.sequence(move |shared, draft| {
-            let mut registry = shared.registry.write();
+        let change = self.context.sequence(self, move |this, draft| {
+            let mut registry = this.registry.write();
             let Some(datanode) = registry.get(name) else {
                 return Err(Error::not_found(format!("there is no datanode {name}; `pactfs df` lists them")));
             };
@@ -86,7 +103,7 @@ impl Shared {
                 return Ok(());
             }
             let others = registry.all().filter(|other| other.name != name && other.is_in_service()).count();
-            let copies = shared.layout.copies;
+            let copies = this.context.layout.copies;
             if draining && others < copies.into() {
                 return Err(Error::invalid(format!(
                     "blocks want {copies} copies, and without {name} only {others} datanodes are in service; add one first"

@@ -17,9 +17,9 @@ use pactfs_types::config::COPIES_MIN;
 use pactfs_types::{BlockId, NodeName};
 use parking_lot::Mutex;
 
-use crate::receipts::BadCopies;
-use crate::registry::{DatanodeTable, Presence};
-use crate::shared::Shared;
+use crate::bad_copies::BadCopies;
+use crate::context::Context;
+use crate::registry::{DatanodeTable, Presence, Registry};
 
 /// Datanodes that a new coordinator has not heard from yet count, for a moment, as neither live nor dead.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -62,7 +62,7 @@ impl Default for Stage {
 
 /// The counts that take a round.
 #[derive(Clone, Default, PartialEq)]
-pub struct StrandedCount {
+struct StrandedCount {
     /// In order of name.
     down: Vec<NodeName>,
     stage: Stage,
@@ -71,13 +71,6 @@ pub struct StrandedCount {
 }
 
 impl StrandedCount {
-    /// So many stranded copies have left the rows, which now count their blocks.
-    pub fn dropped(&mut self, copies: usize) {
-        for tally in self.last_round.iter_mut().chain([&mut self.this_round]) {
-            tally.stranded = tally.stranded.saturating_sub(copies as u64);
-        }
-    }
-
     fn most(&self, of: impl Fn(Tally) -> u64) -> u64 {
         of(self.this_round).max(self.last_round.map_or(0, of))
     }
@@ -86,7 +79,7 @@ impl StrandedCount {
         self.most(|tally| tally.stranded.max(tally.by_copies_left.iter().sum()))
     }
 
-    fn count_page(&mut self, view: ReadView, bad_copies: &Mutex<BadCopies>, mut rows: usize) {
+    fn count_page(&mut self, view: ReadView, bad_copies: &BadCopies, mut rows: usize) {
         while rows > 0 {
             let (page, next_stage): (Vec<(BlockId, Stage)>, _) = match self.stage {
                 Stage::Down(nth, after) if nth < self.down.len() => {
@@ -99,7 +92,7 @@ impl StrandedCount {
                     (keys.map(|key| (key.1, Stage::Short(Some(key)))).collect(), Some(Stage::Rotten(None)))
                 }
                 Stage::Rotten(after) => {
-                    let blocks = bad_copies.lock().rotten_blocks(after, rows);
+                    let blocks = bad_copies.rotten_blocks(after, rows);
                     (blocks.into_iter().map(|id| (id, Stage::Rotten(Some(id)))).collect(), None)
                 }
             };
@@ -107,7 +100,7 @@ impl StrandedCount {
             for (id, stage) in page {
                 self.stage = stage;
                 if let Some(block) = view.block(id) {
-                    self.count(&block, &bad_copies.lock().intact(id, &block.copies));
+                    self.count(&block, &bad_copies.intact(id, &block.copies));
                 }
             }
             if rows > 0 {
@@ -141,8 +134,32 @@ fn those_that_are(registry: &DatanodeTable, presence: Presence) -> Vec<NodeName>
     registry.all().filter(|it| it.presence == presence).map(|it| it.name).collect()
 }
 
-impl Shared {
-    pub fn census(&self) -> BlockCensus {
+pub struct Census {
+    context: Arc<Context>,
+    registry: Arc<Registry>,
+    bad_copies: Arc<BadCopies>,
+    stranded: Mutex<StrandedCount>,
+}
+
+impl Census {
+    pub fn new(context: &Arc<Context>, registry: &Arc<Registry>, bad_copies: &Arc<BadCopies>) -> Arc<Self> {
+        Arc::new(Self {
+            context: context.clone(),
+            registry: registry.clone(),
+            bad_copies: bad_copies.clone(),
+            stranded: Mutex::default(),
+        })
+    }
+
+    /// So many stranded copies have left the rows, which now count their blocks.
+    pub fn dropped(&self, copies: usize) {
+        let StrandedCount { this_round, last_round, .. } = &mut *self.stranded.lock();
+        for tally in last_round.iter_mut().chain([this_round]) {
+            tally.stranded = tally.stranded.saturating_sub(copies as u64);
+        }
+    }
+
+    pub fn take(&self) -> BlockCensus {
         // Before the rows, which hold all that an inventory has found by the time that it ends.
         let registry = self.registry.read();
         let (live, down) = (those_that_are(&registry, Presence::Reporting), those_that_are(&registry, Presence::Down));
@@ -151,16 +168,17 @@ impl Shared {
         let (live, dead) = (live.len() as u32, down.len() as u32);
         // Stranded ones first: a block that becomes short meanwhile must not be missed by both.
         let count = self.stranded_on(down);
-        let count = if count.largest() < self.config.page as u64 { self.advance(count) } else { count };
-        let short = count.most(|tally| tally.stranded) + self.view().counters().under_replicated_blocks;
+        let count = if count.largest() < self.context.config.page as u64 { self.advance(count) } else { count };
+        let short = count.most(|tally| tally.stranded) + self.context.view().counters().under_replicated_blocks;
         let is_counted = unchecked == 0 && count.last_round.is_some();
-        let is_complete = is_counted && self.bad_copies.lock().rotten.is_empty();
+        let is_complete = is_counted && self.bad_copies.next_rotten(None).is_none();
         let (corrupt, is_damaged) = self.blocks_short_by_rot();
         // A long round may have yet to meet what is known already.
-        let has_lost = is_damaged || self.view().short_blocks(0..1, None).next().is_some();
+        let has_lost = is_damaged || self.context.view().short_blocks(0..1, None).next().is_some();
         let lost = count.most(|tally| tally.by_copies_left[0]).max(has_lost.into());
         let endangered = count.most(|tally| tally.by_copies_left[1]);
-        let is_counted = is_counted && (lost + endangered > 0 || self.view().short_blocks(1..2, None).next().is_none());
+        let is_counted =
+            is_counted && (lost + endangered > 0 || self.context.view().short_blocks(1..2, None).next().is_none());
         // They may be among the others.
         let short = short.max(corrupt).max(lost + endangered);
         BlockCensus {
@@ -177,23 +195,23 @@ impl Shared {
     /// The rows go on listing corrupt copies. Of a page of those: how many blocks they leave short, and whether they
     /// leave one with no intact copy.
     fn blocks_short_by_rot(&self) -> (u64, bool) {
-        let ids = self.bad_copies.lock().rotten_blocks(None, self.config.page);
+        let ids = self.bad_copies.rotten_blocks(None, self.context.config.page);
         let (mut short, mut is_damaged) = (0, false);
-        for (id, block) in ids.into_iter().filter_map(|id| Some((id, self.view().block(id)?))) {
-            let intact = self.bad_copies.lock().intact(id, &block.copies).len();
+        for (id, block) in ids.into_iter().filter_map(|id| Some((id, self.context.view().block(id)?))) {
+            let intact = self.bad_copies.intact(id, &block.copies).len();
             short += u64::from(intact < block.wanted.into());
             is_damaged |= intact == 0;
         }
         (short, is_damaged)
     }
 
-    pub async fn count_stranded(self: Arc<Self>) {
+    pub async fn run(self: Arc<Self>) {
         loop {
-            self.tick().await;
+            self.context.tick().await;
             let down = those_that_are(&self.registry.read(), Presence::Down);
-            let (shared, count) = (self.clone(), self.stranded_on(down));
+            let (this, count) = (self.clone(), self.stranded_on(down));
             if !count.down.is_empty() || count.largest() > 0 || count.stage != Stage::default() {
-                self.host.blocking(move || shared.advance(count)).await;
+                self.context.host.blocking(move || this.advance(count)).await;
             }
         }
     }
@@ -211,7 +229,7 @@ impl Shared {
     /// nobody else has changed the count meanwhile.
     fn advance(&self, before: StrandedCount) -> StrandedCount {
         let mut after = before.clone();
-        after.count_page(self.view(), &self.bad_copies, self.config.page);
+        after.count_page(self.context.view(), &self.bad_copies, self.context.config.page);
         let mut count = self.stranded.lock();
         if *count == before {
             *count = after.clone();

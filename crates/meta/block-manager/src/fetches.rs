@@ -7,17 +7,13 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use pactfs_host::Instant;
-use pactfs_types::block_manager::{Fetch, ITEMS_MAX, Source, SourceRange};
-use pactfs_types::ticket::{Bearer, ReadTicket, TICKET_LIFE_MS, Validity};
-use pactfs_types::{BlockId, Identity, NodeName, Role};
-use rand::Rng;
-use rand::seq::SliceRandom;
+use pactfs_types::block_manager::{Fetch, ITEMS_MAX, Source};
+use pactfs_types::ticket::TICKET_LIFE_MS;
+use pactfs_types::{BlockId, NodeName};
 use smallvec::SmallVec;
 
-use crate::Config;
+use crate::config::Config;
 use crate::registry::{Datanode, DatanodeTable, Presence};
-use crate::repair::RepairNeed;
-use crate::shared::Shared;
 
 const TICKET_AGE_MAX: Duration = Duration::from_millis(TICKET_LIFE_MS / 4);
 const REREAD_GAP_MAX: Duration = Duration::from_secs(3600);
@@ -188,38 +184,5 @@ impl Fetches {
         expired.into_iter().for_each(|(block, target)| _ = self.end(block, target));
         self.resting.retain(|_, retry| *retry > now);
         self.rereads.retain(|_, (at, _)| now < *at + 2 * REREAD_GAP_MAX);
-    }
-}
-
-/// The addresses of the live datanodes among `holders`, in random order but for the sick, who come last.
-pub fn addresses(registry: &DatanodeTable, holders: &[NodeName], rng: &mut impl Rng) -> Vec<String> {
-    let live = holders.iter().filter_map(|&name| registry.get(name)).filter(|datanode| datanode.is_live());
-    let mut live = Vec::from_iter(live);
-    live.shuffle(rng);
-    live.sort_by_key(|datanode| datanode.sickness().is_some());
-    live.iter().map(|datanode| datanode.row.location.addr.clone()).collect()
-}
-
-impl Shared {
-    /// The order for a whole block, which is on `holders`.
-    pub fn repair_order(&self, registry: &DatanodeTable, target: NodeName, block: &RepairNeed) -> Fetch {
-        // Corrupt copies come last. Most of their chunks are good, and may be the only good ones.
-        let (rng, mut rotten) = (&mut self.rng(), block.holders.clone());
-        rotten.retain(|name| !block.intact.contains(name));
-        let addrs = [addresses(registry, &block.intact, rng), addresses(registry, &rotten, rng)].concat();
-        Fetch {
-            block: block.id,
-            checksum: Some(block.checksum),
-            sources: vec![self.source(target, block.id, block.bytes, addrs)],
-            ranges: vec![SourceRange { source: 0, offset: 0, bytes: block.bytes, zeros_after: 0 }],
-        }
-    }
-
-    /// Lets `target` read a block from any of `addrs`.
-    pub fn source(&self, target: NodeName, block: BlockId, block_bytes: u32, addrs: Vec<String>) -> Source {
-        let bearer = Bearer::of(&Identity::new(Role::Datanode, &target));
-        let validity = Validity { reign: self.reign, issued_ms: self.coordinator.now_ms() };
-        let ranges = std::iter::once(0..block_bytes).collect();
-        Source { ticket: self.ticket_key.sign(ReadTicket { block, ranges, bearer, validity }), block_bytes, addrs }
     }
 }

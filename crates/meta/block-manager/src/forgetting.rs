@@ -5,6 +5,7 @@
 //! all its copies were moved off it, it is forgotten only when *every* block has an intact copy on a disk that has just
 //! been probed.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use pactfs_host::Instant;
@@ -12,47 +13,79 @@ use pactfs_namespace::{Block, Draft};
 use pactfs_types::block_manager::{JUST_WRITTEN_OFF, Response};
 use pactfs_types::coordinator::Refusal;
 use pactfs_types::{BlockId, Error, NodeName};
+use parking_lot::Mutex;
 
-use crate::registry::{Datanode, Presence, SurveyMark};
-use crate::shared::Shared;
-use crate::survey::PAGES_PER_REQUEST;
+use crate::bad_copies::BadCopies;
+use crate::context::Context;
+use crate::pass::PAGES_PER_REQUEST;
+use crate::registry::{Datanode, Presence, Registry, SurveyMark};
+use crate::uncommitted::OpenBlocks;
+use crate::verdicts::Reclaimer;
 
 /// What was found for an operator who has not asked for this many heartbeats is out of date.
 const ABANDONED_HEARTBEATS: u32 = 200;
 
 /// How far the look at every block has come.
 #[derive(Clone, Copy)]
-pub struct Forgetting {
+struct Forgetting {
     /// Of the probes, if it waits for any.
     began: Option<SurveyMark>,
     after: Option<BlockId>,
     asked_at: Instant,
 }
 
-impl Shared {
+pub struct Forgetter {
+    context: Arc<Context>,
+    registry: Arc<Registry>,
+    bad_copies: Arc<BadCopies>,
+    open_blocks: Arc<OpenBlocks>,
+    reclaimer: Arc<Reclaimer>,
+    forgettings: Mutex<BTreeMap<NodeName, Forgetting>>,
+}
+
+impl Forgetter {
+    pub fn new(
+        context: &Arc<Context>,
+        registry: &Arc<Registry>,
+        bad_copies: &Arc<BadCopies>,
+        open_blocks: &Arc<OpenBlocks>,
+        reclaimer: &Arc<Reclaimer>,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            context: context.clone(),
+            registry: registry.clone(),
+            bad_copies: bad_copies.clone(),
+            open_blocks: open_blocks.clone(),
+            reclaimer: reclaimer.clone(),
+            forgettings: Mutex::default(),
+        })
+    }
+
     /// One page of the work of forgetting a datanode.
     pub async fn forget_page(self: &Arc<Self>, name: NodeName, force: bool) -> Result<Response, Refusal> {
         // One that came back empty may only have had its disk unmounted.
         let may_hold_more = |it: &Datanode| !it.row.draining || it.row.has_unlisted || !it.row.inventoried;
         // A refusal is to change nothing, so it looks before it writes the datanode off, as well as after.
-        let has_copies = self.view().copies_on(name, None).next().is_some();
+        let has_copies = self.context.view().copies_on(name, None).next().is_some();
         let is_next = |it: &Datanode| it.presence == Presence::Down && !it.row.written_off;
         let must_look = !force && self.registry.read().is(name, |it| is_next(it) && (has_copies || may_hold_more(it)));
         if must_look && let Some(doubt) = self.look_at_every_block(name, false)? {
             return Ok(Response::Waiting(doubt));
         }
-        if let Some(doubt) = self.sequence(move |shared, draft| shared.unlist_page(draft, name, force)).await?? {
+        if let Some(doubt) =
+            self.context.sequence(self, move |this, draft| this.unlist_page(draft, name, force)).await??
+        {
             return Ok(Response::Waiting(doubt));
         }
-        if !force && let Some(doubt) = self.doubt_about_open_blocks(name) {
+        if !force && let Some(doubt) = self.open_blocks.doubt_about(name) {
             return Ok(Response::Waiting(doubt));
         }
         let must_look = !force && self.registry.read().is(name, may_hold_more);
         if must_look && let Some(doubt) = self.look_at_every_block(name, true)? {
             return Ok(Response::Waiting(doubt));
         }
-        let remove = move |shared: &Self, draft: &mut Draft| {
-            let mut registry = shared.registry.write();
+        let remove = move |this: &Self, draft: &mut Draft| {
+            let mut registry = this.registry.write();
             let has_copies = draft.view().copies_on(name, None).next().is_some();
             if has_copies || registry.is(name, |datanode| !datanode.row.written_off) {
                 return Response::Waiting(format!("{name} has come back"));
@@ -61,7 +94,7 @@ impl Shared {
             registry.remove_row(draft, name);
             Response::Done
         };
-        self.sequence(remove).await
+        self.context.sequence(self, remove).await
     }
 
     /// Takes a page of its copies out of the rows. Returns `None` if there were none left, or else what to wait for.
@@ -82,30 +115,30 @@ impl Shared {
                 }
             }
         }
-        let copies: Vec<_> = draft.view().copies_on(name, None).take(self.config.page).collect();
+        let copies: Vec<_> = draft.view().copies_on(name, None).take(self.context.config.page).collect();
         for &copy in &copies {
             if let Some(block) = draft.view().block(copy.block).filter(|_| !force)
                 && let Some(doubt) = self.doubt_about_others(name, copy.block, &block, None)?
             {
                 return Ok(Some(doubt));
             }
-            self.unlist(draft, name, copy);
+            self.reclaimer.unlist(draft, name, copy);
         }
-        let doomed: Vec<_> = draft.view().doomed_on(name, None).take(self.config.page).collect();
+        let doomed: Vec<_> = draft.view().doomed_on(name, None).take(self.context.config.page).collect();
         doomed.iter().for_each(|&copy| draft.clear_doomed(name, copy));
         Ok((!(copies.is_empty() && doomed.is_empty())).then(|| format!("the copies on {name} are being given up")))
     }
 
     /// Takes the next step. Returns `None` once no block needs `name`, or else what to wait for.
     pub fn look_at_every_block(&self, name: NodeName, probes: bool) -> Result<Option<String>, Error> {
-        let now = self.host.now();
-        let is_fresh = |it: &Forgetting| now - it.asked_at < self.config.heartbeat * ABANDONED_HEARTBEATS;
+        let now = self.context.host.now();
+        let is_fresh = |it: &Forgetting| now - it.asked_at < self.context.config.heartbeat * ABANDONED_HEARTBEATS;
         let so_far = self.forgettings.lock().remove(&name).filter(|it| is_fresh(it) && it.began.is_some() == probes);
         let (began, mut after) = so_far
             .map_or_else(|| (probes.then(|| self.registry.write().order_probes()), None), |it| (it.began, it.after));
-        let mut blocks = self.view().blocks(after);
+        let mut blocks = self.context.view().blocks(after);
         let mut doubt = None;
-        for _ in 0..self.config.page * PAGES_PER_REQUEST {
+        for _ in 0..self.context.config.page * PAGES_PER_REQUEST {
             let Some((id, block)) = blocks.next() else { return Ok(None) };
             doubt = self.doubt_about_others(name, id, &block, began)?;
             if doubt.is_some() {
@@ -125,7 +158,7 @@ impl Shared {
         block: &Block,
         probed_since: Option<SurveyMark>,
     ) -> Result<Option<String>, Error> {
-        let intact = self.bad_copies.lock().intact(id, &block.copies);
+        let intact = self.bad_copies.intact(id, &block.copies);
         let registry = self.registry.read();
         let others = || intact.iter().filter(|&&other| other != name).filter_map(|&other| registry.get(other));
         let doubt = |it: &Datanode| it.doubt().or_else(|| it.doubt_about_disk(probed_since?));

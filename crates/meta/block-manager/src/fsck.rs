@@ -3,8 +3,7 @@
 //! It is an inventory pass that reads, so what it finds is repaired as any loss is. Its figures are of a moving
 //! filesystem, not of one snapshot.
 
-use std::collections::BTreeSet;
-use std::ops::Bound;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -15,11 +14,13 @@ use pactfs_namespace::{Block, PathSearch, ReadView};
 use pactfs_types::block_manager::{Fsck, POLL_WAIT};
 use pactfs_types::coordinator::Refusal;
 use pactfs_types::{BlockId, CopyId, InodeId, NodeName};
+use parking_lot::Mutex;
 use tokio::sync::watch;
 
-use crate::inventory::ReadTotals;
-use crate::registry::Datanode;
-use crate::shared::Shared;
+use crate::bad_copies::BadCopies;
+use crate::context::Context;
+use crate::inventory::{Inventories, ReadTotals};
+use crate::registry::{Datanode, Registry};
 use crate::spread::{confinement, could_be_wider};
 
 /// A run that nobody has asked after for this long gives way to a new one.
@@ -34,7 +35,7 @@ const DAMAGED_PATH_BYTES_MAX: usize = 32 << 20;
 const LOOKS_PER_TICK: u32 = 5;
 
 /// One runs at a time.
-pub struct Run {
+struct Run {
     id: u64,
     last_asked: Instant,
     /// Whether its caller has had the final figures.
@@ -47,19 +48,42 @@ pub struct Run {
 /// Resolves when a run has finished, or has given way.
 type Ended = futures::future::Shared<oneshot::Receiver<()>>;
 
-impl Shared {
-    pub async fn fsck(self: &Arc<Self>, id: u64) -> Result<Fsck, Refusal> {
-        let (figures, ended) = self.join_or_start_fsck(id)?;
-        _ = self.host.timeout(POLL_WAIT, ended).await;
+pub struct Checker {
+    context: Arc<Context>,
+    registry: Arc<Registry>,
+    bad_copies: Arc<BadCopies>,
+    inventories: Arc<Inventories>,
+    current: Mutex<Option<Run>>,
+}
+
+impl Checker {
+    pub fn new(
+        context: &Arc<Context>,
+        registry: &Arc<Registry>,
+        bad_copies: &Arc<BadCopies>,
+        inventories: &Arc<Inventories>,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            context: context.clone(),
+            registry: registry.clone(),
+            bad_copies: bad_copies.clone(),
+            inventories: inventories.clone(),
+            current: Mutex::default(),
+        })
+    }
+
+    pub async fn poll(self: &Arc<Self>, id: u64) -> Result<Fsck, Refusal> {
+        let (figures, ended) = self.join_or_start(id)?;
+        _ = self.context.host.timeout(POLL_WAIT, ended).await;
         let figures = figures.borrow().clone();
-        if let Some(run) = self.fsck.lock().as_mut().filter(|run| run.id == id) {
+        if let Some(run) = self.current.lock().as_mut().filter(|run| run.id == id) {
             run.delivered = figures.finished;
         }
         Ok(figures)
     }
 
-    fn join_or_start_fsck(self: &Arc<Self>, id: u64) -> Result<(watch::Receiver<Fsck>, Ended), Refusal> {
-        let (now, mut current) = (self.host.now(), self.fsck.lock());
+    fn join_or_start(self: &Arc<Self>, id: u64) -> Result<(watch::Receiver<Fsck>, Ended), Refusal> {
+        let (now, mut current) = (self.context.host.now(), self.current.lock());
         let run = match &mut *current {
             Some(run) if run.id == id => run,
             Some(run) if !run.delivered && now - run.last_asked < ABANDONED_AFTER => {
@@ -67,7 +91,7 @@ impl Shared {
             }
             _ => {
                 let ((progress, figures), (running, ended)) = (watch::channel(Fsck::default()), oneshot::channel());
-                let task = self.host.spawn(self.clone().run_fsck(progress).map(|()| drop(running)));
+                let task = self.context.host.spawn(self.clone().run(progress).map(|()| drop(running)));
                 current.insert(Run {
                     id,
                     last_asked: now,
@@ -82,31 +106,33 @@ impl Shared {
         Ok((run.figures.clone(), run.ended.clone()))
     }
 
-    async fn run_fsck(self: Arc<Self>, progress: watch::Sender<Fsck>) {
+    async fn run(self: Arc<Self>, progress: watch::Sender<Fsck>) {
         let read = self.read_every_copy(&progress).await;
         self.count_copies(&read, &progress).await;
         let damaged = self.check_extents(Arc::new(read.clone()), &progress).await;
         if progress.borrow().corrupt_copies > 0 {
             self.await_discards(&read).await;
             // The last of them may not be decided yet.
-            _ = self.sequence(|_, _| ()).await;
+            _ = self.context.sequence(&self, |_, _| ()).await;
         }
         self.name_damaged(damaged, &progress).await;
-        progress.send_modify(|figures| (figures.files, figures.finished) = (self.view().counters().files, true));
+        progress
+            .send_modify(|figures| (figures.files, figures.finished) = (self.context.view().counters().files, true));
     }
 
     /// Counts the intact copies that each block has on the datanodes that were `read`.
     async fn count_copies(self: &Arc<Self>, read: &BTreeSet<NodeName>, progress: &watch::Sender<Fsck>) {
-        let (page, mut after) = (self.config.page, None);
+        let (page, mut after) = (self.context.config.page, None);
         loop {
-            let shared = self.clone();
-            let blocks: Vec<_> = self.host.blocking(move || shared.view().blocks(after).take(page).collect()).await;
+            let this = self.clone();
+            let blocks: Vec<_> =
+                self.context.host.blocking(move || this.context.view().blocks(after).take(page).collect()).await;
             progress.send_modify(|figures| {
-                let (registry, bad_copies) = (self.registry.read(), self.bad_copies.lock());
+                let registry = self.registry.read();
                 for (id, block) in &blocks {
                     figures.blocks += 1;
                     figures.unspread_blocks += u64::from(confinement(&registry, &block.copies).is_some());
-                    match bad_copies.intact(*id, &block.copies).iter().filter(|name| read.contains(name)).count() {
+                    match self.bad_copies.intact(*id, &block.copies).iter().filter(|name| read.contains(name)).count() {
                         0 => note_missing(figures, *id),
                         copies if copies < block.wanted.into() || could_be_wider(&registry, block) => {
                             figures.under_replicated_blocks += 1;
@@ -123,22 +149,21 @@ impl Shared {
     /// Waits for the corrupt copies to go whose blocks have better ones, so that the next run does not find them again.
     /// It gives up once one of them takes too long.
     async fn await_discards(&self, read: &BTreeSet<NodeName>) {
-        let mut next = self.bad_copies.lock().rotten.first().copied();
+        let mut next = self.bad_copies.next_rotten(None);
         while let Some(rotten @ (CopyId { block, .. }, _)) = next {
             let is_due_to_go = || {
-                let copies = self.view().block(block).map(|row| row.copies).unwrap_or_default();
-                let bad_copies = self.bad_copies.lock();
-                bad_copies.rotten.contains(&rotten)
-                    && bad_copies.intact(block, &copies).iter().any(|it| read.contains(it))
+                let copies = self.context.view().block(block).map(|row| row.copies).unwrap_or_default();
+                self.bad_copies.is_rotten(rotten)
+                    && self.bad_copies.intact(block, &copies).iter().any(|it| read.contains(it))
             };
-            let deadline = self.host.now() + READ_TIME_MAX;
+            let deadline = self.context.host.now() + READ_TIME_MAX;
             while is_due_to_go() {
-                if self.host.now() >= deadline {
+                if self.context.host.now() >= deadline {
                     return;
                 }
-                self.host.sleep(self.config.tick / LOOKS_PER_TICK).await;
+                self.context.host.sleep(self.context.config.tick / LOOKS_PER_TICK).await;
             }
-            next = self.bad_copies.lock().rotten.range((Bound::Excluded(rotten), Bound::Unbounded)).next().copied();
+            next = self.bad_copies.next_rotten(Some(rotten));
         }
     }
 
@@ -149,23 +174,23 @@ impl Shared {
         read: Arc<BTreeSet<NodeName>>,
         progress: &watch::Sender<Fsck>,
     ) -> BTreeSet<InodeId> {
-        let (page, mut after, mut damaged) = (self.config.page, None, BTreeSet::new());
+        let (page, mut after, mut damaged) = (self.context.config.page, None, BTreeSet::new());
         let has_missing = progress.borrow().missing_blocks > 0;
         loop {
-            let (shared, read) = (self.clone(), read.clone());
-            let check = move |shared: &Self, view: ReadView| {
+            let (this, read) = (self.clone(), read.clone());
+            let check = move |this: &Self, view: ReadView| {
                 let is_missing = |id, block: &Block| {
-                    has_missing
-                        && !shared.bad_copies.lock().intact(id, &block.copies).iter().any(|it| read.contains(it))
+                    has_missing && !this.bad_copies.intact(id, &block.copies).iter().any(|it| read.contains(it))
                 };
                 view.check_extents(after, page, is_missing)
             };
             let check_again = check.clone();
-            let mut audit = self.host.blocking(move || check(&shared, shared.view())).await;
+            let mut audit = self.context.host.blocking(move || check(&this, this.context.view())).await;
             if !audit.dangling.is_empty() {
                 // The rows were changing as they were read. In the sequencer they hold still.
-                let Ok(sure) = self.sequence(move |shared, draft| check_again(shared, draft.view())).await else {
-                    self.tick().await;
+                let Ok(sure) = self.context.sequence(self, move |this, draft| check_again(this, draft.view())).await
+                else {
+                    self.context.tick().await;
                     continue;
                 };
                 audit = sure;
@@ -188,12 +213,12 @@ impl Shared {
     async fn name_damaged(self: &Arc<Self>, files: BTreeSet<InodeId>, progress: &watch::Sender<Fsck>) {
         let mut search = PathSearch::of(files);
         while !search.is_done() {
-            let shared = self.clone();
+            let this = self.clone();
             let step = move || {
-                search.step(shared.view(), shared.config.page);
+                search.step(this.context.view(), this.context.config.page);
                 search
             };
-            search = self.host.blocking(step).await;
+            search = self.context.host.blocking(step).await;
         }
         let (mut paths, mut bytes) = (Vec::new(), 0);
         for path in search.paths() {
@@ -216,14 +241,14 @@ impl Shared {
         loop {
             {
                 let registry = self.registry.read();
-                let mut inventories = self.inventories.lock();
                 let hangs = |it: &Datanode| it.hangs() || it.gauges.vitals.checking_for > READ_TIME_MAX;
                 let (live, down): (Vec<&Datanode>, _) = registry.all().partition(|it| it.is_live() && !hangs(it));
                 for datanode in live.iter().filter(|datanode| started.insert(datanode.name)) {
-                    inventories.entry(datanode.name).or_default().start_reading();
+                    self.inventories.start_reading(datanode.name);
                 }
+                let readings = BTreeMap::from_iter(started.iter().map(|&name| (name, self.inventories.reading(name))));
                 let total = |of: fn(ReadTotals) -> u64| {
-                    started.iter().fold(0, |sum: u64, name| sum.saturating_add(of(inventories[name].totals)))
+                    readings.values().fold(0, |sum: u64, &(totals, _)| sum.saturating_add(of(totals)))
                 };
                 progress.send_replace(Fsck {
                     copies_read: total(|totals| totals.copies_read),
@@ -233,11 +258,11 @@ impl Shared {
                     ..Fsck::default()
                 });
                 // One that was read, and has restarted since, may have come back empty.
-                if live.iter().all(|datanode| !inventories[&datanode.name].reading && datanode.is_accounted_for()) {
+                if live.iter().all(|datanode| !readings[&datanode.name].1 && datanode.is_accounted_for()) {
                     return live.iter().map(|datanode| datanode.name).collect();
                 }
             }
-            self.host.sleep(self.config.tick / LOOKS_PER_TICK).await;
+            self.context.host.sleep(self.context.config.tick / LOOKS_PER_TICK).await;
         }
     }
 }

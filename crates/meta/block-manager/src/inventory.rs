@@ -10,21 +10,26 @@
 //! A datanode reads the unlisted copies that it is told to keep before it ends a slice, but a restart forgets which they
 //! were. So if it may have brought some back, and its first pass may have been cut short, the next reads every copy.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use pactfs_host::Instant;
 use pactfs_types::block_manager::{Check, Checked, ITEMS_MAX};
 use pactfs_types::coordinator::Refusal;
 use pactfs_types::{BlockId, CopyId, NodeName};
+use parking_lot::Mutex;
+use tokio::sync::Semaphore;
 
-use crate::shared::Shared;
+use crate::bad_copies::BadCopies;
+use crate::context::Context;
+use crate::registry::Registry;
 
 /// After a power cut every datanode wants slices flat out, from rows that are not in memory. They must leave the disk
 /// and the threads to commits.
-pub const SLICE_READERS: usize = 2;
+const SLICE_READERS: usize = 2;
 
 #[derive(Default)]
-pub struct Inventory {
+struct Inventory {
     /// How far the pass has got.
     after: Option<BlockId>,
     /// The slice that the datanode is checking.
@@ -32,9 +37,9 @@ pub struct Inventory {
     /// When a creeping pass orders its next slice.
     due: Instant,
     /// Whether this pass reads every copy, as fsck asks.
-    pub reading: bool,
+    reading: bool,
     /// What reading has found.
-    pub totals: ReadTotals,
+    totals: ReadTotals,
 }
 
 struct CheckedRange {
@@ -53,21 +58,8 @@ pub struct ReadTotals {
 }
 
 impl Inventory {
-    pub fn abandon_slice(&mut self) {
-        self.slice = None;
-    }
-
-    pub fn start_over(&mut self) {
+    fn start_over(&mut self) {
         (self.after, self.slice) = (None, None);
-    }
-
-    pub fn start_reading(&mut self) {
-        self.start_over();
-        (self.reading, self.totals) = (true, ReadTotals::default());
-    }
-
-    pub fn note_corrupt(&mut self, corrupt: &[CopyId]) {
-        self.slice.iter_mut().for_each(|slice| slice.on_trial.retain(|copy| !corrupt.contains(copy)));
     }
 
     /// Returns the slice that this answers.
@@ -84,38 +76,83 @@ impl Inventory {
     }
 }
 
-impl Shared {
+pub struct Inventories {
+    context: Arc<Context>,
+    registry: Arc<Registry>,
+    bad_copies: Arc<BadCopies>,
+    by_datanode: Mutex<BTreeMap<NodeName, Inventory>>,
+    slice_readers: Semaphore,
+}
+
+impl Inventories {
+    pub fn new(context: &Arc<Context>, registry: &Arc<Registry>, bad_copies: &Arc<BadCopies>) -> Arc<Self> {
+        Arc::new(Self {
+            context: context.clone(),
+            registry: registry.clone(),
+            bad_copies: bad_copies.clone(),
+            by_datanode: Mutex::default(),
+            slice_readers: Semaphore::new(SLICE_READERS),
+        })
+    }
+
+    pub fn abandon_slice(&self, name: NodeName) {
+        self.by_datanode.lock().entry(name).and_modify(|inventory| inventory.slice = None);
+    }
+
+    pub fn start_over(&self, name: NodeName) {
+        self.by_datanode.lock().entry(name).and_modify(Inventory::start_over);
+    }
+
+    /// Begins a pass that reads every copy.
+    pub fn start_reading(&self, name: NodeName) {
+        let mut inventories = self.by_datanode.lock();
+        let inventory = inventories.entry(name).or_default();
+        inventory.start_over();
+        (inventory.reading, inventory.totals) = (true, ReadTotals::default());
+    }
+
+    /// What that pass has found, and whether it goes on.
+    pub fn reading(&self, name: NodeName) -> (ReadTotals, bool) {
+        self.by_datanode.lock().get(&name).map(|inventory| (inventory.totals, inventory.reading)).unwrap_or_default()
+    }
+
+    pub fn note_corrupt(&self, name: NodeName, corrupt: &[CopyId]) {
+        if let Some(slice) = self.by_datanode.lock().get_mut(&name).and_then(|inventory| inventory.slice.as_mut()) {
+            slice.on_trial.retain(|copy| !corrupt.contains(copy));
+        }
+    }
+
     /// A datanode whose slice cannot be read soon is answered without one, and has another chance at its next report.
     pub async fn next_check(self: &Arc<Self>, name: NodeName, joined_settled: bool) -> Option<Check> {
         let after = self.due_slice(name)?;
-        let _reading = self.host.timeout(self.config.tick, self.slice_readers.acquire()).await.ok()?;
-        let (shared, page) = (self.clone(), self.config.page.min(ITEMS_MAX));
+        let _reading = self.context.host.timeout(self.context.config.tick, self.slice_readers.acquire()).await.ok()?;
+        let (this, page) = (self.clone(), self.context.config.page.min(ITEMS_MAX));
         let listed: Vec<_> =
-            self.host.blocking(move || shared.view().copies_on(name, after).take(page).collect()).await;
+            self.context.host.blocking(move || this.context.view().copies_on(name, after).take(page).collect()).await;
         let through = listed.get(page - 1).map(|copy| copy.block);
-        let is_rotten = |&copy: &CopyId| self.bad_copies.lock().rotten.contains(&(copy, name));
+        let is_rotten = |&copy: &CopyId| self.bad_copies.is_rotten((copy, name));
         let mut on_trial = Vec::from_iter(listed.iter().copied().filter(is_rotten));
         let may_have_unread =
             !joined_settled && self.registry.read().is(name, |it| it.row.has_unlisted && !it.row.inventoried);
 
-        let mut inventories = self.inventories.lock();
+        let mut inventories = self.by_datanode.lock();
         // Meanwhile fsck may have started the pass over.
         let inventory = inventories.get_mut(&name).filter(|inventory| inventory.after == after)?;
         // The answer to an earlier coordinator's check may still be on its way, and must not pass for this one's.
-        let id = self.host.random();
+        let id = self.context.host.random();
         on_trial.retain(|_| inventory.reading);
         inventory.slice = Some(CheckedRange { id, through, copies: listed.len() as u64, on_trial });
-        inventory.due = self.host.now() + self.config.inventory_gap;
+        inventory.due = self.context.host.now() + self.context.config.inventory_gap;
         Some(Check { id, after, through, listed, read: inventory.reading || may_have_unread })
     }
 
     /// Where the datanode's next slice starts, if it is time for one.
     fn due_slice(&self, name: NodeName) -> Option<Option<BlockId>> {
-        let (now, gap) = (self.host.now(), self.config.inventory_gap);
+        let (now, gap) = (self.context.host.now(), self.context.config.inventory_gap);
         let inventoried = self.registry.read().is(name, |datanode| datanode.row.inventoried);
-        let mut inventories = self.inventories.lock();
+        let mut inventories = self.by_datanode.lock();
         // Staggered, so that a new coordinator does not start on all datanodes at once.
-        let stagger = || gap.mul_f64(f64::from(self.host.random() as u16) / f64::from(u16::MAX));
+        let stagger = || gap.mul_f64(f64::from(self.context.host.random() as u16) / f64::from(u16::MAX));
         let inventory = inventories.entry(name).or_insert_with(|| Inventory { due: now + stagger(), ..<_>::default() });
         let is_due = !inventoried || inventory.reading || now >= inventory.due;
         (is_due && inventory.slice.is_none()).then_some(inventory.after)
@@ -123,13 +160,16 @@ impl Shared {
 
     /// Called once what the check found missing is out of the rows.
     pub async fn note_checked(self: &Arc<Self>, name: NodeName, checked: Checked) -> Result<(), Refusal> {
-        let slice = self.inventories.lock().get_mut(&name).and_then(|inventory| inventory.advance(checked));
+        let slice = self.by_datanode.lock().get_mut(&name).and_then(|inventory| inventory.advance(checked));
         let Some(CheckedRange { through, on_trial, .. }) = slice else { return Ok(()) };
-        on_trial.into_iter().for_each(|copy| _ = self.bad_copies.lock().rotten.remove(&(copy, name)));
+        on_trial.into_iter().for_each(|copy| _ = self.bad_copies.clear_rot((copy, name)));
         if through.is_some() || self.registry.read().is(name, |datanode| datanode.row.inventoried) {
             return Ok(());
         }
-        self.sequence(move |shared, draft| shared.registry.write().edit_row(draft, name, |row| row.inventoried = true))
+        self.context
+            .sequence(self, move |this, draft| {
+                this.registry.write().edit_row(draft, name, |row| row.inventoried = true)
+            })
             .await
     }
 }

@@ -17,86 +17,104 @@
 //!   makes an answer wait or say "unknown".
 //! - **Every step is bounded**: by a page of rows, a report's lists, or the number of datanodes.
 //!
+//! # Parts
+//!
+//! Each part keeps its state to itself, and calls only parts that are above it in this table. No lock is held across a wait.
+//!
 //! | module | owns |
 //! |---|---|
-//! | `registry`, `health`, `placement` | the datanodes; which of them are sick; where copies go |
-//! | `receipts` | which copies a commit may count on |
-//! | `reports`, `verdicts`, `watches` | the dialogue with each datanode; what becomes of each copy that it reports |
-//! | `rollback` | noticing that the namenodes have been rolled back |
-//! | `inventory`, `fsck` | comparing disks with rows |
-//! | `fetches`, `repair`, `spread`, `room`, `evacuation`, `compaction` | making new copies, and the reasons to |
-//! | `uncommitted` | where the blocks of open transactions are, so that those are repaired too |
-//! | `admin`, `census`, `survey`, `forgetting` | administrators' requests; the figures of `pactfs status`; whether a disk may be taken, or wiped |
+//! | `context`, `pass`, `topology` | nothing that changes: the reign and its rows; going round an index; racks and machines |
+//! | `health`, `registry`, `placement` | which datanodes are sick; the datanodes; where copies go |
+//! | `bad_copies`, `receipts` | copies that are lost or corrupt; which copies a commit may count on |
+//! | `transactions`, `rollback` | which transactions are open; noticing that the namenodes have been rolled back |
+//! | `fetches`, `copier` | the copies that are being made, and the ordering of more |
+//! | `uncommitted`, `watches` | the blocks of open transactions, so that those are repaired too; who waits for their ends |
+//! | `verdicts` | what becomes of each copy that is reported, and so every deletion |
+//! | `inventory`, `census` | comparing disks with rows; the figures of `pactfs status` |
+//! | `news`, `reports` | the dialogue with each datanode |
+//! | `sweep`, `repair`, `spread`, `rebalance`, `room`, `evacuation`, `compaction` | the background passes |
+//! | `fsck`, `forgetting`, `survey`, `admin` | administrators' requests, such as whether a disk may be wiped, or taken |
 
 mod admin;
+mod bad_copies;
 mod census;
 mod compaction;
 mod config;
+mod context;
+mod copier;
 mod evacuation;
 mod fetches;
 mod forgetting;
 mod fsck;
 mod health;
 mod inventory;
+mod news;
+mod pass;
 mod placement;
+mod rebalance;
 mod receipts;
 mod registry;
 mod repair;
 mod reports;
 mod rollback;
 mod room;
-mod shared;
 mod spread;
 mod survey;
+mod sweep;
+mod topology;
+mod transactions;
 mod uncommitted;
 mod verdicts;
 mod watches;
 
 use std::sync::Arc;
-use std::time::Duration;
 
-use pactfs_host::{BoxFuture, Host, Task};
-use pactfs_namespace::{Draft, NewBlock};
+use pactfs_host::{Host, Task};
+use pactfs_namespace::NewBlock;
 use pactfs_store::Store;
 use pactfs_types::block_manager::{Orders, Report, Request, Response};
 use pactfs_types::config::{COPIES_MAX, COPIES_MIN, Layout};
 use pactfs_types::coordinator::Refusal;
 use pactfs_types::datanode::{DatanodeInfo, Sickness};
-use pactfs_types::history::{BatchId, HistoryMark, Rollback};
+use pactfs_types::history::{HistoryMark, Rollback};
 use pactfs_types::ticket::{Key, Receipt, Signed};
-use pactfs_types::{BlockId, FilesystemId, Identity, NodeName, Position, Reign, TxnId};
+use pactfs_types::{BlockId, FilesystemId, Identity, NodeName, Reign, TxnId};
 
+use crate::admin::Admin;
+use crate::bad_copies::BadCopies;
 pub use crate::census::BlockCensus;
+use crate::census::Census;
+use crate::compaction::Compactor;
 pub use crate::config::Config;
+use crate::context::Context;
+pub use crate::context::{Coordinator, RowChange};
+use crate::copier::Copier;
+use crate::evacuation::Evacuator;
+use crate::forgetting::Forgetter;
+use crate::fsck::Checker;
+use crate::inventory::Inventories;
+use crate::news::NewsHandler;
 use crate::placement::PlacementRequest;
+use crate::rebalance::Rebalancer;
 pub use crate::receipts::Authentic;
-use crate::shared::Shared;
+use crate::registry::Registry;
+use crate::repair::Repairer;
+use crate::reports::Reports;
+use crate::rollback::RollbackGuard;
+use crate::room::RoomMaker;
+use crate::spread::Spreader;
+use crate::survey::Surveyor;
+use crate::sweep::Sweeper;
+use crate::transactions::Transactions;
+use crate::uncommitted::OpenBlocks;
+use crate::verdicts::Reclaimer;
+use crate::watches::Watches;
 
-/// A short change to the newest rows.
-pub type RowChange = Box<dyn FnOnce(&mut Draft) + Send>;
-
-/// What the block manager needs of the coordinator that it is part of.
-pub trait Coordinator: Send + Sync + 'static {
-    /// Queues `change` for the sequencer, behind those of earlier calls. The future resolves once its batch is decided
-    /// or, if it wrote nothing, once earlier batches are and this is confirmed to be the coordinator still.
-    fn sequence(&self, change: RowChange) -> BoxFuture<'static, Result<(), Refusal>>;
-    /// Resolves once it is known that no later coordinator had taken over. Concurrent callers share the cost.
-    fn confirm(&self) -> BoxFuture<'static, Result<(), Refusal>>;
-    /// The last batch that this reign has applied, if its name is known.
-    fn last_batch(&self) -> Option<BatchId>;
-    /// Whether the store has applied this very batch.
-    fn holds(&self, batch: BatchId) -> BoxFuture<'static, bool>;
-    /// Whether decided rows show that `txn` can never commit anything more. It is also called inside the sequencer.
-    fn has_ended(&self, txn: TxnId) -> bool;
-    /// The oldest snapshot of any transaction that may still commit. One that is too new can cause a needless conflict,
-    /// and nothing worse.
-    fn oldest_snapshot(&self) -> Position;
-    /// Whether a transaction from before this reign may still commit blocks.
-    fn has_inherited_writers(&self) -> bool;
-    /// The clock of this reign's tickets.
-    fn now_ms(&self) -> u64;
-    /// For how long the sequencer has been at work in this reign.
-    fn sequencing_time(&self) -> Duration;
+/// Makes a part that has no state of its own, from the parts that it calls.
+macro_rules! part {
+    ($name:ident: $($called:ident),+) => {
+        Arc::new($name { $($called: $called.clone()),+ })
+    };
 }
 
 pub struct Setup {
@@ -111,25 +129,58 @@ pub struct Setup {
 
 /// One reign's block manager. It works in the background until it is dropped.
 pub struct BlockManager {
-    shared: Arc<Shared>,
+    context: Arc<Context>,
+    /// The namenodes' master key.
+    key: Key,
+    registry: Arc<Registry>,
+    bad_copies: Arc<BadCopies>,
+    open_blocks: Arc<OpenBlocks>,
+    watches: Arc<Watches>,
+    rollbacks: Arc<RollbackGuard>,
+    census: Arc<Census>,
+    reports: Arc<Reports>,
+    admin: Arc<Admin>,
     _passes: [Task; 8],
 }
 
 impl BlockManager {
     /// Reads one row for each datanode, and is then ready.
     pub fn start(host: Host, setup: Setup, coordinator: Arc<dyn Coordinator>, config: Config) -> Self {
-        let shared = Arc::new(Shared::load(host.clone(), setup, coordinator, config));
-        let passes = [
-            host.spawn(shared.clone().detect_failures()),
-            host.spawn(shared.clone().sweep()),
-            host.spawn(shared.clone().repair()),
-            host.spawn(shared.clone().spread()),
-            host.spawn(shared.clone().make_room()),
-            host.spawn(shared.clone().evacuate()),
-            host.spawn(shared.clone().compact()),
-            host.spawn(shared.clone().count_stranded()),
+        let Setup { store, key, reign, filesystem, layout } = setup;
+        let ticket_key = key.for_tickets();
+        let context = Arc::new(Context { host, config, coordinator, store, ticket_key, reign, filesystem, layout });
+
+        // Each part is given only parts that were made before it.
+        let registry = Registry::load(&context);
+        let bad_copies = Arc::new(BadCopies::load(context.view()));
+        let transactions = Transactions::new(&context);
+        let rollbacks = RollbackGuard::new(&context, &registry);
+        let copier = Copier::new(&context, &registry, &bad_copies);
+        let inventories = Inventories::new(&context, &registry, &bad_copies);
+        let census = Census::new(&context, &registry, &bad_copies);
+        let open_blocks = OpenBlocks::new(&context, &registry, &bad_copies, &transactions, &copier);
+        let watches = Watches::new(&transactions, &open_blocks);
+        let rebalancer = Rebalancer::new(&context, &registry, &copier);
+        let reclaimer = part!(Reclaimer: context, registry, bad_copies, transactions, copier);
+        let news = part!(NewsHandler: context, registry, bad_copies, transactions, copier, reclaimer, inventories, open_blocks, watches);
+        let reports = Reports::new(&context, &registry, &copier, &inventories, &watches, &rollbacks, &news);
+        let checker = Checker::new(&context, &registry, &bad_copies, &inventories);
+        let forgetter = Forgetter::new(&context, &registry, &bad_copies, &open_blocks, &reclaimer);
+        let surveyor = part!(Surveyor: context, registry, bad_copies, copier, open_blocks, forgetter);
+        let admin = part!(Admin: context, registry, open_blocks, rollbacks, checker, surveyor, forgetter, rebalancer);
+
+        let host = &context.host;
+        let _passes = [
+            host.spawn(registry.clone().detect_failures()),
+            host.spawn(part!(Sweeper: context, bad_copies, transactions, copier, reclaimer, watches).run()),
+            host.spawn(part!(Repairer: context, copier, open_blocks, reclaimer).run()),
+            host.spawn(part!(Spreader: context, registry, copier).run()),
+            host.spawn(part!(RoomMaker: context, registry, copier).run()),
+            host.spawn(part!(Evacuator: context, registry, bad_copies, copier, reclaimer, rebalancer, census).run()),
+            host.spawn(part!(Compactor: context, registry, bad_copies, transactions, copier, watches, rollbacks).run()),
+            host.spawn(census.clone().run()),
         ];
-        Self { shared, _passes: passes }
+        Self { context, key, registry, bad_copies, open_blocks, watches, rollbacks, census, reports, admin, _passes }
     }
 
     /// `has_hung_up` tells whether the connection that brought the report has closed. It is asked at every tick.
@@ -139,49 +190,49 @@ impl BlockManager {
         report: Report,
         has_hung_up: impl Fn() -> bool + Send + 'static,
     ) -> Result<Orders, Refusal> {
-        self.shared.report(from, report, has_hung_up).await
+        self.reports.answer(from, report, has_hung_up).await
     }
 
     pub async fn serve(&self, from: &Identity, request: Request) -> Result<Response, Refusal> {
-        self.shared.serve(from, request).await
+        self.admin.serve(from, request).await
     }
 
     /// The datanodes of a write ticket: `copies` of them, the first on the host `near` if it can be, and then spares.
     pub fn place(&self, copies: u8, near: Option<&str>, avoid: &[NodeName]) -> Result<Vec<NodeName>, Refusal> {
-        let wish = PlacementRequest { copies, spares: self.shared.config.spares, near, avoid };
-        placement::place(&self.shared.registry.read(), &wish, &mut self.shared.rng())
+        let wish = PlacementRequest { copies, spares: self.context.config.spares, near, avoid };
+        placement::place(&self.registry.read(), &wish, &mut self.context.rng())
     }
 
     /// What a write ticket is to carry.
     pub fn history_mark(&self) -> Option<HistoryMark> {
-        self.shared.history_mark()
+        self.rollbacks.history_mark()
     }
 
     /// While there is one, users' commits are to wait.
     pub fn rollback(&self) -> Option<Rollback> {
-        self.shared.rollback()
+        self.rollbacks.rollback()
     }
 
     /// Why [`Self::place`] would refuse any block just now, if it would.
     pub fn check_takers(&self) -> Result<(), Refusal> {
-        placement::check_takers(&self.shared.registry.read())
+        placement::check_takers(&self.registry.read())
     }
 
     /// The receipt, if the datanode that it names has signed it.
     pub fn authenticate(&self, signed: &Signed<Receipt>) -> Option<Authentic> {
-        Authentic::new(&self.shared.key, signed)
+        Authentic::new(&self.key, signed)
     }
 
     /// The block as it may be committed, if enough of `receipts` count. Those of other blocks are passed over.
     /// Call it inside the sequencer, in the same change as the commit.
     pub fn judge_receipts(&self, block: BlockId, receipts: &[Authentic]) -> Option<NewBlock> {
         let of_block = receipts.iter().map(Authentic::claim).filter(|receipt| receipt.copy.block == block);
-        receipts::judge(&self.shared.registry.read(), &self.shared.bad_copies.lock(), of_block)
+        receipts::judge(&self.registry.read(), &self.bad_copies, of_block)
     }
 
     /// Those of these datanodes that are thought to be down.
     pub fn down_among(&self, datanodes: &[NodeName]) -> Vec<NodeName> {
-        let registry = self.shared.registry.read();
+        let registry = self.registry.read();
         datanodes.iter().copied().filter(|&name| !registry.is(name, |datanode| datanode.is_live())).collect()
     }
 
@@ -191,7 +242,7 @@ impl BlockManager {
         if listed.len() >= COPIES_MIN.into() {
             return Vec::new();
         }
-        let registry = self.shared.registry.read();
+        let registry = self.registry.read();
         let unaccounted = registry.all().filter(|datanode| datanode.row.written_off || !datanode.row.inventoried);
         unaccounted
             .map(|datanode| datanode.name)
@@ -201,44 +252,44 @@ impl BlockManager {
     }
 
     pub fn datanodes(&self) -> Vec<DatanodeInfo> {
-        self.shared.registry.read().describe()
+        self.registry.read().describe()
     }
 
     pub fn sick_datanodes(&self) -> Vec<(NodeName, Sickness)> {
-        self.shared.registry.read().all().filter_map(|it| Some((it.name, it.sickness()?))).collect()
+        self.registry.read().all().filter_map(|it| Some((it.name, it.sickness()?))).collect()
     }
 
     /// What is wrong with where copies go, a sentence each.
     pub fn advice_on_placement(&self) -> Vec<String> {
-        let registry = self.shared.registry.read();
+        let registry = self.registry.read();
         registry.all().filter_map(|datanode| Some(datanode.dispute()? + ".")).chain(spread::advice(&registry)).collect()
     }
 
     /// How much each open transaction has stored, by the datanodes' reports.
     pub fn uncommitted_bytes(&self) -> Vec<(TxnId, u64)> {
-        self.shared.uncommitted.lock().bytes_by_txn.iter().map(|(&txn, &bytes)| (txn, bytes)).collect()
+        self.open_blocks.bytes_by_txn()
     }
 
     pub fn space(&self) -> pactfs_types::block_manager::Space {
-        self.shared.space()
+        self.admin.space()
     }
 
     /// Whether most datanodes' reports are late. That tells of this machine or its network rather than of them.
     pub fn are_reports_late(&self) -> bool {
-        self.shared.registry.read().shared_lateness(&self.shared.config) > self.shared.config.heartbeat
+        self.registry.read().shared_lateness(&self.context.config) > self.context.config.heartbeat
     }
 
     pub fn census(&self) -> BlockCensus {
-        self.shared.census()
+        self.census.take()
     }
 
     /// A hint that [`Coordinator::has_ended`] now holds. Without it the block manager finds out a few seconds later.
     pub fn transaction_ended(&self, txn: TxnId) {
-        self.shared.end(txn);
+        self.watches.end(txn);
     }
 
     /// Tells every datanode that an aborted transaction's write tickets are void.
     pub fn revoke(&self, txn: TxnId) {
-        self.shared.watches.lock().revoke(txn);
+        self.watches.revoke(txn);
     }
 }

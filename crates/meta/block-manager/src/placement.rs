@@ -11,15 +11,13 @@
 //! This is *copyset* placement: the other copies stay in the first one's group of a few dozen hosts. So a worker writes
 //! to few datanodes, and two or three that fail together seldom share a block. Racks and free space come before groups.
 
-use std::collections::BTreeSet;
-
 use pactfs_types::config::COPIES_MIN;
 use pactfs_types::coordinator::Refusal;
 use pactfs_types::{Error, NodeName};
 use rand::Rng;
-use smallvec::SmallVec;
 
-use crate::registry::{Datanode, DatanodeTable, FailureDomain, Takers};
+use crate::registry::{Datanode, DatanodeTable, Takers};
+use crate::topology::{Breadth, Distance, FailureDomain, Sites};
 
 /// Primes above any number of datanodes, so that stepping by one of them visits every datanode once.
 const STRIDES: [usize; 8] = [100_003, 230_003, 350_003, 470_021, 590_021, 710_009, 830_003, 950_009];
@@ -32,111 +30,38 @@ pub const REPAIR_GROUP_HOSTS_MIN: usize = 4 * GROUP_HOSTS_MIN;
 /// By how much of its disk a datanode may be fuller than the mean, and still be preferred for its group.
 const UNEVENNESS_MAX: f64 = 0.05;
 
-pub type Sites = SmallVec<[FailureDomain; 8]>;
-
-/// How far a copy is from the nearest of the others.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Distance {
-    SameHost,
-    SameRack,
-    OtherRack,
-}
-
-impl Distance {
-    pub const FARTHEST_FIRST: [Self; 3] = [Self::OtherRack, Self::SameRack, Self::SameHost];
-
-    pub fn between(a: FailureDomain, b: FailureDomain) -> Self {
-        match (a.rack == b.rack, a.host == b.host) {
-            (false, _) => Self::OtherRack,
-            (true, false) => Self::SameRack,
-            (true, true) => Self::SameHost,
-        }
-    }
-
-    pub fn from(others: &[FailureDomain], site: FailureDomain) -> Self {
-        others.iter().map(|&other| Self::between(other, site)).min().unwrap_or(Self::OtherRack)
-    }
-
-    /// The farthest that a new copy can be from copies in this many racks and on this many hosts.
-    pub fn attainable(registry: &DatanodeTable, (racks, hosts): (usize, usize)) -> Self {
-        match registry.breadth() {
-            (all_racks, _) if all_racks > racks => Self::OtherRack,
-            (_, all_hosts) if all_hosts > hosts => Self::SameRack,
-            _ => Self::SameHost,
-        }
-    }
-
-    /// The farthest that a new copy is sure to be able to get from `others`.
-    pub fn attainable_from(registry: &DatanodeTable, others: &[FailureDomain]) -> Self {
-        let Breadth { racks, hosts } = Breadth::of(others);
-        Self::attainable(registry, (racks, hosts))
+/// The farthest that a new copy can be from copies in this many racks and on this many hosts.
+pub fn attainable(registry: &DatanodeTable, (racks, hosts): (usize, usize)) -> Distance {
+    match registry.breadth() {
+        (all_racks, _) if all_racks > racks => Distance::OtherRack,
+        (_, all_hosts) if all_hosts > hosts => Distance::SameRack,
+        _ => Distance::SameHost,
     }
 }
 
-/// The one failure domain that has all of something, though the cluster has others.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Confinement {
-    Machine,
-    Rack,
+/// The farthest that a new copy is sure to be able to get from `others`.
+pub fn attainable_from(registry: &DatanodeTable, others: &[FailureDomain]) -> Distance {
+    let Breadth { racks, hosts } = Breadth::of(others);
+    attainable(registry, (racks, hosts))
 }
 
-impl Confinement {
-    pub fn words(self) -> &'static str {
-        match self {
-            Self::Machine => "on one machine",
-            Self::Rack => "in one rack",
-        }
-    }
+/// What the `wanted` copies of a block should span, which is on `holders` now: as much as they do, and two at least.
+/// Datanodes that are down or full count towards what can be had, so no copy is given up in a hurry.
+pub fn breadth_goal(registry: &DatanodeTable, holders: &[NodeName], wanted: u8) -> Breadth {
+    let (now, all) = (breadth_of(registry, holders), registry.staying_breadth());
+    let goal = |now: usize, all| now.max(COPIES_MIN.into()).min(wanted.into()).min(all);
+    Breadth { racks: goal(now.racks, all.racks), hosts: goal(now.hosts, all.hosts) }
 }
 
-/// Over how many racks, and how many hosts, some sites are spread.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Breadth {
-    pub racks: usize,
-    pub hosts: usize,
+/// What no copy may be given up to fall below.
+pub fn breadth_floor(registry: &DatanodeTable, holders: &[NodeName], wanted: u8) -> Breadth {
+    let (now, goal) = (breadth_of(registry, holders), breadth_goal(registry, holders, wanted));
+    Breadth { racks: now.racks.min(goal.racks), hosts: now.hosts.min(goal.hosts) }
 }
 
-impl Breadth {
-    pub fn of(sites: &[FailureDomain]) -> Self {
-        let apart = |least| (0..sites.len()).filter(|&nth| Distance::from(&sites[..nth], sites[nth]) >= least).count();
-        Self { racks: apart(Distance::OtherRack), hosts: apart(Distance::SameRack) }
-    }
-
-    pub fn of_many(sites: impl Iterator<Item = FailureDomain> + Clone) -> Self {
-        let racks = BTreeSet::from_iter(sites.clone().map(|site| site.rack)).len();
-        Self { racks, hosts: BTreeSet::from_iter(sites.map(|site| (site.rack, site.host))).len() }
-    }
-
-    pub fn confinement(self, cluster: Self) -> Option<Confinement> {
-        let machine = (self.hosts == 1 && cluster.hosts > 1).then_some(Confinement::Machine);
-        machine.or((self.racks == 1 && cluster.racks > 1).then_some(Confinement::Rack))
-    }
-
-    /// What the `wanted` copies of a block should span, which is on `holders` now: as much as they do, and two at least.
-    /// Datanodes that are down or full count towards what can be had, so no copy is given up in a hurry.
-    pub fn goal(registry: &DatanodeTable, holders: &[NodeName], wanted: u8) -> Self {
-        let (now, all) = (Self::of_holders(registry, holders), registry.staying_breadth());
-        let goal = |now: usize, all| now.max(COPIES_MIN.into()).min(wanted.into()).min(all);
-        Self { racks: goal(now.racks, all.racks), hosts: goal(now.hosts, all.hosts) }
-    }
-
-    /// What no copy may be given up to fall below.
-    pub fn floor(registry: &DatanodeTable, holders: &[NodeName], wanted: u8) -> Self {
-        let (now, goal) = (Self::of_holders(registry, holders), Self::goal(registry, holders, wanted));
-        Self { racks: now.racks.min(goal.racks), hosts: now.hosts.min(goal.hosts) }
-    }
-
-    pub fn of_holders(registry: &DatanodeTable, holders: &[NodeName]) -> Self {
-        let holders = holders.iter().filter_map(|&name| registry.get(name)).filter(|it| !it.row.written_off);
-        Self::of(&holders.map(|datanode| datanode.site).collect::<Sites>())
-    }
-
-    /// How far from the others a new copy must be to bring this nearer to `goal`. `None` if it is there.
-    pub fn lack(self, goal: Self) -> Option<Distance> {
-        (self.hosts < goal.hosts)
-            .then_some(Distance::SameRack)
-            .or((self.racks < goal.racks).then_some(Distance::OtherRack))
-    }
+pub fn breadth_of(registry: &DatanodeTable, holders: &[NodeName]) -> Breadth {
+    let holders = holders.iter().filter_map(|&name| registry.get(name)).filter(|it| !it.row.written_off);
+    Breadth::of(&holders.map(|datanode| datanode.site).collect::<Sites>())
 }
 
 pub struct PlacementRequest<'a> {
@@ -162,7 +87,7 @@ pub fn place(registry: &DatanodeTable, wish: &PlacementRequest, rng: &mut impl R
         }
         let unused = |datanode: &Datanode| !chosen.contains(&datanode.name);
         let welcome = |it: &Datanode| unused(it) && it.sickness().is_none() && !wish.avoid.contains(&it.name);
-        let attainable = Distance::attainable_from(registry, &sites);
+        let attainable = attainable_from(registry, &sites);
         let distances = Distance::FARTHEST_FIRST;
         let far = |least, datanode: &Datanode| Distance::from(&sites, datanode.site) >= least;
         let near = wish.near.filter(|_| chosen.is_empty()).map(FailureDomain::id_of);
@@ -237,7 +162,7 @@ pub fn surplus(
     relieving: Option<NodeName>,
 ) -> Option<NodeName> {
     let stays = |name| registry.get(name).filter(|datanode| datanode.is_trusted() && datanode.stays());
-    let floor = Breadth::floor(registry, holders, wanted);
+    let floor = breadth_floor(registry, holders, wanted);
     let merit = |&leaver: &NodeName| {
         let rest: Sites =
             holders.iter().filter(|&&name| name != leaver).filter_map(|&name| Some(stays(name)?.site)).collect();
@@ -253,7 +178,7 @@ pub fn surplus(
 
 #[cfg(test)]
 mod tests {
-    use std::collections::BTreeMap;
+    use std::collections::{BTreeMap, BTreeSet};
 
     use pactfs_types::ErrorKind;
     use rand::SeedableRng;
@@ -274,7 +199,7 @@ mod tests {
     }
 
     fn spread(registry: &DatanodeTable, datanodes: &[NodeName]) -> (usize, usize) {
-        let Breadth { racks, hosts } = Breadth::of_holders(registry, datanodes);
+        let Breadth { racks, hosts } = breadth_of(registry, datanodes);
         (racks, hosts)
     }
 

@@ -3,76 +3,15 @@
 //! A receipt says that a copy was on a disk once. It counts only while nothing has happened since to doubt that: the
 //! datanode has not restarted, is still in service, and has not reported the copy lost.
 
-use std::collections::BTreeSet;
-
-use pactfs_namespace::{Draft, Key, NewBlock, ReadView, Table};
+use pactfs_namespace::NewBlock;
 use pactfs_types::config::{BLOCK_BYTES_MAX, COPIES_MAX};
 use pactfs_types::ticket::{self, Receipt, Signed};
-use pactfs_types::{BlockId, CopyId, NodeName};
 use smallvec::SmallVec;
 
-use crate::placement::Distance;
+use crate::bad_copies::BadCopies;
+use crate::placement::attainable;
 use crate::registry::{Datanode, DatanodeTable};
-
-/// Copies known to be bad that the blocks' rows cannot speak for.
-#[derive(Default)]
-pub struct BadCopies {
-    /// Lost while their transactions were open, so that receipts for them may still be presented. Each is also a row,
-    /// for the next coordinator, until its transaction ends. Changed only inside the sequencer.
-    /// A rotten copy is here too, for as long as it is that, so that no restart forgets it.
-    pub uncommitted: BTreeSet<(CopyId, NodeName)>,
-    /// Corrupt copies of committed blocks. Each is kept until another has been read whole, since most of its chunks are
-    /// good and may be the last. The row lists it, unless it was found corrupt while its datanode was written off.
-    pub rotten: BTreeSet<(CopyId, NodeName)>,
-}
-
-impl BadCopies {
-    pub fn load(view: ReadView) -> Self {
-        let uncommitted: BTreeSet<_> =
-            view.rows(Key::new(Table::Lost).all()).map(|(key, _)| key.parts().take()).collect();
-        // No commit lists a copy that was lost before it.
-        let is_listed =
-            |&(copy, name): &(CopyId, NodeName)| view.block(copy.block).is_some_and(|it| it.lists(name, copy.nonce));
-        Self { rotten: uncommitted.iter().copied().filter(is_listed).collect(), uncommitted }
-    }
-
-    pub fn void_receipt(&mut self, draft: &mut Draft, loss: (CopyId, NodeName)) {
-        self.uncommitted.insert(loss);
-        draft.set(Key::new(Table::Lost).with(loss), &());
-    }
-
-    pub fn keep_corrupt(&mut self, draft: &mut Draft, copy: (CopyId, NodeName)) {
-        if self.rotten.insert(copy) {
-            self.void_receipt(draft, copy);
-        }
-    }
-
-    /// The copy's transaction has ended.
-    pub fn forget(&mut self, draft: &mut Draft, loss: (CopyId, NodeName)) {
-        if !self.rotten.contains(&loss) {
-            self.uncommitted.remove(&loss);
-            draft.remove(Key::new(Table::Lost).with(loss));
-        }
-    }
-
-    pub fn rotten_of(&self, block: BlockId) -> Vec<(CopyId, NodeName)> {
-        let from_block = self.rotten.range((CopyId { block, nonce: 0 }, NodeName::MIN)..);
-        from_block.take_while(|(copy, _)| copy.block == block).copied().collect()
-    }
-
-    /// The next few blocks that have a corrupt copy.
-    pub fn rotten_blocks(&self, after: Option<BlockId>, limit: usize) -> Vec<BlockId> {
-        let copies = self.rotten.range((CopyId { block: after.unwrap_or_default(), nonce: 0 }, NodeName::MIN)..);
-        let mut last = after;
-        copies.map(|(copy, _)| copy.block).filter(|&block| last.replace(block) != Some(block)).take(limit).collect()
-    }
-
-    /// The datanodes among `copies` whose copy of `block` is not known to be corrupt.
-    pub fn intact(&self, block: BlockId, copies: &[(NodeName, u32)]) -> SmallVec<[NodeName; 4]> {
-        let intact = copies.iter().filter(|&&(name, nonce)| !self.rotten.contains(&(CopyId { block, nonce }, name)));
-        intact.map(|&(name, _)| name).collect()
-    }
-}
+use crate::topology::Distance;
 
 /// A receipt whose signature has been checked, which is done before the sequencer needs it.
 pub struct Authentic(Receipt);
@@ -98,7 +37,7 @@ pub fn judge<'a>(
         let Some(datanode) = registry.get(receipt.datanode) else { continue };
         // A copy on a datanode that is being emptied is never listed, or the emptying could miss it.
         let is_leaving = datanode.row.draining || datanode.row.written_off;
-        let is_void = bad_copies.uncommitted.contains(&(receipt.copy, receipt.datanode));
+        let is_void = bad_copies.is_void((receipt.copy, receipt.datanode));
         if datanode.row.incarnation == receipt.incarnation && !is_leaving && !is_void {
             standing.retain(|(earlier, _)| earlier.datanode != receipt.datanode);
             standing.push((receipt, datanode));
@@ -115,7 +54,7 @@ pub fn judge<'a>(
     let live = &standing[..standing.partition_point(|(_, datanode)| datanode.is_live())];
     let ((_, anchor), others) = live.split_first()?;
     let farthest = others.iter().map(|(_, other)| Distance::between(anchor.site, other.site)).max()?;
-    (farthest >= Distance::attainable(registry, (1, 1))).then(|| NewBlock {
+    (farthest >= attainable(registry, (1, 1))).then(|| NewBlock {
         index: first.copy.block.index,
         bytes: first.bytes,
         checksum: first.checksum,
@@ -125,8 +64,8 @@ pub fn judge<'a>(
 
 #[cfg(test)]
 mod tests {
-    use pactfs_types::Incarnation;
     use pactfs_types::checksum::BlockSum;
+    use pactfs_types::{BlockId, CopyId, Incarnation};
 
     use super::*;
     use crate::registry::Presence;
@@ -187,9 +126,9 @@ mod tests {
 
     #[test]
     fn a_lost_copy_does_not_count_but_one_made_again_does() {
-        let (registry, mut bad_copies) = (DatanodeTable::of("a@r/h b@r/h"), BadCopies::default());
+        let registry = DatanodeTable::of("a@r/h b@r/h");
         let lost = receipt("b");
-        bad_copies.uncommitted.insert((lost.copy, lost.datanode));
+        let bad_copies = BadCopies::with_void((lost.copy, lost.datanode));
         assert_eq!(listed(&registry, &bad_copies, &[receipt("a"), lost.clone()]), "");
         let again = Receipt { copy: CopyId { nonce: 6, ..lost.copy }, ..lost.clone() };
         assert_eq!(listed(&registry, &bad_copies, &[receipt("a"), again, lost]), "a b");

@@ -11,8 +11,8 @@
 //! is allowed more silence while most of them are late, so neither does one that is only slow.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::hash::BuildHasher;
 use std::ops::RangeInclusive;
+use std::sync::Arc;
 use std::time::Duration;
 
 use pactfs_namespace::{Draft, Key, ReadView, Table};
@@ -21,12 +21,13 @@ use pactfs_types::config::DEFAULT_RACK;
 use pactfs_types::coordinator::Refusal;
 use pactfs_types::datanode::{DatanodeInfo, PART_BYTES, Sickness};
 use pactfs_types::{Incarnation, NodeName};
-use rustc_hash::FxBuildHasher;
+use parking_lot::{Mutex, RwLock, RwLockReadGuard, RwLockWriteGuard};
 use serde::{Deserialize, Serialize};
 
-use crate::Config;
+use crate::config::Config;
+use crate::context::Context;
 use crate::health::{HealthVerdict, Medians};
-use crate::placement::{Breadth, Confinement};
+use crate::topology::{Breadth, Confinement, FailureDomain};
 
 /// A datanode may be silent for so many times the lateness that most share, on top of the usual limit.
 const LATENESS_MARGIN: u32 = 4;
@@ -69,19 +70,6 @@ pub enum Presence {
 
 /// A logical clock, which each survey advances in order to tell what came before it from what came after.
 pub type SurveyMark = u64;
-
-/// A host and its rack, in a form that is quick to compare.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct FailureDomain {
-    pub rack: u64,
-    pub host: u64,
-}
-
-impl FailureDomain {
-    pub fn id_of(name: &str) -> u64 {
-        FxBuildHasher.hash_one(name)
-    }
-}
 
 /// What a datanode last said of itself.
 #[derive(Clone, Copy, Debug)]
@@ -236,6 +224,51 @@ impl Datanode {
 
     fn takes_copies(&self, block_bytes: u32) -> bool {
         self.is_in_service() && !self.hangs() && self.has_room(block_bytes) && self.disputed_rack().is_none()
+    }
+}
+
+/// The table of datanodes, and the failure detector that keeps it true.
+///
+/// Its lock is never held across a wait. It may be held while another part is called, unless that part takes it too.
+pub struct Registry {
+    context: Arc<Context>,
+    table: RwLock<DatanodeTable>,
+    /// For each datanode, whether the connection that brought its last report has closed.
+    hangups: Mutex<BTreeMap<NodeName, Box<dyn Fn() -> bool + Send>>>,
+}
+
+impl Registry {
+    pub fn load(context: &Arc<Context>) -> Arc<Self> {
+        let table = RwLock::new(DatanodeTable::load(context.view(), context.layout.block_bytes));
+        Arc::new(Self { context: context.clone(), table, hangups: Mutex::default() })
+    }
+
+    pub fn read(&self) -> RwLockReadGuard<'_, DatanodeTable> {
+        self.table.read()
+    }
+
+    pub fn write(&self) -> RwLockWriteGuard<'_, DatanodeTable> {
+        self.table.write()
+    }
+
+    pub fn watch_connection(&self, name: NodeName, has_hung_up: impl Fn() -> bool + Send + 'static) {
+        self.hangups.lock().insert(name, Box::new(has_hung_up));
+    }
+
+    pub fn unwatch_connection(&self, name: NodeName) {
+        self.hangups.lock().remove(&name);
+    }
+
+    /// Connections are polled here because a task for each report cost nearly a third of a heartbeat.
+    pub async fn detect_failures(self: Arc<Self>) {
+        loop {
+            self.context.tick().await;
+            let mut registry = self.write();
+            registry.tick(&self.context.config);
+            self.hangups.lock().retain(|&name, has_hung_up| {
+                has_hung_up().then(|| registry.mark_down(name, "its connection closed")).is_none()
+            });
+        }
     }
 }
 

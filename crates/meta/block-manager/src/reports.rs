@@ -9,26 +9,28 @@
 //! But it is answered only once the reign is confirmed. A deposed coordinator keeps its datanodes waiting, which is what
 //! makes them look for its successor.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use pactfs_namespace::Draft;
-use pactfs_types::block_manager::{
-    ITEMS_MAX, Location, News, Orders, Probe, Report, ReportSequence, Source, StoredCopy, Verdict,
-};
+use pactfs_types::block_manager::{ITEMS_MAX, Location, News, Orders, Probe, Report, ReportSequence, Verdict};
 use pactfs_types::coordinator::Refusal;
 use pactfs_types::history::MARKS_MAX;
-use pactfs_types::ticket::Receipt;
 use pactfs_types::{CopyId, Error, Identity, Incarnation, NodeName, Position, Role};
+use parking_lot::Mutex;
 
-use crate::compaction::Gatherings;
-use crate::registry::{Datanode, DatanodeRow, Gauges, SurveyMark};
-use crate::shared::Shared;
+use crate::context::Context;
+use crate::copier::Copier;
+use crate::inventory::Inventories;
+use crate::news::NewsHandler;
+use crate::registry::{Datanode, DatanodeRow, Gauges, Registry, SurveyMark};
+use crate::rollback::RollbackGuard;
+use crate::watches::Watches;
 
 pub const LOCATION_BYTES_MAX: usize = 1024;
 
 /// Locked for as long as one report is in hand.
 #[derive(Default)]
-pub struct ReportState {
+struct ReportState {
     cue: u64,
     /// The mark at which `cue` was drawn. A report that quotes it was written later.
     sequence_drawn_in: SurveyMark,
@@ -47,23 +49,55 @@ pub struct ReportState {
 }
 
 /// While this lives, the datanode's silence is not counted.
-struct HeldTicket<'a>(&'a Shared, NodeName);
+struct HeldTicket<'a>(&'a Registry, NodeName);
 
 impl<'a> HeldTicket<'a> {
-    fn take(shared: &'a Shared, name: NodeName) -> Self {
-        shared.registry.write().set_report_in_hand(name, true);
-        Self(shared, name)
+    fn take(registry: &'a Registry, name: NodeName) -> Self {
+        registry.write().set_report_in_hand(name, true);
+        Self(registry, name)
     }
 }
 
 impl Drop for HeldTicket<'_> {
     fn drop(&mut self) {
-        self.0.registry.write().set_report_in_hand(self.1, false);
+        self.0.write().set_report_in_hand(self.1, false);
     }
 }
 
-impl Shared {
-    pub async fn report(
+pub struct Reports {
+    context: Arc<Context>,
+    registry: Arc<Registry>,
+    copier: Arc<Copier>,
+    inventories: Arc<Inventories>,
+    watches: Arc<Watches>,
+    rollbacks: Arc<RollbackGuard>,
+    news: Arc<NewsHandler>,
+    states: Mutex<BTreeMap<NodeName, Arc<tokio::sync::Mutex<ReportState>>>>,
+}
+
+impl Reports {
+    pub fn new(
+        context: &Arc<Context>,
+        registry: &Arc<Registry>,
+        copier: &Arc<Copier>,
+        inventories: &Arc<Inventories>,
+        watches: &Arc<Watches>,
+        rollbacks: &Arc<RollbackGuard>,
+        news: &Arc<NewsHandler>,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            context: context.clone(),
+            registry: registry.clone(),
+            copier: copier.clone(),
+            inventories: inventories.clone(),
+            watches: watches.clone(),
+            rollbacks: rollbacks.clone(),
+            news: news.clone(),
+            states: Mutex::default(),
+        })
+    }
+
+    pub async fn answer(
         self: &Arc<Self>,
         from: &Identity,
         report: Report,
@@ -72,51 +106,51 @@ impl Shared {
         let name = self.admit(from, &report)?;
         let dialogue = self.states.lock().entry(name).or_default().clone();
         let mut dialogue = dialogue.lock().await;
-        let is_ahead = self.hear_marks(name, &report.marks).await?;
-        let is_outranked = report.reign > self.reign;
+        let is_ahead = self.rollbacks.hear_marks(name, &report.marks).await?;
+        let is_outranked = report.reign > self.context.reign;
         if is_outranked {
             // Either we are deposed, or that reign was in a history that has been left, perhaps before it gave any mark.
-            self.coordinator.confirm().await?;
+            self.context.coordinator.confirm().await?;
         }
-        let (is_rolled_back, is_pending) = (is_ahead || is_outranked, self.rollback().is_some());
+        let (is_rolled_back, is_pending) = (is_ahead || is_outranked, self.rollbacks.rollback().is_some());
         if is_pending != dialogue.rollback_was_pending || is_ahead && !dialogue.was_ahead {
             // Its disk is not what the rows say, or it awaits verdicts that were withheld. So it begins as if it were new.
             dialogue.cue += 1;
             dialogue.row_in_doubt = true;
         }
         (dialogue.rollback_was_pending, dialogue.was_ahead) = (is_pending, is_ahead);
-        if report.sequence != Some(ReportSequence { reign: self.reign, number: dialogue.cue }) {
+        if report.sequence != Some(ReportSequence { reign: self.context.reign, number: dialogue.cue }) {
             // The last orders may never have arrived.
-            self.fetches.lock().abandon_all_on(name);
-            self.inventories.lock().entry(name).and_modify(|inventory| inventory.abandon_slice());
+            self.copier.abandon_all_on(name);
+            self.inventories.abandon_slice(name);
             return Ok(Orders { is_rolled_back, ..self.no_orders(&dialogue) });
         }
         dialogue.cue += 1;
         let written_in = std::mem::replace(&mut dialogue.sequence_drawn_in, self.registry.read().mark());
-        self.hangups.lock().remove(&name);
+        self.registry.unwatch_connection(name);
 
         let gauges = Gauges::of(&report);
         let Report { incarnation, location, news, .. } = report;
         self.register(&mut dialogue, name, incarnation, location, gauges).await?;
         if is_pending {
-            self.note_telling(name);
+            self.rollbacks.note_telling(name);
         }
-        let _in_hand = HeldTicket::take(self, name);
-        self.hangups.lock().insert(name, Box::new(has_hung_up));
+        let _in_hand = HeldTicket::take(&self.registry, name);
+        self.registry.watch_connection(name, has_hung_up);
 
         let (is_idle, has_more) = (news.stored.is_empty() && news.deleted.is_empty(), news.has_more);
-        let probed = news.probed.filter(|probe| probe.reign == self.reign);
-        dialogue.has_fetched = news.stored.iter().any(|it| self.fetches.lock().targets(it.copy.block).contains(&name));
+        let probed = news.probed.filter(|probe| probe.reign == self.context.reign);
+        dialogue.has_fetched = news.stored.iter().any(|it| self.copier.is_fetching(name, it.copy.block));
         let news = Arc::new(news);
-        let verdicts = self.hear(name, incarnation, news.clone()).await?;
+        let verdicts = self.news.hear(name, incarnation, news.clone()).await?;
         if !has_more {
             let mut registry = self.registry.write();
             registry.told_all(name, written_in);
             probed.into_iter().for_each(|probe| registry.probed(name, probe.mark));
         }
-        self.coordinator.confirm().await?;
+        self.context.coordinator.confirm().await?;
         let mut orders = self.orders(&mut dialogue, name, verdicts, is_idle).await;
-        self.guard_orders(&news.stored, &mut orders);
+        self.rollbacks.guard_orders(&news.stored, &mut orders);
         Ok(Orders { is_rolled_back, ..orders })
     }
 
@@ -124,8 +158,8 @@ impl Shared {
         if from.role != Role::Datanode {
             return Err(Error::denied("only a datanode may report"));
         }
-        if let Some(other) = report.filesystem.filter(|&filesystem| filesystem != self.filesystem) {
-            let ours = self.filesystem;
+        if let Some(other) = report.filesystem.filter(|&filesystem| filesystem != self.context.filesystem) {
+            let ours = self.context.filesystem;
             return Err(Error::invalid(format!(
                 "this data folder belongs to filesystem {other}, and the namenodes hold {ours}; \
                  restore the namenodes' disks, or start the datanode on an empty folder"
@@ -170,103 +204,42 @@ impl Shared {
             registry.mark_down(name, "it has restarted");
         }
         dialogue.row_in_doubt = true;
-        self.sequence(move |shared, draft| {
-            tracing::info!(datanode = %name, addr = location.addr, "datanode has joined; taking its inventory");
-            let mut registry = shared.registry.write();
-            let draining = registry.is(name, |datanode| datanode.row.draining);
-            // One that was forgotten may not have been wiped.
-            let has_unlisted = registry.get(name).map_or(gauges.used_bytes > 0, |datanode| datanode.row.has_unlisted);
-            let rack = registry.rack_of(name, &location);
-            registry.set_rack(draft, &location.host, &rack);
-            let (claim, location) = (location.rack, Location { rack, ..location });
-            let row =
-                DatanodeRow { location, incarnation, inventoried: false, draining, written_off: false, has_unlisted };
-            registry.write_row(draft, name, row);
-            registry.claims(name, claim);
-            registry.heard(name, gauges);
-            registry.get(name).and_then(Datanode::dispute).inspect(|dispute| tracing::warn!("{dispute}"));
-        })
-        .await?;
+        self.context
+            .sequence(self, move |this, draft| {
+                tracing::info!(datanode = %name, addr = location.addr, "datanode has joined; taking its inventory");
+                let mut registry = this.registry.write();
+                let draining = registry.is(name, |datanode| datanode.row.draining);
+                // One that was forgotten may not have been wiped.
+                let has_unlisted =
+                    registry.get(name).map_or(gauges.used_bytes > 0, |datanode| datanode.row.has_unlisted);
+                let rack = registry.rack_of(name, &location);
+                registry.set_rack(draft, &location.host, &rack);
+                let (claim, location) = (location.rack, Location { rack, ..location });
+                let row = DatanodeRow {
+                    location,
+                    incarnation,
+                    inventoried: false,
+                    draining,
+                    written_off: false,
+                    has_unlisted,
+                };
+                registry.write_row(draft, name, row);
+                registry.claims(name, claim);
+                registry.heard(name, gauges);
+                registry.get(name).and_then(Datanode::dispute).inspect(|dispute| tracing::warn!("{dispute}"));
+            })
+            .await?;
         // Every commit that counted on the earlier incarnation is decided now, so the inventory will list its copies.
-        self.inventories.lock().entry(name).and_modify(|inventory| inventory.start_over());
+        self.inventories.start_over(name);
         dialogue.row_in_doubt = false;
         Ok(())
     }
 
-    /// Acts on a report's news, and returns the verdicts on its stored copies.
-    async fn hear(
-        self: &Arc<Self>,
-        name: NodeName,
-        incarnation: Incarnation,
-        news: Arc<News>,
-    ) -> Result<Vec<Verdict>, Refusal> {
-        let harmless: Vec<_> = news.stored.iter().map(|stored| self.harmless_verdict(name, stored.copy)).collect();
-        let rows_stand = news.deleted.is_empty() && news.missing.is_empty() && news.corrupt.is_empty();
-        let verdicts = match harmless.iter().copied().collect::<Option<Vec<_>>>() {
-            Some(verdicts) if rows_stand => verdicts,
-            _ => {
-                let news = news.clone();
-                self.sequence(move |shared, draft| shared.record(draft, name, &news, &harmless)).await?
-            }
-        };
-
-        let open = news.stored.iter().zip(&verdicts).filter(|(_, verdict)| **verdict == Verdict::Open);
-        self.note_open(name, incarnation, open.map(|(&stored, _)| stored).collect());
-        self.inventories.lock().entry(name).and_modify(|inventory| inventory.note_corrupt(&news.corrupt));
-        self.note_fetches(name, &news);
-        let settles_rot = |copy: &CopyId| !self.bad_copies.lock().rotten_of(copy.block).is_empty();
-        let whole =
-            Vec::from_iter(news.fetched.iter().copied().filter(|it| settles_rot(it) && !news.corrupt.contains(it)));
-        if !whole.is_empty() {
-            self.sequence(move |shared, draft| whole.into_iter().for_each(|it| shared.note_whole(draft, name, it)))
-                .await?;
-        }
-        if let Some(checked) = news.checked {
-            self.note_checked(name, checked).await?;
-        }
-        Ok(verdicts)
-    }
-
-    fn note_fetches(&self, name: NodeName, news: &News) {
-        let (mut fetches, now) = (self.fetches.lock(), self.host.now());
-        news.unfetched.iter().for_each(|&block| fetches.fail(block, name, now + self.config.fetch_retry));
-        news.stored.iter().for_each(|it| _ = fetches.end(it.copy.block, name));
-        let renew = |it: &mut Source| *it = self.source(name, it.ticket.claim.block, it.block_bytes, it.addrs.clone());
-        news.fetching.iter().for_each(|&block| fetches.prolong(block, name, now, &self.config, renew));
-    }
-
-    /// Notes copies that are told to wait for their transactions. A datanode's report is as good as its receipt.
-    fn note_open(&self, datanode: NodeName, incarnation: Incarnation, open: Vec<StoredCopy>) {
-        let (now, mark) = (self.host.now(), self.registry.read().mark());
-        for &StoredCopy { copy, bytes, checksum } in &open {
-            let receipt = Receipt { copy, bytes, checksum, datanode, incarnation };
-            if Gatherings::owns(copy.block.txn) {
-                self.gatherings.lock().note(receipt);
-            } else {
-                self.uncommitted.lock().note(receipt, now, mark);
-            }
-        }
-        // Last, since it forgets what was just noted if the transaction has ended meanwhile.
-        self.watch(datanode, open.iter().map(|stored| stored.copy.block.txn).collect());
-    }
-
-    fn record(&self, draft: &mut Draft, name: NodeName, news: &News, harmless: &[Option<Verdict>]) -> Vec<Verdict> {
-        // Bad copies come first, so that no copy is given up for one of them; and deletions last, so that a doomed copy is
-        // still known as such to the rest of the report.
-        news.missing.iter().for_each(|&copy| self.note_missing(draft, name, copy));
-        news.corrupt.iter().for_each(|&copy| self.note_corrupt(draft, name, copy));
-        let stored = news.stored.iter().zip(harmless);
-        let verdicts =
-            stored.map(|(&it, harmless)| harmless.unwrap_or_else(|| self.verdict(draft, name, it))).collect();
-        news.deleted.iter().for_each(|&copy| draft.clear_doomed(name, copy));
-        verdicts
-    }
-
     fn no_orders(&self, dialogue: &ReportState) -> Orders {
         Orders::unheard(
-            ReportSequence { reign: self.reign, number: dialogue.cue },
-            self.filesystem,
-            self.coordinator.now_ms(),
+            ReportSequence { reign: self.context.reign, number: dialogue.cue },
+            self.context.filesystem,
+            self.context.coordinator.now_ms(),
         )
     }
 
@@ -279,27 +252,23 @@ impl Shared {
     ) -> Orders {
         let can_delete = !self.registry.read().is(name, Datanode::is_read_only);
         let delete = if can_delete { self.doomed(dialogue, name) } else { Vec::new() };
-        let check = self.next_check(name, dialogue.joined_settled).await;
-        let (ended, revoked) = {
-            let mut watches = self.watches.lock();
-            (watches.take_ended(name), watches.revoked_since(&mut dialogue.revocations_told))
-        };
-        let (fetch, is_repairing) = {
-            let mut fetches = self.fetches.lock();
-            (fetches.take_orders(name), fetches.is_busy(name) || dialogue.has_fetched)
-        };
+        let check = self.inventories.next_check(name, dialogue.joined_settled).await;
+        let (ended, revoked) =
+            (self.watches.take_ended(name), self.watches.revoked_since(&mut dialogue.revocations_told));
+        let (fetch, is_fetching) = self.copier.take_orders(name);
+        let is_repairing = is_fetching || dialogue.has_fetched;
         let more_to_come = is_repairing || delete.len() == ITEMS_MAX || ended.len() == ITEMS_MAX;
-        let heartbeat_ms = (self.config.heartbeat.as_millis() as u32).max(1);
+        let heartbeat_ms = (self.context.config.heartbeat.as_millis() as u32).max(1);
         let pause_ms = if more_to_come {
-            heartbeat_ms.min(self.config.tick.as_millis() as u32)
+            heartbeat_ms.min(self.context.config.tick.as_millis() as u32)
         } else if is_idle {
             // Most of a heartbeat's cost is waking a thread for it, so idle datanodes are told to come together.
-            heartbeat_ms - (self.coordinator.now_ms() % u64::from(heartbeat_ms)) as u32
+            heartbeat_ms - (self.context.coordinator.now_ms() % u64::from(heartbeat_ms)) as u32
         } else {
             heartbeat_ms
         };
         let is_sick = self.registry.read().is(name, |datanode| datanode.sickness().is_some());
-        let probe = self.registry.read().due_probe(name).map(|mark| Probe { reign: self.reign, mark });
+        let probe = self.registry.read().due_probe(name).map(|mark| Probe { reign: self.context.reign, mark });
         Orders {
             heard: true,
             pause_ms,
@@ -317,11 +286,11 @@ impl Shared {
 
     /// Copies that decided rows have doomed.
     fn doomed(&self, dialogue: &mut ReportState, name: NodeName) -> Vec<CopyId> {
-        let applied = self.store.applied();
+        let applied = self.context.store.applied();
         if dialogue.nothing_doomed_at == Some(applied) {
             return Vec::new();
         }
-        let doomed: Vec<_> = self.view().doomed_on(name, None).take(ITEMS_MAX).collect();
+        let doomed: Vec<_> = self.context.view().doomed_on(name, None).take(ITEMS_MAX).collect();
         dialogue.nothing_doomed_at = doomed.is_empty().then_some(applied);
         doomed
     }

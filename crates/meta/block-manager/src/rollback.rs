@@ -19,9 +19,11 @@ use pactfs_types::block_manager::{Orders, StoredCopy, Verdict};
 use pactfs_types::coordinator::Refusal;
 use pactfs_types::history::{HistoryMark, Rollback, RollbackLoss};
 use pactfs_types::{BlockId, NodeName, Position};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use crate::shared::Shared;
+use crate::context::Context;
+use crate::registry::Registry;
 
 /// At 64 MiB a block, this is 128 TiB.
 const COUNTED_BLOCKS_MAX: usize = 1 << 21;
@@ -46,7 +48,7 @@ impl RollbackRow {
 }
 
 #[derive(Default)]
-pub struct Rollbacks {
+struct Rollbacks {
     /// A copy of the decided row, so that commits need not read it.
     row: RollbackRow,
     took_over_at: Position,
@@ -57,13 +59,19 @@ pub struct Rollbacks {
     telling: BTreeSet<NodeName>,
 }
 
-impl Rollbacks {
-    pub fn load(view: ReadView, took_over_at: Position) -> Self {
-        Self { row: RollbackRow::read(view), took_over_at, ..Self::default() }
-    }
+pub struct RollbackGuard {
+    context: Arc<Context>,
+    registry: Arc<Registry>,
+    rollbacks: Mutex<Rollbacks>,
 }
 
-impl Shared {
+impl RollbackGuard {
+    pub fn new(context: &Arc<Context>, registry: &Arc<Registry>) -> Arc<Self> {
+        let (row, took_over_at) = (RollbackRow::read(context.view()), context.store.applied());
+        let rollbacks = Rollbacks { row, took_over_at, ..Rollbacks::default() };
+        Arc::new(Self { context: context.clone(), registry: registry.clone(), rollbacks: Mutex::new(rollbacks) })
+    }
+
     pub fn rollback(&self) -> Option<Rollback> {
         self.rollbacks.lock().row.pending
     }
@@ -71,13 +79,13 @@ impl Shared {
     /// For datanodes to keep. There is none while a rollback is pending.
     pub fn history_mark(&self) -> Option<HistoryMark> {
         let RollbackRow { generation, pending: None } = self.rollbacks.lock().row else { return None };
-        let wall_clock_s = self.host.wall_clock().as_secs();
-        Some(HistoryMark { generation, batch: self.coordinator.last_batch()?, wall_clock_s })
+        let wall_clock_s = self.context.host.wall_clock().as_secs();
+        Some(HistoryMark { generation, batch: self.context.coordinator.last_batch()?, wall_clock_s })
     }
 
     fn reread_rollback(&self) -> RollbackRow {
         let mut rollbacks = self.rollbacks.lock();
-        rollbacks.row = RollbackRow::read(self.view());
+        rollbacks.row = RollbackRow::read(self.context.view());
         if rollbacks.row.pending.is_none() {
             (rollbacks.unnamed, rollbacks.telling) = Default::default();
         }
@@ -92,11 +100,11 @@ impl Shared {
         }
         let mut lacks_any = false;
         for &newest in marks {
-            if self.coordinator.holds(newest.batch).await {
+            if self.context.coordinator.holds(newest.batch).await {
                 continue;
             }
             // A deposed coordinator lacks its successor's commits.
-            self.coordinator.confirm().await?;
+            self.context.coordinator.confirm().await?;
             lacks_any = true;
             if self.reread_rollback().is_behind(newest) {
                 self.record_rollback(witness, newest).await?;
@@ -106,16 +114,17 @@ impl Shared {
     }
 
     async fn record_rollback(self: &Arc<Self>, witness: NodeName, newest: HistoryMark) -> Result<(), Refusal> {
-        self.sequence(move |shared, draft| {
-            let row = RollbackRow::read(draft.view());
-            if row.is_behind(newest) {
-                let resumed_at = row.pending.map_or_else(|| shared.rollbacks.lock().took_over_at, |it| it.resumed_at);
-                let rollback = Rollback { newest, witness, resumed_at };
-                tracing::error!("{}", rollback.advice());
-                draft.set(Key::new(Table::Rollback), &RollbackRow { pending: Some(rollback), ..row });
-            }
-        })
-        .await?;
+        self.context
+            .sequence(self, move |this, draft| {
+                let row = RollbackRow::read(draft.view());
+                if row.is_behind(newest) {
+                    let resumed_at = row.pending.map_or_else(|| this.rollbacks.lock().took_over_at, |it| it.resumed_at);
+                    let rollback = Rollback { newest, witness, resumed_at };
+                    tracing::error!("{}", rollback.advice());
+                    draft.set(Key::new(Table::Rollback), &RollbackRow { pending: Some(rollback), ..row });
+                }
+            })
+            .await?;
         self.reread_rollback();
         Ok(())
     }
@@ -151,7 +160,7 @@ impl Shared {
     }
 
     fn count_unnamed(&self, stored: &[StoredCopy]) {
-        let unnamed = Vec::from_iter(stored.iter().filter(|it| self.view().block(it.copy.block).is_none()));
+        let unnamed = Vec::from_iter(stored.iter().filter(|it| self.context.view().block(it.copy.block).is_none()));
         let mut rollbacks = self.rollbacks.lock();
         let room = COUNTED_BLOCKS_MAX - rollbacks.unnamed.len();
         rollbacks.unnamed.extend(unnamed.into_iter().take(room).map(|it| (it.copy.block, it.bytes)));
@@ -179,15 +188,16 @@ impl Shared {
 
     /// Does nothing if the rollback that the caller saw, whose newest mark was of `generation`, is accepted already.
     pub async fn accept_rollback(self: &Arc<Self>, generation: u32) -> Result<(), Refusal> {
-        self.sequence(move |_, draft| {
-            let row = RollbackRow::read(draft.view());
-            if let Some(Rollback { newest, .. }) = row.pending.filter(|_| generation >= row.generation) {
-                tracing::warn!(through = %newest.batch.position, "an administrator has accepted the rollback");
-                let accepted = RollbackRow { generation: newest.generation.saturating_add(1), pending: None };
-                draft.set(Key::new(Table::Rollback), &accepted);
-            }
-        })
-        .await?;
+        self.context
+            .sequence(self, move |_, draft| {
+                let row = RollbackRow::read(draft.view());
+                if let Some(Rollback { newest, .. }) = row.pending.filter(|_| generation >= row.generation) {
+                    tracing::warn!(through = %newest.batch.position, "an administrator has accepted the rollback");
+                    let accepted = RollbackRow { generation: newest.generation.saturating_add(1), pending: None };
+                    draft.set(Key::new(Table::Rollback), &accepted);
+                }
+            })
+            .await?;
         self.reread_rollback();
         Ok(())
     }

@@ -7,11 +7,12 @@ use std::sync::Arc;
 
 use pactfs_types::NodeName;
 
-use crate::evacuation::SETTLING_HEARTBEATS;
-use crate::placement::{Breadth, Confinement};
-use crate::registry::{Datanode, DatanodeTable};
-use crate::repair::{PassCursor, Relief, ReliefTarget};
-use crate::shared::Shared;
+use crate::context::Context;
+use crate::copier::{Copier, Relief, ReliefTarget};
+use crate::pass::PassCursor;
+use crate::rebalance::SETTLING_HEARTBEATS;
+use crate::registry::{Datanode, DatanodeTable, Registry};
+use crate::topology::{Breadth, Confinement};
 
 /// After a round in which no copy could move, it rests for so many times as long as that took.
 const BARREN_REST_FACTOR: u32 = 20;
@@ -35,23 +36,29 @@ fn crowded_out(registry: &DatanodeTable) -> Vec<(NodeName, u64)> {
     serving().filter(is_outside).map(|it| (it.name, it.gauges.uncompressed(excess(it)))).collect()
 }
 
-impl Shared {
-    pub async fn make_room(self: Arc<Self>) {
+pub struct RoomMaker {
+    pub context: Arc<Context>,
+    pub registry: Arc<Registry>,
+    pub copier: Arc<Copier>,
+}
+
+impl RoomMaker {
+    pub async fn run(self: Arc<Self>) {
         loop {
             // The figures must show the last round's moves.
-            self.host.sleep(self.config.heartbeat * SETTLING_HEARTBEATS).await;
+            self.context.host.sleep(self.context.config.heartbeat * SETTLING_HEARTBEATS).await;
             let (crowded, changes) = {
                 let registry = self.registry.read();
                 (crowded_out(&registry), registry.changes())
             };
-            if crowded.is_empty() || self.fetches.lock().any_relieving() {
+            if crowded.is_empty() || self.copier.any_relieving() {
                 continue;
             }
-            let began = self.host.now();
+            let began = self.context.host.now();
             if !self.shed_all(crowded).await {
-                let rested = self.host.now() + (self.host.now() - began) * BARREN_REST_FACTOR;
-                while self.host.now() < rested && self.registry.read().changes() == changes {
-                    self.tick().await;
+                let rested = self.context.host.now() + (self.context.host.now() - began) * BARREN_REST_FACTOR;
+                while self.context.host.now() < rested && self.registry.read().changes() == changes {
+                    self.context.tick().await;
                 }
             }
         }
@@ -62,15 +69,16 @@ impl Shared {
         let mut left = Vec::from_iter(crowded.into_iter().map(|(name, bytes)| (name, bytes, PassCursor::default())));
         let mut has_moved = false;
         while !left.is_empty() {
-            let page = self.config.page.div_ceil(left.len());
+            let page = self.context.config.page.div_ceil(left.len());
             left.retain_mut(|(name, to_shed, cursor)| {
-                let blocks = Vec::from_iter(self.view().copies_on(*name, cursor.after).take(page).map(|it| it.block));
+                let blocks =
+                    Vec::from_iter(self.context.view().copies_on(*name, cursor.after).take(page).map(|it| it.block));
                 let (before, relief) = (*to_shed, Relief { of: *name, to: ReliefTarget::Roomy });
-                let round_ended = self.shed(&blocks, page, cursor, relief, to_shed);
+                let round_ended = self.copier.shed(&blocks, page, cursor, relief, to_shed);
                 has_moved |= *to_shed < before;
                 *to_shed > 0 && !round_ended
             });
-            self.tick().await;
+            self.context.tick().await;
         }
         has_moved
     }

@@ -9,10 +9,12 @@ use std::sync::Arc;
 use pactfs_namespace::{Block, Copies};
 use pactfs_types::BlockId;
 
-use crate::placement::{Breadth, Confinement, Distance, Sites};
-use crate::registry::{Datanode, DatanodeTable};
-use crate::repair::{PassCursor, TopUp};
-use crate::shared::Shared;
+use crate::context::Context;
+use crate::copier::Copier;
+use crate::pass::{PassCursor, TopUp};
+use crate::placement::attainable;
+use crate::registry::{Datanode, DatanodeTable, Registry};
+use crate::topology::{Breadth, Confinement, Distance, Sites};
 
 /// Of the copies that stay or, if all are being moved, of those. Until they have gone they are all that there is.
 fn staying_sites(registry: &DatanodeTable, copies: &Copies) -> Sites {
@@ -25,7 +27,7 @@ fn staying_sites(registry: &DatanodeTable, copies: &Copies) -> Sites {
 pub fn could_be_wider(registry: &DatanodeTable, block: &Block) -> bool {
     let sites = staying_sites(registry, &block.copies);
     let (Some(&first), 1..) = (sites.first(), registry.takers().count()) else { return false };
-    let reach = Distance::attainable(registry, (1, 1)).max(Distance::between(first, registry.takers().nth(0).site));
+    let reach = attainable(registry, (1, 1)).max(Distance::between(first, registry.takers().nth(0).site));
     sites.iter().all(|&site| Distance::between(first, site) < reach)
 }
 
@@ -47,11 +49,17 @@ pub fn advice(registry: &DatanodeTable) -> Option<String> {
     ))
 }
 
-impl Shared {
-    pub async fn spread(self: Arc<Self>) {
+pub struct Spreader {
+    pub context: Arc<Context>,
+    pub registry: Arc<Registry>,
+    pub copier: Arc<Copier>,
+}
+
+impl Spreader {
+    pub async fn run(self: Arc<Self>) {
         let mut settled_in = None;
         loop {
-            self.tick().await;
+            self.context.tick().await;
             let (changes, hosts) = {
                 let registry = self.registry.read();
                 (registry.changes(), registry.staying_breadth().hosts)
@@ -59,7 +67,7 @@ impl Shared {
             // Commits that were judged before the change must be in the rows.
             if hosts <= 1 {
                 self.registry.write().note_spread(changes);
-            } else if settled_in != Some(changes) && self.sequence(|_, _| ()).await.is_ok() {
+            } else if settled_in != Some(changes) && self.context.sequence(&self, |_, _| ()).await.is_ok() {
                 settled_in = self.spread_round().await.then_some(changes);
                 settled_in.inspect(|&changes| self.registry.write().note_spread(changes));
             }
@@ -68,17 +76,22 @@ impl Shared {
 
     /// Returns whether it found nothing to do.
     async fn spread_round(self: &Arc<Self>) -> bool {
-        let (page, mut cursor, mut is_settled) = (self.config.page, PassCursor::<BlockId>::default(), true);
+        let (page, mut cursor, mut is_settled) = (self.context.config.page, PassCursor::<BlockId>::default(), true);
         loop {
-            let (shared, after) = (self.clone(), cursor.after);
-            let blocks: Vec<_> = self.host.blocking(move || shared.view().blocks(after).take(page).collect()).await;
+            let (this, after) = (self.clone(), cursor.after);
+            let blocks: Vec<_> =
+                self.context.host.blocking(move || this.context.view().blocks(after).take(page).collect()).await;
             let ids = Vec::from_iter(blocks.iter().map(|&(id, _)| id));
             let mut has_work = false;
             let round_ended = cursor.step(&ids, page, |nth| {
                 let is_narrow = could_be_wider(&self.registry.read(), &blocks[nth].1);
                 has_work |= is_narrow;
                 // One that is short is repair's, which goes by danger, and as far as it can.
-                if is_narrow && !blocks[nth].1.is_short() { self.top_up(ids[nth], None) } else { TopUp::Ordered(0) }
+                if is_narrow && !blocks[nth].1.is_short() {
+                    self.copier.top_up(ids[nth], None)
+                } else {
+                    TopUp::Ordered(0)
+                }
             });
             if has_work {
                 is_settled = false;
@@ -87,7 +100,10 @@ impl Shared {
             if round_ended {
                 return is_settled;
             }
-            self.host.sleep(if has_work { self.config.tick } else { self.config.tick / 4 }).await;
+            self.context
+                .host
+                .sleep(if has_work { self.context.config.tick } else { self.context.config.tick / 4 })
+                .await;
         }
     }
 }

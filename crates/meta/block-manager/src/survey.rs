@@ -21,36 +21,46 @@ use pactfs_types::config::COPIES_MIN;
 use pactfs_types::coordinator::Refusal;
 use pactfs_types::{Error, NodeName};
 
-use crate::placement::Confinement;
+use crate::bad_copies::BadCopies;
+use crate::context::Context;
+use crate::copier::Copier;
+use crate::forgetting::Forgetter;
+use crate::pass::{PAGES_PER_REQUEST, TopUp};
 use crate::receipts;
-use crate::registry::{Datanode, DatanodeTable, SurveyMark};
-use crate::repair::TopUp;
-use crate::shared::Shared;
+use crate::registry::{Datanode, DatanodeTable, Registry, SurveyMark};
 use crate::spread::{confinement, could_be_wider};
-use crate::uncommitted::OpenBlock;
-
-/// How many pages of rows a request reads, where it must look at every block.
-pub const PAGES_PER_REQUEST: usize = 16;
+use crate::topology::Confinement;
+use crate::uncommitted::{OpenBlock, OpenBlocks};
 
 const DEAD_NAMED_MAX: usize = 3;
 
 /// What is not safe yet.
 type Hazard = String;
 
-impl Shared {
+pub struct Surveyor {
+    pub context: Arc<Context>,
+    pub registry: Arc<Registry>,
+    pub bad_copies: Arc<BadCopies>,
+    pub copier: Arc<Copier>,
+    pub open_blocks: Arc<OpenBlocks>,
+    pub forgetter: Arc<Forgetter>,
+}
+
+impl Surveyor {
     /// Takes a survey as far as it can go now. With `only`, it asks whether anything still needs that draining datanode.
     pub async fn survey(self: &Arc<Self>, only: Option<NodeName>, so_far: Option<Survey>) -> Result<Response, Refusal> {
         if let Some(name) = only.filter(|&name| self.registry.read().is(name, |datanode| !datanode.row.draining)) {
             return Err(Error::invalid(format!("the drain of {name} was called off")).into());
         }
-        let mut survey = so_far.filter(|survey| survey.reign == self.reign).unwrap_or_else(|| Survey {
-            reign: self.reign,
+        let mut survey = so_far.filter(|survey| survey.reign == self.context.reign).unwrap_or_else(|| Survey {
+            reign: self.context.reign,
             began: self.registry.write().order_probes(),
             horizon: None,
         });
         // In the sequencer the registry and the rows agree, and the answer is known to be the true coordinator's.
         let began = survey.began;
-        let datanodes = self.sequence(move |shared, draft| shared.survey_datanodes(draft.view(), only, began)).await?;
+        let datanodes =
+            self.context.sequence(self, move |this, draft| this.survey_datanodes(draft.view(), only, began)).await?;
         let horizon = survey.horizon.take();
         let outcome = datanodes.and_then(|()| {
             let horizon = survey.horizon.insert(horizon.unwrap_or_else(|| self.horizon()));
@@ -64,7 +74,7 @@ impl Shared {
     }
 
     fn horizon(&self) -> Horizon {
-        let (mark, position) = (self.registry.write().new_mark(), self.store.applied());
+        let (mark, position) = (self.registry.write().new_mark(), self.context.store.applied());
         Horizon { mark, position, uncommitted_after: None, short_after: None, spread_after: None }
     }
 
@@ -96,7 +106,7 @@ impl Shared {
                 let left = if copies == 0 { "no copy; see `pactfs fsck`" } else { "only one copy" };
                 return Err(format!("block {id} has {left}"));
             }
-            if let Some((copy, _)) = self.bad_copies.lock().rotten.first() {
+            if let Some((copy, _)) = self.bad_copies.next_rotten(None) {
                 return Err(format!("block {} is corrupt; see `pactfs fsck`", copy.block));
             }
         }
@@ -108,21 +118,21 @@ impl Shared {
         if !self.registry.read().is(name, |datanode| datanode.row.written_off) {
             return Ok(());
         }
-        self.doubt_about_open_blocks(name).map_or(Ok(()), Err)?;
+        self.open_blocks.doubt_about(name).map_or(Ok(()), Err)?;
         let needed = |_| {
             format!("{name} is dead, and may hold the last copy of some blocks; start it or the other dead datanodes")
         };
-        self.look_at_every_block(name, true).map_err(needed)?.map_or(Ok(()), Err)
+        self.forgetter.look_at_every_block(name, true).map_err(needed)?.map_or(Ok(()), Err)
     }
 
     /// Why a datanode that is being emptied still has copies.
     fn state_of_drain(&self, registry: &DatanodeTable, view: ReadView, name: NodeName) -> Hazard {
-        let is_moving = registry.all().any(|datanode| self.fetches.lock().is_busy(datanode.name));
+        let is_moving = registry.all().any(|datanode| self.copier.is_busy(datanode.name));
         let Some(first) = view.copies_on(name, None).next().filter(|_| !is_moving) else {
             return format!("copies are being moved off {name}");
         };
         let block = first.block;
-        if self.bad_copies.lock().rotten.contains(&(first, name)) {
+        if self.bad_copies.is_rotten((first, name)) {
             return format!("block {block} is corrupt, and {name} has the best copy; see `pactfs fsck`");
         }
         format!(
@@ -133,11 +143,12 @@ impl Shared {
 
     /// Checks one page, and has its blocks copied without waiting for the background pass.
     fn survey_uncommitted(&self, only: Option<NodeName>, horizon: &mut Horizon) -> Result<(), Hazard> {
-        let page = self.uncommitted.lock().page(horizon.uncommitted_after, self.config.page);
+        let page = self.open_blocks.page(horizon.uncommitted_after, self.context.config.page);
         let mut at_risk = None;
         for (id, block) in &page {
             let is_ours = only.is_none_or(|name| block.copies.iter().any(|copy| copy.datanode == name));
-            let top_up = (is_ours && block.heard_in < horizon.mark).then(|| self.protect(*id, block)).flatten();
+            let top_up =
+                (is_ours && block.heard_in < horizon.mark).then(|| self.open_blocks.protect(*id, block)).flatten();
             at_risk = at_risk.or(top_up.map(|_| id.txn));
             if at_risk.is_none()
                 && only.is_none()
@@ -155,23 +166,25 @@ impl Shared {
                 break;
             }
         }
-        if let Some(txn) = at_risk.or_else(|| self.uncommitted.lock().overflowed()) {
+        if let Some(txn) = at_risk.or_else(|| self.open_blocks.overflowed()) {
             return Err(format!("open transaction {txn} has blocks that are short of copies"));
         }
-        require(page.len() < self.config.page, || "the blocks of open transactions are being checked".to_owned())
+        require(page.len() < self.context.config.page, || {
+            "the blocks of open transactions are being checked".to_owned()
+        })
     }
 
     /// A commit settles for the datanodes that have room.
     fn confinement_at_commit(&self, block: &OpenBlock) -> Option<Confinement> {
         let registry = self.registry.read();
-        let judged = receipts::judge(&registry, &self.bad_copies.lock(), &block.copies);
+        let judged = receipts::judge(&registry, &self.bad_copies, &block.copies);
         confinement(&registry, &judged?.copies)
     }
 
     /// Checks one page.
     fn survey_short(&self, horizon: &mut Horizon) -> Result<(), Hazard> {
-        let mut short = self.view().short_blocks(COPIES_MIN..u8::MAX, horizon.short_after);
-        for _ in 0..self.config.page {
+        let mut short = self.context.view().short_blocks(COPIES_MIN..u8::MAX, horizon.short_after);
+        for _ in 0..self.context.config.page {
             let Some((key @ (copies, id), since)) = short.next() else { return Ok(()) };
             require(since > horizon.position, || format!("block {id} has {copies} copies, and wants more"))?;
             horizon.short_after = Some(key);
@@ -184,14 +197,14 @@ impl Shared {
         if self.registry.read().staying_breadth().hosts <= 1 {
             return Ok(());
         }
-        let mut blocks = self.view().blocks(horizon.spread_after);
-        for _ in 0..self.config.page * PAGES_PER_REQUEST {
+        let mut blocks = self.context.view().blocks(horizon.spread_after);
+        for _ in 0..self.context.config.page * PAGES_PER_REQUEST {
             let Some((id, block)) = blocks.next() else { return Ok(()) };
             let registry = self.registry.read();
             let (confined, has_room) = (confinement(&registry, &block.copies), could_be_wider(&registry, &block));
             drop(registry);
             if confined.is_some() || has_room {
-                self.top_up(id, None);
+                self.copier.top_up(id, None);
                 let place = confined.unwrap_or(Confinement::Rack).words();
                 let why = if has_room { "is being spread" } else { "no other has room yet; see `pactfs status`" };
                 return Err(format!("block {id} is {place}, and {why}"));

@@ -1,0 +1,289 @@
+//! Ordering new copies of a block: how many it lacks, which datanodes are to fetch them, and from where.
+//!
+//! Repair, spreading, evacuation and compaction each choose the blocks. All their fetches pass through here, and share its limits.
+
+use std::sync::Arc;
+
+use pactfs_host::Instant;
+use pactfs_namespace::Block;
+use pactfs_types::block_manager::{Fetch, News, Source, SourceRange};
+use pactfs_types::checksum::BlockSum;
+use pactfs_types::ticket::{Bearer, ReadTicket, Validity};
+use pactfs_types::{BlockId, Identity, NodeName, Role};
+use parking_lot::Mutex;
+use rand::Rng;
+use rand::seq::{IndexedRandom, SliceRandom};
+use smallvec::SmallVec;
+
+use crate::bad_copies::BadCopies;
+use crate::context::Context;
+use crate::fetches::Fetches;
+use crate::pass::{PassCursor, TopUp};
+use crate::placement::{REPAIR_GROUP_HOSTS_MIN, breadth_goal, draw, has_its_share_free};
+use crate::registry::{Datanode, DatanodeTable, Registry};
+use crate::topology::{Breadth, Distance, Sites};
+
+/// Takes a block's copy off a datanode that is too full.
+#[derive(Clone, Copy)]
+pub struct Relief {
+    pub of: NodeName,
+    pub to: ReliefTarget,
+}
+
+/// Which datanodes take such a copy.
+#[derive(Clone, Copy)]
+pub enum ReliefTarget {
+    LessFullThan(f64),
+    /// Those with twice their reserve free. That is more than making room leaves, so no copy is passed back.
+    Roomy,
+}
+
+impl ReliefTarget {
+    fn includes(self, registry: &DatanodeTable, datanode: &Datanode) -> bool {
+        match self {
+            Self::LessFullThan(fullness) => datanode.gauges.fullness() < fullness,
+            Self::Roomy => datanode.gauges.free_bytes / 2 >= registry.reserve_bytes(datanode),
+        }
+    }
+}
+
+/// A block that may be short of copies.
+#[derive(Clone)]
+pub struct RepairNeed {
+    pub id: BlockId,
+    pub bytes: u32,
+    pub checksum: BlockSum,
+    pub wanted: u8,
+    /// The datanodes that have a copy, and those whose copy is not known to be corrupt.
+    pub holders: SmallVec<[NodeName; 4]>,
+    pub intact: SmallVec<[NodeName; 4]>,
+}
+
+/// The addresses of the live datanodes among `holders`, in random order but for the sick, who come last.
+pub fn addresses(registry: &DatanodeTable, holders: &[NodeName], rng: &mut impl Rng) -> Vec<String> {
+    let live = holders.iter().filter_map(|&name| registry.get(name)).filter(|datanode| datanode.is_live());
+    let mut live = Vec::from_iter(live);
+    live.shuffle(rng);
+    live.sort_by_key(|datanode| datanode.sickness().is_some());
+    live.iter().map(|datanode| datanode.row.location.addr.clone()).collect()
+}
+
+pub struct Copier {
+    context: Arc<Context>,
+    registry: Arc<Registry>,
+    bad_copies: Arc<BadCopies>,
+    fetches: Mutex<Fetches>,
+}
+
+impl Copier {
+    pub fn new(context: &Arc<Context>, registry: &Arc<Registry>, bad_copies: &Arc<BadCopies>) -> Arc<Self> {
+        Arc::new(Self {
+            context: context.clone(),
+            registry: registry.clone(),
+            bad_copies: bad_copies.clone(),
+            fetches: Mutex::default(),
+        })
+    }
+
+    /// Orders the fetches that give a block all its copies and their spread, not counting those on datanodes that are being emptied.
+    pub fn top_up(&self, id: BlockId, relief: Option<Relief>) -> TopUp {
+        self.need_of_committed(id).map_or(TopUp::Ordered(0), |need| self.order_copies(need, relief))
+    }
+
+    /// Orders the fetch that will show a block to have one good copy, so that its corrupt ones can go. A datanode that
+    /// seems to have one reads it. Or else one is made of what is left: on another datanode, or failing that on a holder.
+    pub fn seek_good_copy(&self, id: BlockId) {
+        let Some(need) = self.need_of_committed(id) else { return };
+        let (registry, now) = (self.registry.read(), self.context.host.now());
+        let trusted = |names: &[NodeName]| {
+            Vec::from_iter(names.iter().copied().filter(|&name| registry.is(name, Datanode::is_trusted)))
+        };
+        let (mut readers, holders) = (trusted(&need.intact), trusted(&need.holders));
+        drop(registry);
+        let is_lone = readers.is_empty() && holders.len() == 1;
+        if readers.is_empty() {
+            // A lone one is read again, since it may have failed for a passing reason.
+            if holders.len() >= 2 && self.order_copies(need.clone(), None) != TopUp::Ordered(0) {
+                return;
+            }
+            readers = holders;
+        }
+        let registry = self.registry.read();
+        let mut fetches = self.fetches.lock();
+        readers.retain(|&name| registry.is(name, |it| fetches.has_room(it, now, &self.context.config)));
+        let is_due = fetches.targets(id).is_empty() && !fetches.is_resting(id);
+        // At random, since one may fail every time, as for lack of room.
+        if is_due
+            && let Some(&reader) = readers.choose(&mut self.context.rng())
+            && (!is_lone || fetches.take_reread(id, now, &self.context.config))
+        {
+            fetches.start(reader, self.repair_order(&registry, reader, &need), None, now, &self.context.config);
+        }
+    }
+
+    fn need_of_committed(&self, id: BlockId) -> Option<RepairNeed> {
+        let Block { bytes, checksum, wanted, ref copies, .. } = self.context.view().block(id)?;
+        let mut holders: SmallVec<_> = copies.iter().map(|copy| copy.0).collect();
+        let rotten = self.bad_copies.rotten_of(id).into_iter().map(|(_, name)| name);
+        holders.extend(rotten.filter(|&name| copies.iter().all(|copy| copy.0 != name)));
+        Some(RepairNeed { id, bytes, checksum, wanted, holders, intact: self.bad_copies.intact(id, copies) })
+    }
+
+    pub fn order_copies(&self, block: RepairNeed, relief: Option<Relief>) -> TopUp {
+        let (id, intact, now, rng) = (block.id, &block.intact, self.context.host.now(), &mut self.context.rng());
+        let registry = self.registry.read();
+        let mut fetches = self.fetches.lock();
+        let live = |names: &[NodeName]| names.iter().filter(|&&name| registry.is(name, Datanode::is_live)).count();
+        // Two corrupt copies may make one good one.
+        if fetches.is_resting(id) || (live(intact) == 0 && live(&block.holders) < 2) {
+            return TopUp::Ordered(0);
+        }
+        let relieving = relief.map(|relief| relief.of);
+        let stays = |it: &&Datanode| it.stays() && Some(it.name) != relieving;
+        let holders = intact.iter().chain(fetches.targets(id)).filter_map(|&name| registry.get(name));
+        let mut sites: Sites = holders.filter(stays).map(|datanode| datanode.site).collect();
+        // A repair takes whatever distance it can get. A rebalance must not leave the block worse spread.
+        let nearest = relieving.and_then(|name| registry.get(name)).map(|it| Distance::from(&sites, it.site));
+
+        let goal = breadth_goal(&registry, intact, block.wanted);
+        let lack = |sites: &Sites| {
+            let is_short = sites.len() < block.wanted.into();
+            if is_short { Some(Distance::SameHost) } else { Breadth::of(sites).lack(goal) }
+        };
+
+        let mut ordered_bytes = 0;
+        while let Some(lack) = lack(&sites) {
+            let suits = |it: &Datanode, (least, spends_reserve): (Distance, bool)| {
+                Distance::from(&sites, it.site) >= least
+                    && (spends_reserve || !registry.is_crowded(it))
+                    && relief.is_none_or(|relief| relief.to.includes(&registry, it))
+                    && !block.holders.contains(&it.name)
+                    && !fetches.targets(id).contains(&it.name)
+            };
+            // Once the block is spread as it must be, any other machine comes before a reserve.
+            let is_spread = Breadth::of(&sites).lack(goal).is_none();
+            let sparing = Distance::FARTHEST_FIRST.into_iter().take(1 + usize::from(is_spread)).map(|it| (it, false));
+            let Some(least) = sparing
+                .chain(Distance::FARTHEST_FIRST.map(|least| (least, true)))
+                .filter(|&(least, _)| least >= lack && nearest.is_none_or(|nearest| least >= nearest))
+                .find(|&least| draw(registry.takers(), |it| suits(it, least), rng).is_some())
+            else {
+                break;
+            };
+            // The sources are all in one group, and would be swamped if the whole cluster fetched from them.
+            let group = sites.first().map(|site| registry.takers_around(site.host, REPAIR_GROUP_HOSTS_MIN));
+            let suits_well = |it: &Datanode| suits(it, least) && has_its_share_free(&registry, it);
+            let takers = group.filter(|&group| draw(group, suits_well, rng).is_some()).unwrap_or(registry.takers());
+            let has_room = |it: &Datanode| suits(it, least) && fetches.has_room(it, now, &self.context.config);
+            let Some(target) = draw(takers, has_room, rng) else { return TopUp::Busy };
+            fetches.start(
+                target.name,
+                self.repair_order(&registry, target.name, &block),
+                relieving,
+                now,
+                &self.context.config,
+            );
+            sites.push(target.site);
+            ordered_bytes += u64::from(block.bytes);
+        }
+        TopUp::Ordered(ordered_bytes)
+    }
+
+    /// Has a page of a datanode's blocks moved, until no bytes are left `to_shed`. Returns whether that ended the round.
+    pub fn shed(
+        &self,
+        blocks: &[BlockId],
+        page: usize,
+        cursor: &mut PassCursor<BlockId>,
+        relief: Relief,
+        to_shed: &mut u64,
+    ) -> bool {
+        cursor.step(blocks, page, |nth| {
+            let top_up = if *to_shed > 0 { self.top_up(blocks[nth], Some(relief)) } else { TopUp::Busy };
+            if let TopUp::Ordered(bytes) = top_up {
+                *to_shed = to_shed.saturating_sub(bytes);
+            }
+            top_up
+        })
+    }
+
+    /// The order for a whole block, which is on `holders`.
+    fn repair_order(&self, registry: &DatanodeTable, target: NodeName, block: &RepairNeed) -> Fetch {
+        // Corrupt copies come last. Most of their chunks are good, and may be the only good ones.
+        let (rng, mut rotten) = (&mut self.context.rng(), block.holders.clone());
+        rotten.retain(|name| !block.intact.contains(name));
+        let addrs = [addresses(registry, &block.intact, rng), addresses(registry, &rotten, rng)].concat();
+        Fetch {
+            block: block.id,
+            checksum: Some(block.checksum),
+            sources: vec![self.source(target, block.id, block.bytes, addrs)],
+            ranges: vec![SourceRange { source: 0, offset: 0, bytes: block.bytes, zeros_after: 0 }],
+        }
+    }
+
+    /// Lets `target` read a block from any of `addrs`.
+    pub fn source(&self, target: NodeName, block: BlockId, block_bytes: u32, addrs: Vec<String>) -> Source {
+        let bearer = Bearer::of(&Identity::new(Role::Datanode, &target));
+        let validity = Validity { reign: self.context.reign, issued_ms: self.context.coordinator.now_ms() };
+        let ranges = std::iter::once(0..block_bytes).collect();
+        Source {
+            ticket: self.context.ticket_key.sign(ReadTicket { block, ranges, bearer, validity }),
+            block_bytes,
+            addrs,
+        }
+    }
+
+    /// Ends, or prolongs, the fetches of which a report tells.
+    pub fn note_news(&self, name: NodeName, news: &News) {
+        let (mut fetches, now) = (self.fetches.lock(), self.context.host.now());
+        news.unfetched.iter().for_each(|&block| fetches.fail(block, name, now + self.context.config.fetch_retry));
+        news.stored.iter().for_each(|it| _ = fetches.end(it.copy.block, name));
+        let renew = |it: &mut Source| *it = self.source(name, it.ticket.claim.block, it.block_bytes, it.addrs.clone());
+        news.fetching.iter().for_each(|&block| fetches.prolong(block, name, now, &self.context.config, renew));
+    }
+
+    /// The fetches that wait for this datanode's report, and whether it has any in hand.
+    pub fn take_orders(&self, target: NodeName) -> (Vec<Fetch>, bool) {
+        let mut fetches = self.fetches.lock();
+        (fetches.take_orders(target), fetches.is_busy(target))
+    }
+
+    /// Orders a fetch that the caller has planned.
+    pub fn start(&self, target: NodeName, fetch: Fetch) {
+        self.fetches.lock().start(target, fetch, None, self.context.host.now(), &self.context.config);
+    }
+
+    pub fn abandon_all_on(&self, target: NodeName) {
+        self.fetches.lock().abandon_all_on(target);
+    }
+
+    pub fn expire(&self, now: Instant) {
+        let registry = self.registry.read();
+        self.fetches.lock().expire(&registry, now);
+    }
+
+    pub fn has_room(&self, target: &Datanode) -> bool {
+        self.fetches.lock().has_room(target, self.context.host.now(), &self.context.config)
+    }
+
+    pub fn is_busy(&self, target: NodeName) -> bool {
+        self.fetches.lock().is_busy(target)
+    }
+
+    pub fn is_being_fetched(&self, block: BlockId) -> bool {
+        !self.fetches.lock().targets(block).is_empty()
+    }
+
+    pub fn is_fetching(&self, target: NodeName, block: BlockId) -> bool {
+        self.fetches.lock().targets(block).contains(&target)
+    }
+
+    /// The datanode from which this fetch takes the block, if it is a move.
+    pub fn relieving(&self, block: BlockId, target: NodeName) -> Option<NodeName> {
+        self.fetches.lock().relieving(block, target)
+    }
+
+    pub fn any_relieving(&self) -> bool {
+        self.fetches.lock().any_relieving()
+    }
+}
