@@ -93,7 +93,7 @@ Three reproductions of bugs that had been mended assert that an open file follow
 |---|---|
 | `open-file-stays-stale` | `a_change_that_keeps_size_and_time_is_seen_by_the_next_open_and_by_no_earlier_one`, `a_reader_sees_one_version_of_a_file_that_another_mount_keeps_rewriting` and `no_stat_lacks_a_commit_that_came_before_it` |
 | `mapping-stays-stale` | `mappings_and_sendfile_share_their_mounts_writes_and_follow_only_appends_of_others` |
-| `open-file-loses-its-name` | `an_open_file_outlives_the_removal_of_another_of_its_links` and `an_open_file_keeps_its_name_however_many_other_links_come_and_go` |
+| `open-file-loses-its-name` | `readers_follow_and_appenders_go_on_whatever_becomes_of_other_names`, which gives the reader and the appender a file each, since a node that has a writer follows nobody |
 
 ## What the tests found
 
@@ -102,3 +102,14 @@ Three reproductions of bugs that had been mended assert that an open file follow
 - **`cp -a` dropped extended attributes**, since those could not be set through a handle.
 - **Any account could open another's FIFO** on a mount for all users. The kernel opens those without asking, so a lookup now gives a stranger a file in its place.
 - **One test stalled all the others** for a minute. It held uncommitted writes through an outage, and each child that any test started closed a copy of that descriptor, and so waited for their commit.
+
+An independent tester found these.
+
+| what it saw | outcome |
+|---|---|
+| One program's appends landed out of order, and a truncation left an earlier append. Its descriptors were on two nodes, each with its own buffer. | Mended. A node begins a layer only once the others have committed. It cannot wait for the door, since two such writes would deadlock, so it waits for the seal that the door brings. |
+| An appender that took a lock kept its old size, so a table got two headers. | Mended. It is reloaded like any other. An append that meets the reload makes the node diverge, and does not fail. |
+| `O_TRUNC` through `/dev/fd` did nothing if that descriptor had seen the file empty. | It now gives `ESTALE`. |
+| An account could run a program that only its owner may. | Mended. |
+| A lock reloads the file for others who opened the same version, and not for a descriptor of another version. | The contract. Pages belong to a node, and to reload every node would take every reader's version away. |
+| `tail -F` shows nothing more once another client has emptied the log. | The contract. It would notice only a new inode number, and programs that compare those would then take their own file for replaced. |

@@ -159,7 +159,7 @@ impl Tree {
             return Err(FuseError(Errno::EFBIG));
         }
         // Those who wait for a lock file keep doing this, which must not outdate its holder's node.
-        if is_at_open && size == 0 && node.state.lock().stat.size == 0 {
+        if is_at_open && size == 0 && self.is_empty(file).await? {
             return self.set_attributes(&file.grip.tenant, node, AttributeChange::written_at(now_ns()), false).await;
         }
         self.edit(file, Edit::Truncate(size)).await?;
@@ -169,6 +169,19 @@ impl Tree {
             self.commit(node).await.inspect_err(|&fault| self.lose(node, fault))?;
         }
         Ok(())
+    }
+
+    /// Both as its node shows it, and by all that has been written elsewhere.
+    async fn is_empty(self: &Arc<Self>, file: &OpenFile) -> Result<bool> {
+        let (size, is_newest) = {
+            let state = file.node.state.lock();
+            (state.stat.size, state.is_secured || state.is_private)
+        };
+        if size > 0 || is_newest {
+            return Ok(size == 0);
+        }
+        self.succeed_other_versions(&file.node, None).await?;
+        Ok(file.grip.tenant.files.lstat(&file.grip.path).await.map_err(FuseError::of_known_file)?.size == 0)
     }
 
     /// For `truncate`, which commits at once.

@@ -120,7 +120,7 @@ impl Tree {
     /// For a file on which a lock has just been taken.
     pub async fn catch_up(self: &Arc<Self>, file: &OpenFile) -> Result<()> {
         let node = &file.node;
-        if self.is_transaction || (file.appends && !file.access.read) || node.state.lock().is_private {
+        if self.is_transaction || node.state.lock().is_private {
             return Ok(());
         }
         let _shifting = node.shifting.lock().await;
@@ -148,8 +148,9 @@ impl Tree {
                 pinned => pinned?,
             };
             let mut state = node.state.lock();
+            // Somebody writes without the lock. To one who only appends that is as if it came a moment later.
             if state.has_layers() {
-                return Err(FuseError::STALE);
+                return if file.appends && !file.access.read { Ok(()) } else { Err(FuseError::STALE) };
             }
             state.move_to(newest);
             state.finish_growing();

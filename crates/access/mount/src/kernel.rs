@@ -44,6 +44,8 @@ const FOLDER_NAME_TIME: Duration = Duration::from_millis(100);
 const DOOR_NAME_TIME: Duration = Duration::from_secs(1 << 30);
 /// The kernel reads ahead only while fewer requests than this wait.
 const CONGESTION_THRESHOLD: u16 = 48;
+/// The kernel's `__FMODE_EXEC`.
+const OPENED_TO_RUN: i32 = 0x20;
 const STATFS_UNIT_BYTES: u64 = 4096;
 /// A participant cannot ask how full the cluster is, and programs refuse to start on a disk that seems full.
 const NOMINAL_BYTES: u64 = 1 << 50;
@@ -458,6 +460,11 @@ impl AsyncFilesystem for KernelRequests {
             return Ok(OpenResponse::new(DOOR_HANDLE, keeps | FopenFlags::FOPEN_NOFLUSH));
         }
         let (tenant, node) = (self.caller(request).await?, tree.node(ino)?);
+        // The kernel only sees to it that somebody may run it.
+        if flags.0 & OPENED_TO_RUN != 0 {
+            let rights = Rights { execute: true, ..Rights::default() };
+            self.answer(request, tree.check_rights(&tenant, &node, rights).await)?;
+        }
         let opening = opening(flags);
         let next = if opening.access.write && !opening.appends { Try::Second } else { Try::SecondAlone };
         let file = tree.open(&tenant, &node, opening, tree.threads.end_path(thread)).await;

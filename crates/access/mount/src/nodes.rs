@@ -52,6 +52,8 @@ pub struct SharedInode {
     pub turn: tokio::sync::Mutex<()>,
     /// Held to take or return the lease. It comes before the turn.
     pub leasing: Arc<tokio::sync::Mutex<()>>,
+    /// Held by a node that is about to be edited, while it waits for the other versions' edits to commit.
+    pub succession: tokio::sync::Mutex<()>,
     pub tenure: Mutex<Option<Tenure>>,
     pub locks: Locks,
     names_changed_at: AtomicU64,

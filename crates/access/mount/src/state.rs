@@ -188,6 +188,19 @@ impl State {
         self.stat.size = self.shifting_to.unwrap_or(self.stat.size);
     }
 
+    /// For an append that comes while the node is moving on. If the kernel has yet to take the new size, the node keeps the
+    /// old one, and is no version of the file any more. Returns false if its readers would then find a gap.
+    pub fn make_way_for_append(&mut self, offset: u64) -> bool {
+        if offset > self.stat.size && self.reader().is_some() {
+            return false;
+        }
+        if offset != self.stat.size {
+            (self.stat.size, self.settled_size) = (offset, offset);
+            self.diverge();
+        }
+        true
+    }
+
     pub fn note_sending(&mut self, txn: TxnId) {
         self.lineage.retain(|&other| other != self.version.by);
         self.lineage.truncate(LINEAGE_MAX - 2);

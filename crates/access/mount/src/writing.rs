@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use fuser::Errno;
 use pactfs_types::op::{AttributeChange, FILE_BYTES_MAX};
+use tokio::sync::MutexGuard;
 
 use crate::attributes::now_ns;
 use crate::door::Errand;
@@ -27,6 +28,7 @@ const BUFFERS_BYTES_MAX: usize = 256 << 20;
 const SEALED_MAX: usize = 2;
 /// A single append that is longer is not kept whole.
 const APPENDS_BYTES_MAX: usize = 2 * LAYER_BYTES_MAX;
+const SEAL_LOOK_GAP: Duration = Duration::from_millis(1);
 const ROOM_LOOK_GAP: Duration = Duration::from_millis(2);
 
 pub enum Edit {
@@ -58,14 +60,58 @@ impl Tree {
             return self.take(file, edit).inspect_err(|&fault| self.lose(node, fault));
         }
         self.wait_for_room(node).await?;
+        let thread = if let Edit::Write { thread, .. } = edit { Some(thread) } else { None };
+        let _succession = self.succeed_other_versions(node, thread).await?;
         let is_allowed = {
             let state = node.state.lock();
-            state.is_secured || state.is_private || state.loss.is_some() || edit.appends_to(&state)
+            let meets_move = state.shifting_to.is_some() && matches!(edit, Edit::Write { appends: true, .. });
+            state.is_secured || state.is_private || state.loss.is_some() || edit.appends_to(&state) || meets_move
         };
         if !is_allowed {
             self.secure(file).await?;
         }
         self.take(file, edit)
+    }
+
+    /// Edits through one mount keep their order, so a node begins a layer only once the file's other nodes have committed
+    /// theirs. A node that has begun one waits for no other. Nor do we wait for the door, but only for the seal that it brings.
+    pub async fn succeed_other_versions<'n>(
+        self: &Arc<Self>,
+        node: &'n Node,
+        thread: Option<u32>,
+    ) -> Result<Option<MutexGuard<'n, ()>>> {
+        let has_begun = {
+            let state = node.state.lock();
+            state.open.is_some() || state.is_secured || state.is_private
+        };
+        if has_begun {
+            return Ok(None);
+        }
+        let (succession, began) = (node.shared.succession.lock().await, Instant::now());
+        for other in self.versions_of(node).into_iter().filter(|other| other.number != node.number) {
+            let open_layer = || other.state.lock().open.as_ref().map(|layer| layer.number);
+            // A secured node's writes come first anyway, since our commit waits for its lease.
+            let is_due = {
+                let state = other.state.lock();
+                state.is_dirty() && !state.is_secured
+            };
+            if !is_due {
+                continue;
+            }
+            if let Some(open) = open_layer() {
+                let (tree, sealed) = (self.clone(), other.clone());
+                tokio::spawn(async move { tree.seal_between_writes(&sealed, thread).await });
+                while open_layer() == Some(open) && began.elapsed() < self.timeout {
+                    tokio::time::sleep(SEAL_LOOK_GAP).await;
+                }
+            }
+            if let Err(fault) = self.commit(&other).await
+                && other.state.lock().is_dirty()
+            {
+                return Err(fault);
+            }
+        }
+        Ok(Some(succession))
     }
 
     fn take(self: &Arc<Self>, file: &OpenFile, edit: Edit) -> Result<()> {
@@ -75,7 +121,9 @@ impl Tree {
         state.check_no_loss()?;
         if self.has_ended.load(Ordering::SeqCst) {
             return Err(FuseError(Errno::ENOTCONN));
-        } else if state.shifting_to.is_some() {
+        } else if state.shifting_to.is_some()
+            && !matches!(edit, Edit::Write { offset, appends: true, .. } if state.make_way_for_append(offset))
+        {
             return Err(FuseError::STALE);
         }
         let appends = edit.appends_to(state);

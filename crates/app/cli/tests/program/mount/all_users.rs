@@ -38,7 +38,7 @@ fn each_account_has_its_own_users_rights_whatever_another_has_just_used() {
     check(
         r#"
         as daemon 'mkdir -m 700 closed; mkdir closed/inner; echo secret | tee closed/inner/f private > shared; ln -s f closed/inner/l
-            chmod 600 private; chmod 660 shared; python "os.setxattr(\"private\", \"user.a\", b\"1\")"'
+            cp /bin/true program; chmod 744 program; ./program; chmod 600 private; chmod 660 shared; python "os.setxattr(\"private\", \"user.a\", b\"1\")"'
         coproc as daemon 'exec 3< private 4< closed/inner/f; cd closed/inner; ls -l . l > /dev/null; cat f >&2; echo; read'
         read <&${COPROC[0]}
         as bin 'for use in stat "stat --cached=always" cat readlink\ -v rm; do refused $use closed/inner/l; done
@@ -46,7 +46,7 @@ fn each_account_has_its_own_users_rights_whatever_another_has_just_used() {
             refused ls closed/inner; refused cd closed; refused touch closed/new; test ! -r private
             for use in cat "chmod 666" "truncate -s 0" touch "rm -f"; do refused $use private; done; refused ln private mine
             refused python "os.getxattr(\"private\", \"user.a\")"
-            echo more >> shared; echo mine > bins; test $(stat -c %U private) = daemon'
+            refused ./program; echo more >> shared; echo mine > bins; test $(stat -c %U private) = daemon'
         echo >&${COPROC[1]}; wait
         test "$(pactfs cat /shared)" = "$(printf 'secret\nmore')"; pactfs ls -l /bins | grep -q ' bin '
 

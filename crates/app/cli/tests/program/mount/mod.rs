@@ -1,6 +1,7 @@
 //! Mounts, for every day and of one transaction. `scripts/test` installs the programs that these need.
 
 mod all_users;
+mod appends;
 mod coherence;
 mod commands_beside;
 mod copies;
