@@ -72,6 +72,7 @@ says what was measured and what was only reasoned. Figures are of the code at th
 | [sealing](sealing.md) | How do maps count once without committing, and the scheduler do without maps times reduces? |
 | [relays](relays.md) | How few requests and connections can a wide shuffle need? |
 | [job-names](job-names.md) | Which job does a name stand for, and when is a published one stale? |
+| [rows-that-tasks-read](rows-that-tasks-read.md) | What do "up to date" and resuming rest on, and how does `data` hide a resumed job's own writes? |
 | [resuming](resuming.md) | How does a failed job keep its work, and go on without a task committing twice? |
 | [job-inputs](job-inputs.md) | How are links in an input treated, and how is a scheduler kept from running out of memory? |
 | [ending-a-command](ending-a-command.md) | When has a task's command ended, and why did our tests miss what real pipelines do? |

@@ -169,7 +169,7 @@ One file for each bug that was found in `e9bd3a6` or in its fixes. Each ends wit
 | [get-appends-to-open-file](get-appends-to-open-file.md) | `get` to an open descriptor added the file to what that held before |
 | [get-names-a-copy-that-is-not-on-disk](get-names-a-copy-that-is-not-on-disk.md) | `get` gave its copy its name before that was on the disk |
 | [get-to-descriptor-is-written-over](get-to-descriptor-is-written-over.md) | What `get` wrote to `/dev/stdout` was written over by the next command |
-| [glob-bars-resume-with-added-sample](glob-bars-resume-with-added-sample.md) | A missing sample cannot be added before `resume` if finished tasks globbed its folder (open) |
+| [glob-bars-resume-with-added-sample](glob-bars-resume-with-added-sample.md) | A missing sample cannot be added before `resume` if finished tasks globbed its folder |
 | [glob-picks-wrong-files](glob-picks-wrong-files.md) | `[^U]*` picked exactly the files that it should have left out |
 | [glob-with-final-slash-takes-files](glob-with-final-slash-takes-files.md) | A glob with a final slash also matched files |
 | [half-full-namenode-never-rejoins](half-full-namenode-never-rejoins.md) | A namenode whose store took over half of its disk never rejoined |
@@ -193,10 +193,10 @@ One file for each bug that was found in `e9bd3a6` or in its fixes. Each ends wit
 | [job-list-shows-others-outputs](job-list-shows-others-outputs.md) | `job list` showed where other users' jobs write |
 | [job-of-a-million-lines-is-refused](job-of-a-million-lines-is-refused.md) | A job of exactly 1,000,000 lines was refused |
 | [job-output-ignores-set-copies](job-output-ignores-set-copies.md) | A job's output ignored its folder's number of copies |
-| [job-that-changes-its-data-cannot-resume](job-that-changes-its-data-cannot-resume.md) | A job that changes what its tasks read through `data` cannot be finished by `job resume` (open) |
+| [job-that-changes-its-data-cannot-resume](job-that-changes-its-data-cannot-resume.md) | A job that changes what its tasks read through `data` cannot be finished by `job resume` |
 | [joined-build-mismatch](joined-build-mismatch.md) | A process of another build could join a transaction, and fail after it had changed something |
 | [joined-chain-answers-with-old-reference](joined-chain-answers-with-old-reference.md) | Joining a running chain of jobs answered with an old reference |
-| [keep-going-output-is-not-its-real-path](keep-going-output-is-not-its-real-path.md) | With `keep_going`, `$PACTFS_OUT` is not its own real path (open) |
+| [keep-going-output-is-not-its-real-path](keep-going-output-is-not-its-real-path.md) | With `keep_going`, `$PACTFS_OUT` is not its own real path |
 | [killed-command-makes-job-stale](killed-command-makes-job-stale.md) | A job could never be up to date or resumed, if a task ended while a killed command's change was under way |
 | [killed-daemon-leaves-cut-output](killed-daemon-leaves-cut-output.md) | A job published a file that a killed daemon had only half written |
 | [killed-workers-transactions-last-longer](killed-workers-transactions-last-longer.md) | The transactions of a killed worker stayed open for 40 s |
@@ -392,11 +392,11 @@ One file for each bug that was found in `e9bd3a6` or in its fixes. Each ends wit
 | [resume-changes-pactfs-out](resume-changes-pactfs-out.md) | `$PACTFS_OUT` was another path after `job resume` |
 | [resume-misses-file-taken-from-removed-folder](resume-misses-file-taken-from-removed-folder.md) | A job could be resumed though a file that it read was moved away, if it then removed that file's folder |
 | [resume-mixes-old-and-new](resume-mixes-old-and-new.md) | A resumed job published samples of which some had seen the old reference and some the new |
-| [resumed-data-shows-own-folder-times](resumed-data-shows-own-folder-times.md) | After `job resume`, `data` shows the times and counts of links that the job's writes have left (open) |
+| [resumed-data-shows-own-folder-times](resumed-data-shows-own-folder-times.md) | After `job resume`, `data` shows the times and counts of links that the job's writes have left |
 | [resumed-data-shows-own-touch](resumed-data-shows-own-touch.md) | After `job resume`, `data` showed the job's own `touch` and `chmod` |
 | [resumed-data-shows-own-writes](resumed-data-shows-own-writes.md) | After `job resume`, `data` showed what the job's finished tasks had written |
 | [resumed-jobs-use-up-reserve](resumed-jobs-use-up-reserve.md) | A user could use up the namenodes' reserve by resuming a job that kept failing |
-| [resumed-listing-shows-own-names](resumed-listing-shows-own-names.md) | After `job resume`, a listing through `data` shows names that the job has added (open) |
+| [resumed-listing-shows-own-names](resumed-listing-shows-own-names.md) | After `job resume`, a listing through `data` shows names that the job has added |
 | [retired-job-taken-for-running](retired-job-taken-for-running.md) | A job that was retired while its name was being looked up was joined as if it still ran |
 | [retries-cut-stdin-short](retries-cut-stdin-short.md) | `run --retries` gave a command only the start of its stdin |
 | [returning-copies-displace-good-ones](returning-copies-displace-good-ones.md) | The unread copies of a returning datanode took the place of good ones |

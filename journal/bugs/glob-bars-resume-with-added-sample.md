@@ -1,4 +1,4 @@
-# A missing sample cannot be added before `resume` if finished tasks globbed its folder (open)
+# A missing sample cannot be added before `resume` if finished tasks globbed its folder
 
 **Showed.** Each task read `run1/${sample}_R[12].fastq`. One sample was missing, and was added after the failure. `job resume` was refused, since the
 finished tasks had listed `run1`. With `_R{1,2}`, which lists nothing, it goes ahead.
@@ -23,3 +23,7 @@ the work of `--again`, which the refusal names.
 agrees with the argument. So does a second look, after records came to hold every operation in order: the two commands still send the same operations, so no record can part them.
 
 **Found by.** Not recorded. It was met while other bugs were being fixed.
+
+## The fix
+
+The refusal is right, and is now a limit. `job resume --accept PATH` goes on regardless, and the status records it. See [rows-that-tasks-read](../rows-that-tasks-read.md). The test is now in `jobs/resumed_data.rs`.

@@ -1,4 +1,4 @@
-# A job that changes what its tasks read through `data` cannot be finished by `job resume` (open)
+# A job that changes what its tasks read through `data` cannot be finished by `job resume`
 
 **Showed.** `setup` rewrites `/ref`, and maps read that through `data`. Unbroken, they all see the old one. Resumed, the job fails and names `/ref`.
 
@@ -13,3 +13,7 @@
 **Attempt to break it.** There is no fix to break.
 
 **Found by.** The author of that fix.
+
+## The fix
+
+The failed job keeps its snapshot, and `data` reads there the rows that the job wrote. A job that changes an unfinished task's stdin is still refused, and that is now a limit. See [rows-that-tasks-read](../rows-that-tasks-read.md). The test is now in `jobs/resumed_data.rs`.

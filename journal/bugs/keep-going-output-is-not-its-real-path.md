@@ -1,4 +1,4 @@
-# With `keep_going`, `$PACTFS_OUT` is not its own real path (open)
+# With `keep_going`, `$PACTFS_OUT` is not its own real path
 
 **Showed.** On its mount a task resolved the path of one of its files, and made that relative to `$PACTFS_OUT` as it is spelt. The link that it made of that led nowhere once published. `relative_to` raises an error. `ln -sr` works.
 
@@ -13,3 +13,7 @@
 **Attempt to break it.** There is no fix to break.
 
 **Found by.** An independent tester of the fix before it.
+
+## The fix
+
+The job's folder keeps its name. Old attempts are fenced by the folder of wins, which resuming renames. See [rows-that-tasks-read](../rows-that-tasks-read.md). The test is now in `jobs/resumed_data.rs`.

@@ -13,3 +13,7 @@
 **Attempt to break it.** There is no fix to break.
 
 **Found by.** An independent tester of recent fixes.
+
+## The fix
+
+Joining a running job marks it. A job that comes after a marked one compares its reads before it starts. See [rows-that-tasks-read](../rows-that-tasks-read.md). The test is now in `jobs/staleness.rs`.

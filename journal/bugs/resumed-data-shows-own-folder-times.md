@@ -1,4 +1,4 @@
-# After `job resume`, `data` shows the times and counts of links that the job's writes have left (open)
+# After `job resume`, `data` shows the times and counts of links that the job's writes have left
 
 **Showed.** Each map added a file to its sample's folder, and the reduce listed the folders that `data` showed as older than a stamp. Resumed, it left out the finished samples, and exited 0. A file's count of links after `ln` is shown likewise.
 
@@ -13,3 +13,7 @@
 **Attempt to break it.** There is no fix to break.
 
 **Found by.** An independent tester of the fix before it.
+
+## The fix
+
+`data` takes the times and the count of links of what the job has touched from the snapshot before that. See [rows-that-tasks-read](../rows-that-tasks-read.md). The test is now in `jobs/resumed_data.rs`.

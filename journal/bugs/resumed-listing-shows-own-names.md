@@ -1,4 +1,4 @@
-# After `job resume`, a listing through `data` shows names that the job has added (open)
+# After `job resume`, a listing through `data` shows names that the job has added
 
 **Showed.** `setup` makes a folder, and each map counts the names beside it through `data`. The resumed map counts one more than the others, and the job publishes that.
 
@@ -13,3 +13,7 @@
 **Attempt to break it.** There is no fix to break.
 
 **Found by.** An independent tester of jobs, as part of the wider bug.
+
+## The fix
+
+A listing through `data` has each name that the job wrote as the earlier snapshot had it. See [rows-that-tasks-read](../rows-that-tasks-read.md). The test is now in `jobs/resumed_data.rs`.

@@ -13,3 +13,7 @@
 **Attempt to break it.** There is no fix to break.
 
 **Found by.** An independent review; see [staleness-fixes](../reviews/staleness-fixes.md).
+
+## The fix
+
+The rule has changed: only rows that a task read count. So the name that `cat logs/x` wanted while `logs` was missing no longer counts either. See [rows-that-tasks-read](../rows-that-tasks-read.md). The test is now in `jobs/moves.rs`.

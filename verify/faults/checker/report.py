@@ -24,7 +24,7 @@ PROMISES = {
     "jobs": "outputs appear whole and exactly once",
     "data": "a job's data folder shows one snapshot",
     "outputs": "what a command and its children leave is committed whole, from one attempt",
-    "resume": "a job is resumed or joined only if a fresh run would give the same",
+    "resume": "a job is resumed or joined only if nobody else has changed what it read",
     "limits": "tasks keep to their cores and their memory",
     "conflicts": "a job's conflicts cost a bounded number of attempts",
     "rights": "users may do exactly what modes and owners allow",

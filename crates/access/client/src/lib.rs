@@ -69,9 +69,11 @@ pub use api::backend::Answered;
 pub use api::change::{Change, Staged, Stager};
 pub use api::client::Client;
 pub use api::files::Files;
+pub use api::looks::{Aspect, Look};
 pub use api::open_files::LockHolder;
 pub use api::pinned::PinnedFile;
 pub use api::reader::Reader;
+pub use api::tracked::{EarlierRound, Shown, TrackedSnapshot};
 pub use api::transaction::{Commands, Transaction};
 pub use config::{
     CLUSTER_VARIABLE, ClientConfig, Options, TRANSACTION_CLUSTER_VARIABLE, TRANSACTION_VARIABLE, check_joinable,
@@ -81,4 +83,3 @@ pub use join::courier::Courier;
 pub use join::protocol::JOIN_VERSION;
 pub use join::settlers::Settler;
 pub use join::sharing::Sharing;
-pub use txn::deeds::{Aspect, Deed, Footprint, Look};

@@ -19,6 +19,7 @@ pub mod format;
 pub mod history;
 mod identity;
 mod ids;
+mod kind;
 pub mod op;
 pub mod open_files;
 mod path;
@@ -26,6 +27,7 @@ pub mod quota;
 mod small_bytes;
 pub mod ticket;
 pub mod units;
+pub mod used_rows;
 pub mod wire;
 
 pub use backoff::Backoff;

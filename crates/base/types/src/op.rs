@@ -11,9 +11,11 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+pub use crate::kind::Kind;
 use crate::open_files::{FileVersion, Guard, OpenAccess};
 use crate::quota::{Limit, QuotaSubject};
 use crate::ticket::{Bearer, Key, ReadTicket, Signed, TICKET_RANGES_MAX, Validity};
+use crate::used_rows::{BytesVersion, Occupant, UsedRows};
 use crate::{BlockId, Error, FsPath, InodeId, NodeName, Position, Result, TaskLabel, TxnId};
 
 /// No file reaches past this offset.
@@ -284,6 +286,13 @@ pub enum Op {
         to: FsPath,
         offset: u64,
     },
+    /// Tells which rows the transaction has read and written so far. It adds nothing to either set.
+    DescribeRows,
+    /// Gives a named snapshot another name. For superusers.
+    RenameSnapshot {
+        from: String,
+        to: String,
+    },
 }
 
 /// Nothing is stored below this.
@@ -323,6 +332,7 @@ impl Op {
                 | Self::CheckRights { .. }
                 | Self::Open { .. }
                 | Self::ExpectOpen { .. }
+                | Self::DescribeRows
         )
     }
 
@@ -465,6 +475,8 @@ pub enum Answer {
     Path(FsPath),
     Revalidation(Revalidation),
     Xattrs(Xattrs),
+    /// Nothing, if they are too many.
+    Rows(Option<Box<UsedRows>>),
 }
 
 /// A file as the snapshot has it, without the transaction's own writes. This is for caches, and is not validated at
@@ -478,25 +490,6 @@ pub struct Revalidation {
     /// Every byte that the file had at any position since `after`, and that was overwritten or cut off up to the
     /// snapshot.
     pub overwritten: Vec<Range<u64>>,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Kind {
-    File,
-    Dir,
-    Symlink,
-    /// Since format 2.
-    Fifo,
-    /// Since format 2.
-    Socket,
-}
-
-impl Kind {
-    /// Whether it is a place where processes meet, and holds nothing.
-    pub fn is_special(self) -> bool {
-        matches!(self, Self::Fifo | Self::Socket)
-    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -540,6 +533,11 @@ impl Stat {
     /// Whether the file has at most been appended to since a snapshot showed it as `older`.
     pub fn continues(&self, older: &Self) -> bool {
         self.edits == older.edits && self.rewritten <= older.changed && older.changed <= self.changed
+    }
+
+    pub fn occupant(&self) -> Occupant {
+        let Self { changed, changed_by, changed_before_job, .. } = *self;
+        Occupant::new(self.inode, self.kind, &self.target, BytesVersion { changed, changed_by, changed_before_job })
     }
 
     /// Text that differs whenever the bytes of a file may, whatever has been done to its size and its times.

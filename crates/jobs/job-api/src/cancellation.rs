@@ -9,10 +9,9 @@ use pactfs_client::{Client, Transaction};
 use pactfs_types::op::{AttributeChange, Detail, Op};
 use pactfs_types::{Error, ErrorKind, FsPath, Result};
 
-use crate::job::{CANCELLED, Job, JobId, JobName, WINS_PREFIX};
+use crate::job::{CANCELLED, Job, JobId, JobName, PUBLISHED_PREFIX, WINS_PREFIX};
 use crate::record::decode;
 use crate::report::JobState;
-use crate::win::PUBLISHED_PREFIX;
 
 /// Returns `Cancelled`, or `Published` if that came first. `client` is the job's `user`, or an administrator.
 ///
@@ -32,7 +31,7 @@ pub async fn cancel_without_scheduler(
         // An administrator may not change a user's folder through the schedulers' link.
         let work: FsPath = txn.lstat(link).await.map_err(explain)?.target.unwrap_or_default().parse()?;
         if meant.is_some_and(|meant| meant.work() != work) {
-            return Err(Error::not_found(format!("the job {name} has ended, and has been submitted or resumed since")));
+            return Err(Error::not_found(format!("the job {name} has ended, and has been submitted again since")));
         }
         match txn.read_note(&work.parent().ok_or_else(|| Error::corrupt(format!("{link} leads to no job")))?).await {
             Ok(note) => return take_over(txn, &decode(&note)?).await,

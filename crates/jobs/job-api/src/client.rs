@@ -9,12 +9,12 @@ use std::time::Duration;
 use bytes::Bytes;
 use pactfs_host::{Host, Network};
 use pactfs_types::config::Roster;
-use pactfs_types::{Error, ErrorKind, Result};
+use pactfs_types::{Error, ErrorKind, FsPath, Result};
 
 use crate::job::{AttemptId, JobId};
 use crate::link::SchedulerLink;
 use crate::log_follower::{LogFollower, LogNews};
-use crate::protocol::{Refusal, Request, Response, WhichJob};
+use crate::protocol::{Holder, Refusal, Request, Response, WhichJob};
 use crate::report::{AttemptOutcome, AttemptReport, JobState, JobStatus, SchedulerStatus};
 use crate::submission::Submission;
 
@@ -50,8 +50,13 @@ impl JobClient {
     /// Has a failed job run its unfinished tasks, and returns once that is durable. If what its finished tasks read has
     /// changed, the job soon fails again, having run nothing.
     pub async fn resume(&self, name: &str) -> Result<JobStatus> {
+        self.resume_accepting(name, &[]).await
+    }
+
+    /// The same, but it goes on although these very paths have changed.
+    pub async fn resume_accepting(&self, name: &str, accept: &[FsPath]) -> Result<JobStatus> {
         let nonce = self.host.random();
-        let request = |holder| Request::Resume { job: self.which(name), nonce, holder };
+        let request = |holder| Request::Resume { job: self.which(name), accept: accept.to_vec(), nonce, holder };
         status_in(self.call_for_holder(request, Bytes::new()).await.map_err(error_in)?)
     }
 
@@ -187,8 +192,8 @@ impl JobClient {
 
     /// Notes which job it has asked a scheduler to cancel, if it got so far. With no answer, that may have been done.
     pub async fn cancel_and_note(&self, name: &str, meant: &mut Option<JobId>) -> Result<JobStatus> {
-        let request = |holder| {
-            *meant = holder;
+        let request = |holder: Option<Holder>| {
+            *meant = holder.map(|holder| holder.id);
             Request::Cancel { job: self.which(name), holder }
         };
         status_in(self.call_for_holder(request, Bytes::new()).await.map_err(error_in)?)
@@ -214,7 +219,7 @@ impl JobClient {
     /// Puts a request about whichever job has the name now.
     async fn call_for_holder(
         &self,
-        mut request: impl FnMut(Option<JobId>) -> Request,
+        mut request: impl FnMut(Option<Holder>) -> Request,
         body: Bytes,
     ) -> Result<Response, Refusal> {
         let mut holder = None;

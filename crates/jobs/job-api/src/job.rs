@@ -10,11 +10,15 @@
 //!         manifest/             with `keep_going`: the list of its tasks
 //!         reads/                what the tasks of a published job saw through `data` or their transactions
 //!         kept-reads/           the same of a failed job's finished tasks
+//!         accepted/             the paths that `job resume --accept` has named, and their rows then
+//!         joined/               somebody has joined the job while it ran, and no job after it has checked its reads yet
 //!         kept/                 what was `active/ID`, while a failed job may be resumed
 //!     active/ID/                note: the `Job`, which only schedulers can read or change
 //!         mapping               if it has reduces: there for as long as maps may commit
 //!         seal                  takes its place: which run counts for each map, and which keys each reduce gets
 //!         warrant-HASH/         vouches for the warrant of a job that release 0.1.0 recorded
+//!         needs-pin-0/          it has written outside its folder in that generation, so resuming needs that snapshot
+//!         released/             release 0.1.0 began it, and gave its tasks another $PACTFS_OUT
 //!         work/                 the submitter's, and closed to other users
 //!             bundle            the files that the job ships
 //!             out/              $PACTFS_OUT
@@ -22,32 +26,34 @@
 //!                               (the number is the job's generation; a map that changed nothing needs none: see `shuffle`)
 //!             by-TXID           if the job has `outputs`: a link whose text is the task that committed that transaction
 //!             reads-TXID        what the task that committed that transaction has read, if it is too much for a note
+//!             earlier-1         what it had written when it was resumed as that generation, which `data` must not show
 //!             published-SECRET/ made by the transaction that renames `out`
 //!             cancelled/        made by a user who cancels the job with no scheduler
 //!         work-cancelled/       what was `work`, if an administrator has done so. The new one holds only that mark
-//!     active/work-ORIGIN        with `keep_going`: a link to its `work`, so that $PACTFS_OUT is the same once it is resumed
+//!     active/work-ORIGIN        if release 0.1.0 began it: a link to its `work`
 //! /.pactfs/removed/USER/        the submitter's, and closed to other users
 //!     NAME.ID/map-00017/        what that task removed or replaced. Only the job's publication, or the user, removes it
 //! ```
 //!
 //! A job runs for as long as `active/ID` exists. Every attempt writes below it, and so has read it: once the job has
-//! ended no attempt can commit, and since an id is never used again, none ever will. A job that is
-//! resumed goes on under a new id.
+//! ended no attempt can commit. A job that is resumed gets its folder back, under the same name, but in a new generation.
+//! An attempt from before must make its record in the `won` folder of its own generation, which is gone for good.
 
 use std::fmt;
 
 use pactfs_types::delegation::{JobSecret, Warrant};
 use pactfs_types::format::Since;
-use pactfs_types::op::{JOBS_FOLDER, REMOVED_FOLDER, SYSTEM_FOLDER};
+use pactfs_types::op::{JOB_SNAPSHOT_PREFIX, JOBS_FOLDER, REMOVED_FOLDER, SYSTEM_FOLDER};
 use pactfs_types::{Error, FsPath, Identity, KeyGeneration, Position, Result, Role, TxnId, User, check_name};
 use serde::{Deserialize, Serialize};
 
 use crate::report::Stage;
 use crate::runs::{Generation, Shuffle};
 use crate::spec::Spec;
-use crate::win::PUBLISHED_PREFIX;
 
+/// Names within a job's `work`.
 pub const CANCELLED: &str = "cancelled";
+pub const PUBLISHED_PREFIX: &str = "published";
 pub const WINS_PREFIX: &str = "won";
 
 /// One scheduler's unbroken hold on the lease. Each takeover yields a larger one.
@@ -73,7 +79,7 @@ pub struct TaskId {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Job {
     pub id: JobId,
-    /// The id that it was submitted under, by which users know it.
+    /// The id that it was submitted under, by which users know it. It differs only if release 0.1.0 resumed the job.
     pub origin: JobId,
     pub spec: Spec,
     /// The submitter, with whose rights everything runs.
@@ -97,6 +103,12 @@ pub struct Job {
     pub key_generation: KeyGeneration,
     #[serde(with = "Since::<2>")]
     pub rules: InputRules,
+    /// The paths that may have changed since it failed, by the word of whoever last resumed it.
+    #[serde(with = "Since::<2>")]
+    pub accepting: Vec<FsPath>,
+    /// Those that were accepted before that.
+    #[serde(with = "Since::<2>")]
+    pub accepted: Vec<FsPath>,
 }
 
 /// How a job's input becomes its tasks, and how their parts are named. Finished tasks are known by number, so a job keeps
@@ -197,6 +209,11 @@ impl JobId {
         path(format_args!("active/{self}/work/reads-{txn}"))
     }
 
+    /// Begins the names of the snapshots that it keeps from before it was resumed. The number of a generation follows.
+    pub fn earlier_pins_prefix(self) -> String {
+        format!("{JOB_SNAPSHOT_PREFIX}{self}-round-")
+    }
+
     pub fn cancelled(self) -> FsPath {
         path(format_args!("active/{self}/work/{CANCELLED}"))
     }
@@ -230,6 +247,14 @@ impl JobName {
 
     pub fn kept_reads(&self) -> FsPath {
         self.below("/kept-reads")
+    }
+
+    pub fn accepted(&self) -> FsPath {
+        self.below("/accepted")
+    }
+
+    pub fn joined(&self) -> FsPath {
+        self.below("/joined")
     }
 
     pub fn kept(&self) -> FsPath {
@@ -268,6 +293,8 @@ impl Job {
             pinned_at: None,
             secret,
             awaited: Vec::new(),
+            accepting: Vec::new(),
+            accepted: Vec::new(),
             resumed_after: None,
             ships_files: false,
             submitted_ms: 0,
@@ -279,8 +306,9 @@ impl Job {
     }
 
     /// This job as it goes on after a failure. `last_attempt` is the latest id that any attempt can have had.
-    pub fn resumed_as(self, id: JobId, secret: u64, last_attempt: AttemptId) -> Self {
-        Self { id, secret, pinned_at: None, resumed_after: Some(last_attempt), ..self }.with_pin_named()
+    pub fn resumed(self, secret: u64, last_attempt: AttemptId) -> Self {
+        let generation = Generation(self.generation.0 + 1);
+        Self { generation, secret, pinned_at: None, resumed_after: Some(last_attempt), ..self }.with_pin_named()
     }
 
     pub fn submitter(&self) -> Submitter {
@@ -316,14 +344,27 @@ impl Job {
         path(format_args!("active/{}/work/out/part-{index:0width$}", self.id))
     }
 
-    /// Tasks hand each other paths in their output, so a job that may go on under a new id reaches that through a link.
-    pub fn lasting_work(&self) -> Option<FsPath> {
-        self.spec.keep_going.then(|| path(format_args!("active/work-{}", self.origin)))
+    /// Whether this is the same job, and has been resumed as often.
+    pub fn is_same_round(&self, other: &Self) -> bool {
+        (self.id, self.resumed_after, self.secret) == (other.id, other.resumed_after, other.secret)
     }
 
-    /// `$PACTFS_OUT`.
-    pub fn out_for_tasks(&self) -> String {
-        self.lasting_work().map_or_else(|| self.id.out().to_string(), |work| format!("{work}/out"))
+    /// Release 0.1.0 put `$PACTFS_OUT` below this link, and its tasks may have handed such paths on.
+    pub fn released_work(&self) -> FsPath {
+        path(format_args!("active/work-{}", self.origin))
+    }
+
+    pub fn needs_pin(&self) -> FsPath {
+        path(format_args!("active/{}/needs-pin-{}", self.id, self.generation.0))
+    }
+
+    /// What its snapshot of this generation is called if it is kept.
+    pub fn earlier_pin(&self, generation: u32) -> String {
+        format!("{}{generation}", self.id.earlier_pins_prefix())
+    }
+
+    pub fn earlier_rounds(&self) -> FsPath {
+        path(format_args!("active/{}/work/earlier-{}", self.id, self.generation.0))
     }
 
     pub fn published(&self) -> FsPath {

@@ -68,14 +68,22 @@ impl wire::Protocol for Scheduling {
     type Response = Result<Response, Refusal>;
 }
 
+/// The job that has a name, from when it is submitted or resumed until it is resumed again. Since format 2.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Holder {
+    pub id: JobId,
+    /// That of the request which made or last resumed it.
+    pub nonce: u64,
+}
+
 /// A request may arrive when its sender has long had an answer, or given up. So one that would replace, resume or cancel a
 /// job must name that as the `holder` of the name, which it learns from [`Refusal::HeldBy`].
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Request {
     /// The body is the job's bundle, and `nonce` tells a repeat from a new submission. Answered by `Job`.
-    Submit { spec: String, nonce: u64, again: bool, holder: Option<JobId> },
+    Submit { spec: String, nonce: u64, again: bool, holder: Option<Holder> },
     /// Answered by `Job`.
-    Resume { job: WhichJob, nonce: u64, holder: Option<JobId> },
+    Resume { job: WhichJob, accept: Vec<FsPath>, nonce: u64, holder: Option<Holder> },
     /// With an `id`, it is about that job even if the name has passed to another. Answered by `Job`; with `hold`, only
     /// once the job ends or [`HOLD_TIME`] has passed.
     Status { job: WhichJob, id: Option<String>, hold: bool },
@@ -83,7 +91,7 @@ pub enum Request {
     /// beside their input. Answered by `Staleness`.
     Check { job: WhichJob, id: String, only_reads: bool },
     /// Answered by `Job`, once it has ended.
-    Cancel { job: WhichJob, holder: Option<JobId> },
+    Cancel { job: WhichJob, holder: Option<Holder> },
     /// Answered by `Jobs`.
     List { after: Option<String> },
     /// Answered by `Attempts`: those not yet saved, and the saved pages that follow `after`.
@@ -193,7 +201,7 @@ pub enum Refusal {
     Mistake(Mistake),
     Failed(Error),
     /// Nothing was done. Ask again with this as the `holder`, if it is still wanted.
-    HeldBy(JobId),
+    HeldBy(Holder),
 }
 
 impl From<Error> for Refusal {

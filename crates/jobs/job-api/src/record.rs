@@ -3,7 +3,7 @@
 
 use bytes::Bytes;
 use pactfs_net::formats;
-use pactfs_types::{Error, Format, Result};
+use pactfs_types::{Error, Format, Result, wire};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -28,19 +28,28 @@ pub fn decode<T: DeserializeOwned>(note: &[u8]) -> Result<T> {
 }
 
 pub fn decode_with_format<T: DeserializeOwned>(note: &[u8]) -> Result<(Format, T)> {
+    decode_by(note, |value| wire::decode(value).ok())
+}
+
+/// For a record that a user can forge.
+pub fn decode_within<T: DeserializeOwned>(note: &[u8], values_max: usize) -> Result<T> {
+    decode_by(note, |value| wire::decode_within(value, values_max).ok()).map(|(_, (record, _))| record)
+}
+
+fn decode_by<T>(note: &[u8], decode: impl Fn(&[u8]) -> Option<T>) -> Result<(Format, T)> {
     let later = || {
         let (format, value) = note.strip_prefix(TAG)?.split_first_chunk()?;
         Some((Format(u16::from_le_bytes(*format)), value)).filter(|&(format, _)| format <= formats::known().newest)
     };
     let tagged = note.strip_prefix(FIRST_FORMATS_TAG).map(|value| (Format::FIRST, value)).or_else(later);
-    tagged.and_then(|(format, value)| Some((format, format.decode(value).ok()?))).ok_or_else(|| {
+    tagged.and_then(|(format, value)| Some((format, format.apply(|| decode(value))?))).ok_or_else(|| {
         Error::corrupt("a record of the job system is unreadable, as when another version of pactfs wrote it")
     })
 }
 
 #[cfg(test)]
 mod tests {
-    use pactfs_types::{KeyGeneration, User, wire};
+    use pactfs_types::{KeyGeneration, User};
 
     use super::*;
     use crate::job::{InputRules, Job, JobId, Submitter, Term};

@@ -81,12 +81,15 @@ pub struct JobStatus {
     pub kept_until_ms: Option<u64>,
     /// In the answer to a submission: the job existed already, so nothing new was started.
     pub joined: bool,
+    /// The paths that had changed when it was resumed with `--accept`. Only its owner is told.
+    #[serde(default, with = "Since::<2>")]
+    pub accepted: Vec<FsPath>,
 }
 
 impl JobStatus {
     /// As other users may see it: without its output's path, and the texts that quote its paths and its output.
     pub fn without_secrets(self) -> Self {
-        Self { error: None, warning: None, last_conflict: None, output: FsPath::root(), ..self }
+        Self { error: None, warning: None, last_conflict: None, accepted: Vec::new(), output: FsPath::root(), ..self }
     }
 }
 

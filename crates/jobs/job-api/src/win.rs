@@ -12,19 +12,19 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use pactfs_records::Partition;
-use pactfs_types::{Error, Result, wire};
+use pactfs_types::format::Since;
+use pactfs_types::{Error, Format, Result};
 use serde::{Deserialize, Serialize};
 
-use crate::reads::Reads;
+use crate::reads::{Reads, TaskRows};
+use crate::record;
 use crate::runs::RunId;
 use crate::runs::{Generation, RunSummary};
 
 /// Begins the note of a [`Win`]. A job may outlive the program that began it, and a note of another format may well
-/// decode, to something else.
+/// decode, to something else. Format 2 only adds to the end, which release 0.1.0 does not read, so it is written at once.
 const WIN_FORMAT: &[u8] = b"win 6";
-
-/// Names within a job's `work`.
-pub const PUBLISHED_PREFIX: &str = "published";
+const WITH_ROWS: Format = Format(2);
 
 /// What a task's committed attempt did. The submitter could forge one, but would mislead only their own job.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -36,23 +36,42 @@ pub struct Win {
     /// Set for a reduce that committed while some runs were not saved, and changed nothing but its part of the output.
     /// It counts only in this generation, and is revoked if the job falls back.
     pub provisional: Option<Generation>,
+    /// What release 0.1.0 recorded in place of `rows`. Set both with [`Self::with_rows`].
     pub reads: Reads,
     /// It printed nothing, has no `outputs`, and left files in its working folder, which were thrown away.
     pub left_files: bool,
+    #[serde(with = "Since::<2>")]
+    pub rows: TaskRows,
 }
 
 impl Win {
     pub fn to_note(&self) -> Bytes {
-        [WIN_FORMAT, &wire::encode(self)].concat().into()
+        [WIN_FORMAT, &WITH_ROWS.encode(self)].concat().into()
     }
 
     /// Decodes a "won" record's note. A run that has a record is saved, whatever the note says.
     pub fn from_note(note: &[u8]) -> Result<Self> {
-        note.strip_prefix(WIN_FORMAT).and_then(|win| wire::decode(win).ok()).map(Self::saved).ok_or_else(|| {
+        let decode = |win| WITH_ROWS.decode(win).or_else(|_| Format::FIRST.decode(win)).ok();
+        note.strip_prefix(WIN_FORMAT).and_then(decode).map(Self::saved).ok_or_else(|| {
             Error::corrupt(
                 "a task's record is unreadable, as when another version of pactfs wrote it; run the job again",
             )
         })
+    }
+
+    pub fn with_rows(self, rows: TaskRows) -> Self {
+        Self { reads: if rows == TaskRows::None { Reads::default() } else { Reads::elsewhere() }, rows, ..self }
+    }
+
+    /// Whether the task has used anything but its input and its job's folder.
+    pub fn has_rows(&self) -> bool {
+        !self.reads.is_empty()
+    }
+
+    /// Afterwards it says only whether there were any.
+    pub fn take_rows(&mut self) -> (TaskRows, Reads) {
+        let mark = if self.has_rows() { Reads::elsewhere() } else { Reads::default() };
+        (std::mem::take(&mut self.rows), std::mem::replace(&mut self.reads, mark))
     }
 
     /// Whether the task has a "won" record.
@@ -78,7 +97,10 @@ impl Win {
     /// For keeping in memory. What a recorded task read may be a long list, and its sample of keys large. Its record has both.
     pub fn abridged(&self) -> Self {
         match self.is_recorded() {
-            true => Self { run: self.run.clone(), reads: Reads::default(), ..*self }.without_sample(),
+            true => {
+                let (reads, rows) = Default::default();
+                Self { run: self.run.clone(), reads, rows, ..*self }.without_sample()
+            }
             false => self.clone(),
         }
     }
@@ -104,11 +126,40 @@ impl Seal {
         let partitions = partitioning.partitions(wins.iter().filter_map(|win| Some(&win.run.as_ref()?.sample)));
         Self { partitions: partitions.into(), wins: wins.iter().map(|win| win.abridged().without_sample()).collect() }
     }
+
+    /// The maps' rows follow the seal itself, where release 0.1.0 does not read.
+    pub fn to_record(&self) -> Bytes {
+        let mut seal = self.clone();
+        let rows = Vec::from_iter(seal.wins.iter_mut().map(|win| std::mem::take(&mut win.rows)));
+        record::encode(&(seal, rows))
+    }
+
+    pub fn from_record(record: &[u8]) -> Result<Self> {
+        let Ok((mut seal, rows)) = record::decode::<(Self, Vec<TaskRows>)>(record) else {
+            return record::decode(record);
+        };
+        seal.wins.iter_mut().zip(rows).for_each(|(win, rows)| win.rows = rows);
+        Ok(seal)
+    }
 }
 
 #[cfg(test)]
 mod tests {
+    use pactfs_types::wire;
+
     use super::*;
+
+    #[test]
+    fn the_first_release_takes_rows_for_a_partial_record_and_keeps_none_of_them() {
+        let win = Win { output_bytes: 300, ..Win::default() }.with_rows(TaskRows::Filed([7; 32]));
+        assert_eq!(Win::from_note(&win.to_note()).unwrap(), win);
+        let released: Win = Format::FIRST.decode(&win.to_note()[WIN_FORMAT.len()..]).unwrap();
+        assert_eq!((released.output_bytes, released.reads.is_partial, released.rows), (300, true, TaskRows::None));
+
+        let seal = Seal { partitions: [].into(), wins: vec![win] };
+        assert_eq!(Seal::from_record(&seal.to_record()).unwrap(), seal);
+        assert!(record::decode::<Seal>(&seal.to_record()).unwrap().wins[0].reads.is_partial);
+    }
 
     /// A record of another version may well decode, to something else.
     #[test]

@@ -32,8 +32,8 @@ pub(crate) struct JobRuns {
     host: Host,
     /// Replaced when the job falls back, since its records then move.
     job: Mutex<Arc<Job>>,
-    /// With the submitter's rights.
-    client: Client,
+    /// With the submitter's rights. It is replaced when the job is resumed, since its warrant then changes.
+    client: Mutex<Client>,
     entries: Mutex<FxHashMap<RunId, HeldRun>>,
     /// The indexes of saved runs that this worker does not hold, as far as `cache_memory` goes. Every cut goes through all of its
     /// runs, so none would be gained by evicting. Locked by whoever fetches more, since many reduces ask at once.
@@ -69,18 +69,26 @@ fn locate(index: &RunIndex, partitions: &[Partition]) -> Located {
 impl JobRuns {
     pub fn new(host: &Host, job: Arc<Job>, client: Client, cache_memory: Arc<Semaphore>) -> Self {
         let (entries, saved_indexes) = Default::default();
-        Self { host: host.clone(), job: Mutex::new(job), client, entries, saved_indexes, cache_memory }
+        Self {
+            host: host.clone(),
+            job: Mutex::new(job),
+            client: Mutex::new(client),
+            entries,
+            saved_indexes,
+            cache_memory,
+        }
     }
 
     pub fn job(&self) -> Arc<Job> {
         self.job.lock().clone()
     }
 
-    pub fn client(&self) -> &Client {
-        &self.client
+    pub fn client(&self) -> Client {
+        self.client.lock().clone()
     }
 
-    pub fn renew(&self, job: Arc<Job>) {
+    pub fn renew(&self, job: Arc<Job>, client: Client) {
+        *self.client.lock() = client;
         *self.job.lock() = job;
     }
 
@@ -127,7 +135,7 @@ impl JobRuns {
             let HeldRun { win, run, saved_in } = self.entry(id)?;
             let mut saved_in = saved_in.lock().await;
             if *saved_in != Some(job.generation) {
-                save_run(&self.host, &self.client, job, id, &win, &run).await.map_err(|error| error.to_string())?;
+                save_run(&self.host, &self.client(), job, id, &win, &run).await.map_err(|error| error.to_string())?;
                 *saved_in = Some(job.generation);
             }
             Ok(())
@@ -139,12 +147,12 @@ impl JobRuns {
     pub async fn commit_unsaved(&self) -> bool {
         let (job, mut unsaved) = (self.job(), Vec::from_iter(self.entries.lock().clone()));
         unsaved.retain(|(_, held)| !held.win.is_recorded());
-        if unsaved.is_empty() || !self.client.exists(&job.id.mapping()).await.is_ok_and(|is_unsealed| is_unsealed) {
+        if unsaved.is_empty() || !self.client().exists(&job.id.mapping()).await.is_ok_and(|is_unsealed| is_unsealed) {
             return false;
         }
         let commit = async |(id, HeldRun { win, run, saved_in }): (RunId, HeldRun)| {
             let mut saved_generation = saved_in.lock().await;
-            match commit_run(&self.host, &self.client, &job, id, &win, &run).await {
+            match commit_run(&self.host, &self.client(), &job, id, &win, &run).await {
                 Ok(true) => {
                     *saved_generation = Some(job.generation);
                     let win = Arc::new(Win::clone(&win).saved().abridged());
@@ -186,7 +194,7 @@ impl JobRuns {
             let unknown = Vec::from_iter(runs.iter().copied().filter(|id| !known.contains_key(id)));
             let mut loaded = FxHashMap::default();
             if !unknown.is_empty() {
-                loaded.extend(unknown.iter().copied().zip(load_indexes(&self.client, &self.job(), &unknown).await?));
+                loaded.extend(unknown.iter().copied().zip(load_indexes(&self.client(), &self.job(), &unknown).await?));
             }
             let index_of = |id| known.get(id).map_or_else(|| &loaded[id], |(index, _)| index);
             located.extend(runs.iter().map(|id| locate(index_of(id), partitions)));

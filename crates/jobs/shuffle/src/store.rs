@@ -21,7 +21,7 @@ use pactfs_job_api::win::Win;
 use pactfs_net::{Call, CallError, Channel, Reply, serve};
 use pactfs_records::{Partition, Sorter};
 use pactfs_types::delegation::JobSecret;
-use pactfs_types::{NodeName, Role, wire};
+use pactfs_types::{Formats, NodeName, Role, wire};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -86,7 +86,7 @@ fn fit(mut held_runs: HeldRuns) -> HeldRuns {
             if sample_bytes > INVENTORY_SAMPLE_BYTES_MAX {
                 run.1 = Arc::new(Win::clone(&run.1).without_sample());
             }
-            bytes += wire::encode(run).len();
+            bytes += Formats::KNOWN.newest.encode(run).len();
             bytes <= INVENTORY_BYTES_MAX
         });
     }
@@ -114,7 +114,7 @@ impl ShuffleStore {
     pub fn learn(&self, job: &Arc<Job>, client: &Client) {
         if job.spec.reduce.is_some() {
             let new = || Arc::new(JobRuns::new(&self.host, job.clone(), client.clone(), self.cache_memory.clone()));
-            self.held_runs.lock().entry(job.id).or_insert_with(new).renew(job.clone());
+            self.held_runs.lock().entry(job.id).or_insert_with(new).renew(job.clone(), client.clone());
         }
     }
 
@@ -320,17 +320,19 @@ fn total_bytes(ranges: &[(RunId, Range<u64>)]) -> u64 {
 mod tests {
     use pactfs_host::FRAME_BYTES_MAX;
     use pactfs_job_api::job::Term;
+    use pactfs_job_api::reads::TaskRows;
+    use pactfs_types::Position;
+    use pactfs_types::used_rows::ReadRow;
 
     use super::*;
 
     #[test]
     fn an_inventory_fits_a_frame_and_names_every_job() {
-        let mut win = Win::default();
-        win.reads.left.insert("/xxx".repeat(250).parse().unwrap(), pactfs_job_api::reads::Left::Folder);
-        let win = Arc::new(win);
+        let pinned = vec![(Position(1), ReadRow::Snapshots(Some("x".repeat(1000)), 0))];
+        let win = Arc::new(Win::default().with_rows(TaskRows::Listed { used: Box::default(), pinned }));
         let job_runs = |job| (JobId(Term(1), job), Vec::from_iter((0..30_000).map(|map| (map, win.clone()))));
         let inventory = fit(Vec::from_iter((0..3).map(job_runs)));
-        assert!(wire::encode(&inventory).len() < FRAME_BYTES_MAX);
+        assert!(Formats::KNOWN.newest.encode(&inventory).len() < FRAME_BYTES_MAX);
         assert_eq!((inventory.len(), inventory[0].1.len()), (3, 30_000));
     }
 }

@@ -33,6 +33,8 @@ pub struct WorkerConfig {
     pub task_processes: u32,
     /// The most that one task may keep in its working folder. By default, half of that disk.
     pub task_scratch_bytes: Option<u64>,
+    /// A link in `data` that points into one of these leads to this machine's own files.
+    pub machine_folders: Vec<PathBuf>,
     /// Whether the cgroup that it starts in has been delegated to it.
     pub owns_cgroup: bool,
     /// How long its client rides out a failure of the filesystem, after which an attempt is cut short.
@@ -66,6 +68,7 @@ impl WorkerConfig {
             grace: SchedulerTimeouts::default().worker_grace,
             task_processes: Self::TASK_PROCESSES,
             task_scratch_bytes: None,
+            machine_folders: Vec::new(),
             owns_cgroup: false,
             sort_bytes: 64 << 20,
             run_memory_bytes,

@@ -2,9 +2,10 @@
 
 use std::sync::Arc;
 
-use pactfs_client::{Client, Commands};
+use pactfs_client::{Client, Commands, EarlierRound, TrackedSnapshot};
 use pactfs_host::{FRAME_BYTES_MAX, Host};
 use pactfs_job_api::job::Job;
+use pactfs_job_api::record;
 use pactfs_mount::{DataView, Viewer};
 use pactfs_records::SortBudget;
 use pactfs_shuffle::ShuffleStore;
@@ -20,6 +21,9 @@ use crate::reporting::log_tails::LogTails;
 use crate::script::Script;
 use crate::supervisor::pool::SupervisorPool;
 use crate::work_directory::{JobFolder, WorkDirectory};
+
+const EARLIER_ROUNDS_BYTES_MAX: u64 = 128 << 20;
+const EARLIER_ROUNDS_VALUES_MAX: usize = 8 << 20;
 
 /// What all of a worker's attempts share.
 pub(crate) struct WorkerContext {
@@ -62,6 +66,7 @@ pub(crate) struct LocalJob {
     /// With the submitter's rights.
     pub client: Client,
     pub folder: OnceCell<Arc<JobFolder>>,
+    pub earlier_rounds: OnceCell<Arc<[EarlierRound]>>,
 }
 
 impl Runner {
@@ -78,14 +83,29 @@ impl Processes {
         job: &Arc<LocalJob>,
         account: Option<u32>,
     ) -> AttemptResult<DataView> {
-        let (processes, job, runtime) = (self.clone(), job.clone(), Handle::current());
-        let viewer = Viewer { account, owns_all: job.job.spec.owns_data() };
-        let view = move || processes.data.view(&processes.supervisors, runtime, &job.client, &job.job.pin, viewer);
+        let (processes, snapshot, runtime) = (self.clone(), Arc::new(job.data().await?), Handle::current());
+        let machine_folders = self.data.machine_folders.clone();
+        let viewer = Viewer { account, owns_all: job.job.spec.owns_data(), machine_folders };
+        let view = move || processes.data.view(&processes.supervisors, runtime, snapshot, viewer);
         Ok(host.blocking(view).await?)
     }
 }
 
 impl LocalJob {
+    /// What one attempt's `data` shows.
+    pub async fn data(&self) -> AttemptResult<TrackedSnapshot> {
+        let load = || async {
+            if self.job.resumed_after.is_none() {
+                return AttemptResult::Ok(Arc::default());
+            }
+            // The submitter can have changed it.
+            let record = self.client.read_range(&self.job.earlier_rounds(), 0, EARLIER_ROUNDS_BYTES_MAX).await?;
+            Ok(record::decode_within::<Vec<_>>(&record, EARLIER_ROUNDS_VALUES_MAX)?.into())
+        };
+        let earlier = self.earlier_rounds.get_or_try_init(load).await?.clone();
+        Ok(TrackedSnapshot::new(&self.client, &self.job.pin, self.job.pinned_at.unwrap_or_default(), earlier))
+    }
+
     /// Fetches and unpacks the job's files, the first time.
     pub async fn folder(&self, host: &Host, processes: &Arc<Processes>) -> AttemptResult<Arc<JobFolder>> {
         let unpack = || async {

@@ -3,9 +3,10 @@
 
 use std::io;
 use std::path::PathBuf;
+use std::sync::Arc;
 
 use futures::FutureExt;
-use pactfs_client::Client;
+use pactfs_client::TrackedSnapshot;
 use pactfs_mount::{DataMount, DataView, Viewer};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
@@ -15,21 +16,21 @@ use crate::supervisor::pool::SupervisorPool;
 
 pub(crate) struct Data {
     folder: PathBuf,
+    pub machine_folders: Arc<[PathBuf]>,
     mount: Mutex<Option<DataMount>>,
 }
 
 impl Data {
-    pub fn new(folder: PathBuf) -> Self {
-        Self { folder, mount: Mutex::default() }
+    pub fn new(folder: PathBuf, machine_folders: &[PathBuf]) -> Self {
+        Self { folder, machine_folders: machine_folders.into(), mount: Mutex::default() }
     }
 
-    /// Shows the snapshot `pin` with the rights of `client`, mounting first if need be. It blocks.
+    /// Shows `snapshot`, mounting first if need be. It blocks.
     pub fn view(
         &self,
         supervisors: &SupervisorPool,
         runtime: Handle,
-        client: &Client,
-        pin: &str,
+        snapshot: Arc<TrackedSnapshot>,
         viewer: Viewer,
     ) -> io::Result<DataView> {
         let mut mount = self.mount.lock();
@@ -39,7 +40,7 @@ impl Data {
                 .start_others(|| DataMount::start(&self.folder, runtime), DataMount::janitor)
                 .map_err(|error| io::Error::other(format!("cannot serve `data`: {error:#}")))?,
         };
-        Ok(mount.insert(serving).view(client, pin, viewer))
+        Ok(mount.insert(serving).view(snapshot, viewer))
     }
 }
 

@@ -102,7 +102,8 @@ impl OrderDispatcher {
                 let client =
                     self.submitters.entry(job.submitter()).or_insert_with(acting).0.with_warrant(job.warrant());
                 self.context.shuffle_store.learn(&job, &client);
-                self.jobs.insert(job.id, Arc::new(LocalJob { job, client, folder: OnceCell::new() }));
+                let (folder, earlier_rounds) = (OnceCell::new(), OnceCell::new());
+                self.jobs.insert(job.id, Arc::new(LocalJob { job, client, folder, earlier_rounds }));
             }
             Order::Route(job, routes) => _ = self.routes.insert(job, routes),
             Order::Run(assignment) => {

@@ -103,7 +103,7 @@ impl Worker {
         commands: Commands,
     ) -> io::Result<Self> {
         let work_directory = WorkDirectory::open(&host, &config)?;
-        let data = Data::new(work_directory.folder().join("data"));
+        let data = Data::new(work_directory.folder().join("data"), &config.machine_folders);
         let request_memory = Arc::new(Semaphore::new((config.memory_bytes / 8).max(REQUEST_MEMORY_MIN) as usize));
         let runner = Runner::Processes(Arc::new(Processes {
             commands,

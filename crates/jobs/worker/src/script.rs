@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
-use pactfs_client::Files;
+use pactfs_client::{Files, TrackedSnapshot};
 use pactfs_job_api::Stage;
 
 /// Runs in place of every command, and gives nothing if the command fails. Dropping the future kills it.
@@ -21,6 +21,8 @@ pub struct ScriptInput {
     /// A reduce's lines, or the line of an `each-line` map. Files are not fed to scripts.
     pub stdin: Bytes,
     pub txn: Files,
+    /// What `$PACTFS_DATA` would show.
+    pub data: Option<Arc<TrackedSnapshot>>,
 }
 
 pub struct ScriptOutput {

@@ -2,14 +2,17 @@
 //!
 //! `client` and `transaction` are the handles that a program starts from. Both dereference to `files`, which has every
 //! operation. It is built on `change`, `reader`, `pinned` and `read`, and those reach the cluster through `backend`.
+//! `tracked` is the snapshot that a task reads through `data`.
 
 pub mod backend;
 pub mod change;
 pub mod client;
 pub mod files;
+pub mod looks;
 pub mod open_files;
 pub mod pinned;
 pub mod read;
 pub mod reader;
+pub mod tracked;
 pub mod transact;
 pub mod transaction;

@@ -7,8 +7,9 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use pactfs_types::coordinator::{Outcome, Watch};
-use pactfs_types::op::Step;
-use pactfs_types::{Position, Result, TxnId};
+use pactfs_types::op::{Answer, Op, Step};
+use pactfs_types::used_rows::UsedRows;
+use pactfs_types::{Error, Position, Result, TxnId};
 use tokio::sync::Semaphore;
 
 use super::backend::{Backend, Power};
@@ -129,6 +130,14 @@ impl Transaction {
             }
         }
         true
+    }
+
+    /// The rows that it has read and written so far, unless they are too many to tell.
+    pub async fn used_rows(&self) -> Result<Option<UsedRows>> {
+        match self.run(vec![Op::DescribeRows]).await?.pop() {
+            Some(Answer::Rows(rows)) => Ok(rows.map(|rows| *rows)),
+            _ => Err(Error::unavailable("an answer is missing")),
+        }
     }
 
     /// This transaction as a [`Files`], which can neither commit nor abort it.

@@ -2,16 +2,16 @@
 //!
 //! Participants are other people's programs, so nothing that they send is trusted.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use pactfs_host::Host;
 use pactfs_types::op::{Answer, Op};
+use pactfs_types::used_rows::ReadRow;
 use pactfs_types::{Error, Result};
 use parking_lot::Mutex;
-use tokio::sync::{RwLock, Semaphore, oneshot};
+use tokio::sync::Semaphore;
 
 use super::budget::ParticipantBudget;
 use super::protocol::{JoinAction, Request, Response, TxnDescription, take};
@@ -20,7 +20,6 @@ use super::unfinished::Unfinished;
 use crate::data::own_blocks::BlockNeed;
 use crate::data::pending_step::PendingStep;
 use crate::data::range::ROUND_RANGES_MAX;
-use crate::txn::deeds::{Footprint, Tracker, trace};
 use crate::txn::owned::OwnedTxn;
 use crate::txn::read::read_round;
 
@@ -37,9 +36,8 @@ pub struct JoinService {
     /// A transaction for each named snapshot being read, so that a name cannot change its meaning in mid-file.
     snapshots: Mutex<BTreeMap<String, Arc<OwnedTxn>>>,
     activity: Mutex<ParticipantActivity>,
-    tracker: Arc<Tracker>,
-    /// Held for reading until the tracker has heard what became of some steps.
-    noting: Arc<RwLock<()>>,
+    /// The names that were asked for in vain.
+    missed_snapshots: Mutex<BTreeSet<String>>,
 }
 
 #[derive(Default)]
@@ -83,8 +81,7 @@ impl JoinService {
             unfinished: Unfinished::default(),
             snapshots: Mutex::default(),
             activity: Mutex::default(),
-            tracker: Arc::default(),
-            noting: Arc::default(),
+            missed_snapshots: Mutex::default(),
         }
     }
 
@@ -98,9 +95,14 @@ impl JoinService {
         activity.busy_since.max(activity.last_answer).filter(|_| activity.in_progress > 0)
     }
 
-    pub async fn footprint(&self) -> Footprint {
-        let _noted = self.noting.write().await;
-        self.tracker.footprint()
+    /// What a snapshot shows depends only on which snapshot has that name.
+    pub fn snapshots_read(&self) -> Vec<ReadRow> {
+        let row = |name: &String, position: Option<_>| {
+            ReadRow::snapshots(Some(name.clone()), position.map(|position| (name.clone(), position)))
+        };
+        let mut rows = Vec::from_iter(self.snapshots.lock().iter().map(|(name, txn)| row(name, txn.driver.snapshot())));
+        rows.extend(self.missed_snapshots.lock().iter().map(|name| row(name, None)));
+        rows
     }
 
     pub fn close(&self) -> bool {
@@ -128,32 +130,12 @@ impl JoinService {
         }
         at.as_deref().map(pactfs_types::check_name).transpose()?;
         self.budget.log(&action).await?;
-        // What a snapshot shows depends only on which snapshot has that name.
-        let tracker = at.is_none().then_some(&self.tracker);
-        let txn = match &at {
-            Some(snapshot) => {
-                self.tracker.note_snapshot(snapshot);
-                self.reading(snapshot.clone()).await?
-            }
+        let txn = match at {
+            Some(snapshot) => self.reading(snapshot).await?,
             None => self.txn.clone(),
         };
         let driver = &txn.driver;
-        let submit = async |pending_steps: Vec<PendingStep>| {
-            let (traces, mut turn) = (pending_steps.iter().map(|step| trace(&step.ops)).collect(), None);
-            let noting = self.noting.clone().read_owned().await;
-            let queued = driver.queue(pending_steps, || turn = tracker.map(|tracker| tracker.queue(traces))).await?;
-            // The steps run though their participant is killed, so their outcome is noted apart from its request.
-            let (driver, (answer, answered)) = (driver.clone(), oneshot::channel());
-            Host::current().detach(async move {
-                let results = driver.results(queued).await;
-                if let (Some(turn), Ok(results)) = (turn, &results) {
-                    turn.end(results.iter().map(Result::is_ok).collect());
-                }
-                drop(noting);
-                _ = answer.send(results);
-            });
-            answered.await.map_err(|_| Error::unavailable("an answer is missing"))?
-        };
+        let submit = async |pending_steps: Vec<PendingStep>| driver.results(driver.queue(pending_steps).await?).await;
         let mut parts = Vec::new();
         let response = match action {
             JoinAction::Describe => Response::Description(self.describe()),
@@ -185,7 +167,6 @@ impl JoinService {
                 return Err(Error::invalid("too many ranges"));
             }
             JoinAction::Read(ranges) => {
-                let _turn = tracker.map(|tracker| tracker.reading(ranges.iter().map(|range| &range.path)));
                 let portions = read_round(driver, &ranges).await?.into_iter().map(|portion| {
                     let portion = portion?;
                     let bytes = portion.parts.iter().map(Bytes::len).sum();
@@ -202,13 +183,15 @@ impl JoinService {
         if let Some(txn) = self.snapshots.lock().get(&snapshot) {
             return Ok(txn.clone());
         }
-        let txn = OwnedTxn::begin(&self.txn.login, Some(snapshot.clone()), None).await?;
-        txn.driver.run(Vec::new()).await?;
-        let mut snapshots = self.snapshots.lock();
-        if snapshots.len() >= SNAPSHOTS_MAX {
+        if self.snapshots.lock().len() + self.missed_snapshots.lock().len() >= SNAPSHOTS_MAX {
             return Err(Error::invalid(format!("one transaction's participants may read {SNAPSHOTS_MAX} snapshots")));
         }
-        Ok(snapshots.entry(snapshot).or_insert(txn).clone())
+        let opening = async {
+            let txn = OwnedTxn::begin(&self.txn.login, Some(snapshot.clone()), None).await?;
+            txn.driver.run(Vec::new()).await.map(|_| txn)
+        };
+        let txn = opening.await.inspect_err(|_| _ = self.missed_snapshots.lock().insert(snapshot.clone()))?;
+        Ok(self.snapshots.lock().entry(snapshot).or_insert(txn).clone())
     }
 }
 

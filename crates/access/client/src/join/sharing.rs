@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use futures::future::BoxFuture;
 use pactfs_host::{Host, Task};
+use pactfs_types::used_rows::ReadRow;
 use pactfs_types::{Error, Result, wire};
 use tokio::net::UnixListener;
 use tokio::sync::Semaphore;
@@ -18,7 +19,6 @@ use super::participant::Participant;
 use super::protocol::{JoinAction, JoinConnection, Reply, Request, ShortPath};
 use super::service::JoinService;
 use crate::data::pending_step::HELD_BYTES_MAX;
-use crate::txn::deeds::Footprint;
 use crate::txn::owned::OwnedTxn;
 
 /// Further participants wait in the socket's backlog.
@@ -72,10 +72,9 @@ impl Sharing {
         self.service.unanswered_since()
     }
 
-    /// Where the participants have looked and written so far. It waits to hear what has become of steps that are under
-    /// way.
-    pub async fn footprint(&self) -> Footprint {
-        self.service.footprint().await
+    /// The named snapshots that participants have read, or asked for. The transaction itself knows of none.
+    pub fn snapshots_read(&self) -> Vec<ReadRow> {
+        self.service.snapshots_read()
     }
 
     /// Fails if a participant still [owes](crate::Files::owe) a file. Call it when their work has ended, before the

@@ -177,11 +177,11 @@ impl Driver {
     }
 
     pub async fn run(self: &Arc<Self>, steps: Vec<Step>) -> Result<Vec<StepResult>> {
-        self.results(self.queue(steps.into_iter().map(PendingStep::from).collect(), || ()).await?).await
+        self.results(self.queue(steps.into_iter().map(PendingStep::from).collect()).await?).await
     }
 
     pub async fn apply(self: &Arc<Self>, step: PendingStep) -> Result<()> {
-        self.results(self.queue(vec![step], || ()).await?).await?.pop().ok_or_else(unexpected)?.map(drop)
+        self.results(self.queue(vec![step]).await?).await?.pop().ok_or_else(unexpected)?.map(drop)
     }
 
     /// A named snapshot is the one that its transaction reads. So it is right only if that does nothing else, and
@@ -199,8 +199,8 @@ impl Driver {
         Ok(())
     }
 
-    /// The steps of all callers run in the order in which their `queued` is called.
-    pub async fn queue(self: &Arc<Self>, pending_steps: Vec<PendingStep>, queued: impl FnOnce()) -> Result<Queued> {
+    /// The steps of all callers run in the order in which this returns to them.
+    pub async fn queue(self: &Arc<Self>, pending_steps: Vec<PendingStep>) -> Result<Queued> {
         check_size(&pending_steps, REQUEST_VALUES_MAX)?;
         self.check_snapshots(&pending_steps, false)?;
         let room = self.blocks.room_for(&pending_steps).await;
@@ -209,7 +209,6 @@ impl Driver {
             let mut state = self.state.lock();
             self.check_open(&state)?;
             let steps = self.blocks.complete(pending_steps, room)?;
-            queued();
             state.has_begun = true;
             state.footprint.note(&steps);
             let prediction = state.deferred.predict(&steps);

@@ -10,9 +10,7 @@
 //! | `request_log` | replaying the transaction to a new coordinator |
 //! | `deferred_writes`, `new_folders` | which writes need not wait for their answer |
 //! | `footprint` | which reads need not ask the coordinator |
-//! | `deeds` | the record of what a task has read and changed, by which its job is judged stale |
 
-pub mod deeds;
 pub mod deferred_writes;
 pub mod driver;
 pub mod footprint;

@@ -25,7 +25,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use fuser::{Config, MountOption, SessionACL, SessionUnmounter};
 use nix::unistd::Uid;
-use pactfs_client::{Files, Footprint};
+use pactfs_client::TrackedSnapshot;
 use pactfs_types::Error;
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
@@ -58,12 +58,14 @@ pub struct DataView {
 }
 
 /// To whom a view is shown.
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 pub struct Viewer {
     /// The only account that may enter, if not our own.
     pub account: Option<u32>,
     /// Whether public files too seem to be the account's. An overlay in a user namespace can copy up no others.
     pub owns_all: bool,
+    /// A link into one of these leads to the machine's own files, and not to the snapshot's.
+    pub machine_folders: Arc<[PathBuf]>,
 }
 
 impl DataMount {
@@ -95,13 +97,17 @@ impl DataMount {
         self.serving.has_changed().is_ok()
     }
 
-    /// Shows the named snapshot `pin` with the rights of `files`.
-    pub fn view(&self, files: &Files, pin: &str, viewer: Viewer) -> DataView {
+    pub fn view(&self, snapshot: Arc<TrackedSnapshot>, viewer: Viewer) -> DataView {
         let mut table = self.table.lock();
         let top = table.new_number();
         let account = viewer.account.unwrap_or_else(|| Uid::effective().as_raw());
-        let view =
-            Arc::new(SnapshotView::new(files, pin, account, viewer.owns_all, self.folder.join(top.0.to_string())));
+        let view = Arc::new(SnapshotView::new(
+            snapshot,
+            account,
+            viewer.owns_all,
+            viewer.machine_folders,
+            self.folder.join(top.0.to_string()),
+        ));
         table.add_top(top, &view);
         DataView { view, table: self.table.clone(), serving: self.serving.clone() }
     }
@@ -133,9 +139,9 @@ impl DataView {
         self.view.unanswered_since()
     }
 
-    /// The names that have been looked up, and the folders that have been listed.
-    pub fn footprint(&self) -> Footprint {
-        self.view.footprint.lock().clone()
+    /// It knows which rows the view has shown.
+    pub fn snapshot(&self) -> Arc<TrackedSnapshot> {
+        self.view.snapshot.clone()
     }
 }
 

@@ -5,7 +5,7 @@
 use std::ffi::OsStr;
 use std::io::{self, IoSlice};
 use std::os::unix::ffi::OsStrExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
@@ -99,9 +99,10 @@ async fn look_up(table: &Mutex<ViewNodes>, name: Name, thread: u32) -> Result<Fi
     let NodeBody::Folder(view, folder) = table.lock().body(name.folder)? else { return Err(FuseError(Errno::ENOTDIR)) };
     let path = join(&folder, &name.name)?;
     let found = view.find(&path).await?;
+    let pin = found.pin.clone();
     let (attributes, body) = table.lock().remember(&view, path.clone(), found)?;
     if let NodeBody::File(file) = body {
-        file.note_lookup(&view, &path, thread);
+        file.note_lookup(&view, pin, &path, thread);
     }
     Ok(attributes)
 }
@@ -118,6 +119,11 @@ fn target_within(top: &Path, link: &FsPath, target: &str) -> Vec<u8> {
         true => [top.as_os_str().as_bytes(), b"/", rest.as_bytes()].concat(),
         false => target.into(),
     }
+}
+
+/// It goes by the link's text alone, so no folder that a user makes can redirect such a link.
+fn leads_to_machine(folders: &[PathBuf], target: &Path) -> bool {
+    folders.iter().any(|folder| target.starts_with(folder)) && !target.iter().any(|name| name == "..")
 }
 
 /// Adds names from `offset` on, until `reply` is full.
@@ -194,7 +200,10 @@ impl Filesystem for DataRequests {
             return reply.error(Errno::ESTALE);
         };
         let Some(target) = stat.target else { return reply.error(Errno::EACCES) };
-        reply.data(&target_within(&view.top, &path, &target));
+        match leads_to_machine(&view.machine_folders, Path::new(&target)) {
+            true => reply.data(target.as_bytes()),
+            false => reply.data(&target_within(&view.top, &path, &target)),
+        }
     }
 
     fn open(&self, request: &Request, number: INodeNo, _: OpenFlags, _: bool, reply: ReplyOpen) {

@@ -32,6 +32,7 @@ pub struct SharedFile {
 /// Where a view has found the file.
 struct Name {
     view: Weak<SnapshotView>,
+    pin: Arc<str>,
     path: FsPath,
     /// Those that have looked it up lately, and not opened it since.
     threads: VecDeque<u32>,
@@ -49,11 +50,11 @@ impl SharedFile {
         Self { size: stat.size, is_readable, names: Mutex::default(), reading: Mutex::default() }
     }
 
-    pub fn note_lookup(&self, view: &Arc<SnapshotView>, path: &FsPath, thread: u32) {
+    pub fn note_lookup(&self, view: &Arc<SnapshotView>, pin: Arc<str>, path: &FsPath, thread: u32) {
         let (mut names, view) = (self.names.lock(), Arc::downgrade(view));
         names.retain(|name| name.view().is_some());
         let place = names.iter().position(|name| name.view.ptr_eq(&view) && name.path == *path).unwrap_or_else(|| {
-            names.push(Name { view, path: path.clone(), threads: VecDeque::new(), opened: None });
+            names.push(Name { view, pin, path: path.clone(), threads: VecDeque::new(), opened: None });
             names.len() - 1
         });
         names[place].threads.truncate(THREADS_REMEMBERED_MAX - 1);
@@ -73,7 +74,7 @@ impl SharedFile {
         }
         for (view, name) in own {
             name.threads.retain(|&other| other != thread);
-            name.opened.get_or_insert_with(|| Arc::new(view.files.pinned_file(&name.path)));
+            name.opened.get_or_insert_with(|| Arc::new(view.snapshot.files().at(&name.pin).pinned_file(&name.path)));
         }
         self.reading.lock().0 += 1;
         Ok(())

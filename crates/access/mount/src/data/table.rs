@@ -83,7 +83,7 @@ impl ViewNodes {
         &mut self,
         view: &Arc<SnapshotView>,
         path: FsPath,
-        FoundPath { stat, content }: FoundPath,
+        FoundPath { stat, content, .. }: FoundPath,
     ) -> Result<(FileAttr, NodeBody)> {
         let is_public = stat.mode & 0o004 != 0 && (stat.mode & 0o111 == 0 || stat.mode & 0o101 == 0o101);
         let content = content.filter(|_| stat.kind == Kind::File);

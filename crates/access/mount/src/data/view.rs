@@ -5,28 +5,26 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use fuser::Errno;
-use pactfs_client::{Aspect, Files, Footprint};
-use pactfs_types::op::{Answer, Detail, Entry, FILE_BYTES_MAX, Kind, Located, Op, Stat};
+use pactfs_client::{Shown, TrackedSnapshot};
+use pactfs_types::op::{Entry, Kind, Located, Stat};
 use pactfs_types::{Error, ErrorKind, FsPath, wire};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::watch;
 
 use crate::fault::{FuseError, Result};
-use crate::tree::{last_stat, planting_probes, shows_planting, stat_op};
+use crate::tree::{planting_probes, shows_planting};
 
 const REMEMBERED_PATHS_MAX: usize = 10_000;
-const PAGE_NAMES_MAX: u32 = 1024;
 
 pub struct SnapshotView {
-    pub files: Files,
-    pin: String,
+    /// The kernel can show nothing of a view that it has not looked up or listed there.
+    pub snapshot: Arc<TrackedSnapshot>,
     pub account: u32,
     pub owns_all: bool,
+    pub machine_folders: Arc<[PathBuf]>,
     pub top: PathBuf,
     found: Mutex<FxHashMap<FsPath, FoundPath>>,
-    /// The kernel can show nothing of a view that it has not looked up or listed there.
-    pub footprint: Mutex<Footprint>,
     waits: Mutex<Vec<Instant>>,
     failure: watch::Sender<Option<Error>>,
     has_ended: watch::Sender<bool>,
@@ -35,6 +33,8 @@ pub struct SnapshotView {
 #[derive(Clone)]
 pub struct FoundPath {
     pub stat: Stat,
+    /// The named snapshot that has it.
+    pub pin: Arc<str>,
     /// Of a file that the view's user may read. Files with the same one have the same bytes.
     pub content: Option<blake3::Hash>,
 }
@@ -43,15 +43,20 @@ pub struct FoundPath {
 pub struct ViewWait(Arc<SnapshotView>, Instant);
 
 impl SnapshotView {
-    pub fn new(files: &Files, pin: &str, account: u32, owns_all: bool, top: PathBuf) -> Self {
+    pub fn new(
+        snapshot: Arc<TrackedSnapshot>,
+        account: u32,
+        owns_all: bool,
+        machine_folders: Arc<[PathBuf]>,
+        top: PathBuf,
+    ) -> Self {
         Self {
-            files: files.at(pin),
-            pin: pin.to_owned(),
+            snapshot,
             account,
             owns_all,
+            machine_folders,
             top,
             found: Mutex::default(),
-            footprint: Mutex::default(),
             waits: Mutex::default(),
             failure: watch::Sender::new(None),
             has_ended: watch::Sender::new(false),
@@ -62,51 +67,37 @@ impl SnapshotView {
         if let Some(found) = self.found.lock().get(path) {
             return Ok(found.clone());
         }
-        self.footprint.lock().note_look(path, Aspect::Name);
-        let locate = Op::Locate { path: path.clone(), offset: 0, length: FILE_BYTES_MAX };
-        // The first step tells a snapshot that has gone from a name that it lacks.
-        let steps = vec![vec![stat_op(&FsPath::root())], vec![stat_op(path)], vec![locate]];
-        let [root, stat, located] =
-            self.ask(self.files.run_steps(steps)).await?.try_into().map_err(|_| FuseError::IO)?;
-        root.map_err(|error| self.fail(error))?;
-        let stat = last_stat(stat.map_err(|error| self.classify(error))?)?;
-        let content = match located.map(|mut answers| answers.pop()) {
-            Ok(Some(Answer::Located(located))) => Some(self.content(&stat, &located)),
-            Err(error) if error.kind.ends_transaction() => return Err(self.fail(error)),
-            _ => None,
-        };
-        let is_planted = stat.kind == Kind::Symlink && self.is_planted(path).await?;
+        let found = self.ask(self.snapshot.find(path)).await?;
+        let Shown { stat, pin, located } = found.map_err(|error| self.classify(error))?;
+        let content = located.map(|located| Self::content(&pin, &stat, &located));
+        let is_planted = stat.kind == Kind::Symlink && self.is_planted(&pin, path).await?;
         let stat = Stat { target: stat.target.filter(|_| !is_planted), ..stat };
         let mut remembered = self.found.lock();
         if remembered.len() >= REMEMBERED_PATHS_MAX {
             remembered.clear();
         }
-        Ok(remembered.entry(path.clone()).or_insert(FoundPath { stat, content }).clone())
+        Ok(remembered.entry(path.clone()).or_insert(FoundPath { stat, pin: pin.into(), content }).clone())
     }
 
-    async fn is_planted(self: &Arc<Self>, link: &FsPath) -> Result<bool> {
-        let answers = self.ask(self.files.run_steps(planting_probes(link))).await?;
+    async fn is_planted(self: &Arc<Self>, pin: &str, link: &FsPath) -> Result<bool> {
+        let answers = self.ask(self.snapshot.files().at(pin).run_steps(planting_probes(link))).await?;
         Ok(shows_planting(answers))
     }
 
     /// A file that has too many extents for one answer is shared only within its snapshot.
-    fn content(&self, stat: &Stat, located: &Located) -> blake3::Hash {
+    fn content(pin: &str, stat: &Stat, located: &Located) -> blake3::Hash {
         let extents = located.extents.iter().map(|extent| {
             let block = located.blocks.get(extent.block as usize).map(|block| block.id);
             (extent.file_offset, extent.bytes, block, extent.block_offset)
         });
-        let pin = (located.end < stat.size).then_some(&self.pin);
+        let pin = (located.end < stat.size).then_some(pin);
         blake3::hash(&wire::encode(&(stat.inode, stat.size, pin, Vec::from_iter(extents))))
     }
 
     /// One page of a folder, and whether more may follow.
     pub async fn list(self: &Arc<Self>, folder: &FsPath, after: Option<String>) -> Result<(Vec<Entry>, bool)> {
-        self.footprint.lock().note_look(folder, Aspect::Names);
-        let list = Op::List { path: folder.clone(), after, limit: PAGE_NAMES_MAX, detail: Detail::Names };
-        match self.ask(self.files.run(vec![list])).await?.pop() {
-            Some(Answer::Listing(page)) => Ok((page.entries, page.more)),
-            _ => Err(FuseError::IO),
-        }
+        let page = self.ask(self.snapshot.list(folder, after)).await?.map_err(|error| self.classify(error))?;
+        Ok((page.entries, page.more))
     }
 
     /// Gives up when the view ends, since a process cannot die while it waits for us.

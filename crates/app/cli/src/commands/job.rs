@@ -8,7 +8,7 @@ use pactfs_job_api::job::JobId;
 use pactfs_job_api::{
     AttemptOutcome, AttemptReport, JobState, JobStatus, LogNews, Submission, cancel_without_scheduler,
 };
-use pactfs_types::{Error, ErrorKind};
+use pactfs_types::{Error, ErrorKind, FsPath};
 use serde_json::json;
 
 use crate::context::{Context, refuse_under_transaction};
@@ -37,7 +37,7 @@ pub enum JobCommand {
     Submit(SubmitArgs),
     /// Run the unfinished tasks of a failed job that has `keep_going`, and wait as `run` does
     #[command(after_help = "Example:\n  pactfs job resume count")]
-    Resume(Which),
+    Resume(ResumeArgs),
     /// Wait for a job, and exit as `run` does
     #[command(after_help = "Example:\n  pactfs job wait count")]
     Wait(Which),
@@ -79,6 +79,15 @@ pub struct SubmitArgs {
 }
 
 #[derive(Args)]
+pub struct ResumeArgs {
+    #[command(flatten)]
+    job: Which,
+    /// Go on although this very path has changed since finished tasks read it. May be repeated
+    #[arg(long, value_name = "PATH")]
+    accept: Vec<FsPath>,
+}
+
+#[derive(Args)]
 pub struct Which {
     /// For administrators: whose job it is
     #[arg(long)]
@@ -101,8 +110,9 @@ impl JobCommand {
         let of = |job: &Which| jobs.of_user(job.user.as_deref());
         match self {
             Self::Run(it) => report_end(context, &jobs.run(&it.load()?, live_progress()).await?),
-            Self::Resume(it) => {
-                report_end(context, &jobs.follow(of(&it).resume(&it.name).await?, live_progress()).await?)
+            Self::Resume(ResumeArgs { job, accept }) => {
+                let resumed = of(&job).resume_accepting(&job.name, &accept).await?;
+                report_end(context, &jobs.follow(resumed, live_progress()).await?)
             }
             Self::Wait(it) => report_end(context, &of(&it).wait(&it.name, live_progress()).await?),
             Self::Submit(it) => {
@@ -276,6 +286,7 @@ fn describe(job: &JobStatus) -> String {
     ];
     let notes = [
         ("waits for", job.queued_for.clone().or(job.waiting_for.clone())),
+        ("accepted", job.accepted.iter().map(ToString::to_string).reduce(|all, path| format!("{all}, {path}"))),
         ("warning", job.warning.clone()),
         ("peak memory", (job.peak_memory_bytes > 0).then(|| units::size(job.peak_memory_bytes))),
         (

@@ -158,6 +158,9 @@ pub struct WorkerFlags {
     /// The most that one task may keep in its working folder [default: half of that disk]
     #[arg(long, value_name = "SIZE", value_parser = units::parse_size)]
     task_scratch: Option<u64>,
+    /// A link in a task's `data` that points into one of these leads to this machine's files, as a virtual environment needs
+    #[arg(long, value_name = "FOLDERS", value_delimiter = ',', default_value = "/bin,/lib,/lib64,/sbin,/usr", value_parser = parse_machine_folder)]
+    machine_folders: Vec<PathBuf>,
     // The kernel would enforce a task's limits, which otherwise are only watched. That is untested, and its gain was
     // not measured. Off, since a worker must not rearrange a cgroup that others share. Turn it on where one is
     // delegated to it. See journal/outputs-and-limits.md.
@@ -417,6 +420,7 @@ impl NodeBase {
         config.hides_processes = hides_processes;
         config.cluster = self.config.credentials.cluster_id();
         (config.task_processes, config.task_scratch_bytes) = (flags.task_processes, flags.task_scratch);
+        config.machine_folders.clone_from(&flags.machine_folders);
         config.owns_cgroup = flags.own_cgroup;
         // A worker's folder is claimed for as long as the process lives.
         std::mem::forget(disk);
@@ -458,4 +462,11 @@ pub fn parse_accounts(text: &str) -> Result<Range<u32>, &'static str> {
     let parse = |(first, last): (&str, &str)| Some(first.parse().ok()?..last.parse::<u32>().ok()?.checked_add(1)?);
     let accounts = text.split_once('-').and_then(parse).filter(|accounts| accounts.start > 0 && !accounts.is_empty());
     accounts.ok_or("write a range of user ids above 0, such as 60000-60999")
+}
+
+fn parse_machine_folder(text: &str) -> Result<PathBuf, &'static str> {
+    let folder = PathBuf::from(text);
+    (folder.is_absolute() && folder.file_name().is_some())
+        .then_some(folder)
+        .ok_or("name a folder below /, such as /usr")
 }

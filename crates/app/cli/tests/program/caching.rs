@@ -1,10 +1,12 @@
 //! The client's cache of files that are read in small pieces: it must serve, and never give what a snapshot lacks.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
-use pactfs_client::{Aspect, Client, Deed, Files, Look, Options};
+use pactfs_client::{Client, Files, Options};
 use pactfs_types::op::{AttributeChange, Kind, Op};
+use pactfs_types::used_rows::{InodeChange, ReadRow};
 use pactfs_types::{ErrorKind, FsPath, Result, User};
 
 use crate::support::Cluster;
@@ -109,17 +111,13 @@ async fn a_tasks_record_has_the_reads_that_the_cache_served_and_the_steps_that_w
     task.run(vec![Op::Mknod { path: fifo.clone(), kind: Kind::Fifo, mode: 0o600 }]).await.unwrap();
     task.run(vec![Op::PunchHole { path: path("/f"), range: 0..1 }]).await.unwrap();
 
-    let footprint = sharing.footprint().await;
-    let look = |at: &str, aspect| Deed::Look(Look::At(path(at), aspect));
-    let expected = [
-        look("/f", Aspect::Target),
-        Deed::Mkdir { path: folder, parents: false },
-        Deed::Write(file),
-        look("/new/other/", Aspect::Target),
-        look("/new/fifo", Aspect::Name),
-        Deed::Write(fifo),
-        Deed::Write(path("/f")),
-    ];
-    assert_eq!((&footprint.deeds[..], footprint.is_partial), (&expected[..], false));
+    let used = txn.used_rows().await.unwrap().unwrap();
+    let looked =
+        used.read.iter().filter_map(|row| if let ReadRow::Name(row) = row { Some(&row.name[..]) } else { None });
+    // The failed step has found `other` missing, and the cache has served `f`.
+    assert_eq!(BTreeSet::from_iter(looked), ["f", "other"].into());
+    assert_eq!(BTreeSet::from_iter(used.names_written.iter().map(|row| &row.name[..])), ["fifo", "file", "new"].into());
+    let inode = txn.stat(&path("/f")).await.unwrap().inode;
+    assert!(used.inodes_written.contains(&(inode, InodeChange::Bytes)), "{used:?}");
     txn.commit().await.unwrap();
 }

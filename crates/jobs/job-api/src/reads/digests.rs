@@ -1,13 +1,15 @@
-//! Putting a task's questions again, and what is kept of the answers.
+//! Putting the questions of a [`Settled`](super::Settled) record, and what is kept of the answers.
+//!
+//! Only the records of release 0.1.0 have listings of more than names, and whole trees.
 
 use std::collections::BTreeMap;
 use std::num::Wrapping;
 
 use pactfs_client::{Aspect, Files, Look};
 use pactfs_types::op::{Answer, Detail, Entry, JOB_SNAPSHOT_PREFIX, Kind, Op, PAGE_MAX, Stat, Step, StepResult};
-use pactfs_types::{Error, ErrorKind, FsPath, InodeId, Position, Result, TxnId, wire};
+use pactfs_types::used_rows::{BytesVersion, Occupant, digest, listing_share};
+use pactfs_types::{Error, ErrorKind, FsPath, InodeId, Position, Result, TxnId};
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64;
 
 const LOOKS_AT_ONCE: usize = 256;
 /// Of the folders in a tree that have been seen and not yet listed. No tree that a record holds has so many.
@@ -55,16 +57,25 @@ pub struct Version {
 /// What has a name, or why that cannot be told.
 pub(super) type Found = Result<Stat, ErrorKind>;
 
+impl From<Occupant> for Thing {
+    fn from(occupant: Occupant) -> Self {
+        match occupant {
+            Occupant::Nothing => Self::Nothing,
+            Occupant::Folder(_) => Self::Folder,
+            Occupant::File(inode, BytesVersion { changed, changed_by, changed_before_job }) => {
+                Self::File(inode, Version { changed_by, changed, changed_before_job })
+            }
+            Occupant::Link(target) => Self::Link(Wrapping(target)),
+            Occupant::Fifo => Self::Fifo,
+            Occupant::Socket => Self::Socket,
+        }
+    }
+}
+
 impl Thing {
     pub(super) fn of(found: Result<&Stat, &ErrorKind>) -> Self {
         match found {
-            Ok(&Stat { kind: Kind::File, inode, changed_by, changed, changed_before_job, .. }) => {
-                Self::File(inode, Version { changed_by, changed, changed_before_job })
-            }
-            Ok(Stat { kind: Kind::Dir, .. }) => Self::Folder,
-            Ok(Stat { kind: Kind::Symlink, target, .. }) => Self::Link(hash(target)),
-            Ok(Stat { kind: Kind::Fifo, .. }) => Self::Fifo,
-            Ok(Stat { kind: Kind::Socket, .. }) => Self::Socket,
+            Ok(stat) => stat.occupant().into(),
             Err(ErrorKind::NotFound | ErrorKind::NotADirectory) => Self::Nothing,
             Err(kind) => Self::Refusal(hash(kind)),
         }
@@ -99,14 +110,14 @@ impl Thing {
         self.identity() + self.version()
     }
 
-    /// In a listing of names alone, and in one with more. A note's is apart.
-    pub(super) fn shares(self, name: &str) -> [Digest; 2] {
-        self.kind().map_or([NOTHING; 2], |kind| [hash(&(name, kind)), hash(&(name, self.identity())) + self.version()])
+    /// In a listing of more than names. A note's is apart.
+    fn share(self, name: &str) -> Digest {
+        hash(&(name, self.identity())) + self.version()
     }
 }
 
 fn hash(value: &impl Serialize) -> Digest {
-    Wrapping(xxh3_64(&wire::encode(value)))
+    Wrapping(digest(value))
 }
 
 pub(super) fn is_listing(aspect: Aspect) -> bool {
@@ -114,7 +125,7 @@ pub(super) fn is_listing(aspect: Aspect) -> bool {
 }
 
 /// The answer to each operation, or what kind of refusal it met.
-async fn each(files: &impl Ask, ops: Vec<Op>) -> Result<Vec<Result<Answer, ErrorKind>>> {
+pub(super) async fn each(files: &impl Ask, ops: Vec<Op>) -> Result<Vec<Result<Answer, ErrorKind>>> {
     let mut answers = Vec::with_capacity(ops.len());
     for ops in ops.chunks(LOOKS_AT_ONCE) {
         for result in files.ask(ops.iter().map(|op| vec![op.clone()]).collect()).await? {
@@ -201,7 +212,7 @@ async fn sum_tree(files: &impl Ask, top: &FsPath, output: Option<&FsPath>) -> Re
 }
 
 /// Gives the digest of one folder's listing, and calls `visit` with each entry.
-pub(super) async fn list(
+async fn list(
     files: &impl Ask,
     folder: &FsPath,
     aspect: Aspect,
@@ -224,7 +235,7 @@ pub(super) async fn list(
         for entry @ Entry { name, kind, inode, stat, note } in &page.entries {
             visit(entry);
             if left_out != Some(name) {
-                sum += stat.as_ref().map_or(hash(&(name, kind)), |stat| Thing::of(Ok(stat)).shares(name)[1]);
+                sum += stat.as_ref().map_or(listing_share(name, *kind), |stat| Thing::of(Ok(stat)).share(name));
                 sum += note.as_ref().filter(|note| !note.is_empty()).map_or(NOTHING, |note| hash(&(inode, note)));
             }
         }

@@ -17,7 +17,7 @@ use bytes::Bytes;
 use pactfs_client::{Client, Files};
 use pactfs_job_api::failpoint::failpoint;
 use pactfs_job_api::job::{AwaitedJob, InputRules, Job, JobId, JobName, Submitter};
-use pactfs_job_api::protocol::{HOLD_TIME, Refusal};
+use pactfs_job_api::protocol::{HOLD_TIME, Holder, Refusal};
 use pactfs_job_api::reads::Settled;
 use pactfs_job_api::spec::{Lines, Mistake, Spec};
 use pactfs_job_api::{JobState, JobStatus};
@@ -37,6 +37,9 @@ use crate::progress::JobProgress;
 const JOBS_PER_USER_MAX: usize = 1000;
 /// Each has its spec in memory, and a pin.
 const JOBS_MAX: usize = 20_000;
+/// They are in the job's record, which is a note.
+const ACCEPTED_BYTES_MAX: usize = 8 << 10;
+const ACCEPTED_LISTED_MAX: usize = 16;
 /// With ever longer gaps, they take half a minute.
 const SETTLING_LOOKS_MAX: u64 = 250;
 /// A scheduler that has just started may not have heard yet which format is in force.
@@ -47,7 +50,7 @@ pub(crate) struct Submitted<'a> {
     pub bundle: Bytes,
     pub nonce: u64,
     pub again: bool,
-    pub holder: Option<JobId>,
+    pub holder: Option<Holder>,
 }
 
 struct Checked {
@@ -70,8 +73,8 @@ impl Drop for Place<'_> {
     }
 }
 
-fn check_meant(named: &NameRecord, holder: Option<JobId>) -> Result<(), Refusal> {
-    if holder == Some(named.id) { Ok(()) } else { Err(Refusal::HeldBy(named.id)) }
+fn check_meant(named: &NameRecord, holder: Option<Holder>) -> Result<(), Refusal> {
+    if holder == Some(named.holder()) { Ok(()) } else { Err(Refusal::HeldBy(named.holder())) }
 }
 
 impl Active {
@@ -110,12 +113,12 @@ impl Active {
                 }
                 check_meant(holder, it.holder)?;
             }
-            let holder_id = holder.as_ref().map(|holder| holder.id);
+            let holder_id = holder.as_ref().map(NameRecord::holder);
             let Checked { predecessors, awaited, inherited, left_out } =
                 match self.check(&submitter, &spec, &lines).await {
                     Ok(checked) => checked,
                     // The same job, submitted at the same moment, may have published the output that is in the way.
-                    Err(_) if self.ledger.named(&name).await?.map(|now| now.id) != holder_id => continue,
+                    Err(_) if self.ledger.named(&name).await?.map(|now| now.holder()) != holder_id => continue,
                     Err(refusal) => return Err(refusal),
                 };
             // Finished tasks are known by number, so every plan must cut alike, whatever the block size has become.
@@ -142,10 +145,19 @@ impl Active {
         self: &Arc<Self>,
         key: &Identity,
         name: &JobName,
+        accept: Vec<FsPath>,
         nonce: u64,
-        holder: Option<JobId>,
+        holder: Option<Holder>,
     ) -> Result<JobStatus, Refusal> {
         let caller = &self.submitter_with(key).await?;
+        if accept.iter().map(|path| path.as_str().len()).sum::<usize>() > ACCEPTED_BYTES_MAX {
+            return Err(
+                Error::invalid(format!("the paths to accept may have {ACCEPTED_BYTES_MAX} bytes in all")).into()
+            );
+        }
+        if !accept.is_empty() {
+            self.await_format(Format(2), "`--accept`").await?;
+        }
         loop {
             let named = self.settled(name).await?.ok_or_else(|| name.not_found())?;
             if let Some(repeated) = self.answer_again(&named, nonce) {
@@ -178,23 +190,27 @@ impl Active {
             if caller.user.name == job.user.name {
                 (job.user, job.key_generation) = (caller.user.clone(), caller.generation);
             }
+            job.accepting = accept.iter().cloned().map(FsPath::without_final_slash).collect();
+            job.accepted = self.accepted(&job).await?.into_iter().map(|(path, _)| path).collect();
+            // The latest are enough to warn whoever reads the status.
+            job.accepted.drain(..job.accepted.len().saturating_sub(ACCEPTED_LISTED_MAX));
             self.revive(&self.ledger.clerk, &named, job, nonce).await?;
         }
     }
 
     /// Does nothing if the job's folder is no longer kept.
     pub async fn revive(self: &Arc<Self>, client: &Client, failed: &NameRecord, job: Job, nonce: u64) -> Result<()> {
-        let job = job.resumed_as(self.new_job_id(), self.host.random(), self.read(|board| board.last_attempt_id()));
+        let job = job.resumed(self.host.random(), self.read(|board| board.last_attempt_id()));
         let _place = self.take_place(&job.user.name)?;
         self.ledger.resume(client, failed, &job, nonce).await?.into_iter().for_each(|job| self.admit(job));
         Ok(())
     }
 
     /// Returns the final status, which is not `Cancelled` if it is too late.
-    pub async fn cancel(self: &Arc<Self>, name: &JobName, holder: Option<JobId>) -> Result<JobStatus, Refusal> {
+    pub async fn cancel(self: &Arc<Self>, name: &JobName, holder: Option<Holder>) -> Result<JobStatus, Refusal> {
         let named = self.ledger.named(name).await?.ok_or_else(|| name.not_found())?;
         // This very request may have ended the job, whose name has then passed to another.
-        if let Some(meant) = holder.filter(|meant| *meant < named.origin) {
+        if let Some(meant) = holder.map(|meant| meant.id).filter(|meant| *meant < named.origin) {
             let mut ids = named.jobs().map(|(_, status)| &status.id);
             let id = ids.find(|id| JobId::parse(id).is_some_and(|origin| origin <= meant));
             return Ok(self.status(name, Some(id.unwrap_or(&meant.to_string())), false).await?);
@@ -249,11 +265,15 @@ impl Active {
     }
 
     async fn newest_storable_rules(&self) -> Result<InputRules> {
+        Ok(if self.has_format_2().await? { InputRules::Current } else { InputRules::FirstRelease })
+    }
+
+    pub(super) async fn has_format_2(&self) -> Result<bool> {
         if formats::in_force() < formats::known().newest {
             // We may have just started, and not have heard yet.
             formats::raise_in_force(self.ledger.client.status().await?.format.min(formats::known().newest));
         }
-        Ok(if formats::in_force() > Format::FIRST { InputRules::Current } else { InputRules::FirstRelease })
+        Ok(formats::in_force() > Format::FIRST)
     }
 
     /// Refuses `what` unless `format` is in force, since a job's record would leave it out.
@@ -295,11 +315,14 @@ impl Active {
                     Err(why) => Some(why),
                 };
         }
-        let (name, Some(difference)) = (&named.status.name, difference) else { return Ok(Some(self.joined(named))) };
-        // Its pin may have gone while it was being read.
-        if self.ledger.active_job(named.id).await?.is_none() {
+        if difference.is_none() && self.ledger.load::<()>(&job.name().joined()).await?.is_none() {
+            self.ledger.store(&job, &job.name().joined(), &()).await?;
+        }
+        // Its pin may have gone while it was being read, and then it has not been marked.
+        if !self.ledger.active_job(named.id).await?.is_some_and(|now| now.is_same_round(&job)) {
             return Ok(None);
         }
+        let (name, Some(difference)) = (&named.status.name, difference) else { return Ok(Some(self.joined(named))) };
         Err(Error::exists(format!(
             "job {name} has not ended, but since it was submitted {difference}; `pactfs job wait {name}` follows it as \
              it is, and after `pactfs job cancel {name}` it can be submitted afresh"
@@ -356,6 +379,25 @@ impl Active {
         Ok(None)
     }
 
+    /// Why no job may start after `predecessor`, which has published. Whoever joined that while it ran was told that it would
+    /// do, though what it had read was not known yet.
+    pub(super) async fn compare_joined(&self, caller: &Submitter, predecessor: &AwaitedJob) -> Result<Difference> {
+        let name = JobName { user: caller.user.name.clone(), name: predecessor.name.clone() };
+        if self.ledger.load::<()>(&name.joined()).await?.is_none() {
+            return Ok(None);
+        }
+        let Some(named) = self.ledger.named(&name).await?.filter(|named| named.status.id == predecessor.id) else {
+            return Ok(None);
+        };
+        let Some(why) = self.compare(caller, &named, true).await? else {
+            return self.ledger.unmark_joined(&named).await.map(|()| None);
+        };
+        let name = name.name;
+        Ok(Some(format!(
+            "the job {name}, which it comes after, was running already when it was last submitted, and {why}; submit both with --again"
+        )))
+    }
+
     async fn compare(&self, caller: &Submitter, named: &NameRecord, only_reads: bool) -> Result<Difference> {
         let no_record = || Ok(Some("there is no record of what it read".to_owned()));
         let Remains::Published(provenance) = &named.remains else { return no_record() };
@@ -379,7 +421,7 @@ impl Active {
             return Ok(None);
         }
         let Some(reads) = self.ledger.load::<Settled>(&named.name().reads()).await? else { return no_record() };
-        reads.compare(&files).await
+        reads.compare(&files, &[]).await
     }
 
     /// A job of the same spec that was submitted now would wait for whichever jobs have those names now.
@@ -432,7 +474,11 @@ impl Active {
             let name = JobName { user: user.name.clone(), name: name.clone() };
             let named = self.settled(&name).await?.ok_or_else(|| name.not_found()).map_err(blame(lines.after))?;
             let predecessor = AwaitedJob { name: name.name, id: named.status.id };
-            awaited.extend((named.status.state != JobState::Published).then(|| predecessor.clone()));
+            if named.status.state != JobState::Published {
+                awaited.push(predecessor.clone());
+            } else if let Some(why) = self.compare_joined(submitter, &predecessor).await? {
+                return Err(Error::exists(format!("nothing ran: {why}")).into());
+            }
             predecessors.push(predecessor);
         }
         let submitter = self.submitter(submitter);

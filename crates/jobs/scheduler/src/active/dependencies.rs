@@ -23,6 +23,10 @@ impl Active {
             let endings = job.awaited.iter().map(|awaited| Box::pin(self.await_ending(&job, awaited)));
             let Some((state, index, _)) = self.unless_ended(job.id, select_all(endings)).await else { return Ok(None) };
             if state? == Some(JobState::Published) {
+                let (submitter, awaited) = (&job.submitter(), &job.awaited[index]);
+                if let Some(why) = persist(&self.host, || self.compare_joined(submitter, awaited)).await? {
+                    return self.retire(&job, JobState::Failed, Some(why)).await.map(|()| None);
+                }
                 let Some(inherited) = self.unless_ended(job.id, self.inherited_now(&job)).await else {
                     return Ok(None);
                 };

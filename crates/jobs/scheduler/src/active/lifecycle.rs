@@ -7,25 +7,22 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
-use pactfs_client::{Aspect, Files, Footprint};
 use pactfs_job_api::failpoint::failpoint;
 use pactfs_job_api::job::{InputRules, Job, JobId, TaskId};
-use pactfs_job_api::reads::{Ending, Reads, Settled, own_change_shown};
 use pactfs_job_api::win::{Seal, Win};
-use pactfs_job_api::{JobState, JobStatus, Stage};
+use pactfs_job_api::{JobState, JobStatus};
 use pactfs_types::op::Detail;
-use pactfs_types::{Error, FsPath, Position, Result};
+use pactfs_types::{Error, Result};
 
 use super::{Active, Planned, now};
 use crate::board::Board;
 use crate::clock::TICK;
-use crate::ledger::win_records::with_filed_reads;
-use crate::ledger::{await_room, both, persist};
+use crate::ledger::{await_room, persist};
 use crate::planning::budget::TaskReservation;
-use crate::planning::inputs::InputFiles;
+use crate::planning::inputs::{InputFiles, both};
 use crate::planning::provenance::{self, Manifest};
 use crate::planning::splits::{MapTask, SplitPlanner};
-use crate::progress::{DeferredAction, JobProgress};
+use crate::progress::DeferredAction;
 
 const WAIT_FOR_LINES_MAX: Duration = Duration::from_secs(2);
 
@@ -76,13 +73,15 @@ impl Active {
         // A job's past is not in its reservation, so only a few of one user's are in memory at once.
         let _turn = if has_past { Some(self.budget.reserve(&job.user.name).await) } else { None };
         if has_past {
-            wins = self.ledger.standing_wins(&self.submitter(&job.submitter()), job, maps.len() as u32).await?;
+            wins = self.ledger.standing_wins(&self.submitter(&job.submitter()), job, maps.len() as u32, None).await?;
             seal = self.ledger.seal_of(job).await?;
             timeline = self.ledger.whole_timeline(&job.name()).await?;
         }
         if job.spec.keep_going {
             self.renew_manifest(job, &inputs, &maps, &wins).await?;
-            await_room(&self.host, || self.ledger.link_work(job)).await?;
+        }
+        if job.resumed_after.is_some() && job.spec.reads_data() {
+            self.store_earlier_rounds(job, maps.len() as u32).await?;
         }
         if seal.as_ref().is_some_and(|seal| seal.wins.len() != maps.len()) {
             return Err(Error::corrupt("its input makes other maps than those that have run"));
@@ -154,36 +153,18 @@ impl Active {
         let path = job.name().manifest();
         let new = Manifest::new(job.id, job.pinned_at.expect("planned at its pin"), inputs, maps);
         match self.ledger.load::<Manifest>(&path).await? {
-            Some(old) if old.job == job.id => return Ok(()),
+            Some(old) if old.pinned_at == new.pinned_at => return Ok(()),
             Some(old) => {
-                let submitter = self.submitter(&job.submitter());
-                let mut difference = old.compare_tasks(&new);
-                let reads = match self.ledger.load::<(usize, Settled)>(&job.name().kept_reads()).await? {
-                    Some((finished, reads)) if finished == wins.len() => reads,
-                    _ => {
-                        let wins = wins.iter().map(|(_, win)| win.clone()).collect();
-                        let tasks = with_filed_reads(&submitter, job, wins).await?;
-                        let ending = Ending::Failed { kept: &job.removed()?, since: Position::default() };
-                        settle(&submitter, job, &tasks, ending).await?.without_earlier_pin()
-                    }
+                let difference = match old.compare_tasks(&new) {
+                    None => self.compare_finished(job, &old, inputs, wins).await?,
+                    difference => difference,
                 };
-                // A snapshot cannot tell when a file changed that has been removed since, so the present is asked too.
-                for files in [submitter.at(&job.pin), submitter.files()] {
-                    if difference.is_none() {
-                        difference = old.compare_inputs(&files, wins).await?;
-                    }
-                    if difference.is_none() {
-                        difference = reads.compare(&files).await?;
-                    }
-                }
-                if difference.is_none() {
-                    difference = own_change_among(&submitter, job, old.changed_inputs(inputs), wins).await?;
-                }
-                if let Some(difference) = difference {
-                    return Err(Error::invalid(difference));
-                }
+                difference.map_or(Ok(()), |difference| Err(Error::invalid(difference)))?;
             }
             None => {}
+        }
+        if !job.accepting.is_empty() {
+            await_room(&self.host, || self.store_accepted(job)).await?;
         }
         failpoint("storing-manifest").await;
         await_room(&self.host, || self.ledger.store(job, &path, &new)).await
@@ -208,7 +189,7 @@ impl Active {
             },
         };
         if state == JobState::Failed && job.spec.keep_going {
-            // Without it, resuming may be refused for what the job has changed itself.
+            // Without it, resuming works the record out later, and has no snapshot to hide the job's own changes by.
             _ = persist(&self.host, || self.store_reads(&job, false)).await;
         }
         if let Err(error) = self.retire(&job, state, error).await {
@@ -245,45 +226,6 @@ impl Active {
         _ = persist(&self.host, || self.store_reads(job, true)).await;
         // All of its work would be thrown away. If it is cancelled meanwhile, the next try finds that out.
         await_room(&self.host, || self.ledger.publish(&submitter, job, inputs, read_data)).await
-    }
-
-    /// Gives how many of the job's tasks have records, and what all that have finished have seen. Gives nothing if there is
-    /// no need to know.
-    async fn reads_of(self: &Arc<Self>, job: &Job) -> Result<Option<(usize, Vec<Reads>, TaskReservation)>> {
-        let maps = |job: &JobProgress| job.has_read_data.then(|| job.tasks_done_of(Stage::Map).1);
-        let Some(maps) = self.read(|board| maps(board.jobs.get(&job.id)?)) else { return Ok(None) };
-        // The scheduler before this one may have published it.
-        if self.ledger.marked_ending(job).await?.is_some() {
-            return Ok(None);
-        }
-        // As with a job's past, only a few of one user's are in memory at once.
-        let (turn, submitter) = (self.budget.reserve(&job.user.name).await, self.submitter(&job.submitter()));
-        let wins = self.ledger.standing_wins(&submitter, job, maps).await?;
-        let sealed = self.ledger.seal_of(job).await?.map(|seal| seal.wins).unwrap_or_default();
-        let (finished, wins) = (wins.len(), wins.into_iter().map(|(_, win)| win).chain(sealed).collect());
-        Ok(Some((finished, with_filed_reads(&submitter, job, wins).await?, turn)))
-    }
-
-    /// What the remaining tasks of a resumed job would read could not be known beforehand.
-    async fn check_no_own_change_shown(self: &Arc<Self>, job: &Job) -> Result<()> {
-        let Some((_, tasks, _turn)) = self.reads_of(job).await? else { return Ok(()) };
-        let shown = own_change_shown(&tasks, job.pinned_at.unwrap_or_default()).await;
-        shown.map_or(Ok(()), |why| Err(Error::invalid(format!("{why}; submit it with --again"))))
-    }
-
-    /// Settles what the job's tasks have seen, while it still has its pin.
-    async fn store_reads(self: &Arc<Self>, job: &Job, is_publishing: bool) -> Result<()> {
-        let Some((finished, tasks, _turn)) = self.reads_of(job).await? else { return Ok(()) };
-        let submitter = self.submitter(&job.submitter());
-        let ending = match is_publishing {
-            true => Ending::Publishing { output: Some(&job.spec.output) },
-            false => Ending::Failed { kept: &job.removed()?, since: job.pinned_at.unwrap_or_default() },
-        };
-        let reads = settle(&submitter, job, &tasks, ending).await?;
-        match is_publishing {
-            true => self.ledger.store(job, &job.name().reads(), &reads).await,
-            false => self.ledger.store(job, &job.name().kept_reads(), &(finished, reads)).await,
-        }
     }
 
     /// The commonest mistake in a first job is to write results to the working folder, which is thrown away.
@@ -323,7 +265,10 @@ impl Active {
 
     /// Ends a job in `state`, unless it has ended otherwise, and tells those who wait for it.
     pub async fn retire(self: &Arc<Self>, job: &Job, state: JobState, error: Option<String>) -> Result<()> {
-        let halted = self.step(|board| board.halt(job.id).map(|job| (job.status(), job.unsaved.clone())));
+        // Two may retire it at once, and it may have been resumed by the time that the second has done.
+        let is_on = |board: &Board| board.jobs.get(&job.id).is_some_and(|now| now.job.is_same_round(job));
+        let halt = |board: &mut Board| board.halt(job.id).map(|job| (job.status(), job.unsaved.clone()));
+        let halted = self.step(|board| if is_on(board) { halt(board) } else { None });
         let Some((status, unsaved)) = halted else { return Ok(()) };
         let status = JobStatus { state, error, ended_ms: Some(now(&self.host).wall_ms), queued_for: None, ..status };
         let warning = if state == JobState::Published { self.warn_of_lost_files(job).await } else { None };
@@ -336,6 +281,9 @@ impl Active {
         }
         let verdict = self.ledger.retire(job, &status, &unsaved).await?;
         self.step(|board| {
+            if !is_on(board) {
+                return;
+            }
             if let Some(verdict) = verdict {
                 tracing::info!(job = job.spec.name, state = %verdict.state, "a job has ended");
                 announce(board, verdict);
@@ -345,27 +293,4 @@ impl Active {
         });
         Ok(())
     }
-}
-
-async fn settle(submitter: &Files, job: &Job, tasks: &[Reads], ending: Ending<'_>) -> Result<Settled> {
-    let pin = (&submitter.at(&job.pin), job.pinned_at.unwrap_or_default());
-    Settled::new(tasks, pin, &submitter.consistent().await?, ending).await
-}
-
-/// Whether it was one of the job's own finished tasks that changed any of these inputs.
-async fn own_change_among(
-    submitter: &Files,
-    job: &Job,
-    changed: impl Iterator<Item = &FsPath>,
-    wins: &[(TaskId, Win)],
-) -> Result<Option<String>> {
-    let (pin, mut looks, mut reader) = (job.pinned_at.unwrap_or_default(), Footprint::default(), Reads::default());
-    changed.for_each(|path| looks.note_look(path, Aspect::Target));
-    if looks.deeds.is_empty() {
-        return Ok(None);
-    }
-    reader.add_pinned(&submitter.at(&job.pin), pin, looks).await?;
-    let mut tasks = with_filed_reads(submitter, job, wins.iter().map(|(_, win)| win.clone()).collect()).await?;
-    tasks.push(reader);
-    Ok(own_change_shown(&tasks, pin).await)
 }

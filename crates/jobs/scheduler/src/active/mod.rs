@@ -11,6 +11,7 @@
 mod admission;
 mod dependencies;
 mod lifecycle;
+mod reads;
 mod service;
 
 use std::sync::Arc;

@@ -86,8 +86,8 @@ impl Active {
                 .submit(&peer, Submitted { text: &spec, bundle: body, nonce, again, holder })
                 .await
                 .map(Response::Job),
-            (_, Request::Resume { job, nonce, holder }) => {
-                Ok(Response::Job(self.resume(&peer, &job.resolve(&user()?)?, nonce, holder).await?))
+            (_, Request::Resume { job, accept, nonce, holder }) => {
+                Ok(Response::Job(self.resume(&peer, &job.resolve(&user()?)?, accept, nonce, holder).await?))
             }
             (_, Request::Status { job, id, hold }) => {
                 Ok(Response::Job(self.status(&job.resolve(&user()?)?, id.as_deref(), hold).await?))

@@ -8,7 +8,7 @@
 //! |---|---|---|
 //! | `create` | the job, its name, and its pin unless it waits for others | waits, plans it, reads its wins, runs the rest |
 //! | `stop_awaiting` | the job with one less to wait for, and its pin after the last | likewise |
-//! | `resume` | a kept job under a new id, with a new pin | checks what has changed, resumes its dependents, runs the rest |
+//! | `resume` | a kept job in a new generation, with a new pin | checks what has changed, resumes its dependents, runs the rest |
 //! | `seal` | which run counts for each map, and each reduce's keys | learns from workers where the runs are, and runs the reduces |
 //! | `fall_back` | the job in a new generation, unsealed, and wins that no longer count | revokes those, and runs the rest |
 //! | `publish` | the output, its mark in `work`, and what it [replaced] | retires it as published |
@@ -32,12 +32,12 @@ use pactfs_job_api::job::{self, AttemptId, Job, JobId, JobName, Term};
 use pactfs_job_api::record::{decode, decode_with_format, encode};
 use pactfs_job_api::{AttemptOutcome, AttemptReport, JobState, JobStatus};
 use pactfs_net::formats;
-use pactfs_types::op::{Answer, Detail, Entry, Kind, Listing, NOTE_BYTES_MAX, Op, Removal};
+use pactfs_types::op::{Answer, Detail, Entry, Kind, Listing, NOTE_BYTES_MAX, Op, Removal, Step};
 use pactfs_types::{Error, ErrorKind, FsPath, Result, User};
 use serde::de::DeserializeOwned;
 
 use self::name_record::{NameRecord, Remains};
-use crate::ledger::registry::absent_as_none;
+use crate::planning::inputs::both;
 use crate::planning::provenance::Provenance;
 
 const RETRY_GAP: Duration = Duration::from_millis(100);
@@ -98,8 +98,11 @@ fn tell_of_removed(path: &FsPath, may_resume: bool) -> String {
     )
 }
 
-pub(crate) fn both(warning: Option<String>, another: Option<String>) -> Option<String> {
-    warning.into_iter().chain(another).reduce(|first, second| format!("{first}; {second}"))
+fn absent_as_none<T>(result: Result<T>) -> Result<Option<T>> {
+    match result {
+        Err(error) if error.kind == ErrorKind::NotFound => Ok(None),
+        result => result.map(Some),
+    }
 }
 
 /// Writing.
@@ -146,7 +149,8 @@ impl Ledger {
     }
 
     /// Ends a job as `status` says, unless it has been published, cancelled or retired, and returns how it did end.
-    /// Its pin goes in the same commit, and so does its folder, which is set aside if the job may be resumed. What its tasks
+    /// Its pin goes in the same commit, and so does its folder. If the job may be resumed that is set aside, and so is a pin that
+    /// it will need. Either way its warrant ends. What its tasks
     /// removed goes only if it has been published.
     pub async fn retire(&self, job: &Job, status: &JobStatus, unsaved: &Timeline) -> Result<Option<JobStatus>> {
         let status = &self.affordable(job, status.clone()).await?;
@@ -162,11 +166,14 @@ impl Ledger {
                 stat(id.cancelled()),
                 stat(name.manifest()),
                 stat(job.removed()?),
+                stat(job.needs_pin()),
             ];
-            let [named, job, published, work, cancelled, manifest, removed] = self.look(&txn, looks).await?;
+            let [named, stored, published, work, cancelled, manifest, removed, needs_pin] =
+                self.look(&txn, looks).await?;
             let named = named.map(note_in::<NameRecord>).transpose()?;
             let Some(mut named) = named.filter(|named| named.id == id) else { return Ok(None) };
-            let Some(job) = job.map(note_in::<Job>).transpose()? else { return Ok(Some(named.status)) };
+            let Some(stored) = stored.map(note_in::<Job>).transpose()? else { return Ok(Some(named.status)) };
+            let Some(job) = stored.is_same_round(job).then_some(stored) else { return Ok(None) };
 
             let (state, remains) = match (published, status.state) {
                 (Some(Answer::Stat(mark)), _) if mark.kind == Kind::Dir => {
@@ -188,11 +195,19 @@ impl Ledger {
                 None => {}
             }
             named.status.warning = both(warning, status.warning.clone());
-            // It may have had no pin or link yet, or an administrator may have deleted the pin.
-            let unlinking = job.lasting_work().map(|path| vec![Op::Remove { path, what: Removal::File }]);
-            _ = txn
-                .run_steps([vec![Op::DeleteSnapshot { name: job.pin }]].into_iter().chain(unlinking).collect())
-                .await?;
+            // It may have had no pin or link, or an administrator may have deleted the pin.
+            let mut tidying = match (needs_pin, named.keeps_folder()) {
+                (Some(_), true) => {
+                    vec![vec![Op::RenameSnapshot { from: job.pin.clone(), to: job.earlier_pin(job.generation.0) }]]
+                }
+                (None, true) => Vec::new(),
+                (_, false) => deleting_earlier_pins(&job),
+            };
+            tidying.push(vec![Op::DeleteSnapshot { name: job.pin.clone() }]);
+            tidying.extend(
+                job.spec.keep_going.then(|| vec![Op::Remove { path: job.released_work(), what: Removal::File }]),
+            );
+            _ = txn.run_steps(tidying).await?;
             step.push(Op::WriteNote { path: name.record(), note: encode(&named) });
             step.push(match named.keeps_folder() {
                 true => Op::Rename { from: id.folder(), to: name.kept(), replace: false },
@@ -202,18 +217,6 @@ impl Ledger {
             txn.commit_with(step).await?;
             failpoint("retired").await;
             Ok(Some(named.status))
-        })
-        .await
-    }
-
-    /// Makes the job's [lasting link](Job::lasting_work), if it needs one and has not ended.
-    pub async fn link_work(&self, job: &Job) -> Result<()> {
-        let Some(link) = &job.lasting_work() else { return Ok(()) };
-        self.transact(self.writer_of(0), |txn| async move {
-            let [Some(_), None] = self.look(&txn, [job.id.folder(), link.clone()].map(stat)).await? else {
-                return Ok(());
-            };
-            txn.commit_with(vec![Op::Symlink { target: format!("{}/work", job.id), path: link.clone() }]).await
         })
         .await
     }
@@ -383,6 +386,12 @@ impl Ledger {
             _ => Err(Error::unavailable("an answer is missing")),
         }
     }
+}
+
+/// A step for each snapshot that the job may have kept. Those for the others fail.
+pub(crate) fn deleting_earlier_pins(job: &Job) -> Vec<Step> {
+    let generations = (0..=job.generation.0).filter(|_| job.spec.keep_going && job.spec.reads_data());
+    generations.map(|generation| vec![Op::DeleteSnapshot { name: job.earlier_pin(generation) }]).collect()
 }
 
 /// Publication is the last change to the names in `work`, so that folder's version is the position of its commit.

@@ -4,6 +4,7 @@
 use std::time::Duration;
 
 use pactfs_job_api::job::{AwaitedJob, JobId, JobName};
+use pactfs_job_api::protocol::Holder;
 use pactfs_job_api::{JobState, JobStatus};
 use serde::{Deserialize, Serialize};
 
@@ -76,6 +77,10 @@ impl NameRecord {
 
     pub fn name(&self) -> JobName {
         JobName { user: self.status.user.clone(), name: self.status.name.clone() }
+    }
+
+    pub fn holder(&self) -> Holder {
+        Holder { id: self.id, nonce: self.nonce }
     }
 
     pub fn keeps_folder(&self) -> bool {

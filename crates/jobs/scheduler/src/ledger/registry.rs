@@ -7,23 +7,26 @@
 use bytes::Bytes;
 use pactfs_client::{Client, Transaction};
 use pactfs_job_api::failpoint::{barrier, failpoint};
-use pactfs_job_api::job::{self, Job, JobId, JobName};
+use pactfs_job_api::job::{self, Job, JobName};
+use pactfs_job_api::protocol::Holder;
 use pactfs_job_api::{JobState, JobStatus};
 use pactfs_types::config::COPIES_MIN;
 use pactfs_types::op::{Answer, AttributeChange, IfExists, Kind, Op, Removal, WriteAt};
-use pactfs_types::{Error, ErrorKind, FsPath, Result};
+use pactfs_types::{Error, FsPath, Result};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::name_record::{NameRecord, Remains};
 use super::publication::OutputGroup;
 use super::sealing::open_for_maps;
-use super::{Ledger, decode, encode, folder, note_in, note_of, read_note, stat};
+use super::{Ledger, absent_as_none, decode, deleting_earlier_pins, encode, folder, note_in, note_of, read_note, stat};
 use crate::ledger::publication::Inherited;
 
 const NAMES_AT_ONCE: u32 = 512;
 /// A stored value up to this size takes no block, which would outlast all of its user's files.
 const NOTED_BYTES_MAX: usize = 16 << 10;
+/// Marks the folder of a job that release 0.1.0 began.
+const RELEASED: &str = "released";
 const LARGE_VALUE: &str = "value";
 
 /// What a new job's folder is made of.
@@ -39,16 +42,16 @@ impl Ledger {
         &self,
         job: &Job,
         named: &NameRecord,
-        holder: Option<JobId>,
+        holder: Option<Holder>,
         with: &JobContents,
     ) -> Result<Option<Job>> {
         let name = &job.name();
         self.transact(&self.clerk, |txn| async move {
-            let looks = [read_note(name.record()), read_note(job.id.folder())];
+            let looks = [read_note(name.record()), read_note(job.id.folder()), read_note(name.kept())];
             match self.look(&txn, looks).await? {
-                [_, Some(made)] => return note_in(made).map(Some),
-                [record, None] if id_in(record.as_ref())? != holder => return Ok(None),
-                _ => {}
+                [_, Some(made), _] => return note_in(made).map(Some),
+                [record, None, _] if holder_in(record.as_ref())? != holder => return Ok(None),
+                [.., kept] => delete_earlier_pins(&txn, kept).await?,
             }
             let (job, pinning) = pin_unless_waiting(&txn, job.clone())?;
             let mut change = txn.change().await?;
@@ -79,20 +82,23 @@ impl Ledger {
     }
 
     /// Makes the kept folder of `failed` that of `job`, unless it is no longer kept. Attempts from before the failure
-    /// know the folder only by its old id, so none of them can commit.
+    /// know its records only by the old generation, so none of them can commit.
     pub async fn resume(&self, client: &Client, failed: &NameRecord, job: &Job, nonce: u64) -> Result<Option<Job>> {
         let name = &job.name();
         self.transact(client, |txn| async move {
-            let notes = [name.record(), job.id.folder()].map(read_note);
-            let mut named = match self.look(&txn, notes).await? {
-                [_, Some(resumed)] => return note_in(resumed).map(Some),
-                [Some(named), None] => note_in::<NameRecord>(named)?,
-                [None, None] => return Ok(None),
+            let [record, running, kept] = [name.record(), job.id.folder(), name.kept()].map(read_note);
+            let (mut named, kept, mark) = match self
+                .look(&txn, [record, running, kept, stat(name.kept().join(RELEASED)?)])
+                .await?
+            {
+                [_, Some(resumed), ..] => return Ok(Some(note_in::<Job>(resumed)?).filter(|it| it.is_same_round(job))),
+                [Some(named), None, Some(kept), mark] => (note_in::<NameRecord>(named)?, note_in::<Job>(kept)?, mark),
+                _ => return Ok(None),
             };
-            if named.id != failed.id || !named.keeps_folder() {
+            if named.holder() != failed.holder() || kept.generation.0 + 1 != job.generation.0 {
                 return Ok(None);
             }
-            (named.id, named.nonce, named.remains) = (job.id, nonce, Remains::Nothing);
+            (named.nonce, named.remains) = (nonce, Remains::Nothing);
             named.status =
                 JobStatus { state: JobState::Queued, ended_ms: None, error: None, warning: None, ..named.status };
             let (job, pinning) = pin_unless_waiting(&txn, job.clone())?;
@@ -100,9 +106,12 @@ impl Ledger {
                 Op::Rename { from: name.kept(), to: job.id.folder(), replace: false },
                 Op::WriteNote { path: job.id.folder(), note: encode(&job) },
                 Op::WriteNote { path: name.record(), note: encode(&named) },
-                Op::Remove { path: name.work(), what: Removal::File },
-                Op::Symlink { target: job.id.work().to_string(), path: name.work() },
+                Op::Rename { from: kept.wins(), to: job.wins(), replace: false },
             ];
+            if job.spec.keep_going && (mark.is_some() || !kept.warrant().matches_pin()) {
+                step.push(Op::Mkdir { path: job.id.folder().join(RELEASED)?, parents: true, mode: Some(0o700) });
+                step.push(Op::Symlink { target: format!("{}/work", job.id), path: job.released_work() });
+            }
             step.extend(pinning);
             barrier("resuming").await;
             txn.commit_with(step).await?;
@@ -146,9 +155,12 @@ impl Ledger {
     pub async fn discard_kept(&self, failed: &NameRecord, state: JobState) -> Result<()> {
         let name = &failed.name();
         self.transact(&self.client, |txn| async move {
-            let [named] = self.look(&txn, [read_note(name.record())]).await?;
+            let [named, kept] = self.look(&txn, [name.record(), name.kept()].map(read_note)).await?;
             let named = named.map(note_in::<NameRecord>).transpose()?;
-            let Some(mut named) = named.filter(|it| it.id == failed.id && it.keeps_folder()) else { return Ok(()) };
+            let Some(mut named) = named.filter(|it| it.holder() == failed.holder() && it.keeps_folder()) else {
+                return Ok(());
+            };
+            delete_earlier_pins(&txn, kept).await?;
             (named.remains, named.status.state, named.status.kept_until_ms) = (Remains::Nothing, state, None);
             let record = Op::WriteNote { path: name.record(), note: encode(&named) };
             txn.commit_with(vec![Op::Remove { path: name.kept(), what: Removal::Tree }, record]).await
@@ -180,8 +192,21 @@ impl Ledger {
         let record = &ended.name().record();
         self.transact(&self.client, |txn| async move {
             let [named] = self.look(&txn, [read_note(record.clone())]).await?;
-            if id_in(named.as_ref())? == Some(ended.id) {
+            if holder_in(named.as_ref())? == Some(ended.holder()) {
                 txn.commit_with(vec![Op::Remove { path: record.clone(), what: Removal::Tree }]).await?;
+            }
+            Ok(())
+        })
+        .await
+    }
+
+    /// Forgets that a job which has ended was joined while it ran.
+    pub async fn unmark_joined(&self, ended: &NameRecord) -> Result<()> {
+        let name = &ended.name();
+        self.transact(&self.client, |txn| async move {
+            let [named, mark] = self.look(&txn, [read_note(name.record()), stat(name.joined())]).await?;
+            if mark.is_some() && holder_in(named.as_ref())? == Some(ended.holder()) {
+                txn.commit_with(vec![Op::Remove { path: name.joined(), what: Removal::Tree }]).await?;
             }
             Ok(())
         })
@@ -193,9 +218,12 @@ impl Ledger {
     pub async fn store(&self, job: &Job, path: &FsPath, value: &impl Serialize) -> Result<()> {
         let content = &encode(value);
         self.transact_patiently(content.len().min(NOTED_BYTES_MAX), |txn| async move {
-            let [Some(_), old] = self.look(&txn, [job.id.folder(), path.clone()].map(stat)).await? else {
+            let [Some(stored), old] = self.look(&txn, [read_note(job.id.folder()), stat(path.clone())]).await? else {
                 return Ok(());
             };
+            if !note_in::<Job>(stored)?.is_same_round(job) {
+                return Ok(());
+            }
             let mut change = txn.change().await?;
             change.extend(old.map(|_| Op::Remove { path: path.clone(), what: Removal::Tree }));
             change.push(folder(path.clone(), 0o700));
@@ -286,13 +314,12 @@ fn inherit(job: &Job, inherited: &Inherited) -> Op {
     Op::SetAttributes { path: job.id.out(), change }
 }
 
-fn id_in(record: Option<&Answer>) -> Result<Option<JobId>> {
-    record.map(|note| note_in::<NameRecord>(note.clone()).map(|named| named.id)).transpose()
+/// `kept` is the note of a kept folder, if there is one.
+async fn delete_earlier_pins(txn: &Transaction, kept: Option<Answer>) -> Result<()> {
+    let steps = kept.and_then(|kept| note_in(kept).ok()).map(|job| deleting_earlier_pins(&job)).unwrap_or_default();
+    if steps.is_empty() { Ok(()) } else { txn.run_steps(steps).await.map(drop) }
 }
 
-pub(super) fn absent_as_none<T>(result: Result<T>) -> Result<Option<T>> {
-    match result {
-        Err(error) if error.kind == ErrorKind::NotFound => Ok(None),
-        result => result.map(Some),
-    }
+fn holder_in(record: Option<&Answer>) -> Result<Option<Holder>> {
+    record.map(|note| note_in::<NameRecord>(note.clone()).map(|named| named.holder())).transpose()
 }

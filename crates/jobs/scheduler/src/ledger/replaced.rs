@@ -9,8 +9,7 @@ use pactfs_job_api::job::{self, Job};
 use pactfs_types::op::{Answer, Detail, Kind, Op, Removal};
 use pactfs_types::{FsPath, Result};
 
-use super::registry::absent_as_none;
-use super::{Ledger, stat};
+use super::{Ledger, absent_as_none, stat};
 
 /// No job's own folder has this name, since those end in a dot and an id.
 const FOLDER: &str = "replaced";

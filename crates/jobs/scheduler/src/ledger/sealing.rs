@@ -8,14 +8,14 @@ use pactfs_client::{Client, Files};
 use pactfs_job_api::Stage;
 use pactfs_job_api::failpoint::{barrier, failpoint};
 use pactfs_job_api::job::{self, Job, TaskId};
+use pactfs_job_api::reads::History;
 use pactfs_job_api::runs::{Generation, Shuffle};
 use pactfs_job_api::win::{Seal, Win};
 use pactfs_types::op::{Detail, IfExists, NOTE_BYTES_MAX, Op, Removal, WriteAt};
 use pactfs_types::{Error, ErrorKind, Result};
 
 use super::win_records::read_wins;
-use super::{Ledger, Timeline, decode, encode, note_in, pages, read_note, stat};
-use crate::ledger::registry::absent_as_none;
+use super::{Ledger, Timeline, absent_as_none, encode, note_in, pages, read_note, stat};
 
 const REVOCATIONS_AT_ONCE: usize = 1024;
 /// A seal up to this size is its file's note, which spares a job's first reduces the wait for a block.
@@ -32,7 +32,7 @@ impl Ledger {
                 _ => return load_seal(&txn, job).await,
             }
             // The records are more than a transaction may read, and none is ever rewritten.
-            let recorded = absent_as_none(read_wins(&self.client, job, wins.len() as u32).await)?;
+            let recorded = absent_as_none(read_wins(&self.client, job, wins.len() as u32, None).await)?;
             // A map that commits after our snapshot changes this listing, and so one of the two conflicts.
             txn.run(vec![Op::List { path: job.wins(), after: None, limit: 1, detail: Detail::Names }]).await?;
             // The next try will find out why.
@@ -43,7 +43,7 @@ impl Ledger {
             }
             let make = move || {
                 let seal = Seal::new(partitioning, &wins);
-                (encode(&seal), seal)
+                (seal.to_record(), seal)
             };
             let ((content, seal), path) = (self.host.blocking(make).await, job.id.seal());
             let mut change = txn.change().await?;
@@ -89,9 +89,17 @@ impl Ledger {
 
     /// A job's recorded wins, after removing with the submitter's rights those that it has revoked by falling back. Nothing
     /// is handed out until this returns, so no task can win again while its old record or part is there.
-    pub async fn standing_wins(&self, submitter: &Client, job: &Job, maps: u32) -> Result<Vec<(TaskId, Win)>> {
-        let (revoked, standing): (Vec<_>, _) =
-            read_wins(&self.client, job, maps).await?.into_iter().partition(|(_, win)| win.is_revoked(job.generation));
+    pub async fn standing_wins(
+        &self,
+        submitter: &Client,
+        job: &Job,
+        maps: u32,
+        history: Option<&mut History>,
+    ) -> Result<Vec<(TaskId, Win)>> {
+        let (revoked, standing): (Vec<_>, _) = read_wins(&self.client, job, maps, history)
+            .await?
+            .into_iter()
+            .partition(|(_, win)| win.is_revoked(job.generation));
         for wins in revoked.chunks(REVOCATIONS_AT_ONCE) {
             let parts = wins.iter().filter(|(_, win)| win.output_bytes > 0).map(|(task, _)| job.part(task.index, 0));
             let paths = wins.iter().map(|(task, _)| job.win(*task)).chain(parts);
@@ -115,7 +123,7 @@ pub(crate) fn open_for_maps(job: &Job) -> Op {
 async fn load_seal(files: &Files, job: &Job) -> Result<Option<Seal>> {
     match files.read_note(&job.id.seal()).await {
         Err(error) if error.kind == ErrorKind::NotFound => Ok(None),
-        Ok(note) if note.is_empty() => decode(&files.read(&job.id.seal()).await?).map(Some),
-        note => decode(&note?).map(Some),
+        Ok(note) if note.is_empty() => Seal::from_record(&files.read(&job.id.seal()).await?).map(Some),
+        note => Seal::from_record(&note?).map(Some),
     }
 }

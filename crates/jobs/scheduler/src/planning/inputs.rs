@@ -14,7 +14,6 @@ use pactfs_types::{Error, ErrorKind, FsPath, InodeId, Position, Result, check_na
 use rustc_hash::FxHashMap;
 
 use super::budget::{TaskReservation, weight};
-use crate::ledger::both;
 
 /// By how many paths one walk may reach a folder. Without a bound, links could multiply the paths without end.
 const WAYS_MAX: usize = 64;
@@ -307,4 +306,9 @@ impl Visits {
 
 pub(crate) fn is_absence(error: &Error) -> bool {
     matches!(error.kind, ErrorKind::NotFound | ErrorKind::NotADirectory)
+}
+
+/// Joins two warnings.
+pub(crate) fn both(warning: Option<String>, another: Option<String>) -> Option<String> {
+    warning.into_iter().chain(another).reduce(|first, second| format!("{first}; {second}"))
 }

@@ -48,8 +48,8 @@ pub(crate) struct Provenance {
 /// The list of a job's map tasks, file by file. It is stored for a job that may be resumed.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Manifest {
-    pub job: JobId,
-    pinned_at: Position,
+    job: JobId,
+    pub pinned_at: Position,
     files: Vec<InputFile>,
 }
 
@@ -123,6 +123,10 @@ impl Manifest {
         Self { job, pinned_at, files: files.collect() }
     }
 
+    pub fn maps(&self) -> u32 {
+        self.files.iter().map(|file| file.tasks).sum()
+    }
+
     /// Whether a task of the same number has the same input in both.
     pub fn compare_tasks(&self, newer: &Self) -> Difference {
         let lacks = |manifest: &Self, file: &InputFile| {
@@ -148,7 +152,12 @@ impl Manifest {
     }
 
     /// Whether `files` shows the input of the finished tasks as they saw it.
-    pub async fn compare_inputs(&self, files: &Files, wins: &[(TaskId, Win)]) -> Result<Difference> {
+    pub async fn compare_inputs(
+        &self,
+        files: &Files,
+        wins: &[(TaskId, Win)],
+        accepted: &[FsPath],
+    ) -> Result<Difference> {
         let maps =
             BTreeSet::from_iter(wins.iter().filter(|(task, _)| task.stage == Stage::Map).map(|(it, _)| it.index));
         let (mut read, mut first) = (Vec::new(), 0);
@@ -156,6 +165,7 @@ impl Manifest {
             read.extend(maps.range(first..first + file.tasks).next().map(|_| (file.path.clone(), file.inode)));
             first += file.tasks;
         }
+        read.retain(|(path, _)| !accepted.contains(path));
         let changed = first_changed(files, &read, self.pinned_at).await?;
         Ok(changed.map(|path| format!("{path} has changed, and is the input of a finished task")))
     }

@@ -315,7 +315,7 @@ impl JobProgress {
 
     fn count_win(&mut self, id: TaskId, win: &Win) {
         // Another attempt may have read what the first did not.
-        self.has_read_data |= win.reads.has_looked();
+        self.has_read_data |= win.has_rows();
         if std::mem::replace(&mut self.task(id).won, true) {
             return;
         }

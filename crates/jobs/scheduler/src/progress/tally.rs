@@ -1,6 +1,7 @@
 //! A job's accounting: the numbers of its attempts, its counters, and the status that users see. The counters come from
 //! the job's wins and from its *timeline*, which has one line for each attempt, so a new scheduler works them out again.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use pactfs_host::Instant;
@@ -51,7 +52,7 @@ impl JobProgress {
     /// Takes a line that a worker has kept, and that may well be known already.
     pub fn restore(&mut self, id: AttemptId, report: AttemptReport) {
         let task = TaskId { stage: report.stage, index: report.task };
-        if self.counted.contains(&id) || !self.may_have(task) {
+        if self.counted.contains(&id) || !self.may_have(task) || Some(id) <= self.job.resumed_after {
             return;
         }
         if self.phase == JobPhase::Planning {
@@ -156,6 +157,7 @@ impl JobProgress {
             warning: self.left_out.clone(),
             kept_until_ms: None,
             joined: false,
+            accepted: Vec::from_iter(BTreeSet::from_iter(self.job.accepted.iter().chain(&self.job.accepting).cloned())),
         }
     }
 

@@ -9,7 +9,7 @@ use pactfs_job_api::Stage;
 use pactfs_job_api::failpoint::failpoint;
 use pactfs_job_api::job::Job;
 use pactfs_job_api::protocol::{AttemptVerdict, Input};
-use pactfs_job_api::reads::Reads;
+use pactfs_job_api::reads::TaskRows;
 use pactfs_job_api::runs::{Recipe, RunSummary, UNSAVED_WORK_MAX};
 use pactfs_job_api::win::Win;
 use pactfs_records::{RunIndex, Sorter};
@@ -35,9 +35,10 @@ const ALL_SEALED_READS_BYTES_MAX: usize = 16 << 20;
 impl RunningAttempt {
     /// Commits what the commands did and printed, together with the task's "won" record.
     pub(super) async fn commit(&self, ran: CommandResults) -> AttemptResult<Win> {
-        let CommandResults { txn, used_txn, input_bytes, printed, reads, output_bytes, mut last_ops, folder, .. } = ran;
-        let reads = self.file_if_many(reads, &txn, &mut last_ops).await?;
-        let (attempt, mut win) = (self.assignment.attempt, Win { input_bytes, output_bytes, reads, ..Win::default() });
+        let CommandResults { txn, used_txn, input_bytes, printed, rows, output_bytes, mut last_ops, folder, .. } = ran;
+        let rows = self.file_if_many(rows, &txn, &mut last_ops).await?;
+        let (attempt, mut win) =
+            (self.assignment.attempt, Win { input_bytes, output_bytes, ..Win::default() }.with_rows(rows));
         match printed {
             Printed::ForReduces(sorter) => return self.commit_run(txn, used_txn, win, sorter, last_ops).await,
             Printed::Part(staged) if staged.bytes > 0 => {
@@ -59,15 +60,15 @@ impl RunningAttempt {
     }
 
     /// Gives what the task's note is to hold.
-    async fn file_if_many(&self, reads: Reads, txn: &Transaction, ops: &mut Vec<Op>) -> AttemptResult<Reads> {
-        let content = wire::encode(&reads);
+    async fn file_if_many(&self, rows: TaskRows, txn: &Transaction, ops: &mut Vec<Op>) -> AttemptResult<TaskRows> {
+        let content = wire::encode(&rows);
         if content.len() <= NOTED_READS_BYTES_MAX {
-            return Ok(reads);
+            return Ok(rows);
         }
         let (path, hash) = (self.job.job.id.filed_reads(txn.id()), blake3::hash(&content).into());
         let staged = txn.stager(None).finish_with(content).await?;
         ops.extend([create(path.clone()), staged.write_op(&path, WriteAt::Offset(0))]);
-        Ok(Reads { filed: Some(hash), ..Reads::default() })
+        Ok(TaskRows::Filed(hash))
     }
 
     /// The commit of a map whose output goes to reduces. Its run stays on this worker if there is room, whether or not
@@ -82,10 +83,10 @@ impl RunningAttempt {
     ) -> AttemptResult<Win> {
         let share = ALL_SEALED_READS_BYTES_MAX / self.assignment.run.maps.max(1) as usize;
         let must_save = used_txn
-            || win.reads.filed.is_some()
+            || matches!(win.rows, TaskRows::Filed(_))
             || self.assignment.run.save
             || self.elapsed() > UNSAVED_WORK_MAX
-            || wire::encode(&win.reads).len() > SEALED_READS_BYTES_MAX.min(share);
+            || wire::encode(&win.rows).len() > SEALED_READS_BYTES_MAX.min(share);
         let number = self.assignment.attempt.number;
         let (content, win, held): (Staged, _, _) = match self.sort_into_run(sorter).await? {
             Ok(run) => {
@@ -134,8 +135,8 @@ impl RunningAttempt {
     fn expect_lasting(&self) -> Op {
         let Job { id, spec, .. } = &*self.job.job;
         let local = self.context.runner.processes().map(|it| it.work_directory.folder().to_string_lossy().into_owned());
-        let own = [id.folder()].into_iter().chain(self.job.job.lasting_work());
-        let transient = local.into_iter().chain(own.map(|folder| folder.to_string())).collect();
+        let own = [id.folder(), self.job.job.released_work()].map(|folder| folder.to_string());
+        let transient = local.into_iter().chain(own).collect();
         Op::ExpectLasting { unpublished: id.out(), replaced: spec.replace.then(|| spec.output.clone()), transient }
     }
 
@@ -146,7 +147,7 @@ impl RunningAttempt {
             return Ok(AttemptVerdict::Beaten(win));
         }
         let failed = |why: &str| AttemptError::Failed(why.to_owned());
-        let CommandResults { used_txn, input_bytes, printed, reads, .. } = self.run_task(wanted.attempt).await?;
+        let CommandResults { used_txn, input_bytes, printed, rows, .. } = self.run_task(wanted.attempt).await?;
         let Printed::ForReduces(sorter) = printed else { return Err(failed("has no reduces to print for")) };
         let run = self.sort_into_run(sorter).await?.map_err(|_| failed("found no room for its output"))?;
         let (recipe, id) =
@@ -156,8 +157,8 @@ impl RunningAttempt {
             return Err(failed("printed something other than the attempt that won"));
         }
         // The attempt that it repeats had read little, or would have saved its run.
-        let reads = if wire::encode(&reads).len() > NOTED_READS_BYTES_MAX { Reads::partial() } else { reads };
-        let win = self.with_run(Win { input_bytes, reads, ..Win::default() }, recipe, &run.index);
+        let rows = if wire::encode(&rows).len() > NOTED_READS_BYTES_MAX { TaskRows::TooMany } else { rows };
+        let win = self.with_run(Win { input_bytes, ..Win::default() }.with_rows(rows), recipe, &run.index);
         self.hold_run(&win, run);
         if recipe != wanted || !self.assignment.run.save {
             return Ok(AttemptVerdict::Recomputed(win));

@@ -26,7 +26,7 @@ use std::time::Duration;
 use pactfs_client::{Staged, Transaction};
 use pactfs_job_api::job::Job;
 use pactfs_job_api::protocol::{Assignment, AttemptProgress, AttemptVerdict, CommandUsage, Ending};
-use pactfs_job_api::reads::Reads;
+use pactfs_job_api::reads::TaskRows;
 use pactfs_job_api::runs::Routes;
 use pactfs_job_api::win::Win;
 use pactfs_job_api::{Rival, Stage};
@@ -76,7 +76,7 @@ struct CommandResults {
     used_txn: bool,
     input_bytes: u64,
     printed: Printed,
-    reads: Reads,
+    rows: TaskRows,
     /// Of its `outputs`, once they are stored.
     output_bytes: u64,
     /// Operations that the commit must include.

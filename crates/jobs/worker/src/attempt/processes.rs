@@ -12,9 +12,8 @@ use std::time::Instant;
 use futures::FutureExt;
 use pactfs_client::{Sharing, TRANSACTION_CLUSTER_VARIABLE, TRANSACTION_VARIABLE, Transaction};
 use pactfs_job_api::Stage;
-use pactfs_job_api::job::Job;
 use pactfs_job_api::protocol::{AttemptProgress, CommandUsage, Input};
-use pactfs_job_api::reads::Reads;
+use pactfs_job_api::reads::TaskRows;
 use pactfs_job_api::spec::StageProgram;
 use pactfs_mount::DataView;
 use pactfs_records::{Partitioning, Reading};
@@ -100,20 +99,17 @@ impl RunningAttempt {
         drop(slot);
         let ran = ran.and_then(|ran| Ok(sharing.check_finished().map(|()| ran)?));
         let (input_bytes, printed) = ran?;
-        let (footprint, used_txn) = (sharing.footprint().await, sharing.close());
+        let (snapshots, used_txn) = (sharing.snapshots_read(), sharing.close());
         self.note_exit();
-        let (client, data_folder) = (&self.job.client, data.as_ref().map(|view| view.path().to_owned()));
-        let through_data = data.map(|view| view.footprint()).unwrap_or_default();
-        let Job { pin, pinned_at, .. } = &*self.job.job;
-        let mut reads = Reads::of_transaction(&client.files(), &txn.files(), footprint).await?;
-        reads.snapshot = txn.snapshot().filter(|_| !reads.left.is_empty()).unwrap_or_default();
-        reads.add_pinned(&client.at(pin), pinned_at.unwrap_or_default(), through_data).await?;
+        let data_folder = data.as_ref().map(|view| view.path().to_owned());
+        let data = data.map(|view| view.snapshot());
+        let rows = TaskRows::collect(used_txn.then_some(&txn), snapshots, data.as_deref()).await?;
         Ok(CommandResults {
             txn,
             used_txn,
             input_bytes,
             printed,
-            reads,
+            rows,
             output_bytes: 0,
             last_ops: Vec::new(),
             folder: Some(folder),
@@ -250,7 +246,7 @@ impl RunningAttempt {
         set(TRANSACTION_VARIABLE, setting.folder.socket.clone().into());
         set(TRANSACTION_CLUSTER_VARIABLE, OsString::new());
         set("PACTFS_JOB", self.job.job.spec.name.clone().into());
-        set("PACTFS_OUT", self.job.job.out_for_tasks().into());
+        set("PACTFS_OUT", self.job.job.id.out().to_string().into());
         set("PACTFS_TASK", attempt.task.index.to_string().into());
         set("PACTFS_CORES", attempt.allowance.cores.to_string().into());
         set("PACTFS_ATTEMPT", setting.number.to_string().into());

@@ -1,10 +1,12 @@
 //! Running an attempt in the simulator: a [`Script`] stands in for the task's processes, and the rest of the attempt is
 //! the real one.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use pactfs_job_api::Stage;
 use pactfs_job_api::protocol::Input;
-use pactfs_job_api::reads::Reads;
+use pactfs_job_api::reads::TaskRows;
 use pactfs_records::Sorter;
 use pactfs_shuffle::ReduceInput;
 
@@ -17,8 +19,18 @@ impl RunningAttempt {
         let (spec, task) = (&self.job.job.spec, self.assignment.attempt.task);
         let (txn, stdin) = tokio::try_join!(self.begin(), self.whole_input())?;
         let (job, job_id, input_bytes) = (spec.name.clone(), self.job.job.id.to_string(), stdin.len() as u64);
-        let input =
-            ScriptInput { job, job_id, stage: task.stage, task: task.index, attempt: number, stdin, txn: txn.files() };
+        let data = if spec.reads_data() { Some(Arc::new(self.job.data().await?)) } else { None };
+        let (stage, task_index, files) = (task.stage, task.index, txn.files());
+        let input = ScriptInput {
+            job,
+            job_id,
+            stage,
+            task: task_index,
+            attempt: number,
+            stdin,
+            txn: files,
+            data: data.clone(),
+        };
 
         let slot = self.take_slot().await?;
         self.note_start();
@@ -38,15 +50,15 @@ impl RunningAttempt {
         };
         drop(slot);
         self.note_exit();
-        let (reads, last_ops) = (Reads::default(), Vec::new());
+        let rows = TaskRows::collect(used_txn.then_some(&txn), Vec::new(), data.as_deref()).await?;
         Ok(CommandResults {
             txn,
             used_txn,
             input_bytes,
             printed,
-            reads,
+            rows,
             output_bytes: 0,
-            last_ops,
+            last_ops: Vec::new(),
             folder: None,
             data_folder: None,
             write_behind: Default::default(),

@@ -19,6 +19,7 @@ use std::ops::Range;
 
 use pactfs_types::format::Since;
 use pactfs_types::op::{Kind, NamedSnapshot};
+use pactfs_types::used_rows::BytesVersion;
 use pactfs_types::{FilesystemId, Format, InodeId, Position, TxnId};
 use serde::{Deserialize, Serialize};
 
@@ -176,6 +177,11 @@ impl Default for InodeActivity {
 impl InodeActivity {
     pub fn key(inode: InodeId) -> Key {
         Key::new(Table::Activity).with(inode)
+    }
+
+    pub fn version(&self, inode: InodeId) -> BytesVersion {
+        let (changed, changed_by) = (self.changed, self.changed_by.unwrap_or(inode.txn));
+        BytesVersion { changed, changed_by, changed_before_job: self.job.map_or(changed, |(_, before)| before) }
     }
 
     /// `None` means when it was made.

@@ -106,7 +106,9 @@ impl Transaction {
     }
 
     pub(super) fn note_of(&mut self, inode: InodeId) -> Bytes {
-        Bytes::copy_from_slice(&self.read_bytes(note_key(inode)).unwrap_or_default())
+        let note = Bytes::copy_from_slice(&self.read_bytes(note_key(inode)).unwrap_or_default());
+        self.reads.note_asked_for(&note_key(inode));
+        note
     }
 
     pub(super) fn write_note(&mut self, path: &FsPath, note: &Bytes) -> Result<()> {
@@ -160,6 +162,18 @@ impl Transaction {
         self.delete(named_pin_key(name));
         self.writes.changed(NAMED_PINS, Kind::Dir);
         Ok(())
+    }
+
+    pub(super) fn rename_snapshot(&mut self, from: &str, to: &str) -> Result<()> {
+        if !self.user.superuser {
+            return Err(Error::denied("only a scheduler may rename a snapshot"));
+        }
+        let pin = self.read_snapshot(from)?.ok_or_else(|| Error::not_found(format!("no snapshot is named {from}")))?;
+        if self.read_snapshot(to)?.is_some() {
+            return Err(Error::exists(format!("a snapshot named {to} exists already")));
+        }
+        self.put(named_pin_key(to), &NamedSnapshot { name: to.to_owned(), ..pin });
+        self.delete_snapshot(from)
     }
 
     pub(super) fn set_quota(

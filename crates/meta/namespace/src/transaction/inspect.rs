@@ -1,6 +1,7 @@
 //! The operations that describe what is there: stats, listings and rights.
 
 use pactfs_types::op::{self, Answer, Detail, Kind, Listing, PAGE_MAX, Rights, Stat};
+use pactfs_types::used_rows::{BytesVersion, NameRow, ReadRow};
 use pactfs_types::{Error, FsPath, InodeId, NAME_BYTES_MAX, Result};
 
 use super::Transaction;
@@ -38,14 +39,13 @@ impl Transaction {
 
     pub(super) fn describe(&mut self, id: InodeId, inode: Inode, census: &mut Census) -> Result<Stat> {
         let activity = self.activity(id);
-        let (mtime_ns, changed) = (self.mtime_ns(id, &inode, &activity), activity.changed);
+        let mtime_ns = self.mtime_ns(id, &inode, &activity);
         let Inode { kind, mode, owner, group, copies, target, created_ns, .. } = inode;
         let size = if kind == Kind::File { self.read_size(id) } else { target.as_ref().map_or(0, String::len) as u64 };
         let may_be_linked = activity.links > 1 || self.writes.touches.get(&id).is_some_and(|touch| touch.links > 0);
         // A held file may have none.
         let links = if may_be_linked { self.count_links(id, census)?.clamp(1, u32::MAX.into()) as u32 } else { 1 };
-        let changed_by = activity.changed_by.unwrap_or(id.txn);
-        let changed_before_job = activity.job.map_or(changed, |(_, before)| before);
+        let BytesVersion { changed, changed_by, changed_before_job } = activity.version(id);
         let touch = self.writes.touches.get(&id);
         let own_ctime_ns = touch.map(|touch| touch.ctime_ns.unwrap_or(self.now_ns));
         let ctime_ns = own_ctime_ns.or(activity.ctime_ns()).unwrap_or(created_ns);
@@ -129,7 +129,9 @@ impl Transaction {
 
     /// Reading any part of a folder reads all of its listing, which keeps the check at commit to one row.
     pub(super) fn entries(&mut self, folder: InodeId, after: Option<&str>, limit: usize) -> Vec<(String, DirEntry)> {
-        if !self.made(folder) {
+        if self.made(folder) {
+            self.reads.own_listings.insert(folder);
+        } else {
             self.reads.listing(folder);
         }
         let entries = self.view().scan(DirEntry::after(folder, after));
@@ -155,6 +157,10 @@ pub fn answer_bytes(answer: &Answer) -> usize {
         Answer::Revalidation(revalidation) => 48 + revalidation.overwritten.len() * 16,
         Answer::Note(note) => note.len(),
         Answer::Xattrs(xattrs) => xattr_bytes(xattrs),
+        Answer::Rows(rows) => rows.as_ref().map_or(1, |rows| {
+            let written = rows.names_written.iter().map(NameRow::bytes);
+            rows.read.iter().map(ReadRow::bytes).chain(written).sum()
+        }),
         Answer::Path(path) => path.as_str().len(),
         Answer::Snapshots(pins) => pins.iter().map(|pin| 24 + pin.name.len() + pin.owner.len()).sum(),
     }

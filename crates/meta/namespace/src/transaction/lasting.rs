@@ -222,7 +222,7 @@ impl Transaction {
         Ok(next == Some(top))
     }
 
-    fn jobs_folder(&self) -> Option<InodeId> {
+    pub(super) fn jobs_folder(&self) -> Option<InodeId> {
         let find = |folder, name| self.view().get::<DirEntry>(&DirEntry::key(folder, name)).map(|entry| entry.inode);
         find(find(InodeId::ROOT, SYSTEM_FOLDER)?, JOBS_FOLDER)
     }

@@ -31,6 +31,7 @@ mod run;
 mod system;
 mod trace;
 mod trail;
+mod used_rows;
 mod validate;
 mod writes;
 mod xattrs;

@@ -134,7 +134,7 @@ impl Transaction {
         if !(self.owns(&inode) || (inode.kind == Kind::File && self.may(&inode, READ | WRITE))) {
             return Err(self.denied(&inode, target));
         }
-        let place = self.resolve(path, Resolution::ToName)?;
+        let place = self.resolve_target(path)?;
         place.check_vacant()?;
         place.check_suits(inode.kind)?;
         let name = self.require_rename(&place)?;
@@ -151,7 +151,7 @@ impl Transaction {
         let source = self.resolve(from, Resolution::ToName)?;
         let moved = source.found()?;
         let old_name = self.require_rename(&source)?;
-        let target = self.resolve(to, Resolution::ToName)?;
+        let target = self.resolve_target(to)?;
         if !replace {
             target.check_vacant()?;
         }
@@ -191,6 +191,14 @@ impl Transaction {
         self.set_name(source.folder_id(), old_name, None);
         self.set_name(target.folder_id(), new_name, Some(moved));
         Ok(())
+    }
+
+    /// For an operation that looks at its source, and only writes here.
+    fn resolve_target<'p>(&mut self, path: &'p FsPath) -> Result<Resolved<'p>> {
+        let was_looking = std::mem::replace(&mut self.reads.is_looking, false);
+        let place = self.resolve(path, Resolution::ToName);
+        self.reads.is_looking = was_looking;
+        place
     }
 
     /// A job's folder is removed if the job fails, and with an administrator's rights. So nothing may be moved there that is
@@ -263,7 +271,7 @@ impl Transaction {
         if original.kind == Kind::Dir && !recursive {
             return Err(is_a_folder(from));
         }
-        let target = self.resolve(to, Resolution::ToName)?;
+        let target = self.resolve_target(to)?;
         match target.entry {
             Some(DirEntry { kind: Kind::Dir, .. }) if original.kind == Kind::Dir => target.check_vacant()?,
             Some(DirEntry { kind: Kind::Dir, .. }) => return Err(is_a_folder(to)),

@@ -4,8 +4,8 @@
 //! The test compares the snapshot with the versions in the rows themselves, and not with a log of recent commits. So it
 //! is as exact after an hour as after a millisecond.
 
-use std::collections::BTreeMap;
-use std::collections::hash_map::Entry::Vacant;
+use std::collections::hash_map::Entry::{Occupied, Vacant};
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -65,6 +65,12 @@ pub(super) struct ReadSet {
     files: FxHashMap<InodeId, FileReads>,
     count: usize,
     subject_bytes: usize,
+    /// Whether the running operation tells its caller what it finds. A write that succeeds does not.
+    pub is_looking: bool,
+    /// The names that the running step has read without looking.
+    passed: Vec<Key>,
+    /// The folders that it has made and listed. There is nothing to validate, but what others add there makes a job stale.
+    pub own_listings: BTreeSet<InodeId>,
 }
 
 /// So many of the first reads were found to hold at this position, so only later changes can have spoilt them.
@@ -76,9 +82,19 @@ pub(super) struct CheckedPrefix {
 
 struct RowRead {
     present: bool,
+    purpose: Purpose,
     /// How many reads came before it.
     number: u32,
     subject: Subject,
+}
+
+/// Validation treats all alike. A job's staleness does not: see [`super::used_rows`].
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Purpose {
+    Writing,
+    Looking,
+    /// The row is a note that has been given to the caller, and not just copied.
+    Answering,
 }
 
 struct FileReads {
@@ -140,10 +156,46 @@ impl ReadSet {
         } else if self.rows.is_empty() {
             self.rows.reserve(USUAL_ROWS);
         }
-        if let Vacant(slot) = self.rows.entry(key) {
-            slot.insert(RowRead { present, number: self.count as u32, subject: self.subject.clone() });
-            self.counted();
+        let purpose = if self.is_looking { Purpose::Looking } else { Purpose::Writing };
+        if !self.is_looking && key.is_in(Table::Entry) {
+            self.passed.push(key.clone());
         }
+        match self.rows.entry(key) {
+            Occupied(mut known) => known.get_mut().purpose = purpose.max(known.get().purpose),
+            Vacant(slot) => {
+                slot.insert(RowRead { present, purpose, number: self.count as u32, subject: self.subject.clone() });
+                self.counted();
+            }
+        }
+    }
+
+    /// A write that fails tells its caller what is, or is not, at its path.
+    pub fn end_step(&mut self, has_failed: bool) {
+        for key in self.passed.drain(..).filter(|_| has_failed) {
+            self.rows.entry(key).and_modify(|read| read.purpose = Purpose::Looking);
+        }
+    }
+
+    pub fn note_asked_for(&mut self, key: &Key) {
+        self.rows.get_mut(key).into_iter().for_each(|read| read.purpose = Purpose::Answering);
+    }
+
+    pub fn is_asked_note(&self, key: &Key) -> bool {
+        self.rows.get(key).is_some_and(|read| read.purpose == Purpose::Answering)
+    }
+
+    pub fn is_looked_at(&self, key: &Key) -> bool {
+        self.rows.get(key).is_some_and(|read| read.purpose > Purpose::Writing)
+    }
+
+    /// Each row, in no order, and whether it has been looked at.
+    pub fn looks(&self) -> impl Iterator<Item = (&Key, bool)> {
+        self.rows.iter().map(|(key, read)| (key, read.purpose > Purpose::Writing))
+    }
+
+    /// In no order.
+    pub fn listings(&self) -> impl Iterator<Item = InodeId> {
+        self.listings.keys().copied()
     }
 
     pub fn listing(&mut self, folder: InodeId) {

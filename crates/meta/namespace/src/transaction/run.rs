@@ -57,6 +57,7 @@ impl Transaction {
         if result.is_err() && self.work_left.is_some() {
             self.parents.undo_from(InodeId { txn: self.id, index: inodes_made.saturating_add(FIRST_INODE_INDEX) });
         }
+        self.reads.end_step(result.is_err() && self.work_left.is_some());
         match self.work_left {
             Some(left) => *budget = left,
             None => self.inodes_made = inodes_made,
@@ -77,6 +78,15 @@ impl Transaction {
 
     fn run_traced(&mut self, op: &Op) -> Result<Answer> {
         let (inodes_made, writes) = (self.inodes_made, self.writes.step_writes());
+        self.reads.is_looking = op.only_reads()
+            || matches!(
+                op,
+                Op::Rename { .. }
+                    | Op::Clone { .. }
+                    | Op::CloneRange { .. }
+                    | Op::Link { .. }
+                    | Op::ExpectLastLink { .. }
+            );
         let answer = self.run_op(op);
         let effect = match () {
             () if self.inodes_made > inodes_made => OpEffect::MadeInode,
@@ -107,6 +117,7 @@ impl Transaction {
                 return self.expect_open(path, *inode, *version).map(|()| Answer::Done);
             }
             Op::Guard { path, guard } => return self.guard(path, *guard).map(|()| Answer::Done),
+            Op::DescribeRows => return self.used_rows().map(|rows| Answer::Rows(rows.map(Box::new))),
             Op::Hold { path } => return self.hold(path).map(|()| Answer::Done),
             Op::HoldFolder { path } => return self.hold_folder(path).map(Answer::Stat),
             Op::HasRead { path, offset, length } => {
@@ -137,6 +148,7 @@ impl Transaction {
             Op::CreateSnapshot { name } => self.create_snapshot(name, None)?,
             Op::PinInput { name, user } => self.create_snapshot(name, Some(user))?,
             Op::DeleteSnapshot { name } => self.delete_snapshot(name)?,
+            Op::RenameSnapshot { from, to } => self.rename_snapshot(from, to)?,
             Op::ExpectLastLink { path } => self.expect_last_link(path)?,
             Op::SetQuota { subject, bytes, files } => self.set_quota(subject, *bytes, *files)?,
             Op::KeepRemoved { folder } => self.keep_removed(folder)?,

@@ -191,7 +191,7 @@ impl Trace {
             | Op::DeadEnd { path }
             | Op::ExpectLasting { unpublished: path, .. }
             | Op::ExpectLastLink { path } => on(Action::Inspect, path),
-            Op::ListSnapshots | Op::Label(_) => Access::new(Action::Inspect),
+            Op::ListSnapshots | Op::Label(_) | Op::DescribeRows => Access::new(Action::Inspect),
             Op::Mkdir { path, .. } | Op::KeepRemoved { folder: path } => on(Action::Mkdir, path),
             Op::Create { path, .. } | Op::Mknod { path, .. } => on(Action::Create, path),
             Op::Write { path, .. } | Op::Extend { path, .. } | Op::PunchHole { path, .. } => on(Action::Write, path),
@@ -209,6 +209,9 @@ impl Trace {
             Op::ChangeXattr { path, name, .. } => with(on(Action::SetAttributes, path), name),
             Op::WriteNote { path, .. } => with(on(Action::SetAttributes, path), "note"),
             Op::CreateSnapshot { name } | Op::PinInput { name, .. } => with(Access::new(Action::CreateSnapshot), name),
+            Op::RenameSnapshot { from, to } => {
+                with(Access::new(Action::CreateSnapshot), &format!("{to}, in place of {from}"))
+            }
             Op::DeleteSnapshot { name } => with(Access::new(Action::DeleteSnapshot), name),
             Op::SetQuota { subject, bytes, files } => {
                 let most = |limit: Limit| limit.most().map_or("none".to_owned(), |most| most.to_string());

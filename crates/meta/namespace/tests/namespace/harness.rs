@@ -155,7 +155,7 @@ impl Filesystem {
             (Answer::Located(located), Op::Locate { offset, .. }) => {
                 Seen::Bytes { data: self.fetch(txn, *offset, &located), end_of_file: located.end_of_file }
             }
-            (Answer::Located(_) | Answer::Path(_) | Answer::Revalidation(_), _) => unreachable!(),
+            (Answer::Located(_) | Answer::Path(_) | Answer::Revalidation(_) | Answer::Rows(_), _) => unreachable!(),
             (Answer::Note(note), _) => Seen::Note(note.to_vec()),
             (Answer::Xattrs(xattrs), _) => Seen::Xattrs(xattrs),
             (Answer::Snapshots(pins), _) => Seen::Snapshots(pins.into_iter().map(|pin| pin.name).collect()),

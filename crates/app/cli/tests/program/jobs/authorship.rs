@@ -55,7 +55,7 @@ fn a_later_change_to_what_a_job_wrote_in_a_tree_that_it_copied_is_noticed() {
     let run = format!("pactfs job run {}", rig.spec("job", "/in", command));
     check_says(&rig.sh(&format!("{run}; {run}")), &["up to date"]);
     rig.put("/tree/a", "another's\n");
-    check_says(&rig.refused(&run), &["/tree has changed"]);
+    check_says(&rig.refused(&run), &["/tree/a has changed"]);
 }
 
 /// In each, `$D/real` holds `a`, `sub` and a link `dangling` to `b`. `$D/alias` leads to it, and `$D/hard` is `a`.
@@ -250,7 +250,9 @@ fn a_change_to_what_a_task_has_read_is_not_hidden_by_a_later_task_that_moves_it(
             rig.release(&name);
             rig.sh(&format!("pactfs job wait {name}"));
             let again = rig.try_sh(&format!("pactfs job run {spec}"));
-            let is_stale = again.code == Some(1) && again.stderr.contains(&format!("/{name} has changed"));
+            // A file that was rewritten is named by the path that it has now.
+            let changed = format!("/{name}{} has changed", if number == 1 { ".moved" } else { "" });
+            let is_stale = again.code == Some(1) && again.stderr.contains(&changed);
             missed.extend((if number == 0 { again.code != Some(0) } else { !is_stale }).then_some(name));
         }
     }
@@ -332,11 +334,10 @@ fn a_job_that_has_walked_a_tree_too_deep_to_name_is_not_called_up_to_date_in_err
 }
 
 #[test]
-fn what_others_put_in_a_folder_that_a_job_has_added_to_one_that_it_listed_makes_it_stale() {
+fn a_folder_that_a_job_has_added_to_one_that_it_listed_counts_by_its_name_alone() {
     let rig = Rig::new(1, 1);
     rig.put("/in", "x\n");
     rig.sh("pactfs mkdir /out");
-    let mut misjudged = Vec::new();
     for (name, output, then) in [
         ("published", "$D/new/joint", "true"),
         ("made", "/out/made", "echo done | pactfs put - $D/new/log"),
@@ -349,9 +350,10 @@ fn what_others_put_in_a_folder_that_a_job_has_added_to_one_that_it_listed_makes_
         rig.sh(&format!("pactfs mkdir -p /{name}/old /{name}-aside"));
         check_says(&rig.sh("pactfs job run job.toml; pactfs job run job.toml"), &["up to date"]);
         rig.put(&format!("/{name}/new/sample"), "x\n");
-        misjudged.extend((!rig.try_sh("pactfs job run job.toml").stderr.contains("has changed")).then_some(name));
+        check_says(&rig.sh("pactfs job run job.toml"), &["up to date"]);
+        rig.put(&format!("/{name}/old/sample"), "x\n");
+        check_says(&rig.refused("pactfs job run job.toml"), &[&format!("/{name}/old has changed")]);
     }
-    assert!(misjudged.is_empty(), "{misjudged:?}");
 }
 
 #[test]

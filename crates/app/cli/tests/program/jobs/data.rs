@@ -176,3 +176,18 @@ fn each_users_tasks_are_audited_though_they_share_a_workers_pages() {
         );
     }
 }
+
+#[test]
+fn a_link_into_the_machines_own_folders_leads_there_whatever_folders_users_make() {
+    if !can_mount() {
+        return;
+    }
+    let rig = Rig::new(1, 1);
+    rig.put("/in", "x\n");
+    rig.sh("for file in usr/bin/env usrs/file file; do echo pactfs | pactfs put - /$file; done; pactfs mkdir /env");
+    rig.sh(
+        "pactfs ln -s /usr/bin/env /env/tool; pactfs ln -s /usrs/file /env/beside; pactfs ln -s /usr/../file /env/out",
+    );
+    let command = "cd $PACTFS_DATA/env; cmp tool /usr/bin/env && cat beside out ../usr/bin/env";
+    assert_eq!(rig.run("job", "/in", &format!("map = {{ data = true, command = '{command}' }}")), "pactfs\n".repeat(3));
+}

@@ -26,6 +26,7 @@ mod names;
 mod outputs;
 mod processes;
 mod removals;
+mod resumed_data;
 mod resuming;
 mod revoking;
 mod rewriting;

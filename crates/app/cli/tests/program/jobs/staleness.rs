@@ -1,4 +1,4 @@
-//! A job is called up to date, joined or resumed only if a fresh run would read the same.
+//! A job is called up to date, joined or resumed only if nobody else has changed what its tasks read.
 
 use super::rig::{FAILPOINT, Rig, check_says, succeeded};
 use crate::support::can_mount;
@@ -68,7 +68,7 @@ fn what_a_job_wrote_itself_does_not_make_it_stale_nor_hide_what_others_wrote() {
     let command = "set -e; pactfs ls /; pactfs ls /out || true; pactfs stat /out/job || true; pactfs ls /marks || true
         echo $(( $(pactfs cat /count) + 1 )) | pactfs put - /count; pactfs put /dev/null /marks/$PACTFS_LINE";
     let spec = rig.spec("job", "/samples", &format!("format = 'each-line'\nmap.command = '''{command}'''"));
-    rig.sh(&format!("pactfs job run {spec}"));
+    rig.sh(&format!("pactfs mkdir /out; pactfs job run {spec}"));
     for other in ["/other", "/out/other", "/marks/other"] {
         check_says(&rig.sh(&format!("pactfs job run {spec}")), &["nothing ran"]);
         rig.put(other, "");
@@ -197,6 +197,36 @@ fn joining_the_end_of_a_running_chain_does_not_answer_with_an_old_reference() {
     let joined = join_chain(&["index", "align", "call"], true);
     check_says(&String::from_utf8_lossy(&joined.stderr), &["job index", "/ref has changed", "--again"]);
     assert_eq!(joined.status.code(), Some(1));
+}
+
+#[test]
+fn a_new_job_does_not_start_after_one_that_was_joined_with_an_old_reference() {
+    let rig = Rig::new(1, 1);
+    rig.put("/in", "x\n");
+    for (name, is_corrected, has_ended) in [("same", false, false), ("running", true, false), ("ended", true, true)] {
+        rig.put("/ref", "wrong\n");
+        let first = rig.spec(name, "/in", "map.command = 'pactfs cat /ref'");
+        let next = format!("after-{name}");
+        let second = rig.spec(&next, &format!("/out/{name}"), &format!("after = ['{name}']\nmap.command = 'cat'"));
+        rig.arm("publishing");
+        rig.sh(&format!("pactfs job submit {first}"));
+        rig.reach("publishing");
+        if is_corrected {
+            rig.put("/ref", "corrected\n");
+        }
+        rig.sh(&format!("pactfs job submit {first}"));
+        if !has_ended {
+            rig.sh(&format!("pactfs job submit {second}"));
+        }
+        rig.release("publishing");
+        rig.sh(&format!("pactfs job wait {name}"));
+        let follow = if has_ended { format!("pactfs job run {second}") } else { format!("pactfs job wait {next}") };
+        match is_corrected {
+            true => check_says(&rig.refused(&follow), &["/ref has changed", "--again"]),
+            false => _ = rig.sh(&follow),
+        }
+        assert_eq!(rig.exists(&format!("/out/{next}")), !is_corrected);
+    }
 }
 
 #[test]

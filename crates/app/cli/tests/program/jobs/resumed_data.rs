@@ -1,0 +1,102 @@
+//! A resumed job gives what an unbroken run would: `data` shows it none of its own changes, and its paths stay the same.
+
+use super::rig::{Rig, check_says};
+use crate::support::can_mount;
+
+const KEEP_GOING: &str = "keep_going = true\nmax_attempts = 1\nduplicates = false";
+
+/// Both maps print the same of `data`, one before the job fails and one after it is resumed.
+#[test]
+fn a_resumed_task_is_shown_what_the_finished_ones_were() {
+    if !can_mount() {
+        return;
+    }
+    let rig = Rig::without_accounts(1, 1);
+    for (name, setup, map) in [
+        ("apart", "pactfs cp $D/ref $D/copy; pactfs rm $D/done/old", "cat $S/ref; ls $S/in"),
+        ("undone", "pactfs mv $D/ref $D/away; pactfs mv $D/away $D/ref", "ls $S"),
+        ("written", "echo new | pactfs put - $D/ref", "cat $S/ref"),
+        ("replaced", "pactfs mv $D/done/old $D/ref", "cat $S/ref"),
+        ("removed", "pactfs rm $D/ref", "cat $S/ref"),
+        ("moved", "pactfs mv $D/done $D/moved", "cat $S/moved/old || cat $S/done/old"),
+        ("listed", "pactfs rm $D/done/old", "ls $S/done"),
+        ("globbed", "pactfs cp $D/ref $D/done/new", "cat $S/done/*"),
+        ("opened", "cat <> $PACTFS_MOUNT$D/ref", "cat $S/ref"),
+        ("beside", "pactfs mkdir $D/effects", "ls $S"),
+        ("closed", "pactfs chmod 600 $D/ref", "stat -c %a $S/ref"),
+        ("timed", "pactfs put /dev/null $D/done/new", "stat -c %y%z $S/done"),
+        ("linked", "pactfs ln $D/ref $D/done/link", "stat -c %h%z $S/ref"),
+    ] {
+        ["ref", "done/old", "in/0", "in/1"].iter().for_each(|file| rig.put(&format!("/{name}/{file}"), file));
+        let stages = format!(
+            "{KEEP_GOING}\nenv.D = '/{name}'\nsetup.mount = true\nsetup.command = '{setup}'\nmap.data = true\n\
+             map.command = 'S=$PACTFS_DATA$D; [ $PACTFS_TASK = 0 -o -e $LOCAL/{name} ] && {{ {map}; }}'"
+        );
+        rig.refused(&format!("pactfs job run {}", rig.spec(name, &format!("/{name}/in"), &stages)));
+        // A round that changes nothing comes between.
+        rig.refused(&format!("pactfs job resume {name}"));
+        rig.sh(&format!("touch local/{name}; pactfs job resume {name}"));
+        let [before, after] = [0, 1].map(|part| rig.sh(&format!("pactfs cat /out/{name}/part-0000{part}")));
+        assert!(before == after && !before.is_empty(), "{name}: {before:?}, and then {after:?}");
+    }
+    rig.await_tidiness();
+}
+
+#[test]
+fn a_job_is_not_resumed_on_its_own_input_nor_on_a_file_that_both_it_and_others_have_changed() {
+    if !can_mount() {
+        return;
+    }
+    let rig = Rig::without_accounts(1, 1);
+    for (name, file, why) in [("input", "in/1", "the job itself changed /input/in/1"), ("hidden", "ref", "/hidden/ref")]
+    {
+        ["ref", "in/0", "in/1"].iter().for_each(|file| rig.put(&format!("/{name}/{file}"), "x\n"));
+        let stages = format!(
+            "{KEEP_GOING}\nsetup.command = 'echo own | pactfs write --append /{name}/{file}'\nmap.data = true\n\
+             map.command = '[ $PACTFS_TASK = 0 -o -e $LOCAL/{name} ] && cat $PACTFS_DATA/{name}/ref'"
+        );
+        rig.refused(&format!("pactfs job run {}", rig.spec(name, &format!("/{name}/in"), &stages)));
+        rig.sh("echo other | pactfs put - /hidden/ref");
+        check_says(&rig.refused(&format!("touch local/{name}; pactfs job resume {name}")), &[why]);
+        assert!(!rig.exists(&format!("/out/{name}")));
+    }
+}
+
+#[test]
+fn a_sample_that_is_added_to_a_globbed_folder_must_be_accepted_and_that_is_recorded() {
+    if !can_mount() {
+        return;
+    }
+    let rig = Rig::without_accounts(1, 1);
+    rig.put("/samples", "s1\ns2\n");
+    rig.sh("echo one | pactfs put - /run/s1_R1; echo r | pactfs put - /ref");
+    let map = "map = { data = true, command = 'cd $PACTFS_DATA; cat run/${PACTFS_LINE}_R[12] ref' }";
+    let run = format!(
+        "pactfs job run {}",
+        rig.spec("job", "/samples", &format!("format = 'each-line'\n{KEEP_GOING}\n{map}"))
+    );
+    rig.refused(&run);
+    rig.put("/run/s2_R1", "two\n");
+    check_says(&rig.refused("pactfs job resume job"), &["/run has changed", "--accept"]);
+    check_says(&rig.refused("pactfs job resume job --accept /ref"), &["/run has changed"]);
+    rig.sh("pactfs job resume job --accept /run");
+    assert_eq!(rig.output("job"), "one\nr\ntwo\nr\n");
+    assert_eq!(rig.json("job status job")["accepted"], serde_json::json!(["/run"]));
+    check_says(&rig.sh(&run), &["up to date"]);
+    rig.put("/run/s3_R1", "three\n");
+    check_says(&rig.refused(&run), &["/run has changed"]);
+}
+
+#[test]
+fn the_output_of_a_job_that_may_be_resumed_is_reached_by_its_real_path() {
+    if !can_mount() {
+        return;
+    }
+    let rig = Rig::without_accounts(1, 1);
+    rig.put("/in", "x\n");
+    let command = "O=$PACTFS_MOUNT$PACTFS_OUT; [ $(realpath $O) = $(realpath $PACTFS_MOUNT)$PACTFS_OUT ] && echo real";
+    assert_eq!(
+        rig.run("job", "/in", &format!("{KEEP_GOING}\nmap = {{ mount = true, command = '{command}' }}")),
+        "real\n"
+    );
+}

@@ -1,0 +1,365 @@
+//! The fold: one map from row to value, for all of a job's tasks.
+//!
+//! The first read of a row fills it in. After that only the job's own writes change it, and a read that disagrees marks it.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet, VecDeque};
+use std::num::Wrapping;
+use std::sync::Arc;
+
+use pactfs_client::{EarlierRound, Look};
+use pactfs_types::op::SYSTEM_FOLDER;
+use pactfs_types::used_rows::{BytesVersion, InodeChange, NameRow, Occupant, ReadRow, UsedRows};
+use pactfs_types::{FsPath, InodeId, PATH_BYTES_MAX, Position, TxnId};
+
+use super::digests::{Digest, NOTHING};
+
+/// A task's transaction.
+#[derive(Clone)]
+pub struct Commit {
+    pub txn: TxnId,
+    pub position: Position,
+    /// The folder that keeps what it has removed.
+    pub kept: FsPath,
+}
+
+pub(super) struct Task {
+    pub commit: Commit,
+    /// Tasks that have read the same row share it.
+    pub read: Vec<Arc<ReadRow>>,
+    pub written: UsedRows,
+}
+
+#[derive(Default)]
+pub struct JobRows {
+    pub(super) folders: HashMap<InodeId, Folder>,
+    pub(super) files: HashMap<InodeId, File>,
+    /// Each with whether others have changed it between two tasks.
+    pub(super) notes: HashMap<InodeId, (Digest, bool)>,
+    /// Answers that the job itself cannot change.
+    pub(super) carried: BTreeSet<(Look, Digest)>,
+    /// The files and folders that have lost a name, in order.
+    pub(super) losses: Vec<Loss>,
+    pub(super) transactions: HashSet<TxnId>,
+    /// Some task's record is missing, so neither all reads nor all writes are known.
+    pub(super) lacks_tasks: bool,
+    pub(super) lacks_reads: bool,
+    rounds: Vec<EarlierRound>,
+    own_change_shown: Option<FsPath>,
+    /// The reads that merging two folders has yet to fold again. A forged record could make a recursion as deep as it liked.
+    unmerged: VecDeque<ReadRow>,
+}
+
+#[derive(Default)]
+pub(super) struct Folder {
+    pub names: BTreeMap<String, Slot>,
+    /// The sum of their shares in a listing.
+    known: Digest,
+    /// If it has been listed: the sum of all other names' shares. No write of the job's changes that.
+    rest: Option<Digest>,
+    /// Whether two listings disagree.
+    pub is_mixed: bool,
+    /// The folder that holds it or held it last, and its name there.
+    pub place: Option<(InodeId, String)>,
+    has_lost_name_to_job: bool,
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct Slot {
+    pub occupant: Occupant,
+    /// It stays so whatever the job puts there.
+    pub is_looked_at: bool,
+    /// Whether a task has found something else there than the map had.
+    pub is_mixed: bool,
+    /// Whether the job has put the occupant there.
+    is_own: bool,
+    /// The occupant is a parent that `mkdir -p` made. If its commit merged it with another, the next read will tell.
+    may_be_merged: bool,
+}
+
+#[derive(Default)]
+pub(super) struct File {
+    /// All that tasks have seen. Those that only write to a file do not wait for each other, so the order tells nothing.
+    pub versions: BTreeSet<BytesVersion>,
+    pub is_read: bool,
+}
+
+pub(super) struct Loss {
+    pub occupant: Occupant,
+    pub position: Position,
+    pub path: FsPath,
+    /// Where it is likely to be kept, if a task has removed it.
+    pub kept: Option<FsPath>,
+}
+
+fn share(row: &NameRow, occupant: Occupant) -> Digest {
+    if (row.folder, &row.name[..]) == (InodeId::ROOT, SYSTEM_FOLDER) { NOTHING } else { occupant.share(&row.name) }
+}
+
+impl Folder {
+    pub fn listing(&self) -> Option<Digest> {
+        self.rest.map(|rest| rest + self.known)
+    }
+}
+
+impl JobRows {
+    pub(super) fn new(rounds: Vec<EarlierRound>) -> Self {
+        Self { rounds, ..Self::default() }
+    }
+
+    /// What the job wrote in each round, unless some task's record is missing.
+    pub fn into_rounds(self) -> Option<Vec<EarlierRound>> {
+        (!self.lacks_tasks).then_some(self.rounds)
+    }
+
+    pub fn has_all_tasks(&self) -> bool {
+        !self.lacks_tasks
+    }
+
+    /// A path that `data` has shown as the job itself had changed it. Only a worker of release 0.1.0 can have done that.
+    pub fn own_change_shown(&self) -> Option<&FsPath> {
+        self.own_change_shown.as_ref()
+    }
+
+    /// The path of `row`, if its value is the job's own doing.
+    pub fn own_change_in(&self, row: &ReadRow) -> Option<FsPath> {
+        match row {
+            ReadRow::Name(row) => {
+                let slot = self.folders.get(&row.folder).and_then(|folder| folder.names.get(&row.name));
+                let is_named = slot.is_some_and(|slot| slot.is_own && slot.occupant.is_same(row.occupant));
+                let change = |round: &EarlierRound| round.inodes.get(&row.occupant.inode()?).copied();
+                let is_rewritten = self.rounds.iter().any(|round| change(round) == Some(InodeChange::Bytes));
+                (is_named || is_rewritten).then(|| self.path_of(row.folder, &row.name))
+            }
+            ReadRow::Listing(folder, _) => {
+                self.folders.get(folder)?.has_lost_name_to_job.then(|| self.path_of(*folder, ""))
+            }
+            _ => None,
+        }
+    }
+
+    /// Folds the tasks that committed in one batch. None of them has seen what another wrote.
+    pub(super) async fn commit(&mut self, batch: &[Task]) {
+        let is_in_own_folder = |task: &Task, row: &ReadRow| matches!(row, ReadRow::Name(row) | ReadRow::Passed(row) if row.folder.txn == task.commit.txn);
+        for task in batch {
+            for row in task.read.iter().filter(|row| !is_in_own_folder(task, row)) {
+                self.see(row, task.commit.position);
+                tokio::task::consume_budget().await;
+            }
+        }
+        for task @ Task { commit, written, .. } in batch {
+            let mut merged = HashMap::new();
+            let moved = |merged: &HashMap<_, _>, row: &NameRow| NameRow {
+                folder: merged.get(&row.folder).copied().unwrap_or(row.folder),
+                ..row.clone()
+            };
+            for row in &written.parents_made {
+                let row = moved(&merged, row);
+                match (self.slot(&row).map(|slot| slot.occupant), row.occupant) {
+                    (Some(Occupant::Folder(older)), Occupant::Folder(own)) => _ = merged.insert(own, older),
+                    _ => {
+                        self.see_name(&NameRow { occupant: Occupant::Nothing, ..row.clone() }, false, commit.position);
+                        self.write(&row, task).may_be_merged = true;
+                    }
+                }
+            }
+            for row in task.read.iter().filter(|row| is_in_own_folder(task, row)) {
+                if let ReadRow::Name(name) | ReadRow::Passed(name) = &**row {
+                    self.see_name(&moved(&merged, name), matches!(**row, ReadRow::Name(_)), commit.position);
+                }
+            }
+            for row in &written.names_written {
+                self.write(&moved(&merged, row), task);
+                tokio::task::consume_budget().await;
+            }
+            for (inode, note) in &written.notes_written {
+                self.notes.entry(*inode).and_modify(|(known, _)| *known = Wrapping(*note));
+            }
+            if let Some(round) = self.round_of(commit.position) {
+                for &(inode, change) in &written.inodes_written {
+                    let known = round.inodes.entry(inode).or_insert(change);
+                    *known = change.max(*known);
+                }
+            }
+        }
+    }
+
+    pub(super) fn see(&mut self, row: &ReadRow, position: Position) {
+        match row {
+            ReadRow::Name(row) => self.see_name(row, true, position),
+            ReadRow::Passed(row) => self.see_name(row, false, position),
+            ReadRow::Listing(folder, sum) => {
+                let folder = self.folders.entry(*folder).or_default();
+                let rest = Wrapping(*sum) - folder.known;
+                folder.is_mixed |= *folder.rest.get_or_insert(rest) != rest;
+            }
+            ReadRow::Note(inode, note) => {
+                let (known, is_mixed) = self.notes.entry(*inode).or_insert((Wrapping(*note), false));
+                *is_mixed |= known.0 != *note;
+            }
+            ReadRow::Snapshots(name, sum) => _ = self.carried.insert((Look::Snapshot(name.clone()), Wrapping(*sum))),
+        }
+    }
+
+    /// For what `data` has shown without leaving out the job's own writes.
+    pub(super) fn see_unfiltered(&mut self, row: &ReadRow, position: Position) {
+        if self.own_change_shown.is_none() {
+            self.own_change_shown = self.own_change_in(row);
+        }
+        self.see(row, position);
+    }
+
+    /// The user has said that the job is to go on with this value.
+    pub(super) fn accept(&mut self, row: &ReadRow) {
+        match row {
+            ReadRow::Name(row) => {
+                if let Occupant::File(inode, version) = row.occupant {
+                    self.files.entry(inode).or_default().versions = [version].into();
+                }
+                if let Some(old) = self.slot(row).map(|slot| slot.occupant) {
+                    self.adopt(old, row.occupant);
+                    self.set(row).is_mixed = false;
+                }
+            }
+            ReadRow::Listing(folder, sum) => {
+                let folder = self.folders.entry(*folder).or_default();
+                (folder.rest, folder.is_mixed) = (folder.rest.map(|_| Wrapping(*sum) - folder.known), false);
+            }
+            _ => {}
+        }
+    }
+
+    pub(super) fn see_name(&mut self, row: &NameRow, is_look: bool, position: Position) {
+        let old = self.slot(row);
+        let before = old.map_or(Occupant::Nothing, |old| old.occupant);
+        let is_merged = old.is_some_and(|old| old.may_be_merged) && matches!(row.occupant, Occupant::Folder(_));
+        let is_others = old.is_some() && !is_merged && !before.is_same(row.occupant);
+        let held_what_was_read = self.is_read(before);
+        if is_merged {
+            self.adopt(before, row.occupant);
+        } else if is_others {
+            self.note_loss(row, before, position, None);
+        }
+        // The listing that tasks have seen stays as it is.
+        let rest = &mut self.folders.entry(row.folder).or_default().rest;
+        *rest = rest.map(|rest| rest + share(row, before) - share(row, row.occupant));
+        self.set(row);
+        let slot = self.slot_mut(row);
+        slot.is_looked_at |= is_look || (is_others && held_what_was_read);
+        (slot.is_mixed, slot.is_own) = (slot.is_mixed || is_others, slot.is_own && !is_others);
+        if let (true, Occupant::File(inode, _)) = (slot.is_looked_at, row.occupant) {
+            self.files.entry(inode).or_default().is_read = true;
+        }
+    }
+
+    fn write(&mut self, row: &NameRow, task: &Task) -> &mut Slot {
+        let before = self.slot(row).map_or(Occupant::Nothing, |slot| slot.occupant);
+        self.note_loss(row, before, task.commit.position, Some(&task.commit.kept));
+        if let Some(round) = self.round_of(task.commit.position) {
+            round.names.entry(row.folder).or_default().entry(row.name.clone()).or_insert(before != Occupant::Nothing);
+        }
+        self.folders.entry(row.folder).or_default().has_lost_name_to_job |=
+            share(row, before) != NOTHING && before.kind() != row.occupant.kind();
+        let slot = self.set(row);
+        slot.is_own = true;
+        slot
+    }
+
+    fn set(&mut self, row: &NameRow) -> &mut Slot {
+        let before = self.slot(row);
+        match row.occupant {
+            Occupant::Folder(inode) => {
+                self.folders.entry(inode).or_default().place = Some((row.folder, row.name.clone()))
+            }
+            Occupant::File(inode, version) => {
+                let file = self.files.entry(inode).or_default();
+                file.versions.insert(version);
+                file.is_read |= before.is_some_and(|slot| slot.is_looked_at);
+            }
+            _ => {}
+        }
+        let folder = self.folders.entry(row.folder).or_default();
+        folder.known += share(row, row.occupant) - before.map_or(NOTHING, |slot| share(row, slot.occupant));
+        let slot = self.slot_mut(row);
+        (slot.occupant, slot.may_be_merged) = (row.occupant, false);
+        slot
+    }
+
+    /// What is known of one folder turns out to be about another.
+    fn adopt(&mut self, old: Occupant, new: Occupant) {
+        let (Occupant::Folder(old), Occupant::Folder(new)) = (old, new) else { return };
+        let Some(known) = self.folders.remove(&old) else { return };
+        for (name, slot) in &known.names {
+            if let Occupant::Folder(below) = slot.occupant {
+                self.folders.entry(below).or_default().place = Some((new, name.clone()));
+            }
+        }
+        let Some(other) = self.folders.insert(new, known) else { return };
+        // A task may have read in the new one just before it read the name.
+        let known = self.folders.get_mut(&new).expect("it has just been added");
+        known.is_mixed |= other.is_mixed;
+        let is_nested = !self.unmerged.is_empty();
+        self.unmerged.extend(other.names.into_iter().map(|(name, slot)| {
+            let row = NameRow { folder: new, name, occupant: slot.occupant };
+            if slot.is_looked_at { ReadRow::Name(row) } else { ReadRow::Passed(row) }
+        }));
+        self.unmerged.extend(other.rest.map(|rest| ReadRow::Listing(new, (rest + other.known).0)));
+        while let Some(row) = self.unmerged.front().filter(|_| !is_nested).cloned() {
+            self.see(&row, Position::default());
+            self.unmerged.pop_front();
+        }
+    }
+
+    fn note_loss(&mut self, row: &NameRow, occupant: Occupant, position: Position, kept: Option<&FsPath>) {
+        if matches!(occupant, Occupant::Folder(_)) || self.is_read(occupant) {
+            let path = self.path_of(row.folder, &row.name);
+            let kept = kept.and_then(|kept| kept.join(path.as_str().trim_start_matches('/')).ok());
+            self.losses.push(Loss { occupant, position, path, kept });
+        }
+    }
+
+    pub(super) fn is_read(&self, occupant: Occupant) -> bool {
+        matches!(occupant, Occupant::File(inode, _) if self.files.get(&inode).is_some_and(|file| file.is_read))
+    }
+
+    /// Whether a file with these versions has come to have `later` by the job's own writes alone.
+    pub(super) fn follows(&self, versions: &BTreeSet<BytesVersion>, later: BytesVersion) -> bool {
+        versions.first().is_none_or(|first| {
+            let is_own = self.transactions.contains(&later.changed_by) && later.changed_before_job <= first.changed;
+            is_own || later.changed_by == first.changed_by
+        })
+    }
+
+    fn slot(&self, row: &NameRow) -> Option<Slot> {
+        self.folders.get(&row.folder)?.names.get(&row.name).copied()
+    }
+
+    fn slot_mut(&mut self, row: &NameRow) -> &mut Slot {
+        let unknown = Slot {
+            occupant: Occupant::Nothing,
+            is_looked_at: false,
+            is_mixed: false,
+            is_own: false,
+            may_be_merged: false,
+        };
+        self.folders.entry(row.folder).or_default().names.entry(row.name.clone()).or_insert(unknown)
+    }
+
+    fn round_of(&mut self, commit: Position) -> Option<&mut EarlierRound> {
+        self.rounds.iter_mut().rfind(|round| round.pinned_at < commit)
+    }
+
+    /// For messages and hints. It is as much of the end of the path as is known.
+    fn path_of(&self, mut folder: InodeId, name: &str) -> FsPath {
+        let (mut names, mut bytes) = (vec![name], name.len());
+        while let Some((above, name)) = self.folders.get(&folder).and_then(|folder| folder.place.as_ref()) {
+            (folder, bytes) = (*above, bytes + 1 + name.len());
+            if bytes >= PATH_BYTES_MAX / 2 {
+                break;
+            }
+            names.push(name);
+        }
+        names.retain(|name| !name.is_empty());
+        names.reverse();
+        FsPath::root().join(&names.join("/")).unwrap_or_else(|_| FsPath::root())
+    }
+}

@@ -1,0 +1,75 @@
+//! The record of an ended job's reads: paths, with the answers that they must go on having.
+
+use std::collections::BTreeSet;
+
+use pactfs_client::Look;
+use pactfs_types::op::Kind;
+use pactfs_types::{FsPath, Result};
+use serde::{Deserialize, Serialize};
+
+use super::digests::{Ask, Digest, Thing, answers, find, is_listing};
+
+/// Release 0.1.0 stores and reads the same.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Settled {
+    pub(super) expected: BTreeSet<(Look, Digest)>,
+    /// The names that were only written to, with the kind and identity of what they had. Each may lose that, or have another
+    /// of its kind, but must not come to lead a write to something else.
+    pub(super) passed: Vec<(FsPath, Option<Kind>, Digest)>,
+    /// What somebody else changed between two tasks. No later change can mend that.
+    pub(super) meddled: Option<Look>,
+    /// What it was about to publish, with no link on the way.
+    pub(super) output: Option<FsPath>,
+    pub(super) is_partial: bool,
+}
+
+pub(super) fn is_accepted(look: &Look, accepted: &[FsPath]) -> bool {
+    matches!(look, Look::At(path, _) if accepted.contains(path))
+}
+
+impl Settled {
+    /// Whether it names a change that came between two tasks, and is among the `accepted`. It names only the first.
+    pub fn may_hide_others(&self, accepted: &[FsPath]) -> bool {
+        self.meddled.as_ref().is_some_and(|look| is_accepted(look, accepted))
+    }
+
+    /// The first thing that `files` shows otherwise and that is not `accepted`, in words that name it.
+    pub async fn compare(&self, files: &impl Ask, accepted: &[FsPath]) -> Result<Option<String>> {
+        if self.is_partial {
+            let why = "the record of what its tasks looked at is incomplete, as when that is too many files or too deep a tree";
+            return Ok(Some(why.to_owned()));
+        }
+        let changed = self.changed(files).await?.into_iter().chain(&self.meddled);
+        let (what, verb) = match { changed }.find(|look| !is_accepted(look, accepted)) {
+            Some(Look::At(path, aspect)) => {
+                (path.to_string(), if is_listing(*aspect) { "listed" } else { "looked at" })
+            }
+            Some(Look::Snapshot(Some(name))) => (format!("the snapshot {name:.200}"), "read"),
+            Some(Look::Snapshot(None)) => ("the list of snapshots".to_owned(), "read"),
+            None => match self.first_diverted(files, accepted).await? {
+                Some(path) => (path.to_string(), "wrote to"),
+                None => return Ok(None),
+            },
+        };
+        Ok(Some(format!("{what} has changed, which a finished task {verb} through `data` or its transaction")))
+    }
+
+    pub(super) async fn changed(&self, files: &impl Ask) -> Result<Vec<&Look>> {
+        let looks = Vec::from_iter(self.expected.iter().map(|(look, _)| look));
+        let now = answers(files, &looks, self.output.as_ref()).await?;
+        Ok(self.expected.iter().zip(now).filter(|((_, then), now)| then != now).map(|((look, _), _)| look).collect())
+    }
+
+    async fn first_diverted(&self, files: &impl Ask, accepted: &[FsPath]) -> Result<Option<&FsPath>> {
+        let (paths, mut first) = (Vec::from_iter(self.passed.iter().map(|(path, ..)| path.clone())), None);
+        find(files, &paths, |index, found| {
+            let ((path, kind, identity), thing) = (&self.passed[index], Thing::of(found.as_ref()));
+            let is_plain =
+                found.is_ok_and(|stat| stat.kind == Kind::Dir || (stat.kind == Kind::File && stat.links == 1));
+            let is_like = thing.kind().is_none() || (is_plain && kind.is_none_or(|kind| Some(kind) == thing.kind()));
+            first = first.or((!is_like && thing.identity() != *identity && !accepted.contains(path)).then_some(path));
+        })
+        .await?;
+        Ok(first)
+    }
+}

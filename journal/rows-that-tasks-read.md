@@ -1,0 +1,85 @@
+# "Up to date" and resuming rest on the rows that tasks read
+
+## The problem
+
+Release 0.1.0 promised that a job is up to date if "a fresh run would read the same". That is a claim about a run which never happened. To judge it, the worker traced
+each task's calls by path, and the scheduler replayed them in a second filesystem that followed links and moves. Each fix added a case, and seven bugs were open. They had three causes:
+
+1. The promise cannot be decided. A job that adds one to a counter was called up to date, though a fresh run reads another number. The rule in use was "nobody else has changed it".
+2. A resumed job's snapshot holds its own commits, which `data` must not show.
+3. Old attempts were fenced by renaming the job's folder, so `$PACTFS_OUT` had to lead through a link.
+
+The simulator recorded no reads, so it could see none of this.
+
+## The options
+
+| option | verdict |
+|---|---|
+| A job as a nested transaction, or a branch of the namespace | Not built. With locks a job of hours stalls other writers, and without them one conflict throws the hours away. A commit holds 24 MiB of rows, so merging 6,000 tasks needs a second commit protocol. It would not say whether a job is up to date either. |
+| More cases in the replay | That is what had been done, and one find in six was caused by a fix. |
+| The coordinator's own read set, folded by row | Built. |
+| Comparing the folded map with the present by row, in a new operation for schedulers | Not built. The map's rows form a tree, so each has a path, and the record of an ended job keeps 0.1.0's form: paths with digests. It is compared with the submitter's rights, needs no new privileged operation, and a record of 0.1.0 needs no conversion. |
+
+## What was built
+
+**A job is up to date while nobody else has changed a row that its tasks read.**
+
+- Before it commits, a task asks the coordinator which rows its transaction has read and written (`Op::DescribeRows`). `data` adds its lookups. Both go into the task's win. A task that uses neither asks nothing.
+- The scheduler folds the wins in the order of their commits. Only the job's own writes move a row's value on.
+- A failed job that has written outside its output keeps its snapshot. `data` reads the rows that the job wrote there, and all others at the new snapshot.
+- The job's folder keeps its name. Resuming renames the folder of wins, in which every attempt must make its record.
+- Joining a running job marks it, and a job that comes after a marked one compares its reads before it starts.
+- `job resume --accept PATH` goes on past one change, and the status records it.
+- The wins of 0.1.0 go by path, and are turned into rows by looking their folders up. That is wrong if the job moved or removed a folder, so such a job is finished but never called up to date.
+
+One thing is given up: a file that no task saw does not make a job stale, even in a folder that the job made after a task had missed its name.
+That includes a folder which others made just as a task's `mkdir -p` did, since the commit merges the two, and what a task reads back of its own transaction's writes.
+A mount also answers by itself for names in a folder that it has just made, so missing one there is no read.
+
+## Lines
+
+The design hoped to replace 2,400 lines with about 500. It did not. `picture.rs`, `retracing.rs`, `remains.rs` and the client's `deeds.rs` are gone, which is 1,759 lines, and
+what judges staleness fell from 2,434 lines to 1,424. But 838 are new in the coordinator, the types, the scheduler and `data`. Outside test files, 2,673 lines went and 2,788 came.
+Those include what 0.1.0 did not do at all: hiding a resumed job's own writes, `--accept`, and reading an earlier release's records. The simulator gained 807.
+
+## The model in the simulator
+
+`scripts/simulate --reads` runs six jobs on small trees under the usual faults, while others change the same trees. Tasks read and list through `data` and their transactions, and put, append, move, link and remove.
+Some fail until the job has been resumed once or twice. Every transaction appends to an order file, which [the model](../verify/sim/src/check/staleness.rs) replays on a tree in memory.
+Every answer that a task got must be the model's. The verdict is bounded from both sides: a job must be stale if a row that it looked at has a value that it neither saw nor wrote, and
+must be current if others wrote no row that it so much as passed.
+
+1,000 seeds passed, with 6,000 jobs. Resuming was rightly allowed 4,874 times and rightly refused 556 times, and joining 8,499 and 4,612 times. The model left 14% of the verdicts open.
+
+| planted bug | found by seed |
+|---|---|
+| `reads_own_names_listed` | 0 |
+| `reads_listings_forgotten` | 10 |
+| `reads_mixed_names_forgotten` | 42 |
+| `reads_own_bytes_shown` | 43 |
+| Ignoring `changed_before_job` | Missed in 100 s of seeds, and not kept. It seems to matter only if others write a file between a task's snapshot and its commit. |
+
+It does not cover symbolic links, attributes, `--accept`, chains or the records of 0.1.0. Only the program's tests do.
+
+## What went wrong on the way
+
+- The model found that a task which made a folder and then listed it recorded no listing, since a commit has nothing to validate there. A file that others then added left the job up to date.
+- Turning 0.1.0's paths into rows listed every folder above every path before it removed repeats. Forged records made the scheduler grow by 1,301 MiB, where the test allows 900. The lookups now have a bound of their own.
+- Merging two folders that `mkdir -p` had made was recursive, as deep as a forged record liked. It now uses a queue.
+- A mount opens a folder by reading its note. An empty folder that the job then removed is not kept, so its note seemed to have changed.
+- If others moved a file that the job had rewritten, `data` read the old snapshot at the new path, and showed nothing or another file. It now fails the task.
+
+## Tests that were replaced
+
+The new rule withdraws what these asserted. Each replacement asserts the new rule in both directions.
+
+| was | is |
+|---|---|
+| `a_resumed_job_publishes_nothing_that_rests_on_being_shown_its_own_changes`: nine stories had to fail | `jobs/resumed_data.rs`: seven of them must publish just what an unbroken run would. `input` and `hidden` must still be refused. |
+| `a_name_that_a_mount_missed_for_want_of_its_folder_counts_once_the_job_has_made_that` | `in_a_folder_that_the_job_has_made_only_the_names_that_a_task_saw_count` |
+| `what_others_put_in_a_folder_that_a_job_has_added_to_one_that_it_listed_makes_it_stale` | `a_folder_that_a_job_has_added_to_one_that_it_listed_counts_by_its_name_alone` |
+| Three stories of `a_job_may_put_an_older_folder_or_a_link_where_it_has_listed` were stale for a file that no task saw | They are up to date. Three new ones are stale, two of them because a task has listed the folder. |
+| `what_a_job_wrote_itself_does_not_make_it_stale_nor_hide_what_others_wrote` found `/out` missing | `/out` is made first, so that its tasks list it. |
+| Two tests in `jobs/authorship.rs` expected a refusal to name a tree, or a file's first path | It must name the file, by the path that it has now. |
+| `job-api/src/reads/tests.rs`: random jobs against the replay, and forged records | The simulator's model, and `reads/forged.rs`. The old random jobs had symbolic links, and the model has none. |
+| `a_tasks_record_has_the_reads_that_the_cache_served_and_the_steps_that_were_deferred` compared traced calls | It compares rows. |
