@@ -11,6 +11,7 @@ use pactfs_job_api::{JobStatus, Stage};
 use pactfs_types::FsPath;
 
 use crate::dice::Dice;
+use crate::readers::ReaderRecord;
 
 /// Commands fail by chance once less than this, so a job fails if a single fault is counted against such a task.
 pub const MAX_ATTEMPTS: usize = 3;
@@ -75,6 +76,8 @@ pub struct JobRecord {
     pub told: BTreeMap<String, JobStatus>,
     /// By name, the parts that were first seen in its output.
     pub outputs: BTreeMap<String, OutputParts>,
+    /// By name, the jobs that have no [`JobPlan`].
+    pub readers: BTreeMap<String, ReaderRecord>,
 }
 
 pub type OutputParts = BTreeMap<String, Bytes>;

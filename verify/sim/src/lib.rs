@@ -7,6 +7,7 @@
 //! ```text
 //! scripts/simulate 0 --seeds 10000
 //! scripts/simulate 0 --seeds 10000 --jobs
+//! scripts/simulate 0 --seeds 10000 --reads
 //! scripts/simulate 0 --seeds 10000 --scattered
 //! scripts/simulate 4711 --log debug
 //! ```
@@ -17,6 +18,7 @@
 //! | `knobs`, `world`, `boot` | one run's cluster, and the programs that start on it |
 //! | `workload`, `history`, `model` | what clients do, what they saw, and what they should have |
 //! | `jobs` | the jobs that they submit, and how their commands behave |
+//! | `readers` | with `--reads`: jobs that read what others change, and are resumed and submitted again |
 //! | `nemesis`, `wiretap` | faults, and aiming them |
 //! | `story`, `rollback`, `check` | what must hold, and by when |
 //!
@@ -35,6 +37,7 @@ mod machine;
 mod model;
 mod nemesis;
 mod operator;
+mod readers;
 mod rollback;
 #[cfg(test)]
 mod scripts;
@@ -70,6 +73,16 @@ pub fn run_jobs(seed: u64) -> RunReport {
     let world = World::adjusted(seed, |knobs| knobs.add_jobs(&Dice::new(!seed)));
     tracing::debug!("{:?}", world.knobs);
     world.run(story::tell_of_jobs(world.clone()))
+}
+
+/// Judges resuming and "up to date" by a plain model, beside one ordinary job.
+pub fn run_reads(seed: u64) -> RunReport {
+    let world = World::adjusted(seed, |knobs| {
+        knobs.add_jobs(&Dice::new(!seed));
+        knobs.jobs.truncate(1);
+    });
+    tracing::debug!("{:?}", world.knobs);
+    world.run(story::tell_of_reads(world.clone()))
 }
 
 /// Runs `seeds` on so many threads, and hands each run to `each` until it has had enough.

@@ -26,6 +26,11 @@ struct Arguments {
     /// Run jobs, in place of clients' own transactions.
     #[arg(long)]
     jobs: bool,
+    // Covers resuming and "up to date", which no other run reaches. Off, so that the other seeds draw what they always
+    // drew. Turn it on after a change to what jobs record of their reads. See journal/rows-that-tasks-read.md.
+    /// Run jobs that read what others change, and judge by a model whether they may be resumed and joined.
+    #[arg(long, conflicts_with_all = ["jobs", "scattered"])]
+    reads: bool,
     // Reaches code that otherwise takes files of thousands of pieces; that gain has no figure. Off, since real files
     // are seldom so. Turn it on after a change to truncating or copying. See journal/sparse-files.md.
     /// Begin an era at every truncation, and stage every copy, as if all files had very many pieces.
@@ -53,6 +58,7 @@ fn main() -> ExitCode {
     let (mut runs, mut failures, mut steps, mut simulated) = (0, 0, 0, Duration::ZERO);
     let run = match arguments {
         Arguments { jobs: true, .. } => pactfs_sim::run_jobs,
+        Arguments { reads: true, .. } => pactfs_sim::run_reads,
         Arguments { scattered: true, .. } => pactfs_sim::run_scattered,
         _ => pactfs_sim::run,
     };

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use futures::future::try_join_all;
 use pactfs_client::{Client, TO_THE_END};
 use pactfs_types::coordinator::{Outcome, Request, Response};
 use pactfs_types::op::WriteAt;
@@ -16,6 +17,7 @@ use crate::machine::LinkCut;
 use crate::model::{ModelAnswer, ModelData, ModelEdit, Question};
 use crate::nemesis::Nemesis;
 use crate::operator::{fsck, is_clean, replace_disk, wait_safe};
+use crate::workload::readers;
 use crate::workload::transactions::{FILES, FOLDERS};
 use crate::world::World;
 
@@ -25,6 +27,7 @@ const RESUME_TIME: Duration = Duration::from_secs(30);
 const REST_TIME: Duration = Duration::from_secs(120);
 /// For jobs to end, whose commands may each take half a minute.
 const JOBS_TIME: Duration = Duration::from_secs(300);
+const READERS: usize = 6;
 const LOOK_EVERY: Duration = Duration::from_millis(300);
 
 type StoryVerdict<T = ()> = Result<T, String>;
@@ -89,6 +92,25 @@ pub async fn tell_of_jobs(world: Arc<World>) -> StoryVerdict {
         (0..status.counters.recomputed_maps).for_each(|_| world.count("maps recomputed"));
     }
     Ok(())
+}
+
+pub async fn tell_of_reads(world: Arc<World>) -> StoryVerdict {
+    world.machines.iter().for_each(|machine| world.start(machine.name));
+    let story = Story { user: world.client(Role::User), operator: world.client(Role::Admin), world };
+    let Story { world, operator, .. } = &story;
+    let faults = async {
+        Nemesis::new(world.clone(), operator.clone()).run().await;
+        story.within(RESUME_TIME, "every namenode is a member", || story.has_full_view()).await?;
+        story.within(RESUME_TIME, "datanodes are in service", || story.undrain()).await?;
+        world.host.sleep(JOBS_TIME).await;
+        Err(format!("waited {JOBS_TIME:?} in vain until every job is judged"))
+    };
+    let users = try_join_all((0..READERS).map(|number| readers::run(world, format!("reader{number}"))));
+    tokio::select! {
+        biased;
+        judged = users => judged.map(drop),
+        late = faults => late,
+    }
 }
 
 struct Story {
@@ -311,7 +333,7 @@ impl Story {
         // Folders are renamed and cloned, so any of them may hold any of the names.
         let files = FOLDERS.iter().flat_map(|folder| ["a", "b"].map(|name| path(&format!("{folder}/{name}"))));
         let questions: Vec<_> = listings.chain(files.chain([path(FILES[0])]).map(whole)).collect();
-        futures::future::try_join_all(questions.into_iter().map(|question| txn.ask(question))).await?;
+        try_join_all(questions.into_iter().map(|question| txn.ask(question))).await?;
         let order = if let Ok(ModelAnswer::Data(order)) = txn.ask(whole(ORDER_FILE.clone())).await? {
             order.0.into()
         } else {

@@ -2,11 +2,12 @@
 
 use std::ops::ControlFlow;
 
-use pactfs_sim::{EventCounts, run, run_all, run_jobs, run_scattered};
+use pactfs_sim::{EventCounts, run, run_all, run_jobs, run_reads, run_scattered};
 
 /// About a third of them go on to a spell of maintenance, which leaves 300 that are judged straight after their faults.
 const SEEDS: u64 = 450;
 const JOB_SEEDS: u64 = 60;
+const READ_SEEDS: u64 = 60;
 const SCATTERED_SEEDS: u64 = 60;
 
 #[test]
@@ -79,5 +80,21 @@ fn a_seed_with_jobs_repeats_itself_exactly() {
     for seed in 0..6 {
         let elsewhere = std::thread::spawn(move || run_jobs(seed));
         assert_eq!(run_jobs(seed), elsewhere.join().unwrap());
+    }
+}
+
+#[test]
+fn jobs_are_resumed_and_joined_only_while_nobody_else_has_changed_what_they_read() {
+    let (mut tally, mut failures) = (EventCounts::new(), Vec::new());
+    run_all(run_reads, 0..READ_SEEDS, std::thread::available_parallelism().map_or(1, usize::from).min(8), |run| {
+        run.tally.into_iter().for_each(|(what, count)| *tally.entry(what).or_default() += count);
+        failures.extend(run.verdict.err().map(|why| format!("seed {}: {why}", run.seed)));
+        ControlFlow::Continue(())
+    });
+    assert!(failures.is_empty(), "{failures:#?}");
+    for what in
+        ["resuming rightly allowed", "resuming rightly refused", "joining rightly allowed", "joining rightly refused"]
+    {
+        assert!(tally.get(what).is_some_and(|count| *count >= 5), "too few {what}: {tally:#?}");
     }
 }

@@ -6,3 +6,4 @@ pub mod decisions;
 pub mod jobs;
 pub mod serial;
 pub mod snapshots;
+pub mod staleness;

@@ -8,6 +8,7 @@ use pactfs_host::Host;
 use pactfs_job_api::Stage;
 use pactfs_worker::{Script, ScriptInput, ScriptOutput};
 
+use super::readers;
 use crate::dice::Dice;
 use crate::jobs::{Execution, JobPlan, MAX_ATTEMPTS, Variety};
 use crate::world::World;
@@ -23,7 +24,9 @@ pub fn script(world: &Arc<World>, host: &Host) -> Script {
 
 async fn execute(world: Arc<World>, host: Host, input: ScriptInput) -> Option<ScriptOutput> {
     let (dice, task) = (&world.dice, (input.stage, input.task));
-    let plan = world.knobs.jobs.iter().find(|plan| plan.name == input.job).expect("each job has a plan");
+    let Some(plan) = world.knobs.jobs.iter().find(|plan| plan.name == input.job) else {
+        return readers::execute(&world, &host, input).await;
+    };
     let habits = if input.stage == Stage::Reduce { &plan.reduce_habits } else { &plan.map_habits };
     let alive = Arc::new(());
     let (number, fails, changes, stdout) = {

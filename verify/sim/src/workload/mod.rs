@@ -2,4 +2,5 @@
 
 pub mod commands;
 pub mod job_users;
+pub mod readers;
 pub mod transactions;
