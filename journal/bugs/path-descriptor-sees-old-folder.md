@@ -9,7 +9,7 @@ did not find by that descriptor. An independent review found it. It takes two mo
 `readlink` with one that also comes in the middle of paths. A call that the kernel refuses by itself, after its lookups have succeeded, ends with none either: a later review saw the same after
 `mkdir` and `O_EXCL` of a name that is taken, after `rmdir`, `O_DIRECTORY` and a longer path that met a file, and after too long a name.
 
-**Fix.** In part. Each snapshot is kept with the call that took it, as `/proc` [shows that](../../crates/access/mount/src/calls.rs): its number, six arguments and place in the program. It serves no other call.
+**Fix.** In part. Each snapshot is kept with the call that took it, as `/proc` shows that: its number, six arguments and place in the program. It serves no other call.
 The script as it was then exits 0.
 
 **The rest is open.** That takes the right to trace the thread, which a mount that is not root's lacks under `kernel.yama.ptrace_scope`. It also cannot tell two calls apart that have the very same registers, as when

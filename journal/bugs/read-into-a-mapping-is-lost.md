@@ -12,7 +12,7 @@ bytes go to pages that belong to no file. The mount had them dropped after each 
 **Fix.** In part. Under a lease nobody else can have changed the file, so an `open`, a `stat` and the mount's own commits now drop no page. What a `write` or a truncation must drop has gone before that call returns.
 At 256 MiB the newest quarter stays. So a lone thread that fills a mapping in order loses nothing, whoever looks on.
 
-Later the mount came to [put the bytes in the buffer itself](../../crates/access/mount/src/delivery.rs), before it answers. It finds the buffer in `/proc`, writes each page by its address, and reads that back.
+Later the mount came to put the bytes in the buffer itself, before it answers. It finds the buffer in `/proc`, writes each page by its address, and reads that back.
 That closes every trigger below for `read` and `pread`, if the mount may trace the reader. It looks at every read while it has such pages of its own, and otherwise at none for 20 ms
 after that descriptor has been read into ordinary memory. Copying 16 MiB while another process mapped, truncated or
 wrote the file, nine runs of ten had lost pages, up to 508 of 4,096. Afterwards none of five with `read` did.

@@ -43,7 +43,7 @@ keeps the kernel's size too large, and each of its appends raises that under a `
 [Leases on files](store-of-an-outdated-byte-is-lost.md) do not cure it. With the script's appender open for reading too, so that each truncation waited until the pages had gone, three runs of three
 still showed zeros. The harm comes afterwards, from a size that no lease lowers. To cover the script's own case, mere readers would also have to hold writers up.
 
-That the mount can now [see a thread's call](../../crates/access/mount/src/calls.rs) was weighed, and nothing built. It could refuse the read to `sendfile` alone and spare a mapping, but a page that is served to one is there for both,
+That the mount can now see a thread's call was weighed, and nothing built. It could refuse the read to `sendfile` alone and spare a mapping, but a page that is served to one is there for both,
 and the form that always refused never let the size fall.
 
 **Test.** `bugs/open/sendfile-can-copy-padding`. We also tried to provoke the stall with a real-time process, and saw no zeros in 271,859 copies and

@@ -3,7 +3,7 @@
 //!
 //! An everyday mount commits by handle, and names the version that it replaces. The mount of a transaction shares that with
 //! commands, which are to it what other clients are to an everyday mount: their edits make a new version, and it
-//! [guards](Op::Guard) its open files from them.
+//! [guards](Guard) its open files from them.
 //!
 //! [`Op::Guard`]: pactfs_types::op::Op::Guard
 
