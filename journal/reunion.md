@@ -32,7 +32,7 @@ a sibling's output. It also took a file for unchanged by others if its size and 
 
 ## Timed beside both parents
 
-Each pair ran alternately on a quiet 32-core machine, after one untimed round, as release builds.
+Each pair ran alternately on a 32-core machine that ran nothing else, after one untimed round, as release builds.
 
 | `bench night --troubled --seed 4417`, seconds | runs | median | core-seconds of the whole run, median |
 |---|---|---|---|
@@ -43,6 +43,45 @@ The difference is within the noise. It is not quite like for like: the merge's t
 92 core-seconds against 104 (medians), so the nodes use about 10 more than those of `53304d3` did.
 
 A release build took 531 s there, and 586 s for `53304d3`, most of it on one core. `abba8b6` takes 130 s. So `scripts/demo` builds the profile `quick`, and only packages and benchmarks pay for the last 4%.
+
+### Beside `abba8b6`
+
+The merge here is `1696774`, which has neither the new mount, the datanodes' witness nor the staleness of jobs by rows. `abba8b6` ran first in each pair. One round was this, with `sync` after each
+command, and `--seed 5519 --json` on each:
+
+    sleep 8; pactfs bench stream --block-kib 65536
+    sleep 4; pactfs bench sort --block-kib 65536 --incompressible
+    pactfs bench meta; pactfs bench sort; pactfs bench night --troubled
+
+`abba8b6` has no `--incompressible`. Its generator (`make_file` in `crates/bench/src/sort.rs`) was patched to draw the same records, and nothing else in it was changed. The workloads are otherwise the same,
+except that the night's tasks run `pactfs-bench` in the merge and the whole program in `abba8b6`. Every answer was right.
+
+| measure | `abba8b6`: runs | median | the merge: runs | median | untimed round |
+|---|---|---|---|---|---|
+| writing, MB/s | 854, 830, 830, 816, 733 | 830 | 816, 819, 814, 785, 725 | 814 | 601; 947 |
+| reading, MB/s | 4905, 5779, 6462, 5809, 6093 | 5809 | 5377, 5940, 5504, 5986, 5401 | 5504 | 5494; 5638 |
+| random writes, thousands a second | 11.5, 13.0, 18.4, 18.9, 17.5 | 17.5 | 12.0, 16.1, 16.1, 18.1, 17.2 | 16.1 | 16.5; 18.9 |
+| sort of noise, 64 MiB blocks, s | 4.80, 4.00, 3.59, 3.68, 4.24 | 4.00 | 4.78, 4.04, 3.66, 3.80, 4.09 | 4.04 | 4.36; 5.68 |
+| sort of text, 1 MiB blocks, s | 3.55, 3.08, 3.11, 2.75, 3.32 | 3.11 | 3.19, 2.87, 2.80, 2.88, 3.14 | 2.88 | 3.11; 3.95 |
+| creates, thousands a second | 51.6, 68.6, 68.4, 74.5, 65.5 | 68.4 | 60.6, 73.3, 72.1, 69.0, 64.3 | 69.0 | 62.7; 51.7 |
+| renames, the same | 41.5, 53.7, 56.4, 61.2, 53.2 | 53.7 | 49.7, 58.8, 57.4, 54.9, 54.2 | 54.9 | 52.5; 34.1 |
+| stats, the same | 154, 277, 282, 301, 275 | 277 | 195, 322, 286, 294, 285 | 286 | 241; 139 |
+| troubled night, s | 15.56, 13.15, 11.56, 10.56, 11.29 | 11.56 | 14.68, 9.33, 8.71, 10.13, 10.49 | 10.13 | 11.22; 14.30 |
+| its tasks' CPU, core-seconds | 97, 93, 89, 87, 90 | 90 | 103, 83, 79, 88, 92 | 88 | 88; 98 |
+| its longest write stall, s | 0.64, 0.62, 0.62, 0.61, 0.62 | 0.62 | 0.68, 0.61, 0.62, 0.61, 0.64 | 0.62 | 0.61; 0.85 |
+| its commit p99, ms | 469, 483, 496, 499, 522 | 496 | 517, 517, 534, 497, 540 | 517 | 493; 492 |
+| its analysts' p99, ms | 32, 27, 25, 22, 27 | 27 | 41, 35, 32, 35, 39 | **35** | 22; 42 |
+| its small jobs' p99, s | 0.59, 0.30, 0.27, 0.28, 0.24 | 0.28 | 0.92, 0.31, 0.25, 0.30, 0.37 | 0.31 | 0.25; 2.01 |
+| the whole round, core-seconds | 1068, 1012, 971, 939, 994 | 994 | 983, 904, 878, 933, 975 | 933 | 1034; 989 |
+| CPU that the host withheld, core-seconds | 252, 58, 16, 2, 6 | 16 | 213, 9, 9, 17, 11 | 11 | 17; 218 |
+
+The host was busy during the merge's untimed round and the first pair. Those runs are kept.
+
+- **Writing and sorting are level within the range of the runs.** But the merge wrote 1 to 4% more slowly in all five pairs. It always ran second, and the rate fell as the runs went on, which explains only
+  part of that. We read the datanode's write lane in both, and found the same calls under new names. Five pairs cannot rule out a loss of about 2%.
+- **The night is shorter in all five pairs**, by 12% in the medians.
+- **The analysts' p99 is worse beyond the noise**, though well inside its guard of 100 ms. Their workload and the tasks' niceness are unchanged. `53304d3`'s line [also had 34 ms](runs/performance.md#at-90bbd2f).
+  Our guess is that a shorter night keeps the cores fuller, so that they wait longer for one. We did not test it.
 
 ## Checks from outside
 

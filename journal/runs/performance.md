@@ -1,6 +1,6 @@
 # Runs of the benchmarks
 
-These are the runs behind [the figures for users](../../docs/benchmarks.md), which also describes the machines.
+These are the runs behind the earlier figures in [the page for users](../../docs/benchmarks.md), which also describes the machines. [The merged tree's](../reunion.md#timed-beside-both-parents) are apart.
 
 ## At `90bbd2f`
 
@@ -45,6 +45,15 @@ The quiet night took 9.70, 9.12 and 8.79 s, with commit p99 of 30, 26 and 26 ms.
 - The first try of MapReduce with 64 MiB blocks failed the check of its output. Our driver had let Hadoop make each block one split. eda3d4d mends that. Earlier tries of the nights did not start, since the bare night then needed the program's file to be named `pactfs`.
 - **Large blocks are written more slowly than small ones**, which we did not expect: [earlier runs](../cheaper-writes.md) on a faster disk had reached 900 MB/s. With no peer beside it, four more runs gave 512 to 524 MB/s. We did not find the cause.
   We would look first at how many direct writes each datanode keeps in flight, and at the start and end of a run, since each file is only four blocks.
+
+The troubled nights' medians were a longest write stall of 0.62 s, an analysts' p99 of 34 ms and a small jobs' p99 of 0.26 s. In the plots "now" is `90bbd2f`, a bar is the median, and its dots are the runs.
+`scripts/plot bars journal/runs/plots/NAME.{tsv,svg}` draws one.
+
+![The night's seconds](plots/night.svg)
+
+![Jobs: shorter is better](plots/jobs.svg)
+
+![The filesystem: longer is better](plots/filesystem.svg)
 
 ## Between `f6d2868` and `90bbd2f`
 

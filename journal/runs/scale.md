@@ -31,7 +31,7 @@ Each storage machine gets a 32nd of a night:
 
 So a perfect curve is flat. Its tasks last a tenth of a second, and load the coordinator and scheduler far more than real ones would.
 
-![The night on 8, 32 and 128 machines](../../docs/benchmarks/scale.svg)
+![The night on 8, 32 and 128 machines](plots/scale.svg)
 
 At `66f292a`, on one set of machines, with every output checked. Cores are counted from the first job's end to the last's.
 
