@@ -83,3 +83,19 @@ The new rule withdraws what these asserted. Each replacement asserts the new rul
 | Two tests in `jobs/authorship.rs` expected a refusal to name a tree, or a file's first path | It must name the file, by the path that it has now. |
 | `job-api/src/reads/tests.rs`: random jobs against the replay, and forged records | The simulator's model, and `reads/forged.rs`. The old random jobs had symbolic links, and the model has none. |
 | `a_tasks_record_has_the_reads_that_the_cache_served_and_the_steps_that_were_deferred` compared traced calls | It compares rows. |
+
+## The night
+
+Three quiet nights of each, run alternately with the same seeds, before the new mount was merged. The machine was busy with other work, so only a large difference could show.
+
+| | before | after |
+|---|---|---|
+| seconds | 10.1, 9.4, 11.4 | 10.1, 11.3, 9.6 |
+| the coordinator's microseconds a task | 1,446, 1,385, 1,604 | 1,429, 1,524, 1,396 |
+| the scheduler's microseconds a task | 362, 343, 393 | 380, 374, 361 |
+| bytes of batches a task | 2,092, 2,188, 2,239 | 2,076, 2,259, 2,206 |
+| the scheduler's peak, MiB | 42, 46, 40 | 41, 43, 43 |
+| the largest namenode's peak, MiB | 240, 262, 248 | 275, 234, 272 |
+| the largest worker's peak, MiB | 989, 1,051, 1,065 | 1,013, 1,116, 1,165 |
+
+The worker's peak was 2 to 9% higher in each pair. That is about as much as it varies between runs, and we did not find out whether the change causes it.
