@@ -20,6 +20,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 const FILE: &str = "witness";
+/// Since format 2.
 const SLOT_BYTES: usize = 4096;
 const SYNC_EVERY: Duration = Duration::from_secs(5);
 
