@@ -108,6 +108,8 @@ An independent tester found these.
 | what it saw | outcome |
 |---|---|
 | One program's appends landed out of order, and a truncation left an earlier append. Its descriptors were on two nodes, each with its own buffer. | Mended. A node begins a layer only once the others have committed. It cannot wait for the door, since two such writes would deadlock, so it waits for the seal that the door brings. |
+| Two HDF5 programs each added a dataset to a new file, and in over 50 of 150 one was lost. HDF5 takes the size, then tries the lock, and starts afresh if the size was 0. On a disk that leaves microseconds, and here it left a commit's time. | Mended. A descriptor's first try at a `flock` is refused if the size has changed since the open. |
+| SQLite lost a confirmed row when its mount was paused just before it removed its journal. It woke, and removed the next holder's. | Mended. A process that holds an exclusive lock changes names in the lock's session. `tgkill` with no signal tells whether a request's thread is that process's. Fencing the whole folder or mount would let one daemon's lost lock stop everybody. |
 | An appender that took a lock kept its old size, so a table got two headers. | Mended. It is reloaded like any other. An append that meets the reload makes the node diverge, and does not fail. |
 | `O_TRUNC` through `/dev/fd` did nothing if that descriptor had seen the file empty. | It now gives `ESTALE`. |
 | An account could run a program that only its owner may. | Mended. |

@@ -38,7 +38,7 @@ use crate::opener::Opening;
 use crate::read_ahead::KERNEL_AHEAD_BYTES;
 use crate::tenants::{Tenant, Tenants};
 use crate::threads::Try;
-use crate::tree::Tree;
+use crate::tree::{Tree, describe};
 
 const FOLDER_NAME_TIME: Duration = Duration::from_millis(100);
 const DOOR_NAME_TIME: Duration = Duration::from_secs(1 << 30);
@@ -71,6 +71,27 @@ impl KernelRequests {
 
     async fn caller(&self, request: &RequestContext) -> fault::Result<Arc<Tenant>> {
         self.tree.tenants.of_account(request.uid()).await
+    }
+
+    /// The caller, for a change of names: within its [fence](crate::fences), if it has one.
+    async fn changer(&self, request: &RequestContext) -> fault::Result<Arc<Tenant>> {
+        let tenant = self.caller(request).await?;
+        let Some(holder) = self.tree.fences.of_thread(tenant.number, request.pid()) else { return Ok(tenant) };
+        Ok(Arc::new(Tenant { number: tenant.number, files: holder.files(), client: tenant.client.clone() }))
+    }
+
+    /// A file that is opened for writing after the lock has been lost could be its next holder's.
+    async fn check_fence(&self, request: &RequestContext, file: &OpenFile) -> fault::Result<()> {
+        let holder = self.tree.fences.of_thread(file.grip.tenant.number, request.pid());
+        match holder.filter(|_| file.access.write) {
+            Some(holder) if holder.has_expired().await => {
+                tracing::warn!("{} may not be written by a program that has lost its lock", describe(&file.node));
+                self.tree.detach(file.handle)?;
+                self.tree.release(file).await;
+                Err(FuseError::IO)
+            }
+            _ => Ok(()),
+        }
     }
 
     fn link_at(&self, parent: INodeNo, name: &OsStr) -> fault::Result<Link> {
@@ -134,7 +155,7 @@ impl KernelRequests {
         what: (Kind, u16),
         make: impl FnOnce(FsPath) -> Op,
     ) -> Result<EntryResponse> {
-        let made = self.tree.make(&*self.caller(request).await?, &link?, what, make, |_| Step::new()).await;
+        let made = self.tree.make(&*self.changer(request).await?, &link?, what, make, |_| Step::new()).await;
         Ok(self.entry(&self.answer(request, made)?.node))
     }
 
@@ -148,7 +169,7 @@ impl KernelRequests {
     ) -> fault::Result<Arc<OpenFile>> {
         let (tree, tenant, thread) = (&self.tree, self.caller(request).await?, request.pid());
         for _ in 0..TRIES_MAX {
-            match tree.create(&tenant, link, mode, opening(flags)).await {
+            match tree.create(&tenant, &*self.changer(request).await?, link, mode, opening(flags)).await {
                 Err(FuseError(Errno::EEXIST)) if flags.0 & O_EXCL == 0 => {}
                 created => return created,
             }
@@ -158,7 +179,8 @@ impl KernelRequests {
             };
             // The kernel takes the size in this answer unchecked, so a node that is in use must be opened in the usual way.
             let is_unused = node.kind == Kind::File && node.state.lock().files.is_empty();
-            let opened = if is_unused { self.open_found(&tenant, &node, flags).await } else { Err(FuseError::STALE) };
+            let opened =
+                if is_unused { self.open_found(request, &tenant, &node, flags).await } else { Err(FuseError::STALE) };
             match opened.inspect_err(|_| tree.give_back(&node)) {
                 Err(FuseError::STALE) if is_unused => {}
                 opened => return opened,
@@ -170,11 +192,13 @@ impl KernelRequests {
     /// The kernel takes the file for new, and so does not truncate it.
     async fn open_found(
         &self,
+        request: &RequestContext,
         tenant: &Arc<Tenant>,
         node: &Arc<Node>,
         flags: OpenFlags,
     ) -> fault::Result<Arc<OpenFile>> {
         let file = self.tree.open_and_secure(tenant, node, opening(flags), None).await?;
+        self.check_fence(request, &file).await?;
         if flags.0 & O_TRUNC != 0
             && file.access.write
             && let Err(fault) = self.tree.truncate(&file, 0, true).await
@@ -406,7 +430,7 @@ impl AsyncFilesystem for KernelRequests {
         name: &OsStr,
     ) -> Result<EntryResponse> {
         let (node, link) = (self.tree.node(ino)?, self.link_at(parent, name)?);
-        self.answer(request, self.tree.link(&*self.caller(request).await?, &node, &link).await)?;
+        self.answer(request, self.tree.link(&*self.changer(request).await?, &node, &link).await)?;
         Ok(self.entry(&node))
     }
 
@@ -429,11 +453,11 @@ impl AsyncFilesystem for KernelRequests {
     }
 
     async fn unlink(&self, request: &RequestContext, parent: INodeNo, name: &OsStr) -> Result<()> {
-        Ok(self.tree.remove(&*self.caller(request).await?, &self.link_at(parent, name)?, Removal::File).await?)
+        Ok(self.tree.remove(&*self.changer(request).await?, &self.link_at(parent, name)?, Removal::File).await?)
     }
 
     async fn rmdir(&self, request: &RequestContext, parent: INodeNo, name: &OsStr) -> Result<()> {
-        Ok(self.tree.remove(&*self.caller(request).await?, &self.link_at(parent, name)?, Removal::EmptyFolder).await?)
+        Ok(self.tree.remove(&*self.changer(request).await?, &self.link_at(parent, name)?, Removal::EmptyFolder).await?)
     }
 
     async fn rename(
@@ -450,7 +474,7 @@ impl AsyncFilesystem for KernelRequests {
             return Err(Errno::EINVAL);
         }
         let (old, new) = (self.link_at(parent, name)?, self.link_at(new_parent, new_name)?);
-        Ok(self.tree.rename(&*self.caller(request).await?, &old, &new, flags.is_empty()).await?)
+        Ok(self.tree.rename(&*self.changer(request).await?, &old, &new, flags.is_empty()).await?)
     }
 
     async fn open(&self, request: &RequestContext, ino: INodeNo, flags: OpenFlags, _: bool) -> Result<OpenResponse> {
@@ -469,6 +493,7 @@ impl AsyncFilesystem for KernelRequests {
         let next = if opening.access.write && !opening.appends { Try::Second } else { Try::SecondAlone };
         let file = tree.open(&tenant, &node, opening, tree.threads.end_path(thread)).await;
         let file = self.answer_with_retry(request, file, next)?;
+        self.check_fence(request, &file).await?;
         if file.access.write {
             tree.threads.note_opened(thread, file.handle);
         }

@@ -13,7 +13,7 @@
 //! | `names`, `changes`, `recall`, `listing_cache` | names, attributes, and what is remembered of them |
 //! | `opening`, `open_file`, `opener`, `reading`, `read_ahead`, `spill` | open files, and what they read |
 //! | `writing`, `layer`, `commits`, `copying`, `upkeep` | what has yet to commit, and committing it |
-//! | `leases`, `tenure`, `locks`, `lock_table` | keeping other clients out |
+//! | `leases`, `tenure`, `locks`, `lock_table`, `fences` | keeping other clients out |
 //! | `door`, `following` | system calls on our own mount, and moving a node on to a newer version |
 //! | `data` | a second, read-only filesystem, which a worker serves to its tasks |
 //! | `attributes`, `fault` | stats, owners and errors as POSIX has them |
@@ -26,6 +26,7 @@ mod data;
 mod dispatch;
 mod door;
 mod fault;
+mod fences;
 mod following;
 mod isolation;
 mod janitor;

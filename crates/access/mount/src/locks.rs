@@ -90,9 +90,25 @@ impl Tree {
             gap = TRY_GAPS.end.min(2 * gap);
         }
         if let Err(fault) = self.catch_up(asked.file).await {
-            return self.unlock(asked).await.and(Err(fault));
+            return self.release_range(asked).await.and(Err(fault));
+        }
+        // HDF5 takes a file's size and then tries its lock, and overwrites a file that was empty. It has missed a writer, as
+        // it would have found out a moment earlier.
+        if asked.file.has_missed_a_size() && !waits && asked.kind == LockKind::Flock {
+            return self.unlock(asked).await.and(Err(FuseError(Errno::EAGAIN)));
+        }
+        match locks.holder(&asked.file.grip.tenant).filter(|_| is_exclusive) {
+            Some(holder) => self.fences.add(asked.file.node.inode, asked.owner(), process, holder),
+            None => self.lift_fence(asked),
         }
         Ok(())
+    }
+
+    fn lift_fence(&self, asked: &Locking<'_>) {
+        let node = &asked.file.node;
+        if node.shared.locks.table.lock().held(asked.owner(), &WHOLE_FILE) != Some(true) {
+            self.fences.remove(node.inode, asked.owner());
+        }
     }
 
     /// If it is refused: whether that is for a lock of this mount.
@@ -149,6 +165,12 @@ impl Tree {
 
     /// It is released even if this fails, which means that what was written under it has not committed.
     pub async fn unlock(self: &Arc<Self>, asked: &Locking<'_>) -> Result<()> {
+        let committed = self.release_range(asked).await;
+        self.lift_fence(asked);
+        committed
+    }
+
+    async fn release_range(self: &Arc<Self>, asked: &Locking<'_>) -> Result<()> {
         let Some(was_exclusive) = asked.held() else { return Ok(()) };
         let (node, locks) = (&asked.file.node, &asked.file.node.shared.locks);
         let mut committed = Ok(());

@@ -17,6 +17,8 @@ pub struct OpenFile {
     pub node: Arc<Node>,
     /// With the base that it reads.
     pub read_ahead: Mutex<(Weak<Base>, ReadAhead)>,
+    /// The node's count of them when this was opened, until it has been asked about.
+    resizings: Mutex<Option<u64>>,
     /// Whether a `close` has failed to commit its writes.
     has_failed_to_close: AtomicBool,
     /// Those that have taken `fcntl` locks through it. One of them may be the open file itself, which no flush names.
@@ -32,9 +34,15 @@ impl Deref for OpenFile {
 }
 
 impl OpenFile {
-    pub fn new(opener: Opener, node: Arc<Node>) -> Arc<Self> {
+    pub fn new(opener: Opener, node: Arc<Node>, resizings: u64) -> Arc<Self> {
         let (read_ahead, has_failed_to_close, lock_owners) = Default::default();
-        Arc::new(Self { opener, node, read_ahead, has_failed_to_close, lock_owners })
+        Arc::new(Self { opener, node, read_ahead, resizings: Some(resizings).into(), has_failed_to_close, lock_owners })
+    }
+
+    /// Whether another client has changed its size since it was opened. Only the first call can find that.
+    pub fn has_missed_a_size(&self) -> bool {
+        let at_open = self.resizings.lock().take();
+        at_open.is_some_and(|at_open| at_open != self.node.state.lock().resizings)
     }
 
     pub fn has_failed_to_close(&self) -> bool {

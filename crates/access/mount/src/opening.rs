@@ -96,7 +96,7 @@ impl Tree {
                 // Its last reader has just left.
                 continue;
             }
-            let file = self.new_file(node, grip, opening, false);
+            let file = OpenFile::new(self.opener(grip, opening, false), node.clone(), state.resizings);
             state.files.push(file.opener.clone());
             state.looked_up = Instant::now();
             drop(state);
@@ -200,10 +200,11 @@ impl Tree {
         }
     }
 
-    /// Fails as existing if the name is taken.
+    /// Fails as existing if the name is taken. `maker` is the tenant, within its caller's fence.
     pub async fn create(
         &self,
         tenant: &Arc<Tenant>,
+        maker: &Tenant,
         link: &Link,
         mode: u16,
         opening: Opening,
@@ -214,11 +215,11 @@ impl Tree {
             let guard = (self.is_transaction && access.write).then(|| Op::Guard { path: path.clone(), guard });
             [self.open_op(path, access, access.write && !opening.appends)].into_iter().chain(guard).collect()
         };
-        let Made { node, stat, answers } = self.make(tenant, link, (Kind::File, mode), create, open).await?;
+        let Made { node, stat, answers } = self.make(maker, link, (Kind::File, mode), create, open).await?;
         let grip = answers.and_then(|answers| self.grip_from(tenant, node.inode, &answers).ok());
         let has_gone = grip.is_none();
         let grip = grip.unwrap_or_else(|| Grip { tenant: tenant.clone(), path: held_path(node.inode) });
-        let file = self.new_file(&node, grip, opening, true);
+        let file = OpenFile::new(self.opener(grip, opening, true), node.clone(), 0);
         // Nothing is read from an empty base, so that needs no snapshot.
         let base = match stat.size {
             _ if !access.read => Ok(None),
@@ -243,14 +244,8 @@ impl Tree {
         Ok(file)
     }
 
-    fn new_file(
-        &self,
-        node: &Arc<Node>,
-        grip: Grip,
-        Opening { access, appends }: Opening,
-        is_maker: bool,
-    ) -> Arc<OpenFile> {
-        OpenFile::new(Opener { handle: FileHandle(self.tick()), grip, access, appends, is_maker }, node.clone())
+    fn opener(&self, grip: Grip, Opening { access, appends }: Opening, is_maker: bool) -> Opener {
+        Opener { handle: FileHandle(self.tick()), grip, access, appends, is_maker }
     }
 
     fn register(&self, file: &Arc<OpenFile>) {

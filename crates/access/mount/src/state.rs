@@ -81,6 +81,8 @@ pub struct State {
     pub is_secured: bool,
     /// While the door moves it on: the size that it is to have.
     pub shifting_to: Option<u64>,
+    /// How often it has moved on to a version of another size.
+    pub resizings: u64,
     /// Until when it keeps a lease that another wants.
     pub busy_until: Instant,
 
@@ -124,6 +126,7 @@ impl State {
             is_private: false,
             is_secured: false,
             shifting_to: None,
+            resizings: 0,
             busy_until: Instant::now(),
             files: Vec::new(),
             base: None,
@@ -177,6 +180,7 @@ impl State {
     /// Makes it the version that `base` has. It must have no layer.
     pub fn move_to(&mut self, base: Base) {
         let size = self.stat.size;
+        self.resizings += u64::from(size != base.stat.size);
         (self.version, self.settled_size) = (base.stat.file_version(), base.stat.size);
         (self.stat, self.shifting_to) = (Stat { size, ..base.stat.clone() }, Some(base.stat.size));
         (self.base, self.spill, self.is_diverged) = (Some(Arc::new(base)), None, false);

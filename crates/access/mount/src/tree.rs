@@ -19,6 +19,7 @@ use tokio::sync::{Notify, RwLock};
 use crate::Scope;
 use crate::door::Door;
 use crate::fault::{FuseError, Result};
+use crate::fences::Fences;
 use crate::layer::Buffers;
 use crate::listing_cache::ListingCache;
 use crate::nodes::{Link, Node, Nodes};
@@ -51,6 +52,7 @@ pub struct Tree {
     /// When we last changed a folder's names, or a file's links. A transaction itself has one time for all of those.
     pub naming_times: Mutex<FxHashMap<InodeId, i64>>,
     pub threads: Threads,
+    pub fences: Fences,
     pub door: Door,
     pub buffers: Buffers,
     pub read_ahead_budget: ReadAheadBudget,
@@ -82,6 +84,7 @@ impl Tree {
             lease_news: Arc::default(),
             naming_times: Mutex::default(),
             threads: Threads::default(),
+            fences: Fences::default(),
             door: Door::new(mounted_on),
             buffers: Buffers::default(),
             read_ahead_budget: ReadAheadBudget::default(),

@@ -113,6 +113,11 @@ impl LockHolder {
         Change::alone_in(Arc::new(OwnedTxn { driver, session, login }))
     }
 
+    /// Each of its changes likewise.
+    pub fn files(&self) -> Files {
+        Client::of(self.client.login.confined_to(self.session.clone())).files()
+    }
+
     pub async fn has_expired(&self) -> bool {
         self.session.has_expired().await
     }

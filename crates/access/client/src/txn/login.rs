@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use pactfs_types::coordinator::{Request, Response};
 use pactfs_types::delegation::{Delegation, Warrant};
-use pactfs_types::{Result, SessionId};
+use pactfs_types::{Error, Result, SessionId};
 use parking_lot::Mutex;
 
 use super::session::ClientSession;
@@ -31,6 +31,8 @@ struct SessionSlot {
     first: OnceLock<SessionId>,
     current: Mutex<Option<Arc<ClientSession>>>,
     opening: tokio::sync::Mutex<()>,
+    /// If there is one, no other takes its place.
+    only: Option<Arc<ClientSession>>,
 }
 
 impl Login {
@@ -42,6 +44,17 @@ impl Login {
     pub fn with_warrant(&self, warrant: Warrant) -> Arc<Self> {
         let (cluster, plane, slot) = (self.cluster.clone(), self.plane.clone(), self.slot.clone());
         Arc::new(Self { cluster, plane, delegation: Some(Delegation::Job(warrant)), slot })
+    }
+
+    /// A login whose transactions all begin in `session`, and fail as expired once that has ended.
+    pub fn confined_to(&self, session: Arc<ClientSession>) -> Arc<Self> {
+        let (cluster, plane, delegation) = (self.cluster.clone(), self.plane.clone(), self.delegation.clone());
+        Arc::new(Self {
+            cluster,
+            plane,
+            delegation,
+            slot: Arc::new(SessionSlot { only: Some(session), ..SessionSlot::default() }),
+        })
     }
 
     /// The session by which leases know this client.
@@ -59,6 +72,10 @@ impl Login {
     }
 
     pub async fn session(&self) -> Result<Arc<ClientSession>> {
+        if let Some(only) = &self.slot.only {
+            let ended = || Error::expired(format!("session {} has expired, and its locks with it", only.id));
+            return if only.has_ended() { Err(ended()) } else { Ok(only.clone()) };
+        }
         let usable = || self.slot.current.lock().clone().filter(|session| session.is_usable());
         if let Some(session) = usable() {
             return Ok(session);

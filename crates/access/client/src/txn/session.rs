@@ -125,6 +125,11 @@ impl ClientSession {
         self.state.lock().open.remove(&txn.seq);
     }
 
+    /// As far as we have heard.
+    pub fn has_ended(&self) -> bool {
+        self.state.lock().ended
+    }
+
     pub async fn has_expired(&self) -> bool {
         if !self.state.lock().ended {
             self.renew(self.cluster.coordinator.reign()).await;

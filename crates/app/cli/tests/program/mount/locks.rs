@@ -125,3 +125,42 @@ fn a_wait_for_a_lock_can_be_interrupted_and_ends_when_the_holders_mount_dies() {
     let Some(said) = said_by(program) else { return };
     assert_eq!(said, "EBADF \nNone\n");
 }
+
+/// HDF5 overwrites a file that it saw empty before it had the lock.
+#[test]
+fn a_first_try_at_a_flock_is_refused_if_the_size_has_changed_since_the_open() {
+    let program = r#"
+        for name, before, after in ("new", "", "theirs"), ("grown", "old", "older"), ("same", "old", "new"):
+            open(f"here/{name}", "w").write(before)
+            file = os.open(f"here/{name}", os.O_RDWR)
+            open(f"there/{name}", "w").write(after)
+            first = attempt(fcntl.flock, file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            first and fcntl.flock(open(f"there/{name}"), fcntl.LOCK_EX)
+            fcntl.flock(file, fcntl.LOCK_EX | (0 if first else fcntl.LOCK_NB))
+            print(first, os.fstat(file).st_size, os.read(file, 9).decode())"#;
+    let Some(said) = said_by(program) else { return };
+    assert_eq!(said, "EAGAIN 6 theirs\nEAGAIN 5 older\nNone 3 new\n");
+}
+
+/// SQLite commits by removing its journal, which by then was the next holder's.
+#[test]
+fn a_program_that_has_lost_its_lock_can_change_no_name_until_it_has_unlocked() {
+    let program = r#"
+        import concurrent.futures, signal
+        fcntl.lockf(lock := os.open("here/f", os.O_RDWR), fcntl.LOCK_EX)
+        open("here/journal", "w").write("mine")
+        os.kill(int(sys.argv[1]), signal.SIGSTOP)
+        try:
+            fcntl.lockf(theirs := os.open("there/f", os.O_RDONLY), fcntl.LOCK_SH)
+            open("there/journal", "w").write("theirs")
+        finally:
+            os.kill(int(sys.argv[1]), signal.SIGCONT)
+        calls = [os.unlink, "here/journal"], [os.rename, "here/journal", "here/g"], [open, "here/journal", "w"], [open, "here/new", "w"]
+        print(*concurrent.futures.ThreadPoolExecutor(1).map(lambda call: attempt(*call), calls), open("here/journal").read())
+        subprocess.run(["mkdir", "here/by-another"], check=True)
+        fcntl.lockf(lock, fcntl.LOCK_UN)
+        os.unlink("here/journal")
+        print(*os.listdir("there"))"#;
+    let Some(said) = said_by(program) else { return };
+    assert_eq!(said, "EIO EIO EIO EIO theirs\nby-another f\n");
+}
