@@ -113,5 +113,10 @@ An independent tester found these.
 | An appender that took a lock kept its old size, so a table got two headers. | Mended. It is reloaded like any other. An append that meets the reload makes the node diverge, and does not fail. |
 | `O_TRUNC` through `/dev/fd` did nothing if that descriptor had seen the file empty. | It now gives `ESTALE`. |
 | An account could run a program that only its owner may. | Mended. |
-| A lock reloads the file for others who opened the same version, and not for a descriptor of another version. | The contract. Pages belong to a node, and to reload every node would take every reader's version away. |
+| A hole that was punched over uncommitted writes at the end committed a shorter file. | Mended. The layers' own test compared only what they show, and now also the size that their operations leave. |
+| The bytes of a refused write were read back. The kernel copies them into its pages first. | Mended. The door drops the node's pages before the answer. |
+| A read beside a truncation on its own mount got a page of zeros. The kernel keeps the old size until it has our answer, and pads a short read. | Mended. Such a read waits until the door sees the new size. Serving the old bytes would not do: a read that came late would leave them in the cache, past the end. |
+| An older descriptor's append waited 30 s for an idle writer of the same mount, which waited for that append before it gave up its lease. | Mended. |
+| A lock does not reload a descriptor of another version. | The contract: that reader keeps its version. |
+| A lock reloads the file for a program that opened the same version and takes no lock. | **Open.** Pages belong to a node, and cached reads send no request, so that reader can be neither spared nor told. Refusing the lock while it is there would hang `flock f` beside an open `f`, and fail SQLite beside an idle connection. |
 | `tail -F` shows nothing more once another client has emptied the log. | The contract. It would notice only a new inode number, and programs that compare those would then take their own file for replaced. |

@@ -48,8 +48,8 @@ One file for each bug that was found in `e9bd3a6` or in its fixes. Each ends wit
 | [changed-block-size-drops-records](changed-block-size-drops-records.md) | A job lost or repeated records if the block size changed while it ran |
 | [checkpoint-fills-its-source](checkpoint-fills-its-source.md) | A namenode that was paused while it fetched a checkpoint filled the disk of its source |
 | [checkpoint-passes-for-removed-store](checkpoint-passes-for-removed-store.md) | A namenode that had just stored a checkpoint could stop, saying that its files were removed |
-| [chmod-hides-growth](chmod-hides-growth.md) | For a second after `chmod` or `O_TRUNC`, `sendfile` and mappings miss another mount's growth (open) |
-| [chmod-stops-open-descriptor](chmod-stops-open-descriptor.md) | A mode that is closed after `open` stops reads by the open descriptor (open) |
+| [chmod-hides-growth](chmod-hides-growth.md) | For a second after `chmod` or `O_TRUNC`, `sendfile` and mappings miss another mount's growth |
+| [chmod-stops-open-descriptor](chmod-stops-open-descriptor.md) | A mode that is closed after `open` stops reads by the open descriptor |
 | [chmod-takes-a-sign](chmod-takes-a-sign.md) | `chmod +111` set mode 0111 |
 | [clearing-kept-files-stops-jobs](clearing-kept-files-stops-jobs.md) | An administrator who cleared out what failed jobs had kept stopped other jobs |
 | [close-breaks-another-threads-tuple](close-breaks-another-threads-tuple.md) | A stream that was collected could make another thread's `tuple(...)` fail |
@@ -85,7 +85,7 @@ One file for each bug that was found in `e9bd3a6` or in its fixes. Each ends wit
 | [declare-lost-beside-a-blank-namenode](declare-lost-beside-a-blank-namenode.md) | `declare-lost` was offered and taken though another namenode had started on an empty folder |
 | [deep-tree-is-missed-by-job](deep-tree-is-missed-by-job.md) | A job was called up to date though the depths of a tree that it had listed had changed |
 | [deep-tree-stops-walks](deep-tree-stops-walks.md) | `mv` could nest a tree so deep that no walk reached its bottom |
-| [delayed-stat-hides-commands-append](delayed-stat-hides-commands-append.md) | Under `run --mount`, a new `open` and `read` can miss a command's append (open) |
+| [delayed-stat-hides-commands-append](delayed-stat-hides-commands-append.md) | Under `run --mount`, a new `open` and `read` can miss a command's append |
 | [dependent-expires-before-resumed-job](dependent-expires-before-resumed-job.md) | A waiting job was discarded while the job before it could still be resumed |
 | [dependent-resumed-though-predecessor-reruns](dependent-resumed-though-predecessor-reruns.md) | A job was resumed with another, though a third that it came after had been submitted again |
 | [deposed-scheduler-shortens-workers-lease](deposed-scheduler-shortens-workers-lease.md) | A deposed scheduler could make a paused worker lose its attempts |
@@ -217,9 +217,9 @@ One file for each bug that was found in `e9bd3a6` or in its fixes. Each ends wit
 | [later-task-hides-anothers-change](later-task-hides-anothers-change.md) | A job was called up to date though somebody had changed a file between two of its tasks |
 | [lent-files-commit-or-close](lent-files-commit-or-close.md) | In the Rust library, a handle that was lent out could commit or end a transaction |
 | [lingering-sockets-pile-up-threads](lingering-sockets-pile-up-threads.md) | A task could leave its worker any number of sleeping threads |
-| [link-by-descriptor-gives-enoent](link-by-descriptor-gives-enoent.md) | A link by descriptor fails with `ENOENT` after another mount's move or removal (open) |
+| [link-by-descriptor-gives-enoent](link-by-descriptor-gives-enoent.md) | A link by descriptor fails with `ENOENT` after another mount's move or removal |
 | [link-count-counts-removed-tree](link-count-counts-removed-tree.md) | A file's count of links included its names in a tree that had been removed |
-| [link-gives-enoent-beside-unlink](link-gives-enoent-beside-unlink.md) | `link` can fail with `ENOENT` while another link of the file is being removed (open) |
+| [link-gives-enoent-beside-unlink](link-gives-enoent-beside-unlink.md) | `link` can fail with `ENOENT` while another link of the file is being removed |
 | [link-into-replaced-output-loses-file](link-into-replaced-output-loses-file.md) | Replacing an output destroyed a file that the new one linked to |
 | [link-through-link-loses-replaced-file](link-through-link-loses-replaced-file.md) | Replacing an output destroyed a file that the new one reached through two links |
 | [link-to-output-makes-job-stale](link-to-output-makes-job-stale.md) | A job was stale at once for its own link to its output |
@@ -228,6 +228,7 @@ One file for each bug that was found in `e9bd3a6` or in its fixes. Each ends wit
 | [linked-writer-loses-moved-folder](linked-writer-loses-moved-folder.md) | A writer did not follow its folder if the file had had another link |
 | [links-above-the-output-are-lost](links-above-the-output-are-lost.md) | A link or an empty folder that a task left in the folder above `$PACTFS_OUT` was thrown away |
 | [listing-shows-half-a-transaction](listing-shows-half-a-transaction.md) | A long listing showed a renamed file under neither name, or both |
+| [lock-changes-anothers-version](lock-changes-anothers-version.md) | A lock moves a reader that takes none on to a newer version (open) |
 | [lone-corrupt-copy-is-read-without-end](lone-corrupt-copy-is-read-without-end.md) | A block's last copy, if corrupt, was read again without end |
 | [long-lines-fill-worker](long-lines-fill-worker.md) | A merge held a whole long line of every run at once |
 | [long-logs-wait-for-each-other](long-logs-wait-for-each-other.md) | Two tasks with very many requests each waited for the other's memory |
@@ -239,7 +240,7 @@ One file for each bug that was found in `e9bd3a6` or in its fixes. Each ends wit
 | [lost-name-slows-growth](lost-name-slows-growth.md) | An open file whose name another mount had removed was followed only once a second |
 | [lost-or-crowded-lease-stops-jobs-for-good](lost-or-crowded-lease-stops-jobs-for-good.md) | An administrator's slip could stop all jobs for good |
 | [lost-page-write-reads-as-zeros](lost-page-write-reads-as-zeros.md) | A page whose write the disk had lost passed its checksum, and files read as zeros |
-| [lost-writes-fail-readers](lost-writes-fail-readers.md) | After an outage had cost a writer its writes, the file's readers on that mount failed at once (open) |
+| [lost-writes-fail-readers](lost-writes-fail-readers.md) | After an outage had cost a writer its writes, the file's readers on that mount failed at once |
 | [ls-denies-dangling-link](ls-denies-dangling-link.md) | `ls` said that a link which leads nowhere does not exist |
 | [ls-hides-set-id-bits](ls-hides-set-id-bits.md) | `ls -l` and `stat` showed mode 2750 as `drwxr-x---` |
 | [ls-shows-early-time-as-1970](ls-shows-early-time-as-1970.md) | `ls -l` and `stat` showed any time before 1970 as its first second |
@@ -301,7 +302,7 @@ One file for each bug that was found in `e9bd3a6` or in its fixes. Each ends wit
 | [own-write-through-link-makes-job-stale](own-write-through-link-makes-job-stale.md) | A job was called stale for its own write, if it made that through a link |
 | [pandas-2-writes-parquet-to-local-disk](pandas-2-writes-parquet-to-local-disk.md) | With pandas 2, `to_parquet` wrote to the local disk instead of the open file |
 | [passing-name-in-listed-folder-is-missed](passing-name-in-listed-folder-is-missed.md) | A job was called up to date though a name that it had listed was gone |
-| [path-descriptor-sees-old-folder](path-descriptor-sees-old-folder.md) | After `O_PATH`, a thread can see a twice-moved folder as it was (open) |
+| [path-descriptor-sees-old-folder](path-descriptor-sees-old-folder.md) | After `O_PATH`, a thread can see a twice-moved folder as it was |
 | [paused-command-outstays-timeout](paused-command-outstays-timeout.md) | A command that was held up now and then outstayed a short timeout by minutes |
 | [paused-worker-loses-its-attempts](paused-worker-loses-its-attempts.md) | A worker that was silent for 26 s lost all its attempts |
 | [pieces-of-saved-runs-fill-a-worker](pieces-of-saved-runs-fill-a-worker.md) | A reduce kept 32 KiB for each tiny piece that it had read of a saved run |
@@ -334,7 +335,7 @@ One file for each bug that was found in `e9bd3a6` or in its fixes. Each ends wit
 | [read-into-a-mapping-is-lost](read-into-a-mapping-is-lost.md) | A `read` straight into a writable mapping can be lost |
 | [read-into-write-only-mapping-fails](read-into-write-only-mapping-fails.md) | A `read` into a mapping that may only be written failed with `EFAULT` |
 | [read-of-changing-file-never-ends](read-of-changing-file-never-ends.md) | A read of a file that kept changing could go on for ever |
-| [read-only-mapping-misses-command](read-only-mapping-misses-command.md) | Under `run --mount`, a read-only mapping misses a command's changes (open) |
+| [read-only-mapping-misses-command](read-only-mapping-misses-command.md) | Under `run --mount`, a read-only mapping misses a command's changes |
 | [read-through-own-link-is-forgotten](read-through-own-link-is-forgotten.md) | A job was called up to date though a file had changed that it read through a link of its own |
 | [reader-discards-unclosed-writes](reader-discards-unclosed-writes.md) | After writes were lost, everybody was shown the old file with no error |
 | [reader-gets-estale](reader-gets-estale.md) | A reader got `ESTALE` |
@@ -415,12 +416,12 @@ One file for each bug that was found in `e9bd3a6` or in its fixes. Each ends wit
 | [run-mount-hides-writes-from-commands](run-mount-hides-writes-from-commands.md) | Commands under `run --mount` did not see writes to a file that was still open |
 | [run-mount-lookup-spins-forever](run-mount-lookup-spins-forever.md) | A lookup under `run --mount` never returned |
 | [run-mount-mapping-undoes-command](run-mount-mapping-undoes-command.md) | Under `run --mount`, a busy mapping undid commands' writes to its page |
-| [run-mount-mapping-undoes-pwrite](run-mount-mapping-undoes-pwrite.md) | Under `run --mount`, a mapping undid a `pwrite` to its page (open) |
-| [run-mount-merge-undoes-command](run-mount-merge-undoes-command.md) | Under `run --mount`, a mapping can undo a command's write between two of its stores (open) |
+| [run-mount-mapping-undoes-pwrite](run-mount-mapping-undoes-pwrite.md) | Under `run --mount`, a mapping undid a `pwrite` to its page |
+| [run-mount-merge-undoes-command](run-mount-merge-undoes-command.md) | Under `run --mount`, a mapping can undo a command's write between two of its stores |
 | [run-mount-reads-other-file](run-mount-reads-other-file.md) | An open file under `run --mount` gave another file's bytes |
 | [run-mount-removes-wrong-link](run-mount-removes-wrong-link.md) | `run --mount` removed another link of a file that was removed while open |
 | [run-mount-shows-newer-mtime](run-mount-shows-newer-mtime.md) | `run --mount` showed old bytes with the newest time |
-| [rwf-append-overwrites-anothers-append](rwf-append-overwrites-anothers-append.md) | `RWF_APPEND` overwrote another client's append (open) |
+| [rwf-append-overwrites-anothers-append](rwf-append-overwrites-anothers-append.md) | `RWF_APPEND` overwrote another client's append |
 | [saving-runs-never-catches-up](saving-runs-never-catches-up.md) | A worker that needed over 10 s to save its runs sent them again every 10 s |
 | [scattered-file-cannot-be-copied](scattered-file-cannot-be-copied.md) | A file of very many scattered pieces could not be copied |
 | [scattered-file-cannot-be-truncated](scattered-file-cannot-be-truncated.md) | A file of very many scattered pieces could not be emptied in one step |
@@ -431,9 +432,9 @@ One file for each bug that was found in `e9bd3a6` or in its fixes. Each ends wit
 | [second-cut-file-is-not-recovered](second-cut-file-is-not-recovered.md) | The way back to a cut commit worked only once |
 | [second-failover-kills-long-transaction](second-failover-kills-long-transaction.md) | A second failover during a long replay lost the transaction |
 | [second-fsck-finds-the-same-copy](second-fsck-finds-the-same-copy.md) | `fsck` said to run it again, and then failed on the same copy |
-| [second-mount-of-transaction-loses-write](second-mount-of-transaction-loses-write.md) | Two mounts of one transaction missed each other's writes (open) |
+| [second-mount-of-transaction-loses-write](second-mount-of-transaction-loses-write.md) | Two mounts of one transaction missed each other's writes |
 | [second-restart-fails-renewing-put](second-restart-fails-renewing-put.md) | Two quick restarts of datanodes failed a large put at its commit |
-| [sendfile-can-copy-padding](sendfile-can-copy-padding.md) | `sendfile` can copy the padding of a file's last page (open) |
+| [sendfile-can-copy-padding](sendfile-can-copy-padding.md) | `sendfile` can copy the padding of a file's last page |
 | [sendfile-from-data-hangs-worker](sendfile-from-data-hangs-worker.md) | Tasks that sent files of `data` to stdout with `sendfile` hung their worker past `kill -9` |
 | [sendfile-misses-growth](sendfile-misses-growth.md) | `sendfile` and mappings never saw a file grow that had had no pages |
 | [sendfile-zeros-after-truncate](sendfile-zeros-after-truncate.md) | `sendfile` gave zeros after a file was cut and grew again |
@@ -470,7 +471,7 @@ One file for each bug that was found in `e9bd3a6` or in its fixes. Each ends wit
 | [stolen-key-cannot-be-shut-out](stolen-key-cannot-be-shut-out.md) | A leaver's or a stolen key could not be shut out |
 | [stopped-mount-waits-for-each-file](stopped-mount-waits-for-each-file.md) | A mount that was stopped in an outage took a timeout for each file with writes |
 | [store-of-an-outdated-byte-is-lost](store-of-an-outdated-byte-is-lost.md) | A store of the value that a stale page already holds was lost |
-| [store-undoes-commands-truncation](store-undoes-commands-truncation.md) | Under `run --mount`, a mapping's stores can undo a command's truncation (open) |
+| [store-undoes-commands-truncation](store-undoes-commands-truncation.md) | Under `run --mount`, a mapping's stores can undo a command's truncation |
 | [stores-undo-later-utime](stores-undo-later-utime.md) | A store through a mapping can replace a time that was set after it |
 | [strangers-cancel-called-unknown](strangers-cancel-called-unknown.md) | Cancelling another's job could exit 3, though it was refused |
 | [submitted-jobs-use-up-reserve](submitted-jobs-use-up-reserve.md) | Jobs that had already been submitted could use up the namenodes' reserve |
@@ -533,7 +534,7 @@ One file for each bug that was found in `e9bd3a6` or in its fixes. Each ends wit
 | [writer-does-not-follow-moved-folder](writer-does-not-follow-moved-folder.md) | A writer lost its writes when another client moved its folder |
 | [writer-loses-twice-moved-folder](writer-loses-twice-moved-folder.md) | A writer lost its writes when its folder moved twice in quick succession |
 | [writer-waits-for-slow-link](writer-waits-for-slow-link.md) | A writer waited for a slow link though a fast datanode had come back |
-| [writev-append-is-torn](writev-append-is-torn.md) | A `writev` of over 256 parts can be torn by another append (open) |
+| [writev-append-is-torn](writev-append-is-torn.md) | A `writev` of over 256 parts can be torn by another append |
 | [written-name-becomes-link](written-name-becomes-link.md) | A job stayed up to date though a name that it wrote to had become a link to a file that it read |
 | [young-namenode-folder-is-misread](young-namenode-folder-is-misread.md) | A young namenode folder of the last format was accepted, and misread |
 | [zarr-writes-outlive-abort](zarr-writes-outlive-abort.md) | Part of a zarr array was committed after its transaction had aborted |

@@ -12,6 +12,7 @@ use pactfs_types::op::{
 use pactfs_types::open_files::OpenAccess;
 
 use crate::attributes::now_ns;
+use crate::door::DOOR_TIME_MAX;
 use crate::fault::{FuseError, Result};
 use crate::following::POLL_GAP;
 use crate::nodes::Node;
@@ -23,8 +24,6 @@ use crate::writing::Edit;
 
 /// A `stat` by path has just looked its file up, and most programs follow an open by an `fstat`. Any later one asks again.
 const STAT_AGE_MAX: Duration = Duration::from_millis(1);
-/// Only a kernel that asks for a stat while it holds the file's lock would make anybody wait so long for the door.
-pub const DOOR_TIME_MAX: Duration = Duration::from_secs(1);
 
 /// Whoever may write a file may set its times to now, but only its owner may choose them, or its mode.
 pub fn takes_owner(asked: &SetAttr) -> bool {

@@ -12,6 +12,7 @@ use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use fuser::{FileHandle, INodeNo};
@@ -19,11 +20,13 @@ use nix::libc;
 use nix::sys::signal::SigSet;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
-use rustix::fs::{Timespec, Timestamps, UTIME_NOW, futimens};
+use rustix::fs::{AtFlags, StatxFlags, Timespec, Timestamps, UTIME_NOW, futimens, statx};
 
 /// The folder of the hidden names. The kernel keeps it, so that a visit needs no lock on the top folder.
 pub const DOOR_FOLDER: INodeNo = INodeNo(u64::MAX - 1);
 pub const DOOR_HANDLE: FileHandle = FileHandle(0);
+/// How long a request waits for the door, if it may itself hold a lock that the door needs.
+pub const DOOR_TIME_MAX: Duration = Duration::from_secs(1);
 
 pub enum Errand {
     /// Has the kernel write back what was stored through mappings, and send an `FSYNC` between two writes. It also proves
@@ -33,12 +36,16 @@ pub enum Errand {
     Grow(u64, Bytes),
     /// Has the kernel drop its pages, and take our size.
     Reload,
+    /// Has it only drop its pages. That takes their locks, but not the file's.
+    Purge,
+    /// Fails as too large if the size that the kernel knows is above this. It takes no lock.
+    CheckSize(u64),
 }
 
 pub struct Door {
     mounted_on: PathBuf,
     name: String,
-    /// The threads that are visiting, and whether each has come to reload.
+    /// The threads that are visiting, and whether each has come to drop pages.
     visitors: Arc<Mutex<FxHashMap<u32, bool>>>,
 }
 
@@ -51,7 +58,7 @@ impl Door {
         self.visitors.lock().contains_key(&thread)
     }
 
-    pub fn reloads(&self, thread: u32) -> bool {
+    pub fn drops_pages(&self, thread: u32) -> bool {
         self.visitors.lock().get(&thread) == Some(&true)
     }
 
@@ -74,7 +81,7 @@ impl Door {
                 return Err(io::Error::last_os_error());
             }
             let thread = rustix::thread::gettid().as_raw_pid() as u32;
-            visitors.lock().insert(thread, matches!(errand, Errand::Reload));
+            visitors.lock().insert(thread, matches!(errand, Errand::Reload | Errand::Purge));
             let writes = matches!(&errand, Errand::Grow(_, rest) if !rest.is_empty());
             let done = File::options().read(!writes).write(writes).open(path).and_then(|file| run(&file, errand));
             visitors.lock().remove(&thread);
@@ -90,6 +97,11 @@ fn run(file: &File, errand: Errand) -> io::Result<()> {
         Errand::Collect => return file.sync_data(),
         Errand::Grow(offset, rest) => file.write_all_at(&rest, offset)?,
         Errand::Reload => {}
+        Errand::Purge => return Ok(()),
+        Errand::CheckSize(most) => {
+            let known = statx(file, "", AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC, StatxFlags::SIZE)?.stx_size;
+            return if known > most { Err(io::ErrorKind::FileTooLarge.into()) } else { Ok(()) };
+        }
     }
     // The kernel may ignore the size in a stat, but not that in its answer to this.
     let now = Timespec { tv_sec: 0, tv_nsec: UTIME_NOW };

@@ -26,8 +26,8 @@ use pactfs_types::open_files::{LockKind, OpenAccess};
 use pactfs_types::{FsPath, NAME_BYTES_MAX, block_manager};
 
 use crate::attributes::{OwnerIds, ShownOwners, TRANSFER_BYTES, bare_folder};
-use crate::changes::{DOOR_TIME_MAX, takes_owner, xattr_name};
-use crate::door::{DOOR_FOLDER, DOOR_HANDLE};
+use crate::changes::{takes_owner, xattr_name};
+use crate::door::{DOOR_FOLDER, DOOR_HANDLE, DOOR_TIME_MAX};
 use crate::fault::{self, FuseError};
 use crate::listings::Listings;
 use crate::locks::{Locking, WHOLE_FILE};
@@ -480,7 +480,7 @@ impl AsyncFilesystem for KernelRequests {
     async fn open(&self, request: &RequestContext, ino: INodeNo, flags: OpenFlags, _: bool) -> Result<OpenResponse> {
         let (tree, thread) = (&self.tree, request.pid());
         if tree.door.is_visitor(thread) {
-            let keeps = if tree.door.reloads(thread) { FopenFlags::empty() } else { FopenFlags::FOPEN_KEEP_CACHE };
+            let keeps = if tree.door.drops_pages(thread) { FopenFlags::empty() } else { FopenFlags::FOPEN_KEEP_CACHE };
             return Ok(OpenResponse::new(DOOR_HANDLE, keeps | FopenFlags::FOPEN_NOFLUSH));
         }
         let (tenant, node) = (self.caller(request).await?, tree.node(ino)?);

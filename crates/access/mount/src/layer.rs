@@ -158,8 +158,11 @@ impl Layer {
 
     pub fn punch(&mut self, range: Range<u64>) {
         self.close_tail();
-        if range.start < range.end.min(self.size) {
-            self.insert(range.start, Patch::Zeros(range.end.min(self.size) - range.start));
+        let end = range.end.min(self.size);
+        if range.start < end {
+            // It may replace the write that gave the file its size.
+            self.extend(end);
+            self.insert(range.start, Patch::Zeros(end - range.start));
         }
     }
 
@@ -292,6 +295,18 @@ mod tests {
         bytes
     }
 
+    /// As the cluster works it out from the layer's operations.
+    fn committed_size(size_before: u64, layer: &Layer) -> u64 {
+        let stream = Piece { block_index: 0, offset: 0, bytes: u32::MAX };
+        let in_place = Layer { only_appends: false, ..layer.clone() };
+        in_place.ops(&FsPath::root(), vec![stream]).into_iter().fold(size_before, |before, op| match op {
+            Op::Truncate { size, .. } => size,
+            Op::Extend { size, .. } => before.max(size),
+            Op::Write { at: WriteAt::Offset(start), pieces, .. } => before.max(start + u64::from(pieces[0].bytes)),
+            _ => before,
+        })
+    }
+
     #[test]
     fn a_layer_and_its_halves_show_what_the_same_edits_leave_in_a_vector() {
         let (mut random, buffers) = (SmallRng::seed_from_u64(1), Buffers::default());
@@ -315,7 +330,10 @@ mod tests {
                 assert_eq!(shown(&beneath, &layer), model);
             }
             layer.close_tail();
+            assert_eq!(committed_size(beneath.len() as u64, &layer), layer.size);
             if let Some([first, second]) = layer.halves(beneath.len() as u64) {
+                assert_eq!(committed_size(beneath.len() as u64, &first), first.size);
+                assert_eq!(committed_size(first.size, &second), layer.size);
                 assert_eq!(shown(&shown(&beneath, &first), &second), model);
             }
         }

@@ -284,7 +284,12 @@ impl Tree {
                 let (tree, node) = (self.clone(), node.clone());
                 tenure.emptying = Emptying::UnderWay;
                 tokio::spawn(async move {
-                    join_all(versions.iter().map(|version| tree.collect(version))).await;
+                    // Not an older version's appends, which may be waiting for this very lease.
+                    let in_place = versions.iter().filter(|version| {
+                        let state = version.state.lock();
+                        state.is_secured || state.has_writes_in_place()
+                    });
+                    join_all(in_place.map(|version| tree.collect(version))).await;
                     node.shared.tenure.lock().iter_mut().for_each(|tenure| tenure.emptying = Emptying::Done);
                     tree.lease_news.notify_one();
                 });

@@ -39,6 +39,8 @@ pub struct Node {
     pub order: tokio::sync::Mutex<()>,
     /// Held while the door moves the node on to a newer version.
     pub shifting: tokio::sync::Mutex<()>,
+    /// Held while the door drops its pages after a refused write.
+    pub purging: tokio::sync::Mutex<()>,
     /// Each removal of a link holds a receiver until the kernel is known to have counted it.
     pub unlinking: watch::Sender<()>,
     /// The one seen last comes first.
@@ -221,7 +223,7 @@ impl Nodes {
         let mut candidates = (usual_number(stat.inode).0..).map(INodeNo);
         let number = candidates.find(|number| !self.known.contains_key(number)).expect("numbers outlast memory");
         let others = self.by_inode.entry(stat.inode).or_default();
-        let (order, shifting, unlinking, names) = Default::default();
+        let (order, shifting, purging, unlinking, names) = Default::default();
         let node = Arc::new(Node {
             number,
             inode: stat.inode,
@@ -230,6 +232,7 @@ impl Nodes {
             state: State::new(stat, asked_at).into(),
             order,
             shifting,
+            purging,
             unlinking,
             names,
         });

@@ -35,6 +35,9 @@ impl Tree {
         if retry.is_none() && !opening.appends && self.commit_other_versions(node).await {
             return Err(FuseError::STALE);
         }
+        if opening.access.read {
+            drop(node.purging.lock().await);
+        }
         let _shifting = if opening.access.write { Some(node.shifting.lock().await) } else { None };
         self.open_and_secure(tenant, node, opening, retry).await
     }

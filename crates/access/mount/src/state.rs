@@ -105,6 +105,10 @@ pub struct State {
     pub setback: Option<(Instant, FuseError)>,
     /// Why its layers will never commit. They stay for its readers.
     pub loss: Option<FuseError>,
+    /// The tick of a truncation that the kernel may have yet to apply.
+    pub cut_at: Option<u64>,
+    /// Whether its pages may hold the bytes of a write that was refused.
+    pub has_refused_bytes: bool,
     /// Whether a writer has heard that its last writes have not committed.
     pub is_told: bool,
 }
@@ -138,6 +142,8 @@ impl State {
             doubt: None,
             setback: None,
             loss: None,
+            cut_at: None,
+            has_refused_bytes: false,
             is_told: false,
         }
     }

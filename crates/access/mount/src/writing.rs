@@ -14,7 +14,7 @@ use pactfs_types::op::{AttributeChange, FILE_BYTES_MAX};
 use tokio::sync::MutexGuard;
 
 use crate::attributes::now_ns;
-use crate::door::Errand;
+use crate::door::{DOOR_TIME_MAX, Errand};
 use crate::fault::{FuseError, Result};
 use crate::layer::{LAYER_BYTES_MAX, Layer};
 use crate::nodes::Node;
@@ -52,6 +52,35 @@ pub enum Edit {
 impl Tree {
     /// Edits are taken in the order in which these futures are first polled.
     pub async fn edit(self: &Arc<Self>, file: &OpenFile, edit: Edit) -> Result<()> {
+        let is_write = matches!(edit, Edit::Write { .. });
+        let edited = self.edit_in_order(file, edit).await;
+        if edited.is_err() && is_write {
+            self.purge(&file.node).await;
+        }
+        edited
+    }
+
+    /// The kernel copies a write into its pages before it asks us, and leaves it there if we refuse. If the write has the lock
+    /// of its last page, nobody reads that page, and the door ends only after our answer.
+    async fn purge(self: &Arc<Self>, node: &Arc<Node>) {
+        let has_readers = {
+            let state = &mut *node.state.lock();
+            state.has_refused_bytes = true;
+            state.reader().is_some()
+        };
+        let (tree, node) = (self.clone(), node.clone());
+        let purging = tokio::spawn(async move {
+            let _purging = node.purging.lock().await;
+            if std::mem::take(&mut node.state.lock().has_refused_bytes) {
+                _ = tree.door.visit(node.number, Errand::Purge).await;
+            }
+        });
+        if has_readers {
+            _ = tokio::time::timeout(DOOR_TIME_MAX, purging).await;
+        }
+    }
+
+    async fn edit_in_order(self: &Arc<Self>, file: &OpenFile, edit: Edit) -> Result<()> {
         let node = &file.node;
         let _order = node.order.lock().await;
         if let Edit::WriteBack { .. } = edit {
@@ -133,14 +162,18 @@ impl Tree {
                 return Err(FuseError(Errno::EFBIG));
             }
             Edit::Write { offset, data, thread, .. } => {
-                state.last_writer = thread;
+                // It has the file's lock, which a truncation keeps until it has been applied.
+                (state.last_writer, state.cut_at) = (thread, None);
                 self.write(file, state, offset, data, appends);
             }
             Edit::WriteBack { offset, mut data } => {
                 data.truncate(usize::try_from(state.stat.size.saturating_sub(offset)).unwrap_or(usize::MAX));
                 self.write(file, state, offset, data, false);
             }
-            Edit::Truncate(size) => self.change_layer(file, state, false, |layer| layer.truncate(size)),
+            Edit::Truncate(size) => {
+                state.cut_at = (size < state.stat.size).then(|| self.tick());
+                self.change_layer(file, state, false, |layer| layer.truncate(size));
+            }
             Edit::Extend(size) => self.change_layer(file, state, false, |layer| layer.extend(size)),
             Edit::Punch(range) => self.change_layer(file, state, false, |layer| layer.punch(range)),
         }

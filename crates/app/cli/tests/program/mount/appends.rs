@@ -123,3 +123,14 @@ fn readers_follow_and_appenders_go_on_whatever_becomes_of_other_names() {
     let Some(said) = said_by(program) else { return };
     assert_eq!(said, "onetwo\nonetwothree\n".repeat(2));
 }
+
+#[test]
+fn an_idle_writer_on_the_same_mount_gives_way_to_an_older_appender() {
+    let program = r#"
+        log, idle = overtaken("f"), os.open("here/f", os.O_RDWR)
+        os.write(log, b"mine")
+        os.fsync(log)
+        print(open("there/f").read())"#;
+    let Some(said) = said_by(program) else { return };
+    assert_eq!(said, "other mine\n");
+}

@@ -222,3 +222,17 @@ fn a_change_that_keeps_size_and_time_is_seen_by_the_next_open_and_by_no_earlier_
         assert_eq!((fs::read(here.path("f")).unwrap(), sent(&open, 0, 9)), (b"new".to_vec(), b"old".to_vec()));
     }
 }
+
+#[test]
+fn the_bytes_of_a_refused_write_are_not_read_back() {
+    let Some(cluster) = cluster(&["python3"]) else { return };
+    let _mounted = Mounted::new(&cluster, "mount");
+    cluster.put("/f", b"old");
+    let program = r#"
+        file = os.open("mount/f", os.O_RDWR)
+        pages = mmap.mmap(file, 3)
+        pages[0]
+        subprocess.run("pactfs write --offset 0 /f".split(), input=b"new", check=True)
+        print(attempt(os.pwrite, file, b"!", 1), os.pread(file, 9, 0), pages[:])"#;
+    assert_eq!(cluster.sh(&super::python(&cluster, program)), "ESTALE b'old' b'old'\n");
+}

@@ -35,6 +35,8 @@ fn fifos_sockets_extended_attributes_and_holes() {
         ln -s pipe link; touch -h -d 2001-01-01 link; ln -P link twin; stat -c '%F %Y %h' twin
         yes | head -c 20000 > f || true; fallocate -l 30000 f; fallocate -l 10 f; fallocate -n -l 50000 f
         fallocate -p -o 100 -l 9000 f; fallocate -p -o 29000 -l 9000 f; cksum f
+        python3 -c "import ctypes, os; os.write(f := os.open('end', os.O_WRONLY | os.O_CREAT, 0o644), b'x' * 12288); ctypes.CDLL(None).fallocate(f, 3, *map(ctypes.c_long, (4096, 8192)))"
+        cksum end
         python3 -c "if True:
             import os, socket
             server, client = socket.socket(socket.AF_UNIX), socket.socket(socket.AF_UNIX)

@@ -136,3 +136,21 @@ fn mounts_that_take_turns_at_one_page_lose_no_store() {
         assert open("here/f", "rb").read() == counts.tobytes() and min(counts) > 0"#,
     );
 }
+
+/// Each cut is at the end of a page, since the kernel itself zeroes the rest of one under its readers.
+#[test]
+fn a_read_beside_a_truncation_on_its_own_mount_gets_no_zeros() {
+    check(
+        r#"
+        file, log = os.open("here/f", os.O_RDWR), os.open("here/f", os.O_WRONLY | os.O_APPEND)
+        def read():
+            os.posix_fadvise(file, 0, 0, os.POSIX_FADV_DONTNEED)
+            assert 0 not in os.pread(file, 4096, 8192)
+        def cut(truncate):
+            os.write(log, b"x" * 16384)
+            os.fsync(log)
+            truncate(4096)
+        ways = [lambda size: os.ftruncate(file, size), lambda size: os.ftruncate(log, size), lambda size: os.truncate("here/f", size)]
+        beside(lambda: [cut(way) for way in ways * 40], read, read)"#,
+    );
+}
