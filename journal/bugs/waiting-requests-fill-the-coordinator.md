@@ -15,3 +15,6 @@ A connection has at most 16,384 calls under way, so it takes nine full ones to u
 The older test's 128,000 calls fit even if all wait at once: each may count for 8,388 bytes, and has 7,168 and a request of a few numbers. It passed three times too.
 
 **Found by.** An independent review; see [security-fixes](../reviews/security-fixes.md).
+
+**It came back in part.** With locks, guards of open files and the audit log, a waiting commit grew to about 15 KiB while it still counted for 7. Its test caught the coordinator at 2,120 MiB, over its limit of 2,000.
+A call now counts for 12 KiB, so a user can have about 80,000 unanswered. Making the call smaller would be better, and was not tried.

@@ -89,7 +89,7 @@ async fn the_coordinator_takes_any_report_from_a_datanode() {
     for _ in rounds(500) {
         // Nearly all of these are of another filesystem, and get no further.
         _ = rogue.ask(Request::Report(fuzzer.invent())).await;
-        let report = Report { sequence, filesystem: None, ..fuzzer.invent() };
+        let report = Report { sequence, filesystem: None, marks: Vec::new(), ..fuzzer.invent() };
         if let Ok(Response::Orders(orders)) = rogue.ask(Request::Report(report.into())).await {
             (sequence, heard) = (Some(orders.sequence), heard + u32::from(orders.heard));
         }
