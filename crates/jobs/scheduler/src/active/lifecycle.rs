@@ -90,7 +90,7 @@ impl Active {
             failpoint("resuming-dependents").await;
             self.resume_dependents(&job.user.name).await?;
         }
-        let planned = Planned { inputs: provenance::digest(&inputs), _room: room };
+        let planned = Planned { inputs: provenance::digest(&inputs), maps: maps.len() as u32, _room: room };
         self.step(|board| {
             if board.jobs.contains_key(&job.id) {
                 self.planned.lock().insert(job.id, planned);
@@ -214,7 +214,8 @@ impl Active {
     /// Returns how the job ends.
     async fn publish(self: &Arc<Self>, job: &Job) -> Result<JobState> {
         let read_data = self.read(|board| board.jobs.get(&job.id).is_some_and(|job| job.has_read_data));
-        let Some(inputs) = self.planned.lock().get(&job.id).map(|planned| planned.inputs) else {
+        let Some((maps, inputs)) = self.planned.lock().get(&job.id).map(|planned| (planned.maps, planned.inputs))
+        else {
             return Ok(JobState::Cancelled);
         };
         // By its warrant, so that a job whose key is revoked cannot publish even if the user has a new one.
@@ -225,7 +226,7 @@ impl Active {
         // Without it, nobody can join the job later. That is no reason to fail it.
         _ = persist(&self.host, || self.store_reads(job, true)).await;
         // All of its work would be thrown away. If it is cancelled meanwhile, the next try finds that out.
-        await_room(&self.host, || self.ledger.publish(&submitter, job, inputs, read_data)).await
+        await_room(&self.host, || self.ledger.publish(&submitter, job, maps, inputs, read_data)).await
     }
 
     /// The commonest mistake in a first job is to write results to the working folder, which is thrown away.

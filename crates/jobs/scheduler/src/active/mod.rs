@@ -78,6 +78,7 @@ pub(crate) struct Active {
 /// What is held for a job from its planning to its end.
 pub(crate) struct Planned {
     pub inputs: InputDigest,
+    pub maps: u32,
     pub _room: TaskReservation,
 }
 

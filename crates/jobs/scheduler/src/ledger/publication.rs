@@ -9,6 +9,7 @@ use pactfs_job_api::spec::Spec;
 use pactfs_types::op::{Answer, AttributeChange, Detail, Kind, Op, Removal, Stat};
 use pactfs_types::{Error, ErrorKind, Result};
 
+use super::win_records::require_records;
 use super::{Ledger, encode, folder, replaced, stat};
 use crate::ledger::persist;
 use crate::planning::inputs::is_absence;
@@ -36,6 +37,7 @@ impl Ledger {
         &self,
         submitter: &Client,
         job: &Job,
+        maps: u32,
         inputs: InputDigest,
         read_data: bool,
     ) -> Result<JobState> {
@@ -51,6 +53,8 @@ impl Ledger {
                 [.., Some(Answer::Stat(out)), occupant] => (out, occupant.is_some()),
                 _ => return Err(Error::not_found("a task has removed $PACTFS_OUT")),
             };
+            // They are more than a transaction may read, and none is ever rewritten.
+            require_records(&self.client, job, maps).await?;
             let mut step = make_way(&job.spec, is_occupied)?;
             step.push(Op::Rename { from: id.out(), to: output.clone(), replace: false });
             if let Some(old) = if is_occupied { occupant(&txn, &job.spec).await? } else { None } {

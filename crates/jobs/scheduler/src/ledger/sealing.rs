@@ -14,7 +14,7 @@ use pactfs_job_api::win::{Seal, Win};
 use pactfs_types::op::{Detail, IfExists, NOTE_BYTES_MAX, Op, Removal, WriteAt};
 use pactfs_types::{Error, ErrorKind, Result};
 
-use super::win_records::read_wins;
+use super::win_records::{read_wins, require_none_missing};
 use super::{Ledger, Timeline, absent_as_none, encode, note_in, pages, read_note, stat};
 
 const REVOCATIONS_AT_ONCE: usize = 1024;
@@ -38,9 +38,12 @@ impl Ledger {
             // The next try will find out why.
             let recorded = recorded.ok_or_else(|| Error::unavailable("the job's records have just gone"))?;
             let mut wins = wins.to_vec();
+            let mut missing = wins.iter().filter(|win| win.is_recorded()).count();
             for (task, win) in recorded.into_iter().filter(|(task, _)| task.stage == Stage::Map) {
+                missing -= usize::from(wins[task.index as usize].is_recorded());
                 wins[task.index as usize] = Arc::new(win);
             }
+            require_none_missing(missing)?;
             let make = move || {
                 let seal = Seal::new(partitioning, &wins);
                 (seal.to_record(), seal)

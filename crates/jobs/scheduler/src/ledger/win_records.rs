@@ -32,7 +32,7 @@ pub(crate) async fn read_wins(
     let (mut wins, mut sample_bytes, mut after) = (Vec::new(), 0, None);
     let mut limit = FIRST_PAGE_RECORDS;
     loop {
-        let Listing { entries, more } = read_page(files, &job.wins(), after, limit).await?;
+        let Listing { entries, more } = read_page(files, &job.wins(), after, limit, Detail::StatsAndNotes).await?;
         let largest = entries.iter().filter_map(|entry| Some(entry.note.as_ref()?.len())).max().unwrap_or(0);
         limit = (PAGE_BYTES / largest.max(1)).clamp(1, PAGE_MAX as usize) as u32;
         for entry in &entries {
@@ -55,8 +55,39 @@ pub(crate) async fn read_wins(
     }
 }
 
-async fn read_page(files: &Files, folder: &FsPath, after: Option<String>, limit: u32) -> Result<Listing> {
-    let list = Op::List { path: folder.clone(), after, limit, detail: Detail::StatsAndNotes };
+/// Fails unless the setup and each task of the last stage has a record. The board's word is not enough, since it outlasts a
+/// rollback of the namenodes. Sealing checks the maps that feed reduces.
+pub(crate) async fn require_records(files: &Files, job: &Job, maps: u32) -> Result<()> {
+    let (last, tasks) = job.spec.reduce.as_ref().map_or((Stage::Map, maps), |reduce| (Stage::Reduce, reduce.tasks));
+    let (mut missing, mut after) = (tasks as usize + usize::from(job.spec.setup.is_some()), None);
+    loop {
+        let Listing { entries, more } = read_page(files, &job.wins(), after, PAGE_MAX, Detail::Names).await?;
+        let recorded = entries.iter().filter_map(|entry| task_of(entry, job, maps));
+        missing = missing.saturating_sub(recorded.filter(|task| [Stage::Setup, last].contains(&task.stage)).count());
+        after = entries.last().filter(|_| more).map(|last| last.name.clone());
+        if after.is_none() {
+            return require_none_missing(missing);
+        }
+    }
+}
+
+pub(crate) fn require_none_missing(records: usize) -> Result<()> {
+    match records {
+        0 => Ok(()),
+        _ => Err(Error::corrupt(format!(
+            "the commits of {records} of its finished tasks are gone, as after a rollback of the namenodes; run it again"
+        ))),
+    }
+}
+
+async fn read_page(
+    files: &Files,
+    folder: &FsPath,
+    after: Option<String>,
+    limit: u32,
+    detail: Detail,
+) -> Result<Listing> {
+    let list = Op::List { path: folder.clone(), after, limit, detail };
     let mut answers = files.run_steps(vec![vec![stat(folder.clone())], vec![list]]).await?.into_iter();
     let mut next = || answers.next().transpose().map(|step| step?.pop());
     if !matches!(next()?, Some(Answer::Stat(found)) if found.kind == Kind::Dir) {
