@@ -208,6 +208,11 @@ impl BlockManager {
         self.rollbacks.history_mark()
     }
 
+    /// Until then, a datanode may yet tell of a rollback.
+    pub fn has_heard_all(&self) -> bool {
+        self.rollbacks.has_heard_all()
+    }
+
     /// While there is one, users' commits are to wait.
     pub fn rollback(&self) -> Option<Rollback> {
         self.rollbacks.rollback()

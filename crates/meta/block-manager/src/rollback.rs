@@ -150,7 +150,7 @@ impl RollbackGuard {
     }
 
     /// Whether each datanode has reported to this coordinator, or has been found silent.
-    fn has_heard_all(&self) -> bool {
+    pub fn has_heard_all(&self) -> bool {
         let has_heard_all = self.rollbacks.lock().has_heard_all;
         if !has_heard_all && self.registry.read().require_all_heard().is_err() {
             return false;

@@ -58,6 +58,8 @@ pub(crate) struct Coordinator {
     /// Each session that this reign has yet to hear from in full holds a share of it.
     pub inheritance: Weak<Inheritance>,
     pub took_over: Instant,
+    /// This process has not been in service since it started, so it cannot know that its rows are the newest.
+    pub is_cold: bool,
     pub served_before: ServedTime,
     pub filesystem: FilesystemId,
     /// The datanodes whose last reports came from another filesystem's disks.
@@ -101,10 +103,14 @@ impl Coordinator {
 
     /// What users commit on older rows would be lost when the newer ones are put back. Sessions go on, so that they can read.
     pub fn check_no_rollback(&self) -> Result<(), Refusal> {
+        if self.is_cold && !self.block_manager.has_heard_all() {
+            return Err(Refusal::Busy("the namenodes have just started, and wait to hear from the datanodes".into()));
+        }
         self.block_manager.rollback().map_or(Ok(()), |rollback| Err(Refusal::Busy(rollback.advice())))
     }
 
     pub fn add_figures(&self, status: &mut Status) {
+        status.writable &= self.check_no_rollback().is_ok();
         if let Some(rollback) = self.block_manager.rollback() {
             (status.writable, status.is_rolled_back) = (false, true);
             status.advice.insert(0, rollback.advice());

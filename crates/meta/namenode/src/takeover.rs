@@ -39,6 +39,7 @@ impl Coordinator {
         revocations: Arc<StoredRevocations>,
         auditor: Auditor,
         config: Arc<Config>,
+        is_cold: bool,
     ) -> Result<(Arc<Self>, Vec<Task>), Deposed> {
         let store = &leadership.store()?;
         let known = pactfs_net::formats::known();
@@ -125,6 +126,7 @@ impl Coordinator {
                 auditor,
                 sessions,
                 took_over,
+                is_cold,
             }
         });
         let mut tasks = coordinator.start_upkeep();

@@ -1,9 +1,10 @@
 //! Namenodes that go back to older rows cost no newer block, and there is a way back to the newer commits.
 
+use pactfs_cluster::ClusterShape;
 use serde_json::json;
 
 use crate::last_copy::{await_advice, genome, start_all_but, with_genome};
-use crate::support::{Cluster, base64, eventually};
+use crate::support::{Cluster, base64, eventually, small};
 
 const ROLLED_BACK: &str = "The namenodes have been rolled back";
 const RESTORE: &str = "rm -r cluster/nn?; cp -a backup/nn? cluster";
@@ -128,6 +129,91 @@ fn accepting_a_rollback_frees_its_blocks_also_on_a_datanode_that_returns_later_a
     cluster.sh(RESTORE);
     up_rolled_back(&cluster);
     assert_eq!(judged_blocks(&cluster), 1);
+}
+
+/// Stops the namenodes alone, and leaves nn3's older folder as the only one.
+fn unmount_newest_disks(cluster: &Cluster) {
+    ["nn1", "nn2", "arb1", "arb2"].into_iter().for_each(|name| cluster.kill(name).unwrap());
+    cluster.sh("mkdir disks; mv cluster/nn1 cluster/nn2 disks");
+}
+
+#[test]
+fn older_rows_call_no_commit_aborted_and_confirm_no_revocation() {
+    let cluster = with_genome();
+    cluster.add_user("ada", "lab");
+    let mut batch = cluster.batch();
+    let txn = batch.ok(json!({"op": "begin", "txn": "t"}))["txid"].as_str().unwrap().to_owned();
+    cluster.sh("pactfs admin wait-safe");
+    cluster.kill("nn3").unwrap();
+    batch.ok(json!({"op": "append", "txn": "t", "path": "/log", "data": base64("x")}));
+    batch.ok(json!({"op": "commit", "txn": "t"}));
+    batch.finish();
+    cluster.sh("echo newer | pactfs put - /new");
+    unmount_newest_disks(&cluster);
+    up_rolled_back(&cluster);
+    for command in [&format!("txn abort {txn}"), &format!("txn outcome {txn}"), "user revoke ada"] {
+        let done = cluster.try_sh(&format!("pactfs --timeout 2s {command}"));
+        assert!(done.code != Some(0) && done.stderr.contains(ROLLED_BACK), "{command}: {}", done.stderr);
+    }
+    cluster.down().unwrap();
+    cluster.sh("rm -r cluster/nn?; mv disks/nn? cluster");
+    cluster.up().unwrap();
+    assert_eq!(cluster.sh(&format!("pactfs txn outcome {txn}")), "committed\n");
+}
+
+#[test]
+fn older_rows_commit_nothing_before_the_running_datanodes_have_been_heard() {
+    let cluster = with_genome();
+    cluster.kill("nn3").unwrap();
+    cluster.sh("echo newer | pactfs put - /new");
+    unmount_newest_disks(&cluster);
+    cluster.sh(r#"sed -i '/^.timeouts/a datanode_silence = "1min"\nrepair_grace = "2min"' cluster/cluster.toml"#);
+    cluster.sh("pactfs node rewrite --dir cluster");
+    let datanodes = ["dn1", "dn2", "dn3", "dn4"];
+    datanodes.into_iter().for_each(|name| cluster.pause(name).unwrap());
+    start_all_but(&cluster, &[]);
+    assert_eq!(cluster.sh("pactfs ls /"), "genome-of-a-patient\n");
+    cluster.try_sh("pactfs --timeout 2s mkdir /meanwhile").failed(1, "wait to hear from the datanodes");
+    datanodes.into_iter().for_each(|name| cluster.resume(name).unwrap());
+    await_advice(&cluster, ROLLED_BACK);
+    cluster.try_sh("pactfs stat /meanwhile").failed(1, "does not exist");
+}
+
+/// The last map waits for `go`, and the commits of the others are given up while the scheduler runs on.
+fn publishes_nothing_without_the_commits_of_its_maps(more: &str) {
+    let cluster = Cluster::with(ClusterShape { schedulers: 1, workers: 1, slots: Some(3), ..small() });
+    let scratch = cluster.scratch().display();
+    let command = format!("read n; until [ -e {scratch}/$n ]; do sleep 0.1; done; pactfs mkdir /did-$n; echo $n");
+    let spec = format!(
+        "name = 'j'\ninput = ['/list']\nformat = 'each-line'\noutput = '/out'\nduplicates = false\n\
+         map.command = '{command}'\n{more}"
+    );
+    std::fs::write(cluster.scratch().join("j.toml"), spec).unwrap();
+    cluster.sh("printf 'early\\nlate\\n' | pactfs put - /list; pactfs job submit j.toml; pactfs admin wait-safe");
+    cluster.kill("nn3").unwrap();
+    cluster.sh("touch early");
+    eventually("one map has committed", || cluster.json("job status j")["tasks_done"] == 1);
+    cluster.sh("echo newer | pactfs put - /new");
+    unmount_newest_disks(&cluster);
+    up_and_accept(&cluster);
+    // A scheduler whose term has ended meanwhile has read the records again, and runs the map again.
+    let done = cluster.try_sh("touch late; pactfs job wait j");
+    if done.code == Some(0) {
+        assert_eq!(cluster.sh("pactfs ls /did-early; pactfs get -r /out out; sort out/*"), "early\nlate\n");
+    } else {
+        done.failed(1, "the commits of 1 of its finished tasks are gone");
+        cluster.try_sh("pactfs stat /out").failed(1, "does not exist");
+    }
+}
+
+#[test]
+fn a_job_is_not_published_without_the_tasks_that_a_rollback_gave_up() {
+    publishes_nothing_without_the_commits_of_its_maps("");
+}
+
+#[test]
+fn a_job_is_not_sealed_without_the_maps_that_a_rollback_gave_up() {
+    publishes_nothing_without_the_commits_of_its_maps("reduce.command = 'cat'");
 }
 
 #[test]

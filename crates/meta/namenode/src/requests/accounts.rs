@@ -25,6 +25,9 @@ impl Coordinator {
         if !matches!(request, Request::WhoAmI(_)) {
             require_admin(peer)?;
         }
+        if matches!(request, Request::ChangeUser { .. } | Request::RevokeNode(_)) {
+            self.check_no_rollback()?;
+        }
         let (response, aborted) = match request {
             Request::WhoAmI(delegation) => {
                 self.leadership.confirm().await?;

@@ -35,6 +35,14 @@ impl Coordinator {
     fn announced(&self, txn: TxnId, outcome: Option<Outcome>) -> Result<Outcome, Refusal> {
         let outcome = outcome.ok_or_else(|| forgotten(txn))?;
         self.announce_end(txn, outcome);
+        self.vouch_for(txn, outcome)
+    }
+
+    /// Rows that were rolled back call a transaction of an earlier reign aborted that the newer ones have as committed.
+    pub(crate) fn vouch_for(&self, txn: TxnId, outcome: Outcome) -> Result<Outcome, Refusal> {
+        if outcome == Outcome::Aborted && self.sessions.first_id.get().is_none_or(|first| txn.session < *first) {
+            self.check_no_rollback()?;
+        }
         Ok(outcome)
     }
 
@@ -46,7 +54,7 @@ impl Coordinator {
         txn: TxnId,
     ) -> Result<Outcome, Refusal> {
         let outcome = self.change_for(peer, move |_, draft| txn_table::outcome(draft.view(), txn)).await?;
-        Ok(outcome.filter(|outcome| *outcome != Outcome::Open).ok_or_else(|| forgotten(txn))?)
+        self.vouch_for(txn, outcome.filter(|outcome| *outcome != Outcome::Open).ok_or_else(|| forgotten(txn))?)
     }
 
     /// Aborts a transaction that cannot go on, and says why; unless it turns out to have committed.

@@ -93,7 +93,7 @@ impl Coordinator {
                 require_client(peer)?;
                 let _permit = self.commit_admission.admit(applicant, &peer.name).await?;
                 let outcome = self.pipeline.submit(move |draft| txn_table::outcome(draft.view(), txn)).await?;
-                Ok(Response::Outcome(outcome.ok_or_else(|| forgotten(txn))?))
+                self.vouch_for(txn, outcome.ok_or_else(|| forgotten(txn))?).map(Response::Outcome)
             }
             Request::CheckReads { session, watched } => self.check_reads(peer, session, watched).await,
             Request::TakeLease { session, path, inode, warrant, wait_ms } => {
@@ -123,6 +123,7 @@ impl Coordinator {
                 if format > known.newest {
                     return Err(Error::invalid(format!("the coordinator knows only {known}; upgrade it first")).into());
                 }
+                self.check_no_rollback()?;
                 self.change(move |_, draft| draft.raise_format(format)).await?;
                 Ok(Response::Done)
             }
