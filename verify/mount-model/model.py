@@ -1,0 +1,140 @@
+"""The model is a folder on a local disk, which is given every call that a mount is given.
+
+This adds the one thing in which docs/guides/mount.md differs from a disk: which versions an open file may show.
+"""
+
+import errno
+import mmap
+import os
+import stat
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from typing import TypeVar
+
+T = TypeVar("T")
+MODEL = "model"
+
+
+class Wrong(Exception):
+    """A mount has given an answer that the model does not allow."""
+
+
+def outcome(call: Callable[[], T]) -> T | str:
+    """What a call returns, or the name of its error."""
+    try:
+        return call()
+    except OSError as error:
+        return errno.errorcode[error.errno or 0]
+
+
+def require_equal(what: str, found: object, expected: object) -> None:
+    if found == expected:
+        return
+    if isinstance(found, bytes) and isinstance(expected, bytes):
+        alike = len(os.path.commonprefix([found, expected]))
+        raise Wrong(f"{what}: {len(found)} bytes for {len(expected)}, of which the first {alike} are right")
+    raise Wrong(f"{what}: {found!r:.300}, where the model has {expected!r:.300}")
+
+
+def read_all(descriptor: int) -> bytes:
+    return os.pread(descriptor, 1 << 24, 0)
+
+
+def read_path(path: str) -> bytes:
+    with open(path, "rb") as file:
+        return file.read()
+
+
+def describe(found: os.stat_result) -> tuple[object, ...]:
+    """What a stat must have in common with the model's."""
+    mode = stat.filemode(found.st_mode)
+    return (mode,) if stat.S_ISDIR(found.st_mode) else (mode, found.st_size, found.st_nlink)
+
+
+@dataclass(eq=False)
+class File:
+    """A file of the model, whatever its names."""
+
+    descriptor: int
+    handles: list["Handle"] = field(default_factory=list)
+    # For each mount, the handles that opened the newest version. They must share their pages.
+    sharing: dict[str, list["Handle"]] = field(default_factory=dict)
+
+    def content(self) -> bytes:
+        return read_all(self.descriptor)
+
+    def is_removed(self) -> bool:
+        return os.fstat(self.descriptor).st_nlink == 0
+
+    def note_edit(self, writer: "Handle", old: bytes) -> None:
+        new = self.content()
+        sharing = self.sharing.get(writer.mount, [])
+        sharing = sharing if writer in sharing else [writer]
+        for handle in self.handles:
+            is_local = handle.mount == writer.mount
+            if writer.appends and writer.is_outdated:
+                if is_local and handle.reads:
+                    handle.allow_appended(new[len(old) :])
+            elif handle in sharing:
+                handle.may_show = {new}
+                continue
+            if (is_local and old in handle.may_show) or any(map(new.startswith, handle.may_show)):
+                handle.may_show.add(new)
+            handle.is_outdated = True
+        self.sharing = {} if writer.is_outdated else {writer.mount: sharing}
+
+    def note_lock(self, locker: "Handle") -> None:
+        if not locker.is_outdated or self.is_removed():
+            return
+        for handle in self.handles:
+            # A lock moves all who share its version.
+            if handle.mount == locker.mount and handle.is_outdated:
+                handle.may_show.add(self.content())
+            elif handle.mount == locker.mount:
+                handle.is_outdated = True
+        locker.may_show, locker.is_outdated = {self.content()}, False
+        self.sharing.pop(locker.mount, None)
+
+
+@dataclass(eq=False)
+class Handle:
+    """A file that is open on a mount."""
+
+    mount: str
+    descriptor: int
+    flags: int
+    file: File
+    may_show: set[bytes]
+    # Whether it may have been left with a version of its own. If so a write in place may be refused.
+    is_outdated: bool = False
+
+    @property
+    def appends(self) -> bool:
+        return bool(self.flags & os.O_APPEND)
+
+    @property
+    def reads(self) -> bool:
+        return self.flags & os.O_ACCMODE != os.O_WRONLY
+
+    @property
+    def writes(self) -> bool:
+        return self.flags & os.O_ACCMODE != os.O_RDONLY
+
+    def allow_appended(self, data: bytes) -> None:
+        """If it shares an outdated appender's version, it now shows that with `data` added. Reading it tells whether it does."""
+        found = read_all(self.descriptor)
+        if found.endswith(data) and found[: -len(data)] in self.may_show:
+            self.may_show.add(found)
+
+    def check(self, found: bytes) -> None:
+        # A reader that follows an append gets the rest of its last page first.
+        if len(found) % mmap.PAGESIZE == 0 and found not in self.may_show:
+            last_page = found[: -mmap.PAGESIZE]
+            was_shorter = any(found.startswith(it) and it.startswith(last_page) for it in self.may_show)
+            if was_shorter and any(it.startswith(found) for it in self.may_show):
+                return
+        if found not in self.may_show:
+            nearest = max(self.may_show, key=lambda it: len(os.path.commonprefix([it, found])))
+            require_equal(f"descriptor {self.descriptor} shows none of its {len(self.may_show)} versions", found, nearest)
+        # It may grow, and never goes back.
+        self.may_show = {it for it in self.may_show if it == found or not found.startswith(it) or it == self.file.content()}
