@@ -14,6 +14,8 @@ All four came after a rollback of the namenodes, and none from an ordinary fault
 | **`txn outcome` said `aborted` of a commit**, and `committed` once the disks were back. A client that ran it again would append twice. | The older rows had its session, which then expired. | That answer waits, for an earlier reign's transactions, as commits do. | `older_rows_call_no_commit_aborted_…` |
 | **`user revoke` was confirmed on rows that were about to be put away.** | Changes to the registry are not commits, so nothing held them. | They wait too, and so does `upgrade finalize`. | the same |
 
+Scripts showed each find before its mend, and none after. The tests themselves were not run without the mends.
+
 Options that were not taken:
 
 - A scheduler that misses a record could give up its term, and the job would then finish. But submitters can remove their own records, and so could depose it at will.
@@ -28,6 +30,7 @@ Options that were not taken:
 - `wait-safe` returns while an open transaction's blocks are only on two read-only disks. Replacing those one at a time lost nothing. Stopping both failed the commit, with a message that blamed the namenodes.
 - `admin drain` and `set-rack` are not held during a rollback, so repeat them after putting newer folders back.
 - One `pactfs cat` died of `SIGABRT` with no message, in `namenode_jobs::for_their_manifests`, on a busy machine. 21,000 more did not, and the cause is unknown.
+- `every_increment_counts_once_while_the_coordinator_is_paused` once took over a minute, at a load of 90, and passed. Three more runs took 4 s each. That is unexplained too.
 
 ## What held
 
