@@ -140,6 +140,7 @@ says what was measured and what was only reasoned. Figures are of the code at th
 | [python-and-inputs](reviews/python-and-inputs.md) | Do the Python package, job inputs and `batch` hold with real libraries, real tools and failing nodes? |
 | [cluster](reviews/cluster.md) | Do the witnesses, racks and replaced outputs hold on the real programs, and are the tests that they changed as strict? |
 | [mount](reviews/mount.md) | Can plain use or ordinary faults make the versioned mount lose data or answer wrongly? |
+| [jobs](reviews/jobs.md) | Can staleness by rows, or a resumed job's `data`, give a wrong answer, and are the tests that they replaced as strict? |
 | [testers](reviews/testers.md) | What could independent testers still break, what held, and which leads are left? |
 | [promise-verdicts](reviews/promise-verdicts.md) | Which promises were broken in earlier versions, and which were reworded? |
 | [bugs/](bugs) | For each bug that was found in `e9bd3a6` or in its fixes: how did it show, what was done, and what did that cost? |

@@ -301,6 +301,7 @@ One file for each bug that was found in `e9bd3a6` or in its fixes. Each ends wit
 | [own-move-onto-listed-name-makes-job-stale](own-move-onto-listed-name-makes-job-stale.md) | A job was called stale for moving an older folder to a name that it had listed |
 | [own-write-through-link-makes-job-stale](own-write-through-link-makes-job-stale.md) | A job was called stale for its own write, if it made that through a link |
 | [pandas-2-writes-parquet-to-local-disk](pandas-2-writes-parquet-to-local-disk.md) | With pandas 2, `to_parquet` wrote to the local disk instead of the open file |
+| [parent-in-moved-folder-makes-job-stale](parent-in-moved-folder-makes-job-stale.md) | A job is called stale if a parent that it makes is merged with a folder that it has only listed (open) |
 | [passing-name-in-listed-folder-is-missed](passing-name-in-listed-folder-is-missed.md) | A job was called up to date though a name that it had listed was gone |
 | [path-descriptor-sees-old-folder](path-descriptor-sees-old-folder.md) | After `O_PATH`, a thread can see a twice-moved folder as it was |
 | [paused-command-outstays-timeout](paused-command-outstays-timeout.md) | A command that was held up now and then outstayed a short timeout by minutes |
@@ -381,6 +382,7 @@ One file for each bug that was found in `e9bd3a6` or in its fixes. Each ends wit
 | [repeated-after-ignores-folders-copies](repeated-after-ignores-folders-copies.md) | A job that named another twice in `after` ignored its folder's copies |
 | [repeated-cancellation-ends-next-job](repeated-cancellation-ends-next-job.md) | One `job cancel` could end two jobs |
 | [repeated-commits-stall-all-commits](repeated-commits-stall-all-commits.md) | Repeats of one user's commits that lacked receipts held up everybody's |
+| [replaced-output-hides-change](replaced-output-hides-change.md) | A job was up to date though others had changed the old output after its tasks read that |
 | [replacing-destroys-what-tasks-put-there](replacing-destroys-what-tasks-put-there.md) | A job with `replace = true` destroyed what its tasks had put at its output's path |
 | [replica-test-finds-folder-locked](replica-test-finds-folder-locked.md) | A test of the replicas once found a restarted node's folder locked |
 | [restart-forgets-known-rot](restart-forgets-known-rot.md) | After a restart, `wait-safe` passed a copy that `fsck` had found corrupt |
@@ -393,9 +395,11 @@ One file for each bug that was found in `e9bd3a6` or in its fixes. Each ends wit
 | [resume-changes-pactfs-out](resume-changes-pactfs-out.md) | `$PACTFS_OUT` was another path after `job resume` |
 | [resume-misses-file-taken-from-removed-folder](resume-misses-file-taken-from-removed-folder.md) | A job could be resumed though a file that it read was moved away, if it then removed that file's folder |
 | [resume-mixes-old-and-new](resume-mixes-old-and-new.md) | A resumed job published samples of which some had seen the old reference and some the new |
+| [resumed-data-hides-mended-file](resumed-data-hides-mended-file.md) | A resumed job read the old bytes of a file that both it and others had changed |
 | [resumed-data-shows-own-folder-times](resumed-data-shows-own-folder-times.md) | After `job resume`, `data` shows the times and counts of links that the job's writes have left |
 | [resumed-data-shows-own-touch](resumed-data-shows-own-touch.md) | After `job resume`, `data` showed the job's own `touch` and `chmod` |
 | [resumed-data-shows-own-writes](resumed-data-shows-own-writes.md) | After `job resume`, `data` showed what the job's finished tasks had written |
+| [resumed-job-is-stale-at-once](resumed-job-is-stale-at-once.md) | A resumed job can be called stale as soon as it has published (open) |
 | [resumed-jobs-use-up-reserve](resumed-jobs-use-up-reserve.md) | A user could use up the namenodes' reserve by resuming a job that kept failing |
 | [resumed-listing-shows-own-names](resumed-listing-shows-own-names.md) | After `job resume`, a listing through `data` shows names that the job has added |
 | [retired-job-taken-for-running](retired-job-taken-for-running.md) | A job that was retired while its name was being looked up was joined as if it still ran |

@@ -9,6 +9,7 @@
 //! Between those either is right, as when others undo their change.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use crate::readers::{NAMES, ReaderRecord, TreeAction, TreeAnswer, TreeEvent, TreeLook};
 
@@ -112,6 +113,10 @@ struct Model {
     given: BTreeSet<Row>,
     /// The folders that others made at about the time when a task would have. `data` may take them for the job's own.
     shared: BTreeSet<Row>,
+    /// For each name that the job has written, what it left there in each round.
+    left: BTreeMap<Row, BTreeMap<usize, Value>>,
+    /// The rounds in which others changed a file's bytes, or a name that the job had written.
+    meddled: BTreeSet<(Row, usize)>,
     /// The names and bytes that the present transaction has written. Reading those back reads no row.
     uncommitted: BTreeSet<Row>,
 }
@@ -185,6 +190,9 @@ impl Model {
     fn commit(&mut self, before: &Tree) {
         for row in std::mem::take(&mut self.uncommitted) {
             let is_new = before.get(row) == Value::Nothing;
+            if before.get(row) != self.tree.get(row) && matches!(row, Row::Name(..)) {
+                self.left.entry(row).or_default().insert(self.pins.len() - 1, self.tree.get(row));
+            }
             let is_new_file = is_new && matches!(row, Row::Bytes(_));
             if before.get(row) != self.tree.get(row) && !is_new_file && !self.own.contains_key(&row) {
                 self.own.insert(row, self.pins.len() - 1);
@@ -250,6 +258,8 @@ impl Model {
         self.touch(row, Use::Passed);
         if self.is_job_acting {
             self.uncommitted.extend((!matches!(row, Row::Kind(..))).then_some(row));
+        } else if self.left.contains_key(&row) || matches!(self.tree.get(row), Value::Bytes(_)) {
+            self.meddled.extend(self.pins.len().checked_sub(1).map(|round| (row, round)));
         }
         let what = if self.is_job_acting { Use::Written(value.clone()) } else { Use::WrittenByOthers };
         if let Some(uses) = self.uses.last_mut() {
@@ -297,7 +307,15 @@ impl Model {
         for (depth, name) in path.iter().enumerate() {
             let Value::Folder(folder) = found else { return Some(TreeAnswer::Failed) };
             let row = Row::Name(folder, name);
-            let mut at = match self.source(row, round, &path[..depth])? {
+            let source = self.source(row, round, &path[..depth])?;
+            if let Value::File(file) = self.pins[round].get(row) {
+                let is_shown_as_now = matches!(source, Source::Pin(at) if at == round);
+                let first = self.own.get(&if is_shown_as_now { Row::Bytes(file) } else { row });
+                if first.is_some_and(|&first| self.have_others_written(Row::Bytes(file), first..round)) {
+                    return Some(TreeAnswer::Withheld);
+                }
+            }
+            let mut at = match source {
                 Source::Pin(at) => at,
                 Source::Nothing => return Some(TreeAnswer::Failed),
                 Source::Withheld => return Some(TreeAnswer::Withheld),
@@ -342,10 +360,25 @@ impl Model {
         Some(match self.own.get(&row).filter(|first| **first < round) {
             _ if self.shared.contains(&row) => return None,
             None => Source::Pin(round),
+            Some(&first) if self.have_others_written(row, first..round) => {
+                return self.is_plainly_replaced(row, round, above).then_some(Source::Pin(round));
+            }
             Some(_) if self.given.contains(&row) => Source::Nothing,
             Some(&first) if self.pins[first].find(above) == self.pins[round].find(above) => Source::Pin(first),
             Some(_) => Source::Withheld,
         })
+    }
+
+    fn have_others_written(&self, row: Row, mut rounds: Range<usize>) -> bool {
+        rounds.any(|round| self.meddled.contains(&(row, round)))
+    }
+
+    /// Whether the name no longer has what the job left there, in a folder that has stayed in its place. A folder in place of
+    /// the job's may have been merged with that.
+    fn is_plainly_replaced(&self, row: Row, round: usize, above: &[&'static str]) -> bool {
+        let (now, left) = (self.pins[round].get(row), self.left[&row].range(..round).next_back());
+        let has_stayed = self.pins.iter().all(|pin| pin.find(above) == self.pins[round].find(above));
+        has_stayed && left.is_some_and(|(_, left)| !left.is_like(&now))
     }
 
     fn see_pinned(&mut self, row: Row, round: usize) -> Value {

@@ -9,6 +9,7 @@
 //! | made `/new` | nothing |
 //! | rewritten or removed `/ref` | `/ref` as it was at the snapshot of round 0 |
 //! | added a name to `/runs` | `/runs` with its old time, and with the names that others have added |
+//! | written `/ref`, and so has somebody else | an error, since no snapshot has their change without the job's |
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::num::Wrapping;
@@ -103,7 +104,13 @@ impl TrackedSnapshot {
             Ok(folder) => folder,
             Err(lack) => return Ok(Err(lack)),
         };
-        let (round, found) = match self.first_to_write(folder, name) {
+        let written = self.first_to_write(folder, name);
+        if let Some((round, _)) = written
+            && let Ok(now) = self.read_at(folder.round, path).await?
+        {
+            self.check_hides_no_others(round, path, &now.stat)?;
+        }
+        let (round, found) = match written {
             Some((round, false)) => (round, Err(Error::not_found(format!("{path} does not exist")))),
             Some((round, true)) => (round, self.read_before(round, folder, path).await?),
             None => match self.read_at(folder.round, path).await? {
@@ -225,6 +232,7 @@ impl TrackedSnapshot {
             self.earlier[..folder.round].iter().position(has_changed)
         };
         if let Some(round) = first(InodeChange::Bytes) {
+            self.check_hides_no_others(round, path, &shown.stat)?;
             return match self.read_before(round, folder, path).await? {
                 Ok(old) if old.stat.inode != inode => Err(cannot_show(path)),
                 Err(lack) if lack.kind == ErrorKind::NotFound => Err(cannot_show(path)),
@@ -247,6 +255,18 @@ impl TrackedSnapshot {
             }
         }
         Ok((folder.round, Ok(shown)))
+    }
+
+    /// Showing `path` as it was before `round` must not undo what others have written to the file that is there `now`.
+    fn check_hides_no_others(&self, round: usize, path: &FsPath, now: &Stat) -> Result<()> {
+        let EarlierRound { pin, pinned_at, .. } = &self.earlier[round];
+        if pin.is_some() && now.kind == Kind::File && now.changed_before_job > *pinned_at {
+            return Err(Error::invalid(format!(
+                "the job itself changed {path:.200} before it was resumed, and so has somebody else; `data` cannot show \
+                 one change without the other, so submit the job with --again"
+            )));
+        }
+        Ok(())
     }
 
     /// What `path` was before `round` changed it. `folder` holds it now, and must have held it then.

@@ -21,6 +21,8 @@ mod released;
 mod rows;
 mod settled;
 mod settling;
+#[cfg(test)]
+mod tests;
 
 use pactfs_client::{TrackedSnapshot, Transaction};
 use pactfs_types::used_rows::{ReadRow, UsedRows};

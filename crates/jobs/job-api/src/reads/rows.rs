@@ -7,11 +7,11 @@ use std::num::Wrapping;
 use std::sync::Arc;
 
 use pactfs_client::{EarlierRound, Look};
-use pactfs_types::op::SYSTEM_FOLDER;
+use pactfs_types::op::{SYSTEM_FOLDER, Stat};
 use pactfs_types::used_rows::{BytesVersion, InodeChange, NameRow, Occupant, ReadRow, UsedRows};
-use pactfs_types::{FsPath, InodeId, PATH_BYTES_MAX, Position, TxnId};
+use pactfs_types::{FsPath, InodeId, PATH_BYTES_MAX, Position, Result, TxnId};
 
-use super::digests::{Digest, NOTHING};
+use super::digests::{Ask, Digest, NOTHING, find};
 
 /// A task's transaction.
 #[derive(Clone)]
@@ -72,6 +72,8 @@ pub(super) struct Slot {
     pub is_mixed: bool,
     /// Whether the job has put the occupant there.
     is_own: bool,
+    /// What the job has last put there, whatever others have done since.
+    written: Option<Occupant>,
     /// The occupant is a parent that `mkdir -p` made. If its commit merged it with another, the next read will tell.
     may_be_merged: bool,
 }
@@ -111,6 +113,40 @@ impl JobRows {
         (!self.lacks_tasks).then_some(self.rounds)
     }
 
+    /// Takes out of the rounds each name that others have given to something else since the job wrote it, as `now` shows.
+    /// What has that name is not the job's doing, so `data` is to show it.
+    pub async fn forget_replaced_names(&mut self, now: &impl Ask) -> Result<()> {
+        let written = self.rounds.iter().flat_map(|round| &round.names);
+        let names = BTreeSet::from_iter(
+            written.flat_map(|(&folder, names)| names.keys().map(move |name| (folder, name.clone()))),
+        );
+        let paths =
+            Vec::from_iter(names.iter().flat_map(|(folder, name)| ["", name].map(|it| self.path_of(*folder, it))));
+        let mut found = Vec::with_capacity(paths.len());
+        find(now, &paths, |_, stat| found.push(stat.as_ref().map_or(Occupant::Nothing, Stat::occupant))).await?;
+        for ((folder, name), found) in names.into_iter().zip(found.chunks(2)) {
+            let row = NameRow { folder, name, occupant: found[1] };
+            if found[0] == Occupant::Folder(folder) && self.is_replaced(&row) {
+                self.forget(&row, Position(u64::MAX));
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether the job has written this name, and left something else there.
+    fn is_replaced(&self, row: &NameRow) -> bool {
+        self.slot(row).is_some_and(|slot| {
+            let is_merged = slot.may_be_merged && matches!(row.occupant, Occupant::Folder(_));
+            !is_merged && slot.written.is_some_and(|written| !written.is_same(row.occupant))
+        })
+    }
+
+    /// Takes the name out of the rounds whose snapshots are older than `pin`.
+    fn forget(&mut self, row: &NameRow, pin: Position) {
+        let earlier = self.rounds.iter_mut().filter(|round| round.pinned_at < pin);
+        earlier.filter_map(|round| round.names.get_mut(&row.folder)).for_each(|names| _ = names.remove(&row.name));
+    }
+
     pub fn has_all_tasks(&self) -> bool {
         !self.lacks_tasks
     }
@@ -146,12 +182,19 @@ impl JobRows {
                 tokio::task::consume_budget().await;
             }
         }
+        // These come first, since a parent is merged with a folder that any task of its batch has put in its place.
+        for task in batch {
+            for row in task.written.names_written.iter().filter(|row| row.folder.txn != task.commit.txn) {
+                self.write(row, task);
+                tokio::task::consume_budget().await;
+            }
+        }
+        let mut merged = HashMap::new();
+        let moved = |merged: &HashMap<_, _>, row: &NameRow| NameRow {
+            folder: merged.get(&row.folder).copied().unwrap_or(row.folder),
+            ..row.clone()
+        };
         for task @ Task { commit, written, .. } in batch {
-            let mut merged = HashMap::new();
-            let moved = |merged: &HashMap<_, _>, row: &NameRow| NameRow {
-                folder: merged.get(&row.folder).copied().unwrap_or(row.folder),
-                ..row.clone()
-            };
             for row in &written.parents_made {
                 let row = moved(&merged, row);
                 match (self.slot(&row).map(|slot| slot.occupant), row.occupant) {
@@ -162,12 +205,16 @@ impl JobRows {
                     }
                 }
             }
+        }
+        for task in batch {
             for row in task.read.iter().filter(|row| is_in_own_folder(task, row)) {
                 if let ReadRow::Name(name) | ReadRow::Passed(name) = &**row {
-                    self.see_name(&moved(&merged, name), matches!(**row, ReadRow::Name(_)), commit.position);
+                    self.see_name(&moved(&merged, name), matches!(**row, ReadRow::Name(_)), task.commit.position);
                 }
             }
-            for row in &written.names_written {
+        }
+        for task @ Task { commit, written, .. } in batch {
+            for row in written.names_written.iter().filter(|row| row.folder.txn == commit.txn) {
                 self.write(&moved(&merged, row), task);
                 tokio::task::consume_budget().await;
             }
@@ -244,6 +291,7 @@ impl JobRows {
         *rest = rest.map(|rest| rest + share(row, before) - share(row, row.occupant));
         self.set(row);
         let slot = self.slot_mut(row);
+        slot.written = if is_merged { Some(row.occupant) } else { slot.written };
         slot.is_looked_at |= is_look || (is_others && held_what_was_read);
         (slot.is_mixed, slot.is_own) = (slot.is_mixed || is_others, slot.is_own && !is_others);
         if let (true, Occupant::File(inode, _)) = (slot.is_looked_at, row.occupant) {
@@ -254,13 +302,17 @@ impl JobRows {
     fn write(&mut self, row: &NameRow, task: &Task) -> &mut Slot {
         let before = self.slot(row).map_or(Occupant::Nothing, |slot| slot.occupant);
         self.note_loss(row, before, task.commit.position, Some(&task.commit.kept));
+        if self.is_replaced(&NameRow { occupant: before, ..row.clone() }) {
+            let pin = self.round_of(task.commit.position).map(|round| round.pinned_at);
+            self.forget(row, pin.unwrap_or_default());
+        }
         if let Some(round) = self.round_of(task.commit.position) {
             round.names.entry(row.folder).or_default().entry(row.name.clone()).or_insert(before != Occupant::Nothing);
         }
         self.folders.entry(row.folder).or_default().has_lost_name_to_job |=
             share(row, before) != NOTHING && before.kind() != row.occupant.kind();
         let slot = self.set(row);
-        slot.is_own = true;
+        (slot.is_own, slot.written) = (true, Some(row.occupant));
         slot
     }
 
@@ -339,6 +391,7 @@ impl JobRows {
             is_looked_at: false,
             is_mixed: false,
             is_own: false,
+            written: None,
             may_be_merged: false,
         };
         self.folders.entry(row.folder).or_default().names.entry(row.name.clone()).or_insert(unknown)

@@ -54,6 +54,15 @@ impl Settled {
         Ok(Some(format!("{what} has changed, which a finished task {verb} through `data` or its transaction")))
     }
 
+    /// Takes out all that is at or below `top`, and gives what of it was looked at.
+    pub(super) fn split_off(&mut self, top: &FsPath) -> Self {
+        self.passed.retain(|(path, ..)| path.below(top).is_none());
+        let is_below = |(look, _): &(Look, Digest)| matches!(look, Look::At(path, _) if path.below(top).is_some());
+        let (below, others) = std::mem::take(&mut self.expected).into_iter().partition(is_below);
+        self.expected = others;
+        Self { expected: below, ..Self::default() }
+    }
+
     pub(super) async fn changed(&self, files: &impl Ask) -> Result<Vec<&Look>> {
         let looks = Vec::from_iter(self.expected.iter().map(|(look, _)| look));
         let now = answers(files, &looks, self.output.as_ref()).await?;

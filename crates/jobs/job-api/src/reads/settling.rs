@@ -2,6 +2,7 @@
 //!
 //! A row that the root still leads to is recorded by its path. A file or a tree that the job has read and then removed is
 //! compared once, now, where it is kept. After that its rows leave the map, since they go when the job publishes.
+//! The same goes for the output that publishing replaces.
 
 use std::collections::{BTreeMap, HashSet};
 
@@ -57,7 +58,11 @@ impl JobRows {
         let Some(removed) = self.changes_in_removed(&inodes, pinned_at, now, &mut bytes).await? else {
             return partial();
         };
-        record.meddled = mixed.into_iter().chain(removed).find(|look| !is_accepted(look, accepted));
+        let replaced = match &output {
+            Some(output) => record.split_off(output).changed(now).await?.into_iter().cloned().collect(),
+            None => Vec::new(),
+        };
+        record.meddled = mixed.into_iter().chain(removed).chain(replaced).find(|look| !is_accepted(look, accepted));
         record.expected.extend(self.carried.iter().cloned());
         if record.expected.is_empty() {
             record.passed.clear();
@@ -114,13 +119,17 @@ impl JobRows {
             for (name, &slot @ Slot { occupant, .. }) in &folder.names {
                 *bytes += above.as_str().len() + name.len() + PATH_OVERHEAD_BYTES;
                 let Some(path) = above.join(name).ok().filter(|_| *bytes <= BYTES_MAX) else { return Ok(None) };
-                // Publishing will replace it, or make it.
-                if Some(&path) == output || (occupant == Occupant::Nothing && way_to(output, &path).is_some()) {
+                // Publishing will make it.
+                if occupant == Occupant::Nothing && way_to(output, &path).is_some() {
                     continue;
                 }
-                let place = occupant.inode().and_then(|inode| self.folders.get(&inode)?.place.as_ref());
+                let below = occupant.inode().and_then(|inode| self.folders.get(&inode));
+                let place = below.and_then(|below| below.place.as_ref());
+                // A missing folder has the digest of an empty listing.
+                let is_listed = below.is_some_and(|below| below.listing().is_some());
                 let has_moved = place.is_some_and(|(there, known)| (*there, known) != (id, name));
-                let (is_watched, thing) = (slot.is_looked_at || self.is_read(occupant), Thing::from(occupant));
+                let (is_watched, thing) =
+                    (slot.is_looked_at || is_listed || self.is_read(occupant), Thing::from(occupant));
                 tree.mixed
                     .extend((is_watched && (slot.is_mixed || has_moved)).then(|| Look::At(path.clone(), Aspect::Name)));
                 match occupant {

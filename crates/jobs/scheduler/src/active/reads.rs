@@ -92,7 +92,9 @@ impl Active {
         if submitter.exists(&path).await? {
             return Ok(());
         }
-        let mut rounds = self.rows_of(job, maps).await?.1.into_rounds().ok_or_else(|| {
+        let (_, mut rows) = self.rows_of(job, maps).await?;
+        rows.forget_replaced_names(&submitter.at(&job.pin)).await?;
+        let mut rounds = rows.into_rounds().ok_or_else(|| {
             Error::invalid("its tasks used too many files to tell what `data` must not show; submit it with --again")
         })?;
         rounds.pop();

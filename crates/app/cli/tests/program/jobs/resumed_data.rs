@@ -62,6 +62,43 @@ fn a_job_is_not_resumed_on_its_own_input_nor_on_a_file_that_both_it_and_others_h
     }
 }
 
+/// No finished task has read the file, so nothing bars resuming.
+#[test]
+fn hiding_the_jobs_own_change_never_hides_what_others_did_afterwards() {
+    if !can_mount() {
+        return;
+    }
+    let rig = Rig::without_accounts(1, 1);
+    let (append, rewrite) = ("echo own | pactfs write --append $D/ref", "echo new | pactfs put - $D/ref");
+    let (replace, remove) = ("echo own | pactfs put - $D/own; pactfs mv $D/own $D/ref", "pactfs rm $D/ref");
+    let swap = "echo new | pactfs put - $D/new; pactfs mv $D/new $D/ref";
+    for (name, setup, other, flags, shown) in [
+        ("appended", append, rewrite, "", None),
+        ("accepted", append, rewrite, "--accept $D/ref", None),
+        ("edited", replace, rewrite, "", None),
+        ("restored", remove, rewrite, "", Some("new\n")),
+        ("restored-accepted", remove, rewrite, "--accept $D/ref", Some("new\n")),
+        ("swapped", replace, swap, "", Some("new\n")),
+        ("removed", replace, remove, "", Some("missing\n")),
+        ("alone", replace, "true", "", Some("old\n")),
+    ] {
+        ["ref", "in/0", "in/1"].iter().for_each(|file| rig.put(&format!("/{name}/{file}"), "old\n"));
+        let stages = format!(
+            "{KEEP_GOING}\nenv.D = '/{name}'\nsetup.command = '{setup}'\nmap.data = true\nmap.command = \
+             '[ $PACTFS_TASK = 0 ] || {{ [ -e $LOCAL/{name} ] && {{ cat $PACTFS_DATA$D/ref || echo missing; }}; }}'"
+        );
+        rig.refused(&format!("pactfs job run {}", rig.spec(name, &format!("/{name}/in"), &stages)));
+        let resume = format!("D=/{name}; {other}; touch local/{name}; pactfs job resume {name} {flags}");
+        if let Some(shown) = shown {
+            rig.sh(&resume);
+            assert_eq!(rig.output(name), shown, "{name}");
+        } else {
+            check_says(&rig.refused(&resume), &[&format!("the job itself changed /{name}/ref"), "--again"]);
+            assert!(!rig.exists(&format!("/out/{name}")));
+        }
+    }
+}
+
 #[test]
 fn a_sample_that_is_added_to_a_globbed_folder_must_be_accepted_and_that_is_recorded() {
     if !can_mount() {

@@ -288,3 +288,27 @@ fn a_fifo_is_no_input_and_a_task_that_has_seen_or_copied_one_is_tracked() {
     rig.sh("pactfs rm /refs/pipe; pactfs put /dev/null /refs/pipe");
     check_says(&rig.refused(&run), &["/refs", "has changed"]);
 }
+
+#[test]
+fn replacing_an_output_does_not_hide_what_others_did_to_it_after_a_task_had_read_it() {
+    let rig = Rig::new(1, 1);
+    rig.put("/in", "x\n");
+    for (name, file, is_stale) in [("read", "total", true), ("unread", "notes", false)] {
+        rig.put(&format!("/out/{name}/total"), "1\n");
+        let stages = format!(
+            "replace = true\nduplicates = false\nsetup.command = 'pactfs cat /out/{name}/total'\n\
+             map.command = '''{FAILPOINT}; failpoint {name}'''"
+        );
+        let spec = rig.spec(name, "/in", &stages);
+        rig.arm(name);
+        rig.sh(&format!("pactfs job submit {spec}"));
+        rig.reach(name);
+        rig.put(&format!("/out/{name}/{file}"), "2\n");
+        rig.release(name);
+        let again = format!("pactfs job wait {name}; pactfs job run {spec}");
+        match is_stale {
+            true => check_says(&rig.refused(&again), &["/out/read/total has changed"]),
+            false => check_says(&rig.sh(&again), &["up to date"]),
+        }
+    }
+}
