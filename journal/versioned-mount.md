@@ -117,6 +117,7 @@ An independent tester found these.
 | The bytes of a refused write were read back. The kernel copies them into its pages first. | Mended. The door drops the node's pages before the answer. |
 | A read beside a truncation on its own mount got a page of zeros. The kernel keeps the old size until it has our answer, and pads a short read. | Mended. Such a read waits until the door sees the new size. Serving the old bytes would not do: a read that came late would leave them in the cache, past the end. |
 | An older descriptor's append waited 30 s for an idle writer of the same mount, which waited for that append before it gave up its lease. | Mended. |
+| A reader of a growing file got its last page's padding, when another program's lock reloaded it. | Mended. A reload now writes the rest of that page first, as following does, and drops no page if the file has only been appended to. We first tried dropping the pages before the kernel heard the new size. Zeros still showed, since a reader brings the last page back at once. |
 | A lock does not reload a descriptor of another version. | The contract: that reader keeps its version. |
 | A lock reloads the file for a program that opened the same version and takes no lock. | **Open.** Pages belong to a node, and cached reads send no request, so that reader can be neither spared nor told. Refusing the lock while it is there would hang `flock f` beside an open `f`, and fail SQLite beside an idle connection. |
 | `tail -F` shows nothing more once another client has emptied the log. | The contract. It would notice only a new inode number, and programs that compare those would then take their own file for replaced. |

@@ -125,8 +125,8 @@ impl Filesystem for Dispatch {
     ) {
         let (tree, bytes, thread) = (self.tree.clone(), data.len() as u32, request.pid());
         if handle == DOOR_HANDLE {
-            _ = tree.node(ino).inspect(|node| node.state.lock().finish_growing());
-            return reply.written(bytes);
+            let is_moving = tree.node(ino).is_ok_and(|node| node.state.lock().finish_growing());
+            return if is_moving { reply.written(bytes) } else { reply.error(Errno::ESTALE) };
         }
         let (file, data) = (tree.file(handle), Bytes::copy_from_slice(data));
         let edit = match how.contains(WriteFlags::FUSE_WRITE_CACHE) {

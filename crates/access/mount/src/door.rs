@@ -32,11 +32,9 @@ pub enum Errand {
     /// Has the kernel write back what was stored through mappings, and send an `FSYNC` between two writes. It also proves
     /// that an `unlink` which was under way has finished.
     Collect,
-    /// Writes the rest of the last page at this offset, which we discard, and has the kernel take our size.
-    Grow(u64, Bytes),
-    /// Has the kernel drop its pages, and take our size.
-    Reload,
-    /// Has it only drop its pages. That takes their locks, but not the file's.
+    /// Writes the rest of the last page at the old `end`, which we discard, and has the kernel take our size.
+    Move { end: u64, rest: Bytes, drops_pages: bool },
+    /// Only has it drop its pages. That takes their locks, but not the file's.
     Purge,
     /// Fails as too large if the size that the kernel knows is above this. It takes no lock.
     CheckSize(u64),
@@ -81,8 +79,8 @@ impl Door {
                 return Err(io::Error::last_os_error());
             }
             let thread = rustix::thread::gettid().as_raw_pid() as u32;
-            visitors.lock().insert(thread, matches!(errand, Errand::Reload | Errand::Purge));
-            let writes = matches!(&errand, Errand::Grow(_, rest) if !rest.is_empty());
+            visitors.lock().insert(thread, matches!(errand, Errand::Move { drops_pages: true, .. } | Errand::Purge));
+            let writes = matches!(&errand, Errand::Move { rest, .. } if !rest.is_empty());
             let done = File::options().read(!writes).write(writes).open(path).and_then(|file| run(&file, errand));
             visitors.lock().remove(&thread);
             done
@@ -95,8 +93,7 @@ impl Door {
 fn run(file: &File, errand: Errand) -> io::Result<()> {
     match errand {
         Errand::Collect => return file.sync_data(),
-        Errand::Grow(offset, rest) => file.write_all_at(&rest, offset)?,
-        Errand::Reload => {}
+        Errand::Move { end, rest, .. } => file.write_all_at(&rest, end)?,
         Errand::Purge => return Ok(()),
         Errand::CheckSize(most) => {
             let known = statx(file, "", AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC, StatxFlags::SIZE)?.stx_size;

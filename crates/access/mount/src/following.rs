@@ -19,19 +19,24 @@ use crate::fault::{FuseError, Result};
 use crate::nodes::Node;
 use crate::open_file::OpenFile;
 use crate::read_ahead::ReadSource;
-use crate::state::State;
+use crate::state::{Base, State};
 use crate::tenants::Grip;
 use crate::tree::{Tree, describe, last_stat, stat_op};
 
 pub const POLL_GAP: Duration = Duration::from_millis(20);
+const RELOADS_MAX: usize = 32;
 /// With more files than this to poll, each is polled less often.
 const POLLS_AT_ONCE_MAX: usize = 64;
 
 impl State {
     fn may_follow(&self, newest: &Stat) -> bool {
-        let is_plain = !self.has_writers() && !self.has_layers() && self.spill.is_none() && self.shifting_to.is_none();
-        let base = self.base.as_ref().filter(|base| is_plain && self.is_version_of(&base.stat));
-        base.is_some_and(|base| newest.file_version() != self.version && newest.continues(&base.stat))
+        let is_plain = !self.has_writers() && !self.has_layers() && self.shifting_to.is_none();
+        is_plain && newest.file_version() != self.version && self.is_continued_by(newest)
+    }
+
+    fn is_continued_by(&self, newest: &Stat) -> bool {
+        let base = self.base.as_ref().filter(|base| self.spill.is_none() && self.is_version_of(&base.stat));
+        base.is_some_and(|base| newest.continues(&base.stat))
     }
 }
 
@@ -85,20 +90,15 @@ impl Tree {
         Some(tokio::spawn(async move { tree.follow(&node, &grip).await }))
     }
 
-    /// The kernel pads the last page with zeros, so the rest of that is written before the size moves past it.
     async fn follow(&self, node: &Node, grip: &Grip) -> Option<()> {
         let _shifting = node.shifting.lock().await;
         let (newest, end) = (self.pin(grip).await.ok()?, node.state.lock().stat.size);
         node.state.lock().may_follow(&newest.stat).then_some(())?;
-        let page_end = end.next_multiple_of(rustix::param::page_size() as u64).min(newest.size());
-        let rest = if end < page_end { newest.read(end..page_end).await.ok()? } else { Bytes::new() };
+        let rest = rest_of_page(&newest, end).await.ok()?;
         {
             let _turn = node.shared.turn.lock().await;
             let state = &mut *node.state.lock();
-            if !state.may_follow(&newest.stat)
-                || state.stat.size != end
-                || rest.len() as u64 != page_end.saturating_sub(end)
-            {
+            if !state.may_follow(&newest.stat) || state.stat.size != end {
                 return None;
             }
             state.is_retired = true;
@@ -107,7 +107,7 @@ impl Tree {
                 state.finish_growing();
             }
         }
-        let grown = self.door.visit(node.number, Errand::Grow(end, rest)).await;
+        let grown = self.door.visit(node.number, Errand::Move { end, rest, drops_pages: false }).await;
         let state = &mut *node.state.lock();
         // As when it is being run. It keeps the bytes that it had.
         if grown.is_err() && state.shifting_to != Some(state.stat.size) {
@@ -119,17 +119,28 @@ impl Tree {
 
     /// For a file on which a lock has just been taken.
     pub async fn catch_up(self: &Arc<Self>, file: &OpenFile) -> Result<()> {
-        let node = &file.node;
-        if self.is_transaction || node.state.lock().is_private {
+        if self.is_transaction || file.node.state.lock().is_private {
             return Ok(());
         }
-        let _shifting = node.shifting.lock().await;
+        let _shifting = file.node.shifting.lock().await;
+        for _ in 0..RELOADS_MAX {
+            // To one who only appends, another's write without the lock is as if it came a moment later.
+            if self.reload(file).await? || (file.appends && !file.access.read) {
+                return Ok(());
+            }
+        }
+        Err(FuseError::STALE)
+    }
+
+    /// Returns false if a program of this mount has written meanwhile, without the lock.
+    async fn reload(self: &Arc<Self>, file: &OpenFile) -> Result<bool> {
+        let node = &file.node;
         {
             let _turn = node.shared.turn.lock().await;
             match file.grip.tenant.files.lstat(&file.grip.path).await {
                 Ok(stat) if !node.state.lock().is_version_of(&stat) => {}
-                Ok(_) => return Ok(()),
-                Err(error) if error.kind == ErrorKind::NotFound => return Ok(()),
+                Ok(_) => return Ok(true),
+                Err(error) if error.kind == ErrorKind::NotFound => return Ok(true),
                 Err(error) => return Err(error.into()),
             }
         }
@@ -140,30 +151,48 @@ impl Tree {
                 _ = self.flush(&other, None).await;
             }
         }
-        {
+        let errand = {
             let _turn = node.shared.turn.lock().await;
-            let grip = node.state.lock().reader().unwrap_or_else(|| file.grip.clone());
-            let newest = match self.pin(&grip).await {
-                Err(FuseError::STALE) => return Ok(()),
+            let (reader, end) = {
+                let state = node.state.lock();
+                (state.reader(), state.stat.size)
+            };
+            let newest = match self.pin(reader.as_ref().unwrap_or(&file.grip)).await {
+                Err(FuseError::STALE) => return Ok(true),
                 pinned => pinned?,
             };
+            let rest = if reader.is_some() { rest_of_page(&newest, end).await? } else { Bytes::new() };
             let mut state = node.state.lock();
-            // Somebody writes without the lock. To one who only appends that is as if it came a moment later.
-            if state.has_layers() {
-                return if file.appends && !file.access.read { Ok(()) } else { Err(FuseError::STALE) };
+            if state.has_layers() || state.stat.size != end {
+                return Ok(false);
             }
+            let drops_pages = reader.is_none() || !state.is_continued_by(&newest.stat);
             state.move_to(newest);
-            state.finish_growing();
+            if rest.is_empty() {
+                state.finish_growing();
+            }
             (state.is_secured, state.changed_at) = (false, self.tick());
             drop(state);
             self.make_current(node);
+            Errand::Move { end, rest, drops_pages }
+        };
+        let moved = self.door.visit(node.number, errand).await;
+        // An append has come first, and the door's write has been refused.
+        if node.state.lock().shifting_to.take().is_none() {
+            _ = self.door.visit(node.number, Errand::Purge).await;
+            return Ok(false);
         }
-        let reloaded = self.door.visit(node.number, Errand::Reload).await;
-        node.state.lock().shifting_to = None;
-        reloaded.map_err(|error| {
+        moved.map(|()| true).map_err(|error| {
             tracing::warn!("cannot bring {} up to date for its lock: {error}", describe(node));
             self.lose(node, FuseError::IO);
             FuseError::IO
         })
     }
+}
+
+/// The kernel pads a file's last page with zeros, so the rest of that is written before the size moves past it.
+async fn rest_of_page(newest: &Base, end: u64) -> Result<Bytes> {
+    let page_end = end.next_multiple_of(rustix::param::page_size() as u64).min(newest.size());
+    let rest = if end < page_end { newest.read(end..page_end).await? } else { Bytes::new() };
+    if rest.len() as u64 == page_end.saturating_sub(end) { Ok(rest) } else { Err(FuseError::IO) }
 }

@@ -193,19 +193,21 @@ impl State {
         self.lineage.clear();
     }
 
-    /// The kernel is about to learn the size of the version that the node is moving to.
-    pub fn finish_growing(&mut self) {
+    /// The kernel is about to learn the size of the version that the node is moving to. Returns false if it is not moving.
+    pub fn finish_growing(&mut self) -> bool {
         self.stat.size = self.shifting_to.unwrap_or(self.stat.size);
+        self.shifting_to.is_some()
     }
 
     /// For an append that comes while the node is moving on. If the kernel has yet to take the new size, the node keeps the
     /// old one, and is no version of the file any more. Returns false if its readers would then find a gap.
     pub fn make_way_for_append(&mut self, offset: u64) -> bool {
-        if offset > self.stat.size && self.reader().is_some() {
+        let Some(size) = self.shifting_to else { return true };
+        if offset > size && self.reader().is_some() {
             return false;
         }
-        if offset != self.stat.size {
-            (self.stat.size, self.settled_size) = (offset, offset);
+        if offset != size {
+            (self.stat.size, self.settled_size, self.shifting_to) = (offset, offset, None);
             self.diverge();
         }
         true

@@ -154,3 +154,21 @@ fn a_read_beside_a_truncation_on_its_own_mount_gets_no_zeros() {
         beside(lambda: [cut(way) for way in ways * 40], read, read)"#,
     );
 }
+
+#[test]
+fn a_reader_gets_no_zeros_when_anothers_lock_reloads_a_growing_file() {
+    check(
+        r#"
+        reader, locker, log = os.open("here/f", os.O_RDONLY), os.open("here/f", os.O_RDWR), open("there/f", "ab", 0)
+        def lock():
+            fcntl.flock(locker, fcntl.LOCK_EX)
+            fcntl.flock(locker, fcntl.LOCK_UN)
+        def read():
+            assert 0 not in os.pread(reader, 1 << 16, 0)
+        def append():
+            for _ in range(300):
+                log.write(b"x" * 77)
+                os.fsync(log.fileno())
+        beside(append, lock, read, read)"#,
+    );
+}
