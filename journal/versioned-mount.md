@@ -121,3 +121,6 @@ An independent tester found these.
 | A lock does not reload a descriptor of another version. | The contract: that reader keeps its version. |
 | A lock reloads the file for a program that opened the same version and takes no lock. | **Open.** Pages belong to a node, and cached reads send no request, so that reader can be neither spared nor told. Refusing the lock while it is there would hang `flock f` beside an open `f`, and fail SQLite beside an idle connection. |
 | `tail -F` shows nothing more once another client has emptied the log. | The contract. It would notice only a new inode number, and programs that compare those would then take their own file for replaced. |
+
+One failure of `an_outage_costs_a_writer_nothing_and_its_readers_only_that_time` on a busy machine was a real bug. To settle a commit in doubt the mount aborted it, and took an abort that got no answer for a transaction that had been forgotten.
+It then gave up writes that it could have kept, and said so. It now asks for the outcome first.

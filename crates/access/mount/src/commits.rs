@@ -83,7 +83,12 @@ impl Tree {
             return self.keep_for_readers(node, layer).await.inspect_err(|&fault| self.lose(node, fault));
         }
         if let Some((txn, client)) = doubt.zip(layer.author.tenant.client.as_ref()) {
-            match client.abort(txn).await {
+            // An abort that gets no answer is unknown, as a transaction is that has been forgotten. So we ask first.
+            let outcome = match client.outcome(txn).await {
+                Ok(Outcome::Open) => Ok(client.abort(txn).await.unwrap_or(Outcome::Open)),
+                outcome => outcome,
+            };
+            match outcome {
                 Ok(Outcome::Committed) => return self.note_committed(node, layer, Some(txn)).await,
                 Ok(Outcome::Aborted) => node.state.lock().doubt = None,
                 Ok(Outcome::Open) => return Err(self.set_back(node, FuseError::IO)),
