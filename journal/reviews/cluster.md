@@ -29,7 +29,7 @@ Options that were not taken:
 - The copies that a read-only datanode has been relieved of are still on its disk, but no longer count. When all their other copies were then destroyed, the file was lost. That is past the one disk that is promised.
 - `wait-safe` returns while an open transaction's blocks are only on two read-only disks. Replacing those one at a time lost nothing. Stopping both failed the commit, with a message that blamed the namenodes.
 - `admin drain` and `set-rack` are not held during a rollback, so repeat them after putting newer folders back.
-- One `pactfs cat` died of `SIGABRT` with no message, in `namenode_jobs::for_their_manifests`, on a busy machine. 21,000 more did not, and the cause is unknown.
+- One `pactfs cat` died of `SIGABRT` with no message, in `namenode_jobs::for_their_manifests`, on a busy machine. 21,000 more did not. [A cause](../bugs/command-aborts-as-it-exits.md) was found later.
 - `every_increment_counts_once_while_the_coordinator_is_paused` once took over a minute, at a load of 90, and passed. Three more runs took 4 s each. That is unexplained too.
 
 ## What held

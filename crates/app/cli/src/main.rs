@@ -10,6 +10,8 @@ mod commands;
 mod context;
 mod daemon;
 mod description;
+#[expect(unsafe_code, reason = "it sets a handler in the C library")]
+mod exit;
 mod failure;
 mod local_tree;
 mod output;
@@ -35,6 +37,7 @@ static ALLOCATOR: allocator::Allocator = allocator::Allocator;
 
 fn main() -> ExitCode {
     panics::make_fatal();
+    exit::skip_destructors();
     pactfs_worker::become_supervisor_if_asked();
     let Arguments { command, context } = Arguments::of_this_process();
     command.run(&context).map_or_else(complain, |()| 0).into()
