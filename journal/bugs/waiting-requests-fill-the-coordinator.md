@@ -17,4 +17,4 @@ The older test's 128,000 calls fit even if all wait at once: each may count for 
 **Found by.** An independent review; see [security-fixes](../reviews/security-fixes.md).
 
 **It came back in part.** With locks, guards of open files and the audit log, a waiting commit grew to about 15 KiB while it still counted for 7. Its test caught the coordinator at 2,120 MiB, over its limit of 2,000.
-A call now counts for 12 KiB, so a user can have about 80,000 unanswered. Making the call smaller would be better, and was not tried.
+We first counted 12 again, forgetting the above. `-Zprint-type-sizes` then showed that 4 KiB of every call was the rare path of long requests, which is now boxed.

@@ -20,8 +20,8 @@ const OUTSTANDING_BYTES_MAX: usize = FRAME_BYTES_MAX;
 /// The least that a request counts for, which bounds their number too.
 const REQUEST_BYTES_MIN: usize = 4 << 10;
 
-/// What a call counts for while it waits, apart from its request. At the coordinator it takes about a quarter more.
-const CALL_BYTES: usize = 12 << 10;
+/// What a call counts for while it waits, apart from its request. At the coordinator it takes about half as much again.
+const CALL_BYTES: usize = 7 << 10;
 /// About what a value takes once it is decoded.
 const VALUE_BYTES: usize = 32;
 

@@ -44,7 +44,8 @@ impl Coordinator {
             return StepsRun { transaction, results, was_brief: true };
         }
         *permit = None;
-        self.run_rest(transaction, steps, read_only, results).await
+        // Few requests come here, and unboxed it would add 4 KiB to every one that waits.
+        Box::pin(self.run_rest(transaction, steps, read_only, results)).await
     }
 
     /// Runs the steps that have no result yet, on a thread of their own.
