@@ -63,3 +63,8 @@ seeds: in each a step failed for want of a folder that the job then made. And on
 
 The first fix changes what `data` shows, so the simulator's model changed with it. It demands an error for a file that both have written to, and the present value for a name that was plainly replaced. Where others
 touched a name of the job's but its folder moved, or it has the like of what the job left, the model now takes either answer. 400 seeds passed. No independent review has checked that change, or the fixes.
+
+## The change to the simulator's model
+
+Judged by a reader who wrote neither the model nor the mend. Where both the job and others wrote a file, the model used to demand the old bytes, which was the bug, and now demands a refusal. Where both wrote a name, it demands
+the present one. It gives no verdict on such a name if its folder has moved, or if others put back what the job had left. Those two cases are unchecked, and all others are held as strictly as before.
