@@ -123,6 +123,10 @@ impl<'a> Reader<'a> {
             }?;
             let refusal = ended.error.as_deref().filter(|error| error.starts_with("cannot resume"));
             if round > 0 {
+                // A stray attempt of the last round can set others to work before the scheduler has made its check.
+                let is_outdated =
+                    refusal.is_some() && matches!(expected, Staleness::Current) && self.record().has_round_begun;
+                let expected = if is_outdated { self.judge_refused_round(client).await? } else { expected };
                 self.compare("resuming", expected, refusal)?;
             }
             if refusal.is_some() {
@@ -169,6 +173,17 @@ impl<'a> Reader<'a> {
             tracing::info!(job = self.name, ?event, ?execution, "ORDER");
         }
         judge(&record, &order)
+    }
+
+    /// That round took no snapshot, so its mark is left out.
+    async fn judge_refused_round(self, client: &Client) -> ReaderVerdict<Staleness> {
+        let path = self.beside("order");
+        let order = self.persist(|| client.read(&path)).await?;
+        let (order, record) = (String::from_utf8_lossy(&order), self.record());
+        let mut lines = Vec::from_iter(order.lines());
+        let is_mark = |line: &&str| line.parse().is_ok_and(|at: usize| matches!(record.events[at], TreeEvent::Pin));
+        lines.remove(lines.iter().rposition(is_mark).ok_or("the round has no mark")?);
+        judge(&record, &lines.join("\n"))
     }
 
     async fn let_others_act(self, client: &Client, count: usize) -> ReaderVerdict {
