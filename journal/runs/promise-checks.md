@@ -4,6 +4,92 @@ These are the runs behind [the list of promises](../../docs/internals/promise-li
 All were on one machine of 32 cores that was busy with builds and tests. *Load* is its load average over a minute, lowest and highest.
 Unless a note says so, no breach below was one that starvation explains.
 
+## As the features of 0.2.0 landed
+
+The recorders had builds of the `quick` profile, and the simulator a debug build. Most shared the machine with a second run. `008f1dc6` was the new mount just before it was merged, and is not in the history.
+
+| commit | its subject |
+|---|---|
+| `081ee039` | Let five planted bugs follow the merged code |
+| `9013b047` | Mend a lint in the mount |
+| `ea4d6986` | Fence a program that has lost its lock, and refuse a first flock after a missed size |
+| `89879009` | Check the mount against a local disk under faults, and record an independent test of it |
+| `67802ca9` | Annotate the runner of fsx and pjdfstest |
+
+| commit | check | seed | length | load | result |
+|---|---|---|---|---|---|
+| `081ee039` | `verify/faults/run --operations` | 13101 | 2 min, 19 faults | 22–46 | **Failed `quotas`**, by a fault of the recorder (1) |
+| `081ee039` | the same, with the recorder mended | 13101 | 2 min | 70–102 | held |
+| `008f1dc6` | `verify/faults/run`, as in CI | 1 | 0.7 min, 12 faults | 54–68 | held |
+| `008f1dc6` | `verify/faults/run --harsh --only "kill: coordinator"` | 13102 | 0.7 min | 36–54 | held |
+| `9013b047` | `verify/faults/run` | 13201 | 5 min, 43 faults | 46–89 | held |
+| `9013b047` | `verify/faults/run --operations` | 1 | 2.9 min, 35 faults | 63–124 | held |
+| `9013b047` | `outside` | 12502 | 612 s, 194 faults, 164,707 operations | 46–124 | M6 held. **Broke B6** (2), **and J13 and B12** while the machine was out of memory (3). The judge was wrong about M5 and M8 (4) |
+| `ea4d6986` | `outside` | 13202 | 307 s, 112 faults, 81,854 operations | 70–129 | **Broke B6** (2), 3 times. Before its mends (4), the judge reported 101 more |
+| `ea4d6986` | `verify/faults/run --harsh --racks` | 13203 | 4.7 min, 20 faults, 3 harsh interludes | 70–134 | held |
+| `ea4d6986` | `verify/faults/run --python` | 13204 | 4 min, 33 faults | 77–134 | held |
+| `ea4d6986` | the simulator | 600 from 13210000; with jobs, 400 from 13220000 | | 68–93 | held |
+| `ea4d6986` | the simulator, on seeds that once failed | 21, 100357, 600495 and 7307277; with jobs, 287 | | 75 | held. The code has changed, so they no longer draw what they did |
+| `ea4d6986` | the simulator with `--reads` | 200 from 13230000 | | 77–82 | **Seed 13230083 failed**, by a fault of the test (5) |
+| `ea4d6986` | the same, with a first mend of the test | 400 from 13230000 | | 73–86 | **That seed failed** in another way (5) |
+| `ea4d6986` | the same, with the second mend | 13230083 | | 39 | held |
+| `89879009` | `verify/faults/run`, as in CI | 1 | 0.7 min, 12 faults | 58–72 | held |
+| `67802ca9` | the simulator, with that mend | 600 from 13240000; with jobs, 400 from 13250000; with `--reads`, 400 from 13230000 | | 37–47 | held |
+
+1. Four users were said to own 1 to 22 more files than a listing of `/` showed. That listing leaves out `/.pactfs`, where jobs' folders count for their users. With both listed, the figures are equal.
+2. **A `pread` gave zeros that nobody had written**, 5 times in 60,176 calls, with no fault. Each overlapped an `ftruncate` of that file on the same mount, through a descriptor with `O_APPEND`.
+   The mount lowers its own size, and commits before it answers. For those 5 to 25 ms the kernel still has the old size, and pads the mount's empty answers with zeros. On ext4 a like loop gave no zeros in 7,984 reads. Since `1f239b60` such a read waits until the kernel has the new size.
+3. Another program on the machine took all its memory for the last 40 s of the run, and the kernel killed 78 processes. Six of the last seven in its log were tasks' supervisors, which ask to be killed first.
+   Six jobs with `max_attempts = 1` failed, each once a task had lost its supervisor on all three workers. [That counts as its own failure](../../docs/concepts/scheduling.md#retries). Writes stalled for 3.8 s in the same spell, and every namenode and arbiter logged that it had not been run.
+4. The first version of the replaced judge was wrong in three ways, which the next section gives. It reported 254 breaches of M8 and 33 of M5. Judged again, the same record keeps the 5 of (2).
+5. The model called a refusal to resume needless, and the refusal was right. An attempt of the failed round began late, on a worker that had been cut off. The test took that for the start of the next round, and let others
+   rename a folder into one that a finished task had listed. That came after the model's verdict, and before the scheduler's check. In that case alone the model is now asked again, with those changes.
+   The first mend counted the refused round's snapshot, which was never taken. Nobody but its author has checked the second.
+
+Not run: `outside/probe`, `outside --impatient`, the simulator with `--scattered`, and half an hour of either recorder.
+
+### Judges that the new mount's contract replaced
+
+The author of these changes wrote none of the mount. **Nobody else has yet checked them.**
+
+| judge | it demanded | it now demands |
+|---|---|---|
+| `outside`, M5 | An open reader sees every commit that is 200 ms old, and may mix versions. | An `open` sees every commit. A reader on another mount then keeps that version, or moves to one that only continues it (M8). With no fault near, it follows `O_APPEND` writes within 200 ms. On the writer's mount the old rule stands. |
+| `outside`, M3 | A reader sees writes that are 6.5 s old. | The same of an `open`, and of a reader that must follow. |
+| `outside`, B6 | Each read or size is that of a whole version. | The same, but on the writer's mount during a write. There a size may be a page's boundary within that write, and a read that overlaps it is only counted. **This is weaker**, since programs of one mount now share pages as on a disk. |
+| `durable` and `fresh` | A read on a mount shows only what has committed. | It may end with that mount's own unclosed appends, once each. All before them is judged as before. |
+| `mounts`, the race `remove` | A writer may get `ESTALE` if the other mount has renamed or linked its file. | Its writes are saved. This is stricter. |
+| `mounts`, the race `paint_beside` | A mapping's store commits after the other mount has written. | It may be refused with `ESTALE`, and only then. The file holds exactly the confirmed writes. |
+
+Two races are new: `hold_lock` and `rewrite`. They run on a thread of their own, so a seed deals the other workloads what it did.
+
+The replaced `outside` judge was mended three times after its first record. The record was not made again for that.
+
+- It took each call of the writer for a version, and let a reader follow only a chain of appends. But many calls commit as one, and an empty file that is filled has only grown. It now compares the two versions' bytes.
+- 27 sizes were page boundaries within a write of 70,000 bytes. A loop on ext4 showed such sizes too.
+- One page had a write's bytes from 1,856 to 2,752 and the old ones elsewhere, as two copies that race give. That is the one read which is now only counted.
+
+`outside/doctor` has three new ways to spoil a record, for M5 and M8. In the record of 13202 the judge found 24 of the 25, and one had nothing to spoil. It found that one in the record of 12502.
+
+### Planted bugs
+
+| planted bug | run | found as |
+|---|---|---|
+| 22, a quota ignores its own batch | `008f1dc6` with 22, 23 and 25 together; `--operations`, seed 1, 3 min, load 33–83 | `quotas`, 22 times |
+| 23, a new key revives the old | the same run | `revoked`, 59 times. The revoking workload also never ended, which was not traced. It does end without the planted bugs |
+| 25, a successor forgets locks | the same run | `mounts` and `waits`, 6 times each |
+| 24, a new program marks its folder | `ea4d6986`; `--operations`, seed 1, load 44–92, cut after 200 s | `alive`: nodes that went back refused their folders. The cut record also fails `durable`, `fresh` and `serializable`, only in folders that were never audited |
+
+Planted bugs 8 to 11 and 14 were rewritten for the new code. They compile, and were not run. Nor were 5, 18 and 19, which also changed.
+
+### Replaced tests of the simulator
+
+`a_deposed_scheduler_does_not_shorten_a_paused_workers_lease` counted interrupted attempts, and now demands that the first attempt's command is still running. By an independent reading that is as strict about its bug:
+an attempt whose lease was cut short is stopped, and the test waits 5 s for that. It no longer notices a needless stand-in. It was not run again without its fix.
+
+The model of `--reads` changed in `0719b442`. It had demanded that `data` show a resumed job the old bytes of a file that others had also changed, which was the bug. It now demands their version, or a refusal.
+By an independent reading that is as strict, but for one case in which it gives no verdict: others wrote a name of the job's, and either left the like of it there or moved its folder.
+
 ## On the release of 0.1.0
 
 These two runs were of `abba8b6`. Only their results were noted, and not their load.
@@ -11,7 +97,7 @@ These two runs were of `abba8b6`. Only their results were noted, and not their l
 | check | seed | length | result |
 |---|---|---|---|
 | `verify/faults/run` | 7101 | 30 min | held all 23 verdicts |
-| `outside` | 12502 | 484,381 operations | **Broke M6**, once: a reader on a mount got `EIO` after 20 s, around kills of two namenodes. It was not traced |
+| `outside` | 12502 | 484,381 operations | **Broke M6**, once: a reader on a mount got `EIO` after 20 s, around kills of two namenodes. It was not traced. The 20 s fit [lost-writes-fail-readers](../bugs/lost-writes-fail-readers.md) |
 
 ## The last checks before 0.1.0
 
