@@ -3,6 +3,7 @@
 One entry for each decision: the problem, the options with their numbers, the choice, and what went wrong on the way. Each
 says what was measured and what was only reasoned. Figures are of the code at that time: where an entry names no commit,
 `git blame` gives the one that recorded the figure, soon after it was taken. Many were taken on a busy machine, as their entries say.
+The entries on backups, packed rows, catching up by file and direct writes describe code that is in `53304d3` and that [the merge](reunion.md) left out.
 
 | metadata | the question |
 |---|---|
@@ -146,5 +147,8 @@ says what was measured and what was only reasoned. Figures are of the code at th
 | [bugs/](bugs) | For each bug that was found in `e9bd3a6` or in its fixes: how did it show, what was done, and what did that cost? |
 | [cost-of-fixes](cost-of-fixes.md) | What did those fixes cost in all, in speed, formats and availability? |
 | [unreleased-work](unreleased-work.md) | What followed `e9bd3a6` and was set aside, and which of its fixes were carried over? |
+| [reunion](reunion.md) | How did that work and the fixes become one tree, and how fast is it beside both? |
+| merging: [types and store](merge-lower.md), [namenode](merge-namenode.md), [client](merge-client.md), [jobs](merge-jobs.md), [the program](merge-cli.md) | What was taken from which line, and what tests each hazard? |
+| [untidy-input](untidy-input.md) | Which lists, reads and `batch` lines are read as they were meant, and which are refused? |
 | [first-use](first-use.md) | Do our own instructions work, for root and for an ordinary user? |
 | [fair-peers](fair-peers.md) | What is a fair comparison with Spark, MapReduce and HDFS? |
