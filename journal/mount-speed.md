@@ -4,7 +4,7 @@
 
 The everyday mount was slower than GlusterFS with three copies at small reads, random access, trees of small files and SQLite. The aim was twice its speed on each,
 while every `open`, `stat` and listing still sees each acknowledged commit, `close` still commits, and no promise rests on a clock.
-[`compare-mounts`](../verify/peers/README.md#the-mount-beside-glusterfs) runs both and checks their answers. [The result](#the-result) is last.
+[`compare-mounts`](../verify/peers/README.md#the-mount-beside-glusterfs) runs both and checks their answers. Most of this page is about the mount that [the versioned one](versioned-mount.md) replaced. [Today's figures](#the-versioned-mount) are last.
 
 The machine was saturated by other work nearly throughout, so we worked from counts. These are at a fifth of the full size, before (90bbd2f) and after:
 
@@ -112,3 +112,66 @@ with fewer threads and with spinning deserve to be repeated in calm. The code be
 - The fault check ran twice for three minutes, with seed 23, and without `--cache-reads`. The first run broke one promise: 12 of its sleeping clients died of `SIGHUP`. It had been started in the background
   of a shell that then ended, which we take to be the cause. The second, in the foreground, held every promise.
 - [An independent review](reviews/mount-and-integrations.md) read these changes afterwards.
+
+## The versioned mount
+
+Timed at 1f239b60, built with `--profile quick`, on an idle virtual machine with 32 AMD EPYC processors. The build also had the trial switches described below, all off. GlusterFS was Debian's 10.3.
+Each of three rounds ran GlusterFS, the default mount, `run --mount` and `--max-age 1s` in turn, on new servers with three copies. Every answer was checked and right, and no row was shrunk.
+The script was the one with which the mount was designed, and is not in this repository. Its tree has 2,000 files in 150 folders, with a median of 4 KiB, and its large file is 128 MiB of noise.
+A *cold* row begins on a new mount. In the last round of `--max-age` the machine's processors waited 13 s for its host.
+
+| seconds | GlusterFS | default | `--max-age 1s` |
+|---|---|---|---|
+| `tar x` | 13.73, 11.38, 11.14 | 11.28, 11.35, 13.02 | 10.09, 10.53, 11.03 |
+| `tar x` under `run --mount`, with its commit | | 3.67, 3.72, 3.64 | |
+| `find`, cold | 0.42, 0.32, 0.32 | 0.58, 0.50, 0.57 | 0.20, 0.20, 0.23 |
+| `find` with `stat`, cold | 0.41, 0.32, 0.36 | 2.01, 1.82, 2.01 | 0.41, 0.41, 0.58 |
+| that again | 0.33, 0.27, 0.28 | 2.08, 1.69, 1.95 | 0.11, 0.11, 0.12 |
+| `git status` | 0.37, 0.33, 0.30 | 1.00, 0.79, 1.07 | 0.079, 0.083, 0.090 |
+| `rm -r` | 4.41, 3.84, 3.82 | 4.92, 5.20, 5.59 | 3.58, 3.64, 5.98 |
+| copying pandas in, with 8 threads | 2.21, 2.00, 1.90 | 2.04, 2.40, 2.48 | 1.76, 1.77, 3.23 |
+| `import pandas`, cold | 1.82, 1.66, 1.61 | 3.01, 3.40, 3.56 | 1.81, 1.57, 2.28 |
+| that again | 1.35, 1.17, 1.33 | 2.43, 2.64, 2.68 | 1.20, 1.25, 1.38 |
+| writing by 8 KiB | 3.90, 3.18, 3.08 | 0.76, 0.80, 0.83 | 0.86, 0.77, 0.85 |
+| writing by 1 MiB | 0.54, 0.43, 0.46 | 0.29, 0.32, 0.29 | 0.31, 0.28, 0.31 |
+| reading by 1 MiB, cold | 0.37, 0.28, 0.31 | 0.16, 0.15, 0.19 | 0.15, 0.17, 0.18 |
+| reading by 8 KiB, cold | 0.34, 0.29, 0.35 | 0.18, 0.15, 0.16 | 0.16, 0.18, 0.16 |
+| reading by 4 KiB, cold | 0.40, 0.33, 0.34 | 0.19, 0.18, 0.18 | 0.17, 0.18, 0.18 |
+| that again | 0.10, 0.09, 0.09 | 0.09, 0.09, 0.10 | 0.09, 0.09, 0.12 |
+| 5,000 random reads, cold | 1.36, 1.13, 1.28 | 1.72, 1.75, 1.77 | 1.91, 1.75, 1.82 |
+| the same, half of them writes | 2.14, 1.80, 2.11 | 1.17, 1.24, 1.23 | 1.37, 1.25, 1.23 |
+| loading SQLite | 3.57, 3.17, 3.39 | 0.78, 0.89, 0.97 | 0.96, 0.85, 0.82 |
+
+An earlier set, of 9dc59add on another such machine, has no GlusterFS beside it, since we had not installed that. Its first and third rounds waited 14 s each for the host, and it was slower in most rows.
+
+| seconds | default | `--max-age 1s` |
+|---|---|---|
+| `tar x`; under `run --mount` | 18.1, 11.9, 16.4; 3.30, 3.65, 3.75 | 18.2, 9.8, 17.3 |
+| `find` with `stat`, cold | 2.60, 2.06, 1.83 | 0.51, 0.42, 0.67 |
+| `git status` | 1.27, 0.95, 0.96 | 0.094, 0.071, 0.162 |
+| `rm -r` | 6.89, 5.03, 4.99 | 4.35, 3.49, 6.91 |
+| `import pandas`, cold | 3.91, 2.92, 3.33 | 2.80, 1.68, 2.63 |
+| reading by 8 KiB; by 4 KiB | 0.18, 0.13, 0.19; 0.18, 0.15, 0.22 | 0.15, 0.14, 0.20; 0.18, 0.19, 0.24 |
+| random reads; half writes | 2.05, 1.50, 2.29; 1.28, 1.12, 1.54 | 1.85, 1.75, 2.93; 1.18, 1.17, 1.72 |
+| loading SQLite | 1.01, 0.84, 1.29 | 0.78, 0.78, 0.94 |
+
+### Keeping the mount's threads awake
+
+**A wrong guess:** that the mount's own wake-ups were most of a query. A trial build had three switches. With the first, the thread that receives requests polls for 4 ms after each. With the second, one of the runtime's
+threads also yields in a loop, and so polls its queue and sockets. The third cuts the runtime from eight threads to one. Each column adds a switch. They ran in turn, in the rounds above.
+
+| median µs of a call, or seconds of a row | as it is | the receiver polls | the runtime polls too | and has one thread |
+|---|---|---|---|---|
+| `stat` | 691, 565, 579 | 652, 605, 689 | 539, 468, 570 | 419, 492, 512 |
+| looking up a missing name: one query | 520, 481, 460 | 482, 453, 532 | 422, 408, 489 | 352, 417, 426 |
+| `open` to read | 1,267, 1,118, 984 | 1,158, 960, 1,164 | 931, 888, 1,159 | 852, 901, 886 |
+| `close` after that: no query | 134, 149, 119 | 101, 90, 110 | 45, 56, 58 | 35, 49, 42 |
+| `open` to create | 2,483, 2,097, 2,024 | 1,853, 2,115, 2,202 | 2,076, 1,808, 1,914 | 1,885, 1,963, 1,724 |
+| writing 4 KiB, and `close` | 4,005, 2,955, 3,213 | 3,279, 3,053, 3,765 | 3,207, 2,945, 6,326 | 2,719, 2,886, 2,643 |
+| `unlink` | 2,198, 1,874, 1,957 | 1,920, 1,614, 2,156 | 1,738, 1,538, 2,084 | 1,646, 1,764, 1,712 |
+| `tar x` under `run --mount` | 3.98, 3.64, 3.70 | 3.70, 3.43, 3.59 | 2.74, 3.20, 3.19 | 2.20, 2.30, 4.50 |
+| random reads | 1.92, 1.72, 1.87 | 1.74, 1.95, 1.99 | 1.69, 1.69, 1.88 | 1.12, 1.27, 2.00 |
+| writing by 1 MiB | 0.36, 0.34, 0.33 | 0.35, 0.31, 0.36 | 0.32, 0.33, 0.35 | 0.48, 0.52, 0.52 |
+
+None was kept. Polling takes two cores, gains about a tenth, and brings no row to its aim. With one thread, large writes take half as long again. With all three a query still takes 400 µs, so most of it is spent outside the mount.
+The disk is not the cause either: writing and syncing 4 KiB took 0.15 to 0.2 ms.
