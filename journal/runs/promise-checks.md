@@ -34,6 +34,7 @@ The recorders had builds of the `quick` profile, and the simulator a debug build
 | `ea4d6986` | the same, with a first mend of the test | 400 from 13230000 | | 73–86 | **That seed failed** in another way (5) |
 | `ea4d6986` | the same, with the second mend | 13230083 | | 39 | held |
 | `89879009` | `verify/faults/run`, as in CI | 1 | 0.7 min, 12 faults | 58–72 | held |
+| `89879009` | `outside`, after the fix of (2) | 12502 | 611 s, 194 faults, 168,727 operations | 35–96 | held. Three reads that overlapped a write were only counted: each had the new bytes and the old length |
 | `67802ca9` | the simulator, with that mend | 600 from 13240000; with jobs, 400 from 13250000; with `--reads`, 400 from 13230000 | | 37–47 | held |
 
 1. Four users were said to own 1 to 22 more files than a listing of `/` showed. That listing leaves out `/.pactfs`, where jobs' folders count for their users. With both listed, the figures are equal.
