@@ -29,14 +29,14 @@ mod tests {
         extern "C" fn destructor() {
             std::process::abort()
         }
-        if std::env::var_os("PACTFS_TEST_EXIT").is_some() {
+        if std::env::var_os("IS_EXITING_TEST").is_some() {
             // SAFETY: the handler lasts as long as the process.
             unsafe { libc::atexit(destructor) };
             skip_destructors();
             std::process::exit(7);
         }
         let mut again = std::process::Command::new(std::env::current_exe().unwrap());
-        let done = again.arg("an_exit_keeps_its_status").env("PACTFS_TEST_EXIT", "").output().unwrap();
+        let done = again.arg("an_exit_keeps_its_status").env("IS_EXITING_TEST", "").output().unwrap();
         assert_eq!(done.status.code(), Some(7));
     }
 }
