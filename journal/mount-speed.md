@@ -175,3 +175,46 @@ threads also yields in a loop, and so polls its queue and sockets. The third cut
 
 None was kept. Polling takes two cores, gains about a tenth, and brings no row to its aim. With one thread, large writes take half as long again. With all three a query still takes 400 µs, so most of it is spent outside the mount.
 The disk is not the cause either: writing and syncing 4 KiB took 0.15 to 0.2 ms.
+
+### What a call costs
+
+Counted at 9dc59add over 300 calls or files, as voluntary context switches in `/proc`, segments that the mount sent, and the log's position. Background work is included.
+
+| for each file, by default | requests from the kernel | messages sent | batches committed | wake-ups: mount | coordinator | other namenodes and arbiter | datanodes |
+|---|---|---|---|---|---|---|---|
+| `stat` | 2 | 1 | 0 | 7 | 6 | 1 | 0 |
+| `open` to create | 3 | 2 | 1 | 12 | 27 | 25 | 0 |
+| writing 4 KiB, and `close` | 5 | 5.8 | 1.8 | 20 | 34 | 39 | 28 |
+| `tar x` | 7.7 | 8.4 | 3.1 | 31 | 65 | 73 | 29 |
+| `rm -r` | 3.1 | 2.1 | 1.1 | 11 | 27 | 26 | 2 |
+
+`--max-age` spares `tar x` and `rm -r` one query for each file, and nothing else. So these are the causes of the misses. The shares of time are reasoned from the calls' times above, and the requests of the import and of `run --mount` from the code.
+
+| row | where the time goes | what we would try |
+|---|---|---|
+| `find` with `stat`, `git status` | One query for each entry. It takes 460 µs, of which the trip through the kernel is about 100. GlusterFS spends 170 µs on an entry. | Confirm the reign on the thread that took the query. Today it crosses to the replica's runtime and back. |
+| the same with `--max-age`, cold | Half is listing the folders. The other half is a `LOOKUP` for each file, which the mount answers from memory in about 100 µs. | `READDIRPLUS`. The row would still stop at about 1.8. |
+| `rm -r` | A commit of 1.4 ms for each file, and by default a query before it. The sync is 0.2 ms of that. | Fewer hand-offs in a lone commit, which wakes threads over 40 times in the namenodes. |
+| `tar x` | Two commits of 1.4 ms, and 1.5 ms for a ticket and three synced copies between them. The contract promises both commits. | That too, and fetching the ticket before `close`. |
+| `import pandas` | By default a query for each lookup, and for each `fstat` made over 1 ms after it. Either way each file takes a query to open, one to locate it, and a fetch. | Locate a small file in the step that opens it. |
+| random reads | A miss is a trip to a datanode for 32 KiB, of about 350 µs. The client's cache holds half of this file. | Fewer hand-offs in a fetch. |
+| `tar x` under `run --mount` | 1.7 ms for each file. Creating it and closing it each wait for the coordinator, and each of its seven or so requests from the kernel changes threads. | Defer both steps, as the client does in [a folder that its transaction has made](../crates/access/client/src/txn/new_folders.rs). |
+
+### Three more trials
+
+These ran alternately with the unchanged mount, from one build on ceaec0a6, on a third such machine. The first two were on together, but `tar` reads nothing and the random reads take no lease.
+
+| | before | after | |
+|---|---|---|---|
+| short reads that continue no stream are not widened: random reads, s | 1.68, 1.92, 1.82 | 1.23, 1.17, 1.31 | **kept** |
+| the same, half of them writes | 1.15, 1.26, 1.30 | 1.08, 1.09, 1.01 | |
+| leases are returned every 20 ms, not 4: `tar x`, s | 11.0, 11.8, 12.0 | 11.7, 11.9, 11.6 | no gain |
+| every runtime of every server has one thread: `stat`, µs | 557, 637, 574 | 591, 566, 566 | no gain |
+| the same: `unlink` | 1,805, 1,962, 1,784 | 1,820, 1,870, 1,769 | |
+
+The versioned mount had lost [an earlier gain](#what-was-removed): it widened every read to 32 KiB, which is too long for the client's cache. 300 random reads of a hot 32 MiB file now send 3 to 6 messages, and not 300.
+The manual's figure for that row divides GlusterFS's 1.28 s, from the earlier machine, by 1.23. Other rows did not move: reading by 4 KiB took 0.16, 0.18, 0.16 s before and 0.17, 0.14, 0.19 after,
+SQLite 0.81, 0.91, 0.87 and 0.90, 0.83, 0.83, and the import 3.35, 3.14, 2.97 and 2.99, 3.02, 3.37. A transaction's mount and a job's `data` read as they did.
+The mount's tests and a minute of `verify/mount-model` passed. So did a throwaway check of random reads against a model, while two mounts overwrote, cut, punched and cloned into the file. The cache served most reads in 49 of its 231 passes.
+
+Returning leases is the third batch of each file in `tar x`, but no call waits for it. And the servers' idle threads are not the cost: the hand-offs that a call waits for are between runtimes and between processes.

@@ -29,6 +29,8 @@ pub const KERNEL_AHEAD_BYTES: u32 = 64 << 10;
 const STREAMS_MAX: usize = 8;
 /// The kernel's requests overtake each other, so a read within this many of its own lengths continues a stream.
 const DISORDER_READS_MAX: u64 = 4;
+/// The longest read that the client caches. A whole unit is too long for that.
+const STRAY_BYTES_MAX: u64 = 16 << 10;
 
 /// Bytes that do not change.
 pub trait ReadSource: Send + Sync + 'static {
@@ -62,6 +64,10 @@ struct SequentialRun {
 }
 
 impl SequentialRun {
+    fn is_continued_by(self, range: &Range<u64>) -> bool {
+        range.start.abs_diff(self.end) <= DISORDER_READS_MAX * (range.end - range.start)
+    }
+
     fn ahead_bytes(self) -> u64 {
         (self.bytes.saturating_sub(STREAM_BYTES_MIN) / READ_PER_AHEAD).min(AHEAD_BYTES_MAX)
     }
@@ -118,10 +124,20 @@ impl ReadAhead {
         }
     }
 
+    /// Notes a read if it is short and continues no stream. It is then the caller's to fetch, just as it is.
+    pub fn note_if_stray(&mut self, range: &Range<u64>) -> bool {
+        let is_stray = range.end - range.start <= STRAY_BYTES_MAX
+            && !self.streams.iter().any(|stream| stream.is_continued_by(range));
+        if is_stray {
+            self.follow(range);
+        }
+        is_stray
+    }
+
     /// Adds a read to the stream that it continues, or begins one.
     fn follow(&mut self, range: &Range<u64>) -> SequentialRun {
         let bytes = range.end - range.start;
-        let is_continued = |stream: &SequentialRun| range.start.abs_diff(stream.end) <= DISORDER_READS_MAX * bytes;
+        let is_continued = |stream: &SequentialRun| stream.is_continued_by(range);
         let earlier = self.streams.iter().position(is_continued).map(|place| self.streams.remove(place));
         let SequentialRun { bytes: before, end } = earlier.unwrap_or(SequentialRun { bytes: 0, end: 0 });
         self.streams.truncate(STREAMS_MAX - 1);
@@ -197,6 +213,15 @@ mod tests {
 
     fn run(range: Range<u64>, step: u64) -> impl Iterator<Item = Range<u64>> {
         range.step_by(step as usize).map(move |start| start..start + step)
+    }
+
+    #[test]
+    fn only_a_short_read_that_continues_no_stream_is_stray() {
+        let mut read_ahead = ReadAhead::default();
+        assert!(read_ahead.note_if_stray(&(0..4096)));
+        assert!(!read_ahead.note_if_stray(&(4096..8192)));
+        assert!(read_ahead.note_if_stray(&(SIZE - 4096..SIZE)));
+        assert!(!read_ahead.note_if_stray(&(1 << 20..(1 << 20) + UNIT_BYTES)));
     }
 
     #[tokio::test]

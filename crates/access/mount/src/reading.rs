@@ -88,12 +88,16 @@ impl Tree {
             if !std::ptr::eq(read.as_ptr(), &*base) {
                 (*read, *read_ahead) = (Arc::downgrade(&base), ReadAhead::default());
             }
-            read_ahead.read(&base, range.clone(), &self.read_ahead_budget)
+            // A transaction reads by held paths, which the client does not cache.
+            let is_stray = !self.is_transaction && read_ahead.note_if_stray(&range);
+            (!is_stray).then(|| read_ahead.read(&base, range.clone(), &self.read_ahead_budget))
         };
-        if let Ok(parts) = fetched.await {
+        if let Some(fetched) = fetched
+            && let Ok(parts) = fetched.await
+        {
             return Ok(parts);
         }
-        // It may have been fetched ahead long ago, during an outage that is over.
+        // A piece that failed may have been fetched long ago, during an outage that is over.
         let error = match base.read(range.clone()).await {
             Ok(data) => return Ok(vec![data]),
             Err(error) => error,
