@@ -64,9 +64,9 @@ fn a_reader_keeps_its_version_whatever_commands_do() {
 #[test]
 fn no_open_lacks_a_commands_append_beside_a_stat_and_the_removal_of_a_link() {
     let program = r#"
-        for size in range(1, 61):
+        for size in range(1, 201):
             os.link("f", "link")
-            os.unlink("link")
+            subprocess.run(["rm", "link"], check=True)
             (looker := threading.Thread(target=os.stat, args=["f"])).start()
             command("write --append /f", b"x")
             assert len(open("f").read()) == size
@@ -94,6 +94,19 @@ fn a_busy_mapping_undoes_no_write_to_its_page() {
         assert os.wait()[1] == os.wait()[1] == 0"#;
     let Some(said) = said_by(&[("/f", &[b'.'; 4096])], program, "pactfs cat /f") else { return };
     assert_eq!(said[..500], "x".repeat(500));
+}
+
+#[test]
+fn a_store_that_puts_back_what_a_write_has_replaced_is_kept() {
+    let program = r#"
+        pages = mmap.mmap(file := os.open("f", os.O_RDWR), 0)
+        for offset, length in (4096, 4096), (4100, 1):
+            old = pages[offset]
+            os.pwrite(file, bytes([old + 1]) * length, offset)
+            pages[offset] = old
+        pages.flush()"#;
+    let Some(said) = said_by(&[("/f", &[b'.'; 8192])], program, "pactfs cat /f") else { return };
+    assert_eq!(said, ".".repeat(4097) + &"/".repeat(4095));
 }
 
 #[test]

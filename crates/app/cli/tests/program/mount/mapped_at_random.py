@@ -1,7 +1,8 @@
 """Several processes on each mount store, write and read at random in the same few pages, and check a plain model.
 
-Each takes a lock on the file through its own mount, so that there is one right answer. Nobody calls `fstat`, and the
-bytes are drawn from two letters, so most stores put back something that another has overwritten, or change nothing. No call may fail.
+So that there is one right answer, each takes a lock on the file through its own mount. If all share one mount, each locks only
+a slot of four bytes, on the local machine. Nobody calls `fstat`, and the bytes are drawn from two letters, so most stores put back
+something that another has overwritten, or change nothing. No call may fail.
 Usage: mapped_at_random.py CALLS MOUNT...
 """
 
@@ -11,6 +12,7 @@ import mmap
 import os
 import random
 import sys
+import tempfile
 import traceback
 
 CALLS, MOUNTS = int(sys.argv[1]), sys.argv[2:]
@@ -51,6 +53,7 @@ def call(draw, mapped, model, place):
         with open(mapped.path, "ab", 0) as file:
             file.write(data)
         model[size : size + SLOT] = data
+        at = max(at, FIRST_SIZE)  # The first end is another slot, which we have not locked.
     elif (choice := draw.random()) < 0.45:
         mapped.store(at, data)
         model[at : at + SLOT] = data
@@ -66,15 +69,22 @@ def call(draw, mapped, model, place):
     assert read == model[at : at + SLOT], f"{mapped.path} holds {read} at {at}, not {model[at : at + SLOT]}"
 
 
+def lock(file: int, slot: int, how: int) -> None:
+    if len(set(MOUNTS)) == 1:
+        fcntl.lockf(slots, how, 1, slot)
+    else:
+        fcntl.flock(file, how)
+
+
 def work(mount):
     draw, mapped = random.Random(), [Mapped(f"{mount}/f{number}") for number in range(FILES)]
     names = [f"{mount}/{os.getpid()}{ending}" for ending in "ab"]
     os.mkdir(names[0])
     for _ in range(CALLS):
         number, slot = draw.randrange(FILES), draw.randrange(len(PLACES))
-        fcntl.flock(mapped[number].file, fcntl.LOCK_EX)
+        lock(mapped[number].file, number * len(PLACES) + slot, fcntl.LOCK_EX)
         call(draw, mapped[number], models[number], PLACES[slot])
-        fcntl.flock(mapped[number].file, fcntl.LOCK_UN)
+        lock(mapped[number].file, number * len(PLACES) + slot, fcntl.LOCK_UN)
         if (choice := draw.random()) < 0.1:
             # A folder's rename stops all that uses a name on its mount.
             os.rename(*names)
@@ -86,7 +96,7 @@ def work(mount):
             os.posix_fadvise(mapped[number].file, 0, 0, os.POSIX_FADV_DONTNEED)
 
 
-models = [mmap.mmap(-1, 3 * PAGE) for _ in range(FILES)]
+slots, models = tempfile.TemporaryFile(), [mmap.mmap(-1, 3 * PAGE) for _ in range(FILES)]
 for number, model in enumerate(models):
     model[:FIRST_SIZE] = b"A" * FIRST_SIZE
     with open(f"{MOUNTS[0]}/f{number}", "wb") as file:

@@ -62,6 +62,25 @@ fn a_store_to_a_version_that_another_has_replaced_is_refused_unless_a_lock_was_t
     cluster.sh(&python(&cluster, &format!("{HELPERS}{program}")));
 }
 
+/// The first lock brings an older node up to the same version, and the next open gives that one the lease.
+#[test]
+fn a_store_under_a_lock_does_not_wait_for_an_idle_descriptor_of_the_same_version() {
+    let Some(cluster) = cluster(&["python3"]) else { return };
+    let _mounted = [Mounted::new(&cluster, "here"), Mounted::new(&cluster, "there")];
+    cluster.put("/f", b"AAAA");
+    let program = r#"
+        older = os.open("here/f", os.O_RDWR)
+        overwrite("f", 0, b"B")
+        pages = mmap.mmap(newer := os.open("here/f", os.O_RDWR), 4)
+        fcntl.flock(older, fcntl.LOCK_EX)
+        fcntl.flock(older, fcntl.LOCK_UN)
+        idle = os.open("here/f", os.O_RDWR)
+        fcntl.flock(newer, fcntl.LOCK_EX)
+        pages[1:2] = b"C"
+        print(attempt(pages.flush), attempt(os.pwrite, idle, b"!", 2), open("here/f").read(), open("there/f").read())"#;
+    assert_eq!(cluster.sh(&python(&cluster, &format!("{HELPERS}{program}"))), "None ESTALE BCAA BCAA\n");
+}
+
 /// The other waits until the mapping has been idle for long enough, so the cases run side by side.
 #[test]
 fn a_store_that_was_not_synced_comes_before_anothers_later_write() {
@@ -73,11 +92,11 @@ fn a_store_that_was_not_synced_comes_before_anothers_later_write() {
             file, pages = mapped(name, b"AAAA")
             pages[:] = stored
             overwrite(name, 0, written)
-            pages.flush()
+            pages.flush() if name < len(cases) else os.close(os.dup(file.fileno()))
             return open(f"there/{name}").read()
         cases = [(b"ACAC", b"BBBB"), (b"AAAA", b"B"), (b"AACC", b"BB"), (b"CCCC", b"BB"), (b"CCCC", b"BABA")]
-        print(*concurrent.futures.ThreadPoolExecutor(5).map(case, range(5), *zip(*cases)))"#;
-    assert_eq!(cluster.sh(&python(&cluster, &format!("{HELPERS}{program}"))), "BBBB BAAA BBCC BBCC BABA\n");
+        print(*concurrent.futures.ThreadPoolExecutor(10).map(case, range(10), *zip(*cases * 2)), end=" ")"#;
+    assert_eq!(cluster.sh(&python(&cluster, &format!("{HELPERS}{program}"))), "BBBB BAAA BBCC BBCC BABA ".repeat(2));
 }
 
 #[test]
@@ -94,36 +113,38 @@ fn a_second_writer_in_place_is_busy_for_as_long_as_the_first_goes_on() {
     assert_eq!(cluster.sh(&python(&cluster, &format!("{HELPERS}{program}"))), "EBUSY EBUSY\nFirst,more\n");
 }
 
-/// Each mount commits to the file that the other has stored to, while renames and the removal of a link queue up behind that.
+/// Each mount commits to a file that the other has stored to, while renames and the removal of a link queue up behind that.
+/// A round lasts until a mapping has been idle for long enough, so several pairs of files run side by side.
 #[test]
 fn two_mounts_that_rename_and_remove_do_not_wait_for_each_others_leases() {
     let Some(cluster) = cluster(&["python3"]) else { return };
-    let _mounted = ["here", "there"].map(|name| Mounted::with_flags(&cluster, name, &["--timeout", "100s"]));
-    cluster.sh("printf AAAA | tee here/here >here/there; mkdir -p here/here.d/0 here/there.d/0");
+    let _mounted = [Mounted::new(&cluster, "here"), Mounted::new(&cluster, "there")];
+    cluster.sh("printf AAAA | tee here/{here,there}{0..7} > /dev/null; mkdir -p here/{here,there}.d/0");
     let program = r#"
         import concurrent.futures
-        def work(own, other):
+        def work(own, other, pair):
             for count in range(2):
-                os.link(f"{own}/{own}", f"{own}/{own}.link")
-                with open(f"{own}/{own}", "r+b", 0) as file, open(f"{own}/{other}", "ab", 0) as theirs:
+                os.link(mine := f"{own}/{own}{pair}", f"{mine}.link")
+                with open(mine, "r+b", 0) as file, open(f"{own}/{other}{pair}", "ab", 0) as theirs:
                     with mmap.mmap(file.fileno(), 4) as pages:
                         pages[:] = b"%4d" % count
-                        together.wait()
+                        together[pair].wait()
                         theirs.write(b"B")
-                        removal = pool.submit(os.unlink, f"{own}/{own}.link")
+                        removal = pool.submit(os.unlink, f"{mine}.link")
                         os.fsync(theirs.fileno())
                         removal.result()
-                together.wait()
+                together[pair].wait()
+                assert open(f"{other}/{own}{pair}").read() == "%4d" % count + "B" * (count + 1)
+                together[pair].wait()
         def rename(own):
             count = 0
             while not all(worker.done() for worker in workers):
                 os.rename(f"{own}/{own}.d/{count}", f"{own}/{own}.d/{(count := count + 1)}")
-        together, pool = threading.Barrier(2, timeout=100), concurrent.futures.ThreadPoolExecutor(6)
-        workers = [pool.submit(work, "here", "there"), pool.submit(work, "there", "here")]
+        together, pool = [threading.Barrier(2, timeout=100) for _ in range(8)], concurrent.futures.ThreadPoolExecutor(34)
+        workers = [pool.submit(work, *sides, pair) for pair in range(8) for sides in (("here", "there"), ("there", "here"))]
         for thread in workers + [pool.submit(rename, own) for own in ("here", "there")]:
-            thread.result()
-        print(open("here/there").read(), open("there/here").read())"#;
-    assert_eq!(cluster.sh(&python(&cluster, program)), "   1BB    1BB\n");
+            thread.result()"#;
+    cluster.sh(&python(&cluster, program));
 }
 
 /// Each read waits for its datanodes while the mapped file is opened and asked for its stat. Just before, this mount has changed it.
@@ -310,6 +331,32 @@ fn what_is_read_into_a_mapping_outlasts_another_mapping_and_a_truncation() {
     cluster.sh(&python(&cluster, &format!("{HELPERS}{program}")));
 }
 
+/// The other's truncation waits until the mapping has been idle for long enough, and so comes before the read's stores.
+#[test]
+fn what_is_read_into_a_mapping_is_refused_aloud_if_another_mount_has_truncated_the_file_meanwhile() {
+    let Some(cluster) = cluster(&["python3"]) else { return };
+    let _mounted = ["here", "there"].map(|name| Mounted::with_flags(&cluster, name, &["--timeout", "300s"]));
+    cluster.put("/source", b"DATA");
+    let program = r#"
+        import json
+        nodes = json.loads(subprocess.check_output("pactfs cluster ps --dir cluster --json".split()))
+        datanodes = [node["pid"] for node in nodes if node["role"] == "datanode"]
+        source, (copy, pages) = open("here/source", "rb", 0), mapped("copy", b"........")
+        reader = threading.Thread(target=source.readinto, args=[memoryview(pages)[1:5]])
+        try:
+            [freeze(datanode) for datanode in datanodes]
+            reader.start()
+            while open(f"/proc/self/task/{reader.native_id}/syscall").read().split()[1:2] != [hex(source.fileno())]:
+                time.sleep(0.01)
+            os.truncate("there/copy", 9)
+        finally:
+            [os.kill(datanode, signal.SIGCONT) for datanode in datanodes]
+        reader.join()
+        print(attempt(pages.flush))"#;
+    assert_eq!(cluster.sh(&python(&cluster, &format!("{HELPERS}{program}"))), "ESTALE\n");
+    assert_eq!(cluster.cat("/copy"), b"........\0");
+}
+
 /// Each call makes several requests, and begins and ends within a page.
 #[test]
 fn what_is_read_into_a_mapping_outlasts_others_who_keep_mapping_the_file() {
@@ -402,6 +449,14 @@ fn random_stores_and_writes_on_three_mounts_agree_with_a_model() {
     let _mounted = ["a", "b", "c"].map(|name| Mounted::new(&cluster, name));
     std::fs::write(cluster.scratch().join("program.py"), include_str!("mapped_at_random.py")).unwrap();
     cluster.sh("python3 program.py 60 a b c");
+}
+
+#[test]
+fn so_do_those_of_one_mount_that_come_at_the_same_time() {
+    let Some(cluster) = cluster(&["python3"]) else { return };
+    let _mounted = Mounted::new(&cluster, "a");
+    std::fs::write(cluster.scratch().join("program.py"), include_str!("mapped_at_random.py")).unwrap();
+    cluster.sh("python3 program.py 60 a a a");
 }
 
 /// The holder is frozen, so only the lease's row can tell the new coordinator of it.

@@ -92,10 +92,12 @@ fn a_call_that_ends_with_no_request_leaves_no_old_folder_for_the_next() {
                 os.symlink("old", f"there/{top}/0/in/link")
                 outer, inner = (os.open(f"here/{top}/{path}", os.O_RDONLY) for path in ("0", "0/in"))
                 os.rename(f"there/{top}/0", f"there/{top}/1")
-                attempt(call)
+                found = attempt(call)
                 os.rename(f"there/{top}/1", f"there/{top}/2")
                 os.rename(f"there/{top}/2/in/old", f"there/{top}/2/in/new")
-                assert attempt(lambda: os.stat(name, dir_fd=inner)) == "ESTALE", (way, name)"#;
+                assert attempt(lambda: os.stat(name, dir_fd=inner)) == "ESTALE", (way, name)
+                if way == "path" and found != "ESTALE":
+                    assert attempt(lambda: os.stat(name, dir_fd=found)) == "ESTALE", name"#;
     cluster.sh(&python(&cluster, program));
 }
 

@@ -220,3 +220,13 @@ fn rights_are_checked_only_when_a_file_is_opened() {
         exec 3< mount/shared 4>> mount/shared; pactfs chmod 600 /shared; printf new >&4; test $(cat <&3) = oldnew");
     assert_eq!(cluster.cat("/shared"), b"oldnew");
 }
+
+#[test]
+fn a_writer_whose_file_is_put_in_place_by_a_link_outlasts_many_other_links() {
+    let Some(cluster) = cluster(&[]) else { return };
+    let _mounted = Mounted::new(&cluster, "mount");
+    cluster.sh("exec 3> mount/draft; ln mount/draft mount/final; rm mount/draft
+        for count in $(seq 10); do ln mount/final mount/$count; test -e mount/$count; pactfs rm /$count; done
+        printf kept >&3");
+    assert_eq!(cluster.cat("/final"), b"kept");
+}
