@@ -87,6 +87,8 @@ Some tests kept their names, and changed what they expect:
 - `a_lost_write_stops_the_commit_even_if_the_command_ignores_it` loses its write to the transaction's limit, since a rename no longer loses one.
 - `what_is_read_into_a_mapping_outlasts_an_open_a_stat_and_earlier_changes` reads a new source each time. It had dropped one source's pages by `fadvise`, and in one run of eight they stayed, so that its read did not wait.
 
+[An independent review](reviews/changed-tests.md#the-versioned-mount-and-pythons-lost-files) lists the changes that are missing here, and what it restored.
+
 Three reproductions of bugs that had been mended assert that an open file follows rewrites.
 
 | reproduction | its replacement |
@@ -124,3 +126,7 @@ An independent tester found these.
 
 One failure of `an_outage_costs_a_writer_nothing_and_its_readers_only_that_time` on a busy machine was a real bug. To settle a commit in doubt the mount aborted it, and took an abort that got no answer for a transaction that had been forgotten.
 It then gave up writes that it could have kept, and said so. It now asks for the outcome first.
+
+One failure of `random_stores_and_writes_on_three_mounts_agree_with_a_model` was a real bug too: under a lock, `msync` took 60 s and gave `EBUSY`, and the store was given up. A lock can bring an older node up to the version
+that a newer one has, which retires the newer. Its stores then waited for the other's lease, as an older node's appends must, while that lease was kept for those very stores.
+They now wait only for a node that has writes of its own. The steps of `a_store_under_a_lock_does_not_wait_for_an_idle_descriptor_of_the_same_version` gave that `EBUSY` on the program from before.

@@ -60,18 +60,26 @@ impl Tree {
     }
 
     /// Our own lease does not hold back an older node's appends, which would cost a newer one its writes in place.
+    ///
+    /// An older node's stores keep the lease from being given up. So they wait only for a sibling that has something to lose.
     fn must_wait_for_sibling(&self, node: &Node) -> bool {
-        let is_older = {
+        let (is_older, has_stores) = {
             let state = node.state.lock();
-            state.is_retired && !state.is_secured && !state.is_private
+            (state.is_retired && !state.is_secured && !state.is_private, state.has_writes_in_place())
         };
-        let is_secured = |other: &Arc<Node>| other.number != node.number && other.state.lock().is_secured;
-        let must_wait = is_older && self.versions_of(node).iter().any(is_secured);
-        if must_wait && !self.is_transaction {
+        let stays_secured = |other: &Arc<Node>| {
+            let state = &mut *other.state.lock();
+            state.is_secured &= !has_stores || state.is_dirty();
+            state.is_secured
+        };
+        let must_wait = is_older
+            && !self.is_transaction
+            && self.versions_of(node).iter().filter(|other| other.number != node.number).any(stays_secured);
+        if must_wait {
             node.shared.tenure.lock().iter_mut().for_each(|tenure| tenure.is_recalled = true);
             self.lease_news.notify_one();
         }
-        must_wait && !self.is_transaction
+        must_wait
     }
 
     async fn commit_layer(self: &Arc<Self>, node: &Node, layer: &Layer) -> Result<()> {
