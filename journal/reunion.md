@@ -105,6 +105,42 @@ load of 35 to 50 on 32 cores, so the times are no benchmarks.
 
 The 13 reproductions that use Python first ran before the wheel was built, and could not import it. Their results are those of a second run, with fsspec 2027.1.0.
 
+## The same checks with the new mount, witnesses and staleness
+
+An independent checker ran these once each, on a `quick` build and a wheel of `b52bbdbe`, at a load of 65 to 95 on 32 cores.
+
+| check | result |
+|---|---|
+| `released-folders` | passed; every byte and 166 facts that 0.1.0 had stored outlived a clean stop and a crash |
+| `operations` | passed; 100,000 files came back unchanged |
+| `failover` | passed; the longest stall was 0.65 s, with the coordinator paused |
+| `jobs`, `pipelines`, `reclaim`, `tools`, `transactions` | passed |
+| `storm` | passed; 6,000 commits across a failover took 1.44 s |
+| the 29 reproductions of bugs in the merge, inputs, jobs, the cluster and the mount | all are gone |
+| `mount-triggers`, 20 races of 4 s on two mounts | 18 were right. The others are [known](../docs/known-issues.md#the-mount): `O_DIRECT` into a mapping beside a truncation lost 1,015 pages of 36,864, and a position after an append was wrong. |
+| the 162 earlier reproductions | 153 exit 0, and the other nine follow |
+
+Six assert behaviour that has been withdrawn.
+
+| reproduction | exit | the rule now | its replacement |
+|---|---|---|---|
+| `open-file-stays-stale` | 1 | An open reader [keeps its version](versioned-mount.md#the-rules), and follows only appends. | `a_change_that_keeps_size_and_time_is_seen_by_the_next_open_and_by_no_earlier_one`, `a_reader_sees_one_version_of_a_file_that_another_mount_keeps_rewriting` |
+| `mapping-stays-stale` | 1 | The same. Its two cases on one mount pass. | `mappings_and_sendfile_share_their_mounts_writes_and_follow_only_appends_of_others` |
+| `open-file-loses-its-name` | 2 | Where a mount appends too, its readers see others' appends only on reopening. Its control does that. | `readers_follow_and_appenders_go_on_whatever_becomes_of_other_names` |
+| `pyarrow-publishes-half-a-file` | 1 | Outside a transaction, [a `close` by Arrow's destructors saves](python-without-guesses.md#tests-of-withdrawn-behaviour). | `test_a_destructor_of_pyarrows_publishes_nothing_of_a_transaction_that_fails`, and the two tests of an `ExitStack` in `test_whole_files.py` |
+| `fsspec-commit-publishes-half-a-file` | 2 | A commit refuses a file that is open, and its control leaves one. | `test_a_commit_refuses_an_open_file_whatever_holds_it`, `test_a_commit_refuses_a_file_that_was_abandoned` |
+| `python-run-commits-without-a-file` | 2 | The same. | `test_run_never_commits_without_a_file_that_was_lost_in_silence`, `test_so_does_transact_under_run` |
+
+Three can no longer set up their case. A copy of each, with one change to its setup and none to its verdict, exits 0.
+
+| reproduction | exit | why | the copy's change | ordinary test |
+|---|---|---|---|---|
+| `one-user-fills-a-nodes-memory` | 2 | It offers 0.1.0's name of the protocol, which is no longer spoken. | It offers `pactfs-format/2`. | `a_users_connections_share_a_bound_on_memory` |
+| `printed-worker-command-gives-away-its-key` | 2 | Its users write in `/`, which `init` [now closes](top-folder.md). | `PACTFS_OPEN_TOP_FOLDER=true` | `the_printed_command_of_a_worker_has_accounts` |
+| `restored-namenodes-swap-in-anothers-bytes` | stopped after 600 s | After its restore, [commits wait](witnesses.md) until the rollback is accepted. | `admin accept-rollback --yes` follows the restore. | `no_block_id_is_used_again_after_the_namenodes_are_restored` |
+
+The checker's run of the mount's own tests found [one deadlock](versioned-mount.md#what-the-tests-found), which was mended after these checks.
+
 ## Installing outside the checkout
 
 From a clone of `9ac2a94c`, `scripts/package` took 12 minutes under that load. About 8 of those were the last step of the release build, on one core.

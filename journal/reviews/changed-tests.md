@@ -106,3 +106,59 @@ The new one is as strict: it demands the same missing, unlisted and corrupt copi
 
 `a_worker_that_was_wrongly_said_to_have_ended_has_its_long_lease_again` failed on seed 0 once other changes had shifted the simulator's draws. An independent reader finds the old test wrong: its pause of 25 s is 31.25 s on a scheduler whose clock is fast, and after 30 s a silent worker is rightly given up.
 The pause is now 23 s, and as strict on its four seeds. In the author's runs with the worker's lease cut to 20 s, the lease ended the attempt on all four, against three before. On a coordinator with a slow clock, other draws might let it miss that.
+
+## The versioned mount, and Python's lost files
+
+An independent reader, who wrote none of them, read every changed line of the mount's program tests from `abba8b6` to `b52bbdbe`, and of the other changes below, against [the new rules](../versioned-mount.md).
+**Six tests and the second judge had lost more than the rules withdraw, and are restored.** The restorations are this reader's, and have had no second one.
+
+| test | what was lost | now |
+|---|---|---|
+| `mapped_at_random.py` | It locks a whole file through the mount, so no two calls on a file overlap. One mount's programs may still overlap. | `so_do_those_of_one_mount_that_come_at_the_same_time` runs nine processes under the old local locks on slots. Its first run failed, at the one place where the old program read a slot that it had not locked: the end before its first append. It now reads that append there. |
+| `two_mounts_that_rename_and_remove_…` | Its two forebears raced 25 times under the default timeout. It raced twice, under 100 s. | Eight pairs race twice each, with both renames and removals, under the default timeout. Every round's bytes are checked. |
+| `a_store_that_was_not_synced_…` | The half that ends in `close`. | Both halves run. The other mount's timeout stays at 300 s, since it now waits for an idle holder. |
+| `what_is_read_into_a_mapping_outlasts_another_mapping_…` | The truncation from another mount had no replacement. | `what_is_read_into_a_mapping_is_refused_aloud_…` demands `ESTALE`, and the other's file. |
+| `a_busy_mapping_undoes_no_commands_write_…` | Its second half needed no command. | `a_store_that_puts_back_what_a_write_has_replaced_is_kept` |
+| `an_open_file_that_is_put_in_place_by_a_link_keeps_that_name` | It went with its code, but a user can see what it tested. | `a_writer_whose_file_is_put_in_place_by_a_link_outlasts_many_other_links` |
+| the second judge's M5 and M3 (`6c82f693`) | Following was demanded only if no fault had come since 6.5 s before the reader's `open`. In two records that left 1 of 351 and 50 of 652 reads that had an append to follow. M3 judged 1 read where it had judged 19. | Only a fault at the read, or in the 1.2 s before it, excuses it: 83 and 184 are judged. M3 judges as many as it did. Near a fault it still demands less than it did, since a cached read asks nobody. |
+| its allowance for a write under way (`f8ac8f9c`) | Any answer passed. | It must be one version's bytes, but for one stretch of the other's, as all four such reads in three records are. The record has only a CRC, so 13 of 2,000 wrong pages passed in a trial, and a sound read with more cuts would fail. |
+
+Those three records get the same verdicts as before from the restored judge.
+
+| the rest | verdict |
+|---|---|
+| The other tests in the journal's table | As strict. Each demands an exact error, and the exact bytes that are left. |
+| `writes_that_are_yet_to_commit_do_not_hide_anothers_size` | It takes two sizes where it took one, as rule 1 makes it. It still fails if the other's append is hidden, and now also checks the bytes. |
+| Changed, and not in that journal: `a_store_through_a_mapping_undoes_no_other_write_to_its_page`, `a_lease_outlasts_its_coordinator` | As strict. Each lost a store after another mount's write, which rule 2 refuses. The first demands that refusal. |
+| The same: `a_file_that_is_cut_and_grows_again_…`, `sendfile_sees_the_growth_…`, `an_open_file_outlives_the_removal_…` | As strict. They reopen, only read, or take a lock, where rule 1 requires it. |
+| The same: `open_files_follow_their_folder` | As strict. It closes the descriptor that truncated, since that commits with the writes. |
+| Removed, and not in that journal: two more unit tests of `nodes.rs`, and those of `stores.rs` and `write_order.rs` | The search by name, the twins and the order of writes have gone, so nothing is left for them to test. |
+| The first judge's lists (`6c82f693`) | As strict. A read may end with appends of its own mount that are under way, each once. It must still have every commit before them, which its unit test shows. |
+| Its `_remove`, `hold_lock` and `rewrite` | Stricter. No `ESTALE` is excused after a rename, and the new races draw their numbers last. |
+| Its `paint_beside` | As strict about bytes: only a store after the other mount's write may be refused, and must then be absent. That mount takes about 7% of the turns where it took half, since each waits for an idle holder. |
+| The second judge's M8, and sizes during a write (`f8ac8f9c`) | M8 is new. A size between two versions passes only on the writer's mount, at a page's end, while that write is under way. |
+| `6107edec` | The recorder's Python lane is again the one from before `6c82f693`. |
+| Planted bugs 8 to 11 and 14 | The same mistakes, but 8 spoils only `close`, and no planted bug spoils `fsync`. They were not run for this. |
+| Python's tests (`9f277437`, `2a105e67`) | Stricter than before both. No assertion went, and any test fails if it leaves a loss unreported. `test_a_library_that_fails_halfway_…` allows a `FileLost` without demanding it, and now waits for every file to end before it looks. |
+| `hostile/nonsense.rs` (`61f28e99`) | As strict. A report with marks and no filesystem is refused at once, so clearing them lets as many be heard as before there were marks. No invented mark reaches the code that compares marks. |
+| The simulator's `--reads`, after seed 13230083 (`ef71d8c0`) | The old test was wrong: it judged a resumption before commits that came ahead of the scheduler's check. As strict about a resumption that is allowed. A refusal is judged again only if others were set to work, and must then be one that the model allows. A needless one could pass if they made the job stale just after the check. |
+| `a_big_tree_is_cloned_whole_…` (`116e34c7`) | Its bound rose by the one byte that the row gained, and again has no slack. A row for each file would exceed it many times over. |
+
+Each of the mount's mended scripts in `bugs/open` has an ordinary test. Two of those were weaker than their scripts.
+
+| script | test |
+|---|---|
+| `chmod-hides-growth` | `mappings_and_sendfile_share_…`, which waits for the growth and does not time it |
+| `chmod-stops-open-descriptor` | `rights_are_checked_only_when_a_file_is_opened` |
+| `delayed-stat-hides-commands-append` | `no_open_lacks_a_commands_append_…`. **Restored** from 60 rounds to 200, with the link removed by another process. |
+| `link-by-descriptor-gives-enoent` | `an_open_file_can_be_linked_after_…` |
+| `link-gives-enoent-beside-unlink` | `a_link_is_made_beside_the_removal_of_another_and_stats` |
+| `lost-writes-fail-readers` | `an_outage_costs_a_writer_nothing_…` |
+| `path-descriptor-sees-old-folder` | `a_call_that_ends_with_no_request_…`. **Restored**: it never used the `O_PATH` descriptor, and now demands `ESTALE` of that too. |
+| `read-only-mapping-misses-command` | `a_reader_keeps_its_version_whatever_commands_do` |
+| `run-mount-mapping-undoes-pwrite` | `a_busy_mapping_undoes_no_write_to_its_page` |
+| `run-mount-merge-undoes-command`, `store-undoes-commands-truncation` | `a_command_cannot_change_a_file_that_is_open_for_writing_…` |
+| `rwf-append-overwrites-anothers-append` | `a_write_with_flags_of_its_own_…` |
+| `second-mount-of-transaction-loses-write` | `a_second_mount_of_the_transaction_is_the_first_in_another_place` |
+| `sendfile-can-copy-padding` | `sendfile_copies_no_padding_…` |
+| `writev-append-is-torn` | `appends_of_many_parts_from_two_mounts_land_whole` |

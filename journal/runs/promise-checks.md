@@ -57,7 +57,7 @@ The author of these changes wrote none of the mount. **Nobody else has yet check
 |---|---|---|
 | `outside`, M5 | An open reader sees every commit that is 200 ms old, and may mix versions. | An `open` sees every commit. A reader on another mount then keeps that version, or moves to one that only continues it (M8). With no fault near, it follows `O_APPEND` writes within 200 ms. On the writer's mount the old rule stands. |
 | `outside`, M3 | A reader sees writes that are 6.5 s old. | The same of an `open`, and of a reader that must follow. |
-| `outside`, B6 | Each read or size is that of a whole version. | The same, but on the writer's mount during a write. There a size may be a page's boundary within that write, and a read that overlaps it is only counted. **This is weaker**, since programs of one mount now share pages as on a disk. |
+| `outside`, B6 | Each read or size is that of a whole version. | The same, but on the writer's mount during a write. There a size may be a page's boundary within that write, and a read that overlaps it is only counted. **This is weaker**, since programs of one mount now share pages as on a disk. An independent reader [has since tightened it](../reviews/changed-tests.md#the-versioned-mount-and-pythons-lost-files), and M5 and M3. |
 | `durable` and `fresh` | A read on a mount shows only what has committed. | It may end with that mount's own unclosed appends, once each. All before them is judged as before. |
 | `mounts`, the race `remove` | A writer may get `ESTALE` if the other mount has renamed or linked its file. | Its writes are saved. This is stricter. |
 | `mounts`, the race `paint_beside` | A mapping's store commits after the other mount has written. | It may be refused with `ESTALE`, and only then. The file holds exactly the confirmed writes. |
