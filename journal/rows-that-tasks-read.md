@@ -36,6 +36,16 @@ One thing is given up: a file that no task saw does not make a job stale, even i
 That includes a folder which others made just as a task's `mkdir -p` did, since the commit merges the two, and what a task reads back of its own transaction's writes.
 A mount also answers by itself for names in a folder that it has just made, so missing one there is no read.
 
+With `SEEDS=8000`, three random jobs are up to date where the model of `reads/tests.rs` asks for more. In each a lookup ended at the missing name `f`, the job then made `f`, and others changed a name behind it.
+
+| the failed step | the job then | others | given up as |
+|---|---|---|---|
+| `cat f/s/a` | makes `f` a link | make `f/s/a` | a file that no task saw |
+| `cp f/a a` | makes the folder `f` | make `f/a` | a file that no task saw |
+| `mv f/s/a h` | makes `f/s/a`, and that task reads it back | rewrite it | a task's reading of its own write, which the design's note does not name, though the manual does |
+
+`a_name_behind_a_missing_one_counts_only_if_a_task_has_got_as_far_as_that` has the three in short. Each is stale if the lookup gets as far as the name.
+
 ## Lines
 
 The design hoped to replace 2,400 lines with about 500. It did not. `picture.rs`, `retracing.rs`, `remains.rs` and the client's `deeds.rs` are gone, which is 1,759 lines, and
@@ -68,6 +78,7 @@ It does not cover symbolic links, attributes, `--accept`, chains or the records 
 - Merging two folders that `mkdir -p` had made was recursive, as deep as a forged record liked. It now uses a queue.
 - A mount opens a folder by reading its note. An empty folder that the job then removed is not kept, so its note seemed to have changed.
 - If others moved a file that the job had rewritten, `data` read the old snapshot at the new path, and showed nothing or another file. It now fails the task.
+- One of 30,000 undisturbed jobs was stale. A task had missed a name in a parent of its own, and another of its batch made a parent there. The fold took the miss for the later of the two.
 
 ## Tests that were replaced
 

@@ -5,6 +5,7 @@ One file for each bug that was found in `e9bd3a6` or in its fixes. Each ends wit
 | name | what went wrong |
 |---|---|
 | [abandoned-lease-requests-hold-the-coordinator](abandoned-lease-requests-hold-the-coordinator.md) | Requests for a lease kept the coordinator busy long after their sender had gone |
+| [accepted-link-hides-later-change](accepted-link-hides-later-change.md) | A job stayed up to date after a change behind a link that `job resume --accept` had named |
 | [account-passes-on-with-files](account-passes-on-with-files.md) | An account passed on with the files that it had left elsewhere |
 | [account-passes-on-with-keys](account-passes-on-with-keys.md) | An account passed on with its keys |
 | [admin-cannot-list-users-link](admin-cannot-list-users-link.md) | An administrator's `ls -l` of a user's link was refused |
@@ -301,7 +302,7 @@ One file for each bug that was found in `e9bd3a6` or in its fixes. Each ends wit
 | [own-move-onto-listed-name-makes-job-stale](own-move-onto-listed-name-makes-job-stale.md) | A job was called stale for moving an older folder to a name that it had listed |
 | [own-write-through-link-makes-job-stale](own-write-through-link-makes-job-stale.md) | A job was called stale for its own write, if it made that through a link |
 | [pandas-2-writes-parquet-to-local-disk](pandas-2-writes-parquet-to-local-disk.md) | With pandas 2, `to_parquet` wrote to the local disk instead of the open file |
-| [parent-in-moved-folder-makes-job-stale](parent-in-moved-folder-makes-job-stale.md) | A job is called stale if a parent that it makes is merged with a folder that it has only listed (open) |
+| [parent-in-moved-folder-makes-job-stale](parent-in-moved-folder-makes-job-stale.md) | A job is called stale if a parent that it makes is merged with a folder that it has only listed |
 | [passing-name-in-listed-folder-is-missed](passing-name-in-listed-folder-is-missed.md) | A job was called up to date though a name that it had listed was gone |
 | [path-descriptor-sees-old-folder](path-descriptor-sees-old-folder.md) | After `O_PATH`, a thread can see a twice-moved folder as it was |
 | [paused-command-outstays-timeout](paused-command-outstays-timeout.md) | A command that was held up now and then outstayed a short timeout by minutes |
@@ -399,7 +400,7 @@ One file for each bug that was found in `e9bd3a6` or in its fixes. Each ends wit
 | [resumed-data-shows-own-folder-times](resumed-data-shows-own-folder-times.md) | After `job resume`, `data` shows the times and counts of links that the job's writes have left |
 | [resumed-data-shows-own-touch](resumed-data-shows-own-touch.md) | After `job resume`, `data` showed the job's own `touch` and `chmod` |
 | [resumed-data-shows-own-writes](resumed-data-shows-own-writes.md) | After `job resume`, `data` showed what the job's finished tasks had written |
-| [resumed-job-is-stale-at-once](resumed-job-is-stale-at-once.md) | A resumed job can be called stale as soon as it has published (open) |
+| [resumed-job-is-stale-at-once](resumed-job-is-stale-at-once.md) | A resumed job can be called stale as soon as it has published |
 | [resumed-jobs-use-up-reserve](resumed-jobs-use-up-reserve.md) | A user could use up the namenodes' reserve by resuming a job that kept failing |
 | [resumed-listing-shows-own-names](resumed-listing-shows-own-names.md) | After `job resume`, a listing through `data` shows names that the job has added |
 | [retired-job-taken-for-running](retired-job-taken-for-running.md) | A job that was retired while its name was being looked up was joined as if it still ran |

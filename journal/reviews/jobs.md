@@ -10,10 +10,10 @@ An independent test of [the new design](../rows-that-tasks-read.md), at `b79abff
 | [replaced-output-hides-change](../bugs/replaced-output-hides-change.md) | wrong answer | fixed |
 | A task made and listed a folder, others removed its parent, and the job stayed up to date. A missing folder has the digest of an empty listing. | wrong answer | fixed: a listed folder's name counts |
 | Tasks that committed in one batch were folded one by one. So one seemed to have missed what another wrote in a parent that both had made, and a parent was not merged with a folder that was moved there. | needlessly stale | fixed: a batch is folded in phases |
-| [resumed-job-is-stale-at-once](../bugs/resumed-job-is-stale-at-once.md) | needlessly stale | open |
-| [parent-in-moved-folder-makes-job-stale](../bugs/parent-in-moved-folder-makes-job-stale.md) | needlessly stale | open |
+| [resumed-job-is-stale-at-once](../bugs/resumed-job-is-stale-at-once.md) | needlessly stale | fixed later |
+| [parent-in-moved-folder-makes-job-stale](../bugs/parent-in-moved-folder-makes-job-stale.md) | needlessly stale | fixed later |
 
-The first two were seen on the real programs, and the open resuming bug too. The others came from the random tests that were restored, below. No confirmed data was lost.
+The first two were seen on the real programs, and the resuming bug too. The others came from the random tests that were restored, below. No confirmed data was lost.
 
 Three things surprise, but follow from the rule. A task misses `/proj/config`, publication makes `/proj`, and a `config` that appears later does not count; the manual now says so.
 Appending to a shared log through `mount = true` looks the file up, so the next job's append makes this one stale, which `pactfs write --append` does not.
@@ -59,7 +59,7 @@ Not tried: task accounts, reads of named snapshots, going back to 0.1.0, and rec
 | Planted bugs 18 and 19 | They apply, and plant the same faults. They were not run. |
 
 The restored tests differ from the old in two ways. A line does not count if the job has put another folder where it looked, which is what the design gives up. With `SEEDS=8000` that exemption is too narrow for three
-seeds: in each a step failed for want of a folder that the job then made. And one assertion, on merged parents, is now expected to fail.
+seeds: in each a step failed for want of a folder that the job then made. And one assertion, on merged parents, was expected to fail until its bug was fixed.
 
 The first fix changes what `data` shows, so the simulator's model changed with it. It demands an error for a file that both have written to, and the present value for a name that was plainly replaced. Where others
 touched a name of the job's but its folder moved, or it has the like of what the job left, the model now takes either answer. 400 seeds passed. No independent review has checked that change, or the fixes.

@@ -12,6 +12,7 @@ use pactfs_types::{Format, FsPath, Position, Result, wire};
 use serde::de::DeserializeOwned;
 
 use super::TaskRows;
+use super::digests::Ask;
 use super::released::{Converter, Reads};
 use super::rows::{Commit, JobRows, Task};
 use crate::job::JobId;
@@ -38,6 +39,7 @@ pub struct History {
 /// Where a row at a snapshot comes from. Those of one snapshot are folded in this order.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Source {
+    Swap,
     Accepted,
     Data,
     ReleasedData,
@@ -59,9 +61,10 @@ impl History {
         }
     }
 
-    /// Adds what [`accepted_rows`] gave, each time that the job was resumed.
+    /// Adds what [`accepted_rows`] gave each time that the job was resumed, and its [swaps](JobRows::swaps) as `Passed` rows.
     pub fn accept(&mut self, rows: impl IntoIterator<Item = (Position, ReadRow)>) {
-        self.pinned.extend(rows.into_iter().map(|(position, row)| (position, Source::Accepted, row)));
+        let source = |row: &ReadRow| if matches!(row, ReadRow::Passed(_)) { Source::Swap } else { Source::Accepted };
+        self.pinned.extend(rows.into_iter().map(|(position, row)| (position, source(&row), row)));
     }
 
     fn add_listed(
@@ -91,8 +94,14 @@ impl History {
         self.tasks.push(Task { commit, read, written: used });
     }
 
-    /// `files` has the submitter's rights. What tasks wrote is also noted in the last of the `rounds` that began before it.
-    pub async fn fold(mut self, job: JobId, files: &Files, rounds: Vec<EarlierRound>) -> Result<JobRows> {
+    /// `files` and `now` have the submitter's rights. What tasks wrote is also noted in the last of the `rounds` that began before it.
+    pub async fn fold(
+        mut self,
+        job: JobId,
+        files: &Files,
+        now: &impl Ask,
+        rounds: Vec<EarlierRound>,
+    ) -> Result<JobRows> {
         let mut rows = JobRows::new(rounds);
         for (commit, hash) in std::mem::take(&mut self.filed) {
             match self.load(job, files, &commit, hash).await? {
@@ -118,14 +127,26 @@ impl History {
         }
         rows.lacks_tasks = self.lacks_tasks;
         rows.transactions = self.tasks.iter().map(|task| task.commit.txn).collect();
+        let found = self.shared.iter().filter_map(|row| match &**row {
+            ReadRow::Name(row) | ReadRow::Passed(row) if row.occupant.kind() == Some(Kind::Dir) => row.occupant.inode(),
+            _ => None,
+        });
+        rows.found_folders = found.filter(|folder| rows.transactions.contains(&folder.txn)).collect();
         self.tasks.sort_by_key(|task| task.commit.position);
         let mut batches = self.tasks.chunk_by(|one, other| one.commit.position == other.commit.position).peekable();
-        for (position, source, row) in &self.pinned {
+        let (mut pinned, mut swaps) = (self.pinned.iter().peekable(), Vec::new());
+        while let Some((position, source, row)) = pinned.next() {
             // A snapshot shows all of its batch.
             while let Some(batch) = batches.next_if(|batch| batch[0].commit.position <= *position) {
-                rows.commit(batch).await;
+                rows.commit(batch, now).await?;
             }
             match source {
+                Source::Swap => {
+                    swaps.extend(if let ReadRow::Passed(row) = row { Some(row) } else { None });
+                    if pinned.peek().is_none_or(|next| (next.0, next.1) != (*position, Source::Swap)) {
+                        rows.swap(&std::mem::take(&mut swaps));
+                    }
+                }
                 Source::Accepted => rows.accept(row),
                 Source::Data => rows.see(row, *position),
                 Source::ReleasedData => rows.see_unfiltered(row, *position),
@@ -133,7 +154,7 @@ impl History {
             tokio::task::consume_budget().await;
         }
         for batch in batches {
-            rows.commit(batch).await;
+            rows.commit(batch, now).await?;
         }
         Ok(rows)
     }

@@ -21,6 +21,7 @@ mod released;
 mod rows;
 mod settled;
 mod settling;
+mod swaps;
 #[cfg(test)]
 mod tests;
 

@@ -7,11 +7,11 @@ use std::num::Wrapping;
 use std::sync::Arc;
 
 use pactfs_client::{EarlierRound, Look};
-use pactfs_types::op::{SYSTEM_FOLDER, Stat};
+use pactfs_types::op::{Op, SYSTEM_FOLDER, Stat};
 use pactfs_types::used_rows::{BytesVersion, InodeChange, NameRow, Occupant, ReadRow, UsedRows};
-use pactfs_types::{FsPath, InodeId, PATH_BYTES_MAX, Position, Result, TxnId};
+use pactfs_types::{ErrorKind, FsPath, InodeId, PATH_BYTES_MAX, Position, Result, TxnId};
 
-use super::digests::{Ask, Digest, NOTHING, find};
+use super::digests::{Ask, Digest, NOTHING, each, find};
 
 /// A task's transaction.
 #[derive(Clone)]
@@ -39,7 +39,11 @@ pub struct JobRows {
     pub(super) carried: BTreeSet<(Look, Digest)>,
     /// The files and folders that have lost a name, in order.
     pub(super) losses: Vec<Loss>,
+    /// What had a path that was accepted as a link. A change to it may still show there, so the map must lead to it.
+    pub(super) behind_links: Vec<(InodeId, FsPath)>,
     pub(super) transactions: HashSet<TxnId>,
+    /// The job's own folders that some task has found under a name.
+    pub(super) found_folders: HashSet<InodeId>,
     /// Some task's record is missing, so neither all reads nor all writes are known.
     pub(super) lacks_tasks: bool,
     pub(super) lacks_reads: bool,
@@ -73,16 +77,18 @@ pub(super) struct Slot {
     /// Whether the job has put the occupant there.
     is_own: bool,
     /// What the job has last put there, whatever others have done since.
-    written: Option<Occupant>,
+    pub written: Option<Occupant>,
     /// The occupant is a parent that `mkdir -p` made. If its commit merged it with another, the next read will tell.
     may_be_merged: bool,
 }
 
 #[derive(Default)]
 pub(super) struct File {
-    /// All that tasks have seen. Those that only write to a file do not wait for each other, so the order tells nothing.
+    /// All that tasks have met since the job first read or wrote its bytes. Those that only write to a file do not wait for
+    /// each other, so the order tells nothing.
     pub versions: BTreeSet<BytesVersion>,
     pub is_read: bool,
+    pub is_rewritten: bool,
 }
 
 pub(super) struct Loss {
@@ -92,6 +98,10 @@ pub(super) struct Loss {
     /// Where it is likely to be kept, if a task has removed it.
     pub kept: Option<FsPath>,
 }
+
+/// The parents that tasks have made in a listed folder which they never saw, since their own was merged with it. No record
+/// says whether that folder had their name.
+type Doubtful = BTreeMap<(InodeId, String), Vec<InodeId>>;
 
 fn share(row: &NameRow, occupant: Occupant) -> Digest {
     if (row.folder, &row.name[..]) == (InodeId::ROOT, SYSTEM_FOLDER) { NOTHING } else { occupant.share(&row.name) }
@@ -174,7 +184,7 @@ impl JobRows {
     }
 
     /// Folds the tasks that committed in one batch. None of them has seen what another wrote.
-    pub(super) async fn commit(&mut self, batch: &[Task]) {
+    pub(super) async fn commit(&mut self, batch: &[Task], now: &impl Ask) -> Result<()> {
         let is_in_own_folder = |task: &Task, row: &ReadRow| matches!(row, ReadRow::Name(row) | ReadRow::Passed(row) if row.folder.txn == task.commit.txn);
         for task in batch {
             for row in task.read.iter().filter(|row| !is_in_own_folder(task, row)) {
@@ -189,19 +199,25 @@ impl JobRows {
                 tokio::task::consume_budget().await;
             }
         }
-        let mut merged = HashMap::new();
+        let (mut merged, mut made, mut doubtful) = (HashMap::new(), HashSet::new(), Doubtful::new());
         let moved = |merged: &HashMap<_, _>, row: &NameRow| NameRow {
             folder: merged.get(&row.folder).copied().unwrap_or(row.folder),
             ..row.clone()
         };
         for task @ Task { commit, written, .. } in batch {
             for row in &written.parents_made {
-                let row = moved(&merged, row);
+                let (is_in_merged, row) = (merged.contains_key(&row.folder), moved(&merged, row));
+                let is_listed = self.folders.get(&row.folder).is_some_and(|folder| folder.rest.is_some());
+                let name = (row.folder, row.name.clone());
+                if doubtful.contains_key(&name) || (is_in_merged && is_listed && self.slot(&row).is_none()) {
+                    doubtful.entry(name).or_default().extend(row.occupant.inode());
+                }
                 match (self.slot(&row).map(|slot| slot.occupant), row.occupant) {
                     (Some(Occupant::Folder(older)), Occupant::Folder(own)) => _ = merged.insert(own, older),
                     _ => {
                         self.see_name(&NameRow { occupant: Occupant::Nothing, ..row.clone() }, false, commit.position);
                         self.write(&row, task).may_be_merged = true;
+                        made.insert((row.folder, row.name));
                     }
                 }
             }
@@ -209,7 +225,13 @@ impl JobRows {
         for task in batch {
             for row in task.read.iter().filter(|row| is_in_own_folder(task, row)) {
                 if let ReadRow::Name(name) | ReadRow::Passed(name) = &**row {
-                    self.see_name(&moved(&merged, name), matches!(**row, ReadRow::Name(_)), task.commit.position);
+                    let (name, is_look) = (moved(&merged, name), matches!(**row, ReadRow::Name(_)));
+                    // Missing a name came before another task made a parent there.
+                    if name.occupant == Occupant::Nothing && made.contains(&(name.folder, name.name.clone())) {
+                        self.slot_mut(&name).is_looked_at |= is_look;
+                    } else {
+                        self.see_name(&name, is_look, task.commit.position);
+                    }
                 }
             }
         }
@@ -221,13 +243,37 @@ impl JobRows {
             for (inode, note) in &written.notes_written {
                 self.notes.entry(*inode).and_modify(|(known, _)| *known = Wrapping(*note));
             }
-            if let Some(round) = self.round_of(commit.position) {
-                for &(inode, change) in &written.inodes_written {
+            for &(inode, change) in &written.inodes_written {
+                if change == InodeChange::Bytes {
+                    self.files.entry(inode).or_default().is_rewritten = true;
+                }
+                if let Some(round) = self.round_of(commit.position) {
                     let known = round.inodes.entry(inode).or_insert(change);
                     *known = change.max(*known);
                 }
             }
         }
+        self.find_listed_parents(doubtful, now).await
+    }
+
+    /// A parent that neither a task nor the present knows was merged, so the listing had its name already. Others may
+    /// have removed it instead. So the name counts as looked at: no folder can both have it and give a listing without it.
+    async fn find_listed_parents(&mut self, mut doubtful: Doubtful, now: &impl Ask) -> Result<()> {
+        doubtful.retain(|_, parents| !parents.iter().any(|parent| self.found_folders.contains(parent)));
+        // The job may have removed it since, and no listing leads to what is kept.
+        let seen_at = FsPath::root().join(SYSTEM_FOLDER)?;
+        let finding = doubtful.values().flatten().map(|&inode| Op::Find { inode, seen_at: seen_at.clone() });
+        let mut answers = each(now, finding.collect()).await?.into_iter();
+        for ((folder, name), parents) in doubtful {
+            let missing = answers.by_ref().take(parents.len()).filter(|it| matches!(it, Err(ErrorKind::NotFound)));
+            let is_merged = missing.count() == parents.len();
+            let Some(folder) = self.folders.get_mut(&folder).filter(|_| is_merged) else { continue };
+            if let Some(slot) = folder.names.get_mut(&name).filter(|slot| slot.may_be_merged) {
+                folder.rest = folder.rest.map(|rest| rest - slot.occupant.share(&name));
+                slot.is_looked_at = true;
+            }
+        }
+        Ok(())
     }
 
     pub(super) fn see(&mut self, row: &ReadRow, position: Position) {
@@ -265,6 +311,9 @@ impl JobRows {
                 if let Some(old) = self.slot(row).map(|slot| slot.occupant) {
                     self.adopt(old, row.occupant);
                     self.set(row).is_mixed = false;
+                    if let (Some(inode), Occupant::Link(_)) = (old.inode(), row.occupant) {
+                        self.behind_links.push((inode, self.path_of(row.folder, &row.name)));
+                    }
                 }
             }
             ReadRow::Listing(folder, sum) => {
@@ -285,6 +334,12 @@ impl JobRows {
             self.adopt(before, row.occupant);
         } else if is_others {
             self.note_loss(row, before, position, None);
+        }
+        if let (true, Occupant::File(inode, _)) = (is_look, row.occupant) {
+            let file = self.files.entry(inode).or_default();
+            if !(file.is_read || file.is_rewritten || self.transactions.contains(&inode.txn)) {
+                file.versions.clear();
+            }
         }
         // The listing that tasks have seen stays as it is.
         let rest = &mut self.folders.entry(row.folder).or_default().rest;

@@ -62,7 +62,10 @@ impl JobRows {
             Some(output) => record.split_off(output).changed(now).await?.into_iter().cloned().collect(),
             None => Vec::new(),
         };
-        record.meddled = mixed.into_iter().chain(removed).chain(replaced).find(|look| !is_accepted(look, accepted));
+        let unwatched = self.behind_links.iter().filter(|(inode, _)| !inodes.contains(inode));
+        let unwatched = unwatched.map(|(_, path)| Look::At(path.clone(), Aspect::Name));
+        record.meddled =
+            mixed.into_iter().chain(removed).chain(replaced).chain(unwatched).find(|look| !is_accepted(look, accepted));
         record.expected.extend(self.carried.iter().cloned());
         if record.expected.is_empty() {
             record.passed.clear();

@@ -7,8 +7,8 @@ use std::sync::Arc;
 use pactfs_client::{EarlierRound, Files};
 use pactfs_namespace::{Sequencer, Snapshot, Transaction};
 use pactfs_store::Store;
-use pactfs_types::op::{Answer, Detail, IfExists, Op, Removal, Stat, Step, StepResult};
-use pactfs_types::used_rows::UsedRows;
+use pactfs_types::op::{Answer, AttributeChange, Detail, IfExists, Op, Removal, Stat, Step, StepResult};
+use pactfs_types::used_rows::{ReadRow, UsedRows};
 use pactfs_types::{FilesystemId, FsPath, InodeId, Position, Result, SessionId, TaskLabel, TxnId, User};
 use parking_lot::Mutex;
 use rand::rngs::StdRng;
@@ -16,7 +16,7 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
 use super::digests::Ask;
-use super::{Commit, Ending, History, Reads, TaskRows};
+use super::{Commit, Ending, History, JobRows, Reads, TaskRows};
 use crate::job::{JobId, Term};
 
 /// Each size stands for some bytes.
@@ -61,6 +61,8 @@ enum Event {
     /// It reads what was there when the job began.
     Data(String),
     Other(String),
+    /// The job is resumed, and nothing is compared, so any change that matters must show when it ends.
+    Resume,
     /// The job is published, or fails.
     End,
 }
@@ -135,6 +137,10 @@ impl Shell {
                     Op::Create { path: at.clone(), if_exists: IfExists::Truncate, mode: None },
                     Op::Truncate { path: at, size: words[2].parse().unwrap() },
                 ],
+                "chmod" => vec![Op::SetAttributes {
+                    path: at,
+                    change: AttributeChange { mode: Some(0o444), ..Default::default() },
+                }],
                 "mkdir" => vec![Op::Mkdir { path: at, parents: false, mode: None }],
                 "rm" => vec![Op::Remove { path: at, what: Removal::FileOrEmptyFolder }],
                 "rm-r" => vec![Op::Remove { path: at, what: Removal::Tree }],
@@ -225,10 +231,18 @@ impl World {
     }
 }
 
+async fn fold(tasks: &[(TaskRows, Option<Commit>)], swaps: &[(Position, ReadRow)], now: &Open) -> JobRows {
+    let mut history = History::default();
+    tasks.iter().cloned().for_each(|(rows, commit)| history.add((rows, Reads::default()), commit));
+    history.accept(swaps.iter().cloned());
+    history.fold(JobId(Term(1), 1), &Files::join("unused"), now, vec![EarlierRound::default()]).await.unwrap()
+}
+
 /// Says why the job is stale, if it is, and gives the events in an order that has one task at a time.
 async fn judge(before: &str, events: &[Event]) -> (Option<String>, Vec<Event>) {
     let (mut world, mut tasks, mut order, mut settled) = (World::new(before), Vec::new(), Vec::new(), None);
     let pin = world.commit(Op::Mkdir { path: KEPT.parse().unwrap(), parents: true, mode: None });
+    let mut swaps = Vec::new();
     for event in events {
         match event {
             Event::Tasks(scripts) => {
@@ -244,11 +258,12 @@ async fn judge(before: &str, events: &[Event]) -> (Option<String>, Vec<Event>) {
                 tasks.push((TaskRows::Listed { used: Box::default(), pinned }, None));
             }
             Event::Other(script) => _ = world.run(script),
+            Event::Resume => {
+                let found = fold(&tasks, &swaps, &world.now()).await.swaps(&world.now()).await.unwrap();
+                swaps.extend(found.into_iter().map(|row| (world.store.applied(), ReadRow::Passed(row))));
+            }
             Event::End => {
-                let mut history = History::default();
-                tasks.drain(..).for_each(|(rows, commit)| history.add((rows, Reads::default()), commit));
-                let (job, unused) = (JobId(Term(1), 1), Files::join("unused"));
-                let mut rows = history.fold(job, &unused, vec![EarlierRound::default()]).await.unwrap();
+                let mut rows = fold(&tasks, &swaps, &world.now()).await;
                 let ending = Ending { output: None, pinned_at: pin, accepted: &[] };
                 settled = Some(rows.settle(&world.now(), ending).await.unwrap());
                 world.commit(Op::Remove { path: KEPT.parse().unwrap(), what: Removal::Tree });
@@ -267,7 +282,7 @@ fn play<'a>(world: &mut World, events: impl IntoIterator<Item = &'a Event>) -> V
             Event::Tasks(scripts) => printed.extend(world.run(&scripts[0])),
             Event::Data(script) => printed.extend(world.start(pin, script).printed),
             Event::Other(script) => _ = world.run(script),
-            Event::End => {}
+            Event::Resume | Event::End => {}
         }
     }
     printed
@@ -277,7 +292,7 @@ fn play<'a>(world: &mut World, events: impl IntoIterator<Item = &'a Event>) -> V
 /// Either alone may be the job's own doing, since it changes what paths lead to. A line does not count if the job has put
 /// another folder where it looked, since no task has seen what is in that one.
 ///
-/// This asks more than the rule if a step has failed for want of a folder that the job then makes, as in 3 of 8,000 seeds.
+/// This asks more than the rule if a step has failed for want of a folder or a link that the job then makes, as in 3 of 8,000 seeds.
 fn must_be_stale(before: &str, order: &[Event]) -> bool {
     let (other, job): (Vec<_>, Vec<_>) = order.iter().partition(|event| matches!(event, Event::Other(_)));
     let [mut real, mut alone, mut late] = [(); 3].map(|()| World::new(before));
@@ -418,10 +433,65 @@ async fn a_random_job_is_not_resumed_if_others_changed_what_it_had_read_before_i
     assert!(changed.min(resumed) > seeds().end / 20, "{changed} were changed, and {resumed} resumed");
 }
 
-/// Each part is a task, or several in one batch with `&` between, or another's change if it begins with `!`.
+#[tokio::test]
+async fn a_random_job_that_is_resumed_on_other_folders_is_stale_if_it_would_read_otherwise() {
+    const SWAPS: [&str; 5] = [
+        "mv d t; mv e d; mv t e",
+        "mv d t; mkdir d; mv t/a d/a; mv t/b d/b; mv t/h d/h; mv t/s d/s",
+        "mv d t; mkdir d; mkdir d/s; ln t/a d/a; ln t/b d/b; ln t/h d/h; ln t/s/a d/s/a",
+        "rm-r e; mv d/s e",
+        "mv d/s t; mv e d/s; mv d e; mv t d",
+    ];
+    let (mut wrong, mut spared) = (Vec::new(), 0);
+    for seed in seeds() {
+        let mut dice = Dice { random: StdRng::seed_from_u64(seed), files: FILES.to_vec() };
+        let [first, then] = [(); 2].map(|()| Event::Tasks(vec![dice.script(3, 0.75)]));
+        let swapping = Event::Other(format!("{}; {}", dice.pick(&SWAPS), dice.script(1, 0.6)));
+        let mut story = vec![first, swapping, Event::Resume, then, Event::End];
+        if let (None, order) = judge("", &story).await {
+            wrong.extend(must_be_stale("", &order).then(|| format!("{order:?}")));
+            story.remove(2);
+            spared += u64::from(judge("", &story).await.0.is_some());
+        }
+    }
+    wrong.sort_by_key(String::len);
+    assert!(wrong.is_empty(), "{} are missed, such as\n{}", wrong.len(), wrong[..wrong.len().min(12)].join("\n"));
+    assert!(spared > seeds().end / 20, "only {spared} were up to date for being resumed");
+}
+
+#[tokio::test]
+async fn what_was_seen_in_a_swapped_folder_is_expected_in_the_one_that_has_its_name() {
+    let (alike, crossed) = ("!mv d t; mkdir d; mv t/a d/a; mv t/s d/s", "!mv d t; mv e d; mv t e");
+    let mut misjudged = Vec::new();
+    for (first, other, then, expected) in [
+        ("cat d/a; ls d/s", alike, "cat d/s/a", false),
+        ("cat d/a; ls d/s", alike, "cat d/s/a | !put d/a 7", true),
+        ("cat d/a; ls d/s", alike, "cat d/s/a | !put d/s/b 7", true),
+        ("cat d/a; ls d/s", alike, "rm-r d", false),
+        ("cat d/a", alike, "!put d/a 7 | rm-r d", true),
+        ("cat d/b", alike, "cat d/a", true),
+        ("ls d", alike, "cat d/a", true),
+        ("put d/new 7", alike, "cat d/new", true),
+        ("put d/b 7", alike, "cat d/b", true),
+        ("put d/b 7", crossed, "ls d", true),
+        ("put d/s/a 7", crossed, "ls d", true),
+        ("cat d/x; cat e/y", crossed, "cat d/a; cat e/a", false),
+        ("cat d/x; cat e/y", crossed, "cat d/a; cat e/a | !put d/y 7; put e/x 8", false),
+        ("cat d/x; cat e/y", crossed, "cat d/a; cat e/a | !put d/x 7", true),
+        ("cat d/x; cat e/y", crossed, "cat d/a; cat e/a | !put e/y 7", true),
+        ("cat d/a; cat e/y", crossed, "cat e/a", true),
+    ] {
+        let story = format!("{first} | {other} | resume | {then}");
+        misjudged.extend((is_stale(&story).await != expected).then_some(story));
+    }
+    assert!(misjudged.is_empty(), "{misjudged:#?}");
+}
+
+/// Each part is a task, or several in one batch with `&` between, or another's change if it begins with `!`, or `resume`.
 async fn is_stale(story: &str) -> bool {
     let event = |part: &str| match part.trim().strip_prefix('!') {
         Some(script) => Event::Other(script.to_owned()),
+        None if part.trim() == "resume" => Event::Resume,
         None => Event::Tasks(part.split('&').map(str::to_owned).collect()),
     };
     judge("", &Vec::from_iter(story.split('|').map(event).chain([Event::End]))).await.0.is_some()
@@ -463,16 +533,68 @@ async fn missing_parents_may_be_merged_with_a_listed_folder_that_is_moved_there(
     assert!(is_stale("ls-l d | mv d f & put f/s/new 7 | !put f/other 8").await);
 }
 
-/// The known issue `parent-in-moved-folder-makes-job-stale`.
 #[tokio::test]
-#[should_panic(expected = "needlessly stale")]
 async fn a_missing_parent_may_be_merged_with_a_folder_that_is_known_only_from_a_listing() {
     assert!(!is_stale("ls d | mv d f & put f/s/new 7").await, "needlessly stale");
+    let mut misjudged = Vec::new();
+    // Only `d/s` exists.
+    for parent in ["s", "t"] {
+        for (story, expected) in [
+            ("mv d f & put f/P/new 7", false),
+            ("mv d f | put f/P/new 7", false),
+            ("mv d f & put f/P/new 7 & put f/P/newer 8", false),
+            ("mv d f & put f/P/new 7 & put f/u/new 8 | ls f", false),
+            ("mv d f & put f/P/new 7 | ls f/P | ls f", false),
+            ("mv d f & put f/P/new 7 | mv f/P g | ls f", false),
+            ("mv d f & put f/P/new 7 | rm f/P/a; rm f/P/new; rm f/P", false),
+            ("mv d f & put f/P/new 7 | rm-r f", false),
+            ("mv d f & put f/P/new 7 | !rm-r f/P", true),
+            ("mv d f & put f/P/new 7 | !mv f/P g", true),
+            ("mv d f & put f/P/new 7 | !rm-r f/P | ls f", true),
+            ("mv d f & put f/P/new 7 | !rm-r f/P | rm-r f", true),
+            ("mv d f & put f/P/new 7 | !rm f/a", true),
+            ("!mkdir d/u | mv d f & put f/P/new 7 & put f/u/new 8", true),
+            ("!rm-r d/s | mv d f & put f/P/new 7", true),
+        ] {
+            let story = format!("ls d | {}", story.replace('P', parent));
+            misjudged.extend((is_stale(&story).await != expected).then_some(story));
+        }
+    }
+    assert!(misjudged.is_empty(), "{misjudged:#?}");
+}
+
+#[tokio::test]
+async fn a_files_versions_count_from_when_the_job_first_reads_or_writes_its_bytes() {
+    assert!(!is_stale("chmod a | !put a 7 | cat a").await);
+    assert!(is_stale("chmod a | !put a 7 | cat a | !put a 8").await);
+    assert!(is_stale("cat h | chmod d/a | !put d/a 7 | cat d/a").await);
+    assert!(is_stale("put a 6 | !put a 7 | cat a").await);
+    assert!(is_stale("put h 6 | !put d/a 7 | cat d/a").await);
+    assert!(is_stale("put new 6 | !put new 7 | cat new").await);
+    assert!(is_stale("cp a new | !put new 7 | cat new").await);
+    assert!(is_stale("cat a | mv b a | !put a 7 | cat a").await);
 }
 
 #[tokio::test]
 async fn no_task_of_a_batch_has_seen_what_another_wrote_in_a_parent_that_both_made() {
     assert!(!is_stale("put f/a 7; cat f/b & put f/b 8").await);
+    for story in ["put f/a 7; cat f/s/a & put f/s/a 8", "put f/a 7; cat f/s/a & put f/s/a 8 | cat f/s/a"] {
+        assert!(!is_stale(story).await, "{story}");
+        assert!(is_stale(&format!("{story} | !rm-r f/s")).await, "{story}");
+    }
+}
+
+/// These are the three stories in which [`must_be_stale`] asks more than the rule.
+#[tokio::test]
+async fn a_name_behind_a_missing_one_counts_only_if_a_task_has_got_as_far_as_that() {
+    for (way, story) in [
+        ("symlink e f", "cat f/c | symlink e f | !put f/c 7"),
+        ("mkdir f", "cp f/a c; cat c | put f/s/a 6 | !put f/a 7"),
+        ("mkdir f; mkdir f/s", "mv f/s/a c; cat c | stat f/s/a; put f/s/a 6; cat f/s/a | !put f/s/a 7"),
+    ] {
+        assert!(!is_stale(story).await, "{story}");
+        assert!(is_stale(&format!("{way} | {story}")).await, "{story}");
+    }
 }
 
 #[tokio::test]

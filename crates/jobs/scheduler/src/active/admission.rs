@@ -191,7 +191,7 @@ impl Active {
                 (job.user, job.key_generation) = (caller.user.clone(), caller.generation);
             }
             job.accepting = accept.iter().cloned().map(FsPath::without_final_slash).collect();
-            job.accepted = self.accepted(&job).await?.into_iter().map(|(path, _)| path).collect();
+            job.accepted = self.accepted_paths(&job).await?;
             // The latest are enough to warn whoever reads the status.
             job.accepted.drain(..job.accepted.len().saturating_sub(ACCEPTED_LISTED_MAX));
             self.revive(&self.ledger.clerk, &named, job, nonce).await?;

@@ -160,11 +160,9 @@ impl Active {
                     difference => difference,
                 };
                 difference.map_or(Ok(()), |difference| Err(Error::invalid(difference)))?;
+                await_room(&self.host, || self.store_accepted(job, old.maps())).await?;
             }
             None => {}
-        }
-        if !job.accepting.is_empty() {
-            await_room(&self.host, || self.store_accepted(job)).await?;
         }
         failpoint("storing-manifest").await;
         await_room(&self.host, || self.ledger.store(job, &path, &new)).await

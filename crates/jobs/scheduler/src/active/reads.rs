@@ -20,7 +20,8 @@ use crate::progress::JobProgress;
 
 const STATS_AT_ONCE: usize = 256;
 
-/// Each path that `job resume --accept` has named, with the rows that it had then.
+/// Each path that `job resume --accept` has named, with the rows that it had then. An entry of `Passed` rows is no such
+/// path, but has the folders that had been [swapped](JobRows::swaps).
 pub(super) type Accepted = Vec<(FsPath, Vec<(Position, ReadRow)>)>;
 
 impl Active {
@@ -41,10 +42,15 @@ impl Active {
             rounds.extend(rounds_of.map(|(pin, pinned_at)| EarlierRound { pin, pinned_at, ..Default::default() }));
         }
         rounds.push(EarlierRound { pinned_at: job.pinned_at.unwrap_or_default(), ..Default::default() });
-        Ok((finished, history.fold(job.id, &submitter, rounds).await?))
+        Ok((finished, history.fold(job.id, &submitter, &submitter.files(), rounds).await?))
     }
 
-    pub(super) async fn accepted(&self, job: &Job) -> Result<Accepted> {
+    pub(super) async fn accepted_paths(&self, job: &Job) -> Result<Vec<FsPath>> {
+        let named = self.accepted(job).await?.into_iter();
+        Ok(named.filter(|(_, rows)| !matches!(rows[..], [(_, ReadRow::Passed(_)), ..])).map(|(path, _)| path).collect())
+    }
+
+    async fn accepted(&self, job: &Job) -> Result<Accepted> {
         Ok(self.ledger.load(&job.name().accepted()).await?.unwrap_or_default())
     }
 
@@ -143,13 +149,24 @@ impl Active {
         Ok(own.as_ref().map(changed_itself))
     }
 
-    /// From its new snapshot on, the job rests on what the accepted paths have there.
-    pub(super) async fn store_accepted(&self, job: &Job) -> Result<()> {
+    /// From its new snapshot on, the job rests on the folders that are there, and on what the accepted paths have.
+    pub(super) async fn store_accepted(&self, job: &Job, maps: u32) -> Result<()> {
         let (submitter, pin) = (self.submitter(&job.submitter()), (&job.pin[..], job.pinned_at.unwrap_or_default()));
         let mut accepted = self.accepted(job).await?;
+        let stored = accepted.len();
+        // The scheduler before this one may have stored them.
+        let is_stored = accepted.iter().flat_map(|(_, rows)| rows).any(|(position, _)| *position == pin.1);
+        if !is_stored && self.has_format_2().await? {
+            let swaps = self.rows_of(job, maps).await?.1.swaps(&submitter.at(&job.pin)).await?;
+            let rows = Vec::from_iter(swaps.into_iter().map(|row| (pin.1, ReadRow::Passed(row))));
+            accepted.extend((!rows.is_empty()).then(|| (FsPath::root(), rows)));
+        }
         for path in &job.accepting {
             let entry = (path.clone(), accepted_rows(&submitter, pin, path).await?);
             accepted.extend((!accepted.contains(&entry)).then_some(entry));
+        }
+        if accepted.len() == stored {
+            return Ok(());
         }
         self.ledger.store(job, &job.name().accepted(), &accepted).await
     }

@@ -125,6 +125,72 @@ fn a_sample_that_is_added_to_a_globbed_folder_must_be_accepted_and_that_is_recor
 }
 
 #[test]
+fn a_resumed_job_is_up_to_date_until_something_changes_that_resuming_did_not_allow() {
+    if !can_mount() {
+        return;
+    }
+    let rig = Rig::without_accounts(1, 1);
+    rig.put("/samples", "s1\ns2\n");
+    let mend = "echo good | pactfs put - $R/run/s2";
+    let rebuild = "pactfs mv $R/run $R/old; pactfs mkdir $R/run; pactfs mv $R/old/s1 $R/run/s1";
+    let cross = "pactfs mv $R/run $R/old; pactfs mv $R/ref $R/run; pactfs mv $R/old $R/ref";
+    for (name, setup, change, accepted) in [
+        ("mode", "pactfs chmod 644 /mode/run/s2", ":", &[][..]),
+        ("rebuilt", ":", rebuild, &[]),
+        ("crossed", ":", cross, &["/crossed/ref/s1", "/crossed/run/s1"]),
+    ] {
+        let make =
+            "echo good 1 | pactfs put - $R/run/s1; echo bad | pactfs put - $R/run/s2; echo r | pactfs put - $R/ref/s1";
+        rig.sh(&format!("R=/{name}; {make}"));
+        let map = format!("cd $PACTFS_DATA/{name}; test -s ref/s1 && grep good run/$PACTFS_LINE");
+        let stages = format!("setup.command = '{setup}'\nmap = {{ data = true, command = '{map}' }}");
+        let spec = rig.spec(name, "/samples", &format!("format = 'each-line'\n{KEEP_GOING}\n{stages}"));
+        let run = format!("pactfs job run {spec}");
+        rig.refused(&run);
+        rig.sh(&format!("R=/{name}; {change}; {mend}"));
+        let mut resume = format!("pactfs job resume {name}");
+        for path in accepted {
+            check_says(&rig.refused(&resume), &[&format!("{path} has changed")]);
+            resume += &format!(" --accept {path}");
+        }
+        rig.sh(&resume);
+        assert_eq!(rig.output(name), "good 1\ngood\n");
+        assert_eq!(rig.json(&format!("job status {name}"))["accepted"], serde_json::json!(accepted));
+        check_says(&rig.sh(&run), &["up to date"]);
+        rig.put(&format!("/{name}/run/s1"), "later\n");
+        check_says(&rig.refused(&run), &[&format!("/{name}/run/s1 has changed")]);
+    }
+}
+
+#[test]
+fn accepting_a_link_in_place_of_a_folder_hides_no_later_change_behind_it() {
+    if !can_mount() {
+        return;
+    }
+    let rig = Rig::without_accounts(1, 1);
+    rig.put("/samples", "s1\ns2\n");
+    // Only in `shared` does the resumed task go through the link.
+    for (name, file, changed) in
+        [("shared", "s1/$PACTFS_LINE", "moved/s1"), ("apart", "$PACTFS_LINE/$PACTFS_LINE", "s1")]
+    {
+        rig.put(&format!("/{name}/s1/s1"), "one\n");
+        let map = format!("map = {{ data = true, command = 'cat $PACTFS_DATA/{name}/{file}' }}");
+        let spec = rig.spec(name, "/samples", &format!("format = 'each-line'\n{KEEP_GOING}\n{map}"));
+        let run = format!("pactfs job run {spec}");
+        rig.refused(&run);
+        rig.sh(&format!("R=/{name}; pactfs mv $R/s1 $R/moved; pactfs ln -s moved $R/s1"));
+        rig.put(&format!("/{name}/{}", file.replace("$PACTFS_LINE", "s2")), "two\n");
+        rig.sh(&format!("pactfs job resume {name} --accept /{name}/s1"));
+        assert_eq!(rig.output(name), "one\ntwo\n");
+        if name == "shared" {
+            check_says(&rig.sh(&run), &["up to date"]);
+        }
+        rig.put(&format!("/{name}/s1/s1"), "later\n");
+        check_says(&rig.refused(&run), &[&format!("/{name}/{changed} has changed")]);
+    }
+}
+
+#[test]
 fn the_output_of_a_job_that_may_be_resumed_is_reached_by_its_real_path() {
     if !can_mount() {
         return;
