@@ -160,3 +160,8 @@ and Spark packages still called themselves 0.1.0.
 
 At first `scripts/test-quick` ran every unit test. The simulator's scripts are unit tests too, and one of them had not ended after about three minutes, when the run was stopped.
 Without the simulator, 270 tests take 16 s. Building them took 2 minutes more, with the dependencies built already.
+
+## Whole runs of the tests
+
+Two runs at loads of 80 to 130 each had fresh clusters that were "not ready after 60 s": eleven at one time in the first, and two in the second. The eleven passed when run again by themselves, as did all of `namenode_` after the second.
+3,292 fresh starts at a load of about 25 each took under 2 s. We suspect that the test process was starved, since the kernel shares the processors by session and each node has its own. **That is not proven**, and the nodes' logs were not kept.

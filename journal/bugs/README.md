@@ -531,6 +531,7 @@ One file for each bug that was found in `e9bd3a6` or in its fixes. Each ends wit
 | [wait-safe-passes-with-dead-disk](wait-safe-passes-with-dead-disk.md) | `wait-safe` passed over a datanode whose disk was dead |
 | [wait-silent-about-stale-job](wait-silent-about-stale-job.md) | After a refused submission, `job wait` reported yesterday's job as if it were today's |
 | [waiting-block-has-no-time-left](waiting-block-has-no-time-left.md) | A block that had waited long for its turn failed without being tried |
+| [tight-namenode-fills-its-disk-as-it-starts](tight-namenode-fills-its-disk-as-it-starts.md) | A namenode with little room could fill its disk as it started, and stay out |
 | [command-aborts-as-it-exits](command-aborts-as-it-exits.md) | A command that had succeeded could die of SIGABRT as it exited |
 | [waiting-requests-fill-the-coordinator](waiting-requests-fill-the-coordinator.md) | Requests that waited took ten times the memory that they were charged for |
 | [wide-tree-fills-the-scheduler](wide-tree-fills-the-scheduler.md) | Checking a tree kept the whole path of every folder that was still to be listed |

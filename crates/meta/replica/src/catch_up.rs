@@ -35,7 +35,7 @@ const ROOM_LOOKS_MAX: u32 = 60;
 pub async fn keep_up(shared: Arc<ReplicaState>) {
     let (host, settings) = (&shared.host, &shared.config.settings);
     let mut caller: Option<PeerCaller> = None;
-    let mut last_used = host.now();
+    let (mut last_used, mut is_first) = (host.now(), true);
     loop {
         shared.with(|core| core.has_fresh_store &= !core.node.is_member());
         let Some((source, ours)) = shared.with(|core| core.node.catch_up_source()) else {
@@ -44,6 +44,10 @@ pub async fn keep_up(shared: Arc<ReplicaState>) {
             host.sleep(if caller.is_some() { settings.tick / 4 } else { settings.tick }).await;
             continue;
         };
+        if std::mem::take(&mut is_first) && is_tight(&shared) {
+            await_the_others(&shared).await;
+            continue;
+        }
         if caller.as_ref().is_none_or(|caller| caller.peer != source) {
             caller = PeerCaller::dial(&shared, source).await;
         }
@@ -57,6 +61,21 @@ pub async fn keep_up(shared: Arc<ReplicaState>) {
             host.sleep(settings.resend).await;
         }
         last_used = host.now();
+    }
+}
+
+fn is_tight(ReplicaState { log, config, .. }: &ReplicaState) -> bool {
+    log.slack_bytes() / DISK_BYTES_PER_BYTE < (config.fetch_bytes + config.settings.recent_bytes) as u64
+}
+
+/// Just after a start we have yet to hear that the others serve without us, so we would take batches however little room
+/// there is. They can fill the disk so far that the store can be neither flushed nor given up.
+async fn await_the_others(shared: &ReplicaState) {
+    let (host, settings) = (&shared.host, &shared.config.settings);
+    let deadline = host.now() + 4 * settings.silence;
+    while host.now() < deadline && shared.with(|core| !core.node.is_outlived() && core.node.catch_up_source().is_some())
+    {
+        host.sleep(settings.tick).await;
     }
 }
 

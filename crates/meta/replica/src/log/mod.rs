@@ -233,6 +233,11 @@ impl DiskLog {
         result
     }
 
+    /// What the disk had free beyond one segment when we last looked. It does not touch the disk.
+    pub fn slack_bytes(&self) -> u64 {
+        self.contents.lock().slack_bytes
+    }
+
     fn segment_with_room<'a>(&self, appender: &'a mut Appender) -> io::Result<&'a mut OpenSegment> {
         let LogContents { damaged_segment: damaged, slack_bytes, .. } = *self.contents.lock();
         let bytes_max =
