@@ -163,5 +163,9 @@ Without the simulator, 270 tests take 16 s. Building them took 2 minutes more, w
 
 ## Whole runs of the tests
 
-Two runs at loads of 80 to 130 each had fresh clusters that were "not ready after 60 s": eleven at one time in the first, and two in the second. The eleven passed when run again by themselves, as did all of `namenode_` after the second.
-3,292 fresh starts at a load of about 25 each took under 2 s. We suspect that the test process was starved, since the kernel shares the processors by session and each node has its own. **That is not proven**, and the nodes' logs were not kept.
+After the new mount, three whole runs at loads of 50 to 130 each had fresh clusters that were "not ready after 60 s": eleven at one time, then two, then one. In two of them a test whose mount is in the tests' own
+process also got `EIO` after minutes, where by itself it takes 1 s. None of these failed by itself, and 3,292 fresh starts at a load of about 25 each took under 2 s.
+
+We first suspected that the tests' process was starved. Then we caught a cluster whose third datanode had a log file and had written nothing after 20 s, so its start had stalled. A child inherits the files that other threads
+have open on a mount, and closing those waits for that mount. Meanwhile it holds their pipes and ports. **That explains the stall but is not proven**, and it does not plainly explain the `EIO`.
+`scripts/run-apart` now gives each test of the program its own process. No test, limit or seed changed.

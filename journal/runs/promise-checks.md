@@ -36,6 +36,8 @@ The recorders had builds of the `quick` profile, and the simulator a debug build
 | `89879009` | `verify/faults/run`, as in CI | 1 | 0.7 min, 12 faults | 58–72 | held |
 | `89879009` | `outside`, after the fix of (2) | 12502 | 611 s, 194 faults, 168,727 operations | 35–96 | held. Three reads that overlapped a write were only counted: each had the new bytes and the old length |
 | `67802ca9` | the simulator, with that mend | 600 from 13240000; with jobs, 400 from 13250000; with `--reads`, 400 from 13230000 | | 37–47 | held |
+| `cc087355` | `verify/faults/run --racks --python`, with the Python package of `a6ffc4a4` | 13902 | 7 min | 43–107 | held |
+| `cc087355` | `outside`, with the same package | 13901 | 424 s, 146 faults, 125,176 operations | 50–107 | held |
 
 1. Four users were said to own 1 to 22 more files than a listing of `/` showed. That listing leaves out `/.pactfs`, where jobs' folders count for their users. With both listed, the figures are equal.
 2. **A `pread` gave zeros that nobody had written**, 5 times in 60,176 calls, with no fault. Each overlapped an `ftruncate` of that file on the same mount, through a descriptor with `O_APPEND`.
@@ -51,7 +53,7 @@ Not run: `outside/probe`, `outside --impatient`, the simulator with `--scattered
 
 ### Judges that the new mount's contract replaced
 
-The author of these changes wrote none of the mount. **Nobody else has yet checked them.**
+The author of these changes wrote none of the mount. [A second reader](../reviews/changed-tests.md) has since checked them, and made B6, M3 and M5 stricter than this table says.
 
 | judge | it demanded | it now demands |
 |---|---|---|
