@@ -161,6 +161,21 @@ and Spark packages still called themselves 0.1.0.
 At first `scripts/test-quick` ran every unit test. The simulator's scripts are unit tests too, and one of them had not ended after about three minutes, when the run was stopped.
 Without the simulator, 270 tests take 16 s. Building them took 2 minutes more, with the dependencies built already.
 
+## Timed with the witnesses, the new mount and staleness by rows
+
+`abba8b6` and `cc08735` ran alternately as release builds, with no untimed round. The host was busy but for the fourth pair, and grew quieter throughout, which favours whichever ran second. That was `cc08735`.
+
+| | `abba8b6` | `cc08735` |
+|---|---|---|
+| seconds that the processors waited for their host | 206, 138, 129, 1 | 159, 107, 59, 1 |
+| `bench stream --block-kib 65536`, MB/s written | 513, 619, 660, 710 | 661, 652, 667, 676 |
+| the same, MB/s read | 4,615, 5,173, 5,252, 5,937 | 5,161, 5,077, 5,737, 6,038 |
+| `bench sort --block-kib 65536`, of text, seconds | 4.93, 4.32, 4.47, 3.57 | 4.15, 4.21, 3.86, 3.65 |
+| `bench night --troubled --seed 6623`, seconds | 16.4, 15.0, 14.6, 11.4 | 14.0, 12.2, 11.2, 9.0 |
+| its analysts' p99, ms | 35, 29, 25, 19 | 42, 38, 38, 35 |
+
+The night is faster in every pair, and the analysts wait longer. In the one quiet pair writing was 5% slower and sorting 2%, so a small loss in writing is still likely.
+
 ## Whole runs of the tests
 
 After the new mount, three whole runs at loads of 50 to 130 each had fresh clusters that were "not ready after 60 s": eleven at one time, then two, then one. In two of them a test whose mount is in the tests' own
