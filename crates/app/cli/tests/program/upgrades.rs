@@ -43,16 +43,19 @@ fn a_new_format_is_stored_only_once_it_is_finalized_and_old_nodes_are_then_refus
     cluster.try_sh("pactfs admin upgrade finalize").failed(1, "--force: dn4");
     cluster.add_user("ada", "lab");
     cluster.try_sh("pactfs --cluster ada.toml admin upgrade finalize --force").failed(1, "administrator");
-    assert_eq!(cluster.json("admin upgrade finalize --force"), json!({"format": 2, "changed": true, "unaware": []}));
+    let newest = Formats::KNOWN.newest;
+    let finalized = json!({"format": newest, "changed": true, "unaware": []});
+    assert_eq!(cluster.json("admin upgrade finalize --force"), finalized);
     // It missed the news, and so its folder cannot refuse it.
     cluster.try_sh(&format!("{old} cluster start --dir cluster dn4"));
     let absentee = || cluster.node("dn4").unwrap();
     eventually("it stopped", || absentee().pid.is_none());
-    assert!(fs::read_to_string(absentee().log).unwrap().contains("the cluster is in format 2"));
+    assert!(fs::read_to_string(absentee().log).unwrap().contains(&format!("the cluster is in format {newest}")));
     assert!(commit_ms_as_stored("late").is_u64() && host_as_stored().is_string());
 
     cluster.kill("dn1").unwrap();
-    cluster.try_sh(&format!("{old} cluster start --dir cluster dn1")).failed(1, "the data folder is in format 2");
+    let refusal = format!("the data folder is in format {newest}");
+    cluster.try_sh(&format!("{old} cluster start --dir cluster dn1")).failed(1, &refusal);
 }
 
 /// Everything about the files below `folder` that writing to them would change.
