@@ -4,14 +4,15 @@ import builtins
 import json
 import os
 import warnings
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from typing import Any
 
 from . import _io, _native, errors
 from ._records import Attempt, JobStatus, record
 from .errors import JobFailed
 
-Spec = Mapping[str, Any] | str | os.PathLike[str]
+Path = str | os.PathLike[str]
+Spec = Mapping[str, Any] | Path
 
 
 class Jobs:
@@ -37,9 +38,13 @@ class Jobs:
         """Submits and waits."""
         return _published(self._native.follow(self._submit(spec, again)))
 
-    def resume(self, name: str, *, user: str | None = None) -> JobStatus:
-        """Runs the unfinished tasks of a failed job that has `keep_going`, and waits."""
-        return _published(self._native.follow(self._for_change().resume(name, user)))
+    def resume(self, name: str, *, accept: Path | Iterable[Path] = (), user: str | None = None) -> JobStatus:
+        """Runs the unfinished tasks of a failed job that has `keep_going`, and waits.
+
+        It goes on although the paths in `accept` have changed since finished tasks read them.
+        """
+        paths = [os.fspath(path) for path in ([accept] if isinstance(accept, str | os.PathLike) else accept)]
+        return _published(self._native.follow(self._for_change().resume(name, paths, user)))
 
     def wait(self, name: str, *, user: str | None = None) -> JobStatus:
         """Returns once the job is published, or raises `JobFailed`. Ctrl-C stops the waiting, not the job."""

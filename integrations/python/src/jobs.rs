@@ -10,6 +10,7 @@ use pactfs_types::{Error, Result};
 use pyo3::prelude::*;
 
 use crate::convert::{config, json, timeout};
+use crate::files::parse;
 use crate::runtime::Local;
 
 #[pyclass(frozen)]
@@ -44,8 +45,9 @@ impl Jobs {
         self.0.call(py, async |jobs| jobs.follow(parse()?, |_| {}).await).map(json)
     }
 
-    fn resume(&self, py: Python, name: &str, user: Option<&str>) -> PyResult<String> {
-        self.0.call(py, async |jobs| jobs.of_user(user).resume(name).await).map(json)
+    fn resume(&self, py: Python, name: &str, accept: Vec<String>, user: Option<&str>) -> PyResult<String> {
+        let accept = accept.iter().map(|path| parse(path)).collect::<PyResult<Vec<_>>>()?;
+        self.0.call(py, async |jobs| jobs.of_user(user).resume_accepting(name, &accept).await).map(json)
     }
 
     fn wait(&self, py: Python, name: &str, user: Option<&str>) -> PyResult<String> {

@@ -1,4 +1,5 @@
 import sys
+from pathlib import PurePosixPath
 
 import pytest
 
@@ -68,6 +69,23 @@ def test_a_failed_job_is_resumed_and_a_stale_one_is_not_joined(client, home):
     assert client.jobs.run(spec, again=True).id != resumed.id
     with pytest.raises(pactfs.errors.NotFound):
         client.jobs.status(name, user="nobody")
+
+
+@pytest.mark.parametrize("given", [str, lambda path: [PurePosixPath(path)]], ids=["one", "list"])
+def test_resume_goes_on_past_a_change_that_is_accepted(client, home, given):
+    name = f"lenient-{home[1:9]}"
+    for path, content in {"in/0": b"a\n", "in/1": b"bad\n", "reference": b"old\n"}.items():
+        client.put(f"{home}/{path}", content)
+    spec = {"name": name, "input": [f"{home}/in"], "output": f"{home}/out", "keep_going": True, "max_attempts": 1}
+    with pytest.raises(pactfs.JobFailed):
+        client.jobs.run(spec | {"map": {"command": f"grep -v bad && pactfs cat {home}/reference"}})
+
+    client.put(f"{home}/in/1", b"b\n")
+    client.put(f"{home}/reference", b"new\n")
+    with pytest.raises(pactfs.JobFailed, match=f"{home}/reference has changed"):
+        client.jobs.resume(name)
+    client.jobs.resume(name, accept=given(f"{home}/reference"))
+    assert [client.read(f"{home}/out/part-0000{n}") for n in (0, 1)] == [b"a\nold\n", b"b\nnew\n"]
 
 
 def test_a_job_reports_its_conflicts_duplicates_and_memory(client, home):
