@@ -7,4 +7,7 @@ again for reading, glibc answers `EDEADLK`, and AWS-LC aborts. We did not catch 
 
 **Fix.** The program leaves by `_exit`, from a handler that runs before the destructors. The same handler mends the C program. `exit.rs` has the test.
 
-**Left.** A program that uses the Python package or the Rust library owns its exit, so by our reading it can meet the same race. None has been seen to.
+A program that uses the Python package owns its exit, so there each thread draws a random byte before the first call goes on. A later draw only blocks that thread. The test beside
+`prepare_thread_for_exit` shows both outcomes.
+
+**Left.** A Rust program that calls `process::exit` while its runtime runs must call that function itself. One that returns from `main` has stopped its threads.

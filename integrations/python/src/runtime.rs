@@ -4,7 +4,7 @@
 //! them: the child gets new ones, and must neither use nor drop what it inherited, whose locks may be held for ever.
 
 use std::pin::pin;
-use std::sync::Mutex;
+use std::sync::{Mutex, mpsc};
 use std::time::Duration;
 
 use pactfs_types::{Error, Result};
@@ -21,12 +21,22 @@ fn runtime() -> &'static Runtime {
     let mut current = CURRENT.lock().expect("an earlier call could not start threads");
     match *current {
         Some((process, runtime)) if process == std::process::id() => runtime,
-        _ => {
-            let threads = std::thread::available_parallelism().map_or(1, usize::from).min(THREADS_MAX);
-            let built = Builder::new_multi_thread().thread_name("pactfs").worker_threads(threads).enable_all().build();
-            current.insert((std::process::id(), Box::leak(Box::new(built.expect("cannot start threads"))))).1
-        }
+        _ => current.insert((std::process::id(), Box::leak(Box::new(start_threads())))).1,
     }
+}
+
+/// Returns once each thread is ready to outlive the interpreter, which exits without waiting for them.
+fn start_threads() -> Runtime {
+    let threads = std::thread::available_parallelism().map_or(1, usize::from).min(THREADS_MAX);
+    let (ready, readied) = mpsc::channel();
+    let mut builder = Builder::new_multi_thread();
+    builder.thread_name("pactfs").worker_threads(threads).enable_all().on_thread_start(move || {
+        pactfs_net::prepare_thread_for_exit();
+        _ = ready.send(());
+    });
+    let runtime = builder.build().expect("cannot start threads");
+    readied.iter().take(threads).for_each(drop);
+    runtime
 }
 
 /// Waits without the GIL. A signal handler that raises drops `work`, which then happens wholly or not at all.

@@ -33,6 +33,6 @@ pub use link::{CoordinatorLink, LinkError};
 pub use pass::BadPass;
 pub use revocation::{REVOCATIONS_HOLD_TIME, RevocationList};
 pub use server::{Call, Caller, Reply, serve};
-pub use tls::TlsNetwork;
+pub use tls::{TlsNetwork, prepare_thread_for_exit};
 pub use visitor::{Approach, ByteStream, Visitor};
 pub use vital::vital;

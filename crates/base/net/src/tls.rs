@@ -153,6 +153,13 @@ impl TlsNetwork {
     }
 }
 
+/// Call this on each thread of a runtime that may still be running when the process exits.
+///
+/// AWS-LC aborts the process if a thread draws its *first* random bytes after the library's destructor has run.
+pub fn prepare_thread_for_exit() {
+    _ = ::aws_lc_rs::rand::fill(&mut [0]);
+}
+
 fn configs(credentials: &Credentials) -> Result<(ClientConfig, ServerConfig), Box<dyn std::error::Error>> {
     let cipher_suites = vec![aws_lc_rs::cipher_suite::TLS13_AES_128_GCM_SHA256];
     let provider = Arc::new(CryptoProvider { cipher_suites, ..aws_lc_rs::default_provider() });
@@ -393,6 +400,44 @@ fn peer_of(stream: &TlsStream<Socket>, revoked: &Revoked) -> io::Result<Identity
 mod tests {
     use super::*;
     use crate::Authority;
+
+    /// It starts itself again, since it exits. A destructor with a priority runs after those that have none.
+    #[test]
+    #[expect(unsafe_code, reason = "it registers a destructor")]
+    fn a_prepared_thread_does_not_abort_an_exiting_process() {
+        use std::os::unix::process::ExitStatusExt;
+        use std::sync::{Barrier, OnceLock};
+
+        static MEETING: Barrier = Barrier::new(2);
+        static DRAWING_THREAD: OnceLock<std::path::PathBuf> = OnceLock::new();
+        #[used]
+        #[unsafe(link_section = ".fini_array.00101")]
+        static LATE_DESTRUCTOR: extern "C" fn() = wait_until_it_blocks;
+        extern "C" fn wait_until_it_blocks() {
+            if std::env::var_os("EXITING_THREAD").is_some() {
+                MEETING.wait();
+                while !std::fs::read_to_string(DRAWING_THREAD.wait().join("stat")).unwrap().contains(") S ") {}
+            }
+        }
+        if let Ok(kind) = std::env::var("EXITING_THREAD") {
+            prepare_thread_for_exit();
+            std::thread::spawn(move || {
+                (kind == "prepared").then(prepare_thread_for_exit);
+                MEETING.wait();
+                MEETING.wait();
+                DRAWING_THREAD.set(std::fs::canonicalize("/proc/thread-self").unwrap()).unwrap();
+                ::aws_lc_rs::rand::fill(&mut [0])
+            });
+            MEETING.wait();
+            std::process::exit(7);
+        }
+        let exit_beside = |kind| {
+            let mut again = std::process::Command::new(std::env::current_exe().unwrap());
+            again.arg("a_prepared_thread_does_not_abort").env("EXITING_THREAD", kind).output().unwrap().status
+        };
+        assert_eq!(exit_beside("prepared").code(), Some(7));
+        assert_eq!(exit_beside("fresh").signal(), Some(libc::SIGABRT), "AWS-LC no longer needs the preparing");
+    }
 
     /// Each announces a huge frame, or sends a request that counts as one and is never answered.
     #[tokio::test]
