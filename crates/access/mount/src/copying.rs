@@ -16,7 +16,7 @@ use crate::open_file::OpenFile;
 use crate::tree::Tree;
 
 const DECLINED: FuseError = FuseError(Errno::EOPNOTSUPP);
-/// Of one call. In blocks of 1 MiB, that leaves most of a page of extents for patches.
+/// The most that one call shares. In blocks of 1 MiB, that leaves most of a page of extents for patches.
 const SHARED_BYTES_MAX: u64 = (PAGE_MAX as u64 / 4) << 20;
 
 impl Tree {

@@ -91,7 +91,7 @@ pub struct Layer {
     /// The file's, with this layer.
     pub size: u64,
     pub times: AttributeChange,
-    /// Of all its writes, overwritten ones too.
+    /// The sum of all its writes, overwritten ones too.
     pub written_bytes: usize,
     /// Nothing of what lies beneath shows from here on.
     cut: Option<u64>,

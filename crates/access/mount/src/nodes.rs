@@ -62,7 +62,7 @@ pub struct SharedInode {
 }
 
 impl SharedInode {
-    /// Of a folder: the tick at which this mount last did.
+    /// The tick at which this mount last changed a name in this folder.
     pub fn names_changed_at(&self) -> u64 {
         self.names_changed_at.load(Ordering::SeqCst)
     }
@@ -163,7 +163,7 @@ impl Nodes {
         self.get(*self.by_name.get(&link.key())?).ok()
     }
 
-    /// Of a file, all its versions.
+    /// A file has a node for each of its versions.
     pub fn of_inode(&self, inode: InodeId) -> Vec<Arc<Node>> {
         self.by_inode.get(&inode).cloned().unwrap_or_default()
     }

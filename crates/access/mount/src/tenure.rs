@@ -24,7 +24,7 @@ pub enum Hold {
     Guard(Guard),
 }
 
-/// Of the stores that idle mappings may have, before the lease is given up.
+/// How far we have come in collecting the stores that idle mappings may have, before the lease is given up.
 #[derive(Clone, Copy, PartialEq)]
 pub enum Emptying {
     NotBegun,

@@ -22,9 +22,9 @@ use crate::open_file::OpenFile;
 use crate::state::State;
 use crate::tree::{Tree, describe};
 
-/// Of all layers together. Each that is being sent takes as much again.
+/// The bound for all layers together. Each that is being sent takes as much again.
 const BUFFERS_BYTES_MAX: usize = 256 << 20;
-/// Of one file. Its writers wait while it has more.
+/// The bound for one file. Its writers wait while it has more.
 const SEALED_MAX: usize = 2;
 /// A single append that is longer is not kept whole.
 const APPENDS_BYTES_MAX: usize = 2 * LAYER_BYTES_MAX;
@@ -39,7 +39,7 @@ pub enum Edit {
         appends: bool,
         thread: u32,
     },
-    /// Of pages that were stored to through a mapping.
+    /// Pages that were stored to through a mapping.
     WriteBack {
         offset: u64,
         data: Bytes,

@@ -19,7 +19,7 @@ pub struct Facts {
     pub owner: String,
     pub group: String,
     pub target: Option<String>,
-    /// Of each block. Zero on this machine.
+    /// How many copies each block has. Zero on this machine.
     pub copies: u8,
     pub id: FileId,
     pub may_have_other_names: bool,

@@ -374,7 +374,7 @@ pub struct Fsck {
     pub under_replicated_blocks: u64,
     /// Blocks whose copies are all on one machine, or in one rack, though the cluster has others.
     pub unspread_blocks: u64,
-    /// Of copies that no row lists and no open transaction owns. They are on their way out.
+    /// The size of the copies that no row lists and no open transaction owns. They are on their way out.
     pub orphan_bytes: u64,
     /// Datanodes whose copies could not be read.
     pub datanodes_unread: Vec<NodeName>,

@@ -283,7 +283,7 @@ pub struct Grant {
     /// A transaction on a named snapshot cannot write.
     pub read_only: bool,
     /// Whether it is also held to the newest permissions, as an ordinary user's on a named snapshot is.
-    pub hindsight: bool,
+    pub rechecks_rights: bool,
     /// Whether it began as a [`Start::Reader`].
     pub never_commits: bool,
 }

@@ -73,8 +73,8 @@ pub struct JobStatus {
     pub queued_for: Option<String>,
     /// Processes that keep an attempt from ending, though its command has exited. Only `status` tells of them.
     pub waiting_for: Option<String>,
-    /// Of a published job that has probably not done what was meant. Of any that has ended, also where what its tasks,
-    /// or those of earlier jobs of its name, removed is kept. Of any job, the files that were left out of its input.
+    /// It says if a published job has probably not done what was meant. Once a job has ended it says where the files that its tasks,
+    /// or those of earlier jobs of its name, removed are kept. It also names the files that were left out of the input.
     /// Only its owner is told.
     pub warning: Option<String>,
     /// Until when a failed job can be resumed.

@@ -28,7 +28,7 @@ const ABANDONED_HEARTBEATS: u32 = 200;
 /// How far the look at every block has come.
 #[derive(Clone, Copy)]
 struct Forgetting {
-    /// Of the probes, if it waits for any.
+    /// When the probes began, if it waits for any.
     began: Option<SurveyMark>,
     after: Option<BlockId>,
     asked_at: Instant,

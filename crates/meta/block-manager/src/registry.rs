@@ -280,16 +280,16 @@ pub struct DatanodeTable {
     takers: Vec<usize>,
     taker_racks: usize,
     taker_hosts: usize,
-    /// Of all datanodes, so that failures change no group.
+    /// It counts dead datanodes' hosts too, so that failures change no group.
     hosts: usize,
     staying_breadth: Breadth,
-    /// Of those that are not being drained, dead or alive.
+    /// The breadth of those that are not being drained, dead or alive.
     whole_breadth: Breadth,
     /// The last of `changes` at which some block may have been confined, until the spread pass has found none since.
     confined_in: Option<u64>,
     /// How often any of the above has changed.
     changes: u64,
-    /// Of the takers, as of the last tick.
+    /// The mean over the takers, as of the last tick.
     mean_fullness: f64,
     medians: Medians,
     mark: SurveyMark,
@@ -454,7 +454,7 @@ impl DatanodeTable {
         self.changes
     }
 
-    /// Of the datanodes whose copies stay.
+    /// The breadth of the datanodes whose copies stay.
     pub fn staying_breadth(&self) -> Breadth {
         self.staying_breadth
     }

@@ -16,7 +16,7 @@ use crate::placement::attainable;
 use crate::registry::{Datanode, DatanodeTable, Registry};
 use crate::topology::{Breadth, Confinement, Distance, Sites};
 
-/// Of the copies that stay or, if all are being moved, of those. Until they have gone they are all that there is.
+/// The sites of the copies that stay or, if all are being moved, of those. Until they have gone they are all that there is.
 fn staying_sites(registry: &DatanodeTable, copies: &Copies) -> Sites {
     let holders = || copies.iter().filter_map(|copy| registry.get(copy.0)).filter(|it| !it.row.written_off);
     let do_all_leave = holders().all(Datanode::is_being_emptied);

@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 use crate::sessions::{Session, Sessions};
 use crate::txn_table::file_locks_key;
 
-/// Of all files together.
+/// The bound for all files together.
 const USER_LOCKS_MAX: usize = 1 << 16;
 /// The most lists that one round of upkeep removes.
 const SWEPT_MAX: usize = 4096;

@@ -454,7 +454,7 @@ impl Driver {
 impl State {
     fn allows_side_read(&self, range: &FileRange) -> bool {
         let has_room = matches!(self.phase, TxnPhase::Open) && self.queue.len() < UNSENT_STEPS_MAX;
-        has_room && self.grant.as_ref().is_none_or(|grant| !grant.claim.hindsight) && self.footprint.allows(range)
+        has_room && self.grant.as_ref().is_none_or(|grant| !grant.claim.rechecks_rights) && self.footprint.allows(range)
     }
 }
 

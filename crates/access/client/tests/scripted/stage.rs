@@ -356,8 +356,13 @@ impl World {
             let place = self.datanodes.iter().position(|info| info.name == receipt.claim.datanode).unwrap();
             self.receipts.push((place, receipt.claim));
         }
-        let grant =
-            KEY.sign(Grant { txn, snapshot: Position(1), read_only: false, hindsight: false, never_commits: false });
+        let grant = KEY.sign(Grant {
+            txn,
+            snapshot: Position(1),
+            read_only: false,
+            rechecks_rights: false,
+            never_commits: false,
+        });
         let results = execute.steps.iter().map(|step| self.run(txn, step, bearer)).collect();
         let named = self.files.values().flatten().filter(|(of, _)| *of == txn).map(|(_, piece)| piece.block_index);
         let lacking: BTreeSet<u32> = named.filter(|&index| self.holders(BlockId { txn, index }).len() < 2).collect();

@@ -35,7 +35,7 @@ pub struct FoundPath {
     pub stat: Stat,
     /// The named snapshot that has it.
     pub pin: Arc<str>,
-    /// Of a file that the view's user may read. Files with the same one have the same bytes.
+    /// It is set for a file that the view's user may read. Files with the same one have the same bytes.
     pub content: Option<blake3::Hash>,
 }
 

@@ -89,13 +89,15 @@ fn a_tree_that_cannot_be_given_its_name_leaves_nothing_whatever_its_modes() {
     cluster.put("/d/closed/f", b"x");
     cluster.put("/d/fixed/below/f", b"x");
     cluster.sh("pactfs chmod 0 /d/closed; for it in /d/fixed/below /d/fixed /d; do pactfs chmod 555 $it; done");
-    // Root heeds no modes, unless it gives that up.
-    let heeding = match rustix::process::geteuid().is_root() {
+    // Root ignores modes, unless it gives that up.
+    let bound_by_modes = match rustix::process::geteuid().is_root() {
         true => "setpriv --bounding-set -dac_override,-dac_read_search --inh-caps -all",
         false => "",
     };
     for name in [".", "new/."] {
-        cluster.try_sh(&format!("mkdir -p here; cd here; {heeding} pactfs get -r /d {name}")).failed(1, "cannot copy");
+        cluster
+            .try_sh(&format!("mkdir -p here; cd here; {bound_by_modes} pactfs get -r /d {name}"))
+            .failed(1, "cannot copy");
         assert_eq!(cluster.sh("ls -A here"), "");
     }
 }

@@ -12,12 +12,12 @@ use pactfs_types::{Error, ErrorKind, FsPath, InodeId, Position, Result, TxnId};
 use serde::{Deserialize, Serialize};
 
 const LOOKS_AT_ONCE: usize = 256;
-/// Of the folders in a tree that have been seen and not yet listed. No tree that a record holds has so many.
+/// The bound for the folders in a tree that have been seen and not yet listed. No tree that a record holds has so many.
 const UNLISTED_BYTES_MAX: usize = 64 << 20;
 
-/// Of an answer. That of a listing is a sum, in which each name has its share.
+/// A hash of an answer. A listing's is a sum, in which each name has its share.
 pub type Digest = Wrapping<u64>;
-/// Of a name that nothing has, and of a listing with nothing in it.
+/// The digest of a name that nothing has, and of a listing with nothing in it.
 pub(super) const NOTHING: Digest = Wrapping(0);
 
 /// Whatever answers questions about files.

@@ -77,7 +77,7 @@ struct CommandResults {
     input_bytes: u64,
     printed: Printed,
     rows: TaskRows,
-    /// Of its `outputs`, once they are stored.
+    /// The size of its `outputs`, once they are stored.
     output_bytes: u64,
     /// Operations that the commit must include.
     last_ops: Vec<Op>,

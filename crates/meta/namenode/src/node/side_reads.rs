@@ -30,7 +30,7 @@ impl NamenodeState {
             return Err(Refusal::Busy(format!("{} is not a member", self.name)));
         }
         // Only the coordinator is sure to have the newest permissions.
-        if grant.hindsight {
+        if grant.rechecks_rights {
             return Ok(None);
         }
         // Until the snapshot's batch is applied, a version that it superseded would still look current.

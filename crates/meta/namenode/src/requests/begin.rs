@@ -18,8 +18,8 @@ use crate::sessions::{Granted, OpenTxn, Session};
 /// A snapshot, as one user may read it.
 pub(crate) struct PinnedSnapshot {
     pub pin: Pin,
-    /// See [`Transaction::with_hindsight`].
-    pub hindsight: bool,
+    /// See [`Transaction::rechecking_rights`].
+    pub rechecks_rights: bool,
 }
 
 impl Coordinator {
@@ -50,10 +50,16 @@ impl Coordinator {
         open.map(|open| (open, name.is_none())).ok_or_else(|| expired(txn))
     }
 
-    fn grant(&self, txn: TxnId, PinnedSnapshot { pin, hindsight }: PinnedSnapshot, start: &Start) -> Granted {
+    fn grant(&self, txn: TxnId, PinnedSnapshot { pin, rechecks_rights }: PinnedSnapshot, start: &Start) -> Granted {
         let (read_only, never_commits) = (matches!(start, Start::Named(_)), matches!(start, Start::Reader));
         Granted {
-            grant: self.config.key.sign(Grant { txn, snapshot: pin.position(), read_only, hindsight, never_commits }),
+            grant: self.config.key.sign(Grant {
+                txn,
+                snapshot: pin.position(),
+                read_only,
+                rechecks_rights,
+                never_commits,
+            }),
             pin,
         }
     }
@@ -70,19 +76,19 @@ impl Coordinator {
     pub(crate) fn pin(&self, name: Option<&str>, user: &User) -> Result<PinnedSnapshot, Error> {
         name.map(check_name).transpose()?;
         let newest = self.pins.newest();
-        let Some(name) = name else { return Ok(PinnedSnapshot { pin: newest, hindsight: false }) };
+        let Some(name) = name else { return Ok(PinnedSnapshot { pin: newest, rechecks_rights: false }) };
         let missing =
             || Error::not_found(format!("there is no snapshot named {name:?}; `pactfs snapshot list` shows them"));
         let named = newest.snapshot.view().named_pin(name).ok_or_else(missing)?;
         named.check_open_to(user)?;
         // If it is no longer pinned, it has just been deleted.
         let pin = self.pins.share(named.position).ok_or_else(missing)?;
-        Ok(PinnedSnapshot { pin, hindsight: named.only_for.is_none() && !user.superuser })
+        Ok(PinnedSnapshot { pin, rechecks_rights: named.only_for.is_none() && !user.superuser })
     }
 
     /// Lets the reader of a named snapshot be judged by the newest rows, which stay whole until the pin is dropped.
     pub(crate) fn pin_present(&self, transaction: &mut Transaction) -> Option<Pin> {
-        let pin = transaction.has_hindsight().then(|| self.pins.newest())?;
+        let pin = transaction.rechecks_rights().then(|| self.pins.newest())?;
         transaction.judge_by(pin.snapshot.clone());
         Some(pin)
     }
@@ -90,7 +96,7 @@ impl Coordinator {
     pub(crate) fn new_transaction(&self, open: &OpenTxn) -> Transaction {
         let (granted, now_ns) = (open.snapshot.lock(), self.host.wall_clock().as_nanos() as i64);
         Transaction::new(open.id, open.session.user.clone(), granted.pin.snapshot.clone(), now_ns)
-            .with_hindsight(granted.grant.claim.hindsight)
+            .rechecking_rights(granted.grant.claim.rechecks_rights)
             .with_overwrites(self.pipeline.overwrites.clone())
             .with_handle_key(self.config.key.clone())
             .opened_by(open.session.role)
@@ -100,7 +106,7 @@ impl Coordinator {
     /// Moves a transaction whose client has seen nothing to the newest snapshot.
     pub(super) fn start_over(&self, open: &OpenTxn) -> Transaction {
         *open.snapshot.lock() =
-            self.grant(open.id, PinnedSnapshot { pin: self.pins.newest(), hindsight: false }, &Start::Fresh);
+            self.grant(open.id, PinnedSnapshot { pin: self.pins.newest(), rechecks_rights: false }, &Start::Fresh);
         self.new_transaction(open)
     }
 }

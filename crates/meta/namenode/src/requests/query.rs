@@ -46,9 +46,9 @@ impl Coordinator {
         let pin = self.pin(at.as_deref(), &user);
         let confirming = self.leadership.confirm();
         let running = async {
-            let PinnedSnapshot { pin, hindsight } = pin?;
+            let PinnedSnapshot { pin, rechecks_rights } = pin?;
             let mut transaction = Transaction::for_query(Arc::new(user), pin.snapshot.clone())
-                .with_hindsight(hindsight)
+                .rechecking_rights(rechecks_rights)
                 .with_handle_key(self.config.key.clone());
             let _present = self.pin_present(&mut transaction);
             let mut results = run_briefly(&mut transaction, &steps, true);

@@ -1,7 +1,7 @@
 //! What became of the files that named snapshots still show: tombstones.
 //!
 //! A named snapshot gives a user a file only if they could read it then, and can now or could just before it was
-//! removed. `transaction/hindsight.rs` checks that. The newest rows tell [where a file is](super::homes), but not who could
+//! removed. `transaction/present_rights.rs` checks that. The newest rows tell [where a file is](super::homes), but not who could
 //! reach a name that is gone, so while any such snapshot exists, removing a name leaves a [`Tombstone`]. It is forgotten once
 //! no snapshot shows the file. The pins of jobs need none.
 

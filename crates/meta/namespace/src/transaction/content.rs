@@ -285,7 +285,7 @@ impl FileEdits {
         first
     }
 
-    /// Of the last edit.
+    /// This applies to the last edit.
     pub(super) fn note_commands_edit(&mut self) {
         self.by_commands.push(self.edits.len() as u32 - 1);
     }

@@ -16,7 +16,7 @@ const HOMES_TRIED_MAX: usize = 16;
 impl Transaction {
     pub(super) fn find(&mut self, id: InodeId, seen_at: &FsPath) -> Result<FsPath> {
         // At a named snapshot nothing moves, and more than its own rows say what may be seen.
-        if self.hindsight {
+        if self.rechecks_rights {
             return Err(lost(seen_at));
         }
         if id == InodeId::ROOT {

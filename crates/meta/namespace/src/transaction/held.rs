@@ -16,7 +16,7 @@ use crate::transaction::resolve::{Resolution, Resolved, SEARCH, not_a_folder};
 impl Transaction {
     pub(super) fn hold(&mut self, path: &FsPath) -> Result<()> {
         // There the rights on the way are judged anew at each walk.
-        if self.hindsight {
+        if self.rechecks_rights {
             return Err(Error::invalid(format!("{path} cannot be held at a named snapshot")));
         }
         let entry = self.reach(path, Resolution::ToName)?.found()?;

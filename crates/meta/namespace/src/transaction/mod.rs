@@ -14,7 +14,6 @@ mod content;
 mod files;
 mod finding;
 mod held;
-mod hindsight;
 mod holds;
 mod inspect;
 mod keeping;
@@ -23,6 +22,7 @@ mod merge;
 mod merged;
 mod names;
 mod open_files;
+mod present_rights;
 mod reads;
 mod removal;
 mod resolve;
@@ -80,10 +80,10 @@ pub struct Transaction {
     work_left: Option<usize>,
     /// A copy of more extents has a [`Loan`] of them.
     unborrowed_extents_max: usize,
-    hindsight: bool,
+    rechecks_rights: bool,
     /// If it has an administrator's rights: the role of its client.
     superuser_of: Option<pactfs_types::Role>,
-    /// What hindsight goes by.
+    /// The rows by which rights are rechecked.
     present: Option<Arc<Snapshot>>,
     overwrites: Option<Overwrites>,
     label: Option<TaskLabel>,
@@ -124,7 +124,7 @@ impl Transaction {
             expected: None,
             work_left: Some(usize::MAX),
             unborrowed_extents_max: Thresholds::USUAL.round_extents_max,
-            hindsight: false,
+            rechecks_rights: false,
             superuser_of: None,
             present: None,
             overwrites: None,

@@ -30,7 +30,7 @@ impl Transaction {
     }
 
     pub(super) fn open_handle(&mut self, path: &FsPath, access: OpenAccess, leases: bool) -> Result<FsPath> {
-        let key = self.open_files.key.clone().filter(|_| !self.hindsight);
+        let key = self.open_files.key.clone().filter(|_| !self.rechecks_rights);
         let key = key.ok_or_else(|| Error::invalid(format!("{path} cannot be opened here")))?;
         let place = self.reach(path, Resolution::ToName)?;
         let DirEntry { inode: file, kind } = place.found()?;
@@ -51,7 +51,7 @@ impl Transaction {
     }
 
     fn verify<'p>(&self, path: &'p FsPath) -> Option<(Handle, &'p str)> {
-        let key = self.open_files.key.as_ref().filter(|_| !self.hindsight)?;
+        let key = self.open_files.key.as_ref().filter(|_| !self.rechecks_rights)?;
         Handle::verify(path, key, &self.user.name)
     }
 

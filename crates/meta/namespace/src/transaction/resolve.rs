@@ -199,7 +199,7 @@ impl Transaction {
             let key = DirEntry::key(place.folder_id(), &name);
             place.is_first_look = walk == Resolution::MakingFolders && !self.reads.has_row(&key);
             place.entry = if last { self.read(key.clone()) } else { self.read_on_the_way(key.clone()) };
-            if let Some(entry) = place.entry.filter(|_| self.hindsight) {
+            if let Some(entry) = place.entry.filter(|_| self.rechecks_rights) {
                 self.require_still_in_reach(&key, entry, path)?;
             }
             if let Some(way) = self.way.as_mut().filter(|_| !last) {
@@ -231,8 +231,8 @@ impl Transaction {
                 None => return Err(Error::not_found(format!("a folder on the way to {path} does not exist"))),
             };
             place.folder = self.read_folder(next)?;
-            // With hindsight each walk is judged by the newest rows too, and those change.
-            if links_followed == 0 && !self.hindsight {
+            // When rights are rechecked, each walk is judged by the newest rows too, and those change.
+            if links_followed == 0 && !self.rechecks_rights {
                 self.writes.trail.enter(place.ancestors.len() - 1, key, next);
             }
             if let Some(folders) = &mut place.detour {

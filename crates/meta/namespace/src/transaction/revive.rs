@@ -43,7 +43,7 @@ impl Transaction {
             work_left: self.work_left,
             // A loan is of the newest rows, which may hold other bytes than the snapshot's.
             unborrowed_extents_max: usize::MAX,
-            hindsight: pin.only_for.is_none() && !self.user.superuser,
+            rechecks_rights: pin.only_for.is_none() && !self.user.superuser,
             present: Some(self.snapshot.clone()),
             ..Self::for_query(self.user.clone(), self.snapshot.at(pin.position))
         };

@@ -275,8 +275,8 @@ fn what_a_snapshot_gives_does_not_depend_on_upkeep_and_is_everything_if_nothing_
                 fs.draft().do_deferred_work(*actions);
                 fs.decide_all();
                 let position = fs.view().named_pin("s")?.position;
-                let mut read_all = |user, hindsight| {
-                    let mut reader = fs.begin_at(user, position).with_hindsight(hindsight);
+                let mut read_all = |user, rechecks_rights| {
+                    let mut reader = fs.begin_at(user, position).rechecking_rights(rechecks_rights);
                     reader.judge_by(Snapshot::new(fs.store.clone(), fs.store.applied()));
                     Vec::from_iter(file_paths().map(|path| fs.run(&mut reader, &parse(&format!("cat {path}")))))
                 };

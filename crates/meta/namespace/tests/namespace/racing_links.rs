@@ -49,7 +49,7 @@ fn new_filesystem() -> Filesystem {
 
 fn given_to_bob(fs: &mut Filesystem) -> BTreeSet<String> {
     let position = fs.view().named_pin("s").unwrap().position;
-    let mut reader = fs.begin_at("bob", position).with_hindsight(true);
+    let mut reader = fs.begin_at("bob", position).rechecking_rights(true);
     reader.judge_by(Snapshot::new(fs.store.clone(), fs.store.applied()));
     let is_given = |path: &String| match fs.run(&mut reader, &parse(&format!("cat {path}"))) {
         Err(kind) if !matches!(kind, ErrorKind::Denied | ErrorKind::NotFound) => panic!("{path}: {kind:?}"),

@@ -66,7 +66,7 @@ impl Script {
             self.fs.decide_all();
         } else if let Some(name) = label.strip_prefix('@') {
             let position = self.fs.view().named_pin(name).unwrap().position;
-            let mut reader = self.fs.begin_at(user, position).with_hindsight(true);
+            let mut reader = self.fs.begin_at(user, position).rechecking_rights(true);
             reader.judge_by(Snapshot::new(self.fs.store.clone(), self.fs.store.applied()));
             return show(self.fs.run(&mut reader, &parse(step)));
         }

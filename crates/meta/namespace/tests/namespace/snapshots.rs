@@ -128,7 +128,7 @@ fn a_tree_can_be_read_while_its_removal_is_being_applied() {
     let files = Vec::from_iter((0..2000).map(|number| format!("create /d/{number}")));
     script.play(&format!("now/ann mkdir /d; {} \n now snapshot s", files.join(";")));
     let position = script.fs.view().named_pin("s").unwrap().position;
-    let mut reader = script.fs.begin_at("bob", position).with_hindsight(true);
+    let mut reader = script.fs.begin_at("bob", position).rechecking_rights(true);
     let read = [Op::ReadNote { path: "/d/0".parse().unwrap() }];
     let (store, started, is_done) = (script.fs.store.clone(), Barrier::new(2), AtomicBool::new(false));
     std::thread::scope(|scope| {

@@ -50,7 +50,7 @@ impl Rig {
         rig
     }
 
-    /// Nodes that the script starts heed failpoints.
+    /// Nodes that the script starts obey failpoints.
     pub fn spawn(&self, script: &str) -> Child {
         let mut command = self.prepare("bash");
         command.args(["-eo", "pipefail", "-c", script]).env("PACTFS_FAILPOINTS", &self.local).env("LOCAL", &self.local);

@@ -63,21 +63,22 @@ fn last_row(now: ReadView<'_>, id: InodeId) -> Option<Inode> {
 impl Transaction {
     /// Makes this refuse whatever has been closed to its user since its snapshot.
     #[must_use]
-    pub fn with_hindsight(self, hindsight: bool) -> Self {
-        Self { hindsight, ..self }
+    pub fn rechecking_rights(self, rechecks_rights: bool) -> Self {
+        Self { rechecks_rights, ..self }
     }
 
-    pub fn has_hindsight(&self) -> bool {
-        self.hindsight
+    pub fn rechecks_rights(&self) -> bool {
+        self.rechecks_rights
     }
 
-    /// With hindsight, call this before the steps of each request, and keep `present` pinned while they run.
+    /// If it rechecks rights, call this before the steps of each request, and keep `present` pinned while they run.
     pub fn judge_by(&mut self, present: Arc<Snapshot>) {
         self.present = Some(present);
     }
 
     fn present(&self) -> Option<Arc<Snapshot>> {
-        self.hindsight.then(|| self.present.clone().expect("hindsight is given a present"))
+        self.rechecks_rights
+            .then(|| self.present.clone().expect("a reader whose rights are rechecked is given a present"))
     }
 
     /// Checks an inode's own permissions.
