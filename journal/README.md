@@ -141,6 +141,7 @@ The entries on backups, packed rows, catching up by file and direct writes descr
 | [python-and-inputs](reviews/python-and-inputs.md) | Do the Python package, job inputs and `batch` hold with real libraries, real tools and failing nodes? |
 | [cluster](reviews/cluster.md) | Do the witnesses, racks and replaced outputs hold on the real programs, and are the tests that they changed as strict? |
 | [mount](reviews/mount.md) | Can plain use or ordinary faults make the versioned mount lose data or answer wrongly? |
+| [mount-overlapping](reviews/mount-overlapping.md) | Do overlapping calls, `--max-age`, killed mounts, quotas or full disks make the mount lose data or answer wrongly? |
 | [jobs](reviews/jobs.md) | Can staleness by rows, or a resumed job's `data`, give a wrong answer, and are the tests that they replaced as strict? |
 | [testers](reviews/testers.md) | What could independent testers still break, what held, and which leads are left? |
 | [promise-verdicts](reviews/promise-verdicts.md) | Which promises were broken in earlier versions, and which were reworded? |
