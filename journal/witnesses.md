@@ -32,12 +32,37 @@ Ordinary faults cannot raise the alarm. A mark names a decided batch, every late
 ## Cost
 
 A write waits for one more fsync on each datanode for each view, beside its own. Otherwise the file is written after a report in which the mark moved, and synced every 5 s.
-Syncing every mark would close [the last gap](../docs/operating/runbooks.md#the-namenodes-have-been-rolled-back), of a backup that is only a moment old, at one more fsync for each block. That was not built. The effect on speed was not measured.
+It is also synced after a report whose answer keeps a new copy: at most twice a second, and once for a block. The effect on speed was not measured.
 
 The marks have a file of their own, and the alarm a table of its own. Release 0.1.0 reads neither, so an upgrade that is not finalized can still go back.
 
+## What marks could not see
+
+Marks left three gaps: a backup that lacks only the last 0.5 s, the last 5 s if the datanodes lost power, and anything that 0.1.0 committed.
+
+| option | verdict |
+|---|---|
+| Sync the ticket's mark before each receipt. | It doubles the fsyncs of small writes, and misses the last commit, which comes after its ticket. |
+| Have a datanode sync the commit's mark before the client is answered. | Exact, but each commit of data would wait for another round trip and another hard disk. |
+| After a cold start, keep for a day the blocks of every transaction that was open. | Every power cut would then break the promise that orphans are reclaimed, and the day only sets how fast the operator must be. |
+| **Record the ids that each reign leaps over. A copy with such an id raises the alarm.** | Chosen. It costs two rows a reign and nothing a write. The evidence is the block's own name, so it is durable before the receipt, and 0.1.0 stored it too. |
+| **Sync the mark when a datanode learns that one of its copies is committed.** | Chosen. A power cut now hides no more than a crash does. |
+
+What is left is a client whose session is in the backup, and which committed after the datanodes' last report. For its last commit, every disk is the same as if it had died just before. Only the second or third option could keep those blocks.
+The first would catch such a client that committed twice in that half second.
+A block is found by the datanode's inventory, so this alarm may come after the older rows have served for a while. Ids above the leap, from a clock that was ahead, are kept without an alarm until a later leap passes them.
+
+## When a coordinator is cold
+
+A coordinator that might have older rows must hear the datanodes before it commits. "Might" was first a fact about its process: it had not served since it started. But an evicted namenode that runs on has served, and
+is the best log once the others restart empty. The simulator confirmed a commit on its rows from the first seed, both for a former member and for a deposed coordinator, whose reign simply went on.
+
+It is now a fact about the view change. If the group covers the last view by rule (a) or (b), living processes vouch for the log. If it needs rule (c), only disks do: that is a *break*, which ends any reign.
+The first batch records the break in a row, so a successor is cold too. If the last view has no batch in the log, nobody can tell whether it was cold, and that counts as a break as well. Under load a failover thus waits for no datanode.
+
 ## Tests
 
+- `verify/sim/src/scripts/rollbacks.rs`, whose three scripts failed before the two changes above.
 - `cli/tests/program/rollbacks.rs`, on real processes.
 - `verify/sim/src/rollback.rs` restores every namenode, and then either undoes that or accepts it. It ends one simulated run in ten.
 - In every simulated run, the wiretap fails at any word of a rollback before that drill. That holds failovers, restarts, lagging namenodes and replaced disks to raising no alarm.

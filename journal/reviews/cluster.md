@@ -25,9 +25,9 @@ Options that were not taken:
 
 - **Cut commits can come back without their bytes.** They are of the last moment, which the datanodes may not have recorded. With 30 s between the restore and `recover-cut`, the file was back by name and `fsck` called it damaged.
   With a few seconds, three rounds of three came back whole. This is the gap that the runbook names, and it now says so at that step.
-- A namenode that kept running while it was evicted is not cold. If the other two then restart on empty folders, it still serves until the first report. This is from reading.
+- A namenode that kept running while it was evicted is not cold. If the other two then restart on empty folders, it still serves until the first report. This is from reading. It was [reproduced and mended](../witnesses.md#when-a-coordinator-is-cold) later.
 - The copies that a read-only datanode has been relieved of are still on its disk, but no longer count. When all their other copies were then destroyed, the file was lost. That is past the one disk that is promised.
-- `wait-safe` returns while an open transaction's blocks are only on two read-only disks. Replacing those one at a time lost nothing. Stopping both failed the commit, with a message that blamed the namenodes.
+- `wait-safe` returns while an open transaction's blocks are only on two read-only disks. Replacing those one at a time lost nothing. Stopping both failed the commit, with a message that blamed the namenodes. Such blocks are now copied, and waited for.
 - `admin drain` and `set-rack` are not held during a rollback, so repeat them after putting newer folders back.
 - One `pactfs cat` died of `SIGABRT` with no message, in `namenode_jobs::for_their_manifests`, on a busy machine. 21,000 more did not. [A cause](../bugs/command-aborts-as-it-exits.md) was found later.
 - `every_increment_counts_once_while_the_coordinator_is_paused` once took over a minute, at a load of 90, and passed. Three more runs took 4 s each. That is unexplained too.

@@ -141,12 +141,12 @@ where
     }
 }
 
-fn namenode_disks(world: &World) -> Vec<Image> {
+pub(crate) fn namenode_disks(world: &World) -> Vec<Image> {
     world.all(Role::Namenode).map(|it| it.disk().copy_image()).collect()
 }
 
 /// The arbiters restart too, so that nothing but the clocks keeps reigns from being numbered again.
-fn restore(world: &Arc<World>, disks: Vec<Image>) {
+pub(crate) fn restore(world: &Arc<World>, disks: Vec<Image>) {
     let voters = || world.all(Role::Namenode).chain(world.all(Role::Arbiter));
     voters().for_each(Machine::kill);
     world.all(Role::Namenode).zip(disks).for_each(|(it, disk)| it.disk().with_image(|image| *image = disk));
@@ -174,7 +174,7 @@ async fn ask(operator: &Client, request: Request) -> Verdict<Response> {
     }
 }
 
-async fn await_rollback(world: &World) -> Verdict<RollbackLoss> {
+pub(crate) async fn await_rollback(world: &World) -> Verdict<RollbackLoss> {
     let operator = world.client(Role::Admin);
     let is_counted = async || match ask(&operator, Request::RollbackLoss).await? {
         Response::RollbackLoss(Some(loss)) if loss.uncounted.is_empty() => Ok(*loss),

@@ -8,6 +8,7 @@ mod full_disks;
 pub(crate) mod jobs;
 pub(crate) mod latecomers;
 pub(crate) mod repair;
+mod rollbacks;
 mod sick;
 
 use std::sync::Arc;

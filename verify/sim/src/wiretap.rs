@@ -88,7 +88,13 @@ impl Wiretap {
     }
 
     pub fn forget_history(&mut self) {
-        *self = Self { is_rolled_back: true, has_a_datanode_rotted: self.has_a_datanode_rotted, ..Self::default() };
+        let decisions = std::mem::take(&mut self.decisions).after_rollback();
+        *self = Self {
+            decisions,
+            is_rolled_back: true,
+            has_a_datanode_rotted: self.has_a_datanode_rotted,
+            ..Self::default()
+        };
     }
 
     /// Whether the newest active view was proposed after so many others.

@@ -40,12 +40,21 @@ pub struct Rollback {
 }
 
 impl Rollback {
+    /// Whether a block's id gave it away, rather than a mark. `newest` then tells neither of a batch nor of a time.
+    pub fn is_shown_by_a_block(&self) -> bool {
+        self.newest.batch.epoch == Default::default()
+    }
+
     pub fn advice(&self) -> String {
+        let evidence = match self.is_shown_by_a_block() {
+            true => "has blocks from commits that they lack".to_owned(),
+            false => format!("has seen batch {}, which they lack", self.newest.batch.position),
+        };
         format!(
-            "The namenodes have been rolled back: {} has seen batch {}, which they lack. Writes wait, and no block is \
+            "The namenodes have been rolled back: {} {evidence}. Writes wait, and no block is \
              deleted. Put the namenodes' newer folders back, or give up the newer commits with \
              `pactfs admin accept-rollback`.",
-            self.witness, self.newest.batch.position
+            self.witness
         )
     }
 }

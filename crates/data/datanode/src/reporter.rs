@@ -12,7 +12,7 @@ use futures::future::join;
 use pactfs_host::{Disk, Host, Task};
 use pactfs_net::{CoordinatorLink, LinkError};
 use pactfs_types::block_manager::{
-    Check, Checked, Fetch, ITEMS_MAX, Location, News, Orders, Probe, Report, ReportSequence,
+    Check, Checked, Fetch, ITEMS_MAX, Location, News, Orders, Probe, Report, ReportSequence, Verdict,
 };
 use pactfs_types::coordinator::{Request, Response};
 use pactfs_types::history::HistoryMark;
@@ -182,7 +182,12 @@ impl Reporting {
             return self.outbox.unheard();
         }
         if let Some(mark) = orders.mark {
-            self.node.witness.note_orders(quoted, orders.sequence.reign, mark);
+            self.node.witness.note_orders(
+                quoted,
+                orders.sequence.reign,
+                mark,
+                orders.verdicts.contains(&Verdict::Keep),
+            );
         }
         self.node.store.meter.set_sick(orders.is_sick);
         // Before the verdicts, since its list may have been read before they were reached.

@@ -4,8 +4,8 @@
 //! dropped only when a coordinator has judged them, and answered with its own.
 //!
 //! No receipt is signed before a mark of its ticket's epoch is durable, which costs one fsync for each view. Otherwise
-//! nothing waits for the file. It is written after each report, which is enough if the process dies, and synced every few
-//! seconds. It has two slots, and a sync moves on to the other. A start takes the marks of both, since an
+//! nothing waits for the file. It is written after each report, which is enough if the process dies, and synced if the
+//! report's answer told of a commit of ours, or else every few seconds. It has two slots, and a sync moves on to the other. A start takes the marks of both, since an
 //! old mark does no harm.
 
 use std::io::{self, ErrorKind};
@@ -37,6 +37,8 @@ struct WitnessState {
     marks: Vec<HistoryMark>,
     /// Where the last orders with a mark stood. A ticket from before tells nothing new.
     ordered: (Reign, Position),
+    /// A block here has been committed since the writer last looked.
+    has_new_commit: bool,
     epochs_met: u64,
     /// The value of `epochs_met` that the last sync covered, or failed to.
     epochs_synced: u64,
@@ -72,8 +74,9 @@ impl Witness {
     }
 
     /// The coordinator has judged the marks that were `quoted` to it, and `mark` takes their place.
-    pub fn note_orders(&self, quoted: &[HistoryMark], reign: Reign, mark: HistoryMark) {
+    pub fn note_orders(&self, quoted: &[HistoryMark], reign: Reign, mark: HistoryMark, keeps_a_copy: bool) {
         let mut state = self.state.lock();
+        state.has_new_commit |= keeps_a_copy;
         state.marks.retain(|known| known.batch.epoch == mark.batch.epoch || !quoted.contains(known));
         state.add(mark);
         state.ordered = (reign, mark.batch.position);
@@ -112,7 +115,10 @@ impl Witness {
         loop {
             self.wake_writer.notified().await;
             let (filesystem, marks, epochs_met, epochs_synced) = {
-                let state = self.state.lock();
+                let mut state = self.state.lock();
+                if std::mem::take(&mut state.has_new_commit) {
+                    sync_due = host.now();
+                }
                 (state.filesystem, state.marks.clone(), state.epochs_met, state.epochs_synced)
             };
             let syncs = marks != synced && (epochs_met > epochs_synced || host.now() >= sync_due);

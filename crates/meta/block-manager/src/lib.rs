@@ -26,7 +26,7 @@
 //! | `context`, `pass`, `topology` | nothing that changes: the reign and its rows; going round an index; racks and machines |
 //! | `health`, `registry`, `placement` | which datanodes are sick; the datanodes; where copies go |
 //! | `bad_copies`, `receipts` | copies that are lost or corrupt; which copies a commit may count on |
-//! | `transactions`, `rollback` | which transactions are open; noticing that the namenodes have been rolled back |
+//! | `takeovers`, `transactions`, `rollback` | the ids that each reign leapt over; which transactions are open; noticing that the namenodes have been rolled back |
 //! | `fetches`, `copier` | the copies that are being made, and the ordering of more |
 //! | `uncommitted`, `watches` | the blocks of open transactions, so that those are repaired too; who waits for their ends |
 //! | `verdicts` | what becomes of each copy that is reported, and so every deletion |
@@ -61,6 +61,7 @@ mod room;
 mod spread;
 mod survey;
 mod sweep;
+mod takeovers;
 mod topology;
 mod transactions;
 mod uncommitted;
@@ -101,10 +102,12 @@ use crate::registry::Registry;
 use crate::repair::Repairer;
 use crate::reports::Reports;
 use crate::rollback::RollbackGuard;
+pub use crate::rollback::record_break;
 use crate::room::RoomMaker;
 use crate::spread::Spreader;
 use crate::survey::Surveyor;
 use crate::sweep::Sweeper;
+pub use crate::takeovers::record_leap;
 use crate::transactions::Transactions;
 use crate::uncommitted::OpenBlocks;
 use crate::verdicts::Reclaimer;
@@ -208,9 +211,9 @@ impl BlockManager {
         self.rollbacks.history_mark()
     }
 
-    /// Until then, a datanode may yet tell of a rollback.
-    pub fn has_heard_all(&self) -> bool {
-        self.rollbacks.has_heard_all()
+    /// Whether the rows may have been rolled back, and a datanode that would tell of that is still awaited.
+    pub fn is_cold(&self) -> bool {
+        self.rollbacks.is_cold()
     }
 
     /// While there is one, users' commits are to wait.

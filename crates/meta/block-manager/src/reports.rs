@@ -143,6 +143,7 @@ impl Reports {
         dialogue.has_fetched = news.stored.iter().any(|it| self.copier.is_fetching(name, it.copy.block));
         let news = Arc::new(news);
         let verdicts = self.news.hear(name, incarnation, news.clone()).await?;
+        self.rollbacks.hear_copies(name, &news.stored, &verdicts).await?;
         if !has_more {
             let mut registry = self.registry.write();
             registry.told_all(name, written_in);

@@ -1,8 +1,9 @@
 //! Noticing that the namenodes have been rolled back, before that costs a block.
 //!
 //! A copy with no row is garbage only if the rows are the newest that there ever were. The namenodes cannot know that, but
-//! each datanode keeps [marks](pactfs_types::history) of their history. If a confirmed coordinator lacks one, it records a
-//! [`Rollback`]. From then on it orders no deletion on any datanode, and hands out no mark, so the newer folders can be put
+//! each datanode keeps [marks](pactfs_types::history) of their history. If a confirmed coordinator lacks one, or finds a
+//! copy whose id [it leapt over](crate::takeovers), it records a [`Rollback`].
+//! From then on it orders no deletion on any datanode, and hands out no mark, so the newer folders can be put
 //! back as if nothing had happened. Only an administrator ends that. A new coordinator holds back in the same way until it
 //! has heard from every datanode that is up, so it does not matter which reports first.
 //!
@@ -14,7 +15,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use pactfs_namespace::{Key, ReadView, Table};
+use pactfs_namespace::{Draft, Key, ReadView, Table};
 use pactfs_types::block_manager::{Orders, StoredCopy, Verdict};
 use pactfs_types::coordinator::Refusal;
 use pactfs_types::history::{HistoryMark, Rollback, RollbackLoss};
@@ -24,6 +25,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::context::Context;
 use crate::registry::Registry;
+use crate::takeovers;
 
 /// At 64 MiB a block, this is 128 TiB.
 const COUNTED_BLOCKS_MAX: usize = 1 << 21;
@@ -47,6 +49,11 @@ impl RollbackRow {
     }
 }
 
+/// Call this in the first batch of a reign that follows a break, at which commits may have been lost.
+pub fn record_break(draft: &mut Draft) {
+    takeovers::record_break(draft, RollbackRow::read(draft.view()).generation);
+}
+
 #[derive(Default)]
 struct Rollbacks {
     /// A copy of the decided row, so that commits need not read it.
@@ -62,6 +69,7 @@ struct Rollbacks {
 pub struct RollbackGuard {
     context: Arc<Context>,
     registry: Arc<Registry>,
+    began_cold: bool,
     rollbacks: Mutex<Rollbacks>,
 }
 
@@ -69,7 +77,13 @@ impl RollbackGuard {
     pub fn new(context: &Arc<Context>, registry: &Arc<Registry>) -> Arc<Self> {
         let (row, took_over_at) = (RollbackRow::read(context.view()), context.store.applied());
         let rollbacks = Rollbacks { row, took_over_at, ..Rollbacks::default() };
-        Arc::new(Self { context: context.clone(), registry: registry.clone(), rollbacks: Mutex::new(rollbacks) })
+        let began_cold = takeovers::is_cold(context.view());
+        Arc::new(Self {
+            context: context.clone(),
+            registry: registry.clone(),
+            began_cold,
+            rollbacks: Mutex::new(rollbacks),
+        })
     }
 
     pub fn rollback(&self) -> Option<Rollback> {
@@ -113,6 +127,24 @@ impl RollbackGuard {
         Ok(lacks_any)
     }
 
+    /// Looks among the copies that are about to be deleted for one of a history that we lack.
+    pub async fn hear_copies(
+        self: &Arc<Self>,
+        witness: NodeName,
+        stored: &[StoredCopy],
+        verdicts: &[Verdict],
+    ) -> Result<(), Refusal> {
+        let orphans = stored.iter().zip(verdicts).filter(|(_, verdict)| **verdict == Verdict::Delete);
+        for txn in BTreeSet::from_iter(orphans.map(|(stored, _)| stored.copy.block.txn)) {
+            if let Some(mark) = takeovers::lost_history_of(self.context.view(), txn)
+                && self.reread_rollback().is_behind(mark)
+            {
+                self.record_rollback(witness, mark).await?;
+            }
+        }
+        Ok(())
+    }
+
     async fn record_rollback(self: &Arc<Self>, witness: NodeName, newest: HistoryMark) -> Result<(), Refusal> {
         self.context
             .sequence(self, move |this, draft| {
@@ -149,14 +181,20 @@ impl RollbackGuard {
         }
     }
 
+    pub fn is_cold(&self) -> bool {
+        self.began_cold && !self.has_heard_all()
+    }
+
     /// Whether each datanode has reported to this coordinator, or has been found silent.
-    pub fn has_heard_all(&self) -> bool {
-        let has_heard_all = self.rollbacks.lock().has_heard_all;
-        if !has_heard_all && self.registry.read().require_all_heard().is_err() {
-            return false;
+    fn has_heard_all(&self) -> bool {
+        if self.rollbacks.lock().has_heard_all {
+            return true;
         }
-        self.rollbacks.lock().has_heard_all = true;
-        true
+        let has_heard_all = self.registry.read().require_all_heard().is_ok();
+        if has_heard_all && !std::mem::replace(&mut self.rollbacks.lock().has_heard_all, true) && self.began_cold {
+            drop(self.context.coordinator.sequence(Box::new(takeovers::record_all_heard)));
+        }
+        has_heard_all
     }
 
     fn count_unnamed(&self, stored: &[StoredCopy]) {

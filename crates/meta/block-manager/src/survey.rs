@@ -177,7 +177,7 @@ impl Surveyor {
     /// A commit settles for the datanodes that have room.
     fn confinement_at_commit(&self, block: &OpenBlock) -> Option<Confinement> {
         let registry = self.registry.read();
-        let judged = receipts::judge(&registry, &self.bad_copies, &block.copies);
+        let judged = receipts::judge(&registry, &self.bad_copies, block.staying(&registry));
         confinement(&registry, &judged?.copies)
     }
 

@@ -13,6 +13,7 @@ use pactfs_types::{SessionId, TxnId};
 use parking_lot::Mutex;
 
 use crate::context::Context;
+use crate::takeovers;
 
 const OWN_SESSION: SessionId = SessionId(0);
 /// Queries run as transaction 0-0, and would take a block of that id for one of their own.
@@ -31,8 +32,14 @@ pub struct Transactions {
 
 impl Transactions {
     pub fn new(context: &Arc<Context>) -> Arc<Self> {
-        let next_seq = context.view().get(&Key::new(Table::Gatherings)).unwrap_or(FIRST_SEQ);
-        let gatherings = Gatherings { next_seq: context.host.leap_from(next_seq), open: BTreeMap::new() };
+        let unused_seq = context.view().get(&Key::new(Table::Gatherings)).unwrap_or(FIRST_SEQ);
+        let next_seq = context.host.leap_from(unused_seq);
+        drop(context.coordinator.sequence(Box::new(move |draft| {
+            let txn = |seq| TxnId { session: OWN_SESSION, seq };
+            draft.set(Key::new(Table::Gatherings), &next_seq);
+            takeovers::record_leap(draft, txn(unused_seq)..txn(next_seq));
+        })));
+        let gatherings = Gatherings { next_seq, open: BTreeMap::new() };
         Arc::new(Self { context: context.clone(), gatherings: Mutex::new(gatherings) })
     }
 

@@ -23,7 +23,7 @@ use crate::context::Context;
 use crate::copier::{Copier, RepairNeed};
 use crate::pass::{PassCursor, TopUp};
 use crate::receipts;
-use crate::registry::{Datanode, Registry, SurveyMark};
+use crate::registry::{Datanode, DatanodeTable, Registry, SurveyMark};
 use crate::transactions::Transactions;
 
 /// At 64 MiB a block, this is 128 TiB that has not been committed.
@@ -45,6 +45,13 @@ pub struct OpenBlock {
     pub heard_in: SurveyMark,
     /// Never empty, and one at most for each datanode.
     pub copies: SmallVec<[Receipt; 3]>,
+}
+
+impl OpenBlock {
+    /// A commit may count on a read-only disk too, but an operator is about to take that away.
+    pub fn staying(&self, registry: &DatanodeTable) -> impl Iterator<Item = &Receipt> {
+        self.copies.iter().filter(|copy| registry.is(copy.datanode, Datanode::stays))
+    }
 }
 
 impl OpenBlockTable {
@@ -167,7 +174,7 @@ impl OpenBlocks {
 
     fn need_of(&self, id: BlockId, block: &OpenBlock) -> Option<RepairNeed> {
         let registry = self.registry.read();
-        if receipts::judge(&registry, &self.bad_copies, &block.copies).is_some() {
+        if receipts::judge(&registry, &self.bad_copies, block.staying(&registry)).is_some() {
             return None;
         }
         // A copy from before a restart may be there still, until the datanode has told of all that it has.

@@ -49,6 +49,8 @@ pub enum Effect {
     Lead {
         reign: Reign,
         position: Position,
+        /// Unless so, living processes vouch that the log ends with a batch of the last view that there was.
+        follows_a_break: bool,
     },
     /// Comes before any `Apply` of another reign's batch.
     Deposed,

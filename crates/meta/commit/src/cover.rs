@@ -25,7 +25,8 @@ fn has_every_namenode(group: &[(Process, &ViewHistory)], names: &Names, declared
     names.namenodes.iter().all(|name| has(name) || may_omit(name))
 }
 
-fn covers_history(group: &[(Process, &ViewHistory)]) -> bool {
+/// Rules (a) and (b), which rest on no disk.
+pub fn covers_history(group: &[(Process, &ViewHistory)]) -> bool {
     let histories = group.iter().map(|(_, history)| *history);
     let Some(active) = newest_active(histories.clone()) else {
         return false;

@@ -40,6 +40,7 @@ use crate::log::MemoryLog;
 use crate::message::{ProbeReply, SealReply};
 use crate::objection;
 use crate::plan::ViewPlan;
+use crate::view::newest_active;
 use crate::{Epoch, MEMBERS_MIN, Message, Process, Standing, Tail, View, cover};
 
 /// A namenode's record of its attempts to form a view, and the one that is under way.
@@ -99,6 +100,8 @@ pub struct Installing {
     pub group: Vec<NodeName>,
     /// The group's best log, which is the new view's.
     pub best: Standing,
+    /// The last active view, if the group covers it. Otherwise the group goes on by its disks alone, which may be old.
+    pub succeeds: Option<Epoch>,
     /// Those of the group that have not accepted, and for members what they lack of that log.
     pub awaited: BTreeMap<NodeName, (Process, Option<Tail>)>,
 }
@@ -225,7 +228,10 @@ impl Sealing {
         // The whole group must accept, members or not: whoever covered an earlier view must remember this one.
         let group = self.replies.values().map(|(process, _)| *process);
         let awaited = group.map(|process| (process.name, (process, tails.remove(&process)))).collect();
-        Ok(Installing { view, group: self.replies.keys().copied().collect(), best, awaited })
+        let histories = Vec::from_iter(self.replies.values().map(|(process, reply)| (*process, &reply.history)));
+        let last_view = newest_active(histories.iter().map(|(_, history)| *history));
+        let succeeds = last_view.filter(|_| cover::covers_history(&histories)).map(|view| view.epoch);
+        Ok(Installing { view, group: self.replies.keys().copied().collect(), best, succeeds, awaited })
     }
 
     /// `None` if the best log is too far ahead of ours to have come with its reply.

@@ -13,7 +13,7 @@ use pactfs_store::Store;
 use pactfs_types::coordinator::{Outcome, Refusal, Status};
 use pactfs_types::figures::Commits;
 use pactfs_types::ticket::{Key, Validity};
-use pactfs_types::{FilesystemId, TxnId, User};
+use pactfs_types::{FilesystemId, SessionId, TxnId, User};
 
 use crate::Config;
 use crate::admission::{Admission, Applicant, Permit};
@@ -58,8 +58,8 @@ pub(crate) struct Coordinator {
     /// Each session that this reign has yet to hear from in full holds a share of it.
     pub inheritance: Weak<Inheritance>,
     pub took_over: Instant,
-    /// This process has not been in service since it started, so it cannot know that its rows are the newest.
-    pub is_cold: bool,
+    /// The sessions of this reign have higher ids.
+    pub last_earlier_session: SessionId,
     pub served_before: ServedTime,
     pub filesystem: FilesystemId,
     /// The datanodes whose last reports came from another filesystem's disks.
@@ -103,7 +103,7 @@ impl Coordinator {
 
     /// What users commit on older rows would be lost when the newer ones are put back. Sessions go on, so that they can read.
     pub fn check_no_rollback(&self) -> Result<(), Refusal> {
-        if self.is_cold && !self.block_manager.has_heard_all() {
+        if self.block_manager.is_cold() {
             return Err(Refusal::Busy("the namenodes have just started, and wait to hear from the datanodes".into()));
         }
         self.block_manager.rollback().map_or(Ok(()), |rollback| Err(Refusal::Busy(rollback.advice())))

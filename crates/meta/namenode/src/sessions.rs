@@ -34,8 +34,6 @@ const LONG_REQUESTS_MAX: usize = 8;
 pub(crate) struct Sessions {
     open: RwLock<BTreeMap<SessionId, Arc<Session>>>,
     usage: Mutex<FxHashMap<String, Arc<UserUsage>>>,
-    /// The first id of this reign. See [`txn_table::leap`].
-    pub first_id: std::sync::OnceLock<SessionId>,
 }
 
 /// What one user holds, in all sessions.

@@ -39,7 +39,6 @@ impl Coordinator {
         revocations: Arc<StoredRevocations>,
         auditor: Auditor,
         config: Arc<Config>,
-        is_cold: bool,
     ) -> Result<(Arc<Self>, Vec<Task>), Deposed> {
         let store = &leadership.store()?;
         let known = pactfs_net::formats::known();
@@ -62,6 +61,11 @@ impl Coordinator {
                 making.await?
             }
         };
+        if leadership.follows_a_break() {
+            pipeline.submit(pactfs_block_manager::record_break).await?;
+        }
+        let (last_earlier_session, leap) = txn_table::leap(ReadView::newest(store), host);
+        drop(pipeline.submit(leap));
         // Namenodes may go back to older rows, but the other nodes' folders keep their marks.
         let marked = pactfs_net::formats::in_force();
         if ReadView::newest(store).format_in_force() < Some(marked) {
@@ -126,7 +130,7 @@ impl Coordinator {
                 auditor,
                 sessions,
                 took_over,
-                is_cold,
+                last_earlier_session,
             }
         });
         let mut tasks = coordinator.start_upkeep();

@@ -144,18 +144,24 @@ pub(crate) fn session_if_open(view: ReadView, txn: TxnId) -> Option<SessionRow> 
     (session.marks.allow(txn.seq) && recorded(view, txn).is_none()).then_some(session)
 }
 
-fn last_session(view: ReadView) -> SessionId {
+pub(crate) fn last_session(view: ReadView) -> SessionId {
     view.get(&Own::LastSession.key()).unwrap_or_default()
 }
 
-/// A reign's first id. Those just after the last may have been given out before the namenodes were rolled back, and blocks
-/// are named by them.
-pub(crate) fn leap(view: ReadView, host: &Host) -> SessionId {
-    SessionId(host.leap_from(last_session(view).0))
+/// Begins a reign's ids, which are all above the one returned. Those just after the last may have been given out before the
+/// namenodes were rolled back, and blocks are named by them.
+pub(crate) fn leap(view: ReadView, host: &Host) -> (SessionId, impl FnOnce(&mut Draft) + use<>) {
+    let last = last_session(view);
+    let landing = SessionId(host.leap_from(last.0));
+    let after = |session: SessionId| TxnId { session: SessionId(session.0 + 1), seq: 0 };
+    (landing, move |draft| {
+        draft.set(Own::LastSession.key(), &landing);
+        pactfs_block_manager::record_leap(draft, after(last)..after(landing));
+    })
 }
 
-pub(crate) fn new_session_id(draft: &mut Draft, first: SessionId) -> SessionId {
-    let id = SessionId(last_session(draft.view()).0 + 1).max(first);
+pub(crate) fn new_session_id(draft: &mut Draft) -> SessionId {
+    let id = SessionId(last_session(draft.view()).0 + 1);
     draft.set(Own::LastSession.key(), &id);
     id
 }
@@ -292,7 +298,7 @@ mod tests {
         let mut sequencer = Sequencer::new(Store::in_memory());
         let draft = sequencer.draft(0);
         let ada = Identity::new(Role::User, "ada");
-        let session = new_session_id(draft, SessionId(1));
+        let session = new_session_id(draft);
         let txn = |seq| TxnId { session, seq };
         let row = SessionRow {
             opener: Bearer::of(&ada),

@@ -33,6 +33,11 @@ impl Leadership {
         self.tenure.reign
     }
 
+    /// Whether only the disks say that this reign has every earlier commit. They are wrong if several were rolled back.
+    pub fn follows_a_break(&self) -> bool {
+        self.tenure.follows_a_break
+    }
+
     /// The store, which for these readers stays as it is when the reign ends. However long one is held up, it never
     /// meets a successor's batch. Drop it with the reign; see [`Store::stop_following`].
     pub fn store(&self) -> Result<Store, Deposed> {

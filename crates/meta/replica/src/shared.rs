@@ -148,8 +148,8 @@ impl ReplicaState {
                     core.decided.push_back((position, batch));
                     self.wake_applier.notify_one();
                 }
-                Effect::Lead { reign, position } => {
-                    core.tenure = Some(Arc::new(Tenure::new(reign, position, core.applied)));
+                Effect::Lead { reign, position, follows_a_break } => {
+                    core.tenure = Some(Arc::new(Tenure::new(reign, position, follows_a_break, core.applied)));
                     core.is_tenure_claimed = false;
                     self.progress.notify_waiters();
                 }

@@ -22,6 +22,7 @@ pub struct Tenure {
     pub reign: Reign,
     /// The end of the log that it inherited.
     pub began_at: Position,
+    pub follows_a_break: bool,
     pub appended: AtomicU64,
     /// Stops when the reign ends, since later positions may hold another's batches.
     pub applied: AtomicU64,
@@ -31,11 +32,12 @@ pub struct Tenure {
 }
 
 impl Tenure {
-    pub fn new(reign: Reign, began_at: Position, applied: Position) -> Self {
+    pub fn new(reign: Reign, began_at: Position, follows_a_break: bool, applied: Position) -> Self {
         let (appended, applied) = (began_at.0.into(), applied.0.into());
         Self {
             reign,
             began_at,
+            follows_a_break,
             appended,
             applied,
             progress: Notify::new(),

@@ -18,6 +18,11 @@ pub struct Decisions {
 }
 
 impl Decisions {
+    /// A coordinator that outlives a rollback still speaks of its view.
+    pub fn after_rollback(self) -> Self {
+        Self { views: self.views, votes: self.votes, ..Self::default() }
+    }
+
     pub fn hear(&mut self, from: Process, message: &Message) -> Result<(), String> {
         match *message {
             Message::Install { ref view, tail: Some(ref tail), .. } => {

@@ -26,12 +26,13 @@ pub async fn accept(context: &Context, client: &Client, yes: bool) -> Result<()>
         ask_block_manager(client, Request::AcceptRollback { generation: newest.generation }).await?;
     }
     let (newest_batch, seen_ms) = (newest.batch.position, newest.wall_clock_s.saturating_mul(1000));
+    let is_marked = !rollback.is_shown_by_a_block();
     let answer = json!({
         "rolled_back": true,
         "accepted": yes,
         "resumed_at_batch": resumed_at,
-        "newest_batch": newest_batch,
-        "newest_seen_ms": seen_ms,
+        "newest_batch": is_marked.then_some(newest_batch),
+        "newest_seen_ms": is_marked.then_some(seen_ms),
         "witness": witness,
         "blocks": blocks,
         "bytes": bytes,
@@ -41,7 +42,12 @@ pub async fn accept(context: &Context, client: &Client, yes: bool) -> Result<()>
         let (seen, size) = (units::date(seen_ms), units::size(bytes));
         let mut lines = vec![
             format!("The namenodes went on from batch {resumed_at}."),
-            format!("They lack the commits that led to batch {newest_batch}, which {witness} saw at {seen}."),
+            match is_marked {
+                true => {
+                    format!("They lack the commits that led to batch {newest_batch}, which {witness} saw at {seen}.")
+                }
+                false => format!("They lack the commits that led to some blocks on {witness}."),
+            },
             format!("Blocks on the datanodes that no file now has: {blocks} ({size})."),
         ];
         if !uncounted.is_empty() {

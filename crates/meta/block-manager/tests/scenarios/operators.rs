@@ -230,3 +230,13 @@ async fn lost_and_endangered_blocks_are_counted_apart_whatever_took_their_copies
     rig.restart("b");
     rig.until("the last copies are back", |rig| danger(rig) == (Some(0), Some(12))).await;
 }
+
+#[tokio::test]
+async fn it_is_not_safe_while_an_open_transactions_block_lies_only_on_read_only_disks() {
+    let mut rig = Rig::start(FOUR).await;
+    let block = rig.store_block("a b");
+    rig.rounds(2).await;
+    ["a", "b"].into_iter().for_each(|name| rig.datanode(name).vitals.is_read_only = true);
+    rig.ask_until(WAIT_SAFE).await;
+    assert_eq!(rig.on_disks(block), "a b c d");
+}

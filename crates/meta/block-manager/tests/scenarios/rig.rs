@@ -79,7 +79,7 @@ impl Rig {
         self.block_manager = Self::block_manager(&self.log, self.reign, &self.config);
     }
 
-    fn datanode(&mut self, datanode: &str) -> &mut Datanode {
+    pub fn datanode(&mut self, datanode: &str) -> &mut Datanode {
         self.datanodes.get_mut(datanode).unwrap()
     }
 

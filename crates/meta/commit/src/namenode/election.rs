@@ -242,7 +242,10 @@ impl NamenodeMachine {
     fn install(&mut self, sealing: &Sealing) -> Result<(), &'static str> {
         let installing =
             sealing.choose(self.member.stored(), &self.cx).inspect_err(|_| self.step_down_if_behind(sealing))?;
-        if self.coordinator.as_ref().is_some_and(|coordinator| !coordinator.can_continue_from(&installing.best)) {
+        // No reign lasts through a break, since another may have come and gone meanwhile.
+        if installing.succeeds.is_none()
+            || self.coordinator.as_ref().is_some_and(|coordinator| !coordinator.can_continue_from(&installing.best))
+        {
             self.step_down();
         }
         self.enter(ProposalPhase::Installing(installing));
@@ -258,7 +261,7 @@ impl NamenodeMachine {
     }
 
     /// Step 5. Only now is all of the installed log committed, and every earlier batch outside it aborted.
-    fn activate(&mut self, Installing { view, group, best, .. }: Installing) {
+    fn activate(&mut self, Installing { view, group, best, succeeds, .. }: Installing) {
         let (members, arbiter) = (view.member_names(), view.arbiter.map(|arbiter| arbiter.name));
         tracing::info!(epoch = %view.epoch, ?members, ?arbiter, position = %best.last.position, "a view is active");
         let former = self.acceptor.history().active.iter().flat_map(View::member_names);
@@ -271,7 +274,12 @@ impl NamenodeMachine {
         let is_takeover = before.is_none();
         let coordinator = CommitCoordinator::new(view, group, best.last, before, &mut self.cx);
         if is_takeover {
-            self.cx.effects.push(Effect::Lead { reign: coordinator.reign(), position: best.last.position });
+            let follows_a_break = succeeds.is_none_or(|epoch| best.last.born < epoch);
+            self.cx.effects.push(Effect::Lead {
+                reign: coordinator.reign(),
+                position: best.last.position,
+                follows_a_break,
+            });
         }
         self.coordinator = Some(coordinator);
     }

@@ -180,7 +180,7 @@ impl World {
                     self.promises.applied(position, &batch);
                     node.store.push(batch);
                 }
-                Effect::Lead { reign, position } => {
+                Effect::Lead { reign, position, .. } => {
                     assert_eq!((node.reign, node.store.len() as u64), (None, position.0));
                     self.promises.took_over(reign, position);
                     node.reign = Some((reign, position.0));

@@ -10,7 +10,6 @@ mod side_reads;
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use pactfs_audit::AuditLog;
@@ -79,8 +78,6 @@ struct NamenodeState {
     ticket_key: Key,
     coordinator: RwLock<Option<Arc<Coordinator>>>,
     took_over: Notify,
-    /// Whether it has followed another coordinator, or been one that could commit. A failover then waits for no datanode.
-    has_served: AtomicBool,
     callers: Callers,
 }
 
@@ -118,7 +115,6 @@ impl Namenode {
             config: Arc::new(config),
             coordinator: RwLock::new(None),
             took_over: Notify::new(),
-            has_served: AtomicBool::new(false),
             callers: Callers::default(),
         });
         let reigns = vital.host.spawn(node.clone().reign_whenever_elected());
@@ -181,7 +177,6 @@ impl NamenodeState {
                 self.revocations.clone(),
                 self.auditor.clone(),
                 self.config.clone(),
-                !self.has_served.load(Ordering::Relaxed),
             );
             let Ok((coordinator, _upkeep)) = taking_over.await else { continue };
             tracing::info!(reign = %leadership.reign(), position = %self.store.applied(), "serving as coordinator");
@@ -197,17 +192,6 @@ impl NamenodeState {
         loop {
             self.host.sleep(callers::COUNT_EVERY).await;
             self.replica.set_datanodes_in_touch(self.callers.count(self.host.now()));
-            self.note_service();
-        }
-    }
-
-    fn note_service(&self) {
-        let follows =
-            || self.replica.is_member() && self.replica.status().coordinator.is_some_and(|it| it != self.name);
-        if !self.has_served.load(Ordering::Relaxed)
-            && self.coordinator().map_or_else(follows, |coordinator| coordinator.check_no_rollback().is_ok())
-        {
-            self.has_served.store(true, Ordering::Relaxed);
         }
     }
 

@@ -40,7 +40,7 @@ impl Coordinator {
 
     /// Rows that were rolled back call a transaction of an earlier reign aborted that the newer ones have as committed.
     pub(crate) fn vouch_for(&self, txn: TxnId, outcome: Outcome) -> Result<Outcome, Refusal> {
-        if outcome == Outcome::Aborted && self.sessions.first_id.get().is_none_or(|first| txn.session < *first) {
+        if outcome == Outcome::Aborted && txn.session <= self.last_earlier_session {
             self.check_no_rollback()?;
         }
         Ok(outcome)

@@ -53,8 +53,7 @@ impl Coordinator {
         }
         self.check_ledger_room(&user, 1)?;
         let row = SessionRow { opener: Bearer::of(peer), first, role: peer.role, user, marks: Marks::default(), host };
-        let first_id = self.sessions.first_id.get_or_init(|| txn_table::leap(draft.view(), &self.host));
-        let id = txn_table::new_session_id(draft, *first_id);
+        let id = txn_table::new_session_id(draft);
         txn_table::put_session(draft, id, &row);
         self.charge_ledger(&self.sessions.add(id, row, None), 1);
         Ok(id)

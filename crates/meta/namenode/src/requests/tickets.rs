@@ -1,5 +1,6 @@
 //! Capabilities: signing the tickets with which a client writes blocks to datanodes, and reads them.
 
+use pactfs_namespace::ReadView;
 use pactfs_types::config::check_copies;
 use pactfs_types::coordinator::{Refusal, Response};
 use pactfs_types::ticket::{Bearer, WriteTicket};
@@ -10,6 +11,7 @@ use pactfs_types::op::{Answer, StepResult};
 
 use super::end::expired;
 use crate::coordinator::Coordinator;
+use crate::txn_table;
 
 /// Placement searches this list many times over, under a lock that commits need.
 const AVOIDED_MAX: usize = 2048;
@@ -33,6 +35,10 @@ impl Coordinator {
             // Its end may still be on its way to the members.
             self.change_for(peer, |_, _| ()).await?;
             return Err(expired(txn).into());
+        }
+        if txn.session > txn_table::last_session(ReadView::newest(&self.store)) {
+            // Its id was guessed. Were its batch lost, its blocks would look like those of a history that was rolled back.
+            return Err(Refusal::Busy("the session is still being opened".into()));
         }
         self.check_no_rollback()?;
         let (bearer, validity, mark) = (Bearer::of(peer), self.validity(), self.block_manager.history_mark());
