@@ -88,6 +88,7 @@ The entries on backups, packed rows, catching up by file and direct writes descr
 | [renovation](renovation.md) | What was removed, moved and renamed so that the layout shows the design, and what did that cost? |
 | [mount](mount.md) | How do unmodified programs take part in a transaction? |
 | [versioned-mount](versioned-mount.md) | How does a mount use the page cache, when other clients change its files? |
+| [locks-and-readers](locks-and-readers.md) | What happens when a lock needs a newer version than a reader beside it has? |
 | [mount-speed](mount-speed.md) | How near can the everyday mount come to twice GlusterFS's speed, and still show every commit at once? |
 | [all-users](all-users.md) | How does one mount serve every account, when the kernel shares its caches between them? |
 | [posix](posix.md) | What did pjdfstest and fsx ask for, why is one write still refused, and how are FIFOs, extended attributes, holes and a ctime stored? |

@@ -121,8 +121,8 @@ An independent tester found these.
 | An older descriptor's append waited 30 s for an idle writer of the same mount, which waited for that append before it gave up its lease. | Mended. |
 | A reader of a growing file got its last page's padding, when another program's lock reloaded it. | Mended. A reload now writes the rest of that page first, as following does, and drops no page if the file has only been appended to. We first tried dropping the pages before the kernel heard the new size. Zeros still showed, since a reader brings the last page back at once. |
 | A lock does not reload a descriptor of another version. | The contract: that reader keeps its version. |
-| A lock reloads the file for a program that opened the same version and takes no lock. | **Open.** Pages belong to a node, and cached reads send no request, so that reader can be neither spared nor told. Refusing the lock while it is there would hang `flock f` beside an open `f`, and fail SQLite beside an idle connection. |
-| `tail -F` shows nothing more once another client has emptied the log. | The contract. It would notice only a new inode number, and programs that compare those would then take their own file for replaced. |
+| A lock reloads the file for a program that opened the same version and takes no lock. | [Mended later](locks-and-readers.md). At the time: pages belong to a node, and cached reads send no request, so that reader can be neither spared nor told. Refusing the lock while it is there would hang `flock f` beside an open `f`, and fail SQLite beside an idle connection. |
+| `tail -F` shows nothing more once another client has emptied the log. | [Mended later](locks-and-readers.md#tail--f-after-a-truncation). We thought that it would notice only a new inode number, and programs that compare those would then take their own file for replaced. |
 
 One failure of `an_outage_costs_a_writer_nothing_and_its_readers_only_that_time` on a busy machine was a real bug. To settle a commit in doubt the mount aborted it, and took an abort that got no answer for a transaction that had been forgotten.
 It then gave up writes that it could have kept, and said so. It now asks for the outcome first.

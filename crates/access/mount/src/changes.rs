@@ -18,6 +18,7 @@ use crate::following::POLL_GAP;
 use crate::nodes::Node;
 use crate::open_file::OpenFile;
 use crate::opener::Opening;
+use crate::removed;
 use crate::tenants::{Tenant, Tenants};
 use crate::tree::{Tree, answers_of, last_stat, stat_op};
 use crate::writing::Edit;
@@ -96,7 +97,7 @@ impl Tree {
 
     pub async fn check_rights(&self, tenant: &Tenant, node: &Node, rights: Rights) -> Result<()> {
         if node.state.lock().stat.links == 0 {
-            return Ok(());
+            return removed::check_rights(tenant, node, rights).await;
         }
         self.ask(tenant, node, |path| vec![Op::CheckRights { path: path.clone(), rights }]).await.map(drop)
     }
@@ -110,11 +111,15 @@ impl Tree {
         takes_owner: bool,
     ) -> Result<()> {
         let sets_only_times = change.mode.is_none() && change.owner.is_none() && change.group.is_none();
+        let is_private = node.state.lock().is_private;
+        if is_private {
+            removed::check_change(tenant, node, &change, takes_owner).await?;
+        }
         let is_dirty = {
             let state = &mut *node.state.lock();
             let is_maker = state.files.iter().any(|file| file.is_maker && file.grip.tenant.number == tenant.number);
             let joins_writes = is_maker && sets_only_times && state.loss.is_none() && state.open.is_some();
-            if joins_writes || state.is_private {
+            if joins_writes || is_private {
                 apply(&change, &mut state.stat);
                 if let Some(layer) = &mut state.open {
                     layer.times.mtime_ns = change.mtime_ns.or(layer.times.mtime_ns);
@@ -185,7 +190,7 @@ impl Tree {
 
     /// For `truncate`, which commits at once.
     pub async fn truncate_by_path(self: &Arc<Self>, tenant: &Arc<Tenant>, node: &Arc<Node>, size: u64) -> Result<()> {
-        let opening = Opening { access: OpenAccess { read: false, write: true }, appends: true };
+        let opening = Opening { access: OpenAccess { read: false, write: true }, appends: true, process: None };
         let file = self.open_and_secure(tenant, node, opening, None).await?;
         let truncated = self.truncate(&file, size, true).await;
         self.detach(file.handle)?;
@@ -215,10 +220,20 @@ impl Tree {
     }
 
     pub async fn xattrs(&self, tenant: &Tenant, node: &Node) -> Result<Xattrs> {
-        if !matches!(node.kind, Kind::File | Kind::Dir) || node.state.lock().stat.links == 0 {
-            return Ok(Xattrs::new());
-        }
-        match self.ask(tenant, node, |path| vec![Op::ReadXattrs { path: path.clone() }]).await?.pop() {
+        let (is_removed, is_open, base) = {
+            let state = node.state.lock();
+            (state.stat.links == 0, !state.files.is_empty(), state.base.clone())
+        };
+        let read = |path: &FsPath| vec![Op::ReadXattrs { path: path.clone() }];
+        let mut answers = match base {
+            _ if !matches!(node.kind, Kind::File | Kind::Dir) || (is_removed && !is_open) => return Ok(Xattrs::new()),
+            Some(base) if is_removed && !self.is_transaction => {
+                removed::check_rights(tenant, node, Rights { read: true, ..Rights::default() }).await?;
+                base.files.run(read(&base.path)).await.map_err(FuseError::of_known_file)?
+            }
+            _ => self.ask(tenant, node, read).await?,
+        };
+        match answers.pop() {
             Some(Answer::Xattrs(xattrs)) => Ok(xattrs),
             _ => Err(FuseError::IO),
         }
@@ -237,6 +252,8 @@ impl Tree {
 
 fn apply(change: &AttributeChange, stat: &mut Stat) {
     stat.mode = change.mode.unwrap_or(stat.mode);
+    change.owner.iter().for_each(|owner| stat.owner.clone_from(owner));
+    change.group.iter().for_each(|group| stat.group.clone_from(group));
     stat.mtime_ns = change.mtime_ns.unwrap_or(stat.mtime_ns);
     stat.atime_ns = change.atime_ns.unwrap_or(stat.atime_ns);
     stat.ctime_ns = change.ctime_ns.unwrap_or(stat.ctime_ns);

@@ -6,12 +6,12 @@
 
 use std::collections::BTreeMap;
 
-use nix::libc;
 use pactfs_client::LockHolder;
 use pactfs_types::InodeId;
 use parking_lot::Mutex;
 
 use crate::lock_table::Owner;
+use crate::processes::is_thread_of;
 
 /// By tenant and process. The oldest lock of each comes first.
 #[derive(Default)]
@@ -46,10 +46,4 @@ impl Fences {
         let mut own = processes.range((tenant, 0)..=(tenant, u32::MAX));
         own.find(|((_, process), _)| is_thread_of(*process, thread)).map(|(_, fences)| fences[0].holder.clone())
     }
-}
-
-fn is_thread_of(process: u32, thread: u32) -> bool {
-    // SAFETY: it takes no pointer, and with signal 0 it only checks that the process has such a thread.
-    let found = unsafe { libc::syscall(libc::SYS_tgkill, process, thread, 0) };
-    found == 0 || std::io::Error::last_os_error().raw_os_error() == Some(libc::EPERM)
 }

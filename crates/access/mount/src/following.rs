@@ -1,7 +1,5 @@
-//! The two ways in which an open node moves on to a newer version. Both go through the door, so the kernel is never surprised.
-//!
-//! A node that is only read follows others' appends, which change no byte that it has. A node on which a lock is taken is
-//! reloaded, as on NFS, because whoever takes a lock means to see what its last holder wrote.
+//! A node that is only read follows others' appends, which change no byte that it has. It grows through the door, so the
+//! kernel is never surprised.
 
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -17,14 +15,12 @@ use tokio::task::JoinHandle;
 use crate::door::Errand;
 use crate::fault::{FuseError, Result};
 use crate::nodes::Node;
-use crate::open_file::OpenFile;
 use crate::read_ahead::ReadSource;
 use crate::state::{Base, State};
 use crate::tenants::Grip;
-use crate::tree::{Tree, describe, last_stat, stat_op};
+use crate::tree::{Tree, last_stat, stat_op};
 
 pub const POLL_GAP: Duration = Duration::from_millis(20);
-const RELOADS_MAX: usize = 32;
 /// With more files than this to poll, each is polled less often.
 const POLLS_AT_ONCE_MAX: usize = 64;
 
@@ -34,7 +30,7 @@ impl State {
         is_plain && newest.file_version() != self.version && self.is_continued_by(newest)
     }
 
-    fn is_continued_by(&self, newest: &Stat) -> bool {
+    pub fn is_continued_by(&self, newest: &Stat) -> bool {
         let base = self.base.as_ref().filter(|base| self.spill.is_none() && self.is_version_of(&base.stat));
         base.is_some_and(|base| newest.continues(&base.stat))
     }
@@ -117,81 +113,26 @@ impl Tree {
         None
     }
 
-    /// For a file on which a lock has just been taken.
-    pub async fn catch_up(self: &Arc<Self>, file: &OpenFile) -> Result<()> {
-        if self.is_transaction || file.node.state.lock().is_private {
-            return Ok(());
-        }
-        let _shifting = file.node.shifting.lock().await;
-        for _ in 0..RELOADS_MAX {
-            // To one who only appends, another's write without the lock is as if it came a moment later.
-            if self.reload(file).await? || (file.appends && !file.access.read) {
-                return Ok(());
+    /// Whether the process reads a version that `newest` has rewritten, and has yet to be told so.
+    ///
+    /// `tail -F` looks for a smaller size in its descriptor, which keeps its version, and for another inode number under the
+    /// name, which has none. But it also starts afresh if it once cannot open the name.
+    pub fn alerts_follower(&self, newest: &Node, process: u32) -> bool {
+        let (rewritten, mut alerts) = (newest.state.lock().stat.rewritten, false);
+        for older in self.versions_of(newest).iter().filter(|other| other.number != newest.number) {
+            let state = &mut *older.state.lock();
+            if state.base.as_ref().is_some_and(|base| base.stat.changed < rewritten) {
+                for file in state.files.iter_mut().filter(|it| it.is_reader_in(process) && !it.access.write) {
+                    alerts |= !std::mem::replace(&mut file.is_alerted, true);
+                }
             }
         }
-        Err(FuseError::STALE)
-    }
-
-    /// Returns false if a program of this mount has written meanwhile, without the lock.
-    async fn reload(self: &Arc<Self>, file: &OpenFile) -> Result<bool> {
-        let node = &file.node;
-        {
-            let _turn = node.shared.turn.lock().await;
-            match file.grip.tenant.files.lstat(&file.grip.path).await {
-                Ok(stat) if !node.state.lock().is_version_of(&stat) => {}
-                Ok(_) => return Ok(true),
-                Err(error) if error.kind == ErrorKind::NotFound => return Ok(true),
-                Err(error) => return Err(error.into()),
-            }
-        }
-        // What was written in place before the lock was taken is lost, and its node with it.
-        self.collect(node).await?;
-        for other in self.versions_of(node) {
-            if other.state.lock().has_writes_in_place() {
-                _ = self.flush(&other, None).await;
-            }
-        }
-        let errand = {
-            let _turn = node.shared.turn.lock().await;
-            let (reader, end) = {
-                let state = node.state.lock();
-                (state.reader(), state.stat.size)
-            };
-            let newest = match self.pin(reader.as_ref().unwrap_or(&file.grip)).await {
-                Err(FuseError::STALE) => return Ok(true),
-                pinned => pinned?,
-            };
-            let rest = if reader.is_some() { rest_of_page(&newest, end).await? } else { Bytes::new() };
-            let mut state = node.state.lock();
-            if state.has_layers() || state.stat.size != end {
-                return Ok(false);
-            }
-            let drops_pages = reader.is_none() || !state.is_continued_by(&newest.stat);
-            state.move_to(newest);
-            if rest.is_empty() {
-                state.finish_growing();
-            }
-            (state.is_secured, state.changed_at) = (false, self.tick());
-            drop(state);
-            self.make_current(node);
-            Errand::Move { end, rest, drops_pages }
-        };
-        let moved = self.door.visit(node.number, errand).await;
-        // An append has come first, and the door's write has been refused.
-        if node.state.lock().shifting_to.take().is_none() {
-            _ = self.door.visit(node.number, Errand::Purge).await;
-            return Ok(false);
-        }
-        moved.map(|()| true).map_err(|error| {
-            tracing::warn!("cannot bring {} up to date for its lock: {error}", describe(node));
-            self.lose(node, FuseError::IO);
-            FuseError::IO
-        })
+        alerts
     }
 }
 
 /// The kernel pads a file's last page with zeros, so the rest of that is written before the size moves past it.
-async fn rest_of_page(newest: &Base, end: u64) -> Result<Bytes> {
+pub async fn rest_of_page(newest: &Base, end: u64) -> Result<Bytes> {
     let page_end = end.next_multiple_of(rustix::param::page_size() as u64).min(newest.size());
     let rest = if end < page_end { newest.read(end..page_end).await? } else { Bytes::new() };
     if rest.len() as u64 == page_end.saturating_sub(end) { Ok(rest) } else { Err(FuseError::IO) }

@@ -19,7 +19,7 @@ use fuser::{
     INodeNo, InitFlags, KernelConfig, LockOwner, LockType, Mode, OpenFlags, Owner, RenameFlags, SecurityContext,
     SetAttr, XattrFlags,
 };
-use nix::libc::{O_ACCMODE, O_APPEND, O_EXCL, O_RDONLY, O_TRUNC, O_WRONLY};
+use nix::libc::{O_ACCMODE, O_APPEND, O_EXCL, O_NONBLOCK, O_RDONLY, O_TRUNC, O_WRONLY};
 use pactfs_types::coordinator::{Request, Response};
 use pactfs_types::op::{IfExists, Kind, Op, Removal, Rights, Stat, Step, XattrChange};
 use pactfs_types::open_files::{LockKind, OpenAccess};
@@ -35,6 +35,7 @@ use crate::names::TRIES_MAX;
 use crate::nodes::{Link, Name, Node, usual_number};
 use crate::open_file::OpenFile;
 use crate::opener::Opening;
+use crate::processes::process_of;
 use crate::read_ahead::KERNEL_AHEAD_BYTES;
 use crate::tenants::{Tenant, Tenants};
 use crate::threads::Try;
@@ -86,9 +87,7 @@ impl KernelRequests {
         match holder.filter(|_| file.access.write) {
             Some(holder) if holder.has_expired().await => {
                 tracing::warn!("{} may not be written by a program that has lost its lock", describe(&file.node));
-                self.tree.detach(file.handle)?;
-                self.tree.release(file).await;
-                Err(FuseError::IO)
+                self.tree.abandon(file, FuseError::IO).await
             }
             _ => Ok(()),
         }
@@ -169,7 +168,7 @@ impl KernelRequests {
     ) -> fault::Result<Arc<OpenFile>> {
         let (tree, tenant, thread) = (&self.tree, self.caller(request).await?, request.pid());
         for _ in 0..TRIES_MAX {
-            match tree.create(&tenant, &*self.changer(request).await?, link, mode, opening(flags)).await {
+            match tree.create(&tenant, &*self.changer(request).await?, link, mode, opening(request, flags)).await {
                 Err(FuseError(Errno::EEXIST)) if flags.0 & O_EXCL == 0 => {}
                 created => return created,
             }
@@ -197,15 +196,13 @@ impl KernelRequests {
         node: &Arc<Node>,
         flags: OpenFlags,
     ) -> fault::Result<Arc<OpenFile>> {
-        let file = self.tree.open_and_secure(tenant, node, opening(flags), None).await?;
+        let file = self.tree.open_and_secure(tenant, node, opening(request, flags), None).await?;
         self.check_fence(request, &file).await?;
         if flags.0 & O_TRUNC != 0
             && file.access.write
             && let Err(fault) = self.tree.truncate(&file, 0, true).await
         {
-            self.tree.detach(file.handle)?;
-            self.tree.release(&file).await;
-            return Err(fault);
+            return self.tree.abandon(&file, fault).await;
         }
         Ok(file)
     }
@@ -250,9 +247,10 @@ impl KernelRequests {
     }
 }
 
-fn opening(flags: OpenFlags) -> Opening {
+fn opening(request: &RequestContext, flags: OpenFlags) -> Opening {
     let mode = flags.0 & O_ACCMODE;
-    Opening { access: OpenAccess { read: mode != O_WRONLY, write: mode != O_RDONLY }, appends: flags.0 & O_APPEND != 0 }
+    let access = OpenAccess { read: mode != O_WRONLY, write: mode != O_RDONLY };
+    Opening { access, appends: flags.0 & O_APPEND != 0, process: process_of(request.pid()) }
 }
 
 fn opened(file: &OpenFile) -> OpenResponse {
@@ -489,9 +487,14 @@ impl AsyncFilesystem for KernelRequests {
             let rights = Rights { execute: true, ..Rights::default() };
             self.answer(request, tree.check_rights(&tenant, &node, rights).await)?;
         }
-        let opening = opening(flags);
+        let opening = opening(request, flags);
         let next = if opening.access.write && !opening.appends { Try::Second } else { Try::SecondAlone };
-        let file = tree.open(&tenant, &node, opening, tree.threads.end_path(thread)).await;
+        let retry = tree.threads.end_path(thread);
+        let is_as_tail = flags.0 & (O_ACCMODE | O_NONBLOCK) == O_RDONLY | O_NONBLOCK;
+        if is_as_tail && opening.process.is_some_and(|process| tree.alerts_follower(&node, process)) {
+            return Err(Errno::EAGAIN);
+        }
+        let file = tree.open(&tenant, &node, opening, retry).await;
         let file = self.answer_with_retry(request, file, next)?;
         self.check_fence(request, &file).await?;
         if file.access.write {
@@ -510,7 +513,7 @@ impl AsyncFilesystem for KernelRequests {
         if flushed.is_err() {
             file.note_failed_close();
         }
-        Ok(flushed.and(unlocked)?)
+        Ok(flushed.and(unlocked).and(file.check_not_overtaken())?)
     }
 
     async fn fsync(&self, _: &RequestContext, ino: INodeNo, handle: FileHandle, _: bool) -> Result<()> {
@@ -525,7 +528,9 @@ impl AsyncFilesystem for KernelRequests {
         if handle == DOOR_HANDLE {
             return Ok(());
         }
-        self.tell(&*self.tree.file(handle)?, self.tree.commit(&node).await)
+        let file = self.tree.file(handle)?;
+        self.tell(&file, self.tree.commit(&node).await)?;
+        Ok(file.check_not_overtaken()?)
     }
 
     async fn fallocate(

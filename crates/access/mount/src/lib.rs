@@ -7,14 +7,14 @@
 //! | module | owns |
 //! |---|---|
 //! | `session`, `isolation`, `janitor` | mounting, and leaving nothing mounted |
-//! | `dispatch`, `kernel`, `listings`, `threads` | FUSE's requests, and what the kernel may cache |
-//! | `tenants` | whose rights a request has |
+//! | `dispatch`, `kernel`, `listings`, `threads`, `processes` | FUSE's requests, and what the kernel may cache |
+//! | `tenants`, `removed` | whose rights a request has |
 //! | `tree`, `nodes`, `state` | what the mount holds, and the numbers by which the kernel knows it |
 //! | `names`, `changes`, `recall`, `listing_cache` | names, attributes, and what is remembered of them |
 //! | `opening`, `open_file`, `opener`, `reading`, `read_ahead`, `spill` | open files, and what they read |
 //! | `writing`, `layer`, `commits`, `copying`, `upkeep` | what has yet to commit, and committing it |
 //! | `leases`, `tenure`, `locks`, `lock_table`, `fences` | keeping other clients out |
-//! | `door`, `following` | system calls on our own mount, and moving a node on to a newer version |
+//! | `door`, `following`, `reloading`, `holding` | system calls on our own mount, and moving a node on to a newer version |
 //! | `data` | a second, read-only filesystem, which a worker serves to its tasks |
 //! | `attributes`, `fault` | stats, owners and errors as POSIX has them |
 
@@ -28,6 +28,7 @@ mod door;
 mod fault;
 mod fences;
 mod following;
+mod holding;
 mod isolation;
 mod janitor;
 mod kernel;
@@ -42,9 +43,12 @@ mod nodes;
 mod open_file;
 mod opener;
 mod opening;
+mod processes;
 mod read_ahead;
 mod reading;
 mod recall;
+mod reloading;
+mod removed;
 mod session;
 mod spill;
 mod state;

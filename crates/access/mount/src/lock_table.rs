@@ -37,18 +37,37 @@ impl Table {
         locks.find(|(lock, _)| lock.excludes(wanted))
     }
 
-    pub fn set(&mut self, owner: Owner, process: u32, range: Range<u64>, is_exclusive: Option<bool>) {
-        let owned = self.0.entry(owner).or_insert(Owned { process, ..Owned::default() });
-        match is_exclusive {
-            Some(is_exclusive) => owned.is_exclusive.insert(range, is_exclusive),
-            None => owned.is_exclusive.remove(range),
-        }
-        self.0.retain(|_, owned| !owned.is_exclusive.is_empty());
+    pub fn set(&mut self, owner: Owner, process: u32, range: Range<u64>, is_exclusive: bool) {
+        self.0.entry(owner).or_insert(Owned { process, ..Owned::default() }).is_exclusive.insert(range, is_exclusive);
     }
 
     /// Whether the owner has a lock in the range, and if so whether that is exclusive.
     pub fn held(&self, owner: Owner, range: &Range<u64>) -> Option<bool> {
         self.0.get(&owner)?.is_exclusive.overlapping(range).map(|(_, &it)| it).max()
+    }
+
+    /// What the owner would keep of the range if `wanted` were given and then taken back.
+    pub fn kept_without(&self, owner: Owner, wanted: &Lock) -> Vec<Lock> {
+        let held = self.0.get(&owner).into_iter().flat_map(|owned| owned.is_exclusive.overlapping(&wanted.range));
+        let kept = held.map(|(range, &is_exclusive)| Lock {
+            kind: owner.kind,
+            range: range.start.max(wanted.range.start)..range.end.min(wanted.range.end),
+            is_exclusive: is_exclusive && wanted.is_exclusive,
+        });
+        kept.collect()
+    }
+
+    /// Leaves the owner nothing in the range but `kept`.
+    pub fn reduce(&mut self, owner: Owner, range: Range<u64>, kept: &[Lock]) {
+        if let Some(owned) = self.0.get_mut(&owner) {
+            owned.is_exclusive.remove(range);
+            owned.is_exclusive.extend(kept.iter().map(|lock| (lock.range.clone(), lock.is_exclusive)));
+        }
+        self.0.retain(|_, owned| !owned.is_exclusive.is_empty());
+    }
+
+    pub fn has_fcntl_lock(&self, process: u32) -> bool {
+        self.0.iter().any(|(owner, owned)| owner.kind == LockKind::Fcntl && owned.process == process)
     }
 
     pub fn remove_tenant(&mut self, tenant: usize) {

@@ -69,14 +69,49 @@ impl Tree {
         process: u32,
         waits: bool,
     ) -> Result<()> {
-        let (locks, began, mut gap) = (&asked.file.node.shared.locks, Instant::now(), TRY_GAPS.start);
+        let (locks, covered) = (&asked.file.node.shared.locks, (asked.kind == LockKind::Fcntl).then_some(process));
+        self.enlist_lockers(asked.file, covered);
         if asked.held() == Some(true) && !is_exclusive {
             self.commit_under_lock(asked).await?;
         }
         loop {
+            let kept = self.acquire(request, asked, is_exclusive, process, waits).await?;
+            let Some(obstacle) = self.catch_up(asked.file, covered).await.transpose() else { break };
+            self.release_range(asked, &kept).await?;
+            let held = obstacle?;
+            let freed = timeout(self.timeout, self.holding.freed(&held, process, self.tick()));
+            if !waits || request.interruptible(freed).await.map_err(FuseError)?.is_err() {
+                explain_refusal(&held);
+                return Err(if waits { FuseError::STALE } else { FuseError(Errno::EAGAIN) });
+            }
+        }
+        // HDF5 takes a file's size and then tries its lock, and overwrites a file that was empty. It has missed a writer, as
+        // it would have found out a moment earlier.
+        if asked.file.has_missed_a_size() && !waits && asked.kind == LockKind::Flock {
+            return self.unlock(asked).await.and(Err(FuseError(Errno::EAGAIN)));
+        }
+        match locks.holder(&asked.file.grip.tenant).filter(|_| is_exclusive) {
+            Some(holder) => self.fences.add(asked.file.node.inode, asked.owner(), process, holder),
+            None => self.lift_fence(asked),
+        }
+        Ok(())
+    }
+
+    /// Gives what the owner would keep of the range if the lock were taken back.
+    async fn acquire(
+        self: &Arc<Self>,
+        request: &RequestContext,
+        asked: &Locking<'_>,
+        is_exclusive: bool,
+        process: u32,
+        waits: bool,
+    ) -> Result<Vec<Lock>> {
+        let (locks, began, mut gap) = (&asked.file.node.shared.locks, Instant::now(), TRY_GAPS.start);
+        loop {
             locks.releasing.closed().await;
             let freed = locks.freed.notified();
-            let Some(is_local) = self.try_lock(asked, is_exclusive, process).await? else { break };
+            let kept = locks.table.lock().kept_without(asked.owner(), &asked.lock(is_exclusive));
+            let Some(is_local) = self.try_lock(asked, is_exclusive, process).await? else { return Ok(kept) };
             if asked.kind == LockKind::Flock && asked.held().is_some() {
                 // As on Linux, or two who both convert a shared lock would wait for each other.
                 self.unlock(asked).await?;
@@ -89,19 +124,6 @@ impl Tree {
             }
             gap = TRY_GAPS.end.min(2 * gap);
         }
-        if let Err(fault) = self.catch_up(asked.file).await {
-            return self.release_range(asked).await.and(Err(fault));
-        }
-        // HDF5 takes a file's size and then tries its lock, and overwrites a file that was empty. It has missed a writer, as
-        // it would have found out a moment earlier.
-        if asked.file.has_missed_a_size() && !waits && asked.kind == LockKind::Flock {
-            return self.unlock(asked).await.and(Err(FuseError(Errno::EAGAIN)));
-        }
-        match locks.holder(&asked.file.grip.tenant).filter(|_| is_exclusive) {
-            Some(holder) => self.fences.add(asked.file.node.inode, asked.owner(), process, holder),
-            None => self.lift_fence(asked),
-        }
-        Ok(())
     }
 
     fn lift_fence(&self, asked: &Locking<'_>) {
@@ -121,7 +143,7 @@ impl Tree {
             return Ok(Some(true));
         }
         let before = table.union(tenant.number);
-        table.set(asked.owner(), process, asked.range.clone(), Some(is_exclusive));
+        table.set(asked.owner(), process, asked.range.clone(), is_exclusive);
         if let Some(client) = &tenant.client {
             let holder = if let Some(holder) = locks.holder(tenant) { holder } else { client.lock_holder().await? };
             match holder.set_locks(&grip.path, table.union(tenant.number)).await {
@@ -165,12 +187,12 @@ impl Tree {
 
     /// It is released even if this fails, which means that what was written under it has not committed.
     pub async fn unlock(self: &Arc<Self>, asked: &Locking<'_>) -> Result<()> {
-        let committed = self.release_range(asked).await;
+        let committed = self.release_range(asked, &[]).await;
         self.lift_fence(asked);
         committed
     }
 
-    async fn release_range(self: &Arc<Self>, asked: &Locking<'_>) -> Result<()> {
+    async fn release_range(self: &Arc<Self>, asked: &Locking<'_>, kept: &[Lock]) -> Result<()> {
         let Some(was_exclusive) = asked.held() else { return Ok(()) };
         let (node, locks) = (&asked.file.node, &asked.file.node.shared.locks);
         let mut committed = Ok(());
@@ -183,7 +205,7 @@ impl Tree {
             node.state.lock().busy_until = std::time::Instant::now();
         }
         let _changing = locks.changing.lock().await;
-        locks.table.lock().set(asked.owner(), 0, asked.range.clone(), None);
+        locks.table.lock().reduce(asked.owner(), asked.range.clone(), kept);
         if !self.report_locks(node, &asked.file.grip).await {
             self.report_locks_later(node, &asked.file.grip);
         }
@@ -251,4 +273,21 @@ impl Tree {
         locks.holders.lock().remove(&tenant.number);
         locks.freed.notify_waiters();
     }
+}
+
+/// Once for each reader, since a program that will not wait may try again and again.
+fn explain_refusal(node: &Node) {
+    let process = {
+        let state = &mut *node.state.lock();
+        let Some((handle, process)) = state.version_holder().map(|it| (it.handle, it.process)) else { return };
+        if state.named_holder.replace(handle) == Some(handle) {
+            return;
+        }
+        process.map_or("a process".to_owned(), |process| format!("process {process}"))
+    };
+    tracing::warn!(
+        "a lock on {} is refused, since {process} has opened the same outdated version and takes no lock; \
+         close the file in either program, and open it again",
+        describe(node)
+    );
 }

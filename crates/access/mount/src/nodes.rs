@@ -41,6 +41,8 @@ pub struct Node {
     pub shifting: tokio::sync::Mutex<()>,
     /// Held while the door drops its pages after a refused write.
     pub purging: tokio::sync::Mutex<()>,
+    /// A reload holds a receiver for as long as the kernel may have pages of the version before.
+    pub reloading: watch::Sender<()>,
     /// Each removal of a link holds a receiver until the kernel is known to have counted it.
     pub unlinking: watch::Sender<()>,
     /// The one seen last comes first.
@@ -223,7 +225,7 @@ impl Nodes {
         let mut candidates = (usual_number(stat.inode).0..).map(INodeNo);
         let number = candidates.find(|number| !self.known.contains_key(number)).expect("numbers outlast memory");
         let others = self.by_inode.entry(stat.inode).or_default();
-        let (order, shifting, purging, unlinking, names) = Default::default();
+        let (order, shifting, purging, reloading, unlinking, names) = Default::default();
         let node = Arc::new(Node {
             number,
             inode: stat.inode,
@@ -233,6 +235,7 @@ impl Nodes {
             order,
             shifting,
             purging,
+            reloading,
             unlinking,
             names,
         });

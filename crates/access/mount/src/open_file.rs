@@ -7,8 +7,9 @@ use std::sync::{Arc, Weak};
 use fuser::LockOwner;
 use parking_lot::Mutex;
 
+use crate::fault::{FuseError, Result};
 use crate::nodes::Node;
-use crate::opener::Opener;
+use crate::opener::{Opener, Stance};
 use crate::read_ahead::ReadAhead;
 use crate::state::Base;
 
@@ -43,6 +44,11 @@ impl OpenFile {
     pub fn has_missed_a_size(&self) -> bool {
         let at_open = self.resizings.lock().take();
         at_open.is_some_and(|at_open| at_open != self.node.state.lock().resizings)
+    }
+
+    pub fn check_not_overtaken(&self) -> Result<()> {
+        let is_overtaken = |it: &Opener| it.handle == self.handle && it.stance == Stance::Overtaken;
+        if self.node.state.lock().files.iter().any(is_overtaken) { Err(FuseError::STALE) } else { Ok(()) }
     }
 
     pub fn has_failed_to_close(&self) -> bool {

@@ -9,6 +9,7 @@ use crate::tenants::Grip;
 pub struct Opening {
     pub access: OpenAccess,
     pub appends: bool,
+    pub process: Option<u32>,
 }
 
 impl Opening {
@@ -16,6 +17,17 @@ impl Opening {
     pub fn guard(self) -> Option<Guard> {
         self.access.write.then_some(if self.appends && !self.access.read { Guard::Appending } else { Guard::InPlace })
     }
+}
+
+/// Whether another descriptor's lock may reload an open file.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Stance {
+    /// Not if that would change a byte which it can read.
+    Holding,
+    /// It may, to end a deadlock. What it has read is in doubt.
+    Overtaken,
+    /// It may, since a lock has been asked for that covers this one.
+    Locking,
 }
 
 /// What a node knows of each of its open files.
@@ -27,14 +39,28 @@ pub struct Opener {
     pub appends: bool,
     /// Whether this call made the file, whose owner its user therefore is.
     pub is_maker: bool,
+    /// The one that opened it.
+    pub process: Option<u32>,
+    pub stance: Stance,
+    /// Whether its process has been [told](crate::tree::Tree::alerts_follower) that the file has been rewritten.
+    pub is_alerted: bool,
 }
 
 impl Opener {
+    /// Whether it must go on showing the bytes that it opened.
+    pub fn holds_version(&self) -> bool {
+        self.access.read && self.stance == Stance::Holding
+    }
+
+    pub fn is_reader_in(&self, process: u32) -> bool {
+        self.access.read && self.process == Some(process)
+    }
+
     pub fn writes_in_place(&self) -> bool {
         self.access.write && !self.appends
     }
 
     pub fn guard(&self) -> Option<Guard> {
-        Opening { access: self.access, appends: self.appends }.guard()
+        Opening { access: self.access, appends: self.appends, process: self.process }.guard()
     }
 }

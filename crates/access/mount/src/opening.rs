@@ -16,7 +16,7 @@ use crate::fault::{FuseError, Result};
 use crate::names::Made;
 use crate::nodes::{Link, Node};
 use crate::open_file::OpenFile;
-use crate::opener::{Opener, Opening};
+use crate::opener::{Opener, Opening, Stance};
 use crate::state::Base;
 use crate::tenants::{Grip, Tenant};
 use crate::threads::Reservation;
@@ -38,8 +38,13 @@ impl Tree {
         if opening.access.read {
             drop(node.purging.lock().await);
         }
-        let _shifting = if opening.access.write { Some(node.shifting.lock().await) } else { None };
-        self.open_and_secure(tenant, node, opening, retry).await
+        let shifting = if opening.access.write { Some(node.shifting.lock().await) } else { None };
+        let file = self.open_and_secure(tenant, node, opening, retry).await?;
+        drop(shifting);
+        if let Err(fault) = self.catch_up_at_open(&file).await {
+            return self.abandon(&file, fault).await;
+        }
+        Ok(file)
     }
 
     /// As `open`, but it never waits for the door.
@@ -57,9 +62,7 @@ impl Tree {
         let is_ours = |it: &Reservation| (it.node, it.tenant) == (node.number, tenant.number);
         let file = self.attach(tenant, node, opening, retry.flatten().filter(is_ours)).await?;
         if let Err(fault) = self.secure_at_open(&file, is_retry).await {
-            self.detach(file.handle)?;
-            self.release(&file).await;
-            return Err(fault);
+            return self.abandon(&file, fault).await;
         }
         Ok(file)
     }
@@ -247,8 +250,9 @@ impl Tree {
         Ok(file)
     }
 
-    fn opener(&self, grip: Grip, Opening { access, appends }: Opening, is_maker: bool) -> Opener {
-        Opener { handle: FileHandle(self.tick()), grip, access, appends, is_maker }
+    fn opener(&self, grip: Grip, Opening { access, appends, process }: Opening, is_maker: bool) -> Opener {
+        let handle = FileHandle(self.tick());
+        Opener { handle, grip, access, appends, is_maker, process, stance: Stance::Holding, is_alerted: false }
     }
 
     fn register(&self, file: &Arc<OpenFile>) {
@@ -276,7 +280,15 @@ impl Tree {
         }
         drop(state);
         self.closed.notify_waiters();
+        self.holding.changed.notify_waiters();
         Ok(file)
+    }
+
+    /// Undoes an open that the kernel has yet to hear of, and fails with `fault`.
+    pub async fn abandon<T>(self: &Arc<Self>, file: &OpenFile, fault: FuseError) -> Result<T> {
+        self.detach(file.handle)?;
+        self.release(file).await;
+        Err(fault)
     }
 
     /// Pages of a mapping are written after the last close, so there may be layers to commit even now.

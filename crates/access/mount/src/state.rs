@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use fuser::FileHandle;
 use pactfs_client::Files;
 use pactfs_types::op::{Kind, Stat};
 use pactfs_types::open_files::FileVersion;
@@ -87,6 +88,8 @@ pub struct State {
     pub busy_until: Instant,
 
     pub files: Vec<Opener>,
+    /// The last of them that the log has named for being in a lock's way.
+    pub named_holder: Option<FileHandle>,
     /// It has one while it has readers.
     pub base: Option<Arc<Base>>,
     pub spill: Option<Arc<RwLock<Spill>>>,
@@ -133,6 +136,7 @@ impl State {
             resizings: 0,
             busy_until: Instant::now(),
             files: Vec::new(),
+            named_holder: None,
             base: None,
             spill: None,
             sealed: VecDeque::new(),

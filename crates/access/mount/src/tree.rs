@@ -20,6 +20,7 @@ use crate::Scope;
 use crate::door::Door;
 use crate::fault::{FuseError, Result};
 use crate::fences::Fences;
+use crate::holding::Holding;
 use crate::layer::Buffers;
 use crate::listing_cache::ListingCache;
 use crate::nodes::{Link, Node, Nodes};
@@ -53,6 +54,7 @@ pub struct Tree {
     pub naming_times: Mutex<FxHashMap<InodeId, i64>>,
     pub threads: Threads,
     pub fences: Fences,
+    pub holding: Holding,
     pub door: Door,
     pub buffers: Buffers,
     pub read_ahead_budget: ReadAheadBudget,
@@ -85,6 +87,7 @@ impl Tree {
             naming_times: Mutex::default(),
             threads: Threads::default(),
             fences: Fences::default(),
+            holding: Holding::default(),
             door: Door::new(mounted_on),
             buffers: Buffers::default(),
             read_ahead_budget: ReadAheadBudget::default(),

@@ -88,6 +88,7 @@ impl Tree {
             _ = self.wait_for_room(node).await;
             return self.take(file, edit).inspect_err(|&fault| self.lose(node, fault));
         }
+        file.check_not_overtaken()?;
         self.wait_for_room(node).await?;
         let thread = if let Edit::Write { thread, .. } = edit { Some(thread) } else { None };
         let _succession = self.succeed_other_versions(node, thread).await?;

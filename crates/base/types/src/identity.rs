@@ -115,6 +115,16 @@ impl User {
         self.primary_group() == group || self.groups.iter().any(|own| own == group)
     }
 
+    /// Whether a mode gives it all of `access`, which has the bits of one octal digit.
+    pub fn is_allowed(&self, owner: &str, group: &str, mode: u16, access: u16) -> bool {
+        let shift = match () {
+            () if self.name == owner => 6,
+            () if self.is_in(group) => 3,
+            () => 0,
+        };
+        self.superuser || (mode >> shift) & access == access
+    }
+
     /// Whether it is in every group that `other` is in.
     pub fn covers(&self, other: &Self) -> bool {
         self.is_in(other.primary_group()) && other.groups.iter().all(|group| self.is_in(group))

@@ -110,12 +110,7 @@ pub(super) fn not_a_folder(path: &FsPath) -> Error {
 }
 
 fn allows(inode: &Inode, user: &User, access: u16) -> bool {
-    let shift = match () {
-        () if user.name == inode.owner => 6,
-        () if user.is_in(&inode.group) => 3,
-        () => 0,
-    };
-    user.superuser || (inode.mode >> shift) & access == access
+    user.is_allowed(&inode.owner, &inode.group, inode.mode, access)
 }
 
 impl ReadView<'_> {

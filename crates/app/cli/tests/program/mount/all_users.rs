@@ -106,6 +106,31 @@ fn a_passed_descriptor_gives_its_bytes_and_nothing_more() {
 }
 
 #[test]
+fn a_removed_file_keeps_its_owner_and_its_mode() {
+    check(
+        r#"
+        python "if True:
+            def become(name): os.seteuid(0); os.seteuid(pwd.getpwnam(name).pw_uid)
+            def refusal(call, *arguments):
+                try: call(*arguments)
+                except OSError as error: return __import__('errno').errorcode[error.errno]
+            become('daemon'); os.close(os.open('mount/f', os.O_CREAT, 0o640)); os.setxattr('mount/f', 'user.a', b'1')
+            become('bin'); file = os.open('mount/f', os.O_RDONLY); again = f'/proc/self/fd/{file}'
+            become('daemon'); os.unlink('mount/f'); before = os.fstat(file)
+            become('bin')
+            said = [refusal(os.fchmod, file, 0o666), refusal(os.fchown, file, os.geteuid(), -1), refusal(os.utime, file, (1, 1)),
+                refusal(os.utime, file), refusal(os.open, again, os.O_RDWR), refusal(os.setxattr, file, 'user.a', b'2')]
+            assert said == ['EPERM', 'EPERM', 'EPERM', 'EACCES', 'EACCES', 'ESTALE'], said
+            assert os.fstat(file) == before and os.getxattr(file, 'user.a') == b'1'
+            become('daemon'); os.utime(file); os.fchmod(file, 0o600); os.utime(file, (1, 2))
+            assert refusal(os.fchown, file, 0, -1) == 'EPERM'
+            assert (os.fstat(file).st_mode, os.fstat(file).st_mtime) == (0o100600, 2)
+            become('bin'); assert refusal(os.getxattr, file, 'user.a') == 'EACCES'
+        ""#,
+    );
+}
+
+#[test]
 fn accounts_meet_at_locks_and_at_the_fifos_and_sockets_that_both_may_use() {
     check(
         r#"

@@ -191,3 +191,21 @@ fn an_appender_that_has_missed_anothers_append_writes_after_it() {
         (b"oldother!other!".into(), b"oldother!other!".into())
     );
 }
+
+#[test]
+fn tail_follows_a_name_through_another_clients_truncations() {
+    let Some(cluster) = cluster(&["python3", "tail"]) else { return };
+    let _mounted = [Mounted::new(&cluster, "here"), Mounted::new(&cluster, "there")];
+    cluster.put("/log", b"first\n");
+    let program = r#"
+        tail = subprocess.Popen(["timeout", "120", "tail", "-F", "-s", "0.05", "here/log"], stdout=-1)
+        shown, log = tail.stdout.readline(), open("there/log", "ab", 0)
+        for line, rotates in (b"2\n", True), (b"third\n", False), (b"longer than all before\n", True), (b"last\n", False):
+            rotates and log.truncate(0)
+            log.write(line)
+            os.fsync(log)
+            shown += tail.stdout.readline()
+        tail.terminate()
+        print((shown + tail.stdout.read()).decode(), end="")"#;
+    assert_eq!(cluster.sh(&super::python(&cluster, program)), "first\n2\nthird\nlonger than all before\nlast\n");
+}

@@ -164,3 +164,97 @@ fn a_program_that_has_lost_its_lock_can_change_no_name_until_it_has_unlocked() {
     let Some(said) = said_by(program) else { return };
     assert_eq!(said, "EIO EIO EIO EIO theirs\nby-another f\n");
 }
+
+#[test]
+fn a_reader_that_takes_no_lock_keeps_its_version_and_the_lock_waits() {
+    let program = r#"
+        import concurrent.futures
+        for ending in os.close, lambda reader: fcntl.flock(reader, fcntl.LOCK_SH):
+            open("there/f", "wb").write(b"A" * 2**20)
+            reader, locker = os.open("here/f", os.O_RDONLY), os.open("here/f", os.O_RDONLY)
+            read = os.read(reader, 2**19)
+            open("there/f", "wb").write(b"B" * 2**20)
+            print(attempt(fcntl.flock, locker, fcntl.LOCK_SH | fcntl.LOCK_NB))
+            for folder in "here", "there":
+                fcntl.flock(open(f"{folder}/f"), fcntl.LOCK_EX)
+            waiter = concurrent.futures.ThreadPoolExecutor().submit(fcntl.flock, locker, fcntl.LOCK_SH)
+            print(bytes(set(read + os.read(reader, 2**19))), waiter.done())
+            ending(reader)
+            print(waiter.result(), os.read(locker, 1))
+            os.close(locker)"#;
+    let Some(said) = said_by(program) else { return };
+    assert_eq!(said, "EAGAIN\nb'A' False\nNone b'B'\n".repeat(2));
+}
+
+#[test]
+fn a_lock_that_a_reader_holds_back_fails_in_the_end_and_leaves_the_one_that_it_was_to_replace() {
+    let Some(cluster) = cluster(&["python3"]) else { return };
+    let _mounted = [Mounted::with_flags(&cluster, "here", &["--timeout", "5s"]), Mounted::new(&cluster, "there")];
+    cluster.put("/f", b"old");
+    let program = r#"
+        fcntl.lockf(locker := os.open("here/f", os.O_RDWR), fcntl.LOCK_SH)
+        reader = subprocess.Popen("exec 3< here/f; echo; read _; cat <&3", shell=True, stdin=-1, stdout=-1)
+        reader.stdout.readline()
+        open("there/f", "w").write("new")
+        print(attempt(fcntl.lockf, locker, fcntl.LOCK_EX), reader.communicate()[0])
+        print(*[attempt(fcntl.lockf, open("there/f", "r+"), how | fcntl.LOCK_NB) for how in (fcntl.LOCK_EX, fcntl.LOCK_SH)])"#;
+    assert_eq!(cluster.sh(&python(&cluster, program)), "ESTALE b'old'\nEAGAIN None\n");
+}
+
+#[test]
+fn a_reader_whose_bytes_would_not_change_is_in_no_locks_way() {
+    let program = r#"
+        for name, before, mode in ("empty", "", "w"), ("log", "old,", "a"):
+            open(f"there/{name}", "w").write(before)
+            reader, locker = open(f"here/{name}"), open(f"here/{name}", "r+")
+            open(f"there/{name}", mode).write("new")
+            fcntl.flock(locker, fcntl.LOCK_EX)
+            print(reader.read(), locker.read())"#;
+    let Some(said) = said_by(program) else { return };
+    assert_eq!(said, "new new\nold,new old,new\n");
+}
+
+/// While one connection has a shared lock, the others of its process ask for none.
+#[test]
+fn an_fcntl_lock_brings_every_sqlite_connection_of_its_process_up_to_date() {
+    let program = r#"
+        import sqlite3
+        theirs = sqlite3.connect("there/db", isolation_level=None, timeout=200)
+        theirs.execute("create table rows (count)")
+        ours = []
+        for count in range(3):
+            ours += [sqlite3.connect("here/db", timeout=200) for _ in range(2)]
+            theirs.execute("insert into rows values (?)", (count,))
+        unfinished = ours[0].execute("select * from rows")
+        print(*[db.execute("select count(*) from rows").fetchone()[0] for db in ours])"#;
+    let Some(said) = said_by(program) else { return };
+    assert_eq!(said, "3 3 3 3 3 3\n");
+}
+
+#[test]
+fn of_two_writers_that_hold_each_others_locks_back_one_is_overtaken_and_is_told() {
+    let program = r#"
+        def rewrite(text):
+            for name in "fg":
+                open(f"there/{name}", "w").write(text)
+        rewrite("old")
+        child = """if True:
+            import fcntl, os, sys
+            wanted, held = (os.open(f"here/{name}", os.O_RDWR) for name in sys.argv[1])
+            print(flush=True), input()
+            fcntl.flock(wanted, fcntl.LOCK_EX)
+            print(os.read(wanted, 9).decode(), flush=True), input()
+            try: os.fsync(held)
+            except OSError as error: print(error.strerror)"""
+        children = [subprocess.Popen([sys.executable, "-c", child, names], stdin=-1, stdout=-1, bufsize=0) for names in ("fg", "gf")]
+        [child.stdout.readline() for child in children]
+        rewrite("new")
+        [child.stdin.write(b"\n") for child in children]
+        import select
+        first = select.select([child.stdout for child in children], [], [])[0][0]
+        children.sort(key=lambda child: child.stdout != first)
+        said = [child.communicate(b"\n")[0].decode() for child in children]
+        print(said[0][:3], said[1], end="")"#;
+    let Some(said) = said_by(program) else { return };
+    assert_eq!(said, "new new\nStale file handle\n");
+}
