@@ -9,6 +9,7 @@
 //! scripts/simulate 0 --seeds 10000 --jobs
 //! scripts/simulate 0 --seeds 10000 --reads
 //! scripts/simulate 0 --seeds 10000 --scattered
+//! scripts/simulate 0 --seeds 10000 --cramped
 //! scripts/simulate 4711 --log debug
 //! ```
 //!
@@ -65,6 +66,16 @@ pub fn run(seed: u64) -> RunReport {
 /// As [`run`], but its small files are truncated and copied in the ways that only huge ones otherwise are.
 pub fn run_scattered(seed: u64) -> RunReport {
     let world = World::adjusted(seed, |knobs| knobs.namenode.thresholds = pactfs_namespace::Thresholds::LEAST);
+    tracing::debug!("{:?}", world.knobs);
+    world.run(story::tell(world.clone()))
+}
+
+/// As [`run`], but with memory for only a few transactions, so that they wait for it, and are evicted and replayed.
+pub fn run_cramped(seed: u64) -> RunReport {
+    let world = World::adjusted(seed, |knobs| {
+        knobs.namenode.transaction_memory_bytes = 16 << 10 << (seed % 3);
+        knobs.namenode.idle_before_eviction = knobs.namenode.upkeep_pause / 2;
+    });
     tracing::debug!("{:?}", world.knobs);
     world.run(story::tell(world.clone()))
 }

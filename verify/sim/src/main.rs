@@ -36,6 +36,11 @@ struct Arguments {
     /// Begin an era at every truncation, and stage every copy, as if all files had very many pieces.
     #[arg(long, conflicts_with = "jobs")]
     scattered: bool,
+    // Reaches the waits and evictions that otherwise take gigabytes of open transactions. Off, so that the other seeds
+    // run as they always did. Turn it on after a change to replay or to the budget. See journal/open-transactions.md.
+    /// Give the coordinator memory for only a few transactions.
+    #[arg(long, conflicts_with_all = ["jobs", "reads", "scattered"])]
+    cramped: bool,
     /// One for each core, unless this says otherwise.
     #[arg(long)]
     threads: Option<usize>,
@@ -60,6 +65,7 @@ fn main() -> ExitCode {
         Arguments { jobs: true, .. } => pactfs_sim::run_jobs,
         Arguments { reads: true, .. } => pactfs_sim::run_reads,
         Arguments { scattered: true, .. } => pactfs_sim::run_scattered,
+        Arguments { cramped: true, .. } => pactfs_sim::run_cramped,
         _ => pactfs_sim::run,
     };
     pactfs_sim::run_all(run, arguments.first..arguments.first + arguments.seeds, threads, |run| {

@@ -2,13 +2,14 @@
 
 use std::ops::ControlFlow;
 
-use pactfs_sim::{EventCounts, run, run_all, run_jobs, run_reads, run_scattered};
+use pactfs_sim::{EventCounts, run, run_all, run_cramped, run_jobs, run_reads, run_scattered};
 
 /// About a third of them go on to a spell of maintenance, which leaves 300 that are judged straight after their faults.
 const SEEDS: u64 = 450;
 const JOB_SEEDS: u64 = 60;
 const READ_SEEDS: u64 = 60;
 const SCATTERED_SEEDS: u64 = 60;
+const CRAMPED_SEEDS: u64 = 60;
 
 #[test]
 fn every_promise_holds_under_every_kind_of_fault() {
@@ -97,4 +98,15 @@ fn jobs_are_resumed_and_joined_only_while_nobody_else_has_changed_what_they_read
     {
         assert!(tally.get(what).is_some_and(|count| *count >= 5), "too few {what}: {tally:#?}");
     }
+}
+
+#[test]
+fn and_if_transactions_wait_for_memory_and_are_evicted() {
+    let mut failures = Vec::new();
+    let threads = std::thread::available_parallelism().map_or(1, usize::from).min(8);
+    run_all(run_cramped, 0..CRAMPED_SEEDS, threads, |run| {
+        failures.extend(run.verdict.err().map(|why| format!("seed {}: {why}", run.seed)));
+        ControlFlow::Continue(())
+    });
+    assert!(failures.is_empty(), "{failures:#?}");
 }

@@ -110,6 +110,8 @@ pub struct Options {
     pub upload_bytes_max: u32,
     /// The most memory for the bytes of files that transactions read in small pieces. It is given back when they stop.
     pub cache_bytes_max: u64,
+    /// How much more of a transaction's log travels with each request of a replay.
+    pub replay_bytes_max: usize,
     /// Whether to compress what this client writes. It reads either kind.
     pub compress: bool,
     /// Whether a commit waits up to `timeout` while the namenodes' disks are too full, rather than fail at once.
@@ -144,6 +146,7 @@ impl Default for Options {
             buffer_bytes_max: 64 << 20,
             upload_bytes_max: 48 << 20,
             cache_bytes_max: 64 << 20,
+            replay_bytes_max: 16 << 10,
             compress: true,
             // A commit would outlast namenodes that are full for a moment; that gain has no figure. Off, since on a
             // cluster that stays full each refusal then takes `timeout`. Turn it on if the caller cannot repeat its

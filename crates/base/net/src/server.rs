@@ -30,6 +30,8 @@ pub struct Call<P: Protocol> {
     pub request: P::Request,
     pub body: Bytes,
     pub connection: Caller,
+    /// The newest that the caller can read.
+    pub format: Format,
 }
 
 pub struct Reply<P: Protocol> {
@@ -174,7 +176,7 @@ async fn answer_calls<P, H, F>(
         let weight = bytes.clamp(REQUEST_BYTES_MIN, OUTSTANDING_BYTES_MAX * 3 / 4);
         outstanding_bytes += weight;
         let connection = Caller { line: open.0.clone(), call };
-        let reply = handler(Call { peer: peer.clone(), request, body, connection });
+        let reply = handler(Call { peer: peer.clone(), request, body, connection, format });
         begun.calls.push(reply.map(move |reply| {
             drop(held);
             (reply.into_frame(call, format), weight)

@@ -315,6 +315,10 @@ pub struct Execute {
     pub waits_for_room: bool,
     /// A worker shows this with every `Execute`, since its session outlasts its jobs.
     pub warrant: Option<Box<Warrant>>,
+    /// In a replay, the steps of the requests that follow. The coordinator runs as many as it likes, and may answer
+    /// `Replay` to say which is next.
+    #[serde(with = "Since::<3>")]
+    pub replayed: Vec<Vec<Step>>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -358,6 +362,9 @@ pub enum Executed {
     },
     /// The namenodes' disks are too full just now, and the transaction is still open. Send the same request again.
     NoRoom,
+    /// It waits for the coordinator's memory, or behind its user's other large commits, and is still open. Send the same
+    /// request again. Since format 3.
+    PutOff,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

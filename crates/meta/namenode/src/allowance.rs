@@ -27,6 +27,9 @@ const SLOW_ROWS_MAX: usize = 10_000;
 /// Each request that leaves the queue for a file's lease wakes all the others.
 const LEASE_REQUESTS_MAX: usize = 1024;
 
+/// How many scattered writes one user's commits may have on their way. Another user waits about 0.1 s for so many.
+pub(crate) const SCATTERED_WRITES_MAX: usize = 16_384;
+
 #[derive(Default)]
 pub(crate) struct Allowances(Mutex<FxHashMap<String, Allowance>>);
 
@@ -40,6 +43,7 @@ pub(crate) struct Allowance {
     /// A permit for each transaction that the user's renewals may have the sequencer look at.
     pub bookkeeping: Arc<Semaphore>,
     pub long_commits: Arc<Semaphore>,
+    pub scattered_writes: Arc<Semaphore>,
     pub lease_requests: Arc<Semaphore>,
     /// The user's rows in the reserve: the sum of the two below.
     rows: usize,
@@ -54,6 +58,7 @@ impl Allowance {
         Self {
             bookkeeping: Arc::new(Semaphore::new(listed_max)),
             long_commits: Arc::new(Semaphore::new(1)),
+            scattered_writes: Arc::new(Semaphore::new(SCATTERED_WRITES_MAX)),
             lease_requests: Arc::new(Semaphore::new(LEASE_REQUESTS_MAX)),
             rows: 0,
             next_slow_row: Instant::default(),

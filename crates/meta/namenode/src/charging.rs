@@ -7,7 +7,7 @@ use pactfs_types::coordinator::Refusal;
 use pactfs_types::{Identity, User};
 use tokio::sync::OwnedSemaphorePermit;
 
-use crate::allowance::Allowance;
+use crate::allowance::{Allowance, SCATTERED_WRITES_MAX};
 use crate::coordinator::Coordinator;
 use crate::sessions::Session;
 
@@ -44,6 +44,13 @@ impl Coordinator {
     /// One at a time, so that others' commits get in between.
     pub(crate) async fn admit_long_commit(&self, user: &User) -> OwnedSemaphorePermit {
         self.with_allowance(&user.name, |it| it.long_commits.clone()).acquire_owned().await.expect("never closed")
+    }
+
+    /// Admission counts commits, and cannot know that one has thousands of writes.
+    pub(crate) async fn admit_scattered_writes(&self, user: &User, writes: usize) -> OwnedSemaphorePermit {
+        let (queue, permits) =
+            (self.with_allowance(&user.name, |it| it.scattered_writes.clone()), writes.min(SCATTERED_WRITES_MAX));
+        queue.acquire_many_owned(permits as u32).await.expect("never closed")
     }
 
     pub(crate) fn admit_lease_request(&self, user: &str) -> Result<OwnedSemaphorePermit, Refusal> {

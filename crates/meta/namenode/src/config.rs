@@ -27,8 +27,10 @@ pub struct Config {
     pub outcome_retention: Duration,
     /// Applies to a user's sessions too.
     pub user_transactions_max: usize,
-    /// About the most memory that one user's open transactions may hold: what they wrote and read, and their last answers.
-    pub user_bytes_max: usize,
+    /// About the most memory that all open transactions may hold: what they wrote and read, and their last answers.
+    pub transaction_memory_bytes: usize,
+    /// A transaction that has made no request for this long gives its memory up to any that waits.
+    pub idle_before_eviction: Duration,
     /// The longest that a transaction which keeps losing may hold back its rivals' commits, and wait for that turn.
     pub turn_max: Duration,
     /// A batch takes no more changes once it has this many bytes.
@@ -64,7 +66,8 @@ impl Config {
             worker_lease_min: Duration::from_secs(40),
             outcome_retention: Duration::from_secs(3600),
             user_transactions_max: 20_000,
-            user_bytes_max: 1 << 30,
+            transaction_memory_bytes: 8 << 30,
+            idle_before_eviction: Duration::from_secs(20),
             turn_max: Duration::from_secs(2),
             batch_bytes: 1 << 20,
             batches_in_flight_eager: 2,

@@ -160,6 +160,12 @@ impl Coordinator {
                 status.admitting.waiting
             ));
         }
+        if let waiting @ 1.. = self.sessions.memory.waiting() {
+            status.advice.push(format!(
+                "{waiting} transactions wait for the coordinator's memory, and go on as others end. If that is common, \
+                 raise the namenodes' --transaction-memory."
+            ));
+        }
         *status.batching = self.pipeline.figures();
         status.commits = Some(Box::new(self.commits.lock().clone()));
     }

@@ -1,7 +1,8 @@
 //! What an open transaction's requests have built at this coordinator, and the deduplication of those requests.
 //!
 //! A client numbers the requests of each transaction from zero. A repeat of the last one gets the same answer again.
-//! After a failover the new coordinator expects request zero, and so tells the client to replay them all.
+//! After a failover or an [eviction](crate::memory) the coordinator expects request zero, and so
+//! tells the client to replay them all.
 
 use pactfs_block_manager::Authentic;
 use pactfs_namespace::Transaction;
@@ -34,10 +35,13 @@ pub(crate) struct TxnProgress {
     /// The conflicts that earlier tries of this transaction lost. They may have earned it a `turn`.
     pub losses: ConflictHistory,
     pub turn: Option<Turn>,
-    /// The commit that was last told `NoRoom`. Its steps have run, so a repeat of its request goes on from here.
-    pub awaiting_room: Option<Committing>,
+    /// The commit that was last told to wait. Its steps have run, so a repeat of its request goes on from here.
+    pub waiting_commit: Option<Committing>,
     /// Whether it has asked to commit before.
     pub has_asked: bool,
+    /// Whether its first request has been put off, so that still nobody has seen its snapshot.
+    pub is_unseen: bool,
+    pub was_evicted: bool,
 }
 
 /// What a commit keeps of its steps, once they have run.
@@ -62,6 +66,16 @@ impl TxnProgress {
             }
             kept.push(receipt);
         }
+    }
+
+    pub fn is_between_requests(&self) -> bool {
+        self.waiting_commit.is_none() && (self.transaction.is_some() || self.next == 0)
+    }
+
+    /// Leaves it as a new coordinator would find it.
+    pub fn forget_requests(&mut self) {
+        (self.next, self.last_answer, self.transaction, self.was_evicted) = (0, None, None, true);
+        self.receipts.clear();
     }
 
     /// About how much memory the receipts hold.

@@ -23,6 +23,7 @@ use tokio::sync::{OwnedMutexGuard, OwnedSemaphorePermit, Semaphore};
 
 use crate::Config;
 use crate::admission::Permit;
+use crate::memory::{Budget, Charge, Share};
 use crate::pins::{Inheritance, Pin};
 use crate::progress::TxnProgress;
 use crate::txn_table::{self, Marks, ServedTime, SessionRow};
@@ -30,10 +31,10 @@ use crate::txn_table::{self, Marks, ServedTime, SessionRow};
 /// Each takes a thread, and may build tens of MiB. A user's further ones wait.
 const LONG_REQUESTS_MAX: usize = 8;
 
-#[derive(Default)]
 pub(crate) struct Sessions {
     open: RwLock<BTreeMap<SessionId, Arc<Session>>>,
     usage: Mutex<FxHashMap<String, Arc<UserUsage>>>,
+    pub memory: Arc<Budget>,
 }
 
 /// What one user holds, in all sessions.
@@ -42,14 +43,15 @@ struct UserUsage {
     transactions: AtomicUsize,
     /// The transactions that its sessions' marks list as still open.
     listed: AtomicUsize,
-    bytes: AtomicUsize,
+    memory: Arc<Share>,
     long_requests: Arc<Semaphore>,
 }
 
-impl Default for UserUsage {
-    fn default() -> Self {
-        let (sessions, transactions, listed, bytes) = Default::default();
-        Self { sessions, transactions, listed, bytes, long_requests: Arc::new(Semaphore::new(LONG_REQUESTS_MAX)) }
+impl UserUsage {
+    fn new(budget: &Arc<Budget>) -> Arc<Self> {
+        let (sessions, transactions, listed) = Default::default();
+        let long_requests = Arc::new(Semaphore::new(LONG_REQUESTS_MAX));
+        Arc::new(Self { sessions, transactions, listed, memory: budget.new_share(), long_requests })
     }
 }
 
@@ -87,8 +89,7 @@ pub(crate) struct OpenTxn {
     pub id: TxnId,
     pub session: Arc<Session>,
     begun: Instant,
-    /// Its share of its user's `UserUsage::bytes`.
-    bytes: AtomicUsize,
+    pub charge: Charge,
     pub snapshot: Mutex<Granted>,
     /// Held while a request is served, so that its repeat waits and then finds the answer.
     pub progress: Arc<tokio::sync::Mutex<TxnProgress>>,
@@ -130,6 +131,11 @@ pub(crate) fn too_many_open(user: &User) -> Refusal {
 }
 
 impl Sessions {
+    pub fn new(config: &Config) -> Self {
+        let (open, usage) = Default::default();
+        Self { open, usage, memory: Budget::new(config.transaction_memory_bytes) }
+    }
+
     pub fn add(&self, id: SessionId, row: SessionRow, inheritance: Option<Arc<Inheritance>>) -> Arc<Session> {
         let usage = self.usage_of(&row.user);
         usage.sessions.fetch_add(1, Ordering::Relaxed);
@@ -177,6 +183,10 @@ impl Sessions {
 
     pub fn all(&self) -> Vec<Arc<Session>> {
         self.open.read().values().cloned().collect()
+    }
+
+    pub fn transactions(&self) -> Vec<Arc<OpenTxn>> {
+        self.all().iter().flat_map(|session| Vec::from_iter(session.state.lock().txns.values().cloned())).collect()
     }
 
     pub fn presume_dead(&self, opener: &Identity) {
@@ -246,7 +256,7 @@ impl Sessions {
     }
 
     fn usage_of(&self, user: &User) -> Arc<UserUsage> {
-        self.usage.lock().entry(user.name.clone()).or_default().clone()
+        self.usage.lock().entry(user.name.clone()).or_insert_with(|| UserUsage::new(&self.memory)).clone()
     }
 }
 
@@ -435,19 +445,19 @@ impl OpenTxn {
         let (id, session) = (snapshot.grant.claim.txn, session.clone());
         Arc::new(Self {
             id,
+            charge: Charge::new(session.usage.memory.clone(), id, begun),
             session,
             begun,
-            bytes: AtomicUsize::new(0),
             snapshot: Mutex::new(snapshot),
             progress: Arc::default(),
         })
     }
 
-    /// Notes how much memory it holds now. False if it has grown, and its user is then over `user_bytes_max`.
-    pub fn hold(&self, bytes: usize, user_bytes_max: usize) -> bool {
-        let (before, total) = (self.bytes.swap(bytes, Ordering::Relaxed), &self.session.usage.bytes);
-        total.fetch_add(bytes, Ordering::Relaxed);
-        total.fetch_sub(before, Ordering::Relaxed) - before <= user_bytes_max || bytes <= before
+    /// Drops what its first so many `requests` have built. Its client will replay them.
+    pub fn evict(&self, requests: u32, progress: &mut TxnProgress) {
+        tracing::debug!(txn = %self.id, requests, "evicting a transaction");
+        progress.forget_requests();
+        self.charge.evicted(requests);
     }
 
     /// Waits for any other copy of the request to be served. If it has to wait, it first gives up its `permit`.
@@ -467,6 +477,5 @@ impl OpenTxn {
 impl Drop for OpenTxn {
     fn drop(&mut self) {
         self.session.usage.transactions.fetch_sub(1, Ordering::Relaxed);
-        self.session.usage.bytes.fetch_sub(*self.bytes.get_mut(), Ordering::Relaxed);
     }
 }

@@ -76,7 +76,7 @@ impl Coordinator {
             drop(pipeline.submit(Draft::unstage_all));
         }
 
-        let (sessions, inheritance) = (Sessions::default(), Arc::new(inheritance));
+        let (sessions, inheritance) = (Sessions::new(&config), Arc::new(inheritance));
         for (id, row) in txn_table::open_sessions(ReadView::newest(store)) {
             sessions.add(id, row, Some(inheritance.clone()));
         }

@@ -41,7 +41,8 @@ fn failovers_do_not_renew_a_dead_clients_lease_nor_end_a_live_ones() {
 fn a_replay_that_a_second_failover_interrupts_gets_its_time_again() {
     play_adjusted(2, with_default_timeouts, |world| async move {
         let network = world.fabric.attach(&world.director, Identity::new(Role::User, "ann"));
-        let options = Options { timeout: 2 * SECOND, overload_stretch: 1, ..Options::default() };
+        // One request at a time, or the replay would be over before the second failover.
+        let options = Options { timeout: 2 * SECOND, overload_stretch: 1, replay_bytes_max: 0, ..Options::default() };
         let client = Client::new(world.host.clone(), network, &world.knobs.roster, options);
         world.client(Role::User).mkdir(&path("/ready")).await.unwrap();
         let (txn, began) = (client.begin().await.unwrap(), world.host.now());
@@ -55,5 +56,25 @@ fn a_replay_that_a_second_failover_interrupts_gets_its_time_again() {
             replace_coordinator(&world);
         };
         join(txn.commit(), again).await.0.unwrap();
+    });
+}
+
+#[test]
+fn a_replay_takes_far_fewer_round_trips_than_the_work_did() {
+    play_adjusted(2, with_default_timeouts, |world| async move {
+        let client = world.client(Role::User);
+        client.mkdir(&path("/ready")).await.unwrap();
+        let (txn, began, mut made) = (client.begin().await.unwrap(), world.host.now(), 0);
+        while world.host.now() - began < 8 * SECOND {
+            txn.mkdir(&path(&format!("/ready/{made}"))).await.unwrap();
+            made += 1;
+        }
+        replace_coordinator(&world);
+        client.mkdir(&path("/after")).await.unwrap();
+        let resumed = world.host.now();
+        txn.stat(&path("/ready")).await.unwrap();
+        assert!(world.host.now() - resumed < SECOND, "in simulated time");
+        txn.commit().await.unwrap();
+        assert_eq!(client.list(&path("/ready"), pactfs_types::op::Detail::Names).await.unwrap().len(), made);
     });
 }

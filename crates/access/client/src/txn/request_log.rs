@@ -8,31 +8,38 @@
 //! Every request is kept, including those that only read and those that failed. They make up the read set, and a replay
 //! without them would allow write skew. But a transaction that will never commit needs no read set, and keeps only the
 //! requests that change it.
-
-use std::collections::BTreeMap;
+//!
+//! The log is kept encoded, which takes a tenth of the memory, and a replay sends many of its requests in one message.
+//! A coordinator that is short of memory may also drop a transaction, and ask for it again in the same way.
 
 use pactfs_net::{LinkError, backoff};
 use pactfs_types::coordinator::{Execute, Executed, Grant, Request, Response, Start};
 use pactfs_types::delegation::Warrant;
 use pactfs_types::op::{Op, Step, StepResult};
 use pactfs_types::ticket::{Receipt, Signed};
-use pactfs_types::{Error, TxnId};
+use pactfs_types::{Error, Format, Formats, TxnId};
 
 use crate::link::cluster::ClusterLink;
 use crate::link::errors::{link_error, unexpected};
+
+/// The log never leaves this process.
+const LOG_FORMAT: Format = Formats::KNOWN.newest;
+/// Thousands may be put off, and for long. So they pause this many times longer than is usual.
+const PUT_OFF_PAUSE_FACTOR: u32 = 10;
 
 pub struct RequestLog {
     txn: TxnId,
     start: Start,
     /// How many requests have been answered.
     count: usize,
-    /// Those requests, by number. One that is missing is replayed with no steps.
-    answered: BTreeMap<usize, LoggedRequest>,
+    /// The number of each, and where it starts in `encoded`. One that is missing is replayed with no steps.
+    answered: Vec<(usize, usize)>,
+    encoded: Vec<u8>,
     pub never_commits: bool,
     commit_possibly_sent: bool,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct LoggedRequest {
     pub steps: Vec<Step>,
     pub receipts: Vec<Signed<Receipt>>,
@@ -64,7 +71,15 @@ pub enum ExecuteFailure {
 
 impl RequestLog {
     pub fn new(txn: TxnId, start: Start) -> Self {
-        Self { txn, start, count: 0, answered: BTreeMap::new(), never_commits: false, commit_possibly_sent: false }
+        Self {
+            txn,
+            start,
+            count: 0,
+            answered: Vec::new(),
+            encoded: Vec::new(),
+            never_commits: false,
+            commit_possibly_sent: false,
+        }
     }
 
     pub fn grant(&self) -> Option<&Signed<Grant>> {
@@ -79,6 +94,23 @@ impl RequestLog {
         self.commit_possibly_sent
     }
 
+    fn logged(&self, number: usize) -> LoggedRequest {
+        let Ok(found) = self.answered.binary_search_by_key(&number, |it| it.0) else { return LoggedRequest::default() };
+        let (steps, receipts) = LOG_FORMAT.decode(&self.encoded[self.answered[found].1..]).expect("we encoded it");
+        LoggedRequest { steps, receipts }
+    }
+
+    /// The steps of the requests after `number` that may travel with it.
+    fn following(&self, number: usize, bytes_max: usize) -> Vec<Vec<Step>> {
+        // A request that is not kept counts as a byte.
+        let end_of = |number| {
+            let next = self.answered.get(self.answered.partition_point(|it| it.0 <= number));
+            number + next.map_or(self.encoded.len(), |it| it.1)
+        };
+        let near = (number + 1..self.count).take_while(|&later| end_of(later) - end_of(number) <= bytes_max);
+        near.map(|later| self.logged(later)).take_while(|it| it.receipts.is_empty()).map(|it| it.steps).collect()
+    }
+
     /// Sends the next request, and before it as much of the log as the coordinator lacks.
     pub async fn execute(
         &mut self,
@@ -87,22 +119,27 @@ impl RequestLog {
         entry: LoggedRequest,
         commit: bool,
     ) -> Result<ExecuteReply, ExecuteFailure> {
-        let (newest, nothing) = (self.count, LoggedRequest::default());
-        let (mut number, mut furthest, mut deadline) = (newest, 0, cluster.deadline());
+        let newest = self.count;
+        let (mut number, mut previous, mut furthest, mut deadline) = (newest, newest, 0, cluster.deadline());
         let (room_deadline, mut shortages) = (cluster.deadline(), 0);
         let mut reign = cluster.coordinator.reign();
         loop {
-            let sent = if number == newest { &entry } else { self.answered.get(&number).unwrap_or(&nothing) };
+            // A long log may take longer than the timeout to replay, which is no reason to lose its work.
+            if number > std::mem::replace(&mut previous, number).max(furthest) {
+                (furthest, deadline) = (number, cluster.deadline());
+            }
+            let LoggedRequest { steps, receipts } = if number == newest { entry.clone() } else { self.logged(number) };
             let commit = commit && number == newest;
             let request = Request::Execute(Execute {
                 txn: self.txn,
                 start: self.start.clone(),
                 number: number as u32,
-                steps: sent.steps.clone(),
-                receipts: sent.receipts.clone(),
+                steps,
+                receipts,
                 commit,
                 warrant: warrant.cloned().map(Box::new),
                 waits_for_room: cluster.options.waits_for_room && cluster.host.now() < room_deadline,
+                replayed: self.following(number, cluster.options.replay_bytes_max),
             });
             let answer = cluster.coordinator.call(&request, deadline).await;
             self.commit_possibly_sent |= commit && !matches!(answer, Err(LinkError::NotSent(_)));
@@ -131,6 +168,12 @@ impl RequestLog {
                     (shortages, deadline) = (shortages + 1, cluster.deadline());
                     continue;
                 }
+                // The wait has no limit, since the coordinator is well, and those that it serves meanwhile get on.
+                Executed::PutOff => {
+                    cluster.host.sleep(backoff::pause(&cluster.host, shortages) * PUT_OFF_PAUSE_FACTOR).await;
+                    (shortages, furthest, deadline) = (shortages.saturating_add(1), 0, cluster.deadline());
+                    continue;
+                }
                 // It may lie ahead: a replay can go on to a deposed coordinator, and return to one that has more of it.
                 Executed::Replay { from } if from as usize != number && from as usize <= newest => {
                     number = from as usize;
@@ -138,10 +181,6 @@ impl RequestLog {
                 }
                 Executed::Open { .. } | Executed::NeedCopies { .. } if number < newest => {
                     number += 1;
-                    // A long log may take longer than the timeout to replay, which is no reason to lose its work.
-                    if number > furthest {
-                        (furthest, deadline) = (number, cluster.deadline());
-                    }
                     continue;
                 }
                 Executed::Open { grant, results } if results.len() == entry.steps.len() => {
@@ -154,7 +193,8 @@ impl RequestLog {
             };
             self.start = Start::Granted(grant);
             if !self.never_commits || entry.has_effect() {
-                self.answered.insert(newest, entry);
+                self.answered.push((newest, self.encoded.len()));
+                self.encoded.extend_from_slice(&LOG_FORMAT.encode(&(entry.steps, entry.receipts)));
             }
             self.count += 1;
             return Ok(reply);

@@ -113,6 +113,7 @@ impl NumberedFiles {
             receipts,
             commit: true,
             waits_for_room: false,
+            replayed: Vec::new(),
             warrant: None,
         })
     }

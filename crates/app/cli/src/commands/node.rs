@@ -55,6 +55,9 @@ pub enum ServeCommand {
         /// The most that its audit log may take, and at most a 32nd of the disk. Then the oldest records are dropped [default: 1GiB]
         #[arg(long, value_name = "SIZE", env = "PACTFS_AUDIT_SIZE", value_parser = units::parse_size)]
         audit_size: Option<u64>,
+        /// The memory for open transactions. Beyond it they wait for one another [default: a quarter of the machine's]
+        #[arg(long, value_name = "SIZE", env = "PACTFS_TRANSACTION_MEMORY", value_parser = units::parse_size)]
+        transaction_memory: Option<u64>,
         // Spares a trial cluster the making of folders for its users, so `cluster up` turns it on. Off, since a user could make
         // /home first, and own everyone's folders. See journal/top-folder.md.
         /// If it makes a new filesystem, let every user add names to the top folder, as in /tmp
@@ -198,14 +201,21 @@ impl ServeCommand {
         let mut told_to_drain = signal(SignalKind::user_defined1())?;
         let (mut folder, mut namenode, mut worker) = (None, None, None);
         let running: RunningNode = match &self {
-            Self::Namenode { data, peer_listen, audit_size, open_top_folder, .. } => {
+            Self::Namenode { data, peer_listen, audit_size, transaction_memory, open_top_folder, .. } => {
                 let (claimed, store) = node.claim(data, |disk| {
                     pactfs_replica::check_format(disk)?;
                     Store::open(data.join("store")).context("cannot open the store")
                 })?;
                 let disk = folder.insert(claimed).disk();
                 namenode
-                    .insert(node.start_namenode(disk, store, peer_listen.as_deref(), *audit_size, *open_top_folder)?)
+                    .insert(node.start_namenode(
+                        disk,
+                        store,
+                        peer_listen.as_deref(),
+                        *audit_size,
+                        *transaction_memory,
+                        *open_top_folder,
+                    )?)
                     .clone()
             }
             Self::Arbiter(_) => {
@@ -337,6 +347,7 @@ impl NodeBase {
         store: Store,
         peer_listen: Option<&str>,
         audit_size: Option<u64>,
+        transaction_memory: Option<u64>,
         opens_top_folder: bool,
     ) -> Result<Arc<Namenode>> {
         let Some(Secrets::Namenode { master_key }) = self.config.secrets.clone() else { bail!(NO_KEYS) };
@@ -350,6 +361,7 @@ impl NodeBase {
         let peers = PeerSide { host: Host::on_tokio(peer_runtime.clone()), network, listener, revocations };
         let mut config = self.namenode_config(master_key)?;
         config.audit_bytes = audit_size.unwrap_or(config.audit_bytes);
+        config.transaction_memory_bytes = transaction_memory.unwrap_or(pactfs_host::memory_bytes() / 4) as usize;
         config.opens_top_folder = opens_top_folder;
         let lanes = self.tls.listen_in_lanes(&self.listen_addr, &vital_runtime);
         let [listener, vital_listener] = lanes.with_context(|| cannot_listen(&self.listen_addr))?;

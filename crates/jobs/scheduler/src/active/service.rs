@@ -32,7 +32,7 @@ type SchedulerAnswer = Result<Response, Refusal>;
 impl Active {
     pub(crate) async fn answer(
         self: &Arc<Self>,
-        Call { peer, request, body, connection }: Call<Scheduling>,
+        Call { peer, request, body, connection, .. }: Call<Scheduling>,
     ) -> SchedulerAnswer {
         if peer.role == Role::Worker {
             self.note_workers_call();

@@ -28,7 +28,7 @@ const ROUND: Duration = Duration::from_millis(100);
 const ROUND_TRIPS_ALLOWED: u32 = 4;
 const ROUND_TRIP_RISE_MAX: Duration = Duration::from_micros(500);
 /// A request that has waited this long is told to come back. It is less than the time after which it may be sent again.
-const WAIT_MAX: Duration = Duration::from_secs(2);
+pub(crate) const WAIT_MAX: Duration = Duration::from_secs(2);
 /// `status` calls it overload when requests have waited this long.
 const OVERLOAD_WAIT: Duration = Duration::from_millis(250);
 

@@ -89,7 +89,8 @@ impl TxnProgress {
             // One that only reads never conflicts.
             Some(transaction) if watch == Watch::OnceWritten && !transaction.has_writes() => false,
             Some(transaction) => self.doomed.is_some() || transaction.looks_stale(decided_rows),
-            None => self.next == 0,
+            // Advice is not worth the memory that was taken from it.
+            None => self.next == 0 && !self.was_evicted,
         }
     }
 }

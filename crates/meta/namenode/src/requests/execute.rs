@@ -3,7 +3,8 @@
 //!
 //! 1. [`Coordinator::execute`] finds the session, checks a worker's warrant, waits for admission, and finds or begins
 //!    the transaction.
-//! 2. [`Coordinator::run_request`] runs the request's steps on the transaction's snapshot.
+//! 2. [`Coordinator::run_request`] runs the request's steps on the transaction's snapshot, if there is
+//!    [memory](crate::memory) for them.
 //! 3. [`Coordinator::commit`] queues the transaction for the sequencer, through [`Coordinator::sequence`], and waits.
 //! 4. [`Coordinator::decide`] runs in the sequencer. It checks the receipts of new blocks and the disk reserve, has the
 //!    reads validated and the quotas checked, and adds the writes and the outcome to the open batch.
@@ -16,23 +17,30 @@
 //! What a commit may have to wait for, and what happens after a conflict, is in [`super::retry`].
 
 use std::sync::Arc;
+use std::time::Duration;
 
-use pactfs_namespace::{Draft, ReadView};
+use pactfs_namespace::{Draft, ReadView, Transaction};
 use pactfs_types::audit::AuditOutcome;
 use pactfs_types::coordinator::{Execute, Executed, Outcome, Refusal, Start};
-use pactfs_types::op::Step;
+use pactfs_types::op::{Step, StepResult};
 use pactfs_types::{BlockId, Error, ErrorKind, Identity};
 
 use super::end::expired;
 use super::retry::PendingCommit;
 use super::steps::{StepsRun, answer_bytes, check_count};
-use crate::admission::{Applicant, Permit};
+use crate::admission::{Applicant, Permit, WAIT_MAX};
 use crate::auditor::Requester;
 use crate::coordinator::Coordinator;
 use crate::progress::{Committing, TxnProgress};
 use crate::rights::check_still_acts_for;
 use crate::sessions::OpenTxn;
 use crate::txn_table;
+
+/// After this long a replay goes to the back of the queue, so that thousands of them delay no other work.
+const REPLAY_TIME_MAX: Duration = Duration::from_millis(2);
+
+/// A commit of so many scattered writes waits for its user's others of that kind, where it holds up nobody else.
+const HEAVY_WRITES_MIN: usize = 64;
 
 enum Decision {
     Committed,
@@ -107,8 +115,13 @@ impl Coordinator {
             return Err(refusal.into());
         }
         let waits_for_room = request.waits_for_room;
-        if let Some(steps) = progress.awaiting_room.take() {
+        if let Some(steps) = progress.waiting_commit.take() {
             return self.commit(peer, PendingCommit { open, progress, steps, waits_for_room }, permit).await;
+        }
+        let unseen = unseen || std::mem::take(&mut progress.is_unseen);
+        if !open.charge.admit(request.commit && !progress.has_asked, self.host.now()) {
+            progress.is_unseen = unseen;
+            return Ok(Executed::PutOff);
         }
         if let Start::Retry { lost_seq } = request.start
             && unseen
@@ -132,17 +145,12 @@ impl Coordinator {
             request.receipts.iter().filter_map(|signed| self.block_manager.authenticate(signed)),
         );
         let steps: Arc<[Step]> = request.steps.into();
-        let StepsRun { mut transaction, results, was_brief } =
+        let StepsRun { transaction, results, was_brief } =
             self.run_steps(transaction, steps.clone(), grant.claim.read_only, &mut permit).await;
-        self.auditor.note_steps(Requester::within(peer, open.id), &mut transaction);
-        let held_bytes = transaction.bytes() + progress.receipts_bytes() + answer_bytes(&results);
-        if !open.hold(held_bytes, self.config.user_bytes_max) {
-            drop((transaction, results));
-            let user = &open.session.user.name;
-            let why = format!("{user}'s open transactions hold too much of the coordinator's memory; end some");
-            return self.refuse(open.id, Error::unavailable(why)).await;
+        if !self.keep(peer, &open, &mut progress, transaction, &results) {
+            progress.is_unseen = unseen;
+            return Ok(Executed::PutOff);
         }
-        progress.transaction = Some(transaction);
         // Even one that only read: were its commit acknowledged unrecorded, a successor would call it aborted.
         if request.commit {
             let steps = Committing { results, rerunnable: unseen.then_some(steps), was_brief };
@@ -155,15 +163,80 @@ impl Coordinator {
         } else if self.leadership.is_deposed() {
             return Err(Refusal::NotCoordinator);
         }
-        Ok(progress.answered(Executed::Open { grant, results }))
+        let answer = progress.answered(Executed::Open { grant, results });
+        if request.replayed.is_empty() {
+            return Ok(answer);
+        }
+        Box::pin(self.replay(peer, &open, &mut progress, request.replayed, permit)).await;
+        Ok(if progress.next == 0 { Executed::PutOff } else { Executed::Replay { from: progress.next } })
+    }
+
+    /// Runs the next requests of a replay, as if each had come by itself, for about as long as one may take.
+    async fn replay(
+        &self,
+        peer: &Identity,
+        open: &OpenTxn,
+        progress: &mut TxnProgress,
+        requests: Vec<Vec<Step>>,
+        mut permit: Option<Permit>,
+    ) {
+        let (grant, until) = (open.grant(), self.host.now() + REPLAY_TIME_MAX);
+        for steps in requests {
+            let now = self.host.now();
+            if now > until || check_count(&steps).is_err() || !open.charge.admit(false, now) {
+                return;
+            }
+            let transaction = progress.transaction.take().expect("a request has just run");
+            let StepsRun { transaction, results, .. } =
+                self.run_steps(transaction, steps.into(), grant.claim.read_only, &mut permit).await;
+            // What a deposed coordinator has read must not be kept as an answer.
+            if self.leadership.is_deposed() {
+                return open.evict(progress.next, progress);
+            }
+            if !self.keep(peer, open, progress, transaction, &results) {
+                return;
+            }
+            progress.answered(Executed::Open { grant: grant.clone(), results });
+        }
+    }
+
+    /// Keeps a transaction whose steps have just run. If there is no memory for that, evicts it and returns false.
+    fn keep(
+        &self,
+        peer: &Identity,
+        open: &OpenTxn,
+        progress: &mut TxnProgress,
+        mut transaction: Transaction,
+        results: &[StepResult],
+    ) -> bool {
+        self.auditor.note_steps(Requester::within(peer, open.id), &mut transaction);
+        let held_bytes = transaction.memory_bytes() + progress.receipts_bytes() + answer_bytes(results);
+        progress.transaction = Some(transaction);
+        let fits = open.charge.settle(held_bytes, progress.next, self.host.now());
+        if !fits {
+            open.evict(progress.next.saturating_add(1), progress);
+        }
+        fits
     }
 
     async fn commit(
         self: &Arc<Self>,
         peer: &Identity,
-        pending: PendingCommit,
+        mut pending: PendingCommit,
         mut permit: Option<Permit>,
     ) -> Result<Executed, Refusal> {
+        let mut _share = None;
+        if let Some(writes @ HEAVY_WRITES_MIN..) =
+            pending.progress.transaction.as_ref().map(Transaction::scattered_writes)
+        {
+            drop(permit.take());
+            let admitted = self.admit_scattered_writes(&pending.open.session.user, writes);
+            let Ok(share) = Box::pin(self.host.timeout(WAIT_MAX, admitted)).await else {
+                pending.progress.waiting_commit = Some(pending.steps);
+                return Ok(Executed::PutOff);
+            };
+            _share = Some(share);
+        }
         // Nobody is refused on an old measurement, since space may just have been freed.
         if pending
             .progress
@@ -210,7 +283,7 @@ impl Coordinator {
                 block_indexes,
             })),
             Decision::NoRoom => {
-                progress.awaiting_room = Some(steps);
+                progress.waiting_commit = Some(steps);
                 Ok(Executed::NoRoom)
             }
             Decision::EndedBefore(outcome) => self.answer_for(open.id, outcome, expired(open.id)),

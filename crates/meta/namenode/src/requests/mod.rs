@@ -17,9 +17,9 @@ mod steps;
 mod tickets;
 
 use pactfs_net::Call;
-use pactfs_types::coordinator::{self as protocol, ALLOCATION_MAX, Refusal, Request, Response};
+use pactfs_types::coordinator::{self as protocol, ALLOCATION_MAX, Executed, Refusal, Request, Response};
 use pactfs_types::op::Op;
-use pactfs_types::{Error, Identity, Role};
+use pactfs_types::{Error, Format, Identity, Role};
 use std::sync::Arc;
 
 use self::end::forgotten;
@@ -62,9 +62,15 @@ impl Coordinator {
             }
             Request::Execute(request) => {
                 if matches!(peer.role, Role::User | Role::Mount) {
-                    request.steps.iter().flatten().try_for_each(Op::check_user_note)?;
+                    let steps = request.steps.iter().chain(request.replayed.iter().flatten());
+                    steps.flatten().try_for_each(Op::check_user_note)?;
                 }
-                self.execute(peer, applicant, request).await.map(Response::Executed)
+                match self.execute(peer, applicant, request).await? {
+                    Executed::PutOff if call.format < Format(3) => {
+                        Err(Refusal::Busy("this transaction waits for other large ones to end".into()))
+                    }
+                    executed => Ok(Response::Executed(executed)),
+                }
             }
             Request::Allocate { txn, first, count, copies, near, avoid, stored_bytes } => {
                 self.check_overdraft(peer, txn, stored_bytes)?;

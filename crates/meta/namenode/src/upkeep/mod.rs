@@ -3,6 +3,7 @@
 //!
 //! Each round does a bounded amount of work, and goes through the sequencer like any commit.
 
+mod eviction;
 mod overdrafts;
 mod pruning;
 mod snapshot_expiry;
@@ -34,6 +35,7 @@ impl Coordinator {
             self.host.spawn(self.reserve.clone().measure_forever(self.leadership.clone())),
             self.host.spawn(self.clone().review_overdrafts_forever()),
             self.host.spawn(self.clone().expire_sessions_forever()),
+            self.host.spawn(self.clone().make_room_forever()),
         ]
     }
 

@@ -122,6 +122,7 @@ impl Session {
             receipts: vec![],
             commit,
             waits_for_room: false,
+            replayed: Vec::new(),
             warrant: self.warrant.clone(),
         };
         match self.ask(Request::Execute(execute)).await? {
@@ -158,20 +159,27 @@ async fn a_users_open_transactions_are_limited_over_all_sessions() {
 /// A clone of a few bytes makes the coordinator hold megabytes, for as long as its transaction stays open.
 #[tokio::test]
 async fn so_is_the_memory_that_they_hold() {
-    let namenodes = Namenodes::start(|config| config.user_bytes_max = 1 << 20);
+    let namenodes = Namenodes::start(|config| {
+        (config.transaction_memory_bytes, config.idle_before_eviction) = (8 << 20, Duration::from_secs(6000))
+    });
     let ada = namenodes.session(Role::User, "ada").await;
     let tree = [mkdir("/tree")].into_iter().chain((0..1000).map(|n| mkdir(&format!("/tree/{n}"))));
     ada.begin(0, tree.collect(), true).await.unwrap();
     let clone = || vec![Op::Clone { from: path("/tree"), to: path("/copy"), recursive: true }];
     let mut seq = 1;
-    while ada.begin(seq, clone(), false).await.is_ok() {
+    while !matches!(ada.begin(seq, clone(), false).await.unwrap(), Executed::PutOff) {
         seq += 1;
         assert!(seq < 20, "nothing stops it");
     }
-    assert!(matches!(ada.ask(Request::Outcome { txn: ada.txn(seq) }).await, Ok(Response::Outcome(Outcome::Aborted))));
-    namenodes.session(Role::User, "bob").await.begin(0, clone(), false).await.unwrap();
-    ada.ask(Request::Abort { txn: ada.txn(1) }).await.unwrap();
-    ada.begin(seq + 1, clone(), true).await.unwrap();
+    assert!(matches!(ada.ask(Request::Outcome { txn: ada.txn(seq) }).await, Ok(Response::Outcome(Outcome::Open))));
+    let bob = namenodes.session(Role::User, "bob").await;
+    assert!(matches!(bob.begin(0, clone(), false).await, Ok(Executed::Open { .. })));
+    assert!(matches!(ada.begin(seq, clone(), false).await, Ok(Executed::PutOff)));
+    for earlier in 1..seq {
+        ada.ask(Request::Abort { txn: ada.txn(earlier) }).await.unwrap();
+    }
+    assert!(matches!(ada.begin(seq, clone(), false).await, Ok(Executed::Open { .. })));
+    assert!(matches!(ada.begin(seq + 1, clone(), true).await, Ok(Executed::Committed { .. })));
 }
 
 /// Each batch has room for one winner, so without turns most of these would lose until they were refused.
@@ -227,6 +235,7 @@ async fn a_request_that_turns_out_long_runs_each_step_once() {
         receipts: vec![],
         commit: true,
         waits_for_room: false,
+        replayed: Vec::new(),
         warrant: None,
     };
     let answer = eve.ask(Request::Execute(execute)).await;
@@ -285,6 +294,7 @@ async fn every_copy_of_a_commit_that_lost_is_told_of_the_conflict() {
         receipts: vec![],
         commit: true,
         waits_for_room: false,
+        replayed: Vec::new(),
         warrant: None,
     });
     for copies in [3, 1] {

@@ -7,8 +7,6 @@
 //! A large copy does not hold its original's extents. It has a [`Loan`] of them, beneath its own.
 
 use std::borrow::Cow;
-use std::collections::BTreeMap;
-use std::ops::Bound::{Excluded, Unbounded};
 use std::ops::Range;
 use std::{iter, mem};
 
@@ -16,6 +14,7 @@ use pactfs_types::InodeId;
 use pactfs_types::op::{FILE_BYTES_MAX, ReadVersion};
 use rangemap::{RangeMap, RangeSet};
 
+use super::packed::{ExtentMap, PackedExtent};
 use crate::rows::extents::FileExtent;
 
 #[derive(Clone, Copy, Debug)]
@@ -50,8 +49,7 @@ pub(crate) struct TooLarge;
 pub(crate) struct Patch {
     base_size: u64,
     size: u64,
-    /// Keyed by their ends.
-    extents: BTreeMap<u64, FileExtent>,
+    extents: ExtentMap,
     /// The least size that the file was truncated to. None of the base shows from there on.
     cut: Option<u64>,
     /// Where holes were punched. None of the base shows there either.
@@ -76,7 +74,7 @@ impl Patch {
         Self {
             base_size,
             size: base_size,
-            extents: BTreeMap::new(),
+            extents: ExtentMap::default(),
             cut: None,
             punched: RangeSet::new(),
             written_to: 0,
@@ -85,9 +83,9 @@ impl Patch {
         }
     }
 
-    fn replay(base_size: u64, edits: &[FileEdit]) -> Result<Self, TooLarge> {
+    fn replay(base_size: u64, mut edits: impl Iterator<Item = FileEdit>) -> Result<Self, TooLarge> {
         let mut patch = Self::new(base_size);
-        edits.iter().try_for_each(|&edit| patch.apply(edit))?;
+        edits.try_for_each(|edit| patch.apply(edit))?;
         Ok(patch)
     }
 
@@ -135,7 +133,7 @@ impl Patch {
     }
 
     pub fn extents(&self) -> impl Iterator<Item = FileExtent> {
-        self.extents.values().copied()
+        self.extents.ending_after(0)
     }
 
     pub fn loan(&self) -> Option<Loan> {
@@ -159,8 +157,7 @@ impl Patch {
 
     /// The extents that meet `range`, uncut.
     pub fn meeting(&self, range: Range<u64>) -> impl Iterator<Item = FileExtent> {
-        let later = self.extents.range((Excluded(range.start), Unbounded)).map(|(_, &extent)| extent);
-        later.take_while(move |extent| extent.offset < range.end)
+        self.extents.ending_after(range.start).take_while(move |extent| extent.offset < range.end)
     }
 
     /// What a read that asked for the bytes up to `end` relies on.
@@ -216,27 +213,39 @@ impl Patch {
         self.punch(extent.offset..extent.end());
         self.size = self.size.max(extent.end());
         let mut placed = extent;
-        if let Some(mut before) = self.extents.get(&extent.offset).copied()
+        if let Some(mut before) = self.extents.ending_at(extent.offset)
             && before.absorb(&extent)
         {
-            self.extents.remove(&extent.offset);
+            self.extents.remove(extent.offset);
             placed = before;
         }
-        self.extents.insert(placed.end(), placed);
+        self.extents.insert(placed);
         Ok(())
     }
 
     fn punch(&mut self, range: Range<u64>) {
         for extent in self.meeting(range.clone()).collect::<Vec<_>>() {
-            self.extents.remove(&extent.end());
+            self.extents.remove(extent.end());
             let remnants = [0..range.start, range.end..u64::MAX].into_iter().filter_map(|side| extent.cut_to(side));
-            self.extents.extend(remnants.map(|remnant| (remnant.end(), remnant)));
+            remnants.for_each(|remnant| self.extents.insert(remnant));
         }
     }
 }
 
+/// An edit in half the memory. Nearly all are writes.
+#[derive(Clone, Copy)]
+enum KeptEdit {
+    Write {
+        end: u64,
+        extent: PackedExtent,
+    },
+    /// A place in [`FileEdits::others`].
+    Other(u32),
+}
+
 pub(crate) struct FileEdits {
-    edits: Vec<FileEdit>,
+    edits: Vec<KeptEdit>,
+    others: Vec<FileEdit>,
     patch: Patch,
     /// For the bytes that edits have overwritten or cut off, the number of the last to do so, from 1.
     rewrites: RangeMap<u64, u32>,
@@ -246,11 +255,24 @@ pub(crate) struct FileEdits {
 
 impl FileEdits {
     pub(super) fn new(snapshot_size: u64) -> Self {
-        Self { edits: Vec::new(), patch: Patch::new(snapshot_size), rewrites: RangeMap::new(), by_commands: Vec::new() }
+        Self {
+            edits: Vec::new(),
+            others: Vec::new(),
+            patch: Patch::new(snapshot_size),
+            rewrites: RangeMap::new(),
+            by_commands: Vec::new(),
+        }
     }
 
     pub fn patch(&self) -> &Patch {
         &self.patch
+    }
+
+    fn edits(&self) -> impl Iterator<Item = FileEdit> {
+        self.edits.iter().map(|&edit| match edit {
+            KeptEdit::Write { end, extent } => FileEdit::Write(self.patch.extents.unpack(end, extent)),
+            KeptEdit::Other(place) => self.others[place as usize],
+        })
     }
 
     pub(super) fn edit_count(&self) -> usize {
@@ -260,7 +282,13 @@ impl FileEdits {
     pub(super) fn edit(&mut self, edit: FileEdit) -> Result<(), TooLarge> {
         let size = self.patch.size;
         self.patch.apply(edit)?;
-        self.edits.push(edit);
+        self.edits.push(match edit {
+            FileEdit::Write(extent) => KeptEdit::Write { end: extent.end(), extent: self.patch.extents.pack(extent) },
+            other => {
+                self.others.push(other);
+                KeptEdit::Other(self.others.len() as u32 - 1)
+            }
+        });
         let rewritten = match edit {
             FileEdit::Write(extent) => extent.offset..extent.end().min(size),
             FileEdit::Punch { start, end } => start..end.min(size),
@@ -281,7 +309,7 @@ impl FileEdits {
     fn first(&self, edit_count: usize) -> Self {
         let by_commands = self.by_commands.iter().copied().take_while(|&place| (place as usize) < edit_count).collect();
         let mut first = Self { by_commands, ..Self::new(self.patch.base_size) };
-        self.edits.iter().take(edit_count).for_each(|&edit| first.edit(edit).expect("these edits applied before"));
+        self.edits().take(edit_count).for_each(|edit| first.edit(edit).expect("these edits applied before"));
         first
     }
 
@@ -304,7 +332,7 @@ impl FileEdits {
     /// The patch for a file that has `size` now.
     pub fn patch_over(&self, size: u64) -> Result<Cow<'_, Patch>, TooLarge> {
         if self.patch.floats && size != self.patch.base_size {
-            Patch::replay(size, &self.edits).map(Cow::Owned)
+            Patch::replay(size, self.edits()).map(Cow::Owned)
         } else {
             Ok(Cow::Borrowed(&self.patch))
         }
@@ -312,8 +340,8 @@ impl FileEdits {
 
     /// Every extent of which some part may be committed. An append that is overwritten now may not be once it moves.
     pub fn may_survive(&self) -> impl Iterator<Item = FileExtent> {
-        let (fixed, floating) = if self.patch.floats { (None, &self.edits[..]) } else { (Some(&self.patch), &[][..]) };
-        fixed.into_iter().flat_map(Patch::extents).chain(floating.iter().filter_map(|edit| match *edit {
+        let (fixed, floating) = if self.patch.floats { (None, Some(self.edits())) } else { (Some(&self.patch), None) };
+        fixed.into_iter().flat_map(Patch::extents).chain(floating.into_iter().flatten().filter_map(|edit| match edit {
             FileEdit::Write(extent) | FileEdit::Append(extent) => Some(extent),
             FileEdit::Truncate(_) | FileEdit::Borrow(_) | FileEdit::Extend(_) | FileEdit::Punch { .. } => None,
         }))

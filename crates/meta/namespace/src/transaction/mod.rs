@@ -22,6 +22,7 @@ mod merge;
 mod merged;
 mod names;
 mod open_files;
+mod packed;
 mod present_rights;
 mod reads;
 mod removal;
@@ -173,6 +174,16 @@ impl Transaction {
     }
 
     /// About how much memory it holds.
+    pub fn memory_bytes(&self) -> usize {
+        self.writes.memory_bytes() + self.reads.bytes() + self.held.bytes + self.trace.bytes()
+    }
+
+    /// How many edits it has made to files' bytes, besides the first to each.
+    pub fn scattered_writes(&self) -> usize {
+        self.writes.edits - self.writes.contents.len()
+    }
+
+    /// About how much its commit has to go through.
     pub fn bytes(&self) -> usize {
         self.writes.bytes() + self.writes.removed_bytes + self.reads.bytes() + self.held.bytes + self.trace.bytes()
     }

@@ -19,6 +19,9 @@ use crate::sequencer::removers::Removers;
 
 /// An extent, its block's row and that block's index rows.
 pub(super) const EDIT_BYTES: usize = 256;
+/// What an edit takes in memory, and what the first to a file takes besides.
+const EDIT_MEMORY_BYTES: usize = 128;
+const CONTENT_MEMORY_BYTES: usize = 1024;
 /// An inode's activity or size row.
 const TOUCH_BYTES: usize = 32;
 
@@ -86,6 +89,8 @@ pub(crate) struct WriteSet {
     /// It is kept here because any change to `rows` may cut it.
     pub(super) trail: Trail,
     bytes: usize,
+    /// In all of `contents`.
+    pub(super) edits: usize,
     /// How many extents its loans had when they were made. They take no memory, and are left out of `bytes`.
     pub(super) borrowed: usize,
     step: StepUndo,
@@ -103,6 +108,7 @@ struct StepUndo {
     turns: usize,
     strands_names: bool,
     bytes: usize,
+    edits: usize,
     borrowed: usize,
 }
 
@@ -120,6 +126,7 @@ impl WriteSet {
             strands_names: false,
             trail: Trail::default(),
             bytes: 0,
+            edits: 0,
             borrowed: 0,
             step: StepUndo::default(),
         }
@@ -135,6 +142,17 @@ impl WriteSet {
 
     pub(super) fn bytes(&self) -> usize {
         self.bytes
+    }
+
+    pub(super) fn memory_bytes(&self) -> usize {
+        /// The nodes of a B-tree that is filled in order are half empty.
+        fn of<K, V>(map: &BTreeMap<K, V>) -> usize {
+            2 * map.len() * size_of::<(K, V)>()
+        }
+        let contents = self.edits * EDIT_MEMORY_BYTES + self.contents.len() * CONTENT_MEMORY_BYTES;
+        // Long keys and values lie outside their maps.
+        let outside = self.bytes - self.edits * EDIT_BYTES + self.removed_bytes;
+        contents + outside + of(&self.rows.rows) + of(&self.touches) + of(&self.shifts)
     }
 
     /// An estimate, so that the user hears early. The commit measures.
@@ -251,6 +269,7 @@ impl WriteSet {
     ) -> Result<(), TooLarge> {
         self.changed(file, Kind::File);
         self.bytes += EDIT_BYTES;
+        self.edits += 1;
         let content = self.contents.entry(file).or_insert_with(|| FileEdits::new(snapshot_size()));
         self.step.edit_counts.entry(file).or_insert(content.edit_count());
         content.edit(edit)
@@ -264,6 +283,7 @@ impl WriteSet {
     pub(super) fn keep_step(&mut self) {
         self.step = StepUndo {
             bytes: self.bytes,
+            edits: self.edits,
             turns: self.turns.len(),
             strands_names: self.strands_names,
             removed: self.removed.len(),
@@ -295,6 +315,7 @@ impl WriteSet {
             set(&mut self.shifts, home, before);
         }
         self.turns.truncate(step.turns);
+        self.edits = step.edits;
         (self.bytes, self.borrowed, self.strands_names) = (step.bytes, step.borrowed, step.strands_names);
         self.keep_step();
         replayed

@@ -116,6 +116,7 @@ async fn repeats_of_commits_that_lack_receipts_do_not_fill_the_sequencers_queue(
             receipts,
             commit: true,
             waits_for_room: false,
+            replayed: Vec::new(),
             warrant: None,
         }))
     }));

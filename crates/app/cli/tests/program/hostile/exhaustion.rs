@@ -150,7 +150,17 @@ async fn requests_that_wait_count_for_what_they_take() {
     .unwrap();
     let (txn, steps) = (eve.begin().await, vec![vec![Op::Truncate { path: path("/f"), size: 0 }]]);
     let (start, receipts) = (Start::Fresh, vec![]);
-    let commit = Execute { txn, start, number: 0, steps, receipts, commit: true, waits_for_room: false, warrant: None };
+    let commit = Execute {
+        txn,
+        start,
+        number: 0,
+        steps,
+        receipts,
+        commit: true,
+        waits_for_room: false,
+        replayed: Vec::new(),
+        warrant: None,
+    };
     let head = wire::encode(&Request::Execute(commit));
     let mut connections = Vec::new();
     for _ in 0..14 {

@@ -37,7 +37,17 @@ const LONG: Duration = Duration::from_secs(120);
 /// The request that begins a transaction, and leaves it open.
 fn first_request(txn: TxnId, steps: Vec<Step>) -> Execute {
     let (start, receipts) = (Start::Fresh, vec![]);
-    Execute { txn, start, number: 0, steps, receipts, commit: false, waits_for_room: false, warrant: None }
+    Execute {
+        txn,
+        start,
+        number: 0,
+        steps,
+        receipts,
+        commit: false,
+        waits_for_room: false,
+        replayed: Vec::new(),
+        warrant: None,
+    }
 }
 
 /// A cluster with a file that no attack may read or change.
