@@ -130,3 +130,16 @@ It then gave up writes that it could have kept, and said so. It now asks for the
 One failure of `random_stores_and_writes_on_three_mounts_agree_with_a_model` was a real bug too: under a lock, `msync` took 60 s and gave `EBUSY`, and the store was given up. A lock can bring an older node up to the version
 that a newer one has, which retires the newer. Its stores then waited for the other's lease, as an older node's appends must, while that lease was kept for those very stores.
 They now wait only for a node that has writes of its own. The steps of `a_store_under_a_lock_does_not_wait_for_an_idle_descriptor_of_the_same_version` gave that `EBUSY` on the program from before.
+
+### A second independent tester
+
+| what it saw in 0.2.0 | cause and mend |
+|---|---|
+| Renaming a log that two mounts appended to tore 36 of 9,797 lines. | A rename sealed the file's other nodes in the middle of a write. It now waits for the door's seal. The first such wait took 7 s, since the door had yet to find its folder, and the rename had locked the top one. So an appender's `open` now has it found. |
+| With `--max-age`, an `open` gave old bytes or an old size, and a `stat` lacked the mount's own append. | An open trusted its lookup, which had asked nobody. It now checks name and version. The kernel keeps nothing of a node while another version is being written. |
+| `program > tmp && mv tmp result` left an empty result, over a quota. | Only the program's exit heard of the loss. The next rename or link is now told. |
+| An unlock succeeded after its writes were lost, and a reader's lock failed for that loss. | Now the first fails. The second reloads the node once its writers have gone. |
+| A store to an outdated mapping cost the newest mapping its lease and its stores. | That store will be refused anyway, so it now disturbs nobody. |
+| Two descriptors under their own range locks each had a write accepted, and one was lost at `close`. | Locks had given two nodes the same version. The first one's writes now commit before the second is secured, so the second's write gets `ESTALE`, as on two mounts. |
+| A revoked user read and stored through another user's descriptor. | A node has one base, and the kernel picks any descriptor for a write-back. We now ask about the others, at most once a second. |
+| With `--max-age`, `unlink` missed a new name. | The contract: a `LOOKUP` does not say what it is for. The guide now says so. |

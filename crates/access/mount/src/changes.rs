@@ -143,7 +143,11 @@ impl Tree {
                 .collect()
         };
         let stat = answers_of(self.run_on(&tenant.files, tenant, node, step).await?.1).and_then(last_stat);
-        if node.kind == Kind::Dir && change.mode.is_some_and(|mode| mode & 0o500 != 0o500) {
+        let may_shut_out = match self.tenants {
+            Tenants::One(_) => change.mode.is_some_and(|mode| mode & 0o500 != 0o500),
+            Tenants::All(_) => !sets_only_times,
+        };
+        if node.kind == Kind::Dir && may_shut_out {
             self.forget_listings();
         }
         if change.mtime_ns.is_some() {

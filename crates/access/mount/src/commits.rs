@@ -61,14 +61,20 @@ impl Tree {
 
     /// Our own lease does not hold back an older node's appends, which would cost a newer one its writes in place.
     ///
-    /// An older node's stores keep the lease from being given up. So they wait only for a sibling that has something to lose.
+    /// An older node's stores keep the lease from being given up. So they wait only for a sibling that has something to lose,
+    /// which one of another version has not, since they will be refused.
     fn must_wait_for_sibling(&self, node: &Node) -> bool {
-        let (is_older, has_stores) = {
+        let (is_older, has_stores, are_stores_next, version) = {
             let state = node.state.lock();
-            (state.is_retired && !state.is_secured && !state.is_private, state.has_writes_in_place())
+            let is_older = state.is_retired && !state.is_secured && !state.is_private;
+            let are_stores_next = state.sealed.front().is_some_and(|layer| !layer.only_appends);
+            (is_older, state.has_writes_in_place(), are_stores_next, Some(state.version).filter(|_| !state.is_diverged))
         };
         let stays_secured = |other: &Arc<Node>| {
             let state = &mut *other.state.lock();
+            if Some(state.version) != version {
+                return state.is_secured && !are_stores_next;
+            }
             state.is_secured &= !has_stores || state.is_dirty();
             state.is_secured
         };
@@ -260,6 +266,9 @@ impl Tree {
 
     /// The node's layers will never commit.
     pub fn lose(&self, node: &Node, fault: FuseError) {
+        if let Ok(node) = self.node(node.number) {
+            self.lost.lock().insert(node.inode, node);
+        }
         let mut state = node.state.lock();
         if state.loss.is_none() {
             state.loss = Some(fault);

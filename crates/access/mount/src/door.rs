@@ -12,6 +12,7 @@ use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -40,16 +41,27 @@ pub enum Errand {
     CheckSize(u64),
 }
 
+#[derive(Clone)]
 pub struct Door {
     mounted_on: PathBuf,
     name: String,
+    is_introduced: Arc<AtomicBool>,
     /// The threads that are visiting, and whether each has come to drop pages.
     visitors: Arc<Mutex<FxHashMap<u32, bool>>>,
 }
 
 impl Door {
     pub fn new(mounted_on: PathBuf) -> Self {
-        Self { mounted_on, name: format!(".pactfs-door-{:032x}", rand::random::<u128>()), visitors: Arc::default() }
+        let name = format!(".pactfs-door-{:032x}", rand::random::<u128>());
+        Self { mounted_on, name, is_introduced: Arc::default(), visitors: Arc::default() }
+    }
+
+    /// Has the kernel look the hidden folder up, before a request that has locked the top folder comes to need it.
+    pub fn introduce(&self) {
+        if !self.is_introduced.swap(true, Ordering::Relaxed) {
+            let door = self.clone();
+            tokio::spawn(async move { door.visit(INodeNo(0), Errand::Purge).await });
+        }
     }
 
     pub fn is_visitor(&self, thread: u32) -> bool {

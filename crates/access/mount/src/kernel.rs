@@ -107,7 +107,13 @@ impl KernelRequests {
     /// For how long the kernel may keep what we know of a node.
     fn time_to_keep(&self, node: &Node) -> Duration {
         let is_for_all = matches!(self.tree.tenants, Tenants::All(_));
-        if is_for_all || !node.unlinking.is_closed() { Duration::ZERO } else { self.tree.trust_left(node) }
+        let time = if is_for_all || !node.unlinking.is_closed() { Duration::ZERO } else { self.tree.trust_left(node) };
+        // What this mount writes through another version must show at once.
+        let is_written = |other: &Arc<Node>| {
+            let state = other.state.lock();
+            other.number != node.number && (state.has_writers() || state.is_dirty())
+        };
+        if time.is_zero() || self.tree.versions_of(node).iter().any(is_written) { Duration::ZERO } else { time }
     }
 
     fn entry(&self, node: &Node) -> EntryResponse {

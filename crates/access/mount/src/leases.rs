@@ -21,9 +21,11 @@ use rustc_hash::FxHashMap;
 use tokio::sync::OwnedMutexGuard;
 use tokio::time::{sleep, timeout};
 
+use crate::door::{DOOR_TIME_MAX, Errand};
 use crate::fault::{FuseError, Result};
 use crate::nodes::Node;
 use crate::open_file::OpenFile;
+use crate::state::State;
 use crate::tenure::{Emptying, Hold, Tenure};
 use crate::tree::{Tree, describe, last_stat, stat_op};
 
@@ -83,13 +85,22 @@ impl Tree {
         if guard == Guard::Appending || self.note_opened(node) {
             return Ok(());
         }
+        let version = node.state.lock().version;
+        self.relieve_siblings(node, |other| other.version == version).await;
         let _turn = node.shared.turn.lock().await;
         let stat =
             last_stat(grip.tenant.files.run(vec![stat_op(&grip.path)]).await.map_err(FuseError::of_known_file)?)?;
+        // A commit in doubt may be what has changed it, and the next one will tell.
+        let is_version = |state: &State| state.is_version_of(&stat) || state.doubt == Some(stat.changed_by);
+        let is_candidate = is_version(&node.state.lock());
+        let gives_way = |other: &Arc<Node>| {
+            let state = &mut *other.state.lock();
+            other.number == node.number || !is_version(state) || state.unsecure()
+        };
+        let is_alone = is_candidate && self.versions_of(node).iter().all(gives_way);
         let is_newest = {
             let state = &mut *node.state.lock();
-            // A commit in doubt may be what has changed it, and the next one will tell.
-            let is_newest = state.is_version_of(&stat) || state.doubt == Some(stat.changed_by);
+            let is_newest = is_alone && is_version(state);
             state.is_secured = is_newest && state.shifting_to.is_none() && state.loss.is_none();
             state.is_retired |= !is_newest;
             state.is_secured
@@ -102,6 +113,23 @@ impl Tree {
         self.make_current(node);
         self.note_opened(node);
         Ok(())
+    }
+
+    /// A lock can leave two nodes with the newest version. Before one takes the other's place, the other's writes and stores
+    /// commit. Our caller may hold a lock that the door needs, so the wait for that is short.
+    pub async fn relieve_siblings(self: &Arc<Self>, node: &Node, is_meant: impl Fn(&State) -> bool) {
+        for other in self.versions_of(node).into_iter().filter(|other| other.number != node.number) {
+            let (is_due, may_have_stores) = {
+                let state = other.state.lock();
+                (is_meant(&state) && (state.is_secured || state.has_writes_in_place()), state.may_have_stores())
+            };
+            if is_due && may_have_stores {
+                _ = timeout(DOOR_TIME_MAX, self.door.visit(other.number, Errand::Collect)).await;
+            }
+            if is_due && self.await_seal(&other, None, DOOR_TIME_MAX).await {
+                _ = self.commit(&other).await;
+            }
+        }
     }
 
     /// Returns whether it is secured.
@@ -222,12 +250,7 @@ impl Tree {
 
     /// Returns false if some node has taken a write in place meanwhile.
     fn unsecure(&self, node: &Node) -> bool {
-        self.versions_of(node).iter().all(|version| {
-            let state = &mut *version.state.lock();
-            let is_clean = !state.has_writes_in_place();
-            state.is_secured &= !is_clean;
-            is_clean
-        })
+        self.versions_of(node).iter().all(|version| version.state.lock().unsecure())
     }
 
     fn end_tenure(&self, node: &Node) {

@@ -202,7 +202,11 @@ impl Tree {
             if committed.is_err() {
                 self.lose_dirty(node);
             }
-            node.state.lock().busy_until = std::time::Instant::now();
+            let state = &mut *node.state.lock();
+            state.busy_until = std::time::Instant::now();
+            if asked.file.access.write {
+                committed = committed.and(state.check_no_loss());
+            }
         }
         let _changing = locks.changing.lock().await;
         locks.table.lock().reduce(asked.owner(), asked.range.clone(), kept);

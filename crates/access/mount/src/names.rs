@@ -53,6 +53,10 @@ impl Tree {
             }
             Recalled::Unknown => {}
         }
+        if reserves && !self.max_age.is_zero() {
+            // What we remember of the name has just proved stale.
+            self.note_name(link, false);
+        }
         for _ in 0..TRIES_MAX {
             let files = if reserves { tenant.files.consistent().await? } else { tenant.files.clone() };
             let asked @ Asked { tick: asked_at, .. } = self.asking();
@@ -199,17 +203,25 @@ impl Tree {
     async fn commit_for_new_name(self: &Arc<Self>, node: &Arc<Node>) -> Result<()> {
         node.state.lock().seal();
         for version in self.versions_of(node).iter().filter(|_| node.kind == Kind::File) {
+            // Its lock is not held, so an append may be under way. Told that it is stale, the kernel tries again.
+            if !self.await_seal(version, None, self.timeout / 4).await {
+                return Err(FuseError::STALE);
+            }
             let is_awaited = {
-                let state = &mut *version.state.lock();
-                // Its lock is not held, but only its own thread's rename can rely on a write that is under way.
-                state.seal();
-                state.is_dirty() || (state.loss.is_some() && !state.is_told && state.has_writers())
+                let state = version.state.lock();
+                state.is_dirty() || (state.has_untold_loss() && state.has_writers())
             };
             if is_awaited {
                 self.commit(version).await?;
             }
         }
-        Ok(())
+        // Its writer may have exited without hearing of the loss, so this caller is told instead.
+        let (lost, version) = (self.lost.lock().remove(&node.inode), node.state.lock().version);
+        let untold = lost.and_then(|lost| {
+            let state = lost.state.lock();
+            state.loss.filter(|_| state.has_untold_loss() && state.version == version)
+        });
+        untold.map_or(Ok(()), |fault| Err(if fault == FuseError::STALE { FuseError::IO } else { fault }))
     }
 
     pub async fn read_link(&self, tenant: &Tenant, node: &Node) -> Result<String> {
@@ -300,7 +312,9 @@ impl Tree {
             self.take_last_name(&node, &open, link, run).await
         }?;
         self.note_names_changed(&link.folder);
-        if !has_died {
+        if has_died {
+            self.lost.lock().remove(&node.inode);
+        } else {
             self.note_names_changed(&node);
         }
         self.nodes.lock().remove_name(&node, link);

@@ -17,7 +17,7 @@ use crate::names::Made;
 use crate::nodes::{Link, Node};
 use crate::open_file::OpenFile;
 use crate::opener::{Opener, Opening, Stance};
-use crate::state::Base;
+use crate::state::{Base, Verdict};
 use crate::tenants::{Grip, Tenant};
 use crate::threads::Reservation;
 use crate::tree::{Tree, answers_of, last_stat, stat_op};
@@ -60,7 +60,7 @@ impl Tree {
         }
         let is_retry = retry.is_some();
         let is_ours = |it: &Reservation| (it.node, it.tenant) == (node.number, tenant.number);
-        let file = self.attach(tenant, node, opening, retry.flatten().filter(is_ours)).await?;
+        let file = self.attach(tenant, node, opening, retry.map(|it| it.filter(is_ours))).await?;
         if let Err(fault) = self.secure_at_open(&file, is_retry).await {
             return self.abandon(&file, fault).await;
         }
@@ -82,13 +82,13 @@ impl Tree {
         tenant: &Arc<Tenant>,
         node: &Arc<Node>,
         opening: Opening,
-        reservation: Option<Reservation>,
+        retry: Option<Option<Reservation>>,
     ) -> Result<Arc<OpenFile>> {
         let access = opening.access;
         loop {
             let pins = access.read && node.state.lock().reader().is_none();
             let _turn = if pins { Some(node.shared.turn.lock().await) } else { None };
-            let (grip, found) = self.open_version(tenant, node, access, pins, reservation.as_ref()).await?;
+            let (grip, found) = self.open_version(tenant, node, access, pins, retry.as_ref()).await?;
             let mut state = node.state.lock();
             if pins && state.base.as_ref().is_some_and(|base| base.stat.file_version() == found.stat.file_version()) {
                 // The same bytes, by a handle that may read them.
@@ -111,15 +111,15 @@ impl Tree {
         }
     }
 
-    /// The lookup found the node's version, so the call may have that even if it has been replaced since. The base is good
-    /// only if this `pins`.
+    /// The lookup found the node's version, so the call may have that even if it has been replaced since. But with a maximum
+    /// age a first lookup may have asked nobody, and is checked here. The base is good only if this `pins`.
     async fn open_version(
         &self,
         tenant: &Arc<Tenant>,
         node: &Node,
         access: OpenAccess,
         pins: bool,
-        reservation: Option<&Reservation>,
+        retry: Option<&Option<Reservation>>,
     ) -> Result<(Grip, Base)> {
         let rights = Rights { read: access.read, write: access.write, ..Rights::default() };
         let step = |path: &FsPath| {
@@ -130,12 +130,15 @@ impl Tree {
             let base = self.base_from(files, &grip, last_stat(answers)?);
             Ok((grip, base))
         };
-        let asked_at = self.tick();
+        let (asked_at, checks_lookup) = (self.tick(), retry.is_none() && !self.max_age.is_zero());
         let (mut files, mut answered);
         let mut has_asked = false;
         loop {
             files = if pins { tenant.files.consistent().await? } else { tenant.files.clone() };
-            answered = self.run_on(&files, tenant, node, step).await;
+            answered = match checks_lookup {
+                true => self.run_by_name(&files, node, step).await,
+                false => self.run_on(&files, tenant, node, step).await,
+            };
             // The session may have ended unnoticed, as it does when its user leaves a group.
             if !pins || std::mem::replace(&mut has_asked, true) || !files.has_lost_its_session().await {
                 break;
@@ -146,17 +149,18 @@ impl Tree {
             let state = &mut *node.state.lock();
             match &newest {
                 Ok((_, found)) => {
-                    state.learn(&found.stat, asked_at);
-                    if !pins || state.is_version_of(&found.stat) {
+                    if state.learn(&found.stat, asked_at) != Verdict::Current && checks_lookup {
+                        return Err(FuseError::STALE);
+                    } else if !pins || state.is_version_of(&found.stat) {
                         return newest;
                     }
                 }
-                Err(FuseError::STALE) => {}
+                Err(FuseError::STALE) if !checks_lookup => {}
                 Err(_) => return newest,
             }
             let own = state.base.as_ref().filter(|base| base.tenant.number == tenant.number && !self.is_transaction);
             let own = own.map(|base| (base.files.clone(), base.path.clone()));
-            reservation.map(|reserved| (reserved.files.clone(), reserved.path.clone())).or(own)
+            retry.and_then(Option::as_ref).map(|reserved| (reserved.files.clone(), reserved.path.clone())).or(own)
         };
         let Some((files, path)) = older else { return newest };
         let answers = files.run(step(&path)).await.map_err(FuseError::of_known_file)?;
@@ -256,6 +260,9 @@ impl Tree {
     }
 
     fn register(&self, file: &Arc<OpenFile>) {
+        if file.appends && !self.is_transaction {
+            self.door.introduce();
+        }
         self.open_files.lock().insert(file.handle, file.clone());
         if self.active.lock().insert(file.node.number, file.node.clone()).is_none() {
             self.nodes.lock().keep(file.node.number);

@@ -83,6 +83,9 @@ impl Tree {
     }
 
     async fn read_base(&self, file: &OpenFile, base: Arc<Base>, range: Range<u64>) -> Result<Vec<Bytes>> {
+        if base.tenant.number != file.grip.tenant.number {
+            self.tenants.check_not_revoked(&file.grip.tenant).await?;
+        }
         let fetched = {
             let (read, read_ahead) = &mut *file.read_ahead.lock();
             if !std::ptr::eq(read.as_ptr(), &*base) {

@@ -42,7 +42,7 @@ impl Tree {
         }
         let mut covered = Vec::from_iter(handles.into_iter().chain([file.handle]).flat_map(|it| self.file(it)));
         covered.dedup_by_key(|it| it.node.number);
-        // One that has lost writes can never be reloaded, and its program may have opened the file again for that reason.
+        // One that has lost writes cannot be reloaded beside its writers, and its program may have opened the file again for that reason.
         covered.retain(|it| it.handle == file.handle || it.node.state.lock().loss.is_none());
         covered
     }
@@ -91,13 +91,17 @@ impl Tree {
                 Err(error) => return Err(error.into()),
             }
         }
-        // What was written in place before the lock was taken is lost, and its node with it.
-        self.collect(node).await?;
-        for other in self.versions_of(node) {
-            if other.state.lock().has_writes_in_place() {
-                _ = self.flush(&other, None).await;
-            }
+        let (is_lost, has_writers) = {
+            let state = node.state.lock();
+            (state.loss.is_some(), state.has_writers())
+        };
+        if !is_lost || file.access.write {
+            // What was written in place before the lock was taken is lost, and its node with it.
+            self.collect(node).await?;
+        } else if has_writers {
+            return Err(FuseError::STALE);
         }
+        self.relieve_siblings(node, |_| true).await;
         let (errand, _reloading) = {
             let _turn = node.shared.turn.lock().await;
             let (reader, end) = {
@@ -110,7 +114,7 @@ impl Tree {
             };
             let rest = if reader.is_some() { rest_of_page(&newest, end).await? } else { Bytes::new() };
             let mut state = node.state.lock();
-            if state.has_layers() || state.stat.size != end {
+            if (state.has_layers() && !is_lost) || state.stat.size != end {
                 return Ok(Reload::Overtaken);
             }
             let drops_pages = reader.is_none() || !state.is_continued_by(&newest.stat);
@@ -118,6 +122,9 @@ impl Tree {
                 return Ok(Reload::HeldBack);
             }
             let reloading = node.reloading.subscribe();
+            if is_lost {
+                (state.loss, state.doubt, state.setback, state.sealed, state.open) = Default::default();
+            }
             state.move_to(newest);
             if rest.is_empty() {
                 state.finish_growing();

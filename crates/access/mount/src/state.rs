@@ -241,6 +241,13 @@ impl State {
         (self.is_diverged, self.is_retired, self.is_secured) = (true, true, false);
     }
 
+    /// Returns false, and does nothing, if it has writes in place.
+    pub fn unsecure(&mut self) -> bool {
+        let is_clean = !self.has_writes_in_place();
+        self.is_secured &= !is_clean;
+        is_clean
+    }
+
     pub fn note_gone(&mut self) {
         (self.stat.links, self.is_retired, self.refreshed) = (0, true, Instant::now());
     }
@@ -268,6 +275,10 @@ impl State {
 
     pub fn check_no_loss(&self) -> Result<()> {
         self.loss.map_or(Ok(()), Err)
+    }
+
+    pub fn has_untold_loss(&self) -> bool {
+        self.loss.is_some() && !self.is_told
     }
 
     pub fn reader(&self) -> Option<Grip> {

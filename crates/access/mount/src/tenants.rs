@@ -50,6 +50,8 @@ pub struct AllUsers {
     admitted: Mutex<Vec<(String, Arc<Tenant>)>>,
     admitting: tokio::sync::Mutex<()>,
     accounts: Mutex<FxHashMap<u32, Arc<KnownAccount>>>,
+    /// By tenant: when we last asked whether it has been revoked.
+    confirmed: Mutex<FxHashMap<usize, Instant>>,
     /// The names whose refusal has been logged.
     refused: Mutex<FxHashSet<String>>,
 }
@@ -61,8 +63,8 @@ impl Tenants {
             Scope::Everyday(client) => one(client.files(), Some(client)),
             Scope::Transaction(files) => one(files, None),
             Scope::AllUsers(client) => {
-                let (admitted, admitting, accounts, refused) = Default::default();
-                Self::All(Box::new(AllUsers { client, admitted, admitting, accounts, refused }))
+                let (admitted, admitting, accounts, confirmed, refused) = Default::default();
+                Self::All(Box::new(AllUsers { client, admitted, admitting, accounts, confirmed, refused }))
             }
         }
     }
@@ -73,6 +75,18 @@ impl Tenants {
             Self::One(tenant) => Ok(tenant.clone()),
             Self::All(users) => users.of_account(account.ok_or(REFUSED)?).await,
         }
+    }
+
+    /// For a tenant who is about to be served by another's rights, as happens with shared pages.
+    pub async fn check_not_revoked(&self, tenant: &Tenant) -> Result<()> {
+        let (Self::All(users), Some(client), now) = (self, &tenant.client, Instant::now()) else { return Ok(()) };
+        if users.confirmed.lock().get(&tenant.number).is_none_or(|&at| now - at >= ACCOUNT_TIME) {
+            if client.whoami().await.is_err_and(|error| error.is_revocation()) {
+                return Err(REFUSED);
+            }
+            users.confirmed.lock().insert(tenant.number, Instant::now());
+        }
+        Ok(())
     }
 
     /// Ends the sessions that it has opened itself.

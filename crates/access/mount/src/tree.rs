@@ -49,6 +49,8 @@ pub struct Tree {
     pub active: Mutex<FxHashMap<INodeNo, Arc<Node>>>,
     /// A node of each file whose lease we hold, kept likewise.
     pub leased: Mutex<FxHashMap<InodeId, Arc<Node>>>,
+    /// The last node of each file that has lost writes, until the file is renamed, linked or removed.
+    pub lost: Mutex<FxHashMap<InodeId, Arc<Node>>>,
     pub lease_news: Arc<Notify>,
     /// When we last changed a folder's names, or a file's links. A transaction itself has one time for all of those.
     pub naming_times: Mutex<FxHashMap<InodeId, i64>>,
@@ -83,6 +85,7 @@ impl Tree {
             closed: Notify::new(),
             active: Mutex::default(),
             leased: Mutex::default(),
+            lost: Mutex::default(),
             lease_news: Arc::default(),
             naming_times: Mutex::default(),
             threads: Threads::default(),
@@ -155,31 +158,47 @@ impl Tree {
     ) -> Result<(FsPath, Answered)> {
         let is_tenants = |file: &&Opener| file.grip.tenant.number == tenant.number;
         let grip = node.state.lock().files.iter().find(is_tenants).map(|file| file.grip.path.clone());
-        let run = async |path: FsPath| {
-            let answered = run_checked(files, vec![Op::Expect { path: path.clone(), inode: node.inode }], ops(&path));
-            Ok((path.clone(), answered.await?))
-        };
         // A job is judged by the paths that its tasks have used, so those come before a held one.
         if grip.is_none() || self.is_transaction {
-            let _paths = self.paths.read().await;
-            let mut ran = Err(FuseError::STALE);
-            for path in known_paths(node) {
-                ran = run(path).await;
-                if !matches!(ran, Err(FuseError::STALE)) {
-                    break;
-                }
-            }
+            let ran = self.run_by_name(files, node, &ops).await;
             if grip.is_none() || !matches!(ran, Err(FuseError::STALE | FuseError(Errno::EACCES))) {
                 return ran;
             }
         }
-        run(grip.ok_or(FuseError::STALE)?).await
+        run_by_path(files, node, grip.ok_or(FuseError::STALE)?, ops).await
+    }
+
+    /// As [`Self::run_on`], but never through an open file.
+    pub async fn run_by_name(
+        &self,
+        files: &Files,
+        node: &Node,
+        ops: impl Fn(&FsPath) -> Step,
+    ) -> Result<(FsPath, Answered)> {
+        let _paths = self.paths.read().await;
+        for path in known_paths(node) {
+            match run_by_path(files, node, path, &ops).await {
+                Err(FuseError::STALE) => {}
+                ran => return ran,
+            }
+        }
+        Err(FuseError::STALE)
     }
 
     /// As [`Self::run_on`], for operations that only read.
     pub async fn ask(&self, tenant: &Tenant, node: &Node, ops: impl Fn(&FsPath) -> Step) -> Result<Vec<Answer>> {
         answers_of(self.run_on(&tenant.files, tenant, node, ops).await?.1)
     }
+}
+
+async fn run_by_path(
+    files: &Files,
+    node: &Node,
+    path: FsPath,
+    ops: impl Fn(&FsPath) -> Step,
+) -> Result<(FsPath, Answered)> {
+    let answered = run_checked(files, vec![Op::Expect { path: path.clone(), inode: node.inode }], ops(&path)).await?;
+    Ok((path, answered))
 }
 
 pub fn describe(node: &Node) -> String {

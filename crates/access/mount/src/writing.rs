@@ -19,6 +19,7 @@ use crate::fault::{FuseError, Result};
 use crate::layer::{LAYER_BYTES_MAX, Layer};
 use crate::nodes::Node;
 use crate::open_file::OpenFile;
+use crate::opener::Opener;
 use crate::state::State;
 use crate::tree::{Tree, describe};
 
@@ -86,7 +87,8 @@ impl Tree {
         if let Edit::WriteBack { .. } = edit {
             // Its program has gone on, so it is taken come what may. Its commit finds out if the node is out of date.
             _ = self.wait_for_room(node).await;
-            return self.take(file, edit).inspect_err(|&fault| self.lose(node, fault));
+            let allowed = self.check_other_storers(file).await;
+            return allowed.and_then(|()| self.take(file, edit)).inspect_err(|&fault| self.lose(node, fault));
         }
         file.check_not_overtaken()?;
         self.wait_for_room(node).await?;
@@ -101,6 +103,18 @@ impl Tree {
             self.secure(file).await?;
         }
         self.take(file, edit)
+    }
+
+    /// The kernel writes a page back through any descriptor that maps it, whoever has stored to it.
+    async fn check_other_storers(&self, file: &OpenFile) -> Result<()> {
+        let may_store =
+            |it: &&Opener| it.access.read && it.access.write && it.grip.tenant.number != file.grip.tenant.number;
+        let others =
+            Vec::from_iter(file.node.state.lock().files.iter().filter(may_store).map(|it| it.grip.tenant.clone()));
+        for tenant in others {
+            self.tenants.check_not_revoked(&tenant).await?;
+        }
+        Ok(())
     }
 
     /// Edits through one mount keep their order, so a node begins a layer only once the file's other nodes have committed
@@ -119,7 +133,6 @@ impl Tree {
         }
         let (succession, began) = (node.shared.succession.lock().await, Instant::now());
         for other in self.versions_of(node).into_iter().filter(|other| other.number != node.number) {
-            let open_layer = || other.state.lock().open.as_ref().map(|layer| layer.number);
             // A secured node's writes come first anyway, since our commit waits for its lease.
             let is_due = {
                 let state = other.state.lock();
@@ -128,13 +141,7 @@ impl Tree {
             if !is_due {
                 continue;
             }
-            if let Some(open) = open_layer() {
-                let (tree, sealed) = (self.clone(), other.clone());
-                tokio::spawn(async move { tree.seal_between_writes(&sealed, thread).await });
-                while open_layer() == Some(open) && began.elapsed() < self.timeout {
-                    tokio::time::sleep(SEAL_LOOK_GAP).await;
-                }
-            }
+            self.await_seal(&other, thread, self.timeout.saturating_sub(began.elapsed())).await;
             if let Err(fault) = self.commit(&other).await
                 && other.state.lock().is_dirty()
             {
@@ -142,6 +149,18 @@ impl Tree {
             }
         }
         Ok(Some(succession))
+    }
+
+    /// For a caller that may hold a lock which the door needs. Returns false if the open layer is still open after `time`.
+    pub async fn await_seal(self: &Arc<Self>, node: &Arc<Node>, thread: Option<u32>, time: Duration) -> bool {
+        let open_layer = || node.state.lock().open.as_ref().map(|layer| layer.number);
+        let Some(open) = open_layer() else { return true };
+        let (tree, sealed, began) = (self.clone(), node.clone(), Instant::now());
+        tokio::spawn(async move { tree.seal_between_writes(&sealed, thread).await });
+        while open_layer() == Some(open) && began.elapsed() < time {
+            tokio::time::sleep(SEAL_LOOK_GAP).await;
+        }
+        open_layer() != Some(open)
     }
 
     fn take(self: &Arc<Self>, file: &OpenFile, edit: Edit) -> Result<()> {

@@ -72,6 +72,49 @@ fn a_revoked_user_can_fetch_no_more_even_of_the_files_that_are_open() {
 }
 
 #[test]
+fn a_revoked_user_gains_nothing_by_anothers_descriptor() {
+    check(
+        r#"
+        as daemon 'head -c 40M /dev/zero > f; chmod 660 f'
+        python "if True:
+            import mmap
+            def opened(name):
+                os.seteuid(pwd.getpwnam(name).pw_uid); file = os.open('mount/f', os.O_RDWR); os.seteuid(0); return file
+            def is_refused(call, *arguments):
+                try: call(*arguments)
+                except PermissionError: return True
+            other, revoked = opened('bin'), opened('daemon')
+            pages = mmap.mmap(revoked, 1), mmap.mmap(other, 1)
+            assert os.system('$(command -v pactfs) user revoke daemon') == 0
+            while not is_refused(os.pread, revoked, 1, 30 << 20): os.posix_fadvise(revoked, 0, 0, os.POSIX_FADV_DONTNEED)
+            assert os.pread(other, 1, 0)
+            pages[0][0] = 1
+            assert is_refused(pages[0].flush)
+        "
+        pactfs cat /f | cmp - <(head -c 40M /dev/zero)"#,
+    );
+}
+
+#[test]
+fn writes_that_a_quota_has_refused_fail_an_unlock_and_a_rename_but_not_a_readers_lock() {
+    check(
+        r#"
+        pactfs quota set --user daemon --bytes 1MiB
+        as daemon 'echo good > result; python "print(2000000 * chr(65))" > new
+            (mv new result 2>&1 || :) | grep -q quota; test $(cat result) = good; mv new elsewhere
+            python "if True:
+                import errno
+                def is_over(call, *arguments):
+                    try: call(*arguments)
+                    except OSError as error: return error.errno == errno.EDQUOT
+                reader, writer = os.open(\"result\", os.O_RDONLY), os.open(\"result\", os.O_WRONLY)
+                fcntl.flock(writer, fcntl.LOCK_EX); os.write(writer, bytes(2 << 20))
+                assert is_over(os.close, os.dup(writer)) and is_over(fcntl.flock, writer, fcntl.LOCK_UN) and is_over(os.close, writer)
+                fcntl.flock(reader, fcntl.LOCK_SH); assert os.read(reader, 9).split() == [b\"good\"]"'"#,
+    );
+}
+
+#[test]
 fn leaving_a_group_costs_the_next_open_only_that_groups_rights() {
     check(
         r#"

@@ -134,3 +134,24 @@ fn an_idle_writer_on_the_same_mount_gives_way_to_an_older_appender() {
     let Some(said) = said_by(program) else { return };
     assert_eq!(said, "other mine\n");
 }
+
+#[test]
+fn a_rename_tears_no_append() {
+    let program = r#"
+        for log, letter in (appender("here/0"), b"a"), (appender("there/0"), b"b"):
+            if not os.fork():
+                while not os.path.exists("done"):
+                    os.write(log, letter * 9999 + b"\n")
+                    time.sleep(0.001)
+                os.close(log)
+                os._exit(0)
+        try:
+            for count, folder in enumerate(["here", "there"] * 150):
+                os.rename(f"{folder}/{count}", f"{folder}/{count + 1}")
+        finally:
+            os.mknod("done")
+        assert not any([os.wait()[1] for _ in range(2)])
+        print(set(open("here/300")) == {letter * 9999 + "\n" for letter in "ab"})"#;
+    let Some(said) = said_by(program) else { return };
+    assert_eq!(said, "True\n");
+}

@@ -258,3 +258,18 @@ fn of_two_writers_that_hold_each_others_locks_back_one_is_overtaken_and_is_told(
     let Some(said) = said_by(program) else { return };
     assert_eq!(said, "new new\nStale file handle\n");
 }
+
+#[test]
+fn two_descriptors_that_locks_have_brought_to_one_version_lose_no_accepted_write() {
+    let program = r#"
+        older = os.open("here/f", os.O_RDWR)
+        open("there/f", "w").write("....")
+        newer = os.open("here/f", os.O_RDWR)
+        fcntl.lockf(newer, fcntl.LOCK_EX, 1, 0), fcntl.lockf(older, fcntl.LOCK_EX, 1, 1)
+        print(os.pwrite(newer, b"N", 0), attempt(os.pwrite, older, b"O", 1))
+        fcntl.lockf(older, fcntl.LOCK_EX, 1, 1)
+        os.pwrite(older, b"O", 1), os.close(older), os.close(newer)
+        print(open("there/f").read())"#;
+    let Some(said) = said_by(program) else { return };
+    assert_eq!(said, "1 ESTALE\nNO..\n");
+}

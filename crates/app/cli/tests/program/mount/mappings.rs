@@ -81,6 +81,22 @@ fn a_store_under_a_lock_does_not_wait_for_an_idle_descriptor_of_the_same_version
     assert_eq!(cluster.sh(&python(&cluster, &format!("{HELPERS}{program}"))), "None ESTALE BCAA BCAA\n");
 }
 
+#[test]
+fn a_store_to_an_outdated_version_does_not_cost_the_newest_its_lease() {
+    let Some(cluster) = cluster(&["python3"]) else { return };
+    let _mounted = [Mounted::new(&cluster, "here"), Mounted::new(&cluster, "there")];
+    cluster.put("/f", b"....");
+    let program = r#"
+        older = mmap.mmap(os.open("here/f", os.O_RDWR), 4)
+        overwrite("f", 0, b"1")
+        newer = mmap.mmap(os.open("here/f", os.O_RDWR), 4)
+        newer[2:3], older[1:2] = b"N", b"O"
+        print(attempt(older.flush))
+        open("there/f", "a").write("2")
+        print(attempt(newer.flush), open("there/f").read())"#;
+    assert_eq!(cluster.sh(&python(&cluster, &format!("{HELPERS}{program}"))), "ESTALE\nNone 1.N.2\n");
+}
+
 /// The other waits until the mapping has been idle for long enough, so the cases run side by side.
 #[test]
 fn a_store_that_was_not_synced_comes_before_anothers_later_write() {

@@ -63,3 +63,20 @@ fn with_an_age_of_zero_not_even_a_folders_name_is_kept() {
         print(os.fstat(os.open(after(os.mkdir, "folder"), os.O_PATH)).st_ino == os.stat("there/folder").st_ino)"#;
     assert_eq!(cluster.sh(&python(&cluster, program)), "ENOENT\n3\nTrue\n");
 }
+
+#[test]
+fn an_open_gets_the_newest_file_of_its_name_whatever_else_is_open() {
+    let Some(cluster) = cluster(&["python3"]) else { return };
+    cluster.sh("for name in read appended moved log; do printf 1 | pactfs put - /$name; done");
+    let _mounted = (Mounted::with_flags(&cluster, "here", &["--max-age", "1h"]), Mounted::new(&cluster, "there"));
+    let program = r#"
+        kept = open("here/read"), os.stat("here/appended"), open("here/moved"), (log := open("here/log", "ab", 0))
+        os.rename("there/moved", "there/elsewhere")
+        for name in "read", "appended", "moved", "log":
+            open(f"there/{name}", "w").write("22")
+        print(open("here/read").read(), open("here/appended", "a").tell(), open("here/moved").read())
+        reader = open("here/log")
+        os.stat("here/log"), log.write(b"3"), os.fsync(log)
+        print(os.stat("here/log").st_size, open("here/log").read(), open(f"/dev/fd/{kept[0].fileno()}").read())"#;
+    assert_eq!(cluster.sh(&python(&cluster, program)), "22 2 22\n3 223 1\n");
+}
