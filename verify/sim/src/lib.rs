@@ -10,6 +10,7 @@
 //! scripts/simulate 0 --seeds 10000 --reads
 //! scripts/simulate 0 --seeds 10000 --scattered
 //! scripts/simulate 0 --seeds 10000 --cramped
+//! scripts/simulate 0 --seeds 10000 --streams
 //! scripts/simulate 4711 --log debug
 //! ```
 //!
@@ -20,6 +21,7 @@
 //! | `workload`, `history`, `model` | what clients do, what they saw, and what they should have |
 //! | `jobs` | the jobs that they submit, and how their commands behave |
 //! | `readers` | with `--reads`: jobs that read what others change, and are resumed and submitted again |
+//! | `streams` | with `--streams`: long streams, which must survive a fault at any point of a block |
 //! | `nemesis`, `wiretap` | faults, and aiming them |
 //! | `story`, `rollback`, `check` | what must hold, and by when |
 //!
@@ -43,6 +45,7 @@ mod rollback;
 #[cfg(test)]
 mod scripts;
 mod story;
+mod streams;
 mod wiretap;
 mod workload;
 mod world;
@@ -94,6 +97,13 @@ pub fn run_reads(seed: u64) -> RunReport {
     });
     tracing::debug!("{:?}", world.knobs);
     world.run(story::tell_of_reads(world.clone()))
+}
+
+/// Strikes at any point of blocks that are sent while they fill.
+pub fn run_streams(seed: u64) -> RunReport {
+    let world = World::adjusted(seed, |knobs| streams::adjust(knobs, &Dice::new(!seed)));
+    tracing::debug!("{:?}", world.knobs);
+    world.run(streams::tell(world.clone()))
 }
 
 /// Runs `seeds` on so many threads, and hands each run to `each` until it has had enough.

@@ -41,6 +41,11 @@ struct Arguments {
     /// Give the coordinator memory for only a few transactions.
     #[arg(long, conflicts_with_all = ["jobs", "reads", "scattered"])]
     cramped: bool,
+    // Covers blocks of several parts; that gain has no figure. Off, since their megabytes would slow every other seed.
+    // Turn it on after a change to uploads or to the datanode's store. See journal/streamed-blocks.md.
+    /// Write long streams, which must survive a fault at any point of a block.
+    #[arg(long, conflicts_with_all = ["jobs", "reads", "scattered", "cramped"])]
+    streams: bool,
     /// One for each core, unless this says otherwise.
     #[arg(long)]
     threads: Option<usize>,
@@ -66,6 +71,7 @@ fn main() -> ExitCode {
         Arguments { reads: true, .. } => pactfs_sim::run_reads,
         Arguments { scattered: true, .. } => pactfs_sim::run_scattered,
         Arguments { cramped: true, .. } => pactfs_sim::run_cramped,
+        Arguments { streams: true, .. } => pactfs_sim::run_streams,
         _ => pactfs_sim::run,
     };
     pactfs_sim::run_all(run, arguments.first..arguments.first + arguments.seeds, threads, |run| {

@@ -2,7 +2,7 @@
 
 use std::ops::ControlFlow;
 
-use pactfs_sim::{EventCounts, run, run_all, run_cramped, run_jobs, run_reads, run_scattered};
+use pactfs_sim::{EventCounts, run, run_all, run_cramped, run_jobs, run_reads, run_scattered, run_streams};
 
 /// About a third of them go on to a spell of maintenance, which leaves 300 that are judged straight after their faults.
 const SEEDS: u64 = 450;
@@ -10,6 +10,7 @@ const JOB_SEEDS: u64 = 60;
 const READ_SEEDS: u64 = 60;
 const SCATTERED_SEEDS: u64 = 60;
 const CRAMPED_SEEDS: u64 = 60;
+const STREAM_SEEDS: u64 = 150;
 
 #[test]
 fn every_promise_holds_under_every_kind_of_fault() {
@@ -51,6 +52,21 @@ fn and_if_every_truncation_begins_an_era_and_every_copy_is_staged() {
         ControlFlow::Continue(())
     });
     assert!(failures.is_empty(), "{failures:#?}");
+}
+
+#[test]
+fn a_stream_survives_a_fault_at_any_point_of_a_block() {
+    let (mut tally, mut failures) = (EventCounts::new(), Vec::new());
+    let threads = std::thread::available_parallelism().map_or(1, usize::from).min(8);
+    run_all(run_streams, 0..STREAM_SEEDS, threads, |run| {
+        tally.extend(run.tally);
+        failures.extend(run.verdict.err().map(|why| format!("seed {}: {why}", run.seed)));
+        ControlFlow::Continue(())
+    });
+    assert!(failures.is_empty(), "{failures:#?}");
+    for what in ["struck at a message", "struck at a write to a disk", "that outlived every disk"] {
+        assert!(tally.contains_key(&format!("streams {what}")), "no streams {what}: {tally:#?}");
+    }
 }
 
 #[test]

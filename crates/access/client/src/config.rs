@@ -108,6 +108,10 @@ pub struct Options {
     /// The most bytes of whole blocks on their way to datanodes; but three blocks may go at once whatever their size.
     /// Small blocks have as much again to themselves.
     pub upload_bytes_max: u32,
+    /// A stream is sent and synced in stretches of this many parts of 1 MiB. Its writer waits while two are not yet safe.
+    pub stretch_parts: u32,
+    /// The most parts that all streams together hold in memory.
+    pub stream_parts_max: u32,
     /// The most memory for the bytes of files that transactions read in small pieces. It is given back when they stop.
     pub cache_bytes_max: u64,
     /// How much more of a transaction's log travels with each request of a replay.
@@ -145,6 +149,8 @@ impl Default for Options {
             last_copies_grace: Duration::from_millis(25),
             buffer_bytes_max: 64 << 20,
             upload_bytes_max: 48 << 20,
+            stretch_parts: 16,
+            stream_parts_max: 512,
             cache_bytes_max: 64 << 20,
             replay_bytes_max: 16 << 10,
             compress: true,

@@ -162,6 +162,9 @@ pub struct Orders {
     pub check: Option<Check>,
     /// Ordered again until it is in [`News::probed`]. One that is still running ends first.
     pub probe: Option<Probe>,
+    /// It is to keep no unfinished copy, so that their writers move them. The block manager knows nothing of those.
+    #[serde(with = "crate::format::Since::<3>")]
+    pub is_leaving: bool,
 }
 
 impl Orders {
@@ -183,6 +186,7 @@ impl Orders {
             fetch: Vec::new(),
             check: None,
             probe: None,
+            is_leaving: false,
         }
     }
 }

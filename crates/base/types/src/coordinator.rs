@@ -151,6 +151,9 @@ pub enum Response {
         id: SessionId,
         layout: Layout,
         lease_ms: u64,
+        /// Whether the format in force lets a block be sent before its end is known.
+        #[serde(with = "Since::<3>")]
+        may_stream: bool,
     },
     Renewed {
         /// Those of the renewed transactions that someone else has aborted.

@@ -38,6 +38,55 @@ pub enum Request {
     /// Overtakes a `Put` that is long on its way, with a fresh ticket for its block. While that holds, so do its bearer's older
     /// tickets of that transaction, for `Put`s alone. The block's parts are kept as if another had come. Answered by `Renewed`.
     Renew(Signed<WriteTicket>),
+    /// Since format 3. As `Put`, for a block whose end is not yet known. Its copy is *unfinished* until a `Put` brings
+    /// the block's length and checksum. Answered by `PartTaken`.
+    PutPart(PutPart),
+    /// Since format 3. Makes the first `parts` of an unfinished copy durable, and so keeps it for another quarter of an
+    /// hour, through restarts too. The ticket may be of any age, so that this needs no coordinator. Answered by `Kept`.
+    Keep { ticket: Signed<WriteTicket>, parts: u32 },
+    /// Since format 3. Reads back one whole part of a copy that may be unfinished. Answered by `Part`.
+    GetPart { ticket: Signed<WriteTicket>, number: u32 },
+}
+
+/// Since format 3. A whole part that is not its block's last.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PutPart {
+    pub ticket: Signed<WriteTicket>,
+    pub block_bytes_max: u32,
+    pub offset: u32,
+    pub chunks: Vec<Chunk>,
+}
+
+/// Since format 3. Some parts of one block, by number.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PartSet(u64);
+
+impl PartSet {
+    pub fn first(count: u32) -> Self {
+        const { assert!(crate::config::BLOCK_BYTES_MAX / PART_BYTES <= u64::BITS) };
+        Self(!u64::MAX.unbounded_shl(count))
+    }
+
+    pub fn with(self, number: u32) -> Self {
+        Self(self.0 | 1 << number)
+    }
+
+    pub fn without(self, others: Self) -> Self {
+        Self(self.0 & !others.0)
+    }
+
+    pub fn contains(self, number: u32) -> bool {
+        self.0.unbounded_shr(number) & 1 != 0
+    }
+
+    pub fn is_empty(self) -> bool {
+        self.0 == 0
+    }
+
+    /// In rising order.
+    pub fn numbers(self) -> impl Iterator<Item = u32> {
+        (0..u64::BITS).filter(move |&number| self.contains(number))
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -80,6 +129,12 @@ pub enum Response {
         still_ms: u32,
     },
     Renewed,
+    /// Since format 3. If none is `lacking`, all the parts that were asked after are on the disk.
+    Kept {
+        lacking: PartSet,
+    },
+    /// Since format 3. Its stored bytes are the body.
+    Part(Vec<Chunk>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]

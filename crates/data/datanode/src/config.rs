@@ -37,6 +37,8 @@ pub struct Tunables {
     pub uploads_max: usize,
     /// The parts of a block are thrown away when for this long no more have come, nor word that one is on its way.
     pub upload_idle_max: Duration,
+    /// The same for an unfinished copy that its writer has asked to keep, and may no longer have in memory.
+    pub kept_idle_max: Duration,
     /// How long to wait for another datanode to answer one read, once no bytes are coming from it.
     pub fetch_timeout: Duration,
     /// How fast to read copies in search of corruption. At 0 there is no scrubbing.
@@ -53,6 +55,7 @@ impl Default for Tunables {
             queue_bytes_max: 512 << 20,
             uploads_max: 4096,
             upload_idle_max: Duration::from_secs(12),
+            kept_idle_max: Duration::from_secs(15 * 60),
             fetch_timeout: Duration::from_secs(5),
             // A pass over 18 TB takes four weeks.
             scrub_bytes_per_s: 8 << 20,

@@ -190,6 +190,8 @@ impl Reporting {
             );
         }
         self.node.store.meter.set_sick(orders.is_sick);
+        self.node.store.set_leaving(orders.is_leaving);
+        self.node.store.abandon_uploads_of(&orders.revoked);
         // Before the verdicts, since its list may have been read before they were reached.
         if let Some(check) = orders.check.take() {
             self.start_check(check);

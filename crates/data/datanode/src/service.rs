@@ -8,7 +8,8 @@ use futures::future::join;
 use pactfs_host::Host;
 use pactfs_net::{Call, Caller, Reply};
 use pactfs_types::block_manager::StoredCopy;
-use pactfs_types::datanode::{BlockRange, DatanodeProtocol, GET_BYTES_MAX, Put, Refusal, Request, Response};
+use pactfs_types::checksum::Chunk;
+use pactfs_types::datanode::{BlockRange, DatanodeProtocol, GET_BYTES_MAX, Put, PutPart, Refusal, Request, Response};
 use pactfs_types::ticket::{Bearer, Key, Receipt, Signed, WriteTicket};
 use pactfs_types::{Incarnation, NodeName};
 
@@ -42,17 +43,57 @@ impl BlockService {
             Request::Get(ranges) => self.get(bearer, &ranges, call.connection).await,
             Request::AskAfter(ticket) => Reply::new(self.ask_after(bearer, &ticket)),
             Request::Renew(ticket) => Reply::new(self.renew(bearer, &ticket)),
+            Request::PutPart(put) => Reply::new(self.put_part(bearer, put, call.body, call.connection).await),
+            Request::Keep { ticket, parts } => Reply::new(self.keep(bearer, &ticket, parts).await),
+            Request::GetPart { ticket, number } => match self.get_part(bearer, &ticket, number).await {
+                Ok((table, body)) => Reply::with_body(Ok(Response::Part(table)), body),
+                Err(refusal) => Reply::new(Err(refusal)),
+            },
         }
     }
 
     async fn put(&self, bearer: Bearer, put: Put, body: Bytes, caller: Caller) -> Result<Response, Refusal> {
-        let is_begun = self.store.is_uploading(put.ticket.claim.block);
-        let block = self.gate.admit_put(&put.ticket, is_begun, bearer, self.host.now())?;
-        self.received_bytes.fetch_add(body.len() as u64, Ordering::Relaxed);
-        let whole = WholeBlock { block, bytes: put.block_bytes, checksum: Some(put.block_sum) };
-        let part = BlockPart::new(whole, put.offset, put.chunks, body)?.written_by(bearer).sent_by(caller);
-        let (_, stored) = join(self.witness.note_ticket(&put.ticket.claim), self.store.put(part)).await;
-        Ok(stored?.map_or(Response::PartTaken, |stored| self.receipt(stored)))
+        let whole = WholeBlock { block: put.ticket.claim.block, bytes: put.block_bytes, checksum: Some(put.block_sum) };
+        let part = || BlockPart::new(whole, put.offset, put.chunks, body);
+        let stored = self.store_part(bearer, &put.ticket, part, caller).await?;
+        Ok(stored.map_or(Response::PartTaken, |stored| self.receipt(stored)))
+    }
+
+    async fn put_part(&self, bearer: Bearer, put: PutPart, body: Bytes, caller: Caller) -> Result<Response, Refusal> {
+        let part =
+            || BlockPart::of_unfinished(put.ticket.claim.block, put.block_bytes_max, put.offset, put.chunks, body);
+        self.store_part(bearer, &put.ticket, part, caller).await.map(|_| Response::PartTaken)
+    }
+
+    /// The part's bytes are looked at only if its ticket is good.
+    async fn store_part(
+        &self,
+        bearer: Bearer,
+        ticket: &Signed<WriteTicket>,
+        part: impl FnOnce() -> Result<BlockPart, Refusal>,
+        caller: Caller,
+    ) -> Result<Option<StoredCopy>, Refusal> {
+        self.gate.admit_put(ticket, self.store.is_uploading(ticket.claim.block), bearer, self.host.now())?;
+        let part = part()?.written_by(bearer).sent_by(caller);
+        self.received_bytes.fetch_add(part.stored_bytes() as u64, Ordering::Relaxed);
+        join(self.witness.note_ticket(&ticket.claim), self.store.put(part)).await.1
+    }
+
+    async fn keep(&self, bearer: Bearer, ticket: &Signed<WriteTicket>, parts: u32) -> Result<Response, Refusal> {
+        let block = self.gate.authentic(ticket, bearer)?.block;
+        Ok(Response::Kept { lacking: self.store.keep(block, parts).await? })
+    }
+
+    async fn get_part(
+        &self,
+        bearer: Bearer,
+        ticket: &Signed<WriteTicket>,
+        number: u32,
+    ) -> Result<(Vec<Chunk>, Bytes), Refusal> {
+        let block = self.gate.admit_owner(ticket, bearer, self.host.now())?;
+        let (table, body) = self.store.read_part(block, number).await?;
+        self.sent_bytes.fetch_add(body.len() as u64, Ordering::Relaxed);
+        Ok((table, body))
     }
 
     async fn sign_again(&self, bearer: Bearer, ticket: &Signed<WriteTicket>) -> Result<Response, Refusal> {

@@ -281,6 +281,7 @@ impl Reports {
             fetch,
             check,
             probe,
+            is_leaving: !self.registry.read().is(name, Datanode::stays),
             ..self.no_orders(dialogue)
         }
     }

@@ -12,10 +12,11 @@ use pactfs_types::op::{Answer, Op, Piece, Step, StepResult};
 use pactfs_types::{Error, Result, TxnId};
 
 use super::transact::transact;
-use crate::data::own_blocks::BlockNeed;
+use crate::data::own_blocks::{BlockNeed, StreamPlace};
 use crate::data::pending_step::PendingStep;
 use crate::data::range::{FileRange, Portion};
 use crate::join::participant::Participant;
+use crate::join::protocol::BlockRules;
 use crate::link::errors::unexpected;
 use crate::txn::login::Login;
 use crate::txn::owned::OwnedTxn;
@@ -98,11 +99,23 @@ impl Backend {
         }
     }
 
-    pub async fn block_bytes(&self) -> Result<u32> {
+    /// Adds a part to a stream, and gives all that its block now has.
+    pub async fn append(&self, place: StreamPlace, part: Bytes) -> Result<Piece> {
         match self {
             Self::Autocommit(_) => Err(no_transaction()),
-            Self::Owned(owner, _) => Ok(owner.session.layout.block_bytes),
-            Self::Joined(participant) => Ok(participant.describe().await?.block_bytes),
+            Self::Owned(owner, _) => owner.driver.append(place, part).await,
+            Self::Joined(participant) => participant.append(place, part).await,
+        }
+    }
+
+    pub async fn block_rules(&self) -> Result<BlockRules> {
+        match self {
+            Self::Autocommit(_) => Err(no_transaction()),
+            Self::Owned(owner, _) => Ok(BlockRules {
+                block_bytes: owner.session.layout.block_bytes,
+                may_stream: owner.driver.blocks.may_stream,
+            }),
+            Self::Joined(participant) => participant.block_rules().await,
         }
     }
 

@@ -5,16 +5,17 @@
 
 use bytes::{Bytes, BytesMut};
 use pactfs_types::config::BLOCK_BYTES_MIN;
+use pactfs_types::datanode::PART_BYTES;
 use pactfs_types::op::{Op, Piece, WriteAt};
 use pactfs_types::{Error, FsPath, Result};
 
 use super::backend::{Backend, Power};
+use crate::data::own_blocks::StreamPlace;
 use crate::data::pending_step::{HELD_BYTES_MAX, PendingStep};
+use crate::join::protocol::BlockRules;
 
 /// A write of up to this much shares a block with the transaction's other small writes to its file.
 const SMALL_WRITE_BYTES_MAX: usize = 128 << 10;
-/// A stream this long gets a whole block's buffer at once, since the allocator is likely to have one to spare.
-const LONG_STREAM_BYTES_MIN: usize = 2 << 20;
 
 /// Operations and bytes that take effect together, in one request, or not at all. Dropping it changes nothing.
 pub struct Change {
@@ -55,9 +56,7 @@ impl Change {
             self.held_bytes += data.len();
             self.step.small_writes.push((self.step.ops.len(), data));
         } else {
-            let mut stager = self.stager(None);
-            stager.write_last(data).await?;
-            staged = stager.staged;
+            staged = self.stager(None).finish_with(data).await?;
         }
         self.push(staged.write_op(path, at));
         Ok(())
@@ -112,45 +111,68 @@ impl Staged {
     }
 }
 
-/// Cuts a stream of bytes into blocks, which go to datanodes in parallel and in the background.
+/// Cuts a stream of bytes into blocks, which go to datanodes in the background while they fill.
 ///
-/// It holds at most one block, and waits while the client's upload budget is spent. A flush or commit waits for the
-/// blocks, and reports their failure. After an error, or a `write` that was dropped halfway, drop the stager.
+/// It holds one part of 1 MiB, and waits while 32 more are not yet on two disks, or the client's budget for all streams is
+/// spent. A flush or commit waits for the blocks, and reports their failure. After an error, or a `write` that was
+/// dropped halfway, drop the stager.
 pub struct Stager {
     backend: Backend,
     copies: Option<u8>,
-    unfinished_block: BytesMut,
+    /// The latest *unit*: a part, or a whole block where blocks cannot be streamed. It is handed over only once we know
+    /// whether it is the last.
+    held: HeldUnit,
     staged: Staged,
+}
+
+enum HeldUnit {
+    /// As the writer gave it.
+    Shared(Bytes),
+    Gathered(BytesMut),
+}
+
+impl HeldUnit {
+    fn len(&self) -> usize {
+        match self {
+            Self::Shared(data) => data.len(),
+            Self::Gathered(buffer) => buffer.len(),
+        }
+    }
+
+    /// A buffer that is begun has room for `expected_bytes`.
+    fn gather(&mut self, data: &[u8], expected_bytes: usize) {
+        match self {
+            Self::Gathered(buffer) => buffer.extend_from_slice(data),
+            Self::Shared(first) => {
+                let mut buffer = BytesMut::with_capacity(expected_bytes.max(first.len() + data.len()));
+                buffer.extend_from_slice(first);
+                buffer.extend_from_slice(data);
+                *self = Self::Gathered(buffer);
+            }
+        }
+    }
+
+    fn take(&mut self) -> Bytes {
+        match std::mem::replace(self, Self::Shared(Bytes::new())) {
+            Self::Shared(data) => data,
+            Self::Gathered(buffer) => buffer.freeze(),
+        }
+    }
 }
 
 impl Stager {
     pub(crate) fn new(backend: Backend, copies: Option<u8>) -> Self {
-        Self { backend, copies, unfinished_block: BytesMut::new(), staged: Staged::default() }
+        Self { backend, copies, held: HeldUnit::Shared(Bytes::new()), staged: Staged::default() }
     }
 
-    /// Adds bytes. Whole blocks of them are not copied.
-    pub async fn write(&mut self, mut data: Bytes) -> Result<()> {
-        let block_bytes = self.block_bytes_for(&data).await?;
-        while !data.is_empty() {
-            let taken = data.split_to(data.len().min(block_bytes - self.unfinished_block.len()));
-            if taken.len() == block_bytes {
-                self.store(taken).await?;
-                continue;
-            }
-            if self.staged.bytes > 0 || self.unfinished_block.len() >= LONG_STREAM_BYTES_MIN {
-                self.unfinished_block.reserve(block_bytes - self.unfinished_block.len());
-            }
-            self.unfinished_block.extend_from_slice(&taken);
-            if self.unfinished_block.len() == block_bytes {
-                self.store_unfinished().await?;
-            }
-        }
-        Ok(())
+    /// Adds bytes. Whole parts of them are not copied.
+    pub async fn write(&mut self, data: Bytes) -> Result<()> {
+        self.add(data, false).await
     }
 
     /// Adds the last bytes, if there are any, without copying them where that is possible, and finishes.
     pub async fn finish_with(mut self, last: Bytes) -> Result<Staged> {
-        self.write_last(last).await.map(|()| self.staged)
+        self.add(last, true).await.map(|()| self.staged)
     }
 
     /// Starts to upload the last block, and gives the pieces for a write to name.
@@ -158,33 +180,55 @@ impl Stager {
         self.finish_with(Bytes::new()).await
     }
 
-    async fn write_last(&mut self, mut data: Bytes) -> Result<()> {
-        if !self.unfinished_block.is_empty() {
-            self.write(data).await?;
-            return self.store_unfinished().await;
-        }
-        let block_bytes = self.block_bytes_for(&data).await?;
+    async fn add(&mut self, mut data: Bytes, is_last: bool) -> Result<()> {
+        let rules = self.rules_for(&data).await?;
+        let block_bytes = rules.block_bytes as usize;
+        let unit_bytes_max = if rules.may_stream { PART_BYTES as usize } else { block_bytes };
         while !data.is_empty() {
-            self.store(data.split_to(data.len().min(block_bytes))).await?;
+            let offset = (self.staged.bytes % block_bytes as u64) as usize;
+            let unit_bytes = unit_bytes_max.min(block_bytes - offset);
+            match self.held.len() {
+                held if held == unit_bytes => self.hand_over(rules, false).await?,
+                // It is all in memory already, and in one piece it takes one fsync.
+                0 if offset == 0 && (is_last || data.len() >= block_bytes) => {
+                    let piece = self.backend.store(data.split_to(data.len().min(block_bytes)), self.copies).await?;
+                    self.note(piece);
+                }
+                0 if is_last || data.len() >= unit_bytes => {
+                    self.held = HeldUnit::Shared(data.split_to(data.len().min(unit_bytes)));
+                }
+                held => {
+                    let expected_bytes = if self.staged.bytes > 0 { unit_bytes } else { 0 };
+                    self.held.gather(&data.split_to(data.len().min(unit_bytes - held)), expected_bytes);
+                }
+            }
         }
+        let ends_block = (self.staged.bytes + self.held.len() as u64).is_multiple_of(block_bytes as u64);
+        if self.held.len() > 0 && (is_last || ends_block) { self.hand_over(rules, is_last).await } else { Ok(()) }
+    }
+
+    /// Learning the rules costs a participant a round trip, which bytes that fit in any block can spare.
+    async fn rules_for(&self, data: &Bytes) -> Result<BlockRules> {
+        if self.staged.bytes + ((self.held.len() + data.len()) as u64) < BLOCK_BYTES_MIN.into() {
+            return Ok(BlockRules { block_bytes: BLOCK_BYTES_MIN, may_stream: false });
+        }
+        self.backend.block_rules().await
+    }
+
+    async fn hand_over(&mut self, rules: BlockRules, ends_stream: bool) -> Result<()> {
+        let (after, copies, unit) = (self.staged.pieces.last().map(|it| it.block_index), self.copies, self.held.take());
+        let piece = match rules.may_stream {
+            true => self.backend.append(StreamPlace { after, copies, ends_stream }, unit).await?,
+            false => self.backend.store(unit, copies).await?,
+        };
+        self.note(piece);
         Ok(())
     }
 
-    /// Learning the block size costs a participant a round trip, which bytes that fit in any block can spare.
-    async fn block_bytes_for(&self, data: &Bytes) -> Result<usize> {
-        let fits_any = self.unfinished_block.len() + data.len() < BLOCK_BYTES_MIN as usize;
-        Ok(if fits_any { BLOCK_BYTES_MIN } else { self.backend.block_bytes().await? } as usize)
-    }
-
-    async fn store_unfinished(&mut self) -> Result<()> {
-        let block = std::mem::take(&mut self.unfinished_block).freeze();
-        if block.is_empty() { Ok(()) } else { self.store(block).await }
-    }
-
-    async fn store(&mut self, block: Bytes) -> Result<()> {
-        let piece = self.backend.store(block, self.copies).await?;
-        self.staged.bytes += u64::from(piece.bytes);
+    /// `piece` is all that its block has so far.
+    fn note(&mut self, piece: Piece) {
+        let before = self.staged.pieces.pop_if(|last| last.block_index == piece.block_index);
+        self.staged.bytes += u64::from(piece.bytes - before.map_or(0, |before| before.bytes));
         self.staged.pieces.push(piece);
-        Ok(())
     }
 }

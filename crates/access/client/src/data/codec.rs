@@ -11,7 +11,7 @@ use futures::{StreamExt, stream};
 use pactfs_compression::StoredChunks;
 use pactfs_host::Host;
 use pactfs_types::BlockId;
-use pactfs_types::checksum::BlockSum;
+use pactfs_types::checksum::{BlockSum, PartSum};
 use pactfs_types::datanode::PART_BYTES;
 use tokio::sync::Semaphore;
 
@@ -42,16 +42,17 @@ impl Codec {
     pub async fn compress(&self, block: BlockId, data: Bytes) -> StoredBlock {
         let bytes = data.len() as u32;
         let compress_part = |offset: u32| {
-            let part = data.slice(offset as usize..bytes.min(offset + PART_BYTES) as usize);
-            async move {
-                let store = if self.compress { StoredChunks::compress } else { StoredChunks::uncompressed };
-                let with_sum = |stored: StoredChunks| (stored.part_sum(), stored);
-                self.run(part.len(), move || with_sum(store(block, offset, part))).await
-            }
+            self.compress_part(block, offset, data.slice(offset as usize..bytes.min(offset + PART_BYTES) as usize))
         };
         let offsets = stream::iter((0..bytes).step_by(PART_BYTES as usize));
         let (sums, parts): (Vec<_>, Vec<_>) = offsets.map(compress_part).buffered(THREADS_PER_CALL_MAX).collect().await;
         StoredBlock { bytes, checksum: BlockSum::of(sums), parts }
+    }
+
+    pub async fn compress_part(&self, block: BlockId, offset: u32, part: Bytes) -> (PartSum, StoredChunks) {
+        let store = if self.compress { StoredChunks::compress } else { StoredChunks::uncompressed };
+        let with_sum = |stored: StoredChunks| (stored.part_sum(), stored);
+        self.run(part.len(), move || with_sum(store(block, offset, part))).await
     }
 
     /// The bytes of each span, unless its writer stored nonsense. Small spans share a thread.

@@ -2,7 +2,8 @@
 //!
 //! | direction | modules, in the order in which they act |
 //! |---|---|
-//! | writing | `pending_step`, `own_blocks`, `codec`, `tickets`, `upload` (paced by `congestion`), `restore` |
+//! | writing | `pending_step`, `own_blocks`, `codec`, `tickets`, `upload` (paced by `congestion`), `sending`, `restore` |
+//! | writing a long stream | `own_blocks`, `gathering`, `streaming`, and then `upload` for each stretch, with `unfinished` |
 //! | reading | `cache`, `locations`, `side_reads`, `read_plan`, `fetch`, `codec` |
 //!
 //! `plane` holds what all of a client's transactions share, `budgets` bounds their memory, and `range` has the types in
@@ -13,6 +14,7 @@ pub mod cache;
 pub mod codec;
 pub mod congestion;
 pub mod fetch;
+pub mod gathering;
 pub mod locations;
 pub mod own_blocks;
 pub mod pending_step;
@@ -20,6 +22,9 @@ pub mod plane;
 pub mod range;
 pub mod read_plan;
 pub mod restore;
+pub mod sending;
 pub mod side_reads;
+pub mod streaming;
 pub mod tickets;
+pub mod unfinished;
 pub mod upload;

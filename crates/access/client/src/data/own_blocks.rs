@@ -6,26 +6,32 @@
 //!
 //! The block is sealed and uploaded when it is full, at a flush or commit, or when the client runs short of memory.
 //! Only writes to the same file share a block, so that removing the file frees the block.
+//!
+//! A long stream is not gathered here. Its blocks go to the datanodes while they fill; see `streaming`.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::{Bytes, BytesMut};
+use futures::channel::oneshot;
 use futures::{StreamExt, TryStreamExt, stream};
 use pactfs_host::Task;
 use pactfs_types::config::{Layout, check_copies};
-use pactfs_types::datanode::ReadPermit;
+use pactfs_types::datanode::{PART_BYTES, ReadPermit};
 use pactfs_types::op::{Op, Piece, Step};
 use pactfs_types::ticket::{Receipt, Signed};
 use pactfs_types::{BlockId, Error, FsPath, Result, TxnId};
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, watch};
 
 use super::budgets::{HoldsOpenBlocks, MemoryPermit};
 use super::fetch::BlockSource;
+use super::gathering::{FillingBlock, GatheredPart, PartRoom, StreamWindow};
 use super::pending_step::PendingStep;
 use super::plane::DataPlane;
 use super::restore::restore_block;
+use super::streaming::BlockStream;
 use super::tickets::Tickets;
 use super::upload::BlockUpload;
 use crate::link::errors::unexpected;
@@ -36,6 +42,8 @@ pub struct OwnBlocks {
     plane: Arc<DataPlane>,
     pub txn: TxnId,
     pub layout: Layout,
+    /// Whether the datanodes take a block before its end is known.
+    pub may_stream: bool,
     session_uploads: watch::Sender<()>,
     tickets: Arc<Tickets>,
     state: Mutex<State>,
@@ -64,6 +72,17 @@ struct OwnBlock {
     has_failed: bool,
     receipts: Vec<Signed<Receipt>>,
     receipts_sent: usize,
+    /// That of the stream which it belongs to, if any.
+    window: Option<StreamWindow>,
+}
+
+/// Since format 3. Where the next part of a stream goes.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct StreamPlace {
+    /// The block that has the stream's last part. If that takes no more, or there is none, a new one is begun.
+    pub after: Option<u32>,
+    pub copies: Option<u8>,
+    pub ends_stream: bool,
 }
 
 /// What it means if a block cannot be stored.
@@ -77,7 +96,15 @@ pub enum BlockNeed {
 
 enum BlockContent {
     Open(BytesMut, MemoryPermit),
-    Uploading { data: Bytes, _upload: Task },
+    Filling {
+        parts: FillingBlock,
+        upload: Task,
+    },
+    /// A streamed block's `data` is never in memory all at once.
+    Uploading {
+        data: Option<Bytes>,
+        _upload: Task,
+    },
     Released,
 }
 
@@ -88,12 +115,19 @@ pub enum OwnBytes {
 }
 
 impl OwnBlocks {
-    pub fn new(plane: Arc<DataPlane>, txn: TxnId, layout: Layout, session_uploads: watch::Sender<()>) -> Arc<Self> {
+    pub fn new(
+        plane: Arc<DataPlane>,
+        txn: TxnId,
+        layout: Layout,
+        may_stream: bool,
+        session_uploads: watch::Sender<()>,
+    ) -> Arc<Self> {
         let tickets = Arc::new(Tickets::new(plane.cluster.clone(), txn));
         Arc::new(Self {
             plane,
             txn,
             layout,
+            may_stream: may_stream && layout.block_bytes > PART_BYTES,
             session_uploads,
             tickets,
             state: Mutex::default(),
@@ -141,6 +175,65 @@ impl OwnBlocks {
         state.blocks[block_index as usize].need = need;
         self.start_upload(&mut state, block_index, data, room);
         Ok(Piece { block_index, offset: 0, bytes })
+    }
+
+    pub async fn room_for_part(&self, place: StreamPlace) -> PartRoom {
+        let window = place.after.and_then(|index| self.state.lock().blocks.get(index as usize)?.window.clone());
+        self.plane.streams.room(&window.unwrap_or_else(|| self.plane.streams.new_window())).await
+    }
+
+    /// Adds a part to a stream, and gives all that its block now has. Only a block's last part may be short.
+    pub fn append(self: &Arc<Self>, place: StreamPlace, data: Bytes, room: PartRoom) -> Result<Piece> {
+        let copies = place.copies.unwrap_or(self.layout.copies);
+        check_copies(copies)?;
+        let mut state = self.state.lock();
+        state.check()?;
+        let is_filling = |block: &&OwnBlock| matches!(block.content, BlockContent::Filling { .. });
+        let filling =
+            place.after.and_then(|index| Some((index, state.blocks.get(index as usize).filter(is_filling)?.bytes)));
+        let offset = filling.map_or(0, |(_, bytes)| bytes);
+        let full = PART_BYTES.min(self.layout.block_bytes - offset) as usize;
+        if !self.may_stream || !(data.len() == full || place.ends_stream && (1..full).contains(&data.len())) {
+            return Err(Error::invalid(format!("{} bytes are no part of a stream", data.len())));
+        }
+        let block_index = filling.map_or_else(|| self.begin_streamed(&mut state, copies), |(index, _)| index);
+        let bytes = offset + data.len() as u32;
+        let ends_block = place.ends_stream || bytes == self.layout.block_bytes;
+
+        self.tickets.count(bytes - offset);
+        let (plane, id, (done, compressed)) = (self.plane.clone(), self.id(block_index), oneshot::channel());
+        self.plane.cluster.host.detach(async move { _ = done.send(plane.codec.compress_part(id, offset, data).await) });
+        let block = &mut state.blocks[block_index as usize];
+        (block.bytes, block.window) = (bytes, Some(room.in_window.semaphore().clone()));
+        let BlockContent::Filling { parts, upload } = std::mem::replace(&mut block.content, BlockContent::Released)
+        else {
+            unreachable!("it was found or made so")
+        };
+        parts.add(GatheredPart { compressed, room }, ends_block);
+        if ends_block {
+            block.content = BlockContent::Uploading { data: None, _upload: upload };
+            state.unsettled.insert(block_index);
+        } else {
+            block.content = BlockContent::Filling { parts, upload };
+        }
+        Ok(Piece { block_index, offset: 0, bytes })
+    }
+
+    fn begin_streamed(self: &Arc<Self>, state: &mut State, copies: u8) -> u32 {
+        let index = state.add(0, copies, BlockContent::Released);
+        let (parts, stretches) = self.plane.streams.begin_block(self.id(index));
+        let (plane, tickets) = (self.plane.clone(), self.tickets.clone());
+        let stream = BlockStream::new(plane, tickets, self.id(index), self.layout.block_bytes, copies);
+        let (blocks, running) = (self.clone(), self.session_uploads.subscribe());
+        let upload = self.plane.cluster.host.spawn(async move {
+            let _held = running;
+            if let Err(error) = stream.run(stretches, |last, room| blocks.conclude(index, last, room)).await {
+                blocks.state.lock().fail(index, error);
+                blocks.record(index, &[], true);
+            }
+        });
+        state.blocks[index as usize].content = BlockContent::Filling { parts, upload };
+        index
     }
 
     /// Lays the small writes of `pending_steps` in blocks, and gives the steps to send. Call it in the order in which
@@ -244,34 +337,35 @@ impl OwnBlocks {
         let task = self.plane.cluster.host.spawn(async move {
             let _held = (room, running);
             let content = blocks.plane.codec.compress(blocks.id(index), sent).await;
-            let mut upload = BlockUpload::new(
-                blocks.plane.clone(),
-                blocks.tickets.clone(),
-                blocks.id(index),
-                content,
-                copies,
-                Vec::new(),
-            );
-            if let Err(error) = upload.until_settled().await {
-                blocks.state.lock().fail(index, error);
-            } else if !upload.is_finished() {
-                blocks.record(index, &upload, false);
-                upload.finish().await;
-            }
-            blocks.record(index, &upload, true);
+            let (plane, tickets) = (blocks.plane.clone(), blocks.tickets.clone());
+            let upload = BlockUpload::new(plane, tickets, blocks.id(index), content.into(), copies, Vec::new());
+            blocks.conclude(index, upload, Vec::new()).await;
         });
-        block.content = BlockContent::Uploading { data, _upload: task };
+        block.content = BlockContent::Uploading { data: Some(data), _upload: task };
         state.unsettled.insert(index);
     }
 
-    fn record(&self, index: u32, upload: &BlockUpload, finished: bool) {
+    /// Runs the upload that earns a block its receipts.
+    async fn conclude(&self, index: u32, mut upload: BlockUpload, held_until_safe: Vec<MemoryPermit>) {
+        let settled = upload.until_settled().await;
+        drop(held_until_safe);
+        if let Err(error) = settled {
+            self.state.lock().fail(index, error);
+        } else if !upload.is_finished() {
+            self.record(index, upload.receipts(), false);
+            upload.finish().await;
+        }
+        self.record(index, upload.receipts(), true);
+    }
+
+    fn record(&self, index: u32, receipts: &[Signed<Receipt>], finished: bool) {
         let mut state = self.state.lock();
         state.unsettled.remove(&index);
         // Otherwise it was discarded or restored meanwhile.
         if let Some(block @ OwnBlock { content: BlockContent::Uploading { .. }, .. }) =
             state.blocks.get_mut(index as usize)
         {
-            block.receipts = upload.receipts().to_vec();
+            block.receipts = receipts.to_vec();
             if finished {
                 block.content = BlockContent::Released;
             }
@@ -287,28 +381,21 @@ impl OwnBlocks {
             self.seal_all(&mut state);
             state.blocks.len() as u32
         };
-        loop {
-            let progress = self.progress.notified();
-            {
-                let state = self.state.lock();
-                state.check()?;
-                if state.unsettled.range(..begun).next().is_none() {
-                    return Ok(());
-                }
-            }
-            progress.await;
-        }
+        self.wait_until(|state| state.failure.is_some() || state.unsettled.range(..begun).next().is_none()).await;
+        self.state.lock().check()
     }
 
     /// Waits until a block's upload has succeeded or failed, and says which.
     pub async fn is_stored(&self, index: u32) -> bool {
+        self.wait_until(|state| !state.unsettled.contains(&index)).await;
+        self.state.lock().blocks.get(index as usize).is_some_and(|block| !block.has_failed)
+    }
+
+    async fn wait_until(&self, is_done: impl Fn(&State) -> bool) {
         loop {
             let progress = self.progress.notified();
-            {
-                let state = self.state.lock();
-                if !state.unsettled.contains(&index) {
-                    return state.blocks.get(index as usize).is_some_and(|block| !block.has_failed);
-                }
+            if is_done(&self.state.lock()) {
+                return;
             }
             progress.await;
         }
@@ -337,11 +424,14 @@ impl OwnBlocks {
     /// Gets new receipts for blocks whose old ones the coordinator no longer counts.
     pub async fn restore(&self, indexes: Vec<u32>) -> Result<()> {
         let restoring = stream::iter(indexes).map(|index| async move {
+            // Its last copy, which is still on its way, may be the only one left.
+            let is_streaming = |block: &OwnBlock| matches!(block.content, BlockContent::Uploading { data: None, .. });
+            self.wait_until(|state| !state.blocks.get(index as usize).is_some_and(is_streaming)).await;
             let (copies, old, data) = {
                 let mut state = self.state.lock();
                 let block = state.blocks.get_mut(index as usize).ok_or_else(unexpected)?;
                 let data = match std::mem::replace(&mut block.content, BlockContent::Released) {
-                    BlockContent::Uploading { data, .. } => Some(data),
+                    BlockContent::Uploading { data, .. } => data,
                     _ => None,
                 };
                 (block.copies, block.receipts.clone(), data)
@@ -370,13 +460,14 @@ impl OwnBlocks {
         let range = piece.offset as usize..piece.offset as usize + piece.bytes as usize;
         Ok(match &state.holder_of(piece)?.content {
             BlockContent::Open(buffer, _) => OwnBytes::InMemory(Bytes::copy_from_slice(&buffer[range])),
-            BlockContent::Uploading { data, .. } => OwnBytes::InMemory(data.slice(range)),
-            BlockContent::Released => OwnBytes::Stored,
+            BlockContent::Uploading { data: Some(data), .. } => OwnBytes::InMemory(data.slice(range)),
+            _ => OwnBytes::Stored,
         })
     }
 
     /// How to read back a block that `find` says is stored. Only after a miss do we ask whether it has been moved.
     pub async fn source(&self, index: u32, has_missed: bool) -> Result<BlockSource> {
+        self.wait_until(|state| !state.unsettled.contains(&index)).await;
         let (bytes, copies, mut datanodes) = {
             let state = self.state.lock();
             state.check()?;
@@ -431,6 +522,7 @@ impl State {
             has_failed: false,
             receipts: Vec::new(),
             receipts_sent: 0,
+            window: None,
         });
         u32::try_from(self.blocks.len() - 1).expect("memory runs out long before block indexes do")
     }
@@ -438,6 +530,7 @@ impl State {
     fn holder_of(&self, piece: Piece) -> Result<&OwnBlock> {
         let end = u64::from(piece.offset) + u64::from(piece.bytes);
         let block = self.blocks.get(piece.block_index as usize).filter(|block| end <= block.bytes.into());
+        let block = block.filter(|block| !matches!(block.content, BlockContent::Filling { .. }));
         block.ok_or_else(|| Error::invalid("a write names bytes that this transaction has not staged"))
     }
 

@@ -6,6 +6,7 @@ use super::budgets::MemoryBudgets;
 use super::cache::Cache;
 use super::codec::Codec;
 use super::congestion::CongestionWindow;
+use super::gathering::StreamBudget;
 use super::side_reads::SideReader;
 use crate::link::cluster::ClusterLink;
 
@@ -13,6 +14,7 @@ use crate::link::cluster::ClusterLink;
 pub struct DataPlane {
     pub cluster: Arc<ClusterLink>,
     pub budgets: MemoryBudgets,
+    pub streams: Arc<StreamBudget>,
     pub large_uploads: CongestionWindow,
     /// Small blocks have a lane of their own at the datanodes, and should not wait behind large ones here either.
     pub small_uploads: CongestionWindow,
@@ -26,6 +28,7 @@ impl DataPlane {
         let ClusterLink { host, options, coordinator, .. } = &*cluster;
         Arc::new(Self {
             budgets: MemoryBudgets::new(options),
+            streams: StreamBudget::new(options),
             large_uploads: CongestionWindow::new(),
             small_uploads: CongestionWindow::new(),
             codec: Codec::new(host.clone(), options.compress),

@@ -72,7 +72,7 @@ pub async fn restore_block(
                 }
                 // If the datanodes stand by receipts that the coordinator will not count, only another copy helps.
                 let copies = copies.max(signed.len() as u8 + 1).min(COPIES_MAX);
-                let mut upload = BlockUpload::new(plane.clone(), tickets.clone(), id, content, copies, signed);
+                let mut upload = BlockUpload::new(plane.clone(), tickets.clone(), id, content.into(), copies, signed);
                 upload.until_settled().await?;
                 upload.finish().await;
                 return Ok(upload.receipts().to_vec());

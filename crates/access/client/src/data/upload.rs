@@ -6,31 +6,29 @@
 //!
 //! For example, a ticket for three copies names A, B and C, and the spare D. A answers, B stalls, and C answers. When B
 //! is found to have stalled we send a copy to D too, and leave the call to B running in case it was only slow.
+//!
+//! Each stretch of a streamed block is uploaded in the same way. It goes first to the datanodes that have those before it.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use futures::StreamExt;
-use futures::stream::FuturesUnordered;
 use pactfs_host::Instant;
 use pactfs_net::{CallError, backoff};
 use pactfs_types::config::{COPIES_MAX, COPIES_MIN};
-use pactfs_types::datanode::{Put, Refusal, Request, Response, SMALL_BLOCK_BYTES_MAX};
+use pactfs_types::datanode::{PART_BYTES, Refusal, SMALL_BLOCK_BYTES_MAX};
 use pactfs_types::ticket::{Receipt, Signed, WriteTicket};
 use pactfs_types::{BlockId, Error, NodeName, Result};
 
-use super::codec::StoredBlock;
 use super::plane::DataPlane;
-use super::tickets::{RENEWAL_GAP, TICKET_AGE_MAX, TICKET_LIFE, Tickets};
+use super::sending::{PARTS_AT_ONCE, PutResult, Sending, Stretch};
+use super::tickets::{TICKET_LIFE, Tickets};
 use crate::link::hedging::{CallProgress, HedgedCalls};
 use crate::link::peer::{CallFailure, DataLane, DatanodePeer};
 use crate::link::retry::Retries;
 
-const PARTS_AT_ONCE: usize = 4;
 /// After this many tickets that led to full datanodes we take it that there is no room for now.
 const FULL_TICKETS_MAX: u32 = 6;
 /// After this many tickets any two receipts will do, even from one rack, and the coordinator, which knows more, judges
@@ -43,14 +41,14 @@ const SLOW_WAIT_MAX: Duration = Duration::from_secs(60);
 /// The timeout begins anew for this many puts that break off after they have long been crossing.
 const BREAKS_MAX: usize = 3;
 
-type PutResult = Result<Signed<Receipt>, CallFailure>;
-
 pub struct BlockUpload {
     plane: Arc<DataPlane>,
     tickets: Arc<Tickets>,
     id: BlockId,
-    content: Arc<StoredBlock>,
+    content: Arc<Stretch>,
     copies: u8,
+    /// The datanodes that have synced it, with their receipts if it ends its block.
+    holders: Vec<NodeName>,
     receipts: Vec<Signed<Receipt>>,
     ticket: Option<Signed<WriteTicket>>,
     tickets_used: u32,
@@ -75,103 +73,13 @@ pub struct BlockUpload {
     furthest: Arc<AtomicUsize>,
 }
 
-/// One copy on its way.
-struct Sending {
-    plane: Arc<DataPlane>,
-    peer: Arc<DatanodePeer>,
-    ticket: Signed<WriteTicket>,
-    tickets: Arc<Tickets>,
-    copies: u8,
-    content: Arc<StoredBlock>,
-    parts_taken: Arc<AtomicUsize>,
-    furthest: Arc<AtomicUsize>,
-}
-
-impl Sending {
-    async fn put(self) -> PutResult {
-        tokio::select! {
-            biased;
-            stored = self.put_parts() => stored,
-            never = self.keep_renewing() => match never {},
-        }
-    }
-
-    /// On a slow link a part may take any time. Its ticket would expire, and the parts before it be thrown away.
-    async fn keep_renewing(&self) -> Infallible {
-        let host = &self.plane.cluster.host;
-        host.sleep(TICKET_AGE_MAX).await;
-        loop {
-            let next = host.now() + RENEWAL_GAP;
-            if (self.content.parts.len() > 1 || self.tickets.take_turn_to_renew(self.peer.name))
-                && let Some(ticket) = self.renewed_ticket().await
-            {
-                self.peer.renew(ticket, RENEWAL_GAP).await;
-            }
-            host.sleep_until(next).await;
-        }
-    }
-
-    async fn put_parts(&self) -> PutResult {
-        let (host, content) = (&self.plane.cluster.host, &self.content);
-        let began = host.now();
-        let put_part = async |number| {
-            let sent = host.now();
-            // Only a datanode that has begun the copy takes a ticket that does not name it.
-            (self.put_part(number, number > 0 && sent - began >= TICKET_AGE_MAX).await, host.now() - sent)
-        };
-        let (mut unsent, mut answers, mut at_once) = (0..content.parts.len(), FuturesUnordered::new(), 1_usize);
-        for taken in 1.. {
-            answers.extend(unsent.by_ref().take(at_once.saturating_sub(answers.len())).map(&put_part));
-            let Some((answer, delay)) = answers.next().await else { break };
-            // No more go at once than can cross while their tickets are young.
-            at_once = ((at_once as f64 * TICKET_AGE_MAX.div_duration_f64(delay)) as usize).clamp(1, PARTS_AT_ONCE);
-            if let Response::Stored(receipt) = answer? {
-                let expected = (self.ticket.claim.block, self.peer.name, content.bytes, content.checksum);
-                let Receipt { copy, datanode, bytes, checksum, .. } = receipt.claim;
-                let fits = (copy.block, datanode, bytes, checksum) == expected;
-                return if fits { Ok(receipt) } else { Err(CallFailure::Lost(CallError::Malformed)) };
-            }
-            // Other blocks wait on for this one only while it nears safety: not for a lone copy, nor one begun over and
-            // over.
-            let is_new = self.parts_taken.fetch_add(1, Relaxed) < content.parts.len() * usize::from(COPIES_MAX);
-            if self.furthest.fetch_max(taken, Relaxed) >= taken && is_new {
-                self.plane.large_uploads.note_part_taken();
-            }
-        }
-        // It took every part and yet lacks some: it restarted in between.
-        Err(CallFailure::Lost(CallError::Closed))
-    }
-
-    /// A block may take longer than a ticket lives, so its later parts go with renewed ones.
-    async fn put_part(&self, number: usize, renew: bool) -> Result<Response, CallFailure> {
-        let StoredBlock { ref parts, bytes: block_bytes, checksum: block_sum } = *self.content;
-        let send = async |renew: bool| {
-            let renewed = if renew { self.renewed_ticket().await } else { None };
-            let ticket = renewed.unwrap_or_else(|| self.ticket.clone());
-            let (offset, chunks) = (parts[number].range().start, parts[number].table().to_vec());
-            let request = Request::Put(Put { ticket, block_bytes, block_sum, offset, chunks });
-            self.peer.call(DataLane::Write, &request, parts[number].body().clone()).await.map(|(response, _)| response)
-        };
-        match send(renew).await {
-            // It grew old behind the parts before it, which need not be sent again for that.
-            Err(CallFailure::Refused(Refusal::OldTicket)) if number > 0 => send(true).await,
-            answer => answer,
-        }
-    }
-
-    async fn renewed_ticket(&self) -> Option<Signed<WriteTicket>> {
-        let deadline = self.plane.cluster.host.now() + TICKET_AGE_MAX;
-        self.tickets.get(self.ticket.claim.block.index, self.copies, deadline).await.ok()
-    }
-}
-
 impl BlockUpload {
     /// `receipts` are for copies that exist already.
     pub fn new(
         plane: Arc<DataPlane>,
         tickets: Arc<Tickets>,
         id: BlockId,
-        content: StoredBlock,
+        content: Stretch,
         copies: u8,
         receipts: Vec<Signed<Receipt>>,
     ) -> Self {
@@ -182,6 +90,7 @@ impl BlockUpload {
             id,
             content: Arc::new(content),
             copies,
+            holders: receipts.iter().map(|receipt| receipt.claim.datanode).collect(),
             receipts,
             ticket: None,
             tickets_used: 0,
@@ -203,14 +112,19 @@ impl BlockUpload {
         &self.receipts
     }
 
+    pub fn copies_made(&self) -> usize {
+        self.holders.len()
+    }
+
     /// Returns when the block is safe and its other copies have had a short while to follow.
     pub async fn until_settled(&mut self) -> Result<()> {
         let plane = self.plane.clone();
         let (cluster, host) = (&*plane.cluster, &plane.cluster.host);
         // The first part goes alone.
-        let rounds = 1 + (self.content.parts.len() - 1).div_ceil(PARTS_AT_ONCE) as u32;
-        let bytes = self.content.bytes;
-        let window = if bytes <= SMALL_BLOCK_BYTES_MAX { &plane.small_uploads } else { &plane.large_uploads };
+        let rounds = 1 + self.content.parts.len().saturating_sub(1).div_ceil(PARTS_AT_ONCE) as u32;
+        let bytes = self.content.end - self.content.parts_before() * PART_BYTES;
+        let window =
+            if self.content.end <= SMALL_BLOCK_BYTES_MAX { &plane.small_uploads } else { &plane.large_uploads };
         // If nothing moves for half its time it goes anyway, and so finds out for itself what is wrong.
         let enter = async || {
             tokio::select! {
@@ -255,8 +169,9 @@ impl BlockUpload {
                     (started, retries) = (host.now(), Retries::new(cluster));
                 }
                 // Time in which parts were taken does not count, unless they keep being thrown away.
-                let taken = self.parts_taken.load(Relaxed).min(self.content.parts.len() * usize::from(COPIES_MAX));
-                let taken = taken + self.receipts.len() + self.breaks.min(BREAKS_MAX);
+                let taken =
+                    self.parts_taken.load(Relaxed).min(self.content.parts_so_far() as usize * usize::from(COPIES_MAX));
+                let taken = taken + self.holders.len() + self.breaks.min(BREAKS_MAX);
                 // Nor does time in which a put waits behind others that move.
                 let is_queued = std::mem::replace(&mut moves, window.moves()) < moves && !self.running.is_empty();
                 if std::mem::replace(&mut parts_taken, taken) < taken || is_queued {
@@ -283,7 +198,7 @@ impl BlockUpload {
     }
 
     pub fn is_finished(&self) -> bool {
-        self.receipts.len() >= self.copies.into() || self.counted_on() == 0
+        self.holders.len() >= self.copies.into() || self.counted_on() == 0
     }
 
     /// Waits for the last copies. A datanode that lags far behind the others is avoided for a while, or blocks
@@ -308,12 +223,12 @@ impl BlockUpload {
     }
 
     fn is_safe(&self) -> bool {
-        let enough = self.receipts.len() >= COPIES_MIN.into();
+        let enough = self.holders.len() >= COPIES_MIN.into();
         enough && (self.tickets_used > APART_TICKETS_MAX || self.holders().any(|name| self.is_apart(name)))
     }
 
     fn holders(&self) -> impl Iterator<Item = NodeName> {
-        self.receipts.iter().map(|receipt| receipt.claim.datanode)
+        self.holders.iter().copied()
     }
 
     /// Whether a copy on `name` and one that we have would make the block safe.
@@ -392,26 +307,50 @@ impl BlockUpload {
         let datanodes = &self.plane.cluster.datanodes;
         let untried =
             |name: &&NodeName| !self.running.contains_key(name) && self.holders().all(|holder| holder != **name);
-        self.candidates =
-            ticket.claim.datanodes.iter().filter(untried).filter_map(|&name| datanodes.peer(name)).collect();
+        let names = self.in_order_of_preference(&ticket.claim.datanodes);
+        self.candidates = names.iter().filter(untried).filter_map(|&name| datanodes.peer(name)).collect();
         self.ticket = Some(ticket);
+    }
+
+    /// A ticket for a later stretch was placed without regard to the datanodes that have the block's beginning.
+    fn in_order_of_preference(&self, named: &[NodeName]) -> Vec<NodeName> {
+        let mut others = named.to_vec();
+        let Some(block) = &self.content.block else { return others };
+        let (holders, datanodes) = (block.holders(), &self.plane.cluster.datanodes);
+        others.sort_by_key(|&other| holders.iter().filter(|&&holder| !datanodes.are_apart(holder, other)).count());
+        others.extend(block.past_holders().into_iter().filter(|name| !named.contains(name)));
+        others.retain(|other| !holders.contains(other));
+        [holders, others].concat()
+    }
+
+    /// A newcomer must first be sent all that came before. Under load it would then lag, and be replaced in turn. So a
+    /// third copy is begun anew only at the block's end, or when the writer rests.
+    fn is_worth_a_spare_copy(&self, name: NodeName) -> bool {
+        let Stretch { parts, checksum, block, .. } = &*self.content;
+        let is_midway = checksum.is_none() && !parts.is_empty() && self.content.parts_before() > 0;
+        block.as_ref().is_none_or(|block| !is_midway || block.holders().contains(&name))
     }
 
     fn start_puts(&mut self) {
         let Some(ticket) = &self.ticket else { return };
         loop {
-            let expected = self.receipts.len() + self.counted_on();
+            let expected = self.holders.len() + self.counted_on();
             let needed = expected < COPIES_MIN.into() || (self.counted_on() == 0 && !self.is_safe());
             if !needed && expected >= self.copies.into() {
                 return;
             }
-            let crowds = |peer: &DatanodePeer| needed && !self.receipts.is_empty() && !self.is_apart(peer.name);
-            let ranked =
-                self.candidates.iter().enumerate().map(|(place, peer)| (peer.is_suspect(), crowds(peer), place));
+            let crowds = |peer: &DatanodePeer| needed && !self.holders.is_empty() && !self.is_apart(peer.name);
+            let worthy =
+                self.candidates.iter().enumerate().filter(|(_, peer)| needed || self.is_worth_a_spare_copy(peer.name));
+            let ranked = worthy.map(|(place, peer)| (peer.is_suspect(), crowds(peer), place));
             let Some((_, _, place)) = ranked.min().filter(|&(suspect, ..)| needed || !suspect) else { return };
             let peer = self.candidates.remove(place);
             self.running.insert(peer.name, true);
-            self.began.insert(peer.name, self.plane.cluster.host.now());
+            let began = self.plane.cluster.host.now();
+            self.began.insert(peer.name, began);
+            if let Some(block) = &self.content.block {
+                block.enlist(peer.name, ticket, self.content.parts_so_far());
+            }
             let sending = Sending {
                 plane: self.plane.clone(),
                 peer: peer.clone(),
@@ -419,6 +358,7 @@ impl BlockUpload {
                 tickets: self.tickets.clone(),
                 copies: self.copies,
                 content: self.content.clone(),
+                began,
                 parts_taken: self.parts_taken.clone(),
                 furthest: self.furthest.clone(),
             };
@@ -440,7 +380,10 @@ impl BlockUpload {
         let was_slow = self.slow.remove(&name);
         let was_long = self.began.remove(&name).is_some_and(|at| self.plane.cluster.host.now() - at > TICKET_LIFE);
         match stored {
-            Ok(receipt) => self.receipts.push(receipt),
+            Ok(receipt) => {
+                self.holders.push(name);
+                self.receipts.extend(receipt);
+            }
             Err(CallFailure::Refused(Refusal::Revoked)) => {
                 return Err(Error::expired(format!("transaction {} has ended, and can store no more", self.id.txn)));
             }
@@ -448,6 +391,7 @@ impl BlockUpload {
                 if let CallFailure::Refused(Refusal::OldTicket) = failure {
                     self.tickets.forget();
                 }
+                self.content.block.iter().for_each(|block| block.note_failure(name));
                 let was_silent = !was_slow && matches!(failure, CallFailure::Lost(CallError::TimedOut));
                 self.breaks += usize::from(was_long && !was_silent);
                 self.has_lost_a_put |= matches!(failure, CallFailure::Lost(_));

@@ -13,8 +13,11 @@ use parking_lot::Mutex;
 use tokio::net::UnixStream;
 use tokio::sync::{OnceCell, Semaphore};
 
-use super::protocol::{JoinAction, JoinConnection, Reply, Request, Response, ShortPath, TxnDescription, take};
+use super::protocol::{
+    BlockRules, JoinAction, JoinConnection, Reply, Request, Response, ShortPath, TxnDescription, take,
+};
 use super::service::JoinService;
+use crate::data::own_blocks::StreamPlace;
 use crate::data::pending_step::PendingStep;
 use crate::data::range::{FileRange, Portion, ROUND_BYTES_MAX, concatenate};
 use crate::link::errors::unexpected;
@@ -40,7 +43,7 @@ struct SocketPool {
     /// A call takes a connection out, so one that is dropped halfway closes its connection and confuses no other.
     idle: Mutex<Vec<JoinConnection>>,
     turns: Semaphore,
-    description: OnceCell<TxnDescription>,
+    description: OnceCell<(TxnDescription, bool)>,
 }
 
 impl Participant {
@@ -60,15 +63,25 @@ impl Participant {
     }
 
     pub async fn describe(&self) -> Result<TxnDescription> {
+        Ok(self.ask_about_owner().await?.0)
+    }
+
+    pub async fn block_rules(&self) -> Result<BlockRules> {
+        let (TxnDescription { block_bytes, .. }, may_stream) = self.ask_about_owner().await?;
+        Ok(BlockRules { block_bytes, may_stream })
+    }
+
+    /// Also says whether it takes streams.
+    async fn ask_about_owner(&self) -> Result<(TxnDescription, bool)> {
         let asking = || async {
             match self.call(JoinAction::Describe, &[]).await? {
-                (Response::Description(description), _) => Ok(description),
+                (Response::Description(description), body) => Ok((description, !body.is_empty())),
                 _ => Err(unexpected()),
             }
         };
         match &self.owner {
             OwnerLocation::Elsewhere(pool) => pool.description.get_or_try_init(asking).await.copied(),
-            OwnerLocation::Here(service) => Ok(service.describe()),
+            OwnerLocation::Here(service) => Ok((service.describe(), service.may_stream())),
         }
     }
 
@@ -87,6 +100,13 @@ impl Participant {
 
     pub async fn store(&self, block: Bytes, copies: Option<u8>) -> Result<Piece> {
         match self.call(JoinAction::Store { copies }, &[block]).await? {
+            (Response::Piece(piece), _) => Ok(piece),
+            _ => Err(unexpected()),
+        }
+    }
+
+    pub async fn append(&self, place: StreamPlace, part: Bytes) -> Result<Piece> {
+        match self.call(JoinAction::Append(place), &[part]).await? {
             (Response::Piece(piece), _) => Ok(piece),
             _ => Err(unexpected()),
         }

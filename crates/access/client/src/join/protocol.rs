@@ -21,6 +21,7 @@ use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 
 use super::descriptors;
+use crate::data::own_blocks::StreamPlace;
 use crate::data::range::FileRange;
 
 /// It changes with the encoding of any message, operations and their answers included: a library that was installed
@@ -47,6 +48,7 @@ pub struct Request {
 
 #[derive(Serialize, Deserialize)]
 pub enum JoinAction {
+    /// Its answer has a body if the owner takes `Append`. So participants and owners of format 2 still work with ours.
     Describe,
     Run(Vec<Step>),
     /// For each small write, its index in `ops` and how much of the body is its own.
@@ -65,6 +67,8 @@ pub enum JoinAction {
     /// The transaction must not commit until `Settle` has named this file too.
     Owe(String),
     Settle(String),
+    /// Since format 3. The body is one part of a stream.
+    Append(StreamPlace),
 }
 
 impl JoinAction {
@@ -98,6 +102,14 @@ pub enum Response {
 pub struct TxnDescription {
     pub txn: TxnId,
     pub block_bytes: u32,
+}
+
+/// How a transaction takes the bytes of files.
+#[derive(Clone, Copy)]
+pub struct BlockRules {
+    pub block_bytes: u32,
+    /// Whether it takes them part by part, and not only in whole blocks.
+    pub may_stream: bool,
 }
 
 /// What a frame's prefix announces.

@@ -122,6 +122,10 @@ impl JoinService {
         TxnDescription { txn: self.txn.driver.id, block_bytes: self.txn.session.layout.block_bytes }
     }
 
+    pub fn may_stream(&self) -> bool {
+        self.txn.driver.blocks.may_stream
+    }
+
     async fn answer(&self, Request { at, action }: Request, mut body: Bytes) -> Result<(Response, Vec<Bytes>)> {
         match &action {
             JoinAction::Run(steps) => steps.iter().flatten().try_for_each(check_allowed)?,
@@ -138,7 +142,10 @@ impl JoinService {
         let submit = async |pending_steps: Vec<PendingStep>| driver.results(driver.queue(pending_steps).await?).await;
         let mut parts = Vec::new();
         let response = match action {
-            JoinAction::Describe => Response::Description(self.describe()),
+            JoinAction::Describe => {
+                parts.extend(self.may_stream().then(|| Bytes::from_static(&[1])));
+                Response::Description(self.describe())
+            }
             JoinAction::Enlist => return Err(Error::invalid("only a process with a connection of its own can enlist")),
             JoinAction::Owe(name) => {
                 self.unfinished.add(&name);
@@ -162,6 +169,7 @@ impl JoinService {
                 applied.ok_or_else(|| Error::unavailable("an answer is missing"))?.map(|_| Response::Done)?
             }
             JoinAction::Store { copies } => Response::Piece(driver.store(body, copies, BlockNeed::Required).await?),
+            JoinAction::Append(place) => Response::Piece(driver.append(place, body).await?),
             JoinAction::Flush => driver.flush().await.map(|()| Response::Done)?,
             JoinAction::Read(ranges) if ranges.len() > ROUND_RANGES_MAX => {
                 return Err(Error::invalid("too many ranges"));

@@ -27,7 +27,7 @@ use futures::channel::oneshot;
 use futures::future::join;
 use pactfs_host::{Host, Instant, Network};
 use pactfs_net::{CallError, Channel, RetryBudget, backoff};
-use pactfs_types::datanode::{DatanodeInfo, DatanodeProtocol, Refusal, Request, Response};
+use pactfs_types::datanode::{DatanodeInfo, DatanodeProtocol, Put, PutPart, Refusal, Request, Response};
 use pactfs_types::ticket::{Signed, WriteTicket};
 use pactfs_types::{NodeName, Result, Role};
 use parking_lot::Mutex;
@@ -152,7 +152,9 @@ impl DatanodePeer {
         let give_up = async {
             let stands_still = self.channels[lane as usize].stands_still(self.options.datanode_timeout);
             match request {
-                Request::Put(put) => _ = join(self.put_times_out(&put.ticket), stands_still).await,
+                Request::Put(Put { ticket, .. })
+                | Request::PutPart(PutPart { ticket, .. })
+                | Request::Keep { ticket, .. } => _ = join(self.put_times_out(ticket), stands_still).await,
                 _ => stands_still.await,
             }
         };

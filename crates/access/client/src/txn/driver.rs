@@ -25,7 +25,7 @@ use super::footprint::WriteFootprint;
 use super::request_log::RequestLog;
 use crate::data::cache::CachedVersion;
 use crate::data::locations::Locations;
-use crate::data::own_blocks::{BlockNeed, OwnBlocks};
+use crate::data::own_blocks::{BlockNeed, OwnBlocks, StreamPlace};
 use crate::data::pending_step::PendingStep;
 use crate::data::plane::DataPlane;
 use crate::data::range::{FileRange, locate_step};
@@ -289,6 +289,16 @@ impl Driver {
             self.blocks.store(block, copies, need, room)
         };
         stored.map_err(|error| self.note_error(error))
+    }
+
+    pub async fn append(&self, place: StreamPlace, part: Bytes) -> Result<Piece> {
+        let room = self.blocks.room_for_part(place).await;
+        let appended = {
+            let state = self.state.lock();
+            self.check_open(&state)?;
+            self.blocks.append(place, part, room)
+        };
+        appended.map_err(|error| self.note_error(error))
     }
 
     pub async fn flush(&self) -> Result<()> {

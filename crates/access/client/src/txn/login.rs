@@ -90,13 +90,14 @@ impl Login {
             host: self.cluster.options.near.clone(),
             first: self.first(),
         };
-        let Response::Session { id, layout, lease_ms } = self.cluster.ask_until(&request, deadline).await? else {
+        let Response::Session { id, layout, lease_ms, may_stream } = self.cluster.ask_until(&request, deadline).await?
+        else {
             return Err(unexpected());
         };
         self.set_first(id);
         let renew_every =
             self.cluster.options.renew_every.min(Duration::from_millis(lease_ms) / RENEWALS_PER_LEASE_MIN);
-        let session = ClientSession::start(self.cluster.clone(), id, layout.check()?, renew_every);
+        let session = ClientSession::start(self.cluster.clone(), id, layout.check()?, may_stream, renew_every);
         *self.slot.current.lock() = Some(session.clone());
         Ok(session)
     }

@@ -35,6 +35,7 @@ const READERS_PER_RENEWAL_MAX: u32 = 256;
 pub struct ClientSession {
     pub id: SessionId,
     pub layout: Layout,
+    may_stream: bool,
     /// Each running upload holds a receiver.
     uploads: watch::Sender<()>,
     pub watcher: ConflictWatcher,
@@ -55,7 +56,13 @@ struct State {
 }
 
 impl ClientSession {
-    pub fn start(cluster: Arc<ClusterLink>, id: SessionId, layout: Layout, renew_every: Duration) -> Arc<Self> {
+    pub fn start(
+        cluster: Arc<ClusterLink>,
+        id: SessionId,
+        layout: Layout,
+        may_stream: bool,
+        renew_every: Duration,
+    ) -> Arc<Self> {
         let state = State {
             next_seq: 0,
             readers_begun: 0,
@@ -72,6 +79,7 @@ impl ClientSession {
         let session = Arc::new(Self {
             id,
             layout,
+            may_stream,
             uploads,
             watcher: ConflictWatcher::default(),
             cluster,
@@ -94,7 +102,7 @@ impl ClientSession {
     pub fn begin(self: &Arc<Self>, plane: &Arc<DataPlane>, start: Start, warrant: Option<Warrant>) -> Arc<Driver> {
         let mut state = self.state.lock();
         let (id, session) = (TxnId { session: self.id, seq: state.next_seq }, self.clone());
-        let blocks = OwnBlocks::new(plane.clone(), id, self.layout, self.uploads.clone());
+        let blocks = OwnBlocks::new(plane.clone(), id, self.layout, self.may_stream, self.uploads.clone());
         let driver = Driver::new(plane.clone(), blocks, start, warrant, move || session.forget(id));
         state.next_seq += 1;
         state.open.insert(id.seq, Arc::downgrade(&driver));

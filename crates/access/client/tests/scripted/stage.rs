@@ -232,6 +232,9 @@ async fn act_datanode(world: Arc<Mutex<World>>, place: usize, call: Call<Datanod
         datanode::Request::Get(ranges) => disk.get(&ranges),
         datanode::Request::AskAfter(_) => Reply::new(Err(datanode::Refusal::NoCopy)),
         datanode::Request::Renew(_) => Reply::new(Ok(datanode::Response::Renewed)),
+        datanode::Request::PutPart(_) | datanode::Request::Keep { .. } | datanode::Request::GetPart { .. } => {
+            unreachable!("no session is told that it may stream")
+        }
     }
 }
 
@@ -287,6 +290,7 @@ impl World {
                 id: SessionId(1),
                 layout: Layout { block_bytes: BLOCK_BYTES_MIN, copies: 3 },
                 lease_ms: LEASE_MS,
+                may_stream: false,
             },
             Request::Renew(_) => Response::Renewed { aborted: Vec::new(), is_outdated: false },
             Request::Datanodes => Response::Datanodes(self.datanodes.clone()),

@@ -38,6 +38,7 @@ mod run;
 mod slow_links;
 mod snapshots;
 mod strangers;
+mod streams;
 mod support;
 mod transfer;
 mod upgrades;

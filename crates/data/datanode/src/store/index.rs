@@ -8,7 +8,7 @@ use pactfs_types::block_manager::StoredCopy;
 use pactfs_types::checksum::BlockSum;
 use pactfs_types::datanode::Refusal;
 use pactfs_types::ticket::Bearer;
-use pactfs_types::{BlockId, CopyId};
+use pactfs_types::{BlockId, CopyId, TxnId};
 
 use super::record::{Allocation, CopyRecord, CopySize};
 
@@ -56,13 +56,23 @@ impl IndexEntry {
     }
 }
 
+#[derive(Clone, Copy, Default)]
+pub struct UploadEntry {
+    writer: Option<Bearer>,
+    /// When it was last heard of.
+    pub touched_at: Instant,
+    /// Its transaction was aborted.
+    pub is_revoked: bool,
+    /// Set once its writer may count on reading it back.
+    pub kept_in: Option<Allocation>,
+}
+
 /// A block has one copy or one upload at most, but for an upload that is to replace a corrupt copy. Any other copy leaves
 /// only when it is durably forgotten, so the disk has no second slot for its block either.
 #[derive(Default)]
 pub struct CopyIndex {
     copies: BTreeMap<BlockId, IndexEntry>,
-    /// Each with its writer, and when it was last heard of.
-    uploads: BTreeMap<BlockId, (Option<Bearer>, Instant)>,
+    uploads: BTreeMap<BlockId, UploadEntry>,
     /// Doomed copies that no deletion has taken up yet.
     pub doomed: Vec<CopyRecord>,
     pub events: StoreEvents,
@@ -103,7 +113,7 @@ impl CopyIndex {
     }
 
     pub fn uploads_of(&self, writer: Option<Bearer>) -> usize {
-        self.uploads.values().filter(|(other, _)| *other == writer).count()
+        self.uploads.values().filter(|upload| upload.writer == writer).count()
     }
 
     pub fn is_uploading(&self, block: BlockId) -> bool {
@@ -111,11 +121,20 @@ impl CopyIndex {
     }
 
     pub fn touch_upload(&mut self, block: BlockId, now: Instant) {
-        self.uploads.entry(block).and_modify(|(_, touched)| *touched = now);
+        self.uploads.entry(block).and_modify(|upload| upload.touched_at = now);
     }
 
-    pub fn upload_touched_at(&self, block: BlockId) -> Instant {
-        self.uploads[&block].1
+    pub fn upload(&self, block: BlockId) -> Option<UploadEntry> {
+        self.uploads.get(&block).copied()
+    }
+
+    pub fn note_kept(&mut self, record: &CopyRecord) {
+        self.uploads.entry(record.copy.block).and_modify(|upload| upload.kept_in = Some(record.place));
+    }
+
+    pub fn revoke_uploads(&mut self, txn: TxnId) {
+        let of_txn = BlockId { txn, index: 0 }..=BlockId { txn, index: u32::MAX };
+        self.uploads.range_mut(of_txn).for_each(|(_, upload)| upload.is_revoked = true);
     }
 
     pub fn insert(&mut self, CopyRecord { copy, checksum, place }: CopyRecord) {
@@ -133,7 +152,7 @@ impl CopyIndex {
         if self.is_uploading(block) {
             return Err(other_content(block));
         }
-        self.uploads.insert(block, (writer, Instant::default()));
+        self.uploads.insert(block, UploadEntry { writer, ..UploadEntry::default() });
         self.uploads_bytes += size.footprint();
         Ok(())
     }

@@ -11,10 +11,12 @@
 //! last, the copy's `slot` is written to the segment's table, and one fsync covers it and the others of its group. Only
 //! then does the copy enter the `index`, and its writer get an answer that names it.
 
+mod group;
 mod group_size;
 mod index;
 mod lane;
 mod part;
+mod partial;
 mod record;
 mod segments;
 mod slot;
@@ -23,6 +25,7 @@ mod volume;
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -31,12 +34,13 @@ use pactfs_host::{Disk, File, Host, Instant};
 use pactfs_net::Caller;
 use pactfs_types::block_manager::StoredCopy;
 use pactfs_types::checksum::{CHUNK_BYTES, Chunk};
-use pactfs_types::datanode::Refusal;
-use pactfs_types::{BlockId, CopyId};
+use pactfs_types::datanode::{PART_BYTES, PartSet, Refusal};
+use pactfs_types::{BlockId, CopyId, TxnId};
 use tokio::sync::{Notify, Semaphore};
 
+use self::group::KeepRequest;
 pub use self::index::{Condition, HeldCopy, StoreEvents};
-use self::lane::{WriteLane, lane_of};
+use self::lane::{LaneRequest, WriteLane, lane_of, lane_of_large};
 pub use self::part::{BlockPart, WholeBlock};
 use self::record::{CopyRecord, ReadFrom};
 use self::segments::LANES;
@@ -61,6 +65,7 @@ pub struct BlockStore {
     unread_bytes: Semaphore,
     doomed: Notify,
     found_corrupt: Notify,
+    is_leaving: AtomicBool,
     pub(crate) meter: Arc<VitalsMeter>,
 }
 
@@ -85,10 +90,17 @@ impl BlockStore {
         capacity_bytes: Option<u64>,
         tunables: Tunables,
     ) -> io::Result<Arc<Self>> {
+        let (volume, unfinished) = Volume::recover(host, disk, capacity_bytes, &tunables)?;
+        let lanes: [WriteLane; LANES] = Default::default();
+        // Of two for one block, the later is the one that its writer counts on.
+        for record in unfinished.into_iter().rev().filter(|_| !volume.segments.is_read_only) {
+            lanes[lane_of_large(record.copy.block)].adopt(&volume, record)?;
+        }
         Ok(Arc::new(Self {
-            volume: Volume::recover(host, disk, capacity_bytes, &tunables)?,
+            volume,
             tunables,
-            lanes: Default::default(),
+            lanes,
+            is_leaving: AtomicBool::new(false),
             disk_reads: Semaphore::new(DISK_READS_MAX),
             unread_bytes: Semaphore::new(UNREAD_BYTES_MAX),
             doomed: Notify::new(),
@@ -105,10 +117,54 @@ impl BlockStore {
     pub async fn put(self: &Arc<Self>, part: BlockPart) -> Result<Option<StoredCopy>, Refusal> {
         // The lane would vouch for a copy that is here already.
         self.prepare_to_vouch(part.whole.block).await?;
-        let lane = lane_of(&part.whole);
+        self.ask_lane(lane_of(&part.whole), part.whole.block, |answer| LaneRequest::Put(part, answer)).await
+    }
+
+    /// Makes the first `parts` of a copy durable, or says which of them it lacks.
+    pub async fn keep(self: &Arc<Self>, block: BlockId, parts: u32) -> Result<PartSet, Refusal> {
+        if self.is_leaving.load(Ordering::Relaxed) {
+            return Err(Refusal::NotReady);
+        }
+        self.prepare_to_vouch(block).await?;
+        let request = |answer| LaneRequest::Keep(KeepRequest { block, parts: PartSet::first(parts), answer });
+        self.ask_lane(lane_of_large(block), block, request).await
+    }
+
+    /// While it is set, [`Self::keep`] refuses. What has been kept can still be read back.
+    pub fn set_leaving(&self, is_leaving: bool) {
+        self.is_leaving.store(is_leaving, Ordering::Relaxed);
+    }
+
+    /// The space of these transactions' uploads will soon be given back.
+    pub fn abandon_uploads_of(&self, aborted: &[TxnId]) {
+        aborted.iter().for_each(|&txn| self.volume.index.lock().revoke_uploads(txn));
+    }
+
+    /// Reads one whole part of a copy, or of an unfinished one that has been kept.
+    pub async fn read_part(self: &Arc<Self>, block: BlockId, number: u32) -> Result<(Vec<Chunk>, Bytes), Refusal> {
+        self.wait_for_disk(move |store| {
+            let record = {
+                let index = store.volume.index.lock();
+                index.readable(block).or_else(|| Some(CopyRecord::unfinished(block, index.upload(block)?.kept_in?)))
+            };
+            let record = record.filter(|it| number < it.place.size.bytes / PART_BYTES).ok_or(Refusal::NoCopy)?;
+            let (range, mut body) = (number * PART_BYTES..(number + 1) * PART_BYTES, Vec::new());
+            let file = store.volume.segments.file(record.place.segment);
+            let table = file.and_then(|file| record.read(&*file, range, ReadFrom::Disk, &mut body));
+            Ok((table.map_err(|error| store.refuse_read(record.copy, &error))?, body.into()))
+        })
+        .await
+    }
+
+    async fn ask_lane<T>(
+        self: &Arc<Self>,
+        lane: usize,
+        block: BlockId,
+        request: impl FnOnce(oneshot::Sender<Result<T, Refusal>>) -> LaneRequest,
+    ) -> Result<T, Refusal> {
         let (answer, outcome) = oneshot::channel();
-        let _waiting = self.lanes[lane].count_waiting(part.whole.block);
-        if self.lanes[lane].submit(part, answer, self.tunables.queue_bytes_max)? {
+        let _waiting = self.lanes[lane].count_waiting(block);
+        if self.lanes[lane].submit(request(answer), self.tunables.queue_bytes_max)? {
             let store = self.clone();
             drop(self.volume.host.blocking(move || store.lanes[lane].run(&store.volume, &store.meter, lane)));
         }
@@ -304,7 +360,7 @@ impl BlockStore {
         }
 
         for (number, lane) in self.lanes.iter().enumerate() {
-            lane.abandon_idle(&self.volume, number, self.tunables.upload_idle_max);
+            lane.abandon_idle(&self.volume, number, &self.tunables);
         }
         self.volume.measure_free_bytes();
     }

@@ -14,13 +14,15 @@ use pactfs_types::ticket::Bearer;
 pub struct WholeBlock {
     pub block: BlockId,
     pub bytes: u32,
-    /// Unknown only while compaction gathers a block.
+    /// Unknown while compaction gathers a block, or a writer is still filling it.
     pub checksum: Option<BlockSum>,
 }
 
 #[derive(Clone, Debug)]
 pub struct BlockPart {
     pub(super) whole: WholeBlock,
+    /// If so, `whole` has only the most bytes that the block may come to.
+    pub(super) is_open_ended: bool,
     pub(super) chunks: StoredChunks,
     pub(super) sum: PartSum,
     pub(super) replaces_rot: bool,
@@ -48,7 +50,26 @@ impl BlockPart {
         if bytes <= PART_BYTES && checksum.is_some_and(|checksum| checksum != BlockSum::of([sum])) {
             return Err(wrong_checksum(block));
         }
-        Ok(Self { whole, chunks, sum, replaces_rot: false, writer: None, sender: None })
+        Ok(Self { whole, is_open_ended: false, chunks, sum, replaces_rot: false, writer: None, sender: None })
+    }
+
+    /// As [`BlockPart::new`], for a block that goes on beyond this part, up to `bytes_max`.
+    pub fn of_unfinished(
+        block: BlockId,
+        bytes_max: u32,
+        offset: u32,
+        table: Vec<Chunk>,
+        body: Bytes,
+    ) -> Result<Self, Refusal> {
+        if offset.saturating_add(PART_BYTES) >= bytes_max {
+            return Err(Refusal::Invalid(format!("the last part of block {block} must bring the block's checksum")));
+        }
+        let part = Self::new(WholeBlock { block, bytes: bytes_max, checksum: None }, offset, table, body)?;
+        Ok(Self { is_open_ended: true, ..part })
+    }
+
+    pub fn stored_bytes(&self) -> usize {
+        self.chunks.body().len()
     }
 
     /// As [`BlockPart::new`], for chunks that are to be stored just as they are.
@@ -79,6 +100,10 @@ impl BlockPart {
 
     pub(super) fn offset(&self) -> u32 {
         self.chunks.range().start
+    }
+
+    pub(super) fn number(&self) -> u32 {
+        self.offset() / PART_BYTES
     }
 }
 

@@ -12,10 +12,10 @@ use std::io;
 use std::ops::Range;
 
 use pactfs_host::File;
-use pactfs_types::CopyId;
 use pactfs_types::block_manager::StoredCopy;
 use pactfs_types::checksum::{self, BlockSum, CHUNK_BYTES, Chunk, PartSum};
 use pactfs_types::datanode::PART_BYTES;
+use pactfs_types::{BlockId, CopyId};
 
 use super::part::BlockPart;
 
@@ -49,10 +49,11 @@ pub struct CopySize {
 }
 
 impl CopySize {
-    /// The room to reserve for the block that `part` belongs to.
+    /// The room to reserve for the block that `part` belongs to. One that is open-ended takes its room part by part.
     pub fn to_hold(part: &BlockPart) -> Self {
         let bytes = part.whole.bytes;
-        Self { bytes, pages: if bytes <= PART_BYTES { pages_of(part) } else { pages_uncompressed(bytes) } }
+        let pages = if bytes <= PART_BYTES { pages_of(part.chunks.table()) } else { pages_uncompressed(bytes) };
+        Self { bytes, pages: if part.is_open_ended { 0 } else { pages } }
     }
 
     pub fn footprint(self) -> u64 {
@@ -60,8 +61,9 @@ impl CopySize {
     }
 }
 
-pub fn pages_of(part: &BlockPart) -> u16 {
-    (part.chunks.table().len() * ENTRY_BYTES + part.chunks.body().len()).div_ceil(PAGE_BYTES as usize) as u16
+/// Those of the part that has these chunks.
+pub fn pages_of(table: &[Chunk]) -> u16 {
+    (table.len() * ENTRY_BYTES + checksum::stored_bytes(table)).div_ceil(PAGE_BYTES as usize) as u16
 }
 
 fn pages_uncompressed(block_bytes: u32) -> u16 {
@@ -104,6 +106,11 @@ pub enum ReadFrom {
 }
 
 impl CopyRecord {
+    /// Says where an unfinished copy's parts are. That has no nonce or checksum yet.
+    pub fn unfinished(block: BlockId, place: Allocation) -> Self {
+        Self { copy: CopyId { block, nonce: 0 }, checksum: BlockSum::default(), place }
+    }
+
     pub fn stored(&self) -> StoredCopy {
         StoredCopy { copy: self.copy, bytes: self.place.size.bytes, checksum: self.checksum }
     }

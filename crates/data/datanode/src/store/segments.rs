@@ -84,8 +84,8 @@ pub fn check_format(disk: &dyn Disk) -> io::Result<()> {
 }
 
 impl Segments {
-    /// Finds all durable copies.
-    pub fn recover(disk: Arc<dyn Disk>, copies_max: u32, mut found: impl FnMut(CopyRecord)) -> io::Result<Self> {
+    /// Finds all durable copies, and the unfinished ones that were kept.
+    pub fn recover(disk: Arc<dyn Disk>, copies_max: u32, mut found: impl FnMut(SegmentSlot)) -> io::Result<Self> {
         let is_read_only = disk.is_read_only();
         if !is_read_only {
             disk.create_folder(FOLDER)?;
@@ -130,16 +130,19 @@ impl Segments {
         unswept.iter().filter(|(_, gaps)| !gaps.is_empty()).try_for_each(|(segment, gaps)| self.punch(*segment, gaps))
     }
 
-    /// A place to write a block, until it is released.
-    pub fn reserve(&self, lane: usize, size: CopySize) -> io::Result<(Allocation, Arc<dyn File>)> {
-        let mut filling = self.filling[lane].lock();
-        if let Some(full) = filling.take_if(|next| next.slot >= self.copies_max || next.offset >= SEGMENT_BYTES_MAX) {
+    /// A place to write a block, until it is released. One that `is_open_ended` gets the slot before its own too.
+    pub fn reserve(&self, lane: usize, size: CopySize, is_open_ended: bool) -> io::Result<(Allocation, Arc<dyn File>)> {
+        let (mut filling, extra_slots) = (self.filling[lane].lock(), u32::from(is_open_ended));
+        let is_full =
+            |next: &mut Filling| next.slot + extra_slots >= self.copies_max || next.offset >= SEGMENT_BYTES_MAX;
+        if let Some(full) = filling.take_if(is_full) {
             self.let_go(full.segment, 1)?;
         }
         let next = match &mut *filling {
             Some(next) => next,
             none => none.insert(self.start_segment()?),
         };
+        next.slot += extra_slots;
         let place =
             Allocation { segment: next.segment, slot: next.slot, page: (next.offset / PAGE_BYTES) as u32, size };
         next.slot += 1;
@@ -165,6 +168,29 @@ impl Segments {
         // Before anyone can know of a copy and delete it, or the mark could land on its emptied slot.
         copies.iter().for_each(|(record, file)| mark(&**file, &record.place));
         Ok(())
+    }
+
+    /// Makes the parts durable that unfinished copies have so far.
+    ///
+    /// A crash in here may keep a slot and lose parts. The slot promises none, so the next process reads what is there.
+    pub fn keep(copies: &[(CopyRecord, Arc<dyn File>)]) -> io::Result<()> {
+        for of_file in copies.chunk_by(|(_, a), (_, b)| Arc::ptr_eq(a, b)) {
+            for (record, file) in of_file {
+                file.write_at(slot::unfinished_offset(&record.place), &slot::encode_unfinished(record))?;
+            }
+            of_file[0].1.sync()?;
+        }
+        Ok(())
+    }
+
+    /// This rides on the next fsync. To lose it only makes recovery find a slot that it soon gives up.
+    pub fn forget_unfinished(file: &dyn File, place: &Allocation) {
+        _ = file.write_at(slot::unfinished_offset(place), &slot::EMPTY);
+    }
+
+    /// For writing to a segment of an earlier process. A descriptor hears of a failed write only once, so it is a new one.
+    pub fn reopen(&self, segment: u32) -> io::Result<Arc<dyn File>> {
+        self.disk.open(&name(segment))
     }
 
     /// Makes sure that recovery never finds these copies of one segment again.
@@ -241,18 +267,27 @@ impl Segments {
     }
 
     /// The copies of one segment, in the order in which they lie.
-    fn recover_segment(file: &dyn File, segment: u32, table: &[u8], is_read_only: bool) -> io::Result<Vec<CopyRecord>> {
-        let (mut records, mut unmarked, mut torn) = (Vec::new(), Vec::new(), Vec::new());
+    fn recover_segment(
+        file: &dyn File,
+        segment: u32,
+        table: &[u8],
+        is_read_only: bool,
+    ) -> io::Result<Vec<SegmentSlot>> {
+        let (mut records, mut unmarked, mut torn) = (Vec::<SegmentSlot>::new(), Vec::new(), Vec::new());
         for (slot, number) in table.as_chunks().0.iter().zip(0..) {
-            let Some(SegmentSlot { record, marked }) = slot::decode(segment, number, slot)? else { continue };
-            if !marked {
+            let Some(found @ SegmentSlot { record, .. }) = slot::decode(segment, number, slot)? else { continue };
+            if !found.marked && !found.is_unfinished {
                 if record.verify(file, || ()).is_err() {
                     torn.push(record.place);
                     continue;
                 }
                 unmarked.push(record.place);
             }
-            records.push(record);
+            let was_unfinished = records.pop_if(|last| last.record.place.slot == record.place.slot).is_some();
+            if was_unfinished && !is_read_only {
+                Self::forget_unfinished(file, &record.place);
+            }
+            records.push(found);
         }
         if is_read_only {
             return Ok(records);
@@ -338,9 +373,9 @@ fn mark(file: &dyn File, place: &Allocation) {
 }
 
 /// The stretches of a segment of `size` bytes that belong to none of its `records`.
-fn gaps(records: &[CopyRecord], size: u64) -> Vec<Range<u64>> {
-    let starts = [TABLE_BYTES as u64].into_iter().chain(records.iter().map(|record| record.place.span().end));
-    let ends = records.iter().map(|record| record.place.span().start).chain([size.next_multiple_of(PAGE_BYTES)]);
+fn gaps(records: &[SegmentSlot], size: u64) -> Vec<Range<u64>> {
+    let starts = [TABLE_BYTES as u64].into_iter().chain(records.iter().map(|it| it.record.place.span().end));
+    let ends = records.iter().map(|it| it.record.place.span().start).chain([size.next_multiple_of(PAGE_BYTES)]);
     starts.zip(ends).map(|(start, end)| start..end).filter(|gap| !gap.is_empty()).collect()
 }
 

@@ -11,6 +11,9 @@
 //!
 //! The mark is set once the copy's bytes are known to be durable. It lies outside the CRC because no fsync covers it
 //! when the receipt is given: however that write is torn, the slot stays good.
+//!
+//! An unfinished copy that is to outlive a restart has a slot of version 4, which says only whose it is and where. That
+//! lies just before the slot that the copy will have, so that a crash while the copy is being finished leaves one of them.
 
 use std::io;
 
@@ -27,6 +30,8 @@ pub const EMPTY: [u8; SLOT_BYTES] = [0; SLOT_BYTES];
 pub const MARK: u8 = 0xff;
 
 const VERSION: u16 = 3;
+/// Since format 3.
+const UNFINISHED_VERSION: u16 = 4;
 const CRC_AT: usize = 40;
 const CHECKSUM_AT: usize = 44;
 const MARK_AT: usize = SLOT_BYTES - 1;
@@ -34,6 +39,7 @@ const MARK_AT: usize = SLOT_BYTES - 1;
 pub struct SegmentSlot {
     pub record: CopyRecord,
     pub marked: bool,
+    pub is_unfinished: bool,
 }
 
 pub fn offset(place: &Allocation) -> u64 {
@@ -45,15 +51,29 @@ pub fn mark_offset(place: &Allocation) -> u64 {
 }
 
 /// An unmarked slot.
-pub fn encode(&CopyRecord { copy: CopyId { block, nonce }, checksum, place }: &CopyRecord) -> [u8; SLOT_BYTES] {
+pub fn encode(record: &CopyRecord) -> [u8; SLOT_BYTES] {
+    encode_as(VERSION, record.place.slot, record)
+}
+
+/// Where the slot lies that `place` has while its copy is unfinished.
+pub fn unfinished_offset(place: &Allocation) -> u64 {
+    offset(place) - SLOT_BYTES as u64
+}
+
+pub fn encode_unfinished(record: &CopyRecord) -> [u8; SLOT_BYTES] {
+    encode_as(UNFINISHED_VERSION, record.place.slot - 1, record)
+}
+
+fn encode_as(version: u16, number: u32, record: &CopyRecord) -> [u8; SLOT_BYTES] {
+    let &CopyRecord { copy: CopyId { block, nonce }, checksum, place } = record;
     let mut slot = EMPTY;
     slot[..8].copy_from_slice(&block.txn.session.0.to_le_bytes());
     slot[8..16].copy_from_slice(&block.txn.seq.to_le_bytes());
-    let version_and_pages = u32::from(VERSION) | u32::from(place.size.pages) << 16;
+    let version_and_pages = u32::from(version) | u32::from(place.size.pages) << 16;
     let words = [block.index, nonce, crc32fast::hash(&checksum.0), place.size.bytes, place.page, version_and_pages];
     slot[16..CRC_AT].copy_from_slice(words.map(u32::to_le_bytes).as_flattened());
     slot[CHECKSUM_AT..MARK_AT].copy_from_slice(&checksum.0);
-    let crc = crc(place.segment, place.slot, &slot);
+    let crc = crc(place.segment, number, &slot);
     slot[CRC_AT..][..4].copy_from_slice(&crc.to_le_bytes());
     slot
 }
@@ -66,7 +86,8 @@ pub fn decode(segment: u32, number: u32, slot: &[u8; SLOT_BYTES]) -> io::Result<
         return Ok(None);
     }
     let (version, pages) = (word(36) as u16, (word(36) >> 16) as u16);
-    if version != VERSION {
+    let is_unfinished = version == UNFINISHED_VERSION;
+    if version != VERSION && !is_unfinished {
         let why = format!("segment {segment} has format {version}, not {VERSION}; run the pactfs that wrote it");
         return Err(io::Error::other(why));
     }
@@ -75,9 +96,14 @@ pub fn decode(segment: u32, number: u32, slot: &[u8; SLOT_BYTES]) -> io::Result<
         return Ok(None);
     }
     let block = BlockId { txn: TxnId { session: SessionId(long(0)), seq: long(8) }, index: word(16) };
-    let place = Allocation { segment, slot: number, page: word(32), size: CopySize { bytes: word(28), pages } };
+    let place = Allocation {
+        segment,
+        slot: number + u32::from(is_unfinished),
+        page: word(32),
+        size: CopySize { bytes: word(28), pages },
+    };
     let record = CopyRecord { copy: CopyId { block, nonce: word(20) }, checksum, place };
-    Ok(Some(SegmentSlot { record, marked: slot[MARK_AT] == MARK }))
+    Ok(Some(SegmentSlot { record, marked: slot[MARK_AT] == MARK, is_unfinished }))
 }
 
 fn crc(segment: u32, number: u32, slot: &[u8; SLOT_BYTES]) -> u32 {

@@ -9,6 +9,7 @@ use pactfs_types::datanode::Refusal;
 use parking_lot::Mutex;
 
 use super::index::CopyIndex;
+use super::record::CopyRecord;
 use super::segments::Segments;
 use crate::config::Tunables;
 
@@ -26,14 +27,18 @@ pub struct Volume {
 }
 
 impl Volume {
+    /// Also gives the unfinished copies, whose places are still reserved.
     pub fn recover(
         host: Host,
         disk: Arc<dyn Disk>,
         capacity_bytes: Option<u64>,
         tunables: &Tunables,
-    ) -> io::Result<Self> {
+    ) -> io::Result<(Self, Vec<CopyRecord>)> {
         let mut index = CopyIndex::default();
-        let segments = Segments::recover(disk.clone(), tunables.segment_copies_max, |record| index.insert(record))?;
+        let mut unfinished = Vec::new();
+        let segments = Segments::recover(disk.clone(), tunables.segment_copies_max, |found| {
+            if found.is_unfinished { unfinished.push(found.record) } else { index.insert(found.record) }
+        })?;
         let volume = Self {
             host,
             segments,
@@ -45,7 +50,7 @@ impl Volume {
             disk_free_bytes: AtomicU64::new(0),
         };
         volume.measure_free_bytes();
-        Ok(volume)
+        Ok((volume, unfinished))
     }
 
     pub fn refuse_write(&self, error: io::Error) -> Refusal {

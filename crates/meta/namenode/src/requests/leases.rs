@@ -30,9 +30,17 @@ impl Coordinator {
         let peer = peer.clone();
         // It ends up in a row, and on an administrator's terminal.
         let host = host.filter(|host| host.len() <= HOST_BYTES_MAX && host.bytes().all(|byte| byte.is_ascii_graphic()));
-        let id =
-            self.change(move |this, draft| this.add_session(draft, &peer, as_user.as_ref(), first, host)).await??;
-        Ok(Response::Session { id, layout: self.config.layout, lease_ms: self.config.lease.as_millis() as u64 })
+        let opening = self.change(move |this, draft| {
+            (this.add_session(draft, &peer, as_user.as_ref(), first, host), draft.view().format_in_force())
+        });
+        let (id, format) = opening.await?;
+        let lease_ms = self.config.lease.as_millis() as u64;
+        Ok(Response::Session {
+            id: id?,
+            layout: self.config.layout,
+            lease_ms,
+            may_stream: format >= Some(pactfs_types::Format(3)),
+        })
     }
 
     /// Runs inside the sequencer, so that a change to the registry either comes first or finds this session.

@@ -126,6 +126,9 @@ async fn a_datanode_takes_any_request_that_has_a_good_ticket() {
                         _ => true_put,
                     };
                 }
+                datanode::Request::PutPart(datanode::PutPart { ticket: wild, .. })
+                | datanode::Request::Keep { ticket: wild, .. }
+                | datanode::Request::GetPart { ticket: wild, .. } => *wild = ticket.clone(),
                 datanode::Request::Get(ranges) => {
                     ranges.iter_mut().for_each(|range| range.permit = ReadPermit::Writer(ticket.clone()));
                 }

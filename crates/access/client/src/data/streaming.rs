@@ -1,0 +1,145 @@
+//! Uploading a block while it fills, in stretches that are each synced before their memory is freed.
+//!
+//! Every stretch is an upload of its own, so it moves past a datanode that is dead, slow or full as a whole block does.
+//! Only the last brings the block's length and checksum, and earns receipts.
+//!
+//! Hours may pass between two stretches, and the cluster does not repair what has no receipt. So the writer keeps asking
+//! after the copies, and replaces any that is lost.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, AtomicUsize, Ordering::Relaxed};
+
+use futures::StreamExt;
+use futures::channel::mpsc;
+use futures::future::{join_all, pending};
+use futures::stream::FuturesUnordered;
+use pactfs_types::datanode::PART_BYTES;
+use pactfs_types::{BlockId, Result};
+
+use super::budgets::MemoryPermit;
+use super::gathering::{GatheredPart, GatheredStretch, PartRoom};
+use super::plane::DataPlane;
+use super::sending::Stretch;
+use super::tickets::Tickets;
+use super::unfinished::UnfinishedBlock;
+use super::upload::BlockUpload;
+
+/// A copy that could not be replaced is tried again after so many checks.
+const CHECKS_BETWEEN_MENDS: u32 = 8;
+
+pub struct BlockStream {
+    plane: Arc<DataPlane>,
+    tickets: Arc<Tickets>,
+    id: BlockId,
+    copies: u8,
+    block: Arc<UnfinishedBlock>,
+    uploads_running: AtomicUsize,
+    /// So much of the block has been on two disks.
+    safe_bytes: AtomicU32,
+}
+
+impl BlockStream {
+    pub fn new(plane: Arc<DataPlane>, tickets: Arc<Tickets>, id: BlockId, bytes_max: u32, copies: u8) -> Self {
+        let block = UnfinishedBlock::new(plane.cluster.clone(), id, bytes_max);
+        Self { plane, tickets, id, copies, block, uploads_running: 0.into(), safe_bytes: 0.into() }
+    }
+
+    /// Uploads the stretches as they come. `conclude` is to run the upload of the last one, and to drop its share of the
+    /// stream's window once that is safe. The earlier ones go on meanwhile, since it needs their parts.
+    pub async fn run(
+        &self,
+        stretches: mpsc::UnboundedReceiver<GatheredStretch>,
+        conclude: impl AsyncFnOnce(BlockUpload, Vec<MemoryPermit>),
+    ) -> Result<()> {
+        let mut stretches = std::pin::pin!(stretches.then(|gathered| self.prepare(gathered)).fuse());
+        let (mut watching, mut uploads) = (std::pin::pin!(self.watch_copies()), FuturesUnordered::new());
+        let (last, (in_window, _in_budget)) = loop {
+            tokio::select! {
+                biased;
+                Some(uploaded) = uploads.next() => uploaded?,
+                Some((stretch, room)) = stretches.next() => {
+                    self.uploads_running.fetch_add(1, Relaxed);
+                    if stretch.checksum.is_some() {
+                        break (stretch, room);
+                    }
+                    uploads.push(self.upload_midway(stretch, room));
+                }
+                never = &mut watching => match never {},
+            }
+        };
+        let earlier = async {
+            uploads.count().await;
+            pending().await
+        };
+        tokio::select! {
+            biased;
+            () = earlier => {}
+            () = conclude(self.upload_of(last), in_window) => {}
+            never = watching => match never {},
+        }
+        Ok(())
+    }
+
+    async fn prepare(&self, GatheredStretch { parts, ends_block }: GatheredStretch) -> (Stretch, StretchRoom) {
+        let split =
+            |GatheredPart { compressed, room: PartRoom { in_window, in_budget } }| (compressed, (in_window, in_budget));
+        let (compressing, room): (Vec<_>, _) = parts.into_iter().map(split).unzip();
+        // The runtime drops a task only as the process ends.
+        let Ok((sums, parts)) = join_all(compressing).await.into_iter().collect::<Result<(Vec<_>, Vec<_>), _>>() else {
+            return pending().await;
+        };
+        let (end, parts) = (parts.last().expect("a stretch has a part").range().end, Arc::new(parts));
+        let is_whole = ends_block && self.block.parts() == 0;
+        self.block.add_stretch(sums, &parts);
+        let checksum = ends_block.then(|| self.block.checksum());
+        (Stretch { parts, end, checksum, block: (!is_whole).then(|| self.block.clone()) }, room)
+    }
+
+    async fn upload_midway(&self, stretch: Stretch, (in_window, _in_budget): StretchRoom) -> Result<()> {
+        let (end, mut upload) = (stretch.end, self.upload_of(stretch));
+        let settled = upload.until_settled().await;
+        drop(in_window);
+        if settled.is_ok() {
+            self.safe_bytes.fetch_max(end, Relaxed);
+            upload.finish().await;
+        }
+        self.uploads_running.fetch_sub(1, Relaxed);
+        // A later stretch may have taken this one's parts along.
+        if self.safe_bytes.load(Relaxed) >= end { Ok(()) } else { settled }
+    }
+
+    /// No failure counts here. The datanodes may be back before the next stretch needs them.
+    async fn watch_copies(&self) -> Infallible {
+        let cluster = &self.plane.cluster;
+        let (mut expected, mut checks) = (usize::from(self.copies), 0);
+        loop {
+            cluster.host.sleep(cluster.options.renew_every).await;
+            let is_resting = || self.uploads_running.load(Relaxed) == 0;
+            let (parts, was_resting) = (self.block.parts(), is_resting());
+            let sound = self.block.count_sound_copies().await;
+            if !(was_resting && is_resting() && parts > 0 && parts == self.block.parts()) {
+                continue;
+            }
+            checks += 1;
+            if sound < self.copies.into() && (sound < expected || checks >= CHECKS_BETWEEN_MENDS) {
+                let block = Some(self.block.clone());
+                let mut mend =
+                    self.upload_of(Stretch { parts: Arc::default(), end: parts * PART_BYTES, checksum: None, block });
+                if mend.until_settled().await.is_ok() {
+                    mend.finish().await;
+                }
+                (expected, checks) = (mend.copies_made(), 0);
+            } else {
+                expected = sound;
+            }
+        }
+    }
+
+    fn upload_of(&self, stretch: Stretch) -> BlockUpload {
+        BlockUpload::new(self.plane.clone(), self.tickets.clone(), self.id, stretch, self.copies, Vec::new())
+    }
+}
+
+/// A stretch's shares of its stream's window, and of the client's budget.
+type StretchRoom = (Vec<MemoryPermit>, Vec<MemoryPermit>);

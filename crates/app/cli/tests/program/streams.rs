@@ -1,0 +1,38 @@
+//! Large blocks go to the datanodes while they fill, so a writer needs little memory, and loses nothing by that.
+
+use std::io::Write;
+use std::process::Stdio;
+
+use pactfs_cluster::ClusterShape;
+use pactfs_types::config::{BLOCK_BYTES_MAX, Layout};
+
+use crate::support::{Cluster, random_bytes, small};
+
+const MIB: usize = 1 << 20;
+
+/// `command` stores its stdin as `/file`, and every datanode restarts when the first bytes have left its memory.
+fn outlasts_a_restart_of_all_datanodes(command: &[&str]) {
+    let layout = Layout { block_bytes: BLOCK_BYTES_MAX, copies: 3 };
+    let (cluster, data) =
+        (Cluster::with(ClusterShape { datanodes: 3, layout, ..small() }), random_bytes(200 * MIB + 1));
+    let mut writer = cluster.command(command).stdin(Stdio::piped()).spawn().unwrap();
+    let mut stdin = writer.stdin.take().unwrap();
+    stdin.write_all(&data[..55 * MIB]).unwrap();
+    ["dn1", "dn2", "dn3"].iter().for_each(|name| cluster.kill(name).unwrap());
+    ["dn1", "dn2", "dn3"].iter().for_each(|name| cluster.start(name).unwrap());
+    stdin.write_all(&data[55 * MIB..]).unwrap();
+    drop(stdin);
+    assert!(writer.wait().unwrap().success());
+    assert!(cluster.cat("/file") == data);
+    assert_eq!(cluster.json("blocks /file").as_array().unwrap().len(), 4);
+}
+
+#[test]
+fn a_stream_outlasts_a_restart_of_all_datanodes_and_fills_whole_blocks() {
+    outlasts_a_restart_of_all_datanodes(&["put", "-", "/file"]);
+}
+
+#[test]
+fn so_does_one_from_a_process_that_has_joined_the_transaction() {
+    outlasts_a_restart_of_all_datanodes(&["run", "--", "pactfs", "put", "-", "/file"]);
+}

@@ -1,0 +1,135 @@
+//! A copy whose parts are still coming.
+//!
+//! Most know their length and checksum from their first part, and are forgotten by a restart. An *open-ended* one learns
+//! those from its last parts, perhaps hours after its first. Its writer has it *kept* meanwhile, and then frees those parts'
+//! memory, so it is found again after a restart.
+
+use std::io;
+use std::sync::Arc;
+
+use pactfs_host::File;
+use pactfs_types::CopyId;
+use pactfs_types::checksum::{BlockSum, Chunk, PartSum};
+use pactfs_types::datanode::{PART_BYTES, PartSet, Refusal};
+
+use super::index::other_content;
+use super::part::{BlockPart, WholeBlock};
+use super::record::{Allocation, CopyRecord, CopySize, ReadFrom, pages_of};
+
+pub struct PartialCopy {
+    whole: WholeBlock,
+    is_open_ended: bool,
+    /// Its size is the room that has been promised to it.
+    pub place: Allocation,
+    pub file: Arc<dyn File>,
+    /// Whether it began open-ended, and so has a slot to be kept in, and is promised room part by part.
+    pub is_streamed: bool,
+    /// An earlier process kept it, and we have yet to see which parts it has.
+    is_unread: bool,
+    pub parts: PartSet,
+    pub parts_kept: PartSet,
+    sums: Vec<PartSum>,
+    pages_written: u16,
+    pub unflushed: bool,
+}
+
+impl PartialCopy {
+    pub fn new(whole: WholeBlock, is_open_ended: bool, place: Allocation, file: Arc<dyn File>) -> Self {
+        Self {
+            whole,
+            is_open_ended,
+            place,
+            file,
+            is_streamed: is_open_ended,
+            is_unread: false,
+            parts: PartSet::default(),
+            parts_kept: PartSet::default(),
+            sums: vec![PartSum::default(); whole.bytes.div_ceil(PART_BYTES) as usize],
+            pages_written: 0,
+            unflushed: false,
+        }
+    }
+
+    pub fn recovered(CopyRecord { copy, place, .. }: CopyRecord, file: Arc<dyn File>) -> Self {
+        let whole = WholeBlock { block: copy.block, bytes: place.size.bytes, checksum: None };
+        Self { is_unread: true, ..Self::new(whole, true, place, file) }
+    }
+
+    /// Finds the parts that an earlier process wrote, by their sums. A restart would be slow if it did so for every copy.
+    pub fn read_once(&mut self) {
+        if !std::mem::take(&mut self.is_unread) {
+            return;
+        }
+        let (record, span, mut body) = (self.unfinished_record(), self.place.span(), Vec::new());
+        self.file.forget_cached(span.start, span.end - span.start);
+        for number in 0..self.sums.len() as u32 - 1 {
+            body.clear();
+            let range = number * PART_BYTES..(number + 1) * PART_BYTES;
+            if let Ok(table) = record.read(&*self.file, range, ReadFrom::Disk, &mut body) {
+                self.note_part(number, &table, PartSum::of(&table, &body));
+            }
+        }
+    }
+
+    /// Whether this part has yet to be written. A repeat must be the same as the first. The first part that knows the
+    /// block's end settles that.
+    pub fn admit(&mut self, part: &BlockPart) -> Result<bool, Refusal> {
+        let fits = match (self.is_open_ended, part.is_open_ended) {
+            (true, false) => {
+                let whole_parts = PartSet::first(part.whole.bytes / PART_BYTES);
+                (PART_BYTES + 1..=self.whole.bytes).contains(&part.whole.bytes)
+                    && self.parts.without(whole_parts).is_empty()
+            }
+            (false, true) => part.offset() + PART_BYTES < self.whole.bytes,
+            _ => part.whole == self.whole,
+        };
+        let is_new = !self.parts.contains(part.number());
+        if !fits || !(is_new || self.sums[part.number() as usize] == part.sum) {
+            return Err(other_content(self.whole.block));
+        }
+        if !part.is_open_ended {
+            (self.whole, self.is_open_ended) = (part.whole, false);
+            self.sums.truncate(self.whole.bytes.div_ceil(PART_BYTES) as usize);
+        }
+        Ok(is_new)
+    }
+
+    pub fn write(&mut self, part: &BlockPart) -> io::Result<()> {
+        self.place.write(&*self.file, part)?;
+        self.note_part(part.number(), part.chunks.table(), part.sum);
+        self.unflushed = true;
+        Ok(())
+    }
+
+    fn note_part(&mut self, number: u32, table: &[Chunk], sum: PartSum) {
+        self.sums[number as usize] = sum;
+        self.pages_written += pages_of(table);
+        self.parts = self.parts.with(number);
+    }
+
+    pub fn is_whole(&self) -> bool {
+        !self.is_open_ended && self.parts == PartSet::first(self.sums.len() as u32)
+    }
+
+    /// Whether it is whole, and yet not what its writer said it would be.
+    pub fn is_wrong(&self) -> bool {
+        self.is_whole() && self.whole.checksum.is_some_and(|checksum| checksum != self.checksum())
+    }
+
+    fn checksum(&self) -> BlockSum {
+        BlockSum::of(self.sums.iter().copied())
+    }
+
+    /// It is the same at each call, so its slot can be written again without a risk of tearing it.
+    pub fn unfinished_record(&self) -> CopyRecord {
+        let size = CopySize { pages: 0, ..self.place.size };
+        CopyRecord::unfinished(self.whole.block, Allocation { size, ..self.place })
+    }
+
+    /// For one that is whole.
+    pub fn record(&self, nonce: u32) -> CopyRecord {
+        let size = CopySize { bytes: self.whole.bytes, pages: self.pages_written };
+        let copy = CopyId { block: self.whole.block, nonce };
+        CopyRecord { copy, checksum: self.checksum(), place: Allocation { size, ..self.place } }
+    }
+}

@@ -1,0 +1,47 @@
+# Sending a block while it fills
+
+## The problem
+
+A writer gathered a whole block before it sent any of it, and three more could be on their way. With blocks of 64 MiB one stream held 300 MiB, and nothing bounded the sum over a process's open files.
+
+Holding the block had one great merit. Whatever happened to the datanodes, the writer could send it all again. A task may fill a block over hours, and its bytes cannot be made again without those hours.
+So whatever takes the place of that memory must survive a rolling restart, a power cut in the whole hall, the loss of a disk, and a drain.
+
+## Options
+
+Only the last was built. The others are reasoned.
+
+| option | why not |
+|---|---|
+| End a block early when memory is short. | 96 open files would get blocks of 3 MiB, for good. |
+| Spill the block to a local file. | Every byte is written once more, and a worker's folder may itself be memory. |
+| Send parts early, as datanodes already took them, and free them. | A restart forgets such parts, so a power cut would fail every running task. |
+| Give each beginning of a block a receipt, and let the block grow. | Repair and `wait-safe` would cover it for free. But copies of one block would differ in length, and the block manager's rules rest on a block being written once. |
+| End the block where a datanode fails. | The copy that is lacking must be read back all the same, and files get short blocks. |
+| **Durable unfinished copies, which their writer looks after.** | Chosen. The namenodes' rules do not change. |
+
+## How it works
+
+A stream is sent in *stretches* of 16 MiB. Each is an ordinary upload, so it moves past a dead, slow or full datanode by the same code as a whole block. It ends with `Keep`, which is one fsync.
+The last stretch goes by the old `Put`, with the length and checksum, and earns the receipts. A file of up to one stretch is sent exactly as before.
+
+- **We do not send each part as it fills.** Sixteen in a row are one run on a hard disk, and the failure detector needs no notion of a call that is waiting for its writer.
+- **The writer keeps no account of what a datanode has.** `Keep` answers with the parts that are lacking. The writer sends those from memory, or reads them back from another holder and checks them against the hashes that it kept.
+- **A slot for an unfinished copy promises nothing.** It is never changed, so it cannot be torn. A restarted datanode finds the parts by their CRCs, when it is first asked. The finished copy takes the next slot: with one slot, a power cut in the last fsync could lose the first 48 MiB.
+- **A resting writer asks after its copies every 2 s,** with its old ticket, so that 20,000 idle streams cost the coordinator nothing and outlast its absence. It replaces a copy that is gone, or whose datanode is draining. A datanode drops one that nobody has asked after for 15 minutes, or whose transaction was aborted.
+- **The 32 MiB count only what is not yet on two disks.** If they counted what a lagging third copy still needs, one slow datanode would stop the stream, where before it held one block in three. Those bytes count in the process's budget of 512 MiB.
+- **When gathered parts fill half of that budget, the stream with most sends them early.** Many open files then cost more fsyncs, but their blocks stay whole.
+
+## What it costs
+
+- If all of a block's holders are away for the writer's whole timeout, while it has a stretch to send, its transaction fails. Before, it would have used other datanodes.
+- `wait-safe` and `drain` do not know of unfinished copies. Taking all three disks within the seconds that a writer needs to replace one fails its transaction.
+- A lone stream is on one set of datanodes at a time, and was on three. On hard disks it goes at one disk's speed.
+- A mount still commits each layer as blocks of its own, so many files that are open there at once still get small blocks.
+
+## Tests
+
+`scripts/simulate 0 --seeds N --streams` strikes at a random message or disk write of a stream. It kills, pauses, cuts off or cuts the power of one, two or all datanodes, and of the coordinator. In rests it replaces every disk in turn, or two at once, or drains
+all datanodes but two. No transaction may fail, and the file must be in the fewest blocks.
+
+Its first 4,000 seeds had three failures. In each the coordinator lost power, and a session with a lease of 2.0 to 2.1 s expired before its client had found the next one. The other stories allow that. This one now uses the shortest lease that can be configured, 10 s.
