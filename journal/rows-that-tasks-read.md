@@ -80,6 +80,25 @@ It does not cover symbolic links, attributes, `--accept`, chains or the records 
 - If others moved a file that the job had rewritten, `data` read the old snapshot at the new path, and showed nothing or another file. It now fails the task.
 - One of 30,000 undisturbed jobs was stale. A task had missed a name in a parent of its own, and another of its batch made a parent there. The fold took the miss for the later of the two.
 
+## The second independent test
+
+[It](reviews/resuming-and-replacing.md) found nine wrong answers here. Eight needed a resume, and they had three causes. Each got one rule, and none a special case.
+
+| finds | cause | rule |
+|---|---|---|
+| `moved-folder-hides-mend-from-data`, `accepted-mend-of-moved-file-is-ignored`, `remade-folder-hides-mend-and-stays-up-to-date`, `resume-forgets-change-in-removed-tree`, `renamed-own-file-shows-in-data` | Below a name that the job had written, `data` read everything at the old snapshot. It checked for others' changes only at that very name. | Whatever comes from an old snapshot is compared with the present by inode, wherever it lies. A difference fails the task. A file that the job made counts as one whose bytes it wrote. |
+| `accepted-name-that-was-a-link-hides-later-change`, `accepted-folder-hides-swap-while-job-ran` | Accepting a name dropped all that tasks had reached through it. | What was known of a displaced folder stays expected under its old path. Nothing tells what lay behind a link, so that job stays stale. |
+| `accepted-split-file-repeats-or-drops-records` | `--accept` covered a file of which only some splits had finished. | It does not. |
+
+The ninth, `others-make-parent-of-output-unseen`, excused a missed parent of the output without looking whether it was still missing.
+
+Showing the present rows of a moved folder under its old path was weighed. It would let more jobs finish, but it has no answer where the job has put another folder at that path and the user has mended that one.
+Reading the old check also showed that it missed a write by another job's task, since `changed_before_job` does not say whose job. The new test has that case.
+
+The simulator's model had the same blind spot, since it was written from the same sentence. It now demands that such an answer is withheld if only others changed that row, and allows withholding only where they disturbed it.
+
+`own-chmod-hides-anothers` is left as a rule of the manual. No record says which mode the job left, and modes never count as reads.
+
 ## Tests that were replaced
 
 The new rule withdraws what these asserted. Each replacement asserts the new rule in both directions.

@@ -107,7 +107,7 @@ struct Model {
     pins: Vec<Tree>,
     /// For each round, what happened in it. What `data` has shown of its snapshot comes first.
     uses: Vec<Vec<(Row, Use)>>,
-    /// The first round in which the job wrote each name, or the bytes of a file that was there already.
+    /// The first round in which the job wrote each name, or each file's bytes.
     own: BTreeMap<Row, usize>,
     /// Those of the names that nothing had until then. `data` shows nothing there.
     given: BTreeSet<Row>,
@@ -117,6 +117,8 @@ struct Model {
     left: BTreeMap<Row, BTreeMap<usize, Value>>,
     /// The rounds in which others changed a file's bytes, or a name that the job had written.
     meddled: BTreeSet<(Row, usize)>,
+    /// The rounds in which others wrote any row, or took a name from what has it or from a folder above that.
+    disturbed: BTreeSet<(Row, usize)>,
     /// The names and bytes that the present transaction has written. Reading those back reads no row.
     uncommitted: BTreeSet<Row>,
 }
@@ -148,12 +150,12 @@ pub fn judge(record: &ReaderRecord, order: &str) -> Result<Staleness, String> {
     for (number, task) in
         record.tasks.iter().enumerate().filter(|(_, task)| task.round < model.pins.len()).collect::<Vec<_>>()
     {
-        let shown = Vec::from_iter(task.through_data.iter().map(|look| model.show(task.round, look)));
+        let shown = Vec::from_iter(task.through_data.iter().map(|look| model.right_answers(task.round, look)));
         let mut executions = record.executions.iter().filter(|execution| execution.task == number).peekable();
         if executions.peek().is_none() || committed.contains(&number) == task.in_transaction.is_empty() {
             return Err(format!("task {number} has not finished"));
         }
-        let is_right = |(got, expected): (_, &Option<_>)| expected.as_ref().is_none_or(|expected| expected == got);
+        let is_right = |(got, right): (_, &Option<Vec<_>>)| right.as_ref().is_none_or(|right| right.contains(got));
         if let Some(wrong) = executions.find(|execution| !execution.through_data.iter().zip(&shown).all(is_right)) {
             return Err(format!("`data` showed task {number} {:?} in place of {shown:?}", wrong.through_data));
         }
@@ -193,8 +195,7 @@ impl Model {
             if before.get(row) != self.tree.get(row) && matches!(row, Row::Name(..)) {
                 self.left.entry(row).or_default().insert(self.pins.len() - 1, self.tree.get(row));
             }
-            let is_new_file = is_new && matches!(row, Row::Bytes(_));
-            if before.get(row) != self.tree.get(row) && !is_new_file && !self.own.contains_key(&row) {
+            if before.get(row) != self.tree.get(row) && !self.own.contains_key(&row) {
                 self.own.insert(row, self.pins.len() - 1);
                 self.given.extend(is_new.then_some(row));
             }
@@ -261,6 +262,10 @@ impl Model {
         } else if self.left.contains_key(&row) || matches!(self.tree.get(row), Value::Bytes(_)) {
             self.meddled.extend(self.pins.len().checked_sub(1).map(|round| (row, round)));
         }
+        if let (false, Some(round)) = (self.is_job_acting, self.pins.len().checked_sub(1)) {
+            let rows = self.tree.rows_of(&self.tree.get(row)).into_iter().chain([row]);
+            self.disturbed.extend(rows.map(|row| (row, round)));
+        }
         let what = if self.is_job_acting { Use::Written(value.clone()) } else { Use::WrittenByOthers };
         if let Some(uses) = self.uses.last_mut() {
             uses.push((row, what));
@@ -297,6 +302,47 @@ impl Model {
             }),
             _ => TreeAnswer::Failed,
         }
+    }
+
+    /// What `data` shows of an earlier snapshot must be withheld if only others have changed that very row since. It may be, if
+    /// they have disturbed it or what has its path now. This gives nothing if the model cannot tell.
+    fn right_answers(&mut self, present: usize, look: &TreeLook) -> Option<Vec<TreeAnswer>> {
+        let (TreeLook::Read(path) | TreeLook::List(path)) = look;
+        let counts = Vec::from_iter(self.uses.iter().map(Vec::len));
+        let answer = self.show(present, look);
+        let added = Vec::from_iter(self.uses.iter().zip(counts).map(|(uses, before)| uses.len() - before));
+        let (mut must_withhold, mut may_withhold) = (false, false);
+        for (round, &added) in added[..present].iter().enumerate() {
+            let is_disturbed = |row: &Row| (round..present).any(|round| self.disturbed.contains(&(*row, round)));
+            for &(row, _) in &self.uses[round][..added] {
+                let is_own = |row| self.own.get(&row).is_some_and(|&first| first < present);
+                let (is_own, at_same_path) = match row {
+                    Row::Bytes(_) => (is_own(row), Vec::new()),
+                    Row::Name(folder, name) | Row::Kind(folder, name) => {
+                        let mut above = (0..=path.len()).map(|depth| &path[..depth]);
+                        let above = above.find(|above| self.pins[round].find(above) == Value::Folder(folder));
+                        let now = above.map(|above| self.pins[present].find(above));
+                        let now = now.filter(|now| *now != Value::Folder(folder));
+                        (
+                            is_own(Row::Name(folder, name)),
+                            now.map_or(Vec::new(), |now| self.pins[present].rows_of(&now)),
+                        )
+                    }
+                };
+                must_withhold |= !is_own && self.pins[round].get(row) != self.pins[present].get(row);
+                may_withhold |= is_disturbed(&row) || at_same_path.iter().any(is_disturbed);
+            }
+        }
+        if may_withhold {
+            // The lookup may have stopped before any of them.
+            for (_, what) in self.uses[..present].iter_mut().zip(added).flat_map(|(uses, added)| &mut uses[..added]) {
+                if let Use::Seen(value) = what {
+                    *what = Use::Neared(value.clone());
+                }
+            }
+        }
+        let answers = [(answer?, !must_withhold), (TreeAnswer::Withheld, may_withhold)];
+        Some(answers.into_iter().filter_map(|(answer, is_right)| is_right.then_some(answer)).collect())
     }
 
     /// `data` reads a row that the job wrote at the snapshot from before that, and goes on below it there. This gives

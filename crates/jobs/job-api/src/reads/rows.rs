@@ -39,8 +39,8 @@ pub struct JobRows {
     pub(super) carried: BTreeSet<(Look, Digest)>,
     /// The files and folders that have lost a name, in order.
     pub(super) losses: Vec<Loss>,
-    /// What had a path that was accepted as a link. A change to it may still show there, so the map must lead to it.
-    pub(super) behind_links: Vec<(InodeId, FsPath)>,
+    /// What tasks have reached by a path that others then made lead elsewhere. Accepting that path does not excuse what lay behind it.
+    pub(super) displaced: Vec<(Occupant, FsPath)>,
     pub(super) transactions: HashSet<TxnId>,
     /// The job's own folders that some task has found under a name.
     pub(super) found_folders: HashSet<InodeId>,
@@ -311,9 +311,12 @@ impl JobRows {
                 if let Some(old) = self.slot(row).map(|slot| slot.occupant) {
                     self.adopt(old, row.occupant);
                     self.set(row).is_mixed = false;
-                    if let (Some(inode), Occupant::Link(_)) = (old.inode(), row.occupant) {
-                        self.behind_links.push((inode, self.path_of(row.folder, &row.name)));
-                    }
+                    let leads_elsewhere = match (old, row.occupant) {
+                        (Occupant::Nothing, _) => false,
+                        (_, Occupant::Link(_)) | (Occupant::Link(_), Occupant::Folder(_)) => old != row.occupant,
+                        _ => false,
+                    };
+                    self.displaced.extend(leads_elsewhere.then_some((old, self.path_of(row.folder, &row.name))));
                 }
             }
             ReadRow::Listing(folder, sum) => {
@@ -334,6 +337,9 @@ impl JobRows {
             self.adopt(before, row.occupant);
         } else if is_others {
             self.note_loss(row, before, position, None);
+            if matches!(before, Occupant::Folder(_) | Occupant::Link(_)) && old.is_some_and(|old| old.is_looked_at) {
+                self.displaced.push((before, self.path_of(row.folder, &row.name)));
+            }
         }
         if let (true, Occupant::File(inode, _)) = (is_look, row.occupant) {
             let file = self.files.entry(inode).or_default();
@@ -363,6 +369,11 @@ impl JobRows {
         }
         if let Some(round) = self.round_of(task.commit.position) {
             round.names.entry(row.folder).or_default().entry(row.name.clone()).or_insert(before != Occupant::Nothing);
+            if let Occupant::File(file, _) = row.occupant
+                && file.txn == task.commit.txn
+            {
+                round.inodes.insert(file, InodeChange::Bytes);
+            }
         }
         self.folders.entry(row.folder).or_default().has_lost_name_to_job |=
             share(row, before) != NOTHING && before.kind() != row.occupant.kind();

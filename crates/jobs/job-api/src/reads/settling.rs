@@ -12,7 +12,7 @@ use pactfs_types::used_rows::{NameRow, Occupant};
 use pactfs_types::{FsPath, InodeId, Position, Result};
 
 use super::digests::{Ask, NOTHING, Thing, each, find, way_to};
-use super::rows::{JobRows, Slot};
+use super::rows::{Folder, JobRows, Slot};
 use super::settled::{Settled, is_accepted};
 
 /// The most memory for the paths in one record.
@@ -54,18 +54,24 @@ impl JobRows {
         };
         let (root, mut bytes) = (Occupant::Folder(InodeId::ROOT), 0);
         let live = self.tree(root, &FsPath::root(), output.as_ref(), now, &mut bytes).await?;
-        let Some(Tree { mut record, mixed, inodes }) = live else { return partial() };
+        let Some(Tree { mut record, mut mixed, inodes }) = live else { return partial() };
         let Some(removed) = self.changes_in_removed(&inodes, pinned_at, now, &mut bytes).await? else {
             return partial();
         };
+        for (occupant, path) in &self.displaced {
+            let Some(behind) = self.tree(*occupant, path, output.as_ref(), now, &mut bytes).await? else {
+                return partial();
+            };
+            record.expected.extend(behind.record.expected);
+            mixed.extend(behind.mixed);
+            // Nothing tells what tasks reached through a link, or what a new one leads to.
+            mixed.extend((!matches!(occupant, Occupant::Folder(_))).then(|| Look::At(path.clone(), Aspect::Name)));
+        }
         let replaced = match &output {
             Some(output) => record.split_off(output).changed(now).await?.into_iter().cloned().collect(),
             None => Vec::new(),
         };
-        let unwatched = self.behind_links.iter().filter(|(inode, _)| !inodes.contains(inode));
-        let unwatched = unwatched.map(|(_, path)| Look::At(path.clone(), Aspect::Name));
-        record.meddled =
-            mixed.into_iter().chain(removed).chain(replaced).chain(unwatched).find(|look| !is_accepted(look, accepted));
+        record.meddled = mixed.into_iter().chain(removed).chain(replaced).find(|look| !is_accepted(look, accepted));
         record.expected.extend(self.carried.iter().cloned());
         if record.expected.is_empty() {
             record.passed.clear();
@@ -74,6 +80,7 @@ impl JobRows {
     }
 
     /// Gives `output` with no link on the way. Listings are to leave out the names that lead to it, so this looks those up.
+    /// It also looks up those that a task missed, since only publishing may make them.
     async fn learn_way_to(&mut self, output: &FsPath, now: &impl Ask) -> Result<FsPath> {
         let mut output = output.clone().without_final_slash();
         let above = Vec::from_iter(std::iter::successors(output.parent(), FsPath::parent));
@@ -93,7 +100,11 @@ impl JobRows {
             .await?;
         for (pair, path) in occupants.windows(2).zip(&way[1..]) {
             let (&[Occupant::Folder(folder), occupant], Some(name)) = (pair, path.name()) else { break };
-            if self.folders.get(&folder).is_some_and(|it| it.listing().is_some() && !it.names.contains_key(name)) {
+            let counts = |known: &Folder| match known.names.get(name) {
+                Some(slot) => slot.occupant == Occupant::Nothing,
+                None => known.listing().is_some(),
+            };
+            if self.folders.get(&folder).is_some_and(counts) {
                 self.see_name(&NameRow { folder, name: name.to_owned(), occupant }, false, Position::default());
             }
         }

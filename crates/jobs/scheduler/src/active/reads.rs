@@ -117,6 +117,9 @@ impl Active {
         wins: &[(TaskId, Win)],
     ) -> Result<Difference> {
         let (submitter, accepted) = (self.submitter(&job.submitter()), &job.accepting[..]);
+        if let Some(why) = old.compare_split_inputs(&submitter.at(&job.pin), wins).await? {
+            return Ok(Some(why));
+        }
         let reads = match self.ledger.load::<(usize, Settled)>(&job.name().kept_reads()).await? {
             Some((finished, reads)) if finished == wins.len() && !reads.may_hide_others(accepted) => reads,
             _ => {

@@ -158,16 +158,38 @@ impl Manifest {
         wins: &[(TaskId, Win)],
         accepted: &[FsPath],
     ) -> Result<Difference> {
-        let maps =
-            BTreeSet::from_iter(wins.iter().filter(|(task, _)| task.stage == Stage::Map).map(|(it, _)| it.index));
-        let (mut read, mut first) = (Vec::new(), 0);
-        for file in &self.files {
-            read.extend(maps.range(first..first + file.tasks).next().map(|_| (file.path.clone(), file.inode)));
-            first += file.tasks;
-        }
-        read.retain(|(path, _)| !accepted.contains(path));
+        let read = self.files_where(wins, |file, finished| finished > 0 && !accepted.contains(&file.path));
         let changed = first_changed(files, &read, self.pinned_at).await?;
         Ok(changed.map(|path| format!("{path} has changed, and is the input of a finished task")))
+    }
+
+    /// The same for files of which only some splits have finished. Their change cannot be accepted, since the splits of two
+    /// versions do not meet.
+    pub async fn compare_split_inputs(&self, files: &Files, wins: &[(TaskId, Win)]) -> Result<Difference> {
+        let read = self.files_where(wins, |file, finished| file.lines == 0 && (1..file.tasks).contains(&finished));
+        Ok(first_changed(files, &read, self.pinned_at).await?.map(|path| {
+            format!(
+                "{path} has changed, and is the input of a finished task and of an unfinished one, so records could be \
+                 lost or repeated between them; submit it with --again"
+            )
+        }))
+    }
+
+    /// `is_wanted` is told how many of the file's tasks have finished.
+    fn files_where(
+        &self,
+        wins: &[(TaskId, Win)],
+        is_wanted: impl Fn(&InputFile, u32) -> bool,
+    ) -> Vec<(FsPath, InodeId)> {
+        let maps =
+            BTreeSet::from_iter(wins.iter().filter(|(task, _)| task.stage == Stage::Map).map(|(it, _)| it.index));
+        let (mut wanted, mut first) = (Vec::new(), 0);
+        for file in &self.files {
+            let finished = maps.range(first..first + file.tasks).count() as u32;
+            wanted.extend(is_wanted(file, finished).then(|| (file.path.clone(), file.inode)));
+            first += file.tasks;
+        }
+        wanted
     }
 }
 

@@ -19,6 +19,9 @@ fn a_resumed_task_is_shown_what_the_finished_ones_were() {
         ("replaced", "pactfs mv $D/done/old $D/ref", "cat $S/ref"),
         ("removed", "pactfs rm $D/ref", "cat $S/ref"),
         ("moved", "pactfs mv $D/done $D/moved", "cat $S/moved/old || cat $S/done/old"),
+        ("cleared", "pactfs rm -r $D/done; pactfs mkdir $D/done", "cat $S/done/*"),
+        ("emptied", "rm -r $PACTFS_MOUNT$D/done", "cat $S/done/*"),
+        ("copied", "pactfs mv $D/done $D/away; pactfs cp -r $D/away $D/done", "cat $S/done/*"),
         ("listed", "pactfs rm $D/done/old", "ls $S/done"),
         ("globbed", "pactfs cp $D/ref $D/done/new", "cat $S/done/*"),
         ("opened", "cat <> $PACTFS_MOUNT$D/ref", "cat $S/ref"),
@@ -100,6 +103,119 @@ fn hiding_the_jobs_own_change_never_hides_what_others_did_afterwards() {
 }
 
 #[test]
+fn nor_what_they_did_to_it_in_its_new_place_or_in_the_folder_that_took_its_place() {
+    if !can_mount() {
+        return;
+    }
+    let rig = Rig::without_accounts(1, 1);
+    let (moving, linking) = ("pactfs mv $D/ref $D/store", "pactfs mv $D/ref $D/store; pactfs ln -s store $D/ref");
+    let (clearing, making) = ("pactfs rm -r $D/ref; pactfs mkdir $D/ref", "echo own | pactfs put - $D/ref/own");
+    let put = |path| format!("echo new | pactfs put - $D/{path}");
+    let by_job = rig.spec("other", "/by-job/in/0", "map.command = 'echo new | pactfs put - /by-job/store/genome'");
+    for (name, setup, other, named) in [
+        ("moved", moving, put("store/genome"), "ref/genome"),
+        ("by-job", moving, format!("pactfs job run {by_job}"), "ref/genome"),
+        ("added", moving, put("store/index"), "ref,"),
+        ("deleted", moving, "pactfs rm -r $D/store".to_owned(), "ref,"),
+        ("linked", linking, put("ref/genome"), "ref/genome"),
+        ("cleared", clearing, put("ref/genome"), "ref,"),
+        ("file", "pactfs mv $D/ref/genome $D/genome", put("genome"), "ref/genome"),
+        ("own", making, "pactfs mv $D/ref/own $D/ref/renamed".to_owned(), "ref/renamed"),
+    ] {
+        ["ref/genome", "in/0"].iter().for_each(|file| rig.put(&format!("/{name}/{file}"), "old\n"));
+        let stages = format!(
+            "{KEEP_GOING}\nenv.D = '/{name}'\nsetup.command = '{setup}'\nmap.data = true\n\
+             map.command = '[ -e $LOCAL/{name} ] && cat $PACTFS_DATA$D/ref/*'"
+        );
+        rig.refused(&format!("pactfs job run {}", rig.spec(name, &format!("/{name}/in"), &stages)));
+        let resume = format!(
+            "D=/{name}; {other}; touch local/{name}; pactfs job resume {name} --accept $D/genome --accept $D/store"
+        );
+        check_says(&rig.refused(&resume), &[&format!("the job itself changed /{name}/{named}"), "--again"]);
+        assert!(!rig.exists(&format!("/out/{name}")));
+    }
+}
+
+#[test]
+fn accepting_a_name_excuses_nothing_that_tasks_reached_through_it() {
+    if !can_mount() {
+        return;
+    }
+    let rig = Rig::without_accounts(1, 1);
+    rig.put("/samples", "s1\ns2\n");
+    let (link, copy) = ("pactfs ln -s v1 $D/ref", "pactfs cp -r $D/v1 $D/ref");
+    let relink = "pactfs rm $D/ref; pactfs cp -r $D/v1 $D/v2; pactfs ln -s v2 $D/ref";
+    let displace = "pactfs mv $D/ref $D/old; pactfs cp -r $D/v1 $D/ref";
+    for (name, before, between_tasks, after_failure, is_file_named) in [
+        ("relinked", link, ":", relink, false),
+        ("copied", link, ":", displace, false),
+        ("relinked-early", link, relink, ":", false),
+        ("swapped-early", copy, displace, ":", true),
+    ] {
+        rig.sh(&format!("D=/{name}; echo old | pactfs put - $D/v1/genome; {before}"));
+        let stages = format!(
+            "format = 'each-line'\n{KEEP_GOING}\nenv.D = '/{name}'\n\
+             setup.data = true\nsetup.command = 'cat $PACTFS_DATA$D/ref/genome; touch $LOCAL$D.1; \
+             until [ -e $LOCAL$D.2 ]; do sleep 0.05; done'\n\
+             map.command = 'if [ $PACTFS_LINE = s1 ]; then pactfs ls $D/ref; else [ -e $LOCAL$D.3 ]; fi'"
+        );
+        let spec = rig.spec(name, "/samples", &stages);
+        rig.sh(&format!(
+            "D=/{name}; pactfs job submit {spec}; until [ -e local$D.1 ]; do sleep 0.05; done; {between_tasks}; touch local$D.2"
+        ));
+        rig.refused(&format!("pactfs job wait {name}"));
+        rig.sh(&format!("D=/{name}; {after_failure}; touch local$D.3"));
+        let mut resume = format!("pactfs job resume {name} --accept /{name}/ref");
+        if is_file_named {
+            check_says(&rig.refused(&resume), &[&format!("/{name}/ref/genome has changed")]);
+            resume += &format!(" --accept /{name}/ref/genome");
+        }
+        rig.sh(&resume);
+        rig.put(&format!("/{name}/ref/genome"), "new\n");
+        check_says(&rig.refused(&format!("pactfs job run {spec}")), &[&format!("but /{name}/"), "has changed"]);
+    }
+}
+
+#[test]
+fn a_change_to_a_file_of_which_only_some_splits_have_finished_cannot_be_accepted() {
+    let rig = Rig::without_accounts(1, 1);
+    rig.sh("(echo BADBADBAD; seq 1000 1500) | pactfs put - /reads");
+    let stages = format!("split = '1KiB'\n{KEEP_GOING}\nmap.command = 'awk \"/BAD/ {{ exit 1 }} 1\"'");
+    rig.refused(&format!("pactfs job run {}", rig.spec("job", "/reads", &stages)));
+    rig.sh("seq 1000 1500 | pactfs put - /reads");
+    for flags in ["", "--accept /reads"] {
+        check_says(
+            &rig.refused(&format!("pactfs job resume job {flags}")),
+            &["/reads has changed", "lost or repeated"],
+        );
+    }
+}
+
+#[test]
+fn a_folder_above_the_output_that_a_task_missed_counts_unless_publishing_makes_it() {
+    if !can_mount() {
+        return;
+    }
+    let rig = Rig::without_accounts(1, 1);
+    rig.put("/in", "x\n");
+    for (name, other) in [("alone", ":"), ("beside", "echo special | pactfs put - /out/settings")] {
+        let map = format!(
+            "map.data = true\nmap.command = 'cat $PACTFS_DATA/out/settings || true; \
+             touch $LOCAL/{name}.1; until [ -e $LOCAL/{name}.2 ]; do sleep 0.05; done'"
+        );
+        let spec = rig.spec(name, "/in", &map);
+        rig.sh(&format!(
+            "pactfs job submit {spec}; until [ -e local/{name}.1 ]; do sleep 0.05; done; {other}; touch local/{name}.2
+             pactfs job wait {name}"
+        ));
+        match name {
+            "alone" => check_says(&rig.sh(&format!("pactfs job run {spec}; pactfs rm -r /out")), &["up to date"]),
+            _ => check_says(&rig.refused(&format!("pactfs job run {spec}")), &["/out has changed"]),
+        }
+    }
+}
+
+#[test]
 fn a_sample_that_is_added_to_a_globbed_folder_must_be_accepted_and_that_is_recorded() {
     if !can_mount() {
         return;
@@ -171,7 +287,7 @@ fn accepting_a_link_in_place_of_a_folder_hides_no_later_change_behind_it() {
     rig.put("/samples", "s1\ns2\n");
     // Only in `shared` does the resumed task go through the link.
     for (name, file, changed) in
-        [("shared", "s1/$PACTFS_LINE", "moved/s1"), ("apart", "$PACTFS_LINE/$PACTFS_LINE", "s1")]
+        [("shared", "s1/$PACTFS_LINE", "moved/s1"), ("apart", "$PACTFS_LINE/$PACTFS_LINE", "s1/s1")]
     {
         rig.put(&format!("/{name}/s1/s1"), "one\n");
         let map = format!("map = {{ data = true, command = 'cat $PACTFS_DATA/{name}/{file}' }}");
@@ -182,9 +298,7 @@ fn accepting_a_link_in_place_of_a_folder_hides_no_later_change_behind_it() {
         rig.put(&format!("/{name}/{}", file.replace("$PACTFS_LINE", "s2")), "two\n");
         rig.sh(&format!("pactfs job resume {name} --accept /{name}/s1"));
         assert_eq!(rig.output(name), "one\ntwo\n");
-        if name == "shared" {
-            check_says(&rig.sh(&run), &["up to date"]);
-        }
+        check_says(&rig.sh(&run), &["up to date"]);
         rig.put(&format!("/{name}/s1/s1"), "later\n");
         check_says(&rig.refused(&run), &[&format!("/{name}/{changed} has changed")]);
     }

@@ -11,6 +11,8 @@
 //! | added a name to `/runs` | `/runs` with its old time, and with the names that others have added |
 //! | written `/ref`, and so has somebody else | an error, since no snapshot has their change without the job's |
 
+mod others_changes;
+
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::num::Wrapping;
 use std::ops::Bound::{Excluded, Included, Unbounded};
@@ -98,7 +100,7 @@ impl TrackedSnapshot {
     /// Follows no link. What the path lacks is the inner error, and the outer one is a failure to find out.
     pub async fn find(&self, path: &FsPath) -> Found<Shown> {
         let (Some(above), Some(name)) = (path.parent(), path.name()) else {
-            return self.read_at(self.earlier.len(), path).await;
+            return self.read_at(self.present(), path).await;
         };
         let folder = match self.folder(&above).await? {
             Ok(folder) => folder,
@@ -108,7 +110,7 @@ impl TrackedSnapshot {
         if let Some((round, _)) = written
             && let Ok(now) = self.read_at(folder.round, path).await?
         {
-            self.check_hides_no_others(round, path, &now.stat)?;
+            self.check_bytes(round, path, &now.stat)?;
         }
         let (round, found) = match written {
             Some((round, false)) => (round, Err(Error::not_found(format!("{path} does not exist")))),
@@ -123,6 +125,12 @@ impl TrackedSnapshot {
             Err(lack) if lack.kind == ErrorKind::NotFound => Occupant::Nothing,
             Err(_) => return Ok(found),
         };
+        if folder.round < self.present() {
+            self.check_name(folder, &above, name).await?;
+        }
+        if let (true, Occupant::File(file, _)) = (round < self.present(), occupant) {
+            self.check_file(round, folder.inode, path, file).await?;
+        }
         self.note(round, path, ReadRow::Name(NameRow { folder: folder.inode, name: name.to_owned(), occupant }));
         if let Occupant::Folder(inode) = occupant {
             let mut folders = self.folders.lock();
@@ -140,6 +148,9 @@ impl TrackedSnapshot {
             Ok(folder) => folder,
             Err(lack) => return Ok(Err(lack)),
         };
+        if folder.round < self.present() && after.is_none() {
+            self.check_listing(folder, path).await?;
+        }
         loop {
             let Listing { mut entries, more } = match self.page(folder.round, path, after.clone()).await {
                 Err(refusal) if refusal.kind == ErrorKind::Denied => return Ok(Err(refusal)),
@@ -177,15 +188,7 @@ impl TrackedSnapshot {
     pub async fn rows_read(&self) -> Result<Option<Vec<(Position, ReadRow)>>> {
         let unsummed = std::mem::take(&mut self.record.lock().unsummed);
         for ((round, inode), path) in unsummed {
-            let (mut sum, mut after) = (Wrapping(0), None);
-            loop {
-                let page = self.page(round, &path, after).await?;
-                sum += sum_of(&page.entries);
-                after = page.entries.last().filter(|_| page.more).map(|last| last.name.clone());
-                if after.is_none() {
-                    break;
-                }
-            }
+            let sum = self.sum_names(round, &path, |_| true).await?;
             self.note(round, &path, ReadRow::Listing(inode, sum.0));
         }
         let record = self.record.lock();
@@ -205,7 +208,7 @@ impl TrackedSnapshot {
                 Err(lack) => return Ok(Err(lack)),
             }
         }
-        let root = path.parent().is_none().then_some(Folder { inode: InodeId::ROOT, round: self.earlier.len() });
+        let root = path.parent().is_none().then_some(Folder { inode: InodeId::ROOT, round: self.present() });
         let known = root.or_else(|| self.folders.lock().get(path).copied());
         match known {
             Some(folder) => Ok(Ok(folder)),
@@ -232,7 +235,6 @@ impl TrackedSnapshot {
             self.earlier[..folder.round].iter().position(has_changed)
         };
         if let Some(round) = first(InodeChange::Bytes) {
-            self.check_hides_no_others(round, path, &shown.stat)?;
             return match self.read_before(round, folder, path).await? {
                 Ok(old) if old.stat.inode != inode => Err(cannot_show(path)),
                 Err(lack) if lack.kind == ErrorKind::NotFound => Err(cannot_show(path)),
@@ -255,18 +257,6 @@ impl TrackedSnapshot {
             }
         }
         Ok((folder.round, Ok(shown)))
-    }
-
-    /// Showing `path` as it was before `round` must not undo what others have written to the file that is there `now`.
-    fn check_hides_no_others(&self, round: usize, path: &FsPath, now: &Stat) -> Result<()> {
-        let EarlierRound { pin, pinned_at, .. } = &self.earlier[round];
-        if pin.is_some() && now.kind == Kind::File && now.changed_before_job > *pinned_at {
-            return Err(Error::invalid(format!(
-                "the job itself changed {path:.200} before it was resumed, and so has somebody else; `data` cannot show \
-                 one change without the other, so submit the job with --again"
-            )));
-        }
-        Ok(())
     }
 
     /// What `path` was before `round` changed it. `folder` holds it now, and must have held it then.
@@ -306,6 +296,23 @@ impl TrackedSnapshot {
             Some(Answer::Listing(page)) => Ok(page),
             _ => Err(missing()),
         }
+    }
+
+    async fn sum_names(&self, round: usize, path: &FsPath, counts: impl Fn(&str) -> bool) -> Result<Wrapping<u64>> {
+        let (mut sum, mut after) = (Wrapping(0), None);
+        loop {
+            let Listing { mut entries, more } = self.page(round, path, after).await?;
+            after = entries.last().filter(|_| more).map(|last| last.name.clone());
+            entries.retain(|entry| counts(&entry.name));
+            sum += sum_of(&entries);
+            if after.is_none() {
+                return Ok(sum);
+            }
+        }
+    }
+
+    fn present(&self) -> usize {
+        self.earlier.len()
     }
 
     /// Nothing is read at a round that has none.

@@ -1,0 +1,112 @@
+//! Hiding a resumed job's own changes must not hide anybody else's.
+//!
+//! So whatever is shown from an earlier snapshot is first compared with the present one, wherever the job has moved it or keeps
+//! it. So is the folder that has its folder's path now, since that is where a user would mend it. Any difference that is not the
+//! job's own fails the lookup: no snapshot has the one change without the other.
+
+use std::collections::BTreeSet;
+use std::num::Wrapping;
+
+use pactfs_types::op::{Answer, Kind, Op, SYSTEM_FOLDER, Stat};
+use pactfs_types::used_rows::InodeChange;
+use pactfs_types::{Error, FsPath, InodeId, Result};
+
+use super::{Folder, TrackedSnapshot};
+
+impl TrackedSnapshot {
+    /// For a name in a folder that is read at an earlier snapshot.
+    pub(super) async fn check_name(&self, folder: Folder, above: &FsPath, name: &str) -> Result<()> {
+        let path = above.join(name)?;
+        for inode in self.with_successor(folder, above).await? {
+            let now = self.stat_in(self.present(), inode, above, name).await?;
+            let then = self.stat_in(folder.round, inode, above, name).await?;
+            let is_same = then.map(|then| then.inode) == now.as_ref().map(|now| now.inode);
+            if !is_same && !self.has_job_written(inode, name) {
+                return Err(changed_by_both(&path));
+            }
+            now.map_or(Ok(()), |now| self.check_bytes(folder.round, &path, &now))?;
+        }
+        Ok(())
+    }
+
+    /// For the listing of a folder that is read at an earlier snapshot.
+    pub(super) async fn check_listing(&self, folder: Folder, path: &FsPath) -> Result<()> {
+        for inode in self.with_successor(folder, path).await? {
+            let mut sums = [Wrapping(0); 2];
+            for (sum, round) in sums.iter_mut().zip([folder.round, self.present()]) {
+                if let Some(place) = self.place_of(round, inode, path).await? {
+                    *sum = self.sum_names(round, &place, |name| !self.has_job_written(inode, name)).await?;
+                }
+            }
+            if sums[0] != sums[1] {
+                return Err(changed_by_both(path));
+            }
+        }
+        Ok(())
+    }
+
+    /// For a file that is read at the snapshot of `round`, where `folder` has it under `path`.
+    pub(super) async fn check_file(&self, round: usize, folder: InodeId, path: &FsPath, file: InodeId) -> Result<()> {
+        let (Some(above), Some(name)) = (path.parent(), path.name()) else { return Ok(()) };
+        let mut now = self.stat_in(self.present(), folder, &above, name).await?.filter(|now| now.inode == file);
+        if now.is_none()
+            && let Some(place) = self.place_of(self.present(), file, path).await?
+        {
+            now = if_there(self.files.at(&self.pin).lstat(&place).await)?;
+        }
+        self.check_bytes(round, path, &now.ok_or_else(|| changed_by_both(path))?)
+    }
+
+    /// Showing `path` as it was before `round` must not undo what others have written to the file that `now` describes.
+    pub(super) fn check_bytes(&self, round: usize, path: &FsPath, now: &Stat) -> Result<()> {
+        let is_own = self.earlier.iter().any(|round| round.inodes.get(&now.inode) == Some(&InodeChange::Bytes));
+        let by_others = if is_own { now.changed_before_job } else { now.changed };
+        let round = &self.earlier[round];
+        if round.pin.is_some() && now.kind == Kind::File && by_others > round.pinned_at {
+            return Err(changed_by_both(path));
+        }
+        Ok(())
+    }
+
+    fn has_job_written(&self, folder: InodeId, name: &str) -> bool {
+        self.earlier.iter().any(|round| round.names.get(&folder).is_some_and(|names| names.contains_key(name)))
+    }
+
+    /// `folder`, and the one to which its `path` leads now.
+    async fn with_successor(&self, folder: Folder, path: &FsPath) -> Result<BTreeSet<InodeId>> {
+        let now = if_there(self.files.at(&self.pin).stat(path).await)?.filter(|now| now.kind == Kind::Dir);
+        Ok(now.map(|now| now.inode).into_iter().chain([folder.inode]).collect())
+    }
+
+    async fn stat_in(&self, round: usize, folder: InodeId, seen_at: &FsPath, name: &str) -> Result<Option<Stat>> {
+        let Some(place) = self.place_of(round, folder, seen_at).await? else { return Ok(None) };
+        if_there(self.files.at(self.pin_of(round)).lstat(&place.join(name)?).await)
+    }
+
+    async fn place_of(&self, round: usize, inode: InodeId, seen_at: &FsPath) -> Result<Option<FsPath>> {
+        // No listing leads to where removed files are kept.
+        let system = FsPath::root().join(SYSTEM_FOLDER)?;
+        let kept = system.join(seen_at.as_str().trim_start_matches('/')).unwrap_or(system);
+        for seen_at in [seen_at.clone(), kept] {
+            let found = if_there(self.files.at(self.pin_of(round)).run(vec![Op::Find { inode, seen_at }]).await)?;
+            if let Some(Answer::Path(place)) = found.and_then(|mut answers| answers.pop()) {
+                return Ok(Some(place));
+            }
+        }
+        Ok(None)
+    }
+}
+
+fn if_there<T>(result: Result<T>) -> Result<Option<T>> {
+    match result {
+        Err(error) if error.kind.ends_transaction() => Err(error),
+        result => Ok(result.ok()),
+    }
+}
+
+fn changed_by_both(path: &FsPath) -> Error {
+    Error::invalid(format!(
+        "the job itself changed {path:.200}, or a folder above it, before it was resumed, and so has somebody else; \
+         `data` cannot show one change without the other, so submit the job with --again"
+    ))
+}
