@@ -50,7 +50,8 @@ Marks left three gaps: a backup that lacks only the last 0.5 s, the last 5 s if 
 
 What is left is a client whose session is in the backup, and which committed after the datanodes' last report. For its last commit, every disk is the same as if it had died just before. Only the second or third option could keep those blocks.
 The first would catch such a client that committed twice in that half second.
-A block is found by the datanode's inventory, so this alarm may come after the older rows have served for a while. Ids above the leap, from a clock that was ahead, are kept without an alarm until a later leap passes them.
+A block is found by the datanode's inventory, so this alarm may come after the older rows have served for a while. 
+At first, ids beyond the leap raised no alarm. We took that for a matter of wrong clocks, but the first trial with the real 0.1.0 met it: leaps within one second land in any order. A coordinator that meets such an id now leaps over it.
 
 ## When a coordinator is cold
 

@@ -154,7 +154,7 @@ pub(crate) fn restore(world: &Arc<World>, disks: Vec<Image>) {
     voters().for_each(|it| world.start(it.name));
 }
 
-async fn replace_coordinator(world: &Arc<World>) -> Verdict {
+pub(crate) async fn replace_coordinator(world: &Arc<World>) -> Verdict {
     let operator = world.client(Role::Admin);
     let before = until(world, "a coordinator answers", async || operator.status().await.map_err(text)).await?;
     world.machine(before.from).kill();

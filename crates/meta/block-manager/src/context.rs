@@ -11,7 +11,7 @@ use pactfs_types::config::Layout;
 use pactfs_types::coordinator::Refusal;
 use pactfs_types::history::BatchId;
 use pactfs_types::ticket::Key;
-use pactfs_types::{FilesystemId, Position, Reign, TxnId};
+use pactfs_types::{FilesystemId, Position, Reign, SessionId, TxnId};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 
@@ -33,6 +33,8 @@ pub trait Coordinator: Send + Sync + 'static {
     fn holds(&self, batch: BatchId) -> BoxFuture<'static, bool>;
     /// Whether decided rows show that `txn` can never commit anything more. It is also called inside the sequencer.
     fn has_ended(&self, txn: TxnId) -> bool;
+    /// If this id is yet to be given out, a change that leaps over it.
+    fn leap_over(&self, session: SessionId) -> Option<RowChange>;
     /// The oldest snapshot of any transaction that may still commit. One that is too new can cause a needless conflict,
     /// and nothing worse.
     fn oldest_snapshot(&self) -> Position;

@@ -130,7 +130,7 @@ impl Reports {
         self.registry.unwatch_connection(name);
 
         let gauges = Gauges::of(&report);
-        let Report { incarnation, location, news, .. } = report;
+        let Report { incarnation, location, news, filesystem, .. } = report;
         self.register(&mut dialogue, name, incarnation, location, gauges).await?;
         if is_pending {
             self.rollbacks.note_telling(name);
@@ -142,8 +142,11 @@ impl Reports {
         let probed = news.probed.filter(|probe| probe.reign == self.context.reign);
         dialogue.has_fetched = news.stored.iter().any(|it| self.copier.is_fetching(name, it.copy.block));
         let news = Arc::new(news);
+        // As with marks, only a disk that belongs to this filesystem can tell of its history.
+        let evidence = if filesystem.is_some() { &news.stored[..] } else { &[] };
+        self.news.transactions.leap_over(evidence).await?;
         let verdicts = self.news.hear(name, incarnation, news.clone()).await?;
-        self.rollbacks.hear_copies(name, &news.stored, &verdicts).await?;
+        self.rollbacks.hear_copies(name, evidence, &verdicts).await?;
         if !has_more {
             let mut registry = self.registry.write();
             registry.told_all(name, written_in);

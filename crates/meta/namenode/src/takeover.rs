@@ -3,13 +3,13 @@
 //! It reads only the open sessions and the named snapshots, so its cost does not grow with the namespace. Open
 //! transactions come back later, as their clients renew their sessions and replay their requests.
 
-use pactfs_block_manager::BlockManager;
+use pactfs_block_manager::{BlockManager, RowChange};
 use pactfs_host::{BoxFuture, Host, Instant, Task};
 use pactfs_namespace::{Draft, ReadView};
 use pactfs_replica::{Deposed, Leadership};
 use pactfs_types::coordinator::Refusal;
 use pactfs_types::history::BatchId;
-use pactfs_types::{FilesystemId, Position, TxnId};
+use pactfs_types::{FilesystemId, Position, SessionId, TxnId};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -64,8 +64,8 @@ impl Coordinator {
         if leadership.follows_a_break() {
             pipeline.submit(pactfs_block_manager::record_break).await?;
         }
-        let (last_earlier_session, leap) = txn_table::leap(ReadView::newest(store), host);
-        drop(pipeline.submit(leap));
+        let last_earlier_session = SessionId(host.leap_from(txn_table::last_session(ReadView::newest(store)).0));
+        drop(pipeline.submit(move |draft| txn_table::leap(draft, last_earlier_session)));
         // Namenodes may go back to older rows, but the other nodes' folders keep their marks.
         let marked = pactfs_net::formats::in_force();
         if ReadView::newest(store).format_in_force() < Some(marked) {
@@ -183,6 +183,12 @@ impl pactfs_block_manager::Coordinator for ForBlockManager {
         // The block manager looks for the transaction's blocks next, and frees those that it does not find.
         this.store.finish_applying();
         ended && !this.leadership.is_deposed()
+    }
+
+    fn leap_over(&self, session: SessionId) -> Option<RowChange> {
+        (session > txn_table::last_session(ReadView::newest(&self.coordinator.upgrade()?.store))).then_some(())?;
+        let landing = SessionId(self.host.leap_from(session.0));
+        Some(Box::new(move |draft| txn_table::leap(draft, landing)))
     }
 
     fn oldest_snapshot(&self) -> Position {

@@ -4,7 +4,6 @@
 //! good, when it gets a bit in an outcome row, when a renewal leaves it out, or when its session ends. Outcome rows
 //! hold 64 transactions each, so a batch of commits mostly shares a few.
 
-use pactfs_host::Host;
 use pactfs_namespace::{Draft, Key, ReadView, Table};
 use pactfs_types::coordinator::Outcome;
 use pactfs_types::format::Since;
@@ -148,16 +147,15 @@ pub(crate) fn last_session(view: ReadView) -> SessionId {
     view.get(&Own::LastSession.key()).unwrap_or_default()
 }
 
-/// Begins a reign's ids, which are all above the one returned. Those just after the last may have been given out before the
-/// namenodes were rolled back, and blocks are named by them.
-pub(crate) fn leap(view: ReadView, host: &Host) -> (SessionId, impl FnOnce(&mut Draft) + use<>) {
-    let last = last_session(view);
-    let landing = SessionId(host.leap_from(last.0));
+/// Gives up the ids through `landing`. Those just after the last may have been given out before the namenodes were rolled
+/// back, and blocks are named by them.
+pub(crate) fn leap(draft: &mut Draft, landing: SessionId) {
     let after = |session: SessionId| TxnId { session: SessionId(session.0 + 1), seq: 0 };
-    (landing, move |draft| {
+    let last = last_session(draft.view());
+    if last < landing {
         draft.set(Own::LastSession.key(), &landing);
         pactfs_block_manager::record_leap(draft, after(last)..after(landing));
-    })
+    }
 }
 
 pub(crate) fn new_session_id(draft: &mut Draft) -> SessionId {

@@ -7,7 +7,7 @@ use pactfs_types::{ErrorKind, Role};
 
 use super::{SECOND, path, play, until};
 use crate::machine::Image;
-use crate::rollback::{await_rollback, namenode_disks, restore};
+use crate::rollback::{await_rollback, namenode_disks, replace_coordinator, restore};
 use crate::world::{Machine, World};
 
 /// The one that runs on is paused until it has been evicted, and has missed a commit. Then all others restart empty.
@@ -70,6 +70,10 @@ fn newer_blocks_tell_of_a_rollback_though_no_datanode_has_a_mark() {
         world.client(Role::User).put(&path("/old"), "old".into()).await.unwrap();
         until(&world, || world.check_blocks_at_rest().is_ok()).await;
         let older = namenode_disks(&world);
+        // Each reign leaps, so the lost ids may be beyond the restored namenodes' own leap.
+        for _ in 0..world.dice.pick(&[0, 4]) {
+            replace_coordinator(&world).await.unwrap();
+        }
         world.client(Role::User).put(&path("/new"), "new".into()).await.unwrap();
         let needed = Vec::from_iter(ReadView::newest(&world.decided_rows()).blocks(None).map(|(block, _)| block));
         let newer = namenode_disks(&world);

@@ -131,6 +131,26 @@ fn accepting_a_rollback_frees_its_blocks_also_on_a_datanode_that_returns_later_a
     assert_eq!(judged_blocks(&cluster), 1);
 }
 
+#[test]
+fn newer_blocks_tell_of_a_rollback_once_though_their_ids_are_ahead_and_no_mark_is_left() {
+    let cluster = backed_up();
+    // Quick leaps carry the ids ahead of the clock.
+    for _ in 0..6 {
+        cluster.down().unwrap();
+        cluster.up().unwrap();
+    }
+    cluster.sh("echo given-up | pactfs put - /new; pactfs cluster down --dir cluster; rm cluster/dn?/witness");
+    cluster.sh(RESTORE);
+    start_all_but(&cluster, &[]);
+    await_advice(&cluster, "has blocks from commits that they lack");
+    assert_eq!(judged_blocks(&cluster), 1);
+    cluster.sh("pactfs admin accept-rollback --yes");
+    eventually("the newer blocks are deleted", || !is_stored(&cluster, "given-up"));
+    cluster.down().unwrap();
+    cluster.up().unwrap();
+    cluster.sh("pactfs admin wait-safe; pactfs mkdir /afterwards");
+}
+
 /// Stops the namenodes alone, and leaves nn3's older folder as the only one.
 fn unmount_newest_disks(cluster: &Cluster) {
     ["nn1", "nn2", "arb1", "arb2"].into_iter().for_each(|name| cluster.kill(name).unwrap());

@@ -121,6 +121,10 @@ impl Coordinator for Log {
         state.ended.contains(&txn)
     }
 
+    fn leap_over(&self, _: pactfs_types::SessionId) -> Option<pactfs_block_manager::RowChange> {
+        None
+    }
+
     fn oldest_snapshot(&self) -> Position {
         self.store.applied()
     }
