@@ -35,13 +35,13 @@ The last stretch goes by the old `Put`, with the length and checksum, and earns 
 ## What it costs
 
 - If all of a block's holders are away for the writer's whole timeout, while it has a stretch to send, its transaction fails. Before, it would have used other datanodes.
-- `wait-safe` and `drain` do not know of unfinished copies. Taking all three disks within the seconds that a writer needs to replace one fails its transaction.
+- A drain waits until no writer has asked after an unfinished copy there for 20 s. But `wait-safe` cannot count such copies. Taking all three disks within the seconds that a writer needs to replace one fails its transaction.
 - A lone stream is on one set of datanodes at a time, and was on three. On hard disks it goes at one disk's speed.
 - A mount still commits each layer as blocks of its own, so many files that are open there at once still get small blocks.
 
 ## Tests
 
 `scripts/simulate 0 --seeds N --streams` strikes at a random message or disk write of a stream. It kills, pauses, cuts off or cuts the power of one, two or all datanodes, and of the coordinator. In rests it replaces every disk in turn, or two at once, or drains
-all datanodes but two. No transaction may fail, and the file must be in the fewest blocks.
+all datanodes but two. No transaction may fail, and the file must be in the fewest blocks. It catches a `Keep` without its fsync at seed 107, and a writer that replaces no copy at seed 5.
 
 Its first 4,000 seeds had three failures. In each the coordinator lost power, and a session with a lease of 2.0 to 2.1 s expired before its client had found the next one. The other stories allow that. This one now uses the shortest lease that can be configured, 10 s.

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use futures::future::{join, join_all, try_join_all};
 use pactfs_client::{Client, Options, Stager};
 use pactfs_namespace::ReadView;
-use pactfs_types::coordinator::{LEASE_MS, Request};
+use pactfs_types::coordinator::{LEASE_MS, Request, Response};
 use pactfs_types::datanode::PART_BYTES;
 use pactfs_types::op::{IfExists, Op, WriteAt};
 use pactfs_types::{FsPath, Identity, Role, block_manager};
@@ -227,11 +227,24 @@ impl Story {
             pactfs_types::Result::<()>::Ok(())
         };
         if datanodes.iter().all(|it| holds_no_block(it)) && order(block_manager::Request::Drain).await.is_ok() {
-            self.world.host.sleep(MEND_TIME).await;
+            join_all(datanodes.iter().map(|datanode| self.await_drain(datanode))).await;
             join_all(datanodes.iter().map(|datanode| replace_disk(&self.world, datanode))).await;
             self.world.count("streams that left draining datanodes");
         }
         while order(block_manager::Request::Undrain).await.is_err() {}
+    }
+
+    async fn await_drain(&self, datanode: &Machine) {
+        let mut so_far = None;
+        loop {
+            let survey = block_manager::Request::Survey { only: Some(datanode.name), so_far };
+            match self.operator.request(&Request::BlockManager(survey)).await {
+                Ok(Response::BlockManager(block_manager::Response::Done)) => return,
+                Ok(Response::BlockManager(block_manager::Response::Surveying { so_far: now, .. })) => so_far = now,
+                _ => {}
+            }
+            self.world.host.sleep(self.world.dice.millis(1..=200)).await;
+        }
     }
 
     async fn await_safety(&self) {

@@ -86,6 +86,9 @@ pub struct Vitals {
     pub lateness: Duration,
     /// Its disk was read-only when it started. It serves what it has, and stores and deletes nothing.
     pub is_read_only: bool,
+    /// Some writer still counts on an unfinished copy that it has.
+    #[serde(with = "crate::format::Since::<3>")]
+    pub has_unfinished_copies: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -117,7 +117,8 @@ impl Reporting {
     /// Sends one report, obeys its answer, and returns how long to rest.
     async fn report(&mut self) -> Duration {
         let (node, mut news) = (&self.node, self.outbox.news());
-        let vitals = node.store.meter.vitals(node.host.now(), node.store.is_read_only());
+        let vitals =
+            node.store.meter.vitals(node.host.now(), node.store.is_read_only(), node.store.has_wanted_uploads());
         // A fetch gives up by itself on a source that sends nothing, but not on our own disk.
         if vitals.busy_for < DISK_PATIENCE {
             news.fetching = self.fetches.keys().take(ITEMS_MAX).copied().collect();

@@ -108,7 +108,7 @@ impl VitalsMeter {
         Checking(self, began)
     }
 
-    pub fn vitals(&self, now: Instant, is_read_only: bool) -> Vitals {
+    pub fn vitals(&self, now: Instant, is_read_only: bool, has_unfinished_copies: bool) -> Vitals {
         let state = self.state.lock();
         let oldest = |begun: &[Instant]| begun.iter().min().map_or(Duration::ZERO, |began| now - *began);
         Vitals {
@@ -117,6 +117,7 @@ impl VitalsMeter {
             checking_for: oldest(&state.checks_begun),
             lateness: state.waking.get(now).unwrap_or_default(),
             is_read_only,
+            has_unfinished_copies,
         }
     }
 

@@ -94,6 +94,7 @@ impl Gauges {
             checking_for: Duration::ZERO,
             lateness: Duration::ZERO,
             is_read_only: false,
+            has_unfinished_copies: false,
         },
     };
 

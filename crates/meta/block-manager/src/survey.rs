@@ -92,6 +92,9 @@ impl Surveyor {
             require(datanode.told_all_in >= Some(began), || format!("{name} has yet to report"))?;
             let must_be_empty = only.is_some() || datanode.is_read_only();
             require(!must_be_empty || !has_copies(), || self.state_of_drain(&registry, view, name))?;
+            require(!datanode.row.draining || !datanode.gauges.vitals.has_unfinished_copies, || {
+                format!("{name} has part of a block that is still being written; its writer is moving that")
+            })?;
             datanode.doubt_about_disk(began).filter(|_| only.is_none()).map_or(Ok(()), Err)?;
         }
         if only.is_none() {

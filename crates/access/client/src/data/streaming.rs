@@ -123,16 +123,33 @@ impl BlockStream {
             }
             checks += 1;
             if sound < self.copies.into() && (sound < expected || checks >= CHECKS_BETWEEN_MENDS) {
-                let block = Some(self.block.clone());
-                let mut mend =
-                    self.upload_of(Stretch { parts: Arc::default(), end: parts * PART_BYTES, checksum: None, block });
-                if mend.until_settled().await.is_ok() {
-                    mend.finish().await;
-                }
-                (expected, checks) = (mend.copies_made(), 0);
+                expected = tokio::select! {
+                    biased;
+                    copies = self.mend(parts) => copies,
+                    never = self.keep_asking() => match never {},
+                };
+                checks = 0;
             } else {
                 expected = sound;
             }
+        }
+    }
+
+    /// Returns how many copies there then are.
+    async fn mend(&self, parts: u32) -> usize {
+        let (end, block) = (parts * PART_BYTES, Some(self.block.clone()));
+        let mut upload = self.upload_of(Stretch { parts: Arc::default(), end, checksum: None, block });
+        if upload.until_settled().await.is_ok() {
+            upload.finish().await;
+        }
+        upload.copies_made()
+    }
+
+    /// A mend may be long, and the datanodes that it reads from must know that they are still needed.
+    async fn keep_asking(&self) -> Infallible {
+        loop {
+            self.plane.cluster.host.sleep(self.plane.cluster.options.renew_every).await;
+            self.block.count_sound_copies().await;
         }
     }
 

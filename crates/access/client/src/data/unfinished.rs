@@ -11,6 +11,7 @@ use bytes::Bytes;
 use futures::future::join_all;
 use pactfs_compression::StoredChunks;
 use pactfs_types::checksum::{BlockSum, PartSum};
+use pactfs_types::config::COPIES_MIN;
 use pactfs_types::datanode::{PART_BYTES, PartSet, Refusal, Request, Response};
 use pactfs_types::ticket::{Signed, WriteTicket};
 use pactfs_types::{BlockId, NodeName};
@@ -118,16 +119,25 @@ impl UnfinishedBlock {
 
     /// Asks every datanode to go on keeping what it has, and counts those that have every part so far.
     pub async fn count_sound_copies(&self) -> usize {
-        let is_sound = async |name: NodeName| {
-            let parts = self.state.lock().holders[&name].parts_kept;
-            let Some(peer) = self.cluster.datanodes.peer(name) else { return false };
-            let has_them = self.keep(&peer, parts).await.is_ok_and(PartSet::is_empty);
-            if !has_them {
+        let ask = async |peer: Arc<DatanodePeer>| {
+            let parts = self.state.lock().holders[&peer.name].parts_kept;
+            (peer.name, parts, self.keep(&peer, parts).await)
+        };
+        let peers = self.past_holders().into_iter().filter_map(|name| self.cluster.datanodes.peer(name));
+        let (mut sound, mut leaving) = (0, Vec::new());
+        for (name, parts, answer) in join_all(peers.map(ask)).await {
+            leaving.extend(matches!(answer, Err(CallFailure::Refused(Refusal::NotReady))).then_some(name));
+            if answer.is_ok_and(PartSet::is_empty) {
+                sound += usize::from(parts == self.parts());
+            } else {
                 self.note_failure(name);
             }
-            has_them && parts == self.parts()
-        };
-        join_all(self.past_holders().into_iter().map(is_sound)).await.into_iter().filter(|&is_sound| is_sound).count()
+        }
+        // A drain ends only when we have stopped asking.
+        for name in leaving.into_iter().filter(|_| sound >= COPIES_MIN.into()) {
+            self.state.lock().holders.entry(name).and_modify(|holder| holder.parts_kept = 0);
+        }
+        sound
     }
 
     pub fn part_in_memory(&self, number: u32) -> Option<StoredChunks> {

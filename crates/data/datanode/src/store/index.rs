@@ -128,6 +128,10 @@ impl CopyIndex {
         self.uploads.get(&block).copied()
     }
 
+    pub fn any_upload(&self, holds: impl Fn(&UploadEntry) -> bool) -> bool {
+        self.uploads.values().any(holds)
+    }
+
     pub fn note_kept(&mut self, record: &CopyRecord) {
         self.uploads.entry(record.copy.block).and_modify(|upload| upload.kept_in = Some(record.place));
     }

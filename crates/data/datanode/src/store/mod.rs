@@ -56,6 +56,8 @@ const DISK_READS_MAX: usize = 16;
 const UNREAD_BYTES_MAX: usize = 512 << 20;
 /// How often idle uploads are looked for, and the disk's free space is measured.
 const TIDY_EVERY: Duration = Duration::from_secs(1);
+/// Several times the gap at which a writer asks after its unfinished copies, even if one of those calls times out.
+const WANTED_FOR: Duration = Duration::from_secs(20);
 
 pub struct BlockStore {
     volume: Volume,
@@ -123,6 +125,7 @@ impl BlockStore {
     /// Makes the first `parts` of a copy durable, or says which of them it lacks.
     pub async fn keep(self: &Arc<Self>, block: BlockId, parts: u32) -> Result<PartSet, Refusal> {
         if self.is_leaving.load(Ordering::Relaxed) {
+            self.expect_more(block);
             return Err(Refusal::NotReady);
         }
         self.prepare_to_vouch(block).await?;
@@ -133,6 +136,12 @@ impl BlockStore {
     /// While it is set, [`Self::keep`] refuses. What has been kept can still be read back.
     pub fn set_leaving(&self, is_leaving: bool) {
         self.is_leaving.store(is_leaving, Ordering::Relaxed);
+    }
+
+    /// Whether a writer has lately asked after an unfinished copy that was kept.
+    pub fn has_wanted_uploads(&self) -> bool {
+        let now = self.volume.host.now();
+        self.volume.index.lock().any_upload(|upload| upload.kept_in.is_some() && now - upload.touched_at < WANTED_FOR)
     }
 
     /// The space of these transactions' uploads will soon be given back.

@@ -9,3 +9,4 @@ mod orders;
 mod store;
 mod support;
 mod tickets;
+mod unfinished;
