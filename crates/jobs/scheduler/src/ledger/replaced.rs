@@ -17,7 +17,8 @@ const FOLDER: &str = "replaced";
 /// Where the output that `job` replaces is kept, `until` a time since 1970.
 pub(super) fn folder_for(job: &Job, until: Duration) -> Result<FsPath> {
     let until = humantime::format_rfc3339_seconds(UNIX_EPOCH + until + Duration::from_secs(1));
-    job.users_removed()?.join(FOLDER)?.join(&format!("{until}.{:.100}.{}", job.spec.name, job.id))
+    // A name has at most 255 bytes, and a character may take four.
+    job.users_removed()?.join(FOLDER)?.join(&format!("{until}.{:.45}.{}", job.spec.name, job.id))
 }
 
 fn has_expired(name: &str, now: Duration) -> bool {

@@ -5,7 +5,6 @@
 use pactfs_types::InodeId;
 use rustc_hash::FxHashMap;
 
-use crate::rows::homes::home_key;
 use crate::rows::view::ReadView;
 use crate::rows::{DirEntry, Inode};
 use crate::transaction::Transaction;
@@ -36,8 +35,7 @@ impl Census {
         let writes = &transaction.writes;
         let stored = if transaction.made(file) { 1 } else { view.activity(file).links };
         let entries = stored.saturating_add_signed(writes.touches.get(&file).map_or(0, |touch| touch.links));
-        let shifts = || writes.shifts_of(file);
-        if entries == 0 || (stored == 1 && shifts().next().is_none()) {
+        if entries == 0 || (stored == 1 && writes.shifts_of(file).next().is_none()) {
             return Some(entries);
         }
         if let Some(&links) = self.links.get(&file) {
@@ -49,11 +47,8 @@ impl Census {
         if entries > ALWAYS_COUNTED_MAX && !writes.strands_names && self.is_tidy(view, work_max)? {
             return Some(entries);
         }
-        let unshifted = view.homes(file).filter(|&(folder, _)| !writes.shifts.contains_key(&(file, folder)));
-        let shifted =
-            shifts().map(|(folder, shift)| (folder, shift.applied_to(view.get(&home_key(file, folder))).unwrap_or(0)));
         let mut links = 0;
-        for (folder, names) in unshifted.chain(shifted) {
+        for (folder, names) in writes.homes(view, file) {
             self.spend(work_max)?;
             links += if self.is_removed(transaction, view, folder, work_max)? { 0 } else { names };
         }

@@ -163,12 +163,19 @@ impl Transaction {
         // It may have come with a folder or a link further up, and have kept its own name.
         names.extend((!is_as_before).then(|| (top_key.clone(), top)));
         names.retain(|(_, entry)| !self.is_new_folder(entry));
-        names.extend(written);
+        for (key, file) in written {
+            // The bytes are those of its other names too.
+            let homes = Vec::from_iter(self.writes.homes(self.view(), file.inode).filter(|&(_, names)| names > 0));
+            self.spend(homes.len())?;
+            names.extend(homes.into_iter().map(|(home, _)| (DirEntry::key(home, DirEntry::name(&key)), file)));
+            names.push((if file.inode == top.inode { top_key.clone() } else { key }, file));
+        }
         let mut elsewhere = FxHashSet::default();
         for (key, _) in &names {
             if *key == top_key || self.lies_in(key, top.inode, &mut elsewhere)? {
                 return Err(Error::invalid(format!(
-                    "{} was written in {path}, which publication replaces with all that it holds; write to $PACTFS_OUT",
+                    "{} was written in {path}, which publication replaces with all that it holds; write to $PACTFS_OUT, \
+                     and never through a hard link to an old file",
                     DirEntry::name(key)
                 )));
             }

@@ -11,9 +11,10 @@ use super::content::{FileEdit, FileEdits, TooLarge};
 use super::trail::Trail;
 use crate::limits::{COMMIT_BYTES_MAX, MUTATION_OVERHEAD_BYTES};
 use crate::rows::DirEntry;
-use crate::rows::homes::Shift;
+use crate::rows::homes::{Shift, home_key};
 use crate::rows::key::Key;
 use crate::rows::tombstones::Turn;
+use crate::rows::view::ReadView;
 use crate::rows::view::{Overlay, Undo, set};
 use crate::sequencer::removers::Removers;
 
@@ -235,6 +236,15 @@ impl WriteSet {
     pub(super) fn shifts_of(&self, file: InodeId) -> impl Iterator<Item = (InodeId, Shift)> {
         let from_first = self.shifts.range((file, InodeId::ROOT)..);
         from_first.map_while(move |(&(other, folder), &shift)| (other == file).then_some((folder, shift)))
+    }
+
+    /// The [homes](crate::rows::homes) that `file` has in `view`, each with its number of names once these writes are applied.
+    pub(super) fn homes<'a>(&'a self, view: ReadView<'a>, file: InodeId) -> impl Iterator<Item = (InodeId, u64)> + 'a {
+        let unshifted = view.homes(file).filter(move |&(folder, _)| !self.shifts.contains_key(&(file, folder)));
+        let applied = move |(folder, shift): (_, Shift)| {
+            (folder, shift.applied_to(view.get(&home_key(file, folder))).unwrap_or(0))
+        };
+        unshifted.chain(self.shifts_of(file).map(applied))
     }
 
     /// Whether some folder is left with more names of `file` than it had.

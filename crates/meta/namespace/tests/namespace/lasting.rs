@@ -35,6 +35,15 @@ fn nothing_may_be_put_or_written_in_an_output_that_is_to_be_replaced() {
 }
 
 #[test]
+fn a_file_of_the_old_output_is_not_written_by_another_of_its_names() {
+    let before = format!("{BEFORE}now ln /way/old /.pactfs/jobs/work/out/new\n");
+    for output in ["/p/out", "/p/out/sub/old"] {
+        check(&format!("{before}t put /.pactfs/jobs/work/out/new y\nt lasting {output} => invalid"));
+    }
+    check(&format!("{before}t mv /way/old /raw/old; append /raw/old y\nt lasting /p/out\nt commit"));
+}
+
+#[test]
 fn the_check_conflicts_with_nobody_and_hides_no_later_read() {
     check(&format!("{BEFORE}t put /raw/new x; lasting /p/out/sub\nnow rm-r /p\nt commit"));
     check(&format!("{BEFORE}t lasting /p/out/sub; put /p/out/new x\nnow mv /p /q\nt commit => conflict"));

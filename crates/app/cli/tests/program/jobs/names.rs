@@ -234,3 +234,13 @@ fn a_submitter_cannot_pass_a_job_off_as_published_to_escape_its_cancellation() {
     assert_eq!(rig.status("--user ann unattended").state, JobState::Cancelled);
     assert!(!rig.exists("/late"));
 }
+
+#[test]
+fn a_job_whose_name_has_many_bytes_can_replace_its_output() {
+    let rig = Rig::new(1, 1);
+    rig.put("/in", "new\n");
+    let spec =
+        format!("name = '{}'\ninput = ['/in']\noutput = '/old'\nreplace = true\nmap.command = 'cat'", "様".repeat(80));
+    std::fs::write(rig.local.join("job.toml"), spec).unwrap();
+    assert_eq!(rig.sh("pactfs mkdir /old; pactfs job run local/job.toml >&2; pactfs cat /old/part-00000"), "new\n");
+}
