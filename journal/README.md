@@ -156,3 +156,4 @@ The entries on backups, packed rows, catching up by file and direct writes descr
 | [untidy-input](untidy-input.md) | Which lists, reads and `batch` lines are read as they were meant, and which are refused? |
 | [first-use](first-use.md) | Do our own instructions work, for root and for an ordinary user? |
 | [fair-peers](fair-peers.md) | What is a fair comparison with Spark, MapReduce and HDFS? |
+| [logs-in-files](logs-in-files.md) | Where is tasks' stderr kept, and what may a job write while the namenodes are full? |

@@ -7,8 +7,8 @@ use crate::namenode_disks::SmallDisks;
 use crate::namenode_room::{await_refusal, leave_free};
 use crate::support::{eventually, small};
 
-/// A user's jobs all become free to start while the namenodes are full. There is credit for `half` of them, but not for all.
-fn wait_and_then_publish(count: usize, half: usize, input_folder: &str, rest: &str) {
+/// A user's jobs all become free to start while the namenodes are full.
+fn wait_and_then_publish(count: usize, input_folder: &str, rest: &str) {
     let settings = ClusterShape { schedulers: 1, workers: 1, slots: Some(4), ..small() };
     let Some(SmallDisks(cluster)) = &SmallDisks::new(settings) else { return };
     let write_spec = |name: &str, rest: &str| {
@@ -33,17 +33,14 @@ fn wait_and_then_publish(count: usize, half: usize, input_folder: &str, rest: &s
     await_refusal(cluster);
     cluster.start("sched1").unwrap();
 
-    let mut waiting = Vec::new();
-    eventually("many have started", || {
-        let listed = cluster.try_sh("pactfs job list --json --cluster ada.toml").stdout;
-        let jobs = serde_json::from_slice::<Vec<JobStatus>>(&listed).unwrap_or_default();
-        let (planned, rest): (Vec<_>, _) =
-            jobs.into_iter().filter(|job| job.name != "first").partition(|job| job.tasks > 0);
-        waiting = rest;
-        planned.len() >= half && planned.len() + waiting.len() == count
-    });
-    let cancelled = waiting.pop().expect("the credit is not enough for all").name;
+    let list = || {
+        serde_json::from_slice::<Vec<JobStatus>>(&cluster.try_sh("pactfs job list --json --cluster ada.toml").stdout)
+    };
+    eventually("the new scheduler answered", || list().is_ok_and(|jobs| jobs.len() == count + 1));
+    as_ada("pactfs job wait first");
+    let cancelled = "job-0".to_owned();
     as_ada(&format!("pactfs job cancel {cancelled}"));
+    assert!(list().unwrap().iter().all(|job| job.name == "first" || job.tasks == 0), "one began in the reserve");
     cluster.sh("rm cluster/nn?/filler");
     for name in (0..count).map(|nth| format!("job-{nth}")).filter(|name| *name != cancelled) {
         let output = as_ada(&format!(
@@ -57,10 +54,10 @@ fn wait_and_then_publish(count: usize, half: usize, input_folder: &str, rest: &s
 
 #[test]
 fn for_their_starts() {
-    wait_and_then_publish(26, 13, "/in", &format!("env.PADDING = '{}'", "x".repeat(50 << 10)));
+    wait_and_then_publish(26, "/in", &format!("env.PADDING = '{}'", "x".repeat(50 << 10)));
 }
 
 #[test]
 fn for_their_manifests() {
-    wait_and_then_publish(76, 38, &format!("/{}", "x".repeat(250)).repeat(15), "keep_going = true");
+    wait_and_then_publish(76, &format!("/{}", "x".repeat(250)).repeat(15), "keep_going = true");
 }

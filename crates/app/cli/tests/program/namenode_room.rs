@@ -194,7 +194,8 @@ fn a_job_that_fails_and_is_resumed_cannot_use_up_the_reserve() {
 
     cluster.try_sh("pactfs job resume loud").failed(1, "too full");
     let printed = cluster.sh("pactfs job logs --failed loud").matches('#').count();
-    assert!((6000..=12_000).contains(&printed), "{printed} bytes are kept");
+    assert_eq!(printed, 0, "logs went into the reserve");
+    assert_eq!(cluster.sh("pactfs job status --json loud").matches('#').count(), 2048);
     cluster.sh("rm cluster/nn?/filler");
     eventually("it is resumed", || !cluster.try_sh("pactfs job resume loud").stderr.contains("too full"));
 }
@@ -219,11 +220,14 @@ fn many_jobs_that_were_submitted_in_time_cannot_use_up_the_reserve() {
     cluster.sh("pactfs rm /list");
     let kept_bytes =
         cluster.sh("for n in {0..199}; do pactfs job logs --failed loud-$n; done").matches('\u{fffd}').count() * 3;
-    assert!((1..=2 << 20).contains(&kept_bytes), "{kept_bytes} bytes went into the reserve");
+    assert_eq!(kept_bytes, 0, "logs went into the reserve");
     // Each job's status quotes the same.
     let statuses = cluster.sh("for n in {0..199}; do pactfs job status --json loud-$n; done");
     let quoted_bytes = statuses.matches('\u{fffd}').count() * 3;
-    assert!((1..=2 << 20).contains(&quoted_bytes), "{quoted_bytes} bytes went into the reserve with statuses");
+    assert!(
+        (200 * 2046..=200 * 2048).contains(&quoted_bytes),
+        "{quoted_bytes} bytes went into the reserve with statuses"
+    );
 }
 
 #[test]

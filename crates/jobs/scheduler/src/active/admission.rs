@@ -14,7 +14,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use pactfs_client::{Client, Files};
+use pactfs_client::Files;
 use pactfs_job_api::failpoint::failpoint;
 use pactfs_job_api::job::{AwaitedJob, InputRules, Job, JobId, JobName, Submitter};
 use pactfs_job_api::protocol::{HOLD_TIME, Holder, Refusal};
@@ -194,15 +194,15 @@ impl Active {
             job.accepted = self.accepted_paths(&job).await?;
             // The latest are enough to warn whoever reads the status.
             job.accepted.drain(..job.accepted.len().saturating_sub(ACCEPTED_LISTED_MAX));
-            self.revive(&self.ledger.clerk, &named, job, nonce).await?;
+            self.revive(&named, job, nonce).await?;
         }
     }
 
     /// Does nothing if the job's folder is no longer kept.
-    pub async fn revive(self: &Arc<Self>, client: &Client, failed: &NameRecord, job: Job, nonce: u64) -> Result<()> {
+    pub async fn revive(self: &Arc<Self>, failed: &NameRecord, job: Job, nonce: u64) -> Result<()> {
         let job = job.resumed(self.host.random(), self.read(|board| board.last_attempt_id()));
         let _place = self.take_place(&job.user.name)?;
-        self.ledger.resume(client, failed, &job, nonce).await?.into_iter().for_each(|job| self.admit(job));
+        self.ledger.resume(failed, &job, nonce).await?.into_iter().for_each(|job| self.admit(job));
         Ok(())
     }
 

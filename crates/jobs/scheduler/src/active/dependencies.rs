@@ -8,7 +8,6 @@ use futures::future::select_all;
 use pactfs_job_api::JobState;
 use pactfs_job_api::failpoint::failpoint;
 use pactfs_job_api::job::{AwaitedJob, Job};
-use pactfs_job_api::record::encode;
 use pactfs_types::{ErrorKind, Result};
 
 use super::Active;
@@ -70,8 +69,7 @@ impl Active {
                 && self.blocker(&job).await?.is_none()
                 && self.compare_predecessors(&named).await?.is_none()
             {
-                let writer = self.ledger.writer_of(encode(&(&job, &named)).len());
-                match self.revive(writer, &named, job, named.nonce).await {
+                match self.revive(&named, job, named.nonce).await {
                     // Its user has too many jobs, or the namenodes no room. It stays failed, and can be resumed by hand.
                     Err(error) if error.kind == ErrorKind::Denied || error.is_namenodes_full() => break,
                     revived => revived?,

@@ -254,7 +254,8 @@ impl Active {
     async fn fall_back(self: &Arc<Self>, job: &Job, map: u32) -> Result<()> {
         tracing::warn!(job = job.spec.name, map, "a lost run cannot be recomputed; redoing the reduces that read it");
         let Some(unsaved) = self.step(|board| board.halt(job.id).map(|job| job.unsaved.clone())) else { return Ok(()) };
-        if let Some(job) = self.ledger.fall_back(job, map, &unsaved).await?.map(Arc::new)
+        self.ledger.save_or_drop(job, &unsaved).await;
+        if let Some(job) = self.ledger.fall_back(job, map).await?.map(Arc::new)
             && self.step(|board| board.readmit(job.clone()))
         {
             self.start_preparing(job, true);
@@ -278,7 +279,8 @@ impl Active {
             // That is durable already, and the rest is tidying up.
             self.read(|board| announce(board, status.clone()));
         }
-        let verdict = self.ledger.retire(job, &status, &unsaved).await?;
+        self.ledger.save_or_drop(job, &unsaved).await;
+        let verdict = self.ledger.retire(job, &status).await?;
         self.step(|board| {
             if !is_on(board) {
                 return;

@@ -12,7 +12,7 @@
 //! | `seal` | which run counts for each map, and each reduce's keys | learns from workers where the runs are, and runs the reduces |
 //! | `fall_back` | the job in a new generation, unsealed, and wins that no longer count | revokes those, and runs the rest |
 //! | `publish` | the output, its mark in `work`, and what it [replaced] | retires it as published |
-//! | `retire` | the final status, the timeline, and any work that is kept | never sees it |
+//! | `retire` | the final status, and any work that is kept | never sees it |
 //! | `prune` | nothing of it but its output | |
 
 pub(crate) mod name_record;
@@ -20,19 +20,19 @@ pub(crate) mod publication;
 pub(crate) mod registry;
 mod replaced;
 mod sealing;
+mod timelines;
 pub(crate) mod win_records;
 
-use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use pactfs_client::{Client, Transaction};
 use pactfs_host::Host;
 use pactfs_job_api::failpoint::failpoint;
-use pactfs_job_api::job::{self, AttemptId, Job, JobId, JobName, Term};
+use pactfs_job_api::job::{self, Job, JobId, Term};
 use pactfs_job_api::record::{decode, decode_with_format, encode};
-use pactfs_job_api::{AttemptOutcome, AttemptReport, JobState, JobStatus};
+use pactfs_job_api::{JobState, JobStatus};
 use pactfs_net::formats;
-use pactfs_types::op::{Answer, Detail, Entry, Kind, Listing, NOTE_BYTES_MAX, Op, Removal, Step};
+use pactfs_types::op::{Answer, Detail, Entry, Kind, Listing, Op, Removal, Step};
 use pactfs_types::{Error, ErrorKind, FsPath, Result, User};
 use serde::de::DeserializeOwned;
 
@@ -43,36 +43,8 @@ use crate::planning::provenance::Provenance;
 const RETRY_GAP: Duration = Duration::from_millis(100);
 const ROOM_LOOK_GAP: Duration = Duration::from_secs(2);
 const ROOM_WAIT_MAX: Duration = Duration::from_secs(4 * 60);
-const PAGES_AT_ONCE: u32 = 16;
-/// How many lines of a timeline are saved in one commit. With the longest stderr that each can have, they fill half of
-/// it.
-const LINES_AT_ONCE: usize = 400;
-/// The most bytes of lines that are added to another commit, which may use the namenodes' reserve.
-const RIDING_BYTES_MAX: usize = 128 << 10;
-
-/// The most stderr that those lines may hold when a job ends.
-const RIDING_TEXT_BYTES_MAX: usize = 8 << 10;
-
-/// How much all jobs' records together may take from the namenodes' reserve. It is renewed whenever they have room.
-const CREDIT_BYTES: usize = 1 << 20;
-
-/// How much of a failed job's error is kept when there is neither credit nor room.
-const BRIEF_ERROR_CHARS: usize = 300;
-
-/// What a record takes besides its own bytes.
-const RECORD_BYTES: usize = 1 << 10;
-
-/// The most bytes of one job's lines that wait in memory while the namenodes have no room for them.
-const KEPT_BYTES_MAX: usize = 1 << 20;
-/// The most bytes of stderr and reasons that are kept of a timeline that is read back. They only serve a failed job's
-/// message.
-const RECALLED_TEXT_BYTES_MAX: usize = 4 << 20;
-const RECALLED_REASON_CHARS_MIN: usize = 60;
-/// The name of the [`Ledger::clerk`]. It cannot clash with a user's, since none of those holds a colon.
-const CLERK: &str = "pactfs:jobs";
-
-type TimelineEntry = (AttemptId, AttemptReport);
-pub(crate) type Timeline = Vec<TimelineEntry>;
+/// The user of [`Ledger::outside_reserve`]. It cannot clash with a person's name, since none of those holds a colon.
+const JOBS_USER: &str = "pactfs:jobs";
 
 /// Runs the scheduler's transactions for one term.
 pub(crate) struct Ledger {
@@ -80,9 +52,7 @@ pub(crate) struct Ledger {
     pub client: Client,
     /// The client for writes that grow at a user's will. It has an administrator's rights too, but is not a node, and
     /// so is held to quotas, and is refused when the namenodes' disks are down to their reserve.
-    pub clerk: Client,
-    /// What is left of [`CREDIT_BYTES`].
-    credit: AtomicUsize,
+    pub outside_reserve: Client,
     pub term: Term,
     pub resumable_for: Duration,
 }
@@ -108,54 +78,21 @@ fn absent_as_none<T>(result: Result<T>) -> Result<Option<T>> {
 /// Writing.
 impl Ledger {
     pub fn new(host: &Host, client: &Client, term: Term, resumable_for: Duration) -> Self {
-        let clerk = client.acting_for(User { name: CLERK.to_owned(), groups: Vec::new(), superuser: true });
-        Self { host: host.clone(), client: client.clone(), clerk, credit: CREDIT_BYTES.into(), term, resumable_for }
-    }
-
-    fn take_credit(&self, bytes: usize) -> bool {
-        let take = |credit: usize| credit.checked_sub(RECORD_BYTES + bytes);
-        self.credit.fetch_update(Ordering::Relaxed, Ordering::Relaxed, take).is_ok()
-    }
-
-    /// Who is to write a job's record of up to so many bytes. Users choose how many jobs there are.
-    pub fn writer_of(&self, bytes: usize) -> &Client {
-        if self.take_credit(bytes) { &self.client } else { &self.clerk }
-    }
-
-    /// Returns `lines` if they may go with a commit that can use the namenodes' reserve. Otherwise they are saved now, or
-    /// left out if there is no room.
-    pub async fn riding<'a>(&self, job: &Job, lines: &'a [TimelineEntry]) -> &'a [TimelineEntry] {
-        if lines.is_empty() || self.take_credit(lines.iter().map(|(_, report)| report.about_bytes()).sum()) {
-            return lines;
+        let user = User { name: JOBS_USER.to_owned(), groups: Vec::new(), superuser: true };
+        Self {
+            host: host.clone(),
+            client: client.clone(),
+            outside_reserve: client.acting_for(user),
+            term,
+            resumable_for,
         }
-        _ = persist(&self.host, || self.save(job, lines)).await;
-        &[]
-    }
-
-    /// Returns `status`, with its error cut short if there is neither credit nor room for it. That quotes a task's stderr.
-    async fn affordable(&self, job: &Job, mut status: JobStatus) -> Result<JobStatus> {
-        let Some(error) = &mut status.error else { return Ok(status) };
-        let Some((brief_bytes, _)) = error.char_indices().nth(BRIEF_ERROR_CHARS) else { return Ok(status) };
-        if !self.take_credit(error.len()) {
-            // Only an addition can tell. It goes with the job's folder.
-            let trial = job.id.folder().join(&format!("room-{}", status.ended_ms.unwrap_or(0)))?;
-            let adding = || self.clerk.run(vec![stat(job::lease(self.term)), folder(trial.clone(), 0o700)]);
-            if persist(&self.host, adding).await.is_err_and(|refusal| refusal.is_namenodes_full()) {
-                error.truncate(brief_bytes);
-                error.push_str("... (the namenodes had no room for the rest)");
-            }
-        }
-        Ok(status)
     }
 
     /// Ends a job as `status` says, unless it has been published, cancelled or retired, and returns how it did end.
     /// Its pin goes in the same commit, and so does its folder. If the job may be resumed that is set aside, and so is a pin that
     /// it will need. Either way its warrant ends. What its tasks
     /// removed goes only if it has been published.
-    pub async fn retire(&self, job: &Job, status: &JobStatus, unsaved: &Timeline) -> Result<Option<JobStatus>> {
-        let status = &self.affordable(job, status.clone()).await?;
-        let unsaved = self.save_texts(job, self.save_excess(job, unsaved).await).await;
-        let unsaved = self.riding(job, &unsaved).await;
+    pub async fn retire(&self, job: &Job, status: &JobStatus) -> Result<Option<JobStatus>> {
         let (id, name) = (job.id, &job.name());
         self.transact(&self.client, |txn| async move {
             let looks = [
@@ -187,7 +124,7 @@ impl Ledger {
                 (_, state) => (state, Remains::Nothing),
             };
             named.end(JobStatus { state, ..status.clone() }, remains, self.resumable_for);
-            let mut step = pages(&name.timeline(), unsaved)?;
+            let mut step = Vec::new();
             let mut warning = None;
             match removed.map(|_| job.removed()).transpose()? {
                 Some(path) if state == JobState::Published => step.push(Op::Remove { path, what: Removal::Tree }),
@@ -235,54 +172,6 @@ impl Ledger {
         .await
     }
 
-    /// Adds to a running job's timeline. If the namenodes have no room it fails, so that the lines are kept and tried again,
-    /// unless too many have piled up.
-    pub async fn save(&self, job: &Job, unsaved: &[TimelineEntry]) -> Result<()> {
-        let may_keep = count_within(KEPT_BYTES_MAX, unsaved.iter()) == unsaved.len();
-        for lines in unsaved.chunks(LINES_AT_ONCE) {
-            let mut step = vec![stat(job::lease(self.term)), stat(job.id.folder())];
-            step.extend(pages(&job.name().timeline(), lines)?);
-            match self.clerk.run(step).await {
-                Err(error) if error.kind == ErrorKind::NoSpace && !may_keep => {
-                    tracing::warn!(job = job.spec.name, %error, "leaving attempts out of a job's logs");
-                    break;
-                }
-                Err(error) if error.kind == ErrorKind::NoSpace => {
-                    tracing::warn!(job = job.spec.name, %error, "keeping a job's logs until there is room");
-                    return Err(error);
-                }
-                Err(error) => return Err(error),
-                Ok(_) => self.credit.store(CREDIT_BYTES, Ordering::Relaxed),
-            }
-        }
-        Ok(())
-    }
-
-    /// Returns as much of `unsaved` as can ride with another commit, having saved the rest.
-    pub async fn save_excess<'a>(&self, job: &Job, unsaved: &'a [TimelineEntry]) -> &'a [TimelineEntry] {
-        let (excess, rest) = unsaved.split_at(unsaved.len() - count_within(RIDING_BYTES_MAX, unsaved.iter().rev()));
-        // It fails if the job or the term has ended, which that other commit will find too; or if the namenodes stay full.
-        _ = persist(&self.host, || self.save(job, excess)).await;
-        rest
-    }
-
-    /// Returns what is left of `lines` for a commit that may use the namenodes' reserve. If they have much text they are
-    /// saved first, or where there is no room for that, all but the last go without it.
-    async fn save_texts(&self, job: &Job, lines: &[TimelineEntry]) -> Timeline {
-        let (mut lines, mut text_bytes) = (lines.to_vec(), 0);
-        let is_spared = |(_, report): &&TimelineEntry| {
-            let is_first = text_bytes == 0;
-            text_bytes += report.stderr.len();
-            is_first || text_bytes <= RIDING_TEXT_BYTES_MAX
-        };
-        let wordy = lines.len() - lines.iter().rev().take_while(is_spared).count();
-        if wordy > 0 && persist(&self.host, || self.save(job, &lines)).await.is_ok() {
-            return Vec::new();
-        }
-        lines[..wordy].iter_mut().for_each(|(_, report)| report.stderr.clear());
-        lines
-    }
-
     /// Runs `work` until it commits or is refused for good.
     pub async fn transact<T, F>(&self, client: &Client, work: impl Fn(Transaction) -> F) -> Result<T>
     where
@@ -291,16 +180,15 @@ impl Ledger {
         persist(&self.host, || client.transact(&work)).await
     }
 
-    /// For a job's own records, without which it fails. It also waits a few minutes for full disks.
-    pub async fn transact_patiently<T, F>(&self, bytes: usize, work: impl Fn(Transaction) -> F) -> Result<T>
+    /// For a job's own records, without which it fails. It also waits a few minutes for full datanodes.
+    pub async fn transact_patiently<T, F>(&self, client: &Client, work: impl Fn(Transaction) -> F) -> Result<T>
     where
         F: Future<Output = Result<T>>,
     {
         let deadline = self.host.now() + ROOM_WAIT_MAX;
         loop {
-            match self.transact(self.writer_of(bytes), &work).await {
-                Err(error)
-                    if (error.is_datanodes_full() || error.is_namenodes_full()) && self.host.now() < deadline => {}
+            match self.transact(client, &work).await {
+                Err(error) if error.is_datanodes_full() && self.host.now() < deadline => {}
                 settled => return settled,
             }
             self.host.sleep(ROOM_LOOK_GAP).await;
@@ -344,36 +232,6 @@ impl Ledger {
         let marks = self.client.run_steps(vec![vec![stat(job.published())], vec![stat(job.id.cancelled())]]).await?;
         let mut endings = [JobState::Published, JobState::Cancelled].into_iter().zip(marks);
         Ok(endings.find(|(_, mark)| mark.is_ok()).map(|(state, _)| state))
-    }
-
-    /// Some of a job's saved timeline, and where to go on from.
-    pub async fn timeline(&self, name: &JobName, after: Option<String>) -> Result<(Timeline, Option<String>)> {
-        let (entries, next_after) = self.list(name.timeline(), after, PAGES_AT_ONCE).await?;
-        let pages: Vec<Timeline> = entries.iter().map(note_of).collect::<Result<_>>()?;
-        Ok((pages.concat(), next_after))
-    }
-
-    /// All of a job's saved timeline, but for most of what attempts printed, which could fill the memory.
-    pub async fn whole_timeline(&self, name: &JobName) -> Result<Timeline> {
-        let (mut timeline, mut after, mut text_bytes) = (Vec::new(), None, 0);
-        loop {
-            let (mut page, next_after) = self.timeline(name, after).await?;
-            for (_, AttemptReport { outcome, stderr, reason, .. }) in &mut page {
-                let is_full = text_bytes > RECALLED_TEXT_BYTES_MAX;
-                if is_full {
-                    *reason = reason.chars().take(RECALLED_REASON_CHARS_MIN).collect();
-                }
-                if is_full || *outcome != AttemptOutcome::Failed {
-                    *stderr = String::new();
-                }
-                text_bytes += stderr.len() + reason.len();
-            }
-            timeline.extend(page);
-            after = next_after;
-            if after.is_none() {
-                return Ok(timeline);
-            }
-        }
     }
 
     /// One page of a folder, and where to go on from.
@@ -425,29 +283,6 @@ pub(crate) async fn await_room<T, F: Future<Output = Result<T>>>(host: &Host, wo
             settled => return settled,
         }
     }
-}
-
-/// The operations that save `timeline` below `name`. A page is named by what it holds, so saving it twice does no harm.
-pub(crate) fn pages(name: &FsPath, mut timeline: &[TimelineEntry]) -> Result<Vec<Op>> {
-    let mut step = Vec::new();
-    while let Some((first, _)) = timeline.first() {
-        let (page, rest) = timeline.split_at(count_within(NOTE_BYTES_MAX, timeline.iter()).max(1));
-        let note = encode(page);
-        let path = name.join(&format!("{first}-{:.16}", blake3::hash(&note).to_hex().as_str()))?;
-        step.extend([Op::Mkdir { path: path.clone(), parents: true, mode: Some(0o700) }, Op::WriteNote { path, note }]);
-        timeline = rest;
-    }
-    Ok(step)
-}
-
-/// How many of the first `lines` fit in so many bytes.
-fn count_within<'a>(bytes_max: usize, lines: impl Iterator<Item = &'a TimelineEntry>) -> usize {
-    let mut bytes = 0;
-    let fits = |(_, report): &&TimelineEntry| {
-        bytes += report.about_bytes();
-        bytes < bytes_max
-    };
-    lines.take_while(fits).count()
 }
 
 pub(crate) fn stat(path: FsPath) -> Op {

@@ -5,7 +5,7 @@
 //! decides at leisure. The transaction is then a compare-and-swap, which does nothing if the record has another job.
 
 use bytes::Bytes;
-use pactfs_client::{Client, Transaction};
+use pactfs_client::Transaction;
 use pactfs_job_api::failpoint::{barrier, failpoint};
 use pactfs_job_api::job::{self, Job, JobName};
 use pactfs_job_api::protocol::Holder;
@@ -25,6 +25,8 @@ use crate::ledger::publication::Inherited;
 const NAMES_AT_ONCE: u32 = 512;
 /// A stored value up to this size takes no block, which would outlast all of its user's files.
 const NOTED_BYTES_MAX: usize = 16 << 10;
+/// One up to this size may use the namenodes' reserve, since a job has only a few.
+const MARK_BYTES_MAX: usize = 1 << 10;
 /// Marks the folder of a job that release 0.1.0 began.
 const RELEASED: &str = "released";
 const LARGE_VALUE: &str = "value";
@@ -46,7 +48,7 @@ impl Ledger {
         with: &JobContents,
     ) -> Result<Option<Job>> {
         let name = &job.name();
-        self.transact(&self.clerk, |txn| async move {
+        self.transact(&self.outside_reserve, |txn| async move {
             let looks = [read_note(name.record()), read_note(job.id.folder()), read_note(name.kept())];
             match self.look(&txn, looks).await? {
                 [_, Some(made), _] => return note_in(made).map(Some),
@@ -83,9 +85,9 @@ impl Ledger {
 
     /// Makes the kept folder of `failed` that of `job`, unless it is no longer kept. Attempts from before the failure
     /// know its records only by the old generation, so none of them can commit.
-    pub async fn resume(&self, client: &Client, failed: &NameRecord, job: &Job, nonce: u64) -> Result<Option<Job>> {
+    pub async fn resume(&self, failed: &NameRecord, job: &Job, nonce: u64) -> Result<Option<Job>> {
         let name = &job.name();
-        self.transact(client, |txn| async move {
+        self.transact(&self.outside_reserve, |txn| async move {
             let [record, running, kept] = [name.record(), job.id.folder(), name.kept()].map(read_note);
             let (mut named, kept, mark) = match self
                 .look(&txn, [record, running, kept, stat(name.kept().join(RELEASED)?)])
@@ -130,7 +132,7 @@ impl Ledger {
         inherited: Option<&Inherited>,
     ) -> Result<Option<Job>> {
         let id = job.id;
-        self.transact(self.writer_of(encode(job).len()), |txn| async move {
+        self.transact(&self.outside_reserve, |txn| async move {
             let [Some(note), out] = self.look(&txn, [read_note(id.folder()), stat(id.out())]).await? else {
                 return Ok(None);
             };
@@ -217,7 +219,8 @@ impl Ledger {
     /// file in that folder.
     pub async fn store(&self, job: &Job, path: &FsPath, value: &impl Serialize) -> Result<()> {
         let content = &encode(value);
-        self.transact_patiently(content.len().min(NOTED_BYTES_MAX), |txn| async move {
+        let client = if content.len() <= MARK_BYTES_MAX { &self.client } else { &self.outside_reserve };
+        self.transact_patiently(client, |txn| async move {
             let [Some(stored), old] = self.look(&txn, [read_note(job.id.folder()), stat(path.clone())]).await? else {
                 return Ok(());
             };

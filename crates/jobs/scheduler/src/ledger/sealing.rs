@@ -15,7 +15,7 @@ use pactfs_types::op::{Detail, IfExists, NOTE_BYTES_MAX, Op, Removal, WriteAt};
 use pactfs_types::{Error, ErrorKind, Result};
 
 use super::win_records::{read_wins, require_none_missing};
-use super::{Ledger, Timeline, absent_as_none, encode, note_in, pages, read_note, stat};
+use super::{Ledger, absent_as_none, encode, note_in, read_note, stat};
 
 const REVOCATIONS_AT_ONCE: usize = 1024;
 /// A seal up to this size is its file's note, which spares a job's first reduces the wait for a block.
@@ -26,7 +26,7 @@ impl Ledger {
     /// seal that the job then has, if it still runs.
     pub async fn seal(&self, job: &Job, wins: &[Arc<Win>]) -> Result<Option<Seal>> {
         let partitioning = job.spec.reduce.as_ref().expect("only then is a job sealed").partitioning();
-        self.transact_patiently(NOTE_SEAL_BYTES_MAX, |txn| async move {
+        self.transact_patiently(&self.outside_reserve, |txn| async move {
             match self.look(&txn, [stat(job.id.mapping()), stat(job.id.seal())]).await? {
                 [Some(_), None] => {}
                 _ => return load_seal(&txn, job).await,
@@ -66,13 +66,11 @@ impl Ledger {
 
     /// Gives up the seal, unless the run that was lost, of `map`, has been saved after all. Returns the job as it then is, if
     /// it still runs.
-    pub async fn fall_back(&self, job: &Job, map: u32, unsaved: &Timeline) -> Result<Option<Job>> {
-        let unsaved = self.riding(job, self.save_excess(job, unsaved).await).await;
-        let name = &job.name().timeline();
+    pub async fn fall_back(&self, job: &Job, map: u32) -> Result<Option<Job>> {
         self.transact(&self.client, |txn| async move {
             let looks = [read_note(job.id.folder()), stat(job.win(TaskId::map(map))), stat(job.published())];
             let [Some(current), saved, published] = self.look(&txn, looks).await? else { return Ok(None) };
-            let (mut current, mut step) = (note_in::<Job>(current)?, pages(name, unsaved)?);
+            let (mut current, mut step) = (note_in::<Job>(current)?, Vec::new());
             if current.generation == job.generation && saved.is_none() && published.is_none() {
                 (current.shuffle, current.generation) = (Shuffle::Filesystem, Generation(job.generation.0 + 1));
                 step.extend([

@@ -27,6 +27,8 @@ const TROUBLES_EXCUSED: usize = 16;
 pub(crate) const WORKERS_RISKED_MAX: usize = 3;
 /// From this many lost workers on, a task is suspected of killing them.
 const LOSSES_SUSPICIOUS: usize = 2;
+/// The most stderr that a failed job's error quotes. That is stored even when the namenodes are down to their reserve.
+const QUOTED_BYTES_MAX: usize = 2 << 10;
 const LOSSES_MAX: usize = 10;
 /// When several workers die together, this keeps a task from being sent from one to the next before that is known.
 const WAIT_AFTER_LOSSES: Duration = Duration::from_secs(1);
@@ -235,5 +237,6 @@ impl RetryHistory {
 
 fn last_lines(text: &str) -> &str {
     let text = text.trim_end();
+    let text = (text.len().saturating_sub(QUOTED_BYTES_MAX)..).find_map(|start| text.get(start..)).unwrap_or_default();
     text.rmatch_indices('\n').nth(19).map_or(text, |(newline, _)| &text[newline + 1..])
 }

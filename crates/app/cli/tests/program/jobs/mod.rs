@@ -19,6 +19,7 @@ mod joining;
 mod lasting;
 mod late_cancelling;
 mod limits;
+mod logs;
 mod long_sessions;
 mod lost_runs;
 mod moves;
