@@ -82,6 +82,8 @@ pub struct Options {
     pub timeout: Duration,
     /// A request may take this many timeouts, as long as the coordinator answers some other within each.
     pub overload_stretch: u32,
+    /// With this, a request waits for a coordinator however long that takes, unless this client alone is cut off.
+    pub outages: Option<pactfs_net::Outages>,
     /// The client's machine. Its datanodes are preferred, and `txn list` names it.
     pub near: Option<String>,
     /// How often the session's lease is renewed.
@@ -137,6 +139,7 @@ impl Default for Options {
         Self {
             timeout: Duration::from_secs(30),
             overload_stretch: 1,
+            outages: None,
             near: None,
             renew_every: Duration::from_secs(2),
             probe_after: Duration::from_millis(100),

@@ -247,7 +247,8 @@ impl Tree {
         let began = Instant::now();
         // Appends that are still to be sealed may be waiting for this very call to return, so only sealed layers are awaited.
         while self.make_room() && self.buffers.bytes() > BUFFERS_BYTES_MAX {
-            if began.elapsed() > self.timeout {
+            // A transaction's owner decides how long to wait, and ends it if that is too long.
+            if began.elapsed() > self.timeout && !self.is_transaction {
                 tracing::warn!(
                     "a write is refused, since earlier ones have filled the mount's buffers and do not commit"
                 );

@@ -21,7 +21,7 @@ use pactfs_types::{Error, NodeName, Reign, Role};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
-use crate::{CallError, Channel, RetryBudget, backoff, vital};
+use crate::{CallError, Channel, Outages, RetryBudget, backoff, vital};
 
 /// How long a call waits before it starts to look for a successor.
 const PATIENCE: Duration = Duration::from_millis(200);
@@ -34,6 +34,8 @@ const RESEND_AFTER: Duration = Duration::from_secs(3);
 const AWAIT_REIGN_TIME: Duration = Duration::from_secs(1);
 /// The same, on a connection that cannot lose the question. Every client with a session is always asking it.
 const AWAIT_REIGN_TIME_MAX: Duration = Duration::from_secs(10);
+/// A link that waits out [`Outages`] gives no call less time than this, since news of one takes some seconds.
+const OUTAGE_NOTICE: Duration = Duration::from_secs(10);
 /// Where the back-off begins: at up to 16 ms.
 const BACKOFF_START: u32 = 4;
 
@@ -64,6 +66,9 @@ struct Link {
     budget: RetryBudget,
     stretch: u32,
     last_served: Mutex<Option<Instant>>,
+    outages: Option<Outages>,
+    /// When a call that had been kept waiting for long was last answered.
+    last_held_up: Mutex<Option<Instant>>,
     moved: Notify,
     /// Runs for as long as someone waits for a later reign. By [`CallPriority`].
     searches: [Mutex<Weak<Task>>; 2],
@@ -92,12 +97,15 @@ struct KnownCoordinator {
 
 impl CoordinatorLink {
     pub fn new(host: &Host, network: &Arc<dyn Network>, roster: &Roster) -> Self {
-        Self::stretching(host, network, roster, 1)
+        Self::stretching(host, network, roster, 1, None)
     }
 
     /// A link whose calls may take `stretch` times as long as their deadlines allow, for as long as others are being
     /// served. Such a coordinator is only overloaded, and work that is given up and begun again makes that worse.
-    pub fn stretching(host: &Host, network: &Arc<dyn Network>, roster: &Roster, stretch: u32) -> Self {
+    ///
+    /// With `outages` there is no such limit. A call is then given up only if this link has been served nothing for as long
+    /// as the deadline allowed, although there was no outage.
+    pub fn stretching(host: &Host, network: &Arc<dyn Network>, roster: &Roster, stretch: u32, outages: Option<Outages>) -> Self {
         let vital_host = host.vital();
         let channels = |host: Host, network: Arc<dyn Network>| {
             roster.namenodes.iter().map(move |nn| Channel::new(&host, &network, &nn.addr, Role::Namenode))
@@ -111,6 +119,8 @@ impl CoordinatorLink {
             budget: RetryBudget::new(host),
             stretch,
             last_served: Mutex::default(),
+            outages,
+            last_held_up: Mutex::default(),
             moved: Notify::new(),
             searches: Default::default(),
         }))
@@ -119,6 +129,11 @@ impl CoordinatorLink {
     /// Whoever owns the link should charge all its other retries to this too.
     pub fn budget(&self) -> &RetryBudget {
         &self.0.budget
+    }
+
+    /// When the last outage that a call has waited out ended. The time before that is not the datanodes' to answer for.
+    pub fn outage_ended(&self) -> Option<Instant> {
+        *self.0.last_held_up.lock()
     }
 
     /// The latest reign heard of.
@@ -141,7 +156,8 @@ impl CoordinatorLink {
         let (mut resend_after, mut failed, mut trouble) = (RESEND_AFTER, 0, None);
         let (mut _searching, mut possibly_sent, mut was_busy) = (None, false, false);
         let patience = if matches!(request, Request::Renew(_)) { RENEWAL_PATIENCE } else { PATIENCE };
-        let (began, first_deadline) = (host.now(), deadline);
+        let began = host.now();
+        let first_deadline = if self.0.outages.is_some() { deadline.max(began + OUTAGE_NOTICE) } else { deadline };
         let allowed = first_deadline - began;
         while let Some(deadline) = self.0.deadline_ahead(began, first_deadline) {
             let (reign, coordinator) = {
@@ -174,6 +190,9 @@ impl CoordinatorLink {
             let why = match answer {
                 Ok(Ok(response)) => {
                     *self.0.last_served.lock() = Some(host.now());
+                    if self.0.outages.is_some() && host.now() - began > OUTAGE_NOTICE {
+                        *self.0.last_held_up.lock() = Some(host.now());
+                    }
                     if failed == 0 {
                         self.0.budget.note_answer()
                     } else {
@@ -287,7 +306,11 @@ impl Link {
     fn deadline_ahead(&self, began: Instant, first_deadline: Instant) -> Option<Instant> {
         let allowed = first_deadline - began;
         let renewed = self.last_served.lock().map_or(began, |served| served.max(began)) + allowed;
-        let end = self.host.postponed(renewed.min(began + allowed * self.stretch), allowed);
+        let end = match &self.outages {
+            Some(outages) => renewed.max(outages.latest(self.host.now()) + allowed),
+            None => renewed.min(began + allowed * self.stretch),
+        };
+        let end = self.host.postponed(end, allowed);
         (self.host.now() < end).then_some(end)
     }
 

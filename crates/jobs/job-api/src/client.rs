@@ -9,7 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use pactfs_host::{Host, Network};
 use pactfs_types::config::Roster;
-use pactfs_types::{Error, ErrorKind, FsPath, Result};
+use pactfs_types::{Error, ErrorKind, FsPath, NodeName, Result};
 
 use crate::job::{AttemptId, JobId};
 use crate::link::SchedulerLink;
@@ -204,6 +204,19 @@ impl JobClient {
             Response::Overview(status) => Ok(status),
             _ => Err(unexpected()),
         }
+    }
+
+    /// Takes a worker out of service, or back in. That lasts through restarts. For administrators.
+    pub async fn set_drained(&self, worker: NodeName, is_drained: bool) -> Result<()> {
+        self.call(Request::SetDrained { worker, is_drained }).await.map(drop)
+    }
+
+    /// Waits until a worker that is out of service runs nothing.
+    pub async fn await_drained(&self, worker: NodeName) -> Result<()> {
+        while !matches!(self.call(Request::DrainProgress { worker }).await?, Response::Draining(None)) {
+            self.host.sleep(crate::protocol::HOLD_TIME).await;
+        }
+        Ok(())
     }
 
     fn which(&self, name: &str) -> WhichJob {

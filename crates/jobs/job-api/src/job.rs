@@ -4,6 +4,7 @@
 //! ```text
 //! /.pactfs/jobs/
 //!     lease/TERM/               who schedules; a takeover renames it
+//!     drained/WORKER/           an administrator has taken that worker out of service
 //!     named/USER:NAME/          note: the newest job of that name, running or ended
 //!         timeline/             pages of its attempts
 //!         work                  a link to its `work`, by which it can be cancelled with no scheduler
@@ -147,6 +148,10 @@ pub struct JobName {
 
 pub fn leases() -> FsPath {
     path(format_args!("lease"))
+}
+
+pub fn drained_workers() -> FsPath {
+    path(format_args!("drained"))
 }
 
 pub fn lease(term: Term) -> FsPath {

@@ -121,6 +121,11 @@ pub enum Request {
     Saved { job: JobId, generation: Generation, holder: NodeName, saved: Result<Vec<RunId>, String> },
     /// The worker wants to stop, and is to get no new attempts in this enrolment. Answered by `Draining`.
     Drain { enrolment: Enrolment },
+
+    /// An administrator takes a worker out of service, or back in. Answered by `Done`. Since format 3.
+    SetDrained { worker: NodeName, is_drained: bool },
+    /// What a worker that is out of service still runs. Answered by `Draining`. Since format 3.
+    DrainProgress { worker: NodeName },
 }
 
 impl Request {
@@ -130,7 +135,7 @@ impl Request {
             Self::Heartbeat { worker, .. } | Self::Enrol(Enrol { worker, .. }) | Self::Saved { holder: worker, .. } => {
                 Some(*worker)
             }
-            Self::Poll { enrolment, .. } | Self::Report { enrolment, .. } | Self::LogTails { enrolment, .. } => {
+            Self::Poll { enrolment, .. } | Self::Report { enrolment, .. } | Self::LogTails { enrolment, .. } | Self::Drain { enrolment } => {
                 Some(enrolment.worker)
             }
             _ => None,

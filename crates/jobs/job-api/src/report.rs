@@ -280,6 +280,9 @@ pub struct WorkerStatus {
     pub memory_bytes: u64,
     /// Only the scheduler can tell, since it compares workers.
     pub sickness: Option<WorkerSickness>,
+    /// It gets no new tasks, because it is stopping or has been taken out of service.
+    #[serde(with = "Since::<3>")]
+    pub draining: bool,
 }
 
 /// Why a worker that is alive gets little or no work. It is trusted again as soon as it recovers.

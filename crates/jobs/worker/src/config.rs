@@ -37,7 +37,7 @@ pub struct WorkerConfig {
     pub machine_folders: Vec<PathBuf>,
     /// Whether the cgroup that it starts in has been delegated to it.
     pub owns_cgroup: bool,
-    /// How long its client rides out a failure of the filesystem, after which an attempt is cut short.
+    /// How long an attempt waits for datanodes, or for a coordinator that others can reach, before it is cut short.
     pub timeout: Duration,
     /// As [`SchedulerTimeouts::worker_grace`].
     pub grace: Duration,

@@ -7,6 +7,7 @@ use pactfs_host::{FRAME_BYTES_MAX, Host};
 use pactfs_job_api::job::Job;
 use pactfs_job_api::record;
 use pactfs_mount::{DataView, Viewer};
+use pactfs_net::Outages;
 use pactfs_records::SortBudget;
 use pactfs_shuffle::ShuffleStore;
 use pactfs_types::{Error, wire};
@@ -38,6 +39,8 @@ pub(crate) struct WorkerContext {
     pub kept_lines: KeptLines,
     pub log_tails: LogTails,
     pub shuffle_store: Arc<ShuffleStore>,
+    /// There is one for as long as no scheduler serves this worker.
+    pub outages: Outages,
     /// Set when the worker is asked to stop without losing anything, and when it may.
     pub draining: SetOnce<()>,
     pub drained: SetOnce<()>,

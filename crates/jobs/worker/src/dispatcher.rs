@@ -59,12 +59,14 @@ impl OrderDispatcher {
                 held_runs,
                 lines: context.kept_lines.all(),
             });
+            context.outages.begin();
             let Ok(Response::Enrolled(enrolment)) = link.call(&request, Bytes::new(), 4 * SILENCE_MAX).await else {
                 tracing::warn!("no scheduler will enrol this worker; trying on");
                 context.host.sleep(SILENCE_MAX / 10).await;
                 continue;
             };
             tracing::info!(term = enrolment.term.0, "enrolled");
+            context.outages.end(context.host.now());
             context.held_attempts.confirm(&held);
             term_seen = enrolment.term;
             // Some may have ended unheard, and the others will be taught again.

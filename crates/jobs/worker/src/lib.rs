@@ -151,6 +151,7 @@ impl Worker {
             held_attempts: HeldAttempts::default(),
             kept_lines: KeptLines::default(),
             log_tails: LogTails::default(),
+            outages: Default::default(),
             draining: SetOnce::new(),
             drained: SetOnce::new(),
             shuffle_store: Arc::new(ShuffleStore::open(
@@ -166,7 +167,7 @@ impl Worker {
         let options = Options {
             near: Some(config.host.clone()),
             timeout: config.timeout,
-            overload_stretch: 10,
+            outages: Some(context.outages.clone()),
             cache_bytes_max: (u64::from(config.slots) * CACHE_BYTES_PER_SLOT).min(config.memory_bytes / 16),
             ..Options::from_env()
         };
@@ -192,7 +193,7 @@ impl Worker {
     pub fn status(&self) -> WorkerStatus {
         let Resources { cores: slots, memory_bytes } = self.capacity;
         let busy_slots = slots.saturating_sub(self.context.slots.available_permits() as u32);
-        WorkerStatus { name: self.name, addr: self.addr.clone(), slots, busy_slots, memory_bytes, sickness: None }
+        WorkerStatus { name: self.name, addr: self.addr.clone(), slots, busy_slots, memory_bytes, sickness: None, draining: self.context.draining.initialized() }
     }
 }
 

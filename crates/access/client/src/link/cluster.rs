@@ -30,7 +30,7 @@ pub struct ClusterLink {
 impl ClusterLink {
     pub fn new(host: Host, network: Arc<dyn Network>, roster: &Roster, options: Options) -> Arc<Self> {
         let options = Arc::new(options);
-        let coordinator = CoordinatorLink::stretching(&host, &network, roster, options.overload_stretch);
+        let coordinator = CoordinatorLink::stretching(&host, &network, roster, options.overload_stretch, options.outages.clone());
         let datanodes = Datanodes::new(host.clone(), network, coordinator.clone(), options.clone());
         Arc::new(Self { host, options, coordinator, datanodes })
     }
@@ -42,6 +42,7 @@ impl ClusterLink {
 
     /// Whether to give up on something that has this [`deadline`](Self::deadline).
     pub fn is_past(&self, deadline: Instant) -> bool {
+        let deadline = self.coordinator.outage_ended().map_or(deadline, |at| deadline.max(at + self.options.timeout));
         self.host.now() >= self.host.postponed(deadline, self.options.timeout)
     }
 

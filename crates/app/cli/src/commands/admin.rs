@@ -1,6 +1,6 @@
-//! `admin`: what an operator does about lost namenodes and about datanodes that come and go.
+//! `admin`: what an operator does about lost namenodes and about datanodes and workers that come and go.
 //!
-//! The coordinator checks who is asking; nothing here does.
+//! The coordinator or the scheduler checks who is asking; nothing here does.
 
 use std::collections::BTreeSet;
 
@@ -16,7 +16,7 @@ use super::asking::{UNEXPECTED, ask_block_manager, see_through};
 use crate::context::Context;
 use crate::output;
 
-/// Look after namenodes and datanodes. For administrators
+/// Look after namenodes, datanodes and workers. For administrators
 #[derive(Subcommand)]
 #[command(after_help = "Example:\n  pactfs admin drain dn7 && pactfs admin forget dn7")]
 #[command(defer = true)]
@@ -58,6 +58,12 @@ pub enum AdminCommand {
     /// Take a draining datanode back into service
     #[command(after_help = "Example:\n  pactfs admin undrain dn7")]
     Undrain { datanode: NodeName },
+    /// Give a worker no new tasks, and wait until those that it runs have ended. It stays drained, through restarts too
+    #[command(after_help = "Example:\n  pactfs admin drain-worker worker7 && ssh node7 reboot")]
+    DrainWorker { worker: NodeName },
+    /// Take a drained worker back into service
+    #[command(after_help = "Example:\n  pactfs admin undrain-worker worker7")]
+    UndrainWorker { worker: NodeName },
     /// Forget a stopped datanode, once its copies have been made again elsewhere
     #[command(after_help = "Example:\n  pactfs admin forget dn7")]
     Forget {
@@ -101,6 +107,8 @@ impl AdminCommand {
             Self::AcceptRollback { yes } => return super::rollback::accept(context, client, yes).await,
             Self::RecoverCut(_) => unreachable!("it needs no client"),
             Self::Upgrade(upgrade) => return upgrade.run(context, client).await,
+            Self::DrainWorker { worker } => return set_worker_drained(context, worker, true).await,
+            Self::UndrainWorker { worker } => return set_worker_drained(context, worker, false).await,
             Self::Drain { datanode } => {
                 ask_block_manager(client, block_manager::Request::Drain(datanode)).await?;
                 let done = format!("{datanode} is drained; stop it, then `pactfs admin forget {datanode}`");
@@ -135,6 +143,20 @@ impl AdminCommand {
         }
         context.announce(&json!({"done": true}), || done)
     }
+}
+
+async fn set_worker_drained(context: &Context, worker: NodeName, is_drained: bool) -> Result<()> {
+    let jobs = context.jobs(context.timeout)?;
+    jobs.set_drained(worker, is_drained).await?;
+    if !is_drained {
+        return context.announce(&json!({"done": true}), || format!("{worker} is back in service"));
+    }
+    jobs.await_drained(worker).await.map_err(|error| match error.kind.ends_transaction() {
+        true => Error::unknown(format!("the drain has begun, and goes on; ask again to wait for it ({error})")),
+        false => error,
+    })?;
+    let done = || format!("{worker} is drained; `pactfs admin undrain-worker {worker}` takes it back");
+    context.announce(&json!({"done": true}), done)
 }
 
 /// There may be no coordinator, so every namenode is told.

@@ -62,6 +62,7 @@ async fn status(context: &Context, client: &Client) -> Result<()> {
     let scheduler = scheduling.as_ref().map(|it| it.scheduler);
     let (workers, jobs) = scheduling.map_or_else(Default::default, |it| (it.workers, it.jobs.len()));
     let (slots, busy_slots) = workers.iter().fold((0, 0), |(all, busy), it| (all + it.slots, busy + it.busy_slots));
+    let draining = Vec::from_iter(workers.iter().filter(|it| it.draining).map(|it| it.name.to_string()));
     let sick = BTreeMap::from_iter(workers.iter().filter_map(|it| Some((it.name.to_string(), it.sickness?))));
     status.advice.extend(sick.iter().map(|(name, sickness)| match sickness {
         WorkerSickness::Slow => {
@@ -91,7 +92,7 @@ async fn status(context: &Context, client: &Client) -> Result<()> {
         "under_replicated_blocks": status.under_replicated_blocks,
         "lost_blocks": status.lost_blocks,
         "blocks_one_loss_from_lost": status.blocks_one_loss_from_lost,
-        "workers": {"live": workers.len(), "slots": slots, "busy_slots": busy_slots, "sick": sick},
+        "workers": {"live": workers.len(), "slots": slots, "busy_slots": busy_slots, "sick": sick, "draining": draining},
         "jobs": jobs,
         "reign": status.reign,
         "position": status.position,

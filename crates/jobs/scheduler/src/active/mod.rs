@@ -7,9 +7,11 @@
 //! | `admission` | whether a submission makes a job, joins one or is refused |
 //! | `lifecycle` | a job's steps, from its planning to its end |
 //! | `dependencies` | jobs that wait for other jobs |
+//! | `draining` | taking workers out of service |
 
 mod admission;
 mod dependencies;
+mod draining;
 mod lifecycle;
 mod reads;
 mod service;
@@ -65,6 +67,8 @@ pub(crate) struct Active {
     pub planned: Mutex<FxHashMap<JobId, Planned>>,
     /// Held while a job fails for another's failure, and while such jobs are resumed.
     pub dependents: tokio::sync::Mutex<()>,
+    /// Held while a worker is drained or taken back, first in the ledger and then on the board.
+    changing_drained: tokio::sync::Mutex<()>,
     /// How many jobs of each user are being recorded, and are not on the board yet. Locked before that.
     pub entering: Mutex<FxHashMap<String, usize>>,
     board: Mutex<Board>,
@@ -107,7 +111,7 @@ impl Active {
         term: Term,
     ) -> Result<(Arc<Self>, TermGuard)> {
         let ledger = Ledger::new(host, client, term, config.resumable_for);
-        let mut inherited = ledger.active_jobs().await?;
+        let (mut inherited, drained) = tokio::try_join!(ledger.active_jobs(), ledger.drained_workers())?;
         // The oldest ask for room in the budget first.
         inherited.sort_by_key(|job| job.id);
         tracing::info!(term = term.0, jobs = inherited.len(), "now the active scheduler");
@@ -124,10 +128,12 @@ impl Active {
             budget: Arc::default(),
             planned: Mutex::default(),
             dependents: Default::default(),
+            changing_drained: Default::default(),
             entering: Default::default(),
             contact: Mutex::new(Contact { lease_seen: host.now(), stall_ended: host.now(), worker_called: host.now() }),
             term_ended: term_guard.0.clone(),
         });
+        active.step(|board| drained.into_iter().for_each(|worker| board.set_drained(worker, true)));
         inherited.into_iter().for_each(|job| active.admit(job));
         Ok((active, term_guard))
     }

@@ -77,6 +77,12 @@ impl Active {
             | (_, Request::Heartbeat { .. } | Request::WantSaved { .. } | Request::Saved { .. }) => {
                 Err(refused().into())
             }
+            (_, Request::SetDrained { worker, is_drained }) => {
+                Ok(self.set_drained(&user()?, worker, is_drained).await.map(|()| Response::Done)?)
+            }
+            (_, Request::DrainProgress { worker }) => {
+                Ok(Response::Draining(user().and_then(|_| self.read(|board| board.drain_progress(worker)))?))
+            }
             (_, Request::Overview) => {
                 let (mut overview, user) = (self.overview(), user()?);
                 overview.jobs = overview.jobs.into_iter().map(|job| shown_to(&user, job)).collect();
@@ -125,6 +131,11 @@ impl Active {
                 return;
             }
             active.step(|board| board.give_up(enrolment));
+            // Its successor has taken over its attempts.
+            let has_heir = |board: &Board| board.fleet.workers.get(&enrolment.worker).is_some_and(|it| it.has_inherited);
+            if active.read(has_heir) {
+                return;
+            }
             // A worker closes both lines to a scheduler that was stopped for long, and serves its successor.
             let client = &active.ledger.client;
             if lease::check(client, active.ledger.term, Duration::MAX).await.unwrap_or(false) {
@@ -205,6 +216,7 @@ impl Active {
                     busy_slots: worker.held.cores.min(worker.capacity.cores),
                     memory_bytes: worker.capacity.memory_bytes,
                     sickness: worker.health.sickness,
+                    draining: worker.is_leaving(),
                 })
                 .collect(),
             users: board.shares_of_users(),

@@ -4,18 +4,42 @@
 //! scheduler's order, and the worker commits the others by itself. Reduces that still call it afterwards take the detour
 //! through the filesystem, as they do for any holder that has gone.
 //!
-//! The worker keeps asking, so a new scheduler needs no record of this.
+//! The worker keeps asking, so a new scheduler needs no record of this. An administrator's drain is another matter: the worker
+//! does not hear of it, and the ledger keeps it.
 
-use pactfs_types::NodeName;
+use pactfs_types::{Error, NodeName, Result};
 
 use super::Board;
 use crate::progress::JobPhase;
 
 impl Board {
+    pub fn set_drained(&mut self, name: NodeName, is_drained: bool) {
+        _ = if is_drained { self.fleet.drained.insert(name) } else { self.fleet.drained.remove(&name) };
+        if self.fleet.workers.contains_key(&name) {
+            self.worker(name).is_drained = is_drained;
+        }
+    }
+
+    /// Returns what an administrator's drain still waits for, if anything.
+    pub fn drain_progress(&self, name: NodeName) -> Result<Option<String>> {
+        if !self.fleet.drained.contains(&name) {
+            return Err(Error::invalid(format!("{name} has been taken back into service")));
+        }
+        Ok(match self.fleet.workers.get(&name) {
+            Some(worker) => (!worker.attempts.is_empty()).then(|| "its attempts to end".to_owned()),
+            None => self.may_yet_enrol(name).then(|| "it to enrol with this scheduler".to_owned()),
+        })
+    }
+
+    /// A worker that a new scheduler has not heard from gets as long as a silent one does.
+    fn may_yet_enrol(&self, name: NodeName) -> bool {
+        !self.fleet.capacities.contains_key(&name) && self.fleet.is_young()
+    }
+
     /// Returns what the worker must still wait for, if anything.
     pub fn drain(&mut self, name: NodeName) -> Option<String> {
         let worker = self.worker(name);
-        worker.is_draining = true;
+        worker.is_stopping = true;
         let mut awaited = (!worker.attempts.is_empty()).then(|| "its attempts to end".to_owned());
         let jobs = self.jobs.iter().filter(|(_, job)| job.phase != JobPhase::Ending);
         for (id, maps) in Vec::from_iter(jobs.map(|(&id, job)| (id, job.runs.unsaved_of(name)))) {

@@ -80,7 +80,8 @@ impl Board {
 
     /// Has each job's status say so if no worker could run its tasks.
     pub(super) fn review_missing_workers(&mut self) {
-        let sizes = FxHashSet::from_iter(self.fleet.workers.values().map(|worker| worker.capacity));
+        let in_service = self.fleet.workers.values().filter(|worker| !worker.is_drained);
+        let sizes = FxHashSet::from_iter(in_service.map(|worker| worker.capacity));
         for job in self.jobs.values_mut() {
             let needs = if let JobPhase::Running(stage) = job.phase { Some(job.job.spec.needs(stage)) } else { None };
             job.lacks_worker = needs.filter(|&needs| !sizes.iter().any(|size| size.holds(needs)));

@@ -11,13 +11,14 @@
 //! cost a few seconds of one slot, and not the hour.
 //!
 //! A worker is *given up*, and its attempts are interrupted, only when its process has ended or after a very long
-//! silence.
+//! silence. If it had said that it was stopping, or was drained, its end is not held against its tasks. One that has
+//! restarted keeps the attempts that it still lists.
 
 use std::time::Duration;
 
-use pactfs_job_api::Interruption;
+use pactfs_job_api::{AttemptOutcome, Interruption};
 use pactfs_job_api::job::AttemptId;
-use pactfs_job_api::protocol::{Attempt, Enrol, Enrolment};
+use pactfs_job_api::protocol::{Attempt, Enrol, Enrolment, Update};
 use pactfs_types::NodeName;
 
 use super::Board;
@@ -32,7 +33,7 @@ impl Board {
         let name = enrol.worker;
         if let Some(&EnrolledWorker { enrolment, enrol_id, .. }) = self.fleet.workers.get(&name) {
             if enrol_id.process != enrol.enrol_id.process {
-                self.give_up(enrolment);
+                self.note_restart(enrolment, &enrol.held);
             } else if enrol_id.number >= enrol.enrol_id.number {
                 // A repeat, which does not know of the attempts that have been handed out since.
                 return enrolment;
@@ -49,7 +50,7 @@ impl Board {
         if let Some(former) = self.fleet.workers.remove(&name) {
             (worker.held, worker.committing, worker.health) = (former.held, former.committing, former.health);
             (worker.attempts, worker.last_ended) = (former.attempts, former.last_ended);
-            worker.is_draining = former.is_draining;
+            (worker.is_stopping, worker.has_inherited) = (former.is_stopping, former.has_inherited);
         }
         let mut undelivered = worker.attempts.clone();
         self.fleet.add(worker);
@@ -59,6 +60,7 @@ impl Board {
         concerned.into_iter().for_each(|job| self.review_runs(job));
         for update in &enrol.held {
             undelivered.remove(&update.attempt.id);
+            self.remind(name, update.attempt.job);
             // The order may have been lost with the former enrolment.
             let was_told = self.live.get_mut(&update.attempt.id).is_some_and(|it| std::mem::take(&mut it.told_to_stop));
             if was_told {
@@ -96,15 +98,33 @@ impl Board {
     pub fn give_up(&mut self, enrolment: Enrolment) {
         let Some(worker) = self.fleet.enrolled(enrolment) else { return };
         tracing::info!(worker = %enrolment.worker, attempts = worker.attempts.len(), "lost a worker");
-        for id in worker.attempts.clone() {
-            let Attempt { job, task, .. } = self.live[&id].attempt;
-            self.close(id, AttemptFate::interrupted(Interruption::WorkerLost, "its worker was lost"), None);
-            self.change_job(job, |job| job.retry(task));
-        }
+        worker.attempts.clone().into_iter().for_each(|id| self.lose(id));
         self.fleet.workers.remove(&enrolment.worker);
         self.changed_workers.push(enrolment.worker);
         self.leave_crews(enrolment.worker);
         self.strike_off(enrolment.worker).into_iter().for_each(|job| self.review_runs(job));
+    }
+
+    fn note_restart(&mut self, former: Enrolment, kept: &[Update]) {
+        if kept.is_empty() {
+            return self.give_up(former);
+        }
+        let mut lost = self.worker(former.worker).attempts.clone();
+        kept.iter().for_each(|update| _ = lost.remove(&update.attempt.id));
+        lost.into_iter().for_each(|id| self.lose(id));
+        let worker = self.worker(former.worker);
+        (worker.is_stopping, worker.has_inherited) = (false, true);
+    }
+
+    /// The attempt has gone with its worker.
+    fn lose(&mut self, id: AttemptId) {
+        let Attempt { job, task, .. } = self.live[&id].attempt;
+        let fate = match self.fleet.workers[&self.live[&id].worker].is_leaving() {
+            true => AttemptFate::new(AttemptOutcome::Interrupted, "its worker was stopped"),
+            false => AttemptFate::interrupted(Interruption::WorkerLost, "its worker was lost"),
+        };
+        self.close(id, fate, None);
+        self.change_job(job, |job| job.retry(task));
     }
 
     pub(super) fn review_silent_workers(&mut self) {

@@ -13,7 +13,7 @@ mod liveness;
 pub(crate) mod vacancies;
 
 use std::collections::hash_map::Entry;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::{Arc, Weak};
 
 use pactfs_host::Instant;
@@ -41,9 +41,13 @@ pub(crate) struct Fleet {
     pub workers: BTreeMap<NodeName, EnrolledWorker>,
     /// The capacity of every worker that has enrolled in this term. One that is gone stays, since it may be restarting.
     pub capacities: BTreeMap<NodeName, Resources>,
+    /// The workers that an administrator has taken out of service, enrolled or not.
+    pub drained: BTreeSet<NodeName>,
     /// It may name workers that have gone.
     by_host: FxHashMap<Arc<str>, Vec<NodeName>>,
     patience: SilenceLimits,
+    /// The silence of a worker that has not enrolled in this term.
+    unheard: Liveness,
 }
 
 pub(crate) struct EnrolledWorker {
@@ -65,8 +69,12 @@ pub(crate) struct EnrolledWorker {
     pub health: WorkerHealth,
     /// Set while the worker is suspect. It lists those of its runs that jobs are doing without.
     pub suspicion: Option<HeldRuns>,
-    /// It wants to stop, and gets no new attempts.
-    pub is_draining: bool,
+    /// It has said that it wants to stop.
+    pub is_stopping: bool,
+    /// It is among [`Fleet::drained`].
+    pub is_drained: bool,
+    /// It has restarted, and kept attempts from before.
+    pub has_inherited: bool,
     /// Notified of each order.
     pub wake: Arc<Notify>,
     /// About how many commands exited in the last quarter of a second.
@@ -86,7 +94,8 @@ impl Fleet {
         self.workers.get_mut(&enrolment.worker).filter(|worker| worker.enrolment == enrolment)
     }
 
-    pub fn add(&mut self, worker: EnrolledWorker) {
+    pub fn add(&mut self, mut worker: EnrolledWorker) {
+        worker.is_drained = self.drained.contains(&worker.name());
         self.capacities.insert(worker.name(), worker.capacity);
         let neighbours = self.by_host.entry(worker.host.clone()).or_default();
         neighbours.extend((!neighbours.contains(&worker.name())).then_some(worker.name()));
@@ -133,6 +142,11 @@ impl Fleet {
             .collect()
     }
 
+    /// Whether the term is too young for any worker to have been given up for its silence.
+    pub fn is_young(&self) -> bool {
+        !self.unheard.is_gone(&self.patience)
+    }
+
     /// Ends a worker's silence, and returns its suspicion if that is thereby lifted.
     pub fn note_word(&mut self, name: NodeName) -> Option<HeldRuns> {
         let worker = self.workers.get_mut(&name)?;
@@ -142,6 +156,7 @@ impl Fleet {
 
     pub fn tick(&mut self, now: Instant) {
         self.patience.tick();
+        self.unheard.tick();
         let mut census = SymptomCounts::default();
         self.workers.values().for_each(|worker| census.count(&worker.health, now));
         for worker in self.workers.values_mut() {
@@ -191,7 +206,9 @@ impl EnrolledWorker {
             liveness: Liveness::default(),
             health: WorkerHealth::default(),
             suspicion: None,
-            is_draining: false,
+            is_stopping: false,
+ is_drained: false,
+ has_inherited: false,
             wake: Arc::default(),
             recent_exits: 0.0,
             known_jobs: FxHashMap::default(),
@@ -206,7 +223,12 @@ impl EnrolledWorker {
 
     /// Whether it may be given new work.
     pub fn is_working(&self) -> bool {
-        self.suspicion.is_none() && !self.is_draining
+        self.suspicion.is_none() && !self.is_leaving()
+    }
+
+    /// Whether its end is expected, and so is no task's doing.
+    pub fn is_leaving(&self) -> bool {
+        self.is_stopping || self.is_drained
     }
 
     pub fn location(&self) -> HolderLocation {

@@ -15,6 +15,7 @@
 //! | `retire` | the final status, and any work that is kept | never sees it |
 //! | `prune` | nothing of it but its output | |
 
+mod drained;
 pub(crate) mod name_record;
 pub(crate) mod publication;
 pub(crate) mod registry;

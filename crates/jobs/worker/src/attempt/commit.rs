@@ -85,6 +85,7 @@ impl RunningAttempt {
         let must_save = used_txn
             || matches!(win.rows, TaskRows::Filed(_))
             || self.assignment.run.save
+            || self.context.draining.initialized()
             || self.elapsed() > UNSAVED_WORK_MAX
             || wire::encode(&win.rows).len() > SEALED_READS_BYTES_MAX.min(share);
         let number = self.assignment.attempt.number;

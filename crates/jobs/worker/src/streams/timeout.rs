@@ -1,8 +1,7 @@
 //! An attempt's `timeout`, as a stopwatch that can be paused. It runs only while the worker is awake and the cluster is
 //! not keeping the command waiting. Otherwise a paused worker or an outage could fail a job.
 //!
-//! Short waits for the filesystem do count, so a command that calls it in an endless loop is still stopped. A long wait
-//! cannot last for ever either: the client gives up, which interrupts the attempt.
+//! Short waits for the filesystem do count, so a command that calls it in an endless loop is still stopped.
 
 use std::io::{self, Write};
 use std::sync::Arc;

@@ -125,7 +125,7 @@ impl Driver {
                 ExecuteReply::Open(_) | ExecuteReply::Unanswered(_) => {
                     return Err(ExecuteFailure::GaveUp(unexpected()));
                 }
-                ExecuteReply::NeedCopies(_) if cluster.host.now() >= deadline => {
+                ExecuteReply::NeedCopies(_) if cluster.is_past(deadline) => {
                     let why = "too few datanodes are in service to hold two copies; `pactfs status` says more";
                     return Err(ExecuteFailure::GaveUp(Error::unavailable(why)));
                 }

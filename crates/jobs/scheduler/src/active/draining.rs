@@ -1,0 +1,31 @@
+//! An administrator's requests to take a worker out of service, and back in.
+
+use std::sync::Arc;
+
+use pactfs_net::formats;
+use pactfs_types::{Error, Format, NodeName, Result, User};
+use tokio::sync::oneshot;
+
+use super::Active;
+
+impl Active {
+    pub(super) async fn set_drained(self: &Arc<Self>, user: &User, worker: NodeName, is_drained: bool) -> Result<()> {
+        if !user.superuser {
+            return Err(Error::denied("only an administrator may drain a worker, or take it back"));
+        }
+        if formats::in_force() < Format(3) {
+            return Err(Error::invalid("workers can be drained only after `pactfs admin upgrade finalize`"));
+        }
+        if !self.read(|board| board.fleet.capacities.contains_key(&worker) || board.fleet.drained.contains(&worker)) {
+            return Err(Error::not_found(format!("the scheduler knows no worker called {worker}")));
+        }
+        // In a task of its own, so that the board follows the ledger even if the caller hangs up.
+        let (tell, told) = oneshot::channel();
+        self.spawn(|active| async move {
+            let _in_order = active.changing_drained.lock().await;
+            let recorded = active.ledger.set_drained(worker, is_drained).await;
+            _ = tell.send(recorded.map(|()| active.step(|board| board.set_drained(worker, is_drained))));
+        });
+        told.await.unwrap_or_else(|_| Err(Error::unknown("the scheduler has changed; ask again")))
+    }
+}
