@@ -11,6 +11,7 @@ from checker.mounts import check_races, check_waits
 from checker.operations import check_quotas, check_revocations, check_upgrade
 from checker.order import check_transactions
 from checker.pipelines import check_cores, check_pipelines
+from checker.restarts import check_restarts
 from checker.rights import check_merges, check_rights
 from record import read_events
 
@@ -26,6 +27,7 @@ PROMISES = {
     "outputs": "what a command and its children leave is committed whole, from one attempt",
     "resume": "a job is resumed or joined only if nobody else has changed what it read",
     "limits": "tasks keep to their cores and their memory",
+    "restarts": "a restart of a worker loses no running attempt",
     "conflicts": "a job's conflicts cost a bounded number of attempts",
     "rights": "users may do exactly what modes and owners allow",
     "mounts": "mounts see what has committed, and lose no write without saying so",
@@ -49,6 +51,7 @@ CHECKS = [
     check_jobs,
     check_pipelines,
     check_cores,
+    check_restarts,
     check_rights,
     check_merges,
     check_races,

@@ -128,12 +128,24 @@ class Cluster:
         if process:
             if process.poll() is not None:
                 self.died(name, process)
-            process.kill()
+            # A worker ends when its executor has.
+            if not self.signal_executor(name, process, signal.SIGKILL):
+                process.kill()
+            process.send_signal(signal.SIGCONT)
             process.wait()
+
+    def signal_executor(self, name: str, process: subprocess.Popen, number: int) -> bool:
+        """A worker's one child does its work. Returns whether there was one."""
+        with contextlib.suppress(OSError, ValueError):
+            if name in WORKERS and process.poll() is None:
+                os.kill(int(open(f"/proc/{process.pid}/task/{process.pid}/children").read()), number)
+                return True
+        return False
 
     def signal(self, name, number):
         with self.lock:
             if process := self.process.get(name) or self.mounts.get(name):
+                self.signal_executor(name, process, number)
                 process.send_signal(number)
 
     def pause(self, name):

@@ -18,6 +18,7 @@ from load.clients import Program
 from load.mounts import can_mount
 from rig.census import keep_census
 from rig.disk import Folder, Volume
+from rig.executors import signal_executors
 from rig.network import Bridged, Loopback
 from rig.shell import shell
 
@@ -73,12 +74,28 @@ class Node:
                 self._process = _starter.submit(subprocess.Popen, command, **options).result()  # type: ignore[arg-type]
 
     def kill(self):
+        """As the loss of its machine would."""
         with self._lock:
             self._note_death()
-            if self._process:
-                self._process.kill()
-                self._process.wait()
-                self._process = None
+            self._signal_executors(signal.SIGKILL)
+            self._end(signal.SIGKILL)
+            self._signal_executors(signal.SIGKILL)  # One may just have been starting.
+
+    def stop(self, number: int) -> None:
+        """Only its main process, so a worker's tasks go on."""
+        with self._lock:
+            self._note_death()
+            self._end(number)
+
+    def _end(self, number: int) -> None:
+        if self._process:
+            self._process.send_signal(number)
+            self._process.wait()
+            self._process = None
+
+    def _signal_executors(self, number: int) -> None:
+        if self.role == "worker":
+            signal_executors(self.disk.data, number)
 
     @property
     def pid(self):
@@ -102,6 +119,7 @@ class Node:
 
     def _signal(self, number):
         with self._lock:
+            self._signal_executors(number)
             if self._process:
                 self._process.send_signal(number)
 

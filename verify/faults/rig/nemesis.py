@@ -15,6 +15,7 @@ from record import now
 from rig.faults import CATALOGUE, LONG_PAUSE_S, long_pause
 from rig.harsh import HARSH_FAULTS, HARSH_INTERLUDES
 from rig.interludes import INTERLUDES
+from rig.restarts import RESTARTS
 from rig.sickness import SICK_WORKERS
 
 PROGRESS_WAIT_S = 120
@@ -118,7 +119,7 @@ class Nemesis:
         missing = {f.kind if f.name in possible else f.name for f in wanted if f not in self._faults}
         interludes, closing = (
             [it for it in scenes if (any(word in it.kind for word in only) if only else is_long)]
-            for scenes in [INTERLUDES + HARSH_INTERLUDES * harsh, SICK_WORKERS]
+            for scenes in [INTERLUDES + HARSH_INTERLUDES * harsh, SICK_WORKERS + RESTARTS]
         )
         self._closing_scenes = [it for it in closing if it.is_possible(cluster.features)]
         self._interludes = [it for it in interludes if it.is_possible(cluster.features)]

@@ -10,6 +10,7 @@ mod commands;
 mod context;
 mod daemon;
 mod description;
+mod executor;
 #[expect(unsafe_code, reason = "it sets a handler in the C library")]
 mod exit;
 mod failure;

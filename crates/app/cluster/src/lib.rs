@@ -16,6 +16,7 @@
 #![deny(unsafe_code)]
 
 mod blueprint;
+mod executors;
 mod files;
 mod local;
 mod node_config;
@@ -27,6 +28,7 @@ mod ready;
 mod timeouts;
 
 pub use blueprint::{Blueprint, NodePlan};
+pub use executors::register_executor;
 pub use local::{ClusterShape, LocalCluster, NodeStatus, OPEN_TOP_FOLDER_VARIABLE};
 pub use node_config::{NodeConfig, Secrets};
 pub use timeouts::{Timeouts, TimeoutsTable};

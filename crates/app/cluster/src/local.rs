@@ -19,7 +19,7 @@ use serde::Serialize;
 use crate::own_folder::{check_own, make_own_folder};
 use crate::ports::Ports;
 use crate::process::{DetachedProcess, Starting};
-use crate::{Blueprint, NodePlan, lock, ready};
+use crate::{Blueprint, NodePlan, executors, lock, ready};
 
 /// Stands for a namenode's `--open-top-folder`. An older program ignores it, where it would refuse the flag.
 pub const OPEN_TOP_FOLDER_VARIABLE: &str = "PACTFS_OPEN_TOP_FOLDER";
@@ -70,6 +70,8 @@ pub struct NodeStatus {
     pub role: Role,
     /// None for a stopped node.
     pub pid: Option<u32>,
+    /// The processes in which a worker runs its tasks. They outlive it for a while.
+    pub executors: Vec<u32>,
     pub addr: String,
     /// None for a node with no disk.
     pub data: Option<PathBuf>,
@@ -144,7 +146,7 @@ impl LocalCluster {
     /// Stops every node, paused ones included, and keeps the data.
     pub fn down(&self) -> Result<()> {
         let _lock = lock(&self.dir)?;
-        end(&self.blueprint.nodes().iter().rev().filter_map(|node| self.process(node.name)).collect::<Vec<_>>())?;
+        end(&self.blueprint.nodes().iter().rev().flat_map(|node| self.processes(node.name)).collect::<Vec<_>>())?;
         // A helper unmounts each worker's `data` folder. Until then the cluster's folder cannot be removed.
         let (mount_point, deadline) =
             (format!(" {}/", self.dir.canonicalize()?.display()), Instant::now() + UNMOUNT_TIME_MAX);
@@ -171,17 +173,17 @@ impl LocalCluster {
         self.start_stopped(std::slice::from_ref(node), &mut started).inspect_err(|_| _ = end(&started))
     }
 
-    /// Returns once the node is gone, and can be started again.
+    /// As the loss of its machine would, so a worker's tasks end too. Returns once the node can be started again.
     pub fn kill(&self, name: &str) -> Result<()> {
-        end(&[self.running(name)?])
+        end(&self.running(name)?)
     }
 
     pub fn pause(&self, name: &str) -> Result<()> {
-        Ok(self.running(name)?.signal(Signal::STOP)?)
+        Ok(self.running(name)?.iter().try_for_each(|process| process.signal(Signal::STOP))?)
     }
 
     pub fn resume(&self, name: &str) -> Result<()> {
-        Ok(self.running(name)?.signal(Signal::CONT)?)
+        Ok(self.running(name)?.iter().try_for_each(|process| process.signal(Signal::CONT))?)
     }
 
     /// Adds a node, still stopped. Running nodes learn of a namenode, arbiter or scheduler only when they restart.
@@ -208,6 +210,7 @@ impl LocalCluster {
             name: node.name,
             role: node.role,
             pid: self.process(node.name).map(|process| process.pid()),
+            executors: self.executors(node.name).iter().map(DetachedProcess::pid).collect(),
             addr: node.addr.clone().unwrap_or_default(),
             data: has_disk.then(|| self.dir.join(&*node.name)),
             log: self.log_file(node.name),
@@ -226,9 +229,20 @@ impl LocalCluster {
         DetachedProcess::find(&self.pid_file(name))
     }
 
-    fn running(&self, name: &str) -> Result<DetachedProcess> {
+    fn executors(&self, name: NodeName) -> Vec<DetachedProcess> {
+        executors::running(&self.dir.join(&*name))
+    }
+
+    /// Executors come first, so that they are killed before they can act on their worker's end.
+    fn processes(&self, name: NodeName) -> Vec<DetachedProcess> {
+        self.executors(name).into_iter().chain(self.process(name)).collect()
+    }
+
+    fn running(&self, name: &str) -> Result<Vec<DetachedProcess>> {
         let name = self.blueprint.node(name)?.name;
-        self.process(name).ok_or_else(|| self.explain_failure(name, "is not running"))
+        Some(self.processes(name))
+            .filter(|all| !all.is_empty())
+            .ok_or_else(|| self.explain_failure(name, "is not running"))
     }
 
     fn start_stopped(&self, nodes: &[NodePlan], started: &mut Vec<DetachedProcess>) -> Result<()> {

@@ -47,17 +47,18 @@ impl DetachedProcess {
             })
         };
         let mut child = command.spawn()?;
-        let pid = Pid::from_child(&child);
-        let process = DetachedProcess { pid, birth: birth_of(pid).unwrap_or_default() };
-        let head = format!("{}\n{}\n", child.id(), process.birth);
-        let note = |path: PathBuf| fs::write(pid_file, [head.as_bytes(), path.as_os_str().as_bytes()].concat());
-        if let Err(error) = real_path(pid_file).and_then(note) {
+        let process = Self::note(Pid::from_child(&child), pid_file).inspect_err(|_| {
             // Nobody could find it again to stop it.
             _ = child.kill();
             _ = child.wait();
-            return Err(error);
-        }
+        })?;
         Ok(Starting { process, stdout })
+    }
+
+    pub fn note(pid: Pid, pid_file: &Path) -> io::Result<DetachedProcess> {
+        let process = DetachedProcess { pid, birth: birth_of(pid).unwrap_or_default() };
+        let head = format!("{}\n{}\n", process.pid(), process.birth);
+        fs::write(pid_file, [head.as_bytes(), real_path(pid_file)?.as_os_str().as_bytes()].concat()).map(|()| process)
     }
 
     /// The process noted in `pid_file`, if it is still running.

@@ -7,8 +7,8 @@
 //! A process belongs to one cluster, and its format in force only ever rises, so that is kept in a static.
 
 use std::collections::BTreeSet;
-use std::sync::LazyLock;
 use std::sync::atomic::{AtomicU16, Ordering};
+use std::sync::{Arc, LazyLock, Weak};
 
 use pactfs_types::{Format, Formats, Identity, Role};
 use parking_lot::Mutex;
@@ -24,6 +24,7 @@ static KNOWN: LazyLock<Formats> = LazyLock::new(|| {
     Formats { newest: newest.unwrap_or(Formats::KNOWN.newest), ..Formats::KNOWN }
 });
 static IN_FORCE: AtomicU16 = AtomicU16::new(Format::FIRST.0);
+static OTHER_PROGRAMS: Mutex<Vec<Weak<Format>>> = Mutex::new(Vec::new());
 static ASKED_BY_ADMIN: Notify = Notify::const_new();
 
 /// What any node tells any peer, whatever formats the two know. Fields may be added at its end.
@@ -55,11 +56,23 @@ pub async fn asked_by_admin() {
     ASKED_BY_ADMIN.notified().await;
 }
 
+/// For as long as this is kept, the node's [`About`] claims no format that another of its processes does not know.
+pub struct OlderProgram {
+    _newest: Arc<Format>,
+}
+
+pub fn answer_for(newest: Format) -> OlderProgram {
+    let _newest = Arc::new(newest);
+    OTHER_PROGRAMS.lock().push(Arc::downgrade(&_newest));
+    OlderProgram { _newest }
+}
+
 pub(crate) fn about(asker: &Identity) -> About {
     if asker.role == Role::Admin {
         ASKED_BY_ADMIN.notify_one();
     }
-    About { release: env!("CARGO_PKG_VERSION").to_owned(), known: known(), in_force: in_force() }
+    let newest = OTHER_PROGRAMS.lock().iter().filter_map(Weak::upgrade).fold(known().newest, |all, it| all.min(*it));
+    About { release: env!("CARGO_PKG_VERSION").to_owned(), known: Formats { newest, ..known() }, in_force: in_force() }
 }
 
 pub(crate) fn protocol_name(format: Format) -> Vec<u8> {

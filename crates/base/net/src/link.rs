@@ -105,7 +105,13 @@ impl CoordinatorLink {
     ///
     /// With `outages` there is no such limit. A call is then given up only if this link has been served nothing for as long
     /// as the deadline allowed, although there was no outage.
-    pub fn stretching(host: &Host, network: &Arc<dyn Network>, roster: &Roster, stretch: u32, outages: Option<Outages>) -> Self {
+    pub fn stretching(
+        host: &Host,
+        network: &Arc<dyn Network>,
+        roster: &Roster,
+        stretch: u32,
+        outages: Option<Outages>,
+    ) -> Self {
         let vital_host = host.vital();
         let channels = |host: Host, network: Arc<dyn Network>| {
             roster.namenodes.iter().map(move |nn| Channel::new(&host, &network, &nn.addr, Role::Namenode))

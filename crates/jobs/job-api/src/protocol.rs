@@ -135,9 +135,10 @@ impl Request {
             Self::Heartbeat { worker, .. } | Self::Enrol(Enrol { worker, .. }) | Self::Saved { holder: worker, .. } => {
                 Some(*worker)
             }
-            Self::Poll { enrolment, .. } | Self::Report { enrolment, .. } | Self::LogTails { enrolment, .. } | Self::Drain { enrolment } => {
-                Some(enrolment.worker)
-            }
+            Self::Poll { enrolment, .. }
+            | Self::Report { enrolment, .. }
+            | Self::LogTails { enrolment, .. }
+            | Self::Drain { enrolment } => Some(enrolment.worker),
             _ => None,
         }
     }
@@ -386,6 +387,14 @@ pub struct Ending {
     pub usage: CommandUsage,
     pub stderr: String,
     pub stderr_lines: u64,
+}
+
+impl Ending {
+    /// Of an attempt of which no more is known.
+    pub fn bare(verdict: AttemptVerdict) -> Self {
+        let (duration, committing, usage, stderr, stderr_lines) = Default::default();
+        Self { verdict, duration, committing, usage, stderr, stderr_lines }
+    }
 }
 
 /// The end of a running attempt's stderr, for people to read.

@@ -170,6 +170,11 @@ impl JobRuns {
         changes.contains(&true)
     }
 
+    pub fn has_unsaved(&self) -> bool {
+        let is_saved = |held: &HeldRun| held.win.is_recorded() || held.saved_in.try_lock().is_ok_and(|it| it.is_some());
+        !self.entries.lock().values().all(is_saved)
+    }
+
     fn entry(&self, id: RunId) -> Result<HeldRun, String> {
         self.entries.lock().get(&id).cloned().ok_or_else(|| format!("it lacks the run of map {}", id.map))
     }

@@ -160,6 +160,11 @@ impl ShuffleStore {
         has_changed
     }
 
+    /// Whether some run would be lost with this process.
+    pub fn has_unsaved(&self) -> bool {
+        self.held_runs.lock().values().any(|job_runs| job_runs.has_unsaved())
+    }
+
     pub async fn save(&self, job: &Job, run: RunId) -> Result<(), String> {
         self.job_runs(job.id)?.save(job, &[run]).await
     }

@@ -41,6 +41,8 @@ pub struct WorkerConfig {
     pub timeout: Duration,
     /// As [`SchedulerTimeouts::worker_grace`].
     pub grace: Duration,
+    /// How long attempts wait for a worker that has gone to be started again.
+    pub restart_grace: Duration,
     /// The memory that one sort or merge may use before it turns to the disk.
     pub sort_bytes: usize,
     /// The memory for maps' runs that wait for their reduces. Further ones go to the disk.
@@ -66,6 +68,7 @@ impl WorkerConfig {
             cluster: String::new(),
             timeout: Options::default().timeout,
             grace: SchedulerTimeouts::default().worker_grace,
+            restart_grace: Duration::from_secs(60),
             task_processes: Self::TASK_PROCESSES,
             task_scratch_bytes: None,
             machine_folders: Vec::new(),

@@ -4,18 +4,21 @@ use std::sync::Arc;
 
 use pactfs_client::{Client, Commands, EarlierRound, TrackedSnapshot};
 use pactfs_host::{FRAME_BYTES_MAX, Host};
-use pactfs_job_api::job::Job;
+use pactfs_job_api::job::{AttemptId, Job, Term};
+use pactfs_job_api::protocol::Order;
 use pactfs_job_api::record;
 use pactfs_mount::{DataView, Viewer};
 use pactfs_net::Outages;
 use pactfs_records::SortBudget;
 use pactfs_shuffle::ShuffleStore;
 use pactfs_types::{Error, wire};
+use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::sync::{OnceCell, Semaphore, SetOnce};
 
 use crate::data::Data;
 use crate::error::AttemptResult;
+use crate::reporting::forwarding::{Forwarding, ToPredecessor};
 use crate::reporting::held_attempts::HeldAttempts;
 use crate::reporting::kept_lines::KeptLines;
 use crate::reporting::log_tails::LogTails;
@@ -38,11 +41,14 @@ pub(crate) struct WorkerContext {
     pub held_attempts: HeldAttempts,
     pub kept_lines: KeptLines,
     pub log_tails: LogTails,
+    pub forwarding: Forwarding,
+    pub latest_term: Mutex<Term>,
     pub shuffle_store: Arc<ShuffleStore>,
     /// There is one for as long as no scheduler serves this worker.
     pub outages: Outages,
-    /// Set when the worker is asked to stop without losing anything, and when it may.
+    /// Set when the worker is asked to stop without losing anything, when a scheduler has heard so, and when it may.
     pub draining: SetOnce<()>,
+    pub drain_heard: SetOnce<()>,
     pub drained: SetOnce<()>,
 }
 
@@ -70,6 +76,40 @@ pub(crate) struct LocalJob {
     pub client: Client,
     pub folder: OnceCell<Arc<JobFolder>>,
     pub earlier_rounds: OnceCell<Arc<[EarlierRound]>>,
+}
+
+/// What the scheduler says, for this executor and for those from before a restart.
+impl WorkerContext {
+    pub fn term_seen(&self) -> Term {
+        *self.latest_term.lock()
+    }
+
+    pub fn note_term(&self, term: Term) {
+        let mut latest = self.latest_term.lock();
+        *latest = term.max(*latest);
+    }
+
+    pub fn note_unenrolled(&self) {
+        self.outages.begin();
+        self.forwarding.send(&ToPredecessor::Unenrolled);
+    }
+
+    /// A scheduler serves the worker, and has heard how these attempts ended.
+    pub fn note_confirmed(&self, ended: Vec<AttemptId>) {
+        self.outages.end(self.host.now());
+        self.held_attempts.forget(&ended);
+        self.forwarding.send(&ToPredecessor::Confirmed(ended));
+    }
+
+    /// For the orders that are about running attempts.
+    pub fn apply_to_attempts(&self, order: Order) {
+        match order {
+            Order::Stop(attempt) => self.held_attempts.stop(attempt),
+            Order::Show { job, all } => self.log_tails.show(job, all),
+            _ => return,
+        }
+        self.forwarding.send(&ToPredecessor::Order(Box::new(order)));
+    }
 }
 
 impl Runner {

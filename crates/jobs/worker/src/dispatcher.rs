@@ -8,9 +8,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use pactfs_client::Client;
-use pactfs_job_api::job::{JobId, Submitter, Term};
+use pactfs_job_api::job::{AttemptId, JobId, Submitter};
 use pactfs_job_api::link::SchedulerLink;
-use pactfs_job_api::protocol::{Enrol, EnrolId, Enrolment, Order, Request, Response, SILENCE_MAX};
+use pactfs_job_api::protocol::{Enrol, EnrolId, Enrolment, Order, Request, Response, SILENCE_MAX, Update};
 use pactfs_job_api::runs::Routes;
 use rustc_hash::FxHashMap;
 use tokio::sync::OnceCell;
@@ -41,8 +41,8 @@ impl OrderDispatcher {
     }
 
     /// Enrols, follows the scheduler's orders until contact is lost, and enrols again, until it is drained.
-    pub async fn work(mut self, link: SchedulerLink, config: WorkerConfig) {
-        let (context, mut term_seen) = (self.context.clone(), Term::default());
+    pub async fn work(mut self, link: Arc<SchedulerLink>, config: WorkerConfig) {
+        let context = self.context.clone();
         let process = context.host.random();
         for number in 0.. {
             let (enrol_id, held) = (EnrolId { process, number }, context.held_attempts.all());
@@ -54,21 +54,20 @@ impl OrderDispatcher {
                 host,
                 addr,
                 capacity,
-                term_seen,
+                term_seen: context.term_seen(),
                 held: held.clone(),
                 held_runs,
                 lines: context.kept_lines.all(),
             });
-            context.outages.begin();
+            context.note_unenrolled();
             let Ok(Response::Enrolled(enrolment)) = link.call(&request, Bytes::new(), 4 * SILENCE_MAX).await else {
                 tracing::warn!("no scheduler will enrol this worker; trying on");
                 context.host.sleep(SILENCE_MAX / 10).await;
                 continue;
             };
             tracing::info!(term = enrolment.term.0, "enrolled");
-            context.outages.end(context.host.now());
-            context.held_attempts.confirm(&held);
-            term_seen = enrolment.term;
+            context.note_confirmed(ended_among(&held));
+            context.note_term(enrolment.term);
             // Some may have ended unheard, and the others will be taught again.
             self.jobs.clear();
             self.routes.clear();
@@ -118,8 +117,7 @@ impl OrderDispatcher {
                     .host
                     .detach(RunningAttempt::new(self.context.clone(), job.clone(), assignment, routes).run(stop));
             }
-            Order::Stop(attempt) => self.context.held_attempts.stop(attempt),
-            Order::Show { job, all } => self.context.log_tails.show(job, all),
+            Order::Stop(_) | Order::Show { .. } => self.context.apply_to_attempts(order),
             Order::Forget(job) => {
                 self.jobs.remove(&job);
                 self.routes.remove(&job);
@@ -149,6 +147,7 @@ async fn drain(context: &WorkerContext, link: &SchedulerLink, enrolment: Enrolme
     context.draining.wait().await;
     let mut logged = String::new();
     while let Some(Response::Draining(awaited)) = link.call_same(&Request::Drain { enrolment }).await {
+        _ = context.drain_heard.set(());
         let Some(awaited) = awaited else { return true };
         // Enrolling tells the scheduler of them.
         if context.shuffle_store.commit_unsaved().await {
@@ -163,16 +162,16 @@ async fn drain(context: &WorkerContext, link: &SchedulerLink, enrolment: Enrolme
     false
 }
 
-async fn send_reports(
-    WorkerContext { held_attempts, kept_lines, .. }: &WorkerContext,
-    link: &SchedulerLink,
-    enrolment: Enrolment,
-) {
+async fn send_reports(context: &WorkerContext, link: &SchedulerLink, enrolment: Enrolment) {
     for sent in 0.. {
-        let updates = held_attempts.news().await;
+        let updates = context.held_attempts.news().await;
         let report = Request::Report { enrolment, sent, updates: updates.clone() };
         let Some(Response::Noted(backup)) = link.call_same(&report).await else { return };
-        kept_lines.update(backup);
-        held_attempts.confirm(&updates);
+        context.kept_lines.update(backup);
+        context.note_confirmed(ended_among(&updates));
     }
+}
+
+fn ended_among(updates: &[Update]) -> Vec<AttemptId> {
+    updates.iter().filter(|update| update.progress.is_final()).map(|update| update.attempt.id).collect()
 }

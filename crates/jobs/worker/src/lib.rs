@@ -11,6 +11,7 @@
 //!
 //! | module | owns |
 //! |---|---|
+//! | `restart` | keeping attempts through a restart of the worker |
 //! | `dispatcher` | enrolling with the scheduler, and carrying out its orders |
 //! | `attempt` | one attempt, from its input to its commit |
 //! | `context` | what all attempts share |
@@ -19,7 +20,7 @@
 //! | `outputs` | the files that a task leaves for its job's output |
 //! | `data` | the read-only folder that shows a job's snapshot |
 //! | `work_directory`, with `accounts` and `program` | local folders, and the accounts that keep users apart |
-//! | `leftovers`, `solitude` | removing what an account leaves behind, and running one at a time where processes cannot be hidden |
+//! | `leftovers`, `machine_lock` | removing what an account leaves behind, and running one at a time where processes cannot be hidden |
 //! | `supervisor` | starting a command's processes, limiting them, and making sure that they end |
 //! | `config`, `error`, `script`, `trees` | settings, an attempt's errors, the simulator's stand-in for commands, and tree walks |
 
@@ -34,12 +35,13 @@ mod dispatcher;
 mod error;
 #[expect(unsafe_code, reason = "it removes System V objects with raw calls")]
 mod leftovers;
+mod machine_lock;
 mod outputs;
 #[expect(unsafe_code, reason = "it reads this program's ELF headers")]
 mod program;
 mod reporting;
+mod restart;
 mod script;
-mod solitude;
 mod streams;
 #[expect(unsafe_code, reason = "it acts between fork and exec, and makes raw system calls on processes")]
 mod supervisor;
@@ -51,6 +53,7 @@ mod working_folder;
 
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use pactfs_client::{Client, Commands, Options};
 use pactfs_host::{Host, Listener, Network, Task};
@@ -59,7 +62,8 @@ use pactfs_job_api::{Resources, WorkerStatus};
 use pactfs_records::SortBudget;
 use pactfs_shuffle::ShuffleStore;
 use pactfs_types::NodeName;
-use tokio::sync::{Semaphore, SetOnce};
+use parking_lot::Mutex;
+use tokio::sync::{Semaphore, SetOnce, oneshot};
 
 use crate::context::{Processes, Runner, WorkerContext};
 use crate::data::Data;
@@ -67,11 +71,14 @@ use crate::dispatcher::OrderDispatcher;
 use crate::reporting::held_attempts::HeldAttempts;
 use crate::reporting::kept_lines::KeptLines;
 use crate::reporting::log_tails::LogTails;
+use crate::restart::adopting::Adoption;
+use crate::restart::retiring::Retirement;
 use crate::supervisor::pool::SupervisorPool;
 use crate::work_directory::WorkDirectory;
 
 pub use crate::config::WorkerConfig;
 pub use crate::reporting::heartbeat::HeartbeatSide;
+pub use crate::restart::adopting::Takeover;
 pub use crate::script::{Script, ScriptInput, ScriptOutput};
 pub use crate::supervisor::descendants::Descendants;
 pub use crate::supervisor::launch::restore_withheld;
@@ -80,6 +87,8 @@ pub use crate::supervisor::{WAITING_NAME, become_supervisor_if_asked};
 const CACHE_BYTES_PER_SLOT: u64 = 32 << 20;
 /// Enough for the longest log of requests that one task may have.
 const REQUEST_MEMORY_MIN: u64 = 1 << 30;
+/// How long a worker that is stopping tries to say so.
+const FAREWELL_TIME_MAX: Duration = Duration::from_secs(2);
 
 /// Runs until dropped. Its program must call [`become_supervisor_if_asked`], and start no processes of its own.
 pub struct Worker {
@@ -87,8 +96,18 @@ pub struct Worker {
     addr: String,
     capacity: Resources,
     context: Arc<WorkerContext>,
-    _serving: Task,
-    _working: Task,
+    serving: Mutex<Option<Task>>,
+    presence: Mutex<Option<Presence>>,
+    adoptions: Mutex<Vec<Adoption>>,
+    /// The simulator's workers have none.
+    retirement: Option<Retirement>,
+}
+
+/// The worker's dealings with the scheduler, which takes it for dead when this is dropped.
+struct Presence {
+    /// With what resolves once it has stopped.
+    dispatching: Option<(Task, oneshot::Receiver<()>)>,
+    _link: Arc<SchedulerLink>,
     _beating: Vec<Task>,
 }
 
@@ -101,6 +120,7 @@ impl Worker {
         heartbeats: &HeartbeatSide,
         config: WorkerConfig,
         commands: Commands,
+        takeover: Takeover,
     ) -> io::Result<Self> {
         let work_directory = WorkDirectory::open(&host, &config)?;
         let data = Data::new(work_directory.folder().join("data"), &config.machine_folders);
@@ -112,7 +132,7 @@ impl Worker {
             data,
             supervisors: SupervisorPool::new()?,
         }));
-        Self::start_with(host, network, listener, heartbeats, config, runner)
+        Self::start_with(host, network, listener, heartbeats, config, runner, Some(takeover))
     }
 
     /// For the simulator: a worker that starts no process and uses no folder. Its runs must fit in `run_memory_bytes`.
@@ -124,7 +144,7 @@ impl Worker {
         config: WorkerConfig,
         script: Script,
     ) -> io::Result<Self> {
-        Self::start_with(host, network, listener, heartbeats, config, Runner::Script(script))
+        Self::start_with(host, network, listener, heartbeats, config, Runner::Script(script), None)
     }
 
     fn start_with(
@@ -134,6 +154,7 @@ impl Worker {
         heartbeats: &HeartbeatSide,
         config: WorkerConfig,
         runner: Runner,
+        takeover: Option<Takeover>,
     ) -> io::Result<Self> {
         if config.slots == 0 {
             return Err(io::Error::other("a worker needs at least one slot"));
@@ -153,6 +174,9 @@ impl Worker {
             log_tails: LogTails::default(),
             outages: Default::default(),
             draining: SetOnce::new(),
+            forwarding: Default::default(),
+            latest_term: Mutex::default(),
+            drain_heard: SetOnce::new(),
             drained: SetOnce::new(),
             shuffle_store: Arc::new(ShuffleStore::open(
                 &host,
@@ -173,14 +197,24 @@ impl Worker {
         };
         let client = Client::new(host.clone(), network.clone(), &config.roster, options);
         let dispatcher = OrderDispatcher::new(context.clone(), client);
+        let (own_folder, adoptions) = takeover.map(|takeover| takeover.adopt(&context)).unzip();
+        let (name, addr, capacity, grace) = (config.name, config.addr.clone(), config.capacity(), config.restart_grace);
+        let serving = context.shuffle_store.serve(listener);
+        let (link, _beating) = (Arc::new(link()), heartbeats.start(&config, folder.as_deref()));
+        let ((running, stopped), working) = (oneshot::channel(), dispatcher.work(link.clone(), config));
+        let dispatching = host.spawn(async move {
+            let _running = running;
+            working.await;
+        });
         Ok(Self {
-            name: config.name,
-            addr: config.addr.clone(),
-            capacity: config.capacity(),
-            _serving: context.shuffle_store.serve(listener),
+            name,
+            addr,
+            capacity,
+            serving: Mutex::new(Some(serving)),
+            presence: Mutex::new(Some(Presence { dispatching: Some((dispatching, stopped)), _link: link, _beating })),
+            adoptions: Mutex::new(adoptions.unwrap_or_default()),
+            retirement: own_folder.map(|it| Retirement { context: context.clone(), folder: Arc::new(it), grace }),
             context,
-            _beating: heartbeats.start(&config, folder.as_deref()),
-            _working: host.spawn(dispatcher.work(link(), config)),
         })
     }
 
@@ -190,10 +224,57 @@ impl Worker {
         self.context.drained.wait().await;
     }
 
+    /// Call this when the worker's main process has gone. It returns once the attempts have ended, or have waited too long for
+    /// the worker to be started again.
+    pub async fn retire(&self) {
+        let Some(retirement) = &self.retirement else { return };
+        let context = &self.context;
+        *self.serving.lock() = None;
+        let is_idle = async {
+            context.host.sleep(FAREWELL_TIME_MAX).await;
+            context.held_attempts.is_empty() && !context.shuffle_store.has_unsaved()
+        };
+        let successor = tokio::select! {
+            biased;
+            () = self.drain() => None,
+            true = is_idle => None,
+            successor = retirement.await_successor() => successor,
+        };
+        let Some(successor) = successor else { return };
+        retirement.let_runs_be_saved().await;
+        let mut presence = self.presence.lock().take();
+        // Or it might yet take an order, or news that the successor must hear.
+        if let Some((dispatching, stopped)) = presence.as_mut().and_then(|it| it.dispatching.take()) {
+            drop(dispatching);
+            _ = stopped.await;
+        }
+        self.adoptions.lock().clear();
+        context.held_attempts.forget_adopted();
+        retirement.finish_under(successor, presence).await;
+    }
+
+    /// Call this last. The scheduler hears that the worker stops on purpose, and so blames no task, and the attempts from
+    /// before a restart are ended.
+    pub async fn leave(&self) {
+        _ = self.context.draining.set(());
+        if self.presence.lock().is_some() {
+            _ = self.context.host.timeout(FAREWELL_TIME_MAX, self.context.drain_heard.wait()).await;
+        }
+        self.adoptions.lock().iter().for_each(Adoption::end);
+    }
+
     pub fn status(&self) -> WorkerStatus {
         let Resources { cores: slots, memory_bytes } = self.capacity;
         let busy_slots = slots.saturating_sub(self.context.slots.available_permits() as u32);
-        WorkerStatus { name: self.name, addr: self.addr.clone(), slots, busy_slots, memory_bytes, sickness: None, draining: self.context.draining.initialized() }
+        WorkerStatus {
+            name: self.name,
+            addr: self.addr.clone(),
+            slots,
+            busy_slots,
+            memory_bytes,
+            sickness: None,
+            draining: self.context.draining.initialized(),
+        }
     }
 }
 

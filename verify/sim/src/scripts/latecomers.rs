@@ -11,7 +11,7 @@ use pactfs_types::coordinator::Request;
 use crate::dice::Dice;
 use crate::jobs::{Habits, JobPlan};
 use crate::knobs::Knobs;
-use crate::machine::Weather;
+use crate::machine::{LinkCut, Weather};
 use crate::scripts::{SECOND, path, play_adjusted, until};
 use crate::world::World;
 
@@ -215,5 +215,38 @@ fn a_deposed_scheduler_does_not_shorten_a_paused_workers_lease() {
         assert_eq!(status.state, JobState::Running);
         // A stand-in may have come and gone, if the other worker was the first to speak again.
         assert_eq!(world.jobs.lock().executions[0].running.strong_count(), 1, "the first attempt was stopped");
+    });
+}
+
+#[test]
+fn an_attempt_waits_for_a_coordinator_however_long_that_takes() {
+    let adjust = |knobs: &mut Knobs| {
+        with_one_task(knobs, 60_000, None);
+        knobs.namenode.worker_lease_min = 40 * SECOND;
+    };
+    play_adjusted(4, adjust, |world| async move {
+        let (jobs, job) = (world.job_client(), prepare(&world, "").await);
+        jobs.submit(&job).await.unwrap();
+        until(&world, || world.counted("executions") > 0).await;
+        world.all(Role::Namenode).for_each(|machine| machine.kill());
+        world.host.sleep(150 * SECOND).await;
+        Vec::from_iter(world.all(Role::Namenode).map(|it| it.name)).into_iter().for_each(|it| world.start(it));
+        let status = jobs.wait("job0", |_| {}).await.unwrap();
+        assert_eq!((status.state, status.counters.interrupted_attempts), (JobState::Published, 0));
+        assert_eq!(world.counted("executions"), status.tasks);
+    });
+}
+
+#[test]
+fn an_attempt_does_not_wait_for_a_coordinator_that_only_its_worker_cannot_reach() {
+    let adjust = |knobs: &mut Knobs| with_one_task(knobs, 60_000, None);
+    play_adjusted(4, adjust, |world| async move {
+        let (jobs, job) = (world.job_client(), prepare(&world, "").await);
+        jobs.submit(&job).await.unwrap();
+        until(&world, || world.counted("executions") > 0).await;
+        let [from, to] = [Role::Worker, Role::Namenode].map(|role| world.all(role).map(|it| it.name).collect());
+        let _cut = world.fabric.sever(LinkCut { from, to, loses_frames: true });
+        world.host.sleep(200 * SECOND).await;
+        assert!(jobs.status("job0").await.unwrap().counters.interrupted_attempts > 0);
     });
 }

@@ -30,7 +30,8 @@ pub struct ClusterLink {
 impl ClusterLink {
     pub fn new(host: Host, network: Arc<dyn Network>, roster: &Roster, options: Options) -> Arc<Self> {
         let options = Arc::new(options);
-        let coordinator = CoordinatorLink::stretching(&host, &network, roster, options.overload_stretch, options.outages.clone());
+        let coordinator =
+            CoordinatorLink::stretching(&host, &network, roster, options.overload_stretch, options.outages.clone());
         let datanodes = Datanodes::new(host.clone(), network, coordinator.clone(), options.clone());
         Arc::new(Self { host, options, coordinator, datanodes })
     }

@@ -73,6 +73,9 @@ async fn status(context: &Context, client: &Client) -> Result<()> {
         }
         WorkerSickness::Failing => format!("Attempts keep meeting trouble on {name}, so it gets few; see its log."),
     }));
+    status.advice.extend(draining.iter().map(|name| {
+        format!("{name} gets no new tasks. If it was drained, `pactfs admin undrain-worker {name}` takes it back.")
+    }));
     let sick_datanodes = BTreeMap::from_iter(status.datanodes_sick.iter().map(|(name, it)| (name.to_string(), it)));
     let dashboard = super::dashboard::url(&roster, scheduler);
     let report = json!({

@@ -1,13 +1,13 @@
 //! The commands that each run one node in the foreground.
 //!
 //! A node has no orderly way to stop: it must survive a crash anyway, so a signal simply ends the process. Only a
-//! worker would lose anything by that, and SIGUSR1 drains it first.
+//! worker would lose anything by that, so its tasks run in [a process that outlives it](crate::executor).
 
 use std::ops::Range;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context as _, Result, bail, ensure};
 use clap::{Args, Subcommand};
@@ -23,16 +23,18 @@ use pactfs_store::Store;
 use pactfs_types::Role;
 use pactfs_types::ticket::Key;
 use pactfs_upgrade::{DataFolder, Follower};
-use pactfs_worker::{HeartbeatSide, Worker, WorkerConfig};
+use pactfs_worker::{HeartbeatSide, Takeover, Worker, WorkerConfig};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::mpsc;
 
 use super::figures::Measured;
 use crate::address::{default_port, split_addr, with_port};
 use crate::context::{Context, cores, host_name};
-use crate::{daemon, output, seclusion, units};
+use crate::{daemon, executor, output, seclusion, units};
 
 const BALLAST_BYTES: u64 = 32 << 20;
+
+const PORT_WAIT_MAX: Duration = Duration::from_secs(2);
 
 const REPLICA_THREADS: usize = 2;
 /// The sequencer may fill one.
@@ -75,7 +77,9 @@ pub enum ServeCommand {
     /// Run a scheduler of jobs. One is active, and the others stand by
     #[command(after_help = "Example:\n  pactfs scheduler --config sched1.toml")]
     Scheduler(SchedulerFlags),
-    /// Run a worker, which runs jobs' tasks. On SIGUSR1 it finishes those that it has, and exits
+    /// Run a worker, which runs jobs' tasks. They last through its restart
+    ///
+    /// On SIGTERM it exits, and its tasks wait for it to be started again. On SIGINT it ends them. On SIGUSR1 it finishes them, and then exits.
     #[command(
         after_help = "Example:\n  pactfs worker --config worker1.toml --data /scratch/pactfs --task-accounts 60000-60999"
     )]
@@ -161,6 +165,9 @@ pub struct WorkerFlags {
     /// The most that one task may keep in its working folder [default: half of that disk]
     #[arg(long, value_name = "SIZE", value_parser = units::parse_size)]
     task_scratch: Option<u64>,
+    /// How long running tasks wait for it to be started again, after SIGTERM or SIGKILL
+    #[arg(long, value_name = "TIME", env = "PACTFS_RESTART_GRACE", default_value = "1m", value_parser = units::parse_duration_or_seconds)]
+    restart_grace: Duration,
     /// A link in a task's `data` that points into one of these leads to this machine's files, as a virtual environment needs
     #[arg(long, value_name = "FOLDERS", value_delimiter = ',', default_value = "/bin,/lib,/lib64,/sbin,/usr", value_parser = parse_machine_folder)]
     machine_folders: Vec<PathBuf>,
@@ -185,6 +192,11 @@ impl ServeCommand {
             Self::Worker(worker) => (Role::Worker, &worker.flags, cores().clamp(2, 4)),
         };
         daemon::start_logging(&flags.log, context.json || flags.log_format == "json")?;
+        match &self {
+            Self::Worker(_) if executor::is_this_process() => executor::detach()?,
+            Self::Worker(flags) => return flags.claim_folder().and_then(|_claim| executor::start_and_watch()),
+            _ => {}
+        }
         daemon::raise_open_file_limit();
         let warn = |error: &std::io::Error| {
             tracing::warn!(%error, "cannot mount a /proc of our own, so only one user's tasks will run at a time");
@@ -250,9 +262,16 @@ impl ServeCommand {
             worker.as_ref()?.drain().await;
             Some(())
         };
+        let retired = async {
+            executor::worker_gone().await?;
+            tracing::info!("the worker's main process has gone; taking no new tasks");
+            worker.as_ref().expect("it is a worker").retire().await;
+            Ok(())
+        };
         runtime.block_on(async {
             tokio::select! {
                 told = daemon::told_to_stop() => told,
+                retired = retired, if role == Role::Worker => retired,
                 _ = drained, if role == Role::Worker => Ok(()),
                 why = follower.run(|| namenode.as_ref()?.format_in_force()) => Host::current().halt(&why.to_string()),
                 never = pactfs_allocator::keep_spares(), if role == Role::Worker => match never {},
@@ -260,8 +279,33 @@ impl ServeCommand {
             }
         })?;
         tracing::info!("stopping, as asked");
+        worker.iter().for_each(|worker| runtime.block_on(worker.leave()));
         std::process::exit(0)
     }
+}
+
+impl WorkerFlags {
+    /// Nothing in it outlasts the worker's processes, so it has no format.
+    fn claim_folder(&self) -> Result<LocalDisk> {
+        let config = NodeConfig::load(&self.flags.config)?;
+        check_role(&config, Role::Worker, &self.flags)?;
+        let disk = LocalDisk::claim(&self.data, &owner(&config)).with_context(|| cannot_use(&self.data))?;
+        if self.task_accounts.is_some() {
+            std::fs::set_permissions(&self.data, PermissionsExt::from_mode(0o711))?;
+        } else {
+            tracing::warn!(
+                "without --task-accounts any user's task can read this worker's key, and with it everybody's files; \
+                 give that flag unless all who can submit a job may be administrators"
+            );
+        }
+        Ok(disk)
+    }
+}
+
+fn check_role(config: &NodeConfig, role: Role, flags: &Flags) -> Result<()> {
+    let (name, actual_role, file) = (config.name, config.credentials.identity()?.role.name(), flags.config.display());
+    ensure!(actual_role == role.name(), "{file} is {name}'s file; run `pactfs {actual_role}` with it");
+    Ok(())
 }
 
 /// What every role starts from.
@@ -282,13 +326,9 @@ impl NodeBase {
         let config = NodeConfig::load(&flags.config)?;
         let mut network = TlsNetwork::new(&config.credentials)?;
         let visitors = network.visitors();
-        let (name, actual_role) = (config.name, network.identity().role.name());
-        ensure!(
-            actual_role == role.name(),
-            "{} is {name}'s file; run `pactfs {actual_role}` with it",
-            flags.config.display()
-        );
+        check_role(&config, role, flags)?;
 
+        let name = config.name;
         let roster = &config.roster;
         let others = roster.arbiters.iter().chain(&roster.schedulers).map(|it| (it.name, &it.addr));
         let listed = roster.namenodes.iter().map(|it| (it.name, &it.addr)).chain(others).find(|it| it.0 == name);
@@ -412,18 +452,14 @@ impl NodeBase {
     }
 
     fn start_worker(&self, flags: &WorkerFlags, hides_processes: bool, context: &Context) -> Result<Arc<Worker>> {
-        // Nothing in it outlasts the process, so it has no format.
-        let disk = LocalDisk::claim(&flags.data, &owner(&self.config)).with_context(|| cannot_use(&flags.data))?;
-        if flags.task_accounts.is_some() {
-            std::fs::set_permissions(&flags.data, PermissionsExt::from_mode(0o711))?;
-        } else {
-            tracing::warn!(
-                "without --task-accounts any user's task can read this worker's key, and with it everybody's files; \
-                 give that flag unless all who can submit a job may be administrators"
-            );
-        }
+        let _starting_alone =
+            pactfs_cluster::register_executor(&flags.data).with_context(|| cannot_use(&flags.data))?;
+        // Or it could take over from the executor of a later start.
+        ensure!(!executor::has_worker_gone(), "the worker was stopped while it started");
+        let takeover = tokio::runtime::Handle::current().block_on(Takeover::begin(&Host::current(), &flags.data));
+        let takeover = takeover.with_context(|| cannot_use(&flags.data))?;
         let (slots, host) = (flags.slots.unwrap_or(cores() as u32), flags.host.clone().unwrap_or_else(host_name));
-        let folder = std::path::absolute(flags.data.join("tasks"))?;
+        let folder = takeover.folder().to_owned();
         let (roster, addr) = (self.config.roster.clone(), self.advertised_addr.clone());
         let mut config = WorkerConfig::new(self.config.name, roster, folder, slots, host, addr);
         config.memory_bytes = flags.memory.unwrap_or(config.memory_bytes);
@@ -433,9 +469,7 @@ impl NodeBase {
         config.cluster = self.config.credentials.cluster_id();
         (config.task_processes, config.task_scratch_bytes) = (flags.task_processes, flags.task_scratch);
         config.machine_folders.clone_from(&flags.machine_folders);
-        config.owns_cgroup = flags.own_cgroup;
-        // A worker's folder is claimed for as long as the process lives.
-        std::mem::forget(disk);
+        (config.owns_cgroup, config.restart_grace) = (flags.own_cgroup, flags.restart_grace);
         let heart = pactfs_host::vital_runtime();
         let network = Arc::new(TlsNetwork::on_tokio(&self.config.credentials, heart.clone())?.outwaiting_cuts());
         let heartbeats =
@@ -443,11 +477,23 @@ impl NodeBase {
         Ok(Arc::new(Worker::start(
             Host::current(),
             self.network.clone(),
-            self.listen()?,
+            self.listen_after_executor()?,
             &heartbeats,
             config,
             Arc::new(super::by_courier::run),
+            takeover,
         )?))
+    }
+
+    /// An earlier executor may be just letting go of the port.
+    fn listen_after_executor(&self) -> Result<Box<dyn Listener>> {
+        let deadline = Instant::now() + PORT_WAIT_MAX;
+        loop {
+            match self.listen() {
+                Err(_) if Instant::now() < deadline => std::thread::sleep(PORT_WAIT_MAX / 100),
+                listening => return listening,
+            }
+        }
     }
 }
 

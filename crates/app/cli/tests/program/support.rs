@@ -105,7 +105,8 @@ impl Cluster {
 
     /// The most memory that a running node has held.
     pub fn peak_memory_mib(&self, node: &str) -> u64 {
-        peak_memory_mib(self.node(node).unwrap().pid.expect("it is running")).unwrap()
+        let node = self.node(node).unwrap();
+        peak_memory_mib(node.executors.first().copied().or(node.pid).expect("it is running")).unwrap()
     }
 
     pub fn batch(&self) -> Batch {
@@ -221,6 +222,11 @@ impl Drop for Batch {
         _ = self.process.kill();
         _ = self.process.wait();
     }
+}
+
+/// The process that does the work of a worker which a test has started itself.
+pub fn executor_of(worker: &Child) -> Option<i32> {
+    std::fs::read_to_string(format!("/proc/{0}/task/{0}/children", worker.id())).ok()?.trim().parse().ok()
 }
 
 /// `None` once the process has ended.

@@ -132,7 +132,8 @@ impl Active {
             }
             active.step(|board| board.give_up(enrolment));
             // Its successor has taken over its attempts.
-            let has_heir = |board: &Board| board.fleet.workers.get(&enrolment.worker).is_some_and(|it| it.has_inherited);
+            let has_heir =
+                |board: &Board| board.fleet.workers.get(&enrolment.worker).is_some_and(|it| it.has_inherited);
             if active.read(has_heir) {
                 return;
             }

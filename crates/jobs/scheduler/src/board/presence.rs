@@ -16,9 +16,9 @@
 
 use std::time::Duration;
 
-use pactfs_job_api::{AttemptOutcome, Interruption};
 use pactfs_job_api::job::AttemptId;
 use pactfs_job_api::protocol::{Attempt, Enrol, Enrolment, Update};
+use pactfs_job_api::{AttemptOutcome, Interruption};
 use pactfs_types::NodeName;
 
 use super::Board;

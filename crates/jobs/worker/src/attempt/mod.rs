@@ -39,9 +39,9 @@ use tokio::sync::{OwnedSemaphorePermit, SemaphorePermit};
 
 use crate::context::{LocalJob, Runner, WorkerContext};
 use crate::error::{AttemptError, AttemptResult};
+use crate::machine_lock;
+use crate::machine_lock::MachineLock;
 use crate::outputs::write_behind::WriteBehind;
-use crate::solitude;
-use crate::solitude::Solitude;
 use crate::streams::StderrTail;
 use crate::streams::timeout::Timeout;
 use crate::work_directory::AttemptFolder;
@@ -50,7 +50,7 @@ use crate::work_directory::AttemptFolder;
 const SLOT_WAIT_MAX: Duration = Duration::from_millis(400);
 
 /// How often one that waits for another account's tasks to end looks whether they have.
-pub(crate) const SOLITUDE_GAP: Duration = Duration::from_millis(20);
+pub(crate) const MACHINE_LOCK_GAP: Duration = Duration::from_millis(20);
 
 /// An attempt that this worker has been ordered to run.
 pub(crate) struct RunningAttempt {
@@ -227,17 +227,17 @@ impl RunningAttempt {
         }
     }
 
-    pub(crate) async fn take_solitude(&self, account: u32) -> AttemptResult<Solitude> {
+    pub(crate) async fn lock_machine(&self, account: u32) -> AttemptResult<MachineLock> {
         let host = &self.context.host;
         let deadline = host.now() + SLOT_WAIT_MAX;
         loop {
-            match host.blocking(move || solitude::try_take(account)).await? {
-                Some(solitude) => return Ok(solitude),
+            match host.blocking(move || machine_lock::try_take(account)).await? {
+                Some(machine_lock) => return Ok(machine_lock),
                 None if host.now() >= deadline => {
                     tracing::debug!(account, "tasks wait for those of another account to end");
                     return Err(AttemptError::NoSlot);
                 }
-                None => host.sleep(SOLITUDE_GAP).await,
+                None => host.sleep(MACHINE_LOCK_GAP).await,
             }
         }
     }

@@ -23,8 +23,8 @@ use super::{CommandResults, Printed, RunningAttempt};
 use crate::context::Processes;
 use crate::data;
 use crate::error::{AttemptError, AttemptResult};
+use crate::machine_lock::MachineLock;
 use crate::outputs::write_behind::WriteBehind;
-use crate::solitude::Solitude;
 use crate::streams::{Feed, SplitSource, sort_all, store_all, wide_pipe};
 use crate::supervisor::launch::{Launch, withhold};
 use crate::supervisor::limits::{Excess, Limits};
@@ -38,7 +38,7 @@ struct Setting<'a> {
     sharing: &'a Sharing,
     folder: &'a AttemptFolder,
     data: Option<&'a DataView>,
-    solitude: Option<Arc<Solitude>>,
+    machine_lock: Option<Arc<MachineLock>>,
     /// `PACTFS_ATTEMPT`.
     number: u32,
 }
@@ -66,14 +66,21 @@ impl RunningAttempt {
             data = Some(processes.data_view(&self.context.host, &self.job, account).await?);
         }
 
-        let solitude = match account.filter(|_| !processes.work_directory.hides_processes) {
-            Some(account) => Some(Arc::new(self.take_solitude(account).await?)),
+        let machine_lock = match account.filter(|_| !processes.work_directory.hides_processes) {
+            Some(account) => Some(Arc::new(self.lock_machine(account).await?)),
             None => None,
         };
         let slot = self.take_slot().await?;
         self.note_start();
-        let setting =
-            Setting { processes, txn: &txn, sharing: &sharing, folder: &folder, data: data.as_ref(), solitude, number };
+        let setting = Setting {
+            processes,
+            txn: &txn,
+            sharing: &sharing,
+            folder: &folder,
+            data: data.as_ref(),
+            machine_lock,
+            number,
+        };
         let (outputs, mut write_behind) =
             (self.job.job.spec.outputs(self.assignment.attempt.task.stage), WriteBehind::default());
         let following = write_behind.follow(
@@ -221,7 +228,7 @@ impl RunningAttempt {
             self.report(AttemptProgress::Running { asleep, moved_bytes });
         };
         let (launch, needed) =
-            (self.launch(setting, program), (setting.folder.tenancy.clone(), setting.solitude.clone()));
+            (self.launch(setting, program), (setting.folder.tenancy.clone(), setting.machine_lock.clone()));
         let command = async { Ok(setting.processes.supervisors.run(launch, streams, needed, seen).await?) };
         // A feed that fails looks to the command like the end of its input, so the exit alone proves nothing.
         let ((exit, usage), fed, printed, ()) =

@@ -27,15 +27,33 @@ struct HeldAttempt {
     update: Update,
     /// Dropping this stops the attempt.
     go_on: Option<oneshot::Sender<()>>,
+    /// An executor from before a restart runs it.
+    is_adopted: bool,
 }
 
 impl HeldAttempts {
     /// Returns what resolves when the attempt is to stop.
     pub fn hold(&self, attempt: Attempt) -> impl Future<Output = ()> + use<> {
         let (go_on, stop) = oneshot::channel();
-        let held = HeldAttempt { update: Update { attempt, progress: AttemptProgress::Waiting }, go_on: Some(go_on) };
+        let held = HeldAttempt {
+            update: Update { attempt, progress: AttemptProgress::Waiting },
+            go_on: Some(go_on),
+            is_adopted: false,
+        };
         self.table.lock().held.insert(attempt.id, held);
         async { _ = stop.await }
+    }
+
+    pub fn adopt(&self, update: Update) {
+        self.table.lock().held.insert(update.attempt.id, HeldAttempt { update, go_on: None, is_adopted: true });
+    }
+
+    pub fn forget_adopted(&self) {
+        self.table.lock().held.retain(|_, held| !held.is_adopted);
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.table.lock().held.is_empty()
     }
 
     pub fn report(&self, id: AttemptId, progress: AttemptProgress) {
@@ -73,11 +91,9 @@ impl HeldAttempts {
         }
     }
 
-    /// A scheduler has taken these updates.
-    pub fn confirm(&self, updates: &[Update]) {
+    /// A scheduler has heard how these ended.
+    pub fn forget(&self, ended: &[AttemptId]) {
         let mut table = self.table.lock();
-        for update in updates.iter().filter(|update| update.progress.is_final()) {
-            table.held.remove(&update.attempt.id);
-        }
+        ended.iter().for_each(|id| _ = table.held.remove(id));
     }
 }

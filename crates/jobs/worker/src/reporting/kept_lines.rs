@@ -41,6 +41,10 @@ impl KeptLines {
         ended.into_iter().for_each(|id| kept.remove(id));
     }
 
+    pub fn take(&self) -> Vec<KeptLine> {
+        std::mem::take(&mut *self.0.lock()).lines.into_values().collect()
+    }
+
     pub fn all(&self) -> Vec<KeptLine> {
         self.0.lock().lines.values().cloned().collect()
     }

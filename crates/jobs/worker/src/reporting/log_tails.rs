@@ -19,6 +19,8 @@ const TAILS_PER_REQUEST: usize = 64;
 #[derive(Default)]
 pub(crate) struct LogTails {
     table: Mutex<BTreeMap<AttemptId, Shown>>,
+    /// From executors from before a restart.
+    passed_on: Mutex<BTreeMap<AttemptId, LogTail>>,
     is_due: Notify,
 }
 
@@ -62,13 +64,22 @@ impl LogTails {
     pub async fn send(&self, link: &SchedulerLink, enrolment: Enrolment) {
         // It may be a new scheduler.
         self.table.lock().values_mut().for_each(|shown| shown.is_due = shown.waiting_for.is_some());
+        while link.call_same(&Request::LogTails { enrolment, log_tails: self.due().await }).await.is_some() {}
+    }
+
+    pub fn pass_on(&self, tails: Vec<LogTail>) {
+        self.passed_on.lock().extend(tails.into_iter().map(|tail| (tail.attempt, tail)));
+        self.is_due.notify_one();
+    }
+
+    /// Waits for tails that are to be sent.
+    pub async fn due(&self) -> Vec<LogTail> {
         loop {
             let log_tails = self.take_due();
-            if log_tails.is_empty() {
-                self.is_due.notified().await;
-            } else if link.call_same(&Request::LogTails { enrolment, log_tails }).await.is_none() {
-                return;
+            if !log_tails.is_empty() {
+                return log_tails;
             }
+            self.is_due.notified().await;
         }
     }
 
@@ -79,6 +90,7 @@ impl LogTails {
             (shown.is_due, shown.lines_sent) = (false, stderr_lines);
             LogTail { attempt, stderr, stderr_lines, waiting_for: shown.waiting_for.clone() }
         });
-        due.take(TAILS_PER_REQUEST).collect()
+        let passed_on = std::iter::from_fn(|| Some(self.passed_on.lock().pop_first()?.1));
+        due.chain(passed_on).take(TAILS_PER_REQUEST).collect()
     }
 }

@@ -7,7 +7,9 @@
 //! | `held_attempts` | how far each attempt has got |
 //! | `log_tails` | what running attempts have written to stderr |
 //! | `kept_lines` | the entries of jobs' timelines that an earlier scheduler had not saved |
+//! | `forwarding` | nothing: it passes the answers on to the executors from before a restart |
 
+pub(crate) mod forwarding;
 pub(crate) mod heartbeat;
 pub(crate) mod held_attempts;
 pub(crate) mod kept_lines;

@@ -17,12 +17,20 @@ pub(crate) fn take_own() -> io::Result<PathBuf> {
     let membership = fs::read_to_string("/proc/self/cgroup")?;
     let own = membership.lines().find_map(|line| line.strip_prefix("0::/")).filter(|own| !own.is_empty());
     let own = Path::new(MOUNT).join(own.ok_or_else(|| io::Error::other("it is in no cgroup v2 of its own"))?);
+    // systemd starts it there, if its unit has `DelegateSubgroup=worker`.
+    let own = match own.parent() {
+        Some(unit) if own.ends_with("worker") && unit.extension().is_some_and(|it| it == "service") => unit.to_owned(),
+        _ => own,
+    };
     let controllers = fs::read_to_string(own.join("cgroup.controllers")).unwrap_or_default();
     if !["memory", "pids"].iter().all(|needed| controllers.split_whitespace().any(|given| given == *needed)) {
         return Err(io::Error::other(format!("{} lacks the memory or the pids controller", own.display())));
     }
     fs::create_dir_all(own.join("worker"))?;
-    fs::write(own.join("worker/cgroup.procs"), "0")?;
+    // The worker's main process is there too.
+    for process in fs::read_to_string(own.join("cgroup.procs"))?.lines() {
+        fs::write(own.join("worker/cgroup.procs"), process)?;
+    }
     fs::write(own.join("cgroup.subtree_control"), "+memory +pids")?;
     Ok(own)
 }

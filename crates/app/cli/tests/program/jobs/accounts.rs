@@ -42,7 +42,11 @@ impl Machine {
 
     fn stop(&mut self) {
         for mut worker in self.workers.drain(..) {
-            _ = worker.kill();
+            // The worker then ends by itself.
+            match crate::support::executor_of(&worker).and_then(rustix::process::Pid::from_raw) {
+                Some(executor) => _ = rustix::process::kill_process(executor, rustix::process::Signal::KILL),
+                None => _ = worker.kill(),
+            }
             _ = worker.wait();
         }
     }

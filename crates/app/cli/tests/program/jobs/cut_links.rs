@@ -9,7 +9,7 @@ use std::{fs, io, thread};
 use pactfs_types::Role;
 
 use super::rig::Rig;
-use crate::support::eventually;
+use crate::support::{eventually, executor_of};
 
 const WORKERS: usize = 6;
 const MAPS: usize = 24;
@@ -72,7 +72,8 @@ fn has_made(worker: &Child, call: &TcpStream) -> bool {
     let sockets = fs::read_to_string("/proc/net/tcp").unwrap();
     let inode = sockets.lines().find(|line| line.contains(&ends)).and_then(|line| line.split_whitespace().nth(9));
     let socket = format!("socket:[{}]", inode.unwrap_or_default());
-    let mut descriptors = fs::read_dir(format!("/proc/{}/fd", worker.id())).into_iter().flatten().flatten();
+    let mut descriptors =
+        fs::read_dir(format!("/proc/{}/fd", executor_of(worker).unwrap_or(0))).into_iter().flatten().flatten();
     descriptors.any(|descriptor| fs::read_link(descriptor.path()).is_ok_and(|target| target.as_os_str() == &*socket))
 }
 

@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use super::rig::{FAILPOINT, Rig, check_says};
+use super::rig::{FAILPOINT, Rig, check_says, succeeded};
 use crate::support::eventually;
 
 /// A worker once waited for all of a job's maps before it could save its runs, which took most of a night.
@@ -74,4 +74,34 @@ fn what_a_drained_workers_maps_read_through_data_still_makes_their_job_stale() {
     check_says(&rig.sh(&format!("pactfs job run {spec}")), &["nothing ran"]);
     rig.sh("echo R | pactfs write --offset 0 /refs/2");
     check_says(&rig.refused(&format!("pactfs job run {spec}")), &["/refs/2 has changed"]);
+}
+
+#[test]
+fn an_administrators_drain_lasts_until_the_worker_is_taken_back() {
+    let rig = Rig::new(1, 2);
+    rig.put("/in", "x\n");
+    rig.add_user("ann", "lab");
+    rig.arm("held");
+    let held = format!("duplicates = false\nmap.command = '{FAILPOINT}; failpoint held; cat'");
+    rig.sh(&format!("pactfs job submit {}", rig.spec("first", "/in", &held)));
+    rig.reach("held");
+    check_says(&rig.refused("pactfs --cluster ann.toml admin drain-worker worker1"), &["only an administrator"]);
+    check_says(&rig.refused("pactfs admin drain-worker worker9"), &["no worker called worker9"]);
+
+    let mut draining = rig.spawn("pactfs admin drain-worker worker1");
+    let await_drained = || eventually("it is drained", || rig.json("status")["workers"]["draining"][0] == "worker1");
+    await_drained();
+    rig.sh(&format!("pactfs job submit {}", rig.spec("second", "/in", "map.command = 'cat'")));
+    rig.kill(&rig.holder_of("scheduler")).unwrap();
+    await_drained();
+    assert!(draining.try_wait().unwrap().is_none(), "the drain did not wait for the task");
+    rig.release("held");
+    succeeded(draining);
+
+    rig.kill("worker1").unwrap();
+    rig.restart("worker1");
+    await_drained();
+    rig.sh("pactfs job wait first");
+    assert_eq!([rig.status("first").attempts, rig.status("second").attempts], [1, 0]);
+    rig.sh("pactfs admin undrain-worker worker1; pactfs job wait second");
 }

@@ -27,6 +27,7 @@ mod names;
 mod outputs;
 mod processes;
 mod removals;
+mod restarts;
 mod resumed_data;
 mod resuming;
 mod revoking;

@@ -31,12 +31,12 @@ struct Rota {
 }
 
 /// While this lasts, no other account's task starts.
-pub(super) struct Solitude {
+pub(super) struct MachineLock {
     _lock: File,
 }
 
 /// If the machine cannot be had now, the account is put next in line, unless another is. It blocks.
-pub(super) fn try_take(account: u32) -> io::Result<Option<Solitude>> {
+pub(super) fn try_take(account: u32) -> io::Result<Option<MachineLock>> {
     with_table_locked(|| {
         let path = Path::new(TABLE).join("rota");
         let mut file = File::options().read(true).write(true).create(true).truncate(false).open(path)?;
@@ -49,7 +49,7 @@ pub(super) fn try_take(account: u32) -> io::Result<Option<Solitude>> {
         let content = wire::encode(&rota);
         file.write_all_at(&content, 0)?;
         file.set_len(content.len() as u64)?;
-        may_run.then(|| file.lock_shared().map(|()| Solitude { _lock: file })).transpose()
+        may_run.then(|| file.lock_shared().map(|()| MachineLock { _lock: file })).transpose()
     })
 }
 
