@@ -21,6 +21,7 @@ def check_races(history):
     judges: dict = {"grow": _grow, "replace": _replace, "remove": _remove, "usurp": _usurp, "claim": _claim}
     judges |= {"grow_sent": _grow, "grow_mapped": _grow, "trickle": _grow, "paint": _paint, "count": _count}
     judges |= {"rewrite": _replace, "hold_lock": _hold_lock}
+    judges |= {"lock_beside_reader": _edition, "lock_covers_process": _edition, "rotate": _rotate}
     judges |= dict.fromkeys(["write_through", "start_afresh", "paint_beside", "seek_end"], _confirmed)
     for race in history.events["race"]:
         for seen in race["seen"]:
@@ -88,6 +89,17 @@ def _hold_lock(_seed: int, lock: str, turns: list[dict], total: int | None) -> s
     if total not in (None, len(turns)):
         return "a count under a lock went wrong"
     return None
+
+
+def _edition(seed: int, who: str, number: int, size: int, crc: int) -> str | None:
+    expected = content.edition(seed, number)
+    return None if (size, crc) == (len(expected), zlib.crc32(expected)) else f"{who} read the wrong version"
+
+
+def _rotate(_seed: int, written: list[int], found: list[list[int]], torn: int) -> str | None:
+    if torn:
+        return "an append did not stay in one piece"
+    return None if found == [list(range(count)) for count in written] else "the appends did not each land once, in order"
 
 
 def _replace(seed, least, size, crc):

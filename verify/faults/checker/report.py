@@ -13,6 +13,7 @@ from checker.order import check_transactions
 from checker.pipelines import check_cores, check_pipelines
 from checker.restarts import check_restarts
 from checker.rights import check_merges, check_rights
+from checker.streams import check_streams
 from record import read_events
 
 PROMISES = {
@@ -37,6 +38,7 @@ PROMISES = {
     "quotas": "usage is exact, and exactly what fits is allowed (with --operations)",
     "revoked": "a revoked key does nothing more (with --operations)",
     "upgrade": "an upgrade is finalized only when every node has it (with --operations)",
+    "streams": "a writer that is filling a block outlasts the faults of datanodes (with --streams)",
     "reclaim": "orphans leave the disks",
     "repair": "lost and corrupt copies are made again",
     "replicas": "name-replicas agree",
@@ -60,6 +62,7 @@ CHECKS = [
     check_quotas,
     check_revocations,
     check_upgrade,
+    check_streams,
     health.check_progress,
     health.check_storage,
     health.check_deaths,
@@ -147,6 +150,7 @@ def _print_totals(history):
     print(f"files at a quota: {tally(it['error'] or 'made' for event in events['quota'] for it in event['tries'])}")
     print(f"jobs of revoked users: {tally(event['job'] for event in events['revocation'])}")
     print(f"tries of revoked keys: {tally('revoked' if 'revoked' in it['said'] else 'other' for it in events['revoked_key'])}")
+    print("streams: " + tally(f"{it['way']} {'failed' if it['code'] != 0 else 'stored'}" for it in events["stream"]))
     print(f"excused stops: {tally(death['excuse'] for death in history.events['death'] if death['excuse'])}")
     for event in history.events["not_run"]:
         print(f"faults that this machine could not do: {', '.join(event['kinds']) or 'none'}")

@@ -16,9 +16,10 @@ from load.harsh import Harsh
 from load.jobs import Job
 from load.ledgers import Ledgers
 from load.lull import Lull
-from load.mounts import HARSH_RACES, HOLDING_RACES, PAGE_AND_LOCK_RACES, RACES, Mount, race
+from load.mounts import HARSH_RACES, HOLDING_RACES, PAGE_AND_LOCK_RACES, RACES, VERSION_RACES, Mount, race
 from load.operations import Operations
 from load.patching import Patching
+from load.streams import Streams
 from load.table import OWNERS
 from load.transaction import Alone, AtSnapshot, Labelled, Mounted, OnMount, UnderRun
 from load.users import Keys, User
@@ -75,7 +76,7 @@ class Load:
         self._ledgers = Ledgers(f"{self.root}/ledgers")
         self._generation_numbers, self._race_numbers = itertools.count(), itertools.count()
 
-    def start(self, harsh=False, operations=False):
+    def start(self, harsh=False, operations=False, streams=False):
         self.recorder.add("load", mounts=len(self.mounts), clients=[client.name for client in self.clients])
         self._first = self._current = self._new_generation()
         self._build_ledgers()
@@ -123,7 +124,12 @@ class Load:
                 self._repeat(work)
         # Last, so that a seed deals the other workloads what it always did.
         if self.mounts:
-            self._repeat(self._race_holding)
+            self._repeat(self._race_holding, HOLDING_RACES)
+            self._repeat(self._race_holding, VERSION_RACES)
+        if streams:
+            self.recorder.add("streams_begun")
+            for work in Streams(self).workloads():
+                self._repeat(work, mostly_sleeps=True)
 
     def rush(self, seconds):
         """Drops the pauses between transactions, so that a fault finds many commits in flight."""
@@ -258,10 +264,10 @@ class Load:
             race(self.recorder, draw, names, self.mounts, folder)
         self._remove(folder)
 
-    def _race_holding(self, draw: random.Random) -> None:
+    def _race_holding(self, draw: random.Random, names: list[str]) -> None:
         """Locks are promised to outlast a failover only once an upgrade is finalized."""
         if not self.operations or self.operations.finalized.wait(0.5):
-            self._race(draw, HOLDING_RACES)
+            self._race(draw, names)
 
     def _at_snapshot(self, draw, pause_s):
         """Reads a named snapshot now and then, while its files are overwritten and faults come and go."""

@@ -19,6 +19,7 @@ SYSCALLS = HARNESS / "load/syscalls.py"
 RACES = ["grow", "grow", "replace", "remove", "remove", "usurp", "claim"]
 PAGE_AND_LOCK_RACES = ["grow_sent", "grow_sent", "grow_mapped", "trickle", "paint", "count"]
 HOLDING_RACES = ["hold_lock", "hold_lock", "hold_lock", "rewrite"]
+VERSION_RACES = ["lock_beside_reader", "lock_covers_process", "rotate"]
 HARSH_RACES = ["write_through", "start_afresh", "paint_beside", "seek_end"]
 
 

@@ -17,6 +17,7 @@ import sys
 import threading
 import time
 import zlib
+from collections.abc import Callable
 
 import content
 from load.syscalls import enter, opened, read_on, write_all
@@ -253,6 +254,76 @@ class Race:
         if not self.errors:
             self.seen[0]["total"] = int(self._text("counter"))
 
+    def lock_beside_reader(self) -> None:
+        """A reader takes no lock, and is halfway through a version that the other mount rewrites. Its neighbour locks."""
+        number = 0
+
+        def read_slowly(reader: int, head: bytes) -> None:
+            try:
+                time.sleep(self._draw.choice([0.02, 0.1, 1]))
+                self._note_edition("a reader that took no lock", number - 1, head + read_on(reader, len(head)))
+            finally:
+                os.close(reader)
+
+        def lock(locker: int) -> None:
+            _take_flock(locker)
+            self._note_edition("a holder of a lock", number, read_on(locker))
+
+        def contend() -> None:
+            nonlocal number
+            with opened("file", os.O_RDWR, self.near) as locker:
+                reader = os.open("file", os.O_RDONLY, dir_fd=self.near)
+                head = read_on(reader, length=100)
+                self._rewrite_under_lock(number := number + 1, _take_flock)
+                self._at_once(None, lambda: read_slowly(reader, head), lambda: lock(locker))
+
+        self._put("file", content.edition(self._seed, 0), self.near)
+        self._repeat(contend)
+
+    def lock_covers_process(self) -> None:
+        """A process has two descriptors, of one old version or of two. It takes an `fcntl` lock by one, and reads both."""
+        number = 0
+
+        def contend() -> None:
+            nonlocal number
+            with opened("file", os.O_RDONLY, self.near) as other:
+                read_on(other)
+                if self._draw.random() < 0.5:
+                    self._rewrite_under_lock(number := number + 1, _take_range_lock)
+                with opened("file", os.O_RDWR, self.near) as locker:
+                    self._rewrite_under_lock(number := number + 1, _take_range_lock)
+                    fcntl.lockf(locker, fcntl.LOCK_SH)
+                    self._note_edition("a holder of a lock", number, read_on(locker))
+                    self._note_edition("a holder's other descriptor", number, read_on(other))
+
+        self._put("file", content.edition(self._seed, 0), self.near)
+        self._repeat(contend)
+
+    def rotate(self) -> None:
+        """Both mounts append lines of several pages to a log, while either renames it."""
+        name, written = 0, [0, 0]
+
+        def append(writer: int, log: int) -> None:
+            write_all(log, (b"%d %5d " % (writer, written[writer])) * 1250 + b"\n")
+            written[writer] += 1
+            time.sleep(0.003)
+
+        def rename() -> None:
+            nonlocal name
+            side = self._draw.choice([self.near, self.far])
+            os.rename(f"{name}", f"{name + 1}", src_dir_fd=side, dst_dir_fd=side)
+            name += 1
+
+        self._put("0", b"", self.near)
+        flags = os.O_WRONLY | os.O_APPEND
+        with opened("0", flags, self.near) as near, opened("0", flags, self.far) as far:
+            self._repeat(lambda: append(0, near), lambda: append(1, far), rename)
+        if not self.errors:
+            lines = self._text(f"{name}").splitlines()
+            whole = [line[:8].split() for line in lines if line and line == line[:8] * 1250]
+            found = [[int(number) for who, number in whole if int(who) == writer] for writer in range(2)]
+            self.seen.append(dict(written=written, found=found, torn=len(lines) - len(whole)))
+
     def rewrite(self):
         """One mount rewrites a file in place, with one write. Readers on the other keep the version that they opened."""
         self.replace(in_place=True)
@@ -429,6 +500,14 @@ class Race:
     def _put(self, name, data, side):
         with opened(name, CREATE, side) as file:
             write_all(file, data)
+
+    def _rewrite_under_lock(self, number: int, take: Callable[[int], None]) -> None:
+        with opened("file", os.O_WRONLY, self.far) as file:
+            take(file)
+            write_all(file, content.edition(self._seed, number))
+
+    def _note_edition(self, who: str, number: int, data: bytes) -> None:
+        self._note(who=who, number=number, size=len(data), crc=zlib.crc32(data))
 
     def _text(self, name):
         with opened(name, os.O_RDONLY, self.far) as file:

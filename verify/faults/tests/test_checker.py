@@ -330,6 +330,16 @@ class Mounts(Case):
         for broken, one, other, total in cases:
             self.check(broken, self.race("hold_lock", dict(lock="", turns=[first | one, second | other], total=total)))
 
+    def test_a_lock_moves_its_holder_to_the_newest_version_and_nobody_else(self) -> None:
+        old, new = content.edition(1, 0), content.edition(1, 1)
+        for broken, number, data in [("", 0, old), ("", 1, new), ("mounts", 1, old), ("mounts", 0, old[:100] + new[100:-1])]:
+            seen = dict(who="", number=number, size=len(data), crc=zlib.crc32(data))
+            self.check(broken, self.race("lock_beside_reader", seen))
+
+    def test_a_log_that_is_renamed_has_each_line_once_and_whole(self) -> None:
+        for broken, found, torn in [("", [0, 1], 0), ("mounts", [0, 1], 1), ("mounts", [0], 0), ("mounts", [0, 1, 1], 0)]:
+            self.check(broken, self.race("rotate", dict(written=[2, 0], found=[found, []], torn=torn)))
+
     def test_a_change_that_failed_may_have_committed(self):
         failure = dict(op="create", error="gone")
         self.check("", self.call(1, create("/d/a"), failure, result="unknown"), later(2, listing("/d", "a")))
