@@ -150,8 +150,11 @@ pub fn judge(record: &ReaderRecord, order: &str) -> Result<Staleness, String> {
     for (number, task) in
         record.tasks.iter().enumerate().filter(|(_, task)| task.round < model.pins.len()).collect::<Vec<_>>()
     {
-        let shown = Vec::from_iter(task.through_data.iter().map(|look| model.right_answers(task.round, look)));
         let mut executions = record.executions.iter().filter(|execution| execution.task == number).peekable();
+        let shown = Vec::from_iter(task.through_data.iter().enumerate().map(|(nth, look)| {
+            let was_withheld = executions.clone().any(|it| it.through_data.get(nth) == Some(&TreeAnswer::Withheld));
+            model.right_answers(task.round, look, was_withheld)
+        }));
         if executions.peek().is_none() || committed.contains(&number) == task.in_transaction.is_empty() {
             return Err(format!("task {number} has not finished"));
         }
@@ -306,7 +309,7 @@ impl Model {
 
     /// What `data` shows of an earlier snapshot must be withheld if only others have changed that very row since. It may be, if
     /// they have disturbed it or what has its path now. This gives nothing if the model cannot tell.
-    fn right_answers(&mut self, present: usize, look: &TreeLook) -> Option<Vec<TreeAnswer>> {
+    fn right_answers(&mut self, present: usize, look: &TreeLook, was_withheld: bool) -> Option<Vec<TreeAnswer>> {
         let (TreeLook::Read(path) | TreeLook::List(path)) = look;
         let counts = Vec::from_iter(self.uses.iter().map(Vec::len));
         let answer = self.show(present, look);
@@ -333,7 +336,7 @@ impl Model {
                 may_withhold |= is_disturbed(&row) || at_same_path.iter().any(is_disturbed);
             }
         }
-        if may_withhold {
+        if may_withhold && was_withheld {
             // The lookup may have stopped before any of them.
             for (_, what) in self.uses[..present].iter_mut().zip(added).flat_map(|(uses, added)| &mut uses[..added]) {
                 if let Use::Seen(value) = what {
