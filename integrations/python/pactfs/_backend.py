@@ -8,6 +8,7 @@ import glob
 import os
 import posixpath
 import re
+import re
 import shutil
 import uuid
 from collections.abc import Callable, Iterable, Iterator, MutableMapping
@@ -81,12 +82,15 @@ class Backend(AbstractFileSystem):
     def isfile(self, path: str) -> bool:
         return self._type_of(path) == "file"
 
-    def ls(self, path: str, detail: bool = True, *, _view: Files | None = None, **_: Any) -> list[Any]:
+    def ls(
+        self, path: str, detail: bool = True, *, _view: Files | None = None, _prefix: str = "", **_: Any
+    ) -> list[Any]:
         path, files = self._strip_protocol(path), _view or self._files
         try:
             if not detail:
                 return [posixpath.join(path, name) for name in files.listdir(path)]
-            return [_describe(files, posixpath.join(path, name), it) for name, it in files.scandir(path).items()]
+            stats = files.scandir(path, prefix=_prefix)
+            return [_describe(files, posixpath.join(path, name), it) for name, it in stats.items()]
         except errors.NotADirectory:
             info = self.info(path)
             return [info if detail else path]
@@ -101,6 +105,7 @@ class Backend(AbstractFileSystem):
         detail: bool = False,
         follow_links: bool = False,
         _enters: Callable[[str], bool] = lambda _: True,
+        _prefix_in: Callable[[str], str] = lambda _: "",
         **_: Any,
     ) -> Iterator[tuple[str, Any, Any]]:
         """The tree at one moment. As in `os.walk`, a link to a folder is listed among the folders, and not entered.
@@ -114,7 +119,7 @@ class Backend(AbstractFileSystem):
 
         def visit(folder: str, depth: int, links: tuple[str, ...]) -> Iterator[tuple[str, Any, Any]]:
             try:
-                listing = self.ls(folder, detail=True, _view=view)
+                listing = self.ls(folder, detail=True, _view=view, _prefix=_prefix_in(folder))
             except (errors.NotFound, errors.Denied) as error:
                 if callable(on_error):
                     on_error(error)
@@ -141,14 +146,18 @@ class Backend(AbstractFileSystem):
         yield from visit(self._strip_protocol(path), 1, ())
 
     def glob(self, path: str, maxdepth: int | None = None, **options: Any) -> Any:
-        """fsspec's own lists folders that cannot match too, and one of those might be closed to the user."""
+        """fsspec's own lists names and folders that cannot match too. Those may be millions, or closed to the user."""
         patterns = self._strip_protocol(path).split("**")[0].split("/")
         patterns[-1] += "*"
 
         def may_match(folder: str) -> bool:
             return all(map(fnmatch.fnmatchcase, folder.split("/"), patterns))
 
-        return super().glob(path, maxdepth, _enters=may_match, **options)
+        def literal_start(folder: str) -> str:
+            rest = patterns[folder.rstrip("/").count("/") + 1 :]
+            return re.split(r"[*?[]", rest[0])[0] if rest else ""
+
+        return super().glob(path, maxdepth, _enters=may_match, _prefix_in=literal_start, **options)
 
     def expand_path(
         self, path: Any, recursive: bool = False, maxdepth: int | None = None, follow_links: bool = True, **_: Any

@@ -62,11 +62,11 @@ class Files:
 
     def listdir(self, path: Path) -> list[str]:
         """The names in a folder, sorted bytewise."""
-        return [entry["name"] for entry in json.loads(self._native.list(os.fspath(path), False))]
+        return [entry["name"] for entry in json.loads(self._native.list(os.fspath(path), "", False))]
 
-    def scandir(self, path: Path) -> dict[str, Stat]:
-        """As `listdir`, with what each name stands for."""
-        entries = json.loads(self._native.list(os.fspath(path), True))
+    def scandir(self, path: Path, *, prefix: str = "") -> dict[str, Stat]:
+        """As `listdir`, with what each name stands for. It reads only the names that begin with `prefix`."""
+        entries = json.loads(self._native.list(os.fspath(path), prefix, True))
         return {entry["name"]: record(Stat, entry["stat"]) for entry in entries}
 
     def read(self, path: Path, offset: int = 0, length: int | None = None) -> bytes:

@@ -93,9 +93,9 @@ impl Files {
         self.look(py, async |files| if follow { files.stat(&path).await } else { files.lstat(&path).await }).map(json)
     }
 
-    fn list(&self, py: Python, path: &str, stats: bool) -> PyResult<String> {
+    fn list(&self, py: Python, path: &str, prefix: &str, stats: bool) -> PyResult<String> {
         let path = parse(path)?;
-        self.look(py, |files| files.list(&path, if stats { Detail::Stats } else { Detail::Names })).map(json)
+        self.look(py, |files| files.list_starting(&path, prefix, if stats { Detail::Stats } else { Detail::Names })).map(json)
     }
 
     /// Which version of the file this transaction has now. It counts as no read.

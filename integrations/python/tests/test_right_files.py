@@ -139,6 +139,21 @@ def test_an_outage_is_never_a_short_answer(spec, home, monkeypatch, call):
         call(spec, home)
 
 
+def test_a_glob_reads_only_the_names_that_it_can_match(spec, home, monkeypatch):
+    names = ["r", "s0\U0010ffff", "s1", "s10", "s1\U0010ffff", "s2"]
+    spec.pipe({f"{home}/{folder}/{name}": b"" for folder in ("old", "run1") for name in names})
+    real, seen = pactfs.Files.scandir, []
+
+    def noting(files, path, **options):
+        seen.extend(found := real(files, path, **options))
+        return found
+
+    monkeypatch.setattr(pactfs.Files, "scandir", noting)
+    assert spec.glob(f"{home}/run?/s1*") == [f"{home}/run1/{name}" for name in names[2:5]]
+    assert seen == ["run1", *names[2:5]]
+    assert spec.glob(f"{home}/**/s2") == [f"{home}/old/s2", f"{home}/run1/s2"]
+
+
 def test_a_stopped_cluster_is_not_an_empty_tree(own_cluster):
     own_cluster.run("cluster", "down", "--dir", own_cluster.folder)
     with pytest.raises(errors.Unavailable):

@@ -7,7 +7,7 @@ use pactfs_types::op::{
     Answer, AttributeChange, Detail, Entry, IfExists, Listing, NamedSnapshot, Op, PAGE_MAX, ReadVersion, Removal, Stat,
     Step, StepResult, WriteAt, XattrChange, Xattrs,
 };
-use pactfs_types::{Error, ErrorKind, FsPath, Result, TxnId};
+use pactfs_types::{Error, ErrorKind, FsPath, NAME_BYTES_MAX, Result, TxnId};
 
 use super::backend::{Answered, Autocommit, Backend, Power};
 use super::change::{Change, Stager};
@@ -206,20 +206,42 @@ impl Files {
 
     /// A whole folder at one snapshot, in bytewise order of name.
     pub async fn list(&self, path: &FsPath, detail: Detail) -> Result<Vec<Entry>> {
-        let mut page = self.list_page(path, None, detail).await?;
+        self.list_starting(path, "", detail).await
+    }
+
+    /// As [`list`](Self::list), but it reads only the range of names that begin with `start`.
+    pub async fn list_starting(&self, path: &FsPath, start: &str, detail: Detail) -> Result<Vec<Entry>> {
+        let mut page = self.list_page_starting(path, start, None, detail).await?;
         if !page.more {
             return Ok(page.entries);
         }
         let files = self.consistent().await?;
         if matches!(self.0, Backend::Autocommit(_)) {
-            page = files.list_page(path, None, detail).await?;
+            page = files.list_page_starting(path, start, None, detail).await?;
         }
         let mut entries = page.entries;
         while page.more {
-            page = files.list_page(path, entries.last().map(|last| last.name.clone()), detail).await?;
+            page = files.list_page_starting(path, start, entries.last().map(|last| last.name.clone()), detail).await?;
             entries.append(&mut page.entries);
         }
         Ok(entries)
+    }
+
+    /// As [`list_page`](Self::list_page), for the names that begin with `start`.
+    pub async fn list_page_starting(
+        &self,
+        path: &FsPath,
+        start: &str,
+        after: Option<String>,
+        detail: Detail,
+    ) -> Result<Listing> {
+        let mut page = self.list_page(path, after.or_else(|| shortly_before(start)), detail).await?;
+        while let Some(early) = page.entries.pop_if(|last| page.more && last.name.as_str() < start) {
+            page = self.list_page(path, Some(early.name), detail).await?;
+        }
+        page.more &= page.entries.last().is_some_and(|last| last.name.starts_with(start));
+        page.entries.retain(|entry| entry.name.starts_with(start));
+        Ok(page)
     }
 
     /// The next page of a folder. Outside a transaction each page has its own snapshot.
@@ -405,4 +427,13 @@ impl Files {
 
 fn create(path: &FsPath, if_exists: IfExists) -> Op {
     Op::Create { path: path.clone(), if_exists, mode: None }
+}
+
+/// A name that sorts before `start`, with next to none in between. A listing leaves out the name that it starts after.
+fn shortly_before(start: &str) -> Option<String> {
+    let mut name = (0..=NAME_BYTES_MAX).rev().find_map(|bytes| start.get(..bytes))?.to_owned();
+    let last = name.pop()?;
+    name.extend(('\0'..last).next_back());
+    name.extend(std::iter::repeat_n(char::MAX, (NAME_BYTES_MAX - name.len()) / char::MAX.len_utf8()));
+    Some(name)
 }

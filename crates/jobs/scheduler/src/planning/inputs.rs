@@ -10,7 +10,7 @@ use pactfs_client::Files;
 use pactfs_job_api::job::InputRules;
 use pactfs_job_api::spec::Glob;
 use pactfs_types::op::{Detail, Kind, Stat};
-use pactfs_types::{Error, ErrorKind, FsPath, InodeId, Position, Result, check_name};
+use pactfs_types::{Error, ErrorKind, FsPath, InodeId, Position, Result};
 use rustc_hash::FxHashMap;
 
 use super::budget::{TaskReservation, weight};
@@ -225,11 +225,6 @@ impl InputWalk<'_> {
                 } else if part.contains(['*', '?', '[']) {
                     let pattern = Glob::new(part).map_err(mistaken)?;
                     let start = Glob::literal_start(part);
-                    // A listing leaves out the name that it starts after.
-                    if check_name(start).is_ok() && pattern.matches(start) {
-                        let path = join(&folder, start)?;
-                        matches.extend(self.find(&path).await?.map(|child| (path, child.within(node))));
-                    }
                     matches.extend(self.children(&folder, node, start, |name| pattern.matches(name)).await?);
                 }
             }
@@ -238,7 +233,7 @@ impl InputWalk<'_> {
         Ok(matches)
     }
 
-    /// Reads only the range of names that go on from `start`.
+    /// Reads only the range of names that begin with `start`.
     async fn children(
         &mut self,
         folder: &FsPath,
@@ -246,11 +241,10 @@ impl InputWalk<'_> {
         start: &str,
         mut is_wanted: impl FnMut(&str) -> bool,
     ) -> Result<Vec<(FsPath, InputNode)>> {
-        let (mut children, mut after) = (Vec::new(), Some(start.to_owned()).filter(|start| !start.is_empty()));
+        let (mut children, mut after) = (Vec::new(), None);
         loop {
-            let page = self.files.list_page(folder, after, Detail::Stats).await?;
-            let last = page.entries.last().filter(|last| page.more && last.name.starts_with(start));
-            after = last.map(|last| last.name.clone());
+            let page = self.files.list_page_starting(folder, start, after, Detail::Stats).await?;
+            after = page.entries.last().filter(|_| page.more).map(|last| last.name.clone());
             for entry in page.entries.into_iter().filter(|entry| is_wanted(&entry.name)) {
                 let path = join(folder, &entry.name)?;
                 let stat = entry.stat.ok_or_else(|| Error::unavailable("a listing lacks what was asked for"))?;
