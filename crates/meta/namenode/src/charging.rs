@@ -20,7 +20,7 @@ const REQUEST_COST: usize = 16;
 impl Coordinator {
     /// The most transactions that one user's renewals may list as open, in all sessions.
     pub(crate) fn listed_max(&self) -> usize {
-        4 * self.config.user_transactions_max
+        2 * self.config.user_transactions_max
     }
 
     /// Renewals and aborts free things, so they pass no admission. They wait only for the same user's, which keeps

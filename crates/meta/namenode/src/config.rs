@@ -65,7 +65,7 @@ impl Config {
             lease: Duration::from_millis(LEASE_MS),
             worker_lease_min: Duration::from_secs(40),
             outcome_retention: Duration::from_secs(3600),
-            user_transactions_max: 20_000,
+            user_transactions_max: 40_000,
             transaction_memory_bytes: 8 << 30,
             idle_before_eviction: Duration::from_secs(20),
             turn_max: Duration::from_secs(2),
