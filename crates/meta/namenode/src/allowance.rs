@@ -28,7 +28,7 @@ const SLOW_ROWS_MAX: usize = 10_000;
 const LEASE_REQUESTS_MAX: usize = 1024;
 
 /// How many scattered writes one user's commits may have on their way. Another user waits about 0.1 s for so many.
-pub(crate) const SCATTERED_WRITES_MAX: usize = 32_768;
+pub(crate) const SCATTERED_WRITES_MAX: usize = 16_384;
 
 #[derive(Default)]
 pub(crate) struct Allowances(Mutex<FxHashMap<String, Allowance>>);

@@ -20,7 +20,6 @@ use crate::rows::key::{Key, Table};
 use crate::rows::quotas::subject_of;
 use crate::rows::staged::{Staged, staged_key};
 use crate::rows::tombstones::{Loss, Tombstone, Turn};
-use crate::rows::view::ReadView;
 use crate::rows::{DirEntry, Inode, InodeActivity, add, size_key};
 use crate::sequencer::Draft;
 use crate::sequencer::blocks::{NewBlock, References};
@@ -56,25 +55,6 @@ struct FileChange<'t> {
     staged: Option<Staged>,
     /// What shows of its loan, and has not been staged.
     borrowed: Vec<FileExtent>,
-}
-
-impl Transaction {
-    /// Scans the extents that its commit will replace, on any thread. The sequencer then finds their pages in the cache,
-    /// and need not count them first.
-    pub fn look_ahead(&mut self, newest: ReadView) {
-        let mut further = self.holes(newest).flat_map(|(file, hole)| newest.stored_extents(file, hole).skip(1));
-        let replaces_few = further.nth(BRIEF_EXTENTS_MAX).is_none();
-        drop(further);
-        self.replaces_few = replaces_few;
-    }
-
-    /// The ranges of older files that it overwrites or cuts off.
-    fn holes(&self, view: ReadView) -> impl Iterator<Item = (InodeId, Range<u64>)> {
-        self.contents().filter(|&(file, _)| !self.made(file)).flat_map(move |(file, content)| {
-            let size = view.size(file);
-            content.patch_over(size).into_iter().flat_map(move |patch| patch.hides(size)).map(move |hole| (file, hole))
-        })
-    }
 }
 
 impl Draft {
@@ -123,7 +103,11 @@ impl Draft {
 
     /// Whether validating and committing this would scan many extents, which a request of a few bytes can ask for.
     pub fn would_take_long(&self, transaction: &Transaction) -> bool {
-        let holes = (!transaction.replaces_few).then(|| transaction.holes(self.view())).into_iter().flatten();
+        let edited = transaction.contents().filter(|&(file, _)| !transaction.made(file));
+        let holes = edited.flat_map(|(file, content)| {
+            let size = self.view().size(file);
+            content.patch_over(size).into_iter().flat_map(move |patch| patch.hides(size)).map(move |hole| (file, hole))
+        });
         let replaced = holes.flat_map(|(file, hole)| self.newest_extents(file, hole));
         transaction.loans().next().is_some()
             || transaction.extents_to_check(self).chain(replaced).nth(BRIEF_EXTENTS_MAX).is_some()

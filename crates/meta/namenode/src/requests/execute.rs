@@ -41,8 +41,6 @@ const REPLAY_TIME_MAX: Duration = Duration::from_millis(2);
 
 /// A commit of so many scattered writes waits for its user's others of that kind, where it holds up nobody else.
 const HEAVY_WRITES_MIN: usize = 64;
-/// For so many it pays to have another thread read ahead of the sequencer.
-const LOOK_AHEAD_WRITES_MIN: usize = 1024;
 
 enum Decision {
     Committed,
@@ -238,16 +236,6 @@ impl Coordinator {
                 return Ok(Executed::PutOff);
             };
             _share = Some(share);
-            if writes >= LOOK_AHEAD_WRITES_MIN {
-                let newest = self.pins.newest();
-                let look_ahead = move || {
-                    // All of the pin must move here, and not only its snapshot.
-                    let newest = newest;
-                    pending.progress.transaction.iter_mut().for_each(|it| it.look_ahead(newest.snapshot.view()));
-                    pending
-                };
-                pending = Box::pin(self.host.blocking(look_ahead)).await;
-            }
         }
         // Nobody is refused on an old measurement, since space may just have been freed.
         if pending

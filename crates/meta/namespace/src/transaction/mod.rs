@@ -100,8 +100,6 @@ pub struct Transaction {
     checked: CheckedPrefix,
     pub(crate) writes: WriteSet,
     pub(crate) staging: Staging,
-    /// Whether [`Self::look_ahead`] has found, since the last step, that its writes replace about an extent each at most.
-    pub(crate) replaces_few: bool,
     pub trace: Trace,
 }
 
@@ -141,7 +139,6 @@ impl Transaction {
             checked: CheckedPrefix::default(),
             writes: WriteSet::new(),
             staging: Staging::new(),
-            replaces_few: false,
             trace: Trace::default(),
         }
     }

@@ -29,7 +29,6 @@ impl Transaction {
     pub fn run_within(&mut self, step: &[Op], budget: &mut usize) -> Option<StepResult> {
         let inodes_made = self.inodes_made;
         (self.expected, self.open_files.own, self.work_left) = (None, None, Some(*budget));
-        self.replaces_few = false;
         self.trace.begin_step();
         let mut answer_bytes = 0;
         let run_one = |op| {
