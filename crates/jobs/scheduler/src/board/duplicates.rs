@@ -15,8 +15,16 @@ use crate::policy::stragglers::StragglerCandidate;
 use crate::progress::JobPhase;
 use crate::progress::queue::Next;
 
+/// More attempts than this are searched less often, so that the search costs the same on a cluster of any size.
+const ATTEMPTS_PER_TICK: usize = 4096;
+
 impl Board {
     pub(super) fn duplicate_stragglers(&mut self) {
+        self.ticks_since_review += 1;
+        if self.ticks_since_review * ATTEMPTS_PER_TICK < self.live.len() {
+            return;
+        }
+        self.ticks_since_review = 0;
         let slots_to_spare = self.has_slots_to_spare();
         let mut overdue = Vec::from_iter(self.live.values().filter(|live| self.is_overdue(live, slots_to_spare)));
         // If much of the cluster is late, or waits for the coordinator, more attempts would only add to the cause.

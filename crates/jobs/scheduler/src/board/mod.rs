@@ -77,6 +77,8 @@ pub(crate) struct Board {
     changed_jobs: Vec<JobId>,
     /// Whether a job may now want room that all have declined.
     reconsider: bool,
+    /// Since the live attempts were last searched for stragglers.
+    ticks_since_review: usize,
     congestion: Congestion,
     slowdown: Slowdown,
     /// Each is also in its worker's `attempts` and its task's `live` or `doubted`.
@@ -94,6 +96,7 @@ impl Board {
             now,
             grace: Grace::default(),
             serial: 0,
+            ticks_since_review: 0,
             fleet: Fleet::new(timeouts),
             jobs: BTreeMap::new(),
             names: FxHashMap::default(),

@@ -348,6 +348,15 @@ fn a_sleeper_gets_a_duplicate_soon_and_the_loser_is_stopped() {
 }
 
 #[test]
+fn among_very_many_attempts_a_sleeper_is_found_a_few_ticks_later_at_most() {
+    let mut scenario = Scenario::new(&[24; 1000]);
+    scenario.submit(0, "ann", 24_000);
+    let sleeper = scenario.poll()[23_999];
+    scenario.report(sleeper, AttemptProgress::Running { asleep: true, moved_bytes: 0 });
+    assert_eq!(tasks(&scenario.pass(1000, true)), [(sleeper.task.index, 1)]);
+}
+
+#[test]
 fn long_tasks_are_not_all_duplicated() {
     for (asleep, duplicates) in [(false, 0), (true, 3)] {
         let mut scenario = Scenario::new(&[40, 40]);
