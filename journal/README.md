@@ -21,6 +21,7 @@ The entries on backups, packed rows, catching up by file and direct writes descr
 | [disk-waits](disk-waits.md) | What does a commit's fsync wait behind, and how does the store keep up? |
 | [sessions-and-pins](sessions-and-pins.md) | What shows a transaction open, and keeps its snapshot, with no write to begin it? |
 | [client-resume](client-resume.md) | How does an open transaction outlive its coordinator? |
+| [open-transactions](open-transactions.md) | How do 6,000 large transactions fit in the coordinator, and what happens past its memory? |
 | [metadata-rates](metadata-rates.md) | What limits creates, renames and stats a second? |
 | [patch-commits](patch-commits.md) | How does one sequencer keep up with thousands of tasks that patch shared files? |
 | [commit-queue](commit-queue.md) | Why did commits queue on 256 machines, with the coordinator a third busy? |
@@ -111,6 +112,7 @@ The entries on backups, packed rows, catching up by file and direct writes descr
 | [runs/scale](runs/scale.md) | What did earlier programs do on many machines, in crowds and with large namespaces? |
 | [scale](scale.md) | What gives way as the cluster and the namespace grow? |
 | [starved-clients](starved-clients.md) | Why did small crowds fail, and when should a client that has no processor time give up? |
+| [thousand-nodes](thousand-nodes.md) | What grows with 1,000 nodes and 24,000 tasks, and what can only separate machines tell? |
 | [five-hundred-nodes](five-hundred-nodes.md) | What does the night do on 500 storage nodes now, and what holds it back? |
 | [crowd](crowd.md) | Can a night run on a thousand nodes of one machine, and what do they keep when idle? |
 | [security](security.md) | What can a hostile peer do? |
