@@ -58,13 +58,13 @@ We had not expected these to be the worst part. Admission counts commits, so it 
 | 32,768, and another thread scans first. Not kept | 6,000 | stopped after 430; 1,956 were to go at 400 | |
 
 In the third run half of the sequencer's time went on counting the extents that a commit would replace, which took its cache misses too, a third on the commit, and a seventh on compaction.
-The fourth moved that scan to another thread; the commit is "Scan for a large commit's extents ahead of the sequencer". The machine was twice as loaded, so the run shows nothing, and we took it out.
+The fourth moved that scan to another thread (ab1c2727). The machine was twice as loaded, so the run shows nothing, and we took it out.
 **Neither run of the full size ended in the eight minutes that we gave it, so its bytes are unchecked.** No request had failed, and the coordinator had used 5.6 GiB at most. The two smaller runs were checked, and right.
 
 ## Open: the coordinator's own vote stalls
 
-With a budget of 8 GiB, the 300 tasks did not end in any of three runs of 84 to 228 s. Once the first had begun to commit, the coordinator's own vote lagged by half a second, and it was deposed, about once a minute.
-All 300 then replayed at once, since a new coordinator knows neither their sizes nor their ages, and that took most of the next minute. In one run some attempts gave up meanwhile. The machine's load was 70 to 80.
+With a budget of 8 GiB, the 300 tasks did not end in any of three runs of 84 to 228 s. Once the first had begun to commit, the coordinator's own vote lagged by half a second, and it was deposed, every 30 to 70 s.
+All 300 then replayed at once, since a new coordinator knows neither their sizes nor their ages, and that took most of the time until the next. In one run some attempts gave up meanwhile. The machine's load was 70 to 80.
 
 We guessed that the allocator was giving gigabytes back to the kernel on a replica's thread. With `MIMALLOC_PURGE_DELAY=-1` the vote still stalled. The cause is not known.
 A replay's first request could say how much its transaction held, so that the oldest are rebuilt first, and whole. That is not built.
