@@ -31,4 +31,6 @@ What is given up: a job that ends while the namenodes are full used to keep its 
 |---|---|---|
 | `a_job_that_fails_and_is_resumed_cannot_use_up_the_reserve` | 6,000 to 12,000 bytes of logs in the reserve | none, and exactly 2,048 in the error |
 | `many_jobs_that_were_submitted_in_time_cannot_use_up_the_reserve` | 1 byte to 2 MiB of logs, and as much in errors | none, and 2 KiB in each error |
-| `namenode_jobs`, both | half of the jobs start on credit; all publish once there is room | none starts; all publish once there is room |
+| `namenode_jobs`, both | half of the jobs start on credit; all publish once there is room | each is seen to be refused, and none starts; all publish once there is room. A third test has a job wait at its manifest |
+
+An independent check found the first form of the last replacement weaker, since it did not wait for the refusals.

@@ -5,7 +5,12 @@ use pactfs_job_api::JobStatus;
 
 use crate::namenode_disks::SmallDisks;
 use crate::namenode_room::{await_refusal, leave_free};
-use crate::support::{eventually, small};
+use crate::support::{Cluster, eventually, small};
+
+fn await_waiting_jobs(cluster: &Cluster, count: usize) {
+    let enough = format!("[ $(cat cluster/logs/sched* | grep -c 'a job waits for room') -ge {count} ]");
+    eventually("each had been refused", || cluster.try_sh(&enough).code == Some(0));
+}
 
 /// A user's jobs all become free to start while the namenodes are full.
 fn wait_and_then_publish(count: usize, input_folder: &str, rest: &str) {
@@ -37,7 +42,7 @@ fn wait_and_then_publish(count: usize, input_folder: &str, rest: &str) {
         serde_json::from_slice::<Vec<JobStatus>>(&cluster.try_sh("pactfs job list --json --cluster ada.toml").stdout)
     };
     eventually("the new scheduler answered", || list().is_ok_and(|jobs| jobs.len() == count + 1));
-    as_ada("pactfs job wait first");
+    await_waiting_jobs(cluster, count);
     let cancelled = "job-0".to_owned();
     as_ada(&format!("pactfs job cancel {cancelled}"));
     assert!(list().unwrap().iter().all(|job| job.name == "first" || job.tasks == 0), "one began in the reserve");
@@ -58,6 +63,29 @@ fn for_their_starts() {
 }
 
 #[test]
-fn for_their_manifests() {
+fn for_their_starts_and_manifests() {
     wait_and_then_publish(76, &format!("/{}", "x".repeat(250)).repeat(15), "keep_going = true");
+}
+
+#[test]
+fn for_a_manifest_alone() {
+    for (meanwhile, state) in [("true", "published"), ("pactfs job cancel job", "cancelled")] {
+        let Some(SmallDisks(cluster)) = &SmallDisks::new(ClusterShape { schedulers: 1, workers: 1, ..small() }) else {
+            return;
+        };
+        let spec = "name = 'job'\ninput = ['/in']\noutput = '/out'\nkeep_going = true\nmap.command = 'cat'";
+        std::fs::write(cluster.scratch().join("job.toml"), spec).unwrap();
+        cluster.kill("sched1").unwrap();
+        cluster.sh("touch storing-manifest; PACTFS_FAILPOINTS=$PWD pactfs cluster start --dir cluster sched1");
+        cluster.sh("pactfs mkdir /in; for n in {1..9}; do echo $n | pactfs put - /in/$(printf %0250d $n); done");
+        cluster.sh("pactfs job submit job.toml");
+        eventually("it was planned", || cluster.scratch().join("storing-manifest.reached").exists());
+        cluster.kill("sched1").unwrap();
+        leave_free(cluster, "nn?", 12);
+        await_refusal(cluster);
+        cluster.start("sched1").unwrap();
+        await_waiting_jobs(cluster, 1);
+        cluster.sh(&format!("{meanwhile}; rm cluster/nn?/filler"));
+        eventually("it ended", || cluster.json("job status job")["state"] == state);
+    }
 }

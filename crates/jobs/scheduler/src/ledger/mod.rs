@@ -278,11 +278,16 @@ pub(crate) async fn persist<T, F: Future<Output = Result<T>>>(host: &Host, work:
 
 /// Repeats `work` for as long as the namenodes have no room. It must end by itself once its job has.
 pub(crate) async fn await_room<T, F: Future<Output = Result<T>>>(host: &Host, work: impl Fn() -> F) -> Result<T> {
+    let mut has_waited = false;
     loop {
         match work().await {
-            Err(error) if error.is_namenodes_full() => host.sleep(ROOM_LOOK_GAP).await,
+            Err(error) if error.is_namenodes_full() => {}
             settled => return settled,
         }
+        if !std::mem::replace(&mut has_waited, true) {
+            tracing::warn!("a job waits for room on the namenodes");
+        }
+        host.sleep(ROOM_LOOK_GAP).await;
     }
 }
 
