@@ -25,6 +25,7 @@ impl LineSpan {
 }
 
 /// The whole lines of `text` from `offset` on.
+#[derive(Clone, Copy)]
 pub struct Scan<'a> {
     pub text: &'a [u8],
     pub offset: usize,

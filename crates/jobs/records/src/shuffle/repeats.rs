@@ -14,13 +14,24 @@ const PLACES_MAX: usize = 128 << 10;
 const PLACES_PER_LINE: usize = 8;
 /// Whether repeats are common is asked after each this many lines.
 const GROUP_LINES: usize = 1 << 10;
+const SOUGHT_AT_ONCE: usize = GROUP_LINES / 8;
 /// By this many lines, one in [`LINES_PER_REPEAT`] must have been a repeat. Of fewer lines, less is asked in proportion.
 const TRIAL_LINES: usize = 8 << 10;
 const LINES_PER_REPEAT: usize = 8;
 
+/// A line, and what the table said of it before the lines just ahead of it were added.
+#[derive(Clone, Copy, Default)]
+struct Sought {
+    line: LineSpan,
+    place: u32,
+    latest: u32,
+    is_repeat: bool,
+}
+
 #[derive(Default)]
 pub struct Repeats {
-    /// Numbers of lines. Its length is a power of two, once it has any.
+    /// Numbers of lines. An unused place names line 0, which no line of that place can equal.
+    /// Its length is a power of two, once it has any.
     table: Vec<u32>,
     found: usize,
 }
@@ -45,23 +56,41 @@ impl Repeats {
     /// Returns how many lines it took.
     fn sift_group(&mut self, scan: &mut Scan, lines: &mut Vec<LineSpan>) -> usize {
         if self.table.is_empty() {
-            self.table = vec![u32::MAX; PLACES_FIRST];
+            self.table = vec![0; PLACES_FIRST];
         } else if lines.len() * PLACES_PER_LINE > self.table.len() && self.table.len() < PLACES_MAX {
             // Each line is then in both of the places that it might belong in, and is never sought in the wrong one.
             self.table.extend_from_within(..);
         }
         let (text, table, kept_before, mut taken) = (scan.text, &mut self.table[..], lines.len(), 0);
-        for line in scan.take(GROUP_LINES) {
-            let latest = &mut table[hash_of_key(line, text) & (table.len() - 1)];
-            match lines.get_mut(*latest as usize) {
-                Some(kept) if begin_alike(kept.onward(text), line.onward(text), line.bytes as usize) => kept.count += 1,
-                _ => {
-                    *latest = lines.len() as u32;
+        let (mut sought, mut rest) = ([Sought::default(); SOUGHT_AT_ONCE], *scan);
+        while taken < GROUP_LINES {
+            let mut count = 0;
+            for (sought, line) in sought.iter_mut().zip(&mut rest) {
+                (sought.line, sought.place) = (line, (hash_of_key(line, text) & (table.len() - 1)) as u32);
+                sought.latest = table[sought.place as usize];
+                count += 1;
+            }
+            let repeats = |line: LineSpan, kept: Option<&LineSpan>| {
+                kept.is_some_and(|kept| begin_alike(kept.onward(text), line.onward(text), line.bytes as usize))
+            };
+            // This changes nothing that it reads, so the cache misses of many lines overlap.
+            sought[..count].iter_mut().for_each(|it| it.is_repeat = repeats(it.line, lines.get(it.latest as usize)));
+            for &Sought { line, place, latest, is_repeat } in &sought[..count] {
+                let now = table[place as usize];
+                let is_repeat = if now == latest { is_repeat } else { repeats(line, lines.get(now as usize)) };
+                if is_repeat {
+                    lines[now as usize].count += 1;
+                } else {
+                    table[place as usize] = lines.len() as u32;
                     lines.push(line);
                 }
             }
-            taken += 1;
+            taken += count;
+            if count < SOUGHT_AT_ONCE {
+                break;
+            }
         }
+        *scan = rest;
         self.found += taken - (lines.len() - kept_before);
         taken
     }
