@@ -29,6 +29,8 @@ use crate::job_runs::JobRuns;
 use crate::store::{FETCH_BYTES_MAX, ShuffleStore};
 
 const REQUESTS_AT_ONCE: usize = 32;
+/// A range this long gets a request of its own, which its holder answers without copying it.
+const LONE_BYTES_MIN: u64 = 256 << 10;
 /// The most saved runs that are asked for in one request.
 const SAVED_RUNS_AT_ONCE: usize = 128;
 
@@ -223,7 +225,9 @@ impl<'a> Sources<'a> {
         for &RunPiece { run, holder, ref unread, .. } in pieces {
             let bytes = length(unread).min(read_bytes);
             let has_room = |request: &RangeRequest| match holder {
-                Some(_) => request.bytes + bytes <= FETCH_BYTES_MAX,
+                Some(_) => {
+                    bytes.max(length(&request.ranges[0].1)) < LONE_BYTES_MIN && request.bytes + bytes <= FETCH_BYTES_MAX
+                }
                 None => request.ranges.len() < SAVED_RUNS_AT_ONCE,
             };
             let index = newest.entry(holder.map(|holder| holder.name)).or_insert(requests.len());

@@ -144,6 +144,16 @@ pub struct Lines {
 }
 
 impl Spec {
+    /// Whether the stage's tasks only print their input. The job's `env` could give `cat` another meaning.
+    pub fn is_identity(&self, stage: Stage) -> bool {
+        let program = match stage {
+            Stage::Setup => None,
+            Stage::Map => Some(&self.map).filter(|_| self.combine.is_none()),
+            Stage::Reduce => self.reduce.as_ref().map(|reduce| &reduce.program),
+        };
+        self.env.is_empty() && program.is_some_and(|program| program.command.trim_ascii() == "cat" && !program.mount)
+    }
+
     /// Whether any stage asks for a mount.
     pub fn mounts(&self) -> bool {
         self.programs().any(|program| program.mount)

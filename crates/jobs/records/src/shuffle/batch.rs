@@ -16,6 +16,8 @@ use super::repeats::Repeats;
 use crate::{Error, LINE_BYTES_MAX, Result};
 
 const READ_BYTES: usize = 64 << 10;
+const LONG_TEXT_BYTES: usize = 2 << 20;
+const LONG_TEXT_ROOM_BYTES: usize = 32 << 20;
 /// Keeps every offset within a `u32`, with room for the longest line.
 const MEMORY_BYTES_MAX: usize = 2 << 30;
 /// Keeps every count within a `u32`.
@@ -41,6 +43,14 @@ impl LineBatch {
         let used_bytes = self.filled + self.lines.len() * BYTES_PER_LINE;
         !self.lines.is_empty()
             && (used_bytes >= memory_bytes.min(MEMORY_BYTES_MAX) || self.seen_lines() >= SEEN_LINES_MAX)
+    }
+
+    /// Text that has proved long gets its room at once. Doubling would copy it and fault it in again at each step, and
+    /// buffers of one size are used again by the allocator.
+    pub fn make_room_if_long(&mut self, memory_bytes: usize) {
+        if self.filled >= LONG_TEXT_BYTES {
+            self.text.reserve_exact(LONG_TEXT_ROOM_BYTES.min(memory_bytes / 2).saturating_sub(self.text.len()));
+        }
     }
 
     pub fn ends_inside_a_line(&self) -> bool {

@@ -49,6 +49,7 @@ impl Sorter {
         while let (bytes @ 1.., lines) = self.batch.read_from(source)? {
             self.bytes += bytes as u64;
             self.lines += lines as u64;
+            self.batch.make_room_if_long(self.budget.memory_bytes);
             if self.batch.is_full(self.budget.memory_bytes) {
                 self.spill()?;
             }

@@ -9,7 +9,8 @@ use std::os::unix::fs::chown;
 use std::sync::Arc;
 use std::time::Instant;
 
-use futures::FutureExt;
+use futures::future::BoxFuture;
+use futures::{FutureExt, TryFutureExt};
 use pactfs_client::{Sharing, TRANSACTION_CLUSTER_VARIABLE, TRANSACTION_VARIABLE, Transaction};
 use pactfs_job_api::Stage;
 use pactfs_job_api::protocol::{AttemptProgress, CommandUsage, Input};
@@ -25,7 +26,7 @@ use crate::data;
 use crate::error::{AttemptError, AttemptResult};
 use crate::machine_lock::MachineLock;
 use crate::outputs::write_behind::WriteBehind;
-use crate::streams::{Feed, SplitSource, sort_all, store_all, wide_pipe};
+use crate::streams::{Feed, Producer, SplitSource, sort_all, start_sorting, start_storing, store_all, wide_pipe};
 use crate::supervisor::launch::{Launch, withhold};
 use crate::supervisor::limits::{Excess, Limits};
 use crate::supervisor::{CommandSample, Exit};
@@ -43,6 +44,13 @@ struct Setting<'a> {
     number: u32,
 }
 
+/// An attempt's input, whose first bytes have been fetched.
+enum Prefetched<'a> {
+    ForCommand(Feed),
+    /// Awaiting it does the work of an [identity](crate::streams::identity) stage.
+    Identity(BoxFuture<'a, AttemptResult<(u64, Printed)>>),
+}
+
 impl Setting<'_> {
     fn data_unanswered_since(&self) -> Option<Instant> {
         self.data?.unanswered_since()
@@ -52,7 +60,8 @@ impl Setting<'_> {
 impl RunningAttempt {
     /// Prepares the attempt, waits for a slot, and runs its commands. The slot is free again when it returns.
     pub(super) async fn run_processes(&self, processes: &Arc<Processes>, number: u32) -> AttemptResult<CommandResults> {
-        let (txn, folder, feed) = tokio::try_join!(self.begin(), self.prepare_folder(processes), self.start_feed())?;
+        let txn = self.begin().await?;
+        let (folder, input) = tokio::try_join!(self.prepare_folder(processes), self.prefetch(processes, &txn))?;
         let account = folder.account;
         let sharing =
             txn.share_with_couriers(&folder.socket, processes.commands.clone(), processes.request_memory.clone());
@@ -94,7 +103,7 @@ impl RunningAttempt {
         let ran = tokio::select! {
             biased;
             Err(error) = txn.ended() => Err(error.into()),
-            ran = data::watch(setting.data, self.run_commands(&setting, feed)) => ran,
+            ran = data::watch(setting.data, self.run_commands(&setting, input)) => ran,
             timeout = self.time_out(&setting) => Err(timeout),
             never = following => match never {},
         };
@@ -131,36 +140,51 @@ impl RunningAttempt {
         Ok(self.context.host.blocking(move || job_folder.attempt_folder(id, mounts)).await?)
     }
 
-    /// Input is read outside the attempt's transaction: it cannot change, so it belongs in no read set.
-    async fn start_feed(&self) -> AttemptResult<Feed> {
-        let (job, budget, fetching) = (self.job.clone(), self.context.budget.clone(), self.timeout.fetching.clone());
-        let feed = match (self.assignment.input.clone(), job.job.spec.format.records()) {
-            (Input::File { path, split: Some(split) }, Some(format)) => {
-                Feed::start(move |runtime, stdin| {
-                    let pinned = job.client.at(&job.job.pin);
-                    let mut source = SplitSource::new(runtime, &pinned, &path, split);
-                    let reading = Reading { format, allow_missing_eof: job.job.spec.allow_missing_eof };
-                    fetching.between_writes(stdin, |stdin| split.copy_records(reading, &mut source, stdin).map(drop))
-                })
-                .await
+    async fn prefetch(&self, processes: &Processes, txn: &Transaction) -> AttemptResult<Prefetched<'_>> {
+        let Some(produce) = self.producer()? else { return Ok(Prefetched::ForCommand(Feed::nothing()?)) };
+        let (spec, stage) = (&self.job.job.spec, self.assignment.attempt.task.stage);
+        if !spec.is_identity(stage) {
+            return Ok(Prefetched::ForCommand(Feed::start(produce).await?));
+        }
+        Ok(Prefetched::Identity(match spec.reduce.as_ref().filter(|_| stage == Stage::Map) {
+            Some(reduce) => {
+                let (budget, scratch_bytes) =
+                    (self.context.budget.clone(), processes.work_directory.limits.scratch_bytes);
+                let sorting = start_sorting(produce, reduce.partitioning(), budget, scratch_bytes).await;
+                sorting.map_ok(|(bytes, sorter)| (bytes, Printed::ForReduces(sorter))).boxed()
             }
+            None => {
+                let storing = start_storing(produce, txn.stager(None), &self.timeout.storing).await;
+                storing.map_ok(|staged| (staged.bytes, Printed::Part(staged))).boxed()
+            }
+        }))
+    }
+
+    /// Input is read outside the attempt's transaction: it cannot change, so it belongs in no read set.
+    fn producer(&self) -> AttemptResult<Option<Producer>> {
+        let (job, budget, fetching) = (self.job.clone(), self.context.budget.clone(), self.timeout.fetching.clone());
+        Ok(Some(match (self.assignment.input.clone(), job.job.spec.format.records()) {
+            (Input::File { path, split: Some(split) }, Some(format)) => Box::new(move |runtime, stdin| {
+                let pinned = job.client.at(&job.job.pin);
+                let mut source = SplitSource::new(runtime, &pinned, &path, split);
+                let reading = Reading { format, allow_missing_eof: job.job.spec.allow_missing_eof };
+                fetching.between_writes(stdin, |stdin| split.copy_records(reading, &mut source, stdin).map(drop))
+            }),
             (Input::Line { line, .. }, _) => {
                 let line = [&line[..], b"\n"].concat();
-                Feed::start(move |_, stdin| stdin.write_all(&line).map_err(pactfs_records::Error::Write)).await
+                Box::new(move |_, stdin| stdin.write_all(&line).map_err(pactfs_records::Error::Write))
             }
             (Input::Shuffle, _) => {
                 let (shuffle_store, routes) = (self.context.shuffle_store.clone(), self.routes()?.clone());
                 let input = ReduceInput { job: job.job.clone(), routes, reduce: self.assignment.attempt.task.index };
-                Feed::start(move |runtime, stdin| {
+                Box::new(move |runtime, stdin| {
                     fetching.between_writes(stdin, |stdin| {
                         input.merge_into(runtime, &shuffle_store, &budget, stdin).map(drop)
                     })
                 })
-                .await
             }
-            (Input::Nothing | Input::File { .. }, _) => Feed::nothing(),
-        };
-        Ok(feed?)
+            (Input::Nothing | Input::File { .. }, _) => return Ok(None),
+        }))
     }
 
     async fn time_out(&self, setting: &Setting<'_>) -> AttemptError {
@@ -172,7 +196,13 @@ impl RunningAttempt {
     }
 
     /// Returns how many bytes the task was fed, and what it printed.
-    async fn run_commands(&self, setting: &Setting<'_>, feed: Feed) -> AttemptResult<(u64, Printed)> {
+    async fn run_commands(&self, setting: &Setting<'_>, input: Prefetched<'_>) -> AttemptResult<(u64, Printed)> {
+        let feed = match input {
+            Prefetched::ForCommand(feed) => feed,
+            Prefetched::Identity(copying) => {
+                return copying.await.inspect(|(bytes, _)| self.usage.lock().moved_bytes = 2 * bytes);
+            }
+        };
         let spec = &self.job.job.spec;
         let store = |stdout| {
             store_all(stdout, setting.txn.stager(None), &self.timeout.storing).map(|staged| staged.map(Printed::Part))
@@ -190,7 +220,7 @@ impl RunningAttempt {
                 let first_order = if spec.combine.is_some() { Partitioning::WHOLE } else { reduce.partitioning() };
                 let (input_bytes, mut sorter) = self.run_command(setting, &spec.map, feed, sort(first_order)).await?;
                 if let Some(combine) = spec.combine.as_ref().filter(|_| sorter.bytes() > 0) {
-                    let sorted = Feed::start(|_, stdin| sorter.finish(stdin).map(drop)).await?;
+                    let sorted = Feed::start(Box::new(|_, stdin| sorter.finish(stdin).map(drop))).await?;
                     (_, sorter) = self.run_command(setting, combine, sorted, sort(reduce.partitioning())).await?;
                 }
                 Ok((input_bytes, Printed::ForReduces(sorter)))

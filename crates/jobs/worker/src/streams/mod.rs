@@ -7,6 +7,7 @@
 //! No other thread may read or close a task's pipe. A task that splices into one holds its lock while it waits, perhaps
 //! for this very worker to serve `data`, and even a read that is not to block waits for that lock.
 
+pub(crate) mod identity;
 mod splicing;
 pub(crate) mod timeout;
 
@@ -18,10 +19,11 @@ use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::FutureExt;
 use futures::future::BoxFuture;
+use futures::{FutureExt, TryFutureExt};
 use pactfs_client::{Files, Reader, Staged, Stager};
 use pactfs_records::{Partitioning, ReadAt, SortBudget, Sorter, Split};
+use pactfs_types::datanode::PART_BYTES;
 use pactfs_types::{Error, FsPath};
 use parking_lot::Mutex;
 use tokio::runtime::{Builder, Handle, Runtime};
@@ -35,6 +37,8 @@ use crate::units::mib;
 /// Four times the default, for a quarter of the context switches. With more, a few dozen slots would pass the kernel's
 /// limit for an unprivileged user, after which every new pipe, the tasks' own included, is tiny.
 const PIPE_BYTES: usize = 256 << 10;
+/// A stager takes a piece of this size without copying it.
+const PIECE_BYTES: usize = PART_BYTES as usize;
 /// Threads are reused, since a new one starts with no memory of its own and must fault all of it in.
 const THREAD_IDLE_MAX: Duration = Duration::from_secs(1);
 const STDERR_BYTES_MAX: usize = 8 << 10;
@@ -63,6 +67,9 @@ pub(crate) fn on_thread<T: Send + 'static>(
         .boxed()
 }
 
+/// Writes all of a command's input. It blocks.
+pub(crate) type Producer = Box<dyn FnOnce(&Handle, &mut dyn Write) -> pactfs_records::Result<()> + Send>;
+
 /// A command's stdin, and whatever fills it.
 pub(crate) struct Feed {
     pub stdin: OwnedFd,
@@ -76,9 +83,7 @@ impl Feed {
     }
 
     /// Returns once `produce` has its first bytes, or has ended, so that a command never holds a slot to wait for them.
-    pub async fn start(
-        produce: impl FnOnce(&Handle, &mut dyn Write) -> pactfs_records::Result<()> + Send + 'static,
-    ) -> io::Result<Self> {
+    pub async fn start(produce: Producer) -> io::Result<Self> {
         let ((stdin, pipe), (first_bytes, flowing)) = (wide_pipe()?, oneshot::channel());
         let feeding = on_thread(move |runtime| {
             let mut writer = FeedWriter { pipe: SplicingWriter::new(pipe), first_bytes: Some(first_bytes), bytes: 0 };
@@ -169,26 +174,54 @@ impl ReadAt for SplitSource<'_> {
 }
 
 /// Stores a command's stdout as it comes.
-pub(crate) async fn store_all(
-    mut stdout: PipeReader,
-    mut stager: Stager,
-    storing: &StreamWait,
-) -> AttemptResult<Staged> {
-    let (sender, mut pieces) = mpsc::channel(1);
+pub(crate) async fn store_all(mut stdout: PipeReader, stager: Stager, storing: &StreamWait) -> AttemptResult<Staged> {
+    let (sender, pieces) = mpsc::channel(1);
     let last_piece = on_thread(move |_| {
         let mut piece = Vec::new();
         loop {
-            Read::take(&mut stdout, PIPE_BYTES as u64).read_to_end(&mut piece).map_err(pactfs_records::Error::Read)?;
-            if piece.len() < PIPE_BYTES || sender.blocking_send(std::mem::take(&mut piece)).is_err() {
+            Read::take(&mut stdout, PIECE_BYTES as u64).read_to_end(&mut piece).map_err(pactfs_records::Error::Read)?;
+            if piece.len() < PIECE_BYTES || sender.blocking_send(std::mem::take(&mut piece)).is_err() {
                 return Ok(piece);
             }
-            piece.reserve_exact(PIPE_BYTES);
+            piece.reserve_exact(PIECE_BYTES);
         }
     });
-    while let Some(piece) = pieces.recv().await {
-        storing.during(stager.write(piece.into())).await?;
-    }
-    let last_piece = last_piece.await?;
+    store_pieces(pieces, last_piece, stager, storing).await
+}
+
+/// As [`store_all`], for the [`identity`] stage.
+pub(crate) async fn start_storing(
+    produce: Producer,
+    stager: Stager,
+    storing: &StreamWait,
+) -> BoxFuture<'_, AttemptResult<Staged>> {
+    let (sender, pieces) = mpsc::channel(1);
+    let gather = move |piece: &mut Vec<u8>, mut bytes: &[u8]| {
+        while let Some(head) = bytes.split_off(..PIECE_BYTES - piece.len()) {
+            piece.extend_from_slice(head);
+            let sent = sender.blocking_send(std::mem::replace(piece, Vec::with_capacity(PIECE_BYTES)));
+            sent.map_err(|_| pactfs_records::Error::Write(io::ErrorKind::BrokenPipe.into()))?;
+        }
+        piece.extend_from_slice(bytes);
+        Ok(())
+    };
+    let copying = identity::start(produce, Vec::new(), gather).await;
+    store_pieces(pieces, copying.map_ok(|(_, last_piece)| last_piece), stager, storing).boxed()
+}
+
+async fn store_pieces(
+    mut pieces: mpsc::Receiver<Vec<u8>>,
+    last_piece: impl Future<Output = AttemptResult<Vec<u8>>>,
+    mut stager: Stager,
+    storing: &StreamWait,
+) -> AttemptResult<Staged> {
+    let whole_pieces = async {
+        while let Some(piece) = pieces.recv().await {
+            storing.during(stager.write(piece.into())).await?;
+        }
+        Ok(())
+    };
+    let (last_piece, ()) = tokio::try_join!(last_piece, whole_pieces)?;
     Ok(storing.during(stager.finish_with(last_piece.into())).await?)
 }
 
@@ -203,10 +236,30 @@ pub(crate) async fn sort_all(
     let (mut sorter, mut stdout) = (Sorter::new(partitioning, budget), Read::take(stdout, bytes_max));
     let sorter = on_thread(move |_| sorter.read_from(&mut stdout).map(|()| sorter)).await?;
     if sorter.bytes() == bytes_max {
-        let why = format!("printed more than its worker can sort, whose --task-scratch is {}", mib(scratch_bytes));
-        return Err(AttemptError::Failed(why));
+        return Err(AttemptError::Failed(too_much_to_sort(scratch_bytes)));
     }
     Ok(sorter)
+}
+
+/// As [`sort_all`], for the [`identity`] stage.
+pub(crate) async fn start_sorting(
+    produce: Producer,
+    partitioning: Partitioning,
+    budget: SortBudget,
+    scratch_bytes: u64,
+) -> BoxFuture<'static, AttemptResult<(u64, Sorter)>> {
+    let bytes_max = scratch_bytes.saturating_add(budget.memory_bytes as u64);
+    let push = move |sorter: &mut Sorter, bytes: &[u8]| sorter.read_from(&mut bytes.take(bytes_max - sorter.bytes()));
+    let sorting = identity::start(produce, Sorter::new(partitioning, budget), push).await;
+    async move {
+        let (bytes, sorter) = sorting.await?;
+        if bytes < bytes_max { Ok((bytes, sorter)) } else { Err(AttemptError::Failed(too_much_to_sort(scratch_bytes))) }
+    }
+    .boxed()
+}
+
+fn too_much_to_sort(scratch_bytes: u64) -> String {
+    format!("printed more than its worker can sort, whose --task-scratch is {}", mib(scratch_bytes))
 }
 
 /// The end of what an attempt's commands wrote to stderr.

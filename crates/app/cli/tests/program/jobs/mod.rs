@@ -14,6 +14,7 @@ mod doomed;
 mod draining;
 mod endings;
 mod formats;
+mod identity;
 mod inputs;
 mod joining;
 mod lasting;
