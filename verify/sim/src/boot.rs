@@ -67,6 +67,7 @@ impl World {
                 let peers = PeerSide {
                     host: host.clone(),
                     network: network.clone(),
+                    clients_network: network.clone(),
                     listener: listen(PEER_SERVICE)?,
                     revocations: Default::default(),
                 };

@@ -125,7 +125,11 @@ impl Wiretap {
     /// Fails if the protocol has.
     pub fn hear(&mut self, passage: &Passage<'_>) -> Result<Fate, String> {
         let (moment, epoch) = match passage.service {
-            PEER_SERVICE if passage.frame.call == 0 => self.hear_peer(passage)?,
+            PEER_SERVICE
+                if passage.frame.call == 0 || [passage.from, passage.to].iter().any(|it| it.starts_with("arb")) =>
+            {
+                self.hear_peer(passage)?
+            }
             PEER_SERVICE => (Some(Moment::CatchUp), None),
             _ if passage.frame.withdrawn().is_some() => (None, None),
             COORDINATOR_SERVICE if passage.is_answer => (Some(self.hear_answer(passage)?), None),

@@ -80,8 +80,10 @@ impl Acceptor {
 
     /// Silence is the refusal: the coordinator learns of a higher promise from our heartbeats.
     pub fn confirm(&self, coordinator: NodeName, epoch: Epoch, round: u64, cx: &mut MachineContext) {
-        if self.promise == epoch {
-            cx.send(coordinator, Message::Confirmed { epoch, round });
-        }
+        self.confirmation(epoch, round).into_iter().for_each(|answer| cx.send(coordinator, answer));
+    }
+
+    pub fn confirmation(&self, epoch: Epoch, round: u64) -> Option<Message> {
+        (self.promise == epoch).then_some(Message::Confirmed { epoch, round })
     }
 }

@@ -39,6 +39,11 @@ impl ArbiterMachine {
         std::mem::take(&mut self.cx.effects)
     }
 
+    /// The answer to a [`Message::Confirm`], for a caller that sends it itself.
+    pub fn confirmation(&self, epoch: Epoch, round: u64) -> Option<Message> {
+        self.acceptor.confirmation(epoch, round)
+    }
+
     pub fn hears(&self, name: NodeName) -> bool {
         self.detector.heard().any(|heard| heard.process.name == name)
     }

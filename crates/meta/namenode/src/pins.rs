@@ -27,6 +27,8 @@ struct PinsInner {
 struct PinnedPositions {
     /// Each pinned position, with its count of pins.
     holders: BTreeMap<Position, (Arc<Snapshot>, usize)>,
+    /// The last newest one. It outlasts its pins, so that one query after another finds its cache warm.
+    newest: Arc<Snapshot>,
     /// The position of the takeover, while the inheritance is held.
     inherited: Option<Position>,
     /// Versions superseded up to here have been offered for pruning once.
@@ -55,6 +57,7 @@ impl Pins {
         let takeover = store.applied();
         let state = PinnedPositions {
             holders: BTreeMap::new(),
+            newest: Snapshot::new(store.clone(), takeover),
             inherited: Some(takeover),
             offered: takeover,
             released: BTreeSet::new(),
@@ -77,7 +80,13 @@ impl Pins {
     }
 
     fn hold(&self, state: &mut PinnedPositions, position: Position) -> Pin {
-        let first = || (Snapshot::new(self.0.store.clone(), position), 0);
+        if position > state.newest.position() {
+            state.newest = Snapshot::new(self.0.store.clone(), position);
+        }
+        let first = || match state.newest.position() == position {
+            true => (state.newest.clone(), 0),
+            false => (Snapshot::new(self.0.store.clone(), position), 0),
+        };
         let (snapshot, holders) = state.holders.entry(position).or_insert_with(first);
         *holders += 1;
         Pin { pins: self.clone(), snapshot: snapshot.clone() }

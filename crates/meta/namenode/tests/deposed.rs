@@ -113,7 +113,16 @@ fn a_change_that_outlives_its_reign_reads_nothing_of_the_next() {
         let [clients, peers] = [(); 2].map(|()| network.listen("127.0.0.1:0").unwrap());
         let (addr, peer_addr) = (clients.addr(), peers.addr());
         roster.namenodes.push(NamenodeAddress { name: name.parse().unwrap(), addr, peer_addr });
-        (clients, PeerSide { host: Host::current(), network, listener: peers, revocations: Default::default() })
+        (
+            clients,
+            PeerSide {
+                host: Host::current(),
+                clients_network: network.clone(),
+                network,
+                listener: peers,
+                revocations: Default::default(),
+            },
+        )
     });
     let nodes = Vec::from_iter(sockets.into_iter().enumerate().map(|(node, (clients, peers))| {
         let mut config = Config::new(roster.clone(), Key([1; 32]), Layout::default());

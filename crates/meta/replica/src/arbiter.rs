@@ -3,9 +3,9 @@
 use std::io;
 use std::sync::Arc;
 
-use pactfs_commit::{Effect, Event, Names};
+use pactfs_commit::{Effect, Event, Message, Names};
 use pactfs_host::{Frame, Host, Listener, Network, Task};
-use pactfs_types::{NodeName, Role};
+use pactfs_types::{Incarnation, NodeName, Role, wire};
 use parking_lot::Mutex;
 
 use crate::Config;
@@ -21,6 +21,7 @@ pub struct Arbiter {
 struct Linked {
     arbiter: Mutex<pactfs_commit::ArbiterMachine>,
     links: Links,
+    incarnation: Incarnation,
 }
 
 impl Arbiter {
@@ -34,7 +35,7 @@ impl Arbiter {
         let arbiter =
             Mutex::new(pactfs_commit::ArbiterMachine::new(peers.me, Names::of(&config.roster), config.settings));
         let (links, dialers) = peers.links();
-        let linked = Arc::new(Linked { arbiter, links });
+        let linked = Arc::new(Linked { arbiter, links, incarnation: peers.me.incarnation });
         let namenodes = config.roster.namenodes.iter().map(|namenode| namenode.name).collect();
         Ok(Self { _tasks: peers.run(listener, dialers, &linked), linked, namenodes })
     }
@@ -60,7 +61,12 @@ impl Node for Linked {
         self.arbiter.lock().hears(peer)
     }
 
-    async fn answer(self: &Arc<Self>, _: &mut (), _: Frame) -> Option<Frame> {
-        None
+    /// The other end of a [shortcut](crate::shortcut).
+    async fn answer(self: &Arc<Self>, _: &mut (), question: Frame) -> Option<Frame> {
+        let (_, Message::Confirm { epoch, round }): (Incarnation, _) = wire::decode(&question.head).ok()? else {
+            return None;
+        };
+        let answer = self.arbiter.lock().confirmation(epoch, round)?;
+        Some(Frame { call: question.call, head: wire::encode(&(self.incarnation, answer)), ..Frame::default() })
     }
 }

@@ -78,8 +78,12 @@ impl Leadership {
     /// Resolves once it is known that no later coordinator had taken over when this was first polled.
     /// Concurrent callers share one round of questions.
     pub async fn confirm(&self) -> Result<(), Deposed> {
-        let verdict = self.shared.with(|core| if core.is_in(&self.tenure) { core.read() } else { None });
-        *verdict.ok_or(Deposed)?.wait().await
+        *self.shared.with(|core| core.read(&self.tenure)).ok_or(Deposed)?.wait().await
+    }
+
+    /// The same, but sooner, for a caller on the threads of [`crate::Replica::open_shortcut`].
+    pub async fn confirm_for_client(&self) -> Result<(), Deposed> {
+        *self.shared.read_for_client(&self.tenure).ok_or(Deposed)?.wait().await
     }
 
     /// The last batch that this reign has applied. It reads no disk.

@@ -22,6 +22,7 @@ mod log;
 mod peers;
 mod scrub;
 mod shared;
+mod shortcut;
 mod source;
 mod tenure;
 mod writer;
@@ -93,6 +94,12 @@ impl Replica {
             tasks.push(host.spawn(ballast::keep_ballast(shared.clone(), disk)));
         }
         Ok(Self { shared, _tasks: tasks })
+    }
+
+    /// Lets [`Leadership::confirm_for_client`] reach the arbiter through `network`, which runs on `host`'s threads.
+    pub fn open_shortcut(&self, host: &Host, network: Arc<dyn Network>) -> Task {
+        let shared = self.shared.clone();
+        host.spawn(async move { shared.shortcut.keep_open(&shared.peers, &*network, &*shared).await })
     }
 
     /// Resolves when this process has become coordinator and its store has applied the whole installed log.

@@ -121,9 +121,21 @@ impl Peers {
 
     /// `None` if it does not answer in time, or someone else does.
     pub async fn dial(&self, name: NodeName) -> Option<Connection> {
-        let connecting = self.network.connect(&self.peers.get(&name)?.addr);
+        self.dial_on(&*self.network, name).await
+    }
+
+    pub async fn dial_on(&self, network: &dyn Network, name: NodeName) -> Option<Connection> {
+        let connecting = network.connect(&self.peers.get(&name)?.addr);
         let connection = self.host.timeout(self.config.dial_timeout, connecting).await.ok()?.ok()?;
         (name_in(&self.peers, &connection.peer) == Some(name)).then_some(connection)
+    }
+
+    pub async fn rest_before_dialing(&self) {
+        self.host.sleep(self.config.dial_timeout).await;
+    }
+
+    pub fn is_arbiter(&self, name: NodeName) -> bool {
+        self.peers.get(&name).is_some_and(|peer| peer.role == Role::Arbiter)
     }
 
     async fn keep_link(self: Arc<Self>, mut dialer: LinkDialer, node: Arc<impl Node>) {

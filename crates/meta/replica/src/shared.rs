@@ -6,10 +6,10 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
-use pactfs_commit::{Effect, Event, LogWrite, Mark, NamenodeMachine, Settings};
+use pactfs_commit::{Effect, Event, LogWrite, Mark, Message, NamenodeMachine, Settings};
 use pactfs_host::Host;
 use pactfs_store::Store;
-use pactfs_types::Position;
+use pactfs_types::{NodeName, Position};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, SetOnce};
 
@@ -18,6 +18,7 @@ use crate::brake::WriteThrottle;
 use crate::findings::Findings;
 use crate::log::DiskLog;
 use crate::peers::{Links, Peers};
+use crate::shortcut::Shortcut;
 use crate::tenure::{Deposed, Tenure};
 
 /// A read hangs once it has taken this many times what counts as a stalled write.
@@ -33,6 +34,7 @@ pub struct ReplicaState {
     pub set_aside: Vec<Mark>,
     core: Mutex<Core>,
     links: Links,
+    pub shortcut: Shortcut,
     pub wake_writer: Notify,
     pub wake_applier: Notify,
     pub wake_flusher: Notify,
@@ -121,6 +123,7 @@ impl ReplicaState {
             set_aside: Vec::new(),
             core,
             links,
+            shortcut: Shortcut::default(),
             wake_writer,
             wake_applier,
             wake_flusher,
@@ -133,12 +136,28 @@ impl ReplicaState {
 
     /// Runs `action` on the core, and then carries out whatever the state machine has asked for.
     pub fn with<T>(&self, action: impl FnOnce(&mut Core) -> T) -> T {
+        self.with_sending(action, |to, message| self.links.send(to, message))
+    }
+
+    /// A read has arrived on a thread that serves clients.
+    pub fn read_for_client(&self, tenure: &Arc<Tenure>) -> Option<Arc<Confirmation>> {
+        self.with_sending(
+            |core| core.read(tenure),
+            |to, question| {
+                if !(self.peers.is_arbiter(to) && self.shortcut.ask(self.peers.me, to, &question)) {
+                    self.links.send(to, question);
+                }
+            },
+        )
+    }
+
+    fn with_sending<T>(&self, action: impl FnOnce(&mut Core) -> T, mut send: impl FnMut(NodeName, Message)) -> T {
         let mut core = self.core.lock();
         let result = action(&mut core);
         let mut confirmed = Vec::new();
         for effect in core.node.take_effects() {
             match effect {
-                Effect::Send { to, message } => self.links.send(to, message),
+                Effect::Send { to, message } => send(to, message),
                 Effect::Write(write) => {
                     core.writes.push(write);
                     self.wake_writer.notify_one();
@@ -265,7 +284,8 @@ impl Core {
     }
 
     /// A read has arrived.
-    pub fn read(&mut self) -> Option<Arc<Confirmation>> {
+    pub fn read(&mut self, tenure: &Arc<Tenure>) -> Option<Arc<Confirmation>> {
+        self.is_in(tenure).then_some(())?;
         let round = self.node.read()?;
         if self.rounds.back().is_none_or(|(last, _)| *last != round) {
             self.rounds.push_back((round, Arc::default()));

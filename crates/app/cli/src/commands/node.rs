@@ -398,7 +398,13 @@ impl NodeBase {
         let next_port = split_addr(&self.listen_addr).map(|(host, port)| format!("{host}:{}", u32::from(port) + 1));
         let listener = listen(&*network, peer_listen.or(next_port.as_deref()).unwrap_or_default())?;
         let revocations = self.revocations.clone();
-        let peers = PeerSide { host: Host::on_tokio(peer_runtime.clone()), network, listener, revocations };
+        let peers = PeerSide {
+            host: Host::on_tokio(peer_runtime.clone()),
+            network,
+            clients_network: self.tls.clone(),
+            listener,
+            revocations,
+        };
         let mut config = self.namenode_config(master_key)?;
         config.audit_bytes = audit_size.unwrap_or(config.audit_bytes);
         config.transaction_memory_bytes = transaction_memory.unwrap_or(pactfs_host::memory_bytes() / 4) as usize;

@@ -42,6 +42,8 @@ const REVOCATIONS_LOOK_GAP: Duration = Duration::from_millis(200);
 pub struct PeerSide {
     pub host: Host,
     pub network: Arc<dyn Network>,
+    /// The same network, on the threads that serve clients. Queries ask the arbiter through it.
+    pub clients_network: Arc<dyn Network>,
     pub listener: Box<dyn Listener>,
     /// The namenode adds what its own store holds, and holds its peers and its clients to all of it.
     pub revocations: RevocationList,
@@ -62,6 +64,7 @@ pub struct Namenode {
     _counting: Task,
     _revoking: Task,
     _auditing: Task,
+    _shortcut: Task,
     _server: Task,
     _vital_server: Option<Task>,
 }
@@ -121,6 +124,7 @@ impl Namenode {
         let counting = vital.host.spawn(node.clone().count_callers());
         let revoking = vital.host.spawn(node.clone().watch_for_revocations());
         let auditing = host.spawn(node.auditor.log.clone().flush_forever());
+        let shortcut = node.replica.open_shortcut(&host, node.revocations.list.guard(peers.clients_network));
         let server = node.serve(&host, listener, ArrivalLane::Ordinary);
         let vital_server = vital.listener.map(|listener| node.serve(&vital.host, listener, ArrivalLane::Vital));
         Ok(Self {
@@ -129,6 +133,7 @@ impl Namenode {
             _counting: counting,
             _revoking: revoking,
             _auditing: auditing,
+            _shortcut: shortcut,
             _server: server,
             _vital_server: vital_server,
         })

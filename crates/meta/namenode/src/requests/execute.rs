@@ -159,7 +159,7 @@ impl Coordinator {
 
         // Later requests read the same snapshot, which stays whole in our store for as long as we are not deposed.
         if !matches!(request.start, Start::Granted(_)) {
-            self.leadership.confirm().await?;
+            self.leadership.confirm_for_client().await?;
         } else if self.leadership.is_deposed() {
             return Err(Refusal::NotCoordinator);
         }

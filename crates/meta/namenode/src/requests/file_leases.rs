@@ -34,7 +34,7 @@ impl Coordinator {
             return Err(Error::expired(format!("session {session} has expired")).into());
         };
         if let Err(refusal) = check_still_acts_for(ReadView::newest(&self.store), peer, &session.user, warrant) {
-            self.leadership.confirm().await?;
+            self.leadership.confirm_for_client().await?;
             return Err(refusal.into());
         }
         Ok(session)
@@ -92,7 +92,7 @@ impl Coordinator {
         let probed = self.run_steps(transaction, probe.into(), false, &mut permit).await.results.remove(0);
         drop((pin, permit));
         if probed.is_err() {
-            self.leadership.confirm().await?;
+            self.leadership.confirm_for_client().await?;
         }
         Ok(probed.map(drop)?)
     }
@@ -132,7 +132,7 @@ impl Coordinator {
         let standings = kept.into_iter().map(|lease| self.file_leases.tend(lease, opener)).collect();
         returned.retain(|&lease| self.file_leases.stands(lease, opener));
         if returned.is_empty() {
-            self.leadership.confirm().await?;
+            self.leadership.confirm_for_client().await?;
         } else {
             self.change_for(peer, move |this, draft| {
                 returned.into_iter().for_each(|lease| this.file_leases.end(draft, lease, opener));

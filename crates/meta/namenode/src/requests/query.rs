@@ -30,7 +30,7 @@ impl Coordinator {
         let user = match rights_of(ReadView::newest(&self.store), peer, as_user.as_ref()) {
             Ok(user) => user,
             Err(refusal) => {
-                self.leadership.confirm().await?;
+                self.leadership.confirm_for_client().await?;
                 return Err(refusal.into());
             }
         };
@@ -44,7 +44,7 @@ impl Coordinator {
             false => Some(self.read_admission.admit(applicant, &user.name).await?),
         };
         let pin = self.pin(at.as_deref(), &user);
-        let confirming = self.leadership.confirm();
+        let confirming = self.leadership.confirm_for_client();
         let running = async {
             let PinnedSnapshot { pin, rechecks_rights } = pin?;
             let mut transaction = Transaction::for_query(Arc::new(user), pin.snapshot.clone())

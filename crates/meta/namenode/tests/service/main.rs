@@ -50,7 +50,13 @@ impl Namenodes {
             (
                 name,
                 clients,
-                PeerSide { host: Host::current(), network, listener: peers, revocations: Default::default() },
+                PeerSide {
+                    host: Host::current(),
+                    clients_network: network.clone(),
+                    network,
+                    listener: peers,
+                    revocations: Default::default(),
+                },
             )
         });
         let running = sockets.map(|(name, clients, peers)| {
