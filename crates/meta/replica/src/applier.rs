@@ -68,10 +68,14 @@ pub async fn apply_decided(shared: Arc<ReplicaState>) {
             for (position, batch) in decided {
                 apply(&shared.log, &shared.store, position, &batch);
                 // From this thread, which saves those who wait for the decision one more wake-up.
-                shared.with(|core| {
+                let tenure = shared.with(|core| {
                     core.unapplied_bytes -= batch.len();
                     core.set_applied(position);
+                    core.tenure()
                 });
+                if let Some(tell) = tenure.as_ref().and_then(|tenure| tenure.on_decided.get()) {
+                    tell(position);
+                }
             }
         };
         let applying =

@@ -75,6 +75,11 @@ impl Leadership {
         }
     }
 
+    /// Has the thread that applies each batch of this reign say so at once. Call it before the first is appended.
+    pub fn on_decided(&self, tell: impl Fn(Position) + Send + Sync + 'static) {
+        assert!(self.tenure.on_decided.set(Box::new(tell)).is_ok(), "a reign has one sequencer");
+    }
+
     /// Resolves once it is known that no later coordinator had taken over when this was first polled.
     /// Concurrent callers share one round of questions.
     pub async fn confirm(&self) -> Result<(), Deposed> {

@@ -256,6 +256,10 @@ impl Core {
         }
     }
 
+    pub fn tenure(&self) -> Option<Arc<Tenure>> {
+        self.tenure.clone()
+    }
+
     pub fn is_in(&self, tenure: &Arc<Tenure>) -> bool {
         self.tenure.as_ref().is_some_and(|ours| Arc::ptr_eq(ours, tenure))
     }

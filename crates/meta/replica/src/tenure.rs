@@ -1,5 +1,6 @@
 //! The state of one reign, which the core changes and a [`Leadership`](crate::Leadership) reads.
 
+use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use pactfs_types::coordinator::Refusal;
@@ -27,6 +28,7 @@ pub struct Tenure {
     /// Stops when the reign ends, since later positions may hold another's batches.
     pub applied: AtomicU64,
     pub progress: Notify,
+    pub on_decided: OnceLock<Box<dyn Fn(Position) + Send + Sync>>,
     pub is_writable: AtomicBool,
     pub ended: SetOnce<()>,
 }
@@ -41,6 +43,7 @@ impl Tenure {
             appended,
             applied,
             progress: Notify::new(),
+            on_decided: OnceLock::new(),
             is_writable: true.into(),
             ended: SetOnce::new(),
         }

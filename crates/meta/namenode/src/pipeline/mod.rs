@@ -27,6 +27,7 @@
 //! all earlier ones are decided and the reign has been confirmed.
 
 mod batch_policy;
+mod held_results;
 
 use std::collections::BTreeMap;
 use std::mem;
@@ -47,14 +48,12 @@ use parking_lot::Mutex;
 use tokio::sync::mpsc;
 
 use self::batch_policy::BatchPolicy;
+use self::held_results::{HeldResults, Release};
 use crate::Config;
 use crate::pins::{Pin, Pins};
 
 /// Past this many changes queued, requests that would add more are told to come back.
 const BACKLOG_MAX: usize = 100_000;
-
-/// Hands a change's result to whoever submitted it. Dropping it instead tells them that we were deposed.
-type Release = Box<dyn FnOnce() + Send>;
 
 struct QueuedChange {
     apply: Box<dyn FnOnce(&mut Draft) -> Release + Send>,
@@ -72,6 +71,9 @@ pub(crate) struct Pipeline {
 
 impl Pipeline {
     pub fn start(host: &Host, store: &Store, leadership: Leadership, pins: Pins, config: Arc<Config>) -> (Self, Task) {
+        let held = Arc::<HeldResults>::default();
+        let while_held = Arc::downgrade(&held);
+        leadership.on_decided(move |position| while_held.upgrade().iter().for_each(|it| it.release_through(position)));
         let figures = Arc::<Mutex<Batching>>::default();
         let (changes, queue) = mpsc::unbounded_channel();
         let backlog = Arc::new(AtomicUsize::new(0));
@@ -84,6 +86,7 @@ impl Pipeline {
             sequencer: Sequencer::new(store.clone()),
             backlog: backlog.clone(),
             releases: Vec::new(),
+            held,
             in_flight: FuturesOrdered::new(),
             appended: store.applied(),
             pins,
@@ -150,6 +153,7 @@ struct Batcher {
     backlog: Arc<AtomicUsize>,
     /// One for each change in the open batch.
     releases: Vec<Release>,
+    held: Arc<HeldResults>,
     in_flight: FuturesOrdered<BoxFuture<'static, Result<Decided, Deposed>>>,
     appended: Position,
     pins: Pins,
@@ -162,7 +166,6 @@ struct Batcher {
 struct Decided {
     position: Position,
     left_at: Instant,
-    releases: Vec<Release>,
     /// Named snapshots that this batch deletes or replaces. Readers could find them until now.
     _outlived: Vec<Pin>,
 }
@@ -257,21 +260,22 @@ impl Batcher {
                 }
             });
         };
+        let changes = releases.len() as u64;
+        self.held.hold(position, releases);
         self.appended = leadership.append(batch);
         assert!(self.appended == position || leadership.is_deposed(), "batch {position} went to {}", self.appended);
         let (mut figures, left_at) = (self.figures.lock(), self.host.now());
         figures.batches += 1;
-        figures.changes += releases.len() as u64;
+        figures.changes += changes;
         figures.bytes += bytes;
         self.in_flight.push_back(Box::pin(async move {
-            leadership.decided(position).await.map(|()| Decided { position, left_at, releases, _outlived: outlived })
+            leadership.decided(position).await.map(|()| Decided { position, left_at, _outlived: outlived })
         }));
     }
 
     fn settle(&mut self, decided: Decided) {
         self.sequencer.decided(decided.position);
         self.figures.lock().in_flight_us += (self.host.now() - decided.left_at).as_micros() as u64;
-        decided.releases.into_iter().for_each(|release| release());
     }
 
     /// Pins what the open batch leaves under a snapshot's name, and returns the pin that this replaces. A new snapshot
