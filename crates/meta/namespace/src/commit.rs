@@ -7,7 +7,6 @@ use std::borrow::Cow;
 use std::cell::LazyCell;
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::sync::Arc;
 
 use pactfs_types::config::COPIES_MIN;
 use pactfs_types::op::Kind;
@@ -155,7 +154,7 @@ impl Draft {
     }
 
     fn note_author(&mut self, transaction: &Transaction, merge: &Merge) {
-        let writer = Arc::new(transaction.writer());
+        let writer = self.authors.writer(transaction.user(), transaction.label());
         // Nobody can have read the rows of a new inode. But a rival's merge may meet a name in a new folder.
         let is_new = |key: &Key| key.is_in(Table::Inode) && transaction.made(key.parts().take());
         let rows = transaction.rows(merge).map(|(key, _)| key).filter(|key| !is_new(key));

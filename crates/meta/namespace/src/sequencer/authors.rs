@@ -6,7 +6,7 @@
 use std::hash::BuildHasher;
 use std::sync::Arc;
 
-use pactfs_types::{User, Writer};
+use pactfs_types::{TaskLabel, User, Writer};
 use rustc_hash::{FxBuildHasher, FxHashMap};
 
 use crate::rows::key::Key;
@@ -19,9 +19,16 @@ pub(crate) struct Authors {
     /// By the hash of the row's key.
     young: FxHashMap<u64, Arc<Writer>>,
     old: FxHashMap<u64, Arc<Writer>>,
+    last: Option<Arc<Writer>>,
 }
 
 impl Authors {
+    /// Commits in a row by one writer share it.
+    pub fn writer(&mut self, user: &User, task: Option<&TaskLabel>) -> Arc<Writer> {
+        self.last.take_if(|last| last.user != user.name || last.task.as_ref() != task);
+        self.last.get_or_insert_with(|| Arc::new(Writer { user: user.name.clone(), task: task.cloned() })).clone()
+    }
+
     pub fn note(&mut self, key: &Key, writer: &Arc<Writer>) {
         if self.young.len() == GENERATION_ROWS {
             std::mem::swap(&mut self.young, &mut self.old);

@@ -92,6 +92,7 @@ impl Sequencer {
             last_forgot: applied,
             bytes: 0,
             undo: None,
+            spare_undo: Undo::new(),
             recent: RecentWrites::new(applied),
             authors: Authors::default(),
             overwrites: Overwrites::after(applied),
@@ -170,6 +171,8 @@ pub struct Draft {
     bytes: usize,
     /// While a change may yet be taken back: what each of its writes replaced in the open batch.
     undo: Option<Undo>,
+    /// Empty, and kept for its room.
+    spare_undo: Undo,
     pub(crate) recent: RecentWrites,
     pub(crate) authors: Authors,
     pub(crate) overwrites: Overwrites,
@@ -302,14 +305,18 @@ impl Draft {
     /// Makes a change, but takes it back and returns false if it grew the batch by more than `limit` bytes.
     pub(crate) fn change_within(&mut self, limit: usize, change: impl FnOnce(&mut Self)) -> bool {
         let (bytes, counters) = (self.bytes, self.counters);
-        self.undo = Some(Vec::with_capacity(USUAL_WRITES_MAX));
+        self.undo = Some(std::mem::take(&mut self.spare_undo));
         change(self);
-        let undo = self.undo.take().expect("such changes do not nest");
+        let mut undo = self.undo.take().expect("such changes do not nest");
         let fits = self.bytes <= bytes + limit;
         if !fits {
             self.layers.last_mut().expect("a batch is always open").restore(undo);
             (self.bytes, self.counters) = (bytes, counters);
             self.extent_cache.take();
+        } else {
+            undo.clear();
+            undo.shrink_to(USUAL_WRITES_MAX);
+            self.spare_undo = undo;
         }
         fits
     }

@@ -78,7 +78,8 @@ impl Merge {
 
     /// Where a name belongs, if it is in one of these folders.
     pub fn moved(&self, key: &Key) -> Option<Key> {
-        let rival = self.onto.get(&DirEntry::folder(key).filter(|_| !self.is_empty())?)?;
+        (!self.is_empty()).then_some(())?;
+        let rival = self.onto.get(&DirEntry::folder(key)?)?;
         Some(DirEntry::key(*rival, DirEntry::name(key)))
     }
 

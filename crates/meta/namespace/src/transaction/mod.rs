@@ -42,7 +42,7 @@ use std::sync::Arc;
 
 use pactfs_types::batch::RowValue;
 use pactfs_types::op::Kind;
-use pactfs_types::{Error, Format, InodeId, Position, Result, TaskLabel, TxnId, User, Writer};
+use pactfs_types::{Error, Format, InodeId, Position, Result, TaskLabel, TxnId, User};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -226,10 +226,6 @@ impl Transaction {
             }
         }
         named.into_values().collect()
-    }
-
-    pub(crate) fn writer(&self) -> Writer {
-        Writer { user: self.user.name.clone(), task: self.label.clone() }
     }
 
     /// The files whose bytes the commit changes.
