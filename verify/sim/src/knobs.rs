@@ -124,6 +124,7 @@ fn replica_config(roster: &Roster, dice: &Dice) -> pactfs_replica::Config {
         tick,
         heartbeat,
         silence: heartbeat * dice.pick(&[3, 4, 6]),
+        calm_silence: Some(heartbeat * 3),
         resend: tick * dice.pick(&[1, 2, 5]),
         stagger: tick * dice.pick(&[0, 1, 4]),
         round_timeout: dice.millis(500..=2000),

@@ -41,7 +41,7 @@ pub struct Timeouts {
 impl TimeoutsTable {
     pub fn check(&self) -> Result<Timeouts> {
         let timeouts = Timeouts {
-            namenode_silence: time("namenode_silence", &self.namenode_silence, "600ms", "300ms"..="10s")?,
+            namenode_silence: time("namenode_silence", &self.namenode_silence, "250ms", "250ms"..="10s")?,
             namenode_stall: time("namenode_stall", &self.namenode_stall, "500ms", "250ms"..="20s")?,
             datanode_silence: time("datanode_silence", &self.datanode_silence, "2s", "1500ms"..="1m")?,
             session_lease: time("session_lease", &self.session_lease, "20s", "10s"..="10m")?,
@@ -112,8 +112,8 @@ mod tests {
     fn a_bad_timeout_is_refused_with_its_name_and_what_to_write() {
         for (text, advice) in [
             ("repair_grase = '1m'", "unknown field `repair_grase`, expected one of"),
-            ("namenode_silence = '600'", "not a time; write one such as \"600ms\""),
-            ("namenode_silence = '50ms'", "give 300ms to 10s"),
+            ("namenode_silence = '600'", "not a time; write one such as \"250ms\""),
+            ("namenode_silence = '50ms'", "give 250ms to 10s"),
             ("session_lease = '1h'", "timeouts.session_lease is 1h"),
             ("datanode_silence = '20s'", "at least twice datanode_silence"),
             ("worker_silence = '20s'", "at least twice worker_silence"),

@@ -51,7 +51,7 @@ impl ArbiterMachine {
     fn report(&self) -> PeerReport {
         PeerReport {
             promise: self.acceptor.promise(),
-            stuttering: self.detector.stuttering(&self.cx),
+            stuttering: self.detector.doubted(&self.cx),
             ..PeerReport::default()
         }
     }

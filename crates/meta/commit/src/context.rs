@@ -78,6 +78,8 @@ pub struct MachineContext {
     last_tick: Option<Duration>,
     /// When this process last missed a heartbeat's time altogether.
     pub held_up_at: Option<Duration>,
+    /// By how much the last tick was late.
+    pub tick_lateness: Duration,
     pub effects: Vec<Effect>,
     /// A coordinator is a member like any other, and a proposer seals like any other: they send to themselves.
     pub to_self: VecDeque<Message>,
@@ -85,8 +87,8 @@ pub struct MachineContext {
 
 impl MachineContext {
     pub fn new(me: Process, names: Names, settings: Settings) -> Self {
-        let (now, wall_clock, last_tick, held_up_at, effects, to_self) = Default::default();
-        Self { me, names, settings, now, wall_clock, last_tick, held_up_at, effects, to_self }
+        let (now, wall_clock, last_tick, held_up_at, tick_lateness, effects, to_self) = Default::default();
+        Self { me, names, settings, now, wall_clock, last_tick, held_up_at, tick_lateness, effects, to_self }
     }
 
     /// Returns how much time has passed.
@@ -95,6 +97,7 @@ impl MachineContext {
         if passed > self.settings.silence / 2 {
             tracing::warn!(time = ?passed, "this process sent no heartbeats: it was paused, or short of processors");
         }
+        self.tick_lateness = passed.saturating_sub(self.settings.tick);
         let longest = 2 * self.settings.heartbeat.max(self.settings.tick);
         if passed > longest {
             self.held_up_at = Some(self.now);

@@ -3,6 +3,8 @@
 //! We *hear* a peer from its first heartbeat, for as long as our connection to it is open and it does not fall silent.
 //! Any message breaks a silence: a member that is voting is alive, whatever holds up its heartbeats. A peer is
 //! *reachable* if it also hears us, so a one-way cut shows at both ends. Silence is in time awake ([`MachineContext::now`]).
+//!
+//! After a [shorter silence](crate::jitter) a peer is a *suspect*. It is given up at once if everyone else misses it too.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -10,12 +12,14 @@ use std::time::Duration;
 use pactfs_types::{NodeName, Position};
 
 use crate::context::MachineContext;
+use crate::jitter::Jitter;
 use crate::message::{DiskReport, Fitness, PeerReport};
 use crate::packet_loss::Pauses;
 use crate::{Epoch, Message, Process};
 
 pub struct Detector {
     peers: BTreeMap<NodeName, PeerLink>,
+    jitter: Jitter,
     sequence: u64,
     next_beat: Duration,
 }
@@ -27,9 +31,11 @@ struct PeerLink {
     heard: Option<Heard>,
     /// What it last said of its disk, however long ago.
     disk: Option<DiskReport>,
-    /// What our last heartbeat said: whether we heard it, and whether we led. A change is told at once.
-    told: Option<(bool, bool)>,
+    /// What our last heartbeat said: whether we heard it, whether we led, and how many we doubted. A change is told at once.
+    told: Option<(bool, bool, usize)>,
     pauses: Pauses,
+    /// Until then, others may still need our word that it is silent.
+    missed_until: Duration,
 }
 
 pub struct Heard {
@@ -41,12 +47,13 @@ pub struct Heard {
     at: Duration,
     sequence: u64,
     hears_us: bool,
+    is_suspect: bool,
 }
 
 impl Detector {
     pub fn new(cx: &MachineContext) -> Self {
         let peers = cx.names.all().filter(|name| *name != cx.me.name).map(|name| (name, PeerLink::default())).collect();
-        Self { peers, sequence: 0, next_beat: Duration::ZERO }
+        Self { peers, jitter: Jitter::default(), sequence: 0, next_beat: Duration::ZERO }
     }
 
     pub fn set_connected(&mut self, name: NodeName, is_connected: bool) {
@@ -73,7 +80,8 @@ impl Detector {
             _ => cx.now,
         };
         peer.disk = report.disk;
-        peer.heard = Some(Heard { process, report, since, at: cx.now, sequence, hears_us });
+        peer.heard = Some(Heard { process, report, since, at: cx.now, sequence, hears_us, is_suspect: false });
+        peer.missed_until = Duration::ZERO;
     }
 
     /// As if it had never spoken.
@@ -86,20 +94,36 @@ impl Detector {
     pub fn note_message(&mut self, from: Process, message: &Message, cx: &MachineContext) {
         let Some(peer) = self.peers.get_mut(&from.name) else { return };
         if let Some(heard) = peer.heard.as_mut().filter(|heard| heard.process == from) {
-            heard.at = cx.now;
+            (heard.at, heard.is_suspect) = (cx.now, false);
         }
         if let Message::Heartbeat { is_express: true, .. } = message {
-            peer.pauses.note_heartbeat(cx);
+            self.jitter.note_heartbeat(peer.pauses.note_heartbeat(cx), cx);
         }
     }
 
     pub fn expire(&mut self, cx: &MachineContext) {
-        for (name, peer) in &mut self.peers {
+        self.jitter.note_tick(cx);
+        let limit = self.jitter.silence_limit(cx);
+        for peer in self.peers.values_mut() {
             peer.pauses.tick(cx);
-            if let Some(heard) = peer.heard.take_if(|heard| cx.since(heard.at) > cx.settings.silence) {
+            peer.heard.iter_mut().for_each(|heard| heard.is_suspect = cx.since(heard.at) > limit);
+        }
+        let is_lost = |heard: &&Heard| cx.since(heard.at) > cx.settings.silence || self.is_missed_by_all(heard);
+        let suspects = self.peers.values().filter_map(|peer| peer.heard.as_ref()).filter(|heard| heard.is_suspect);
+        let lost = Vec::from_iter(suspects.filter(is_lost).map(|heard| heard.process.name));
+        for (name, peer) in &mut self.peers {
+            if let Some(heard) = peer.heard.take_if(|_| lost.contains(name)) {
                 tracing::info!(peer = %name, silence = ?cx.since(heard.at), "lost touch: it has fallen silent");
+                peer.missed_until = heard.at + cx.settings.silence;
             }
         }
+    }
+
+    /// One bad link does not show that a peer is gone. Arbiters have no links to one another.
+    fn is_missed_by_all(&self, suspect: &Heard) -> bool {
+        let can_tell = |other: &&Heard| !other.is_suspect && other.report.disk.or(suspect.report.disk).is_some();
+        let mut others = self.heard().filter(can_tell).peekable();
+        others.peek().is_some() && others.all(|other| other.report.stuttering.contains(&suspect.process.name))
     }
 
     /// Sends the heartbeats that are due or would be news. Returns whether they were due.
@@ -111,7 +135,7 @@ impl Detector {
         self.sequence += 1;
         for (name, peer) in self.peers.iter_mut().filter(|(_, peer)| peer.is_connected) {
             let hears_you = peer.heard.is_some();
-            let telling = Some((hears_you, report.is_leading));
+            let telling = Some((hears_you, report.is_leading, report.stuttering.len()));
             if std::mem::replace(&mut peer.told, telling) != telling || is_due {
                 let report = Box::new(report.clone());
                 cx.send(*name, Message::Heartbeat { sequence: self.sequence, hears_you, is_express: false, report });
@@ -144,6 +168,17 @@ impl Detector {
 
     pub fn stuttering(&self, cx: &MachineContext) -> Vec<NodeName> {
         self.peers.iter().filter(|(_, peer)| peer.pauses.stutters(cx)).map(|(name, _)| *name).collect()
+    }
+
+    /// For [`PeerReport::stuttering`].
+    pub fn doubted(&self, cx: &MachineContext) -> Vec<NodeName> {
+        let is_missed =
+            |peer: &PeerLink| peer.heard.as_ref().map_or(cx.now < peer.missed_until, |heard| heard.is_suspect);
+        self.peers
+            .iter()
+            .filter(|(_, peer)| peer.pauses.stutters(cx) || is_missed(peer))
+            .map(|(name, _)| *name)
+            .collect()
     }
 
     pub fn is_falling_silent(&self, name: NodeName, cx: &MachineContext) -> bool {

@@ -45,6 +45,7 @@ mod coordinator;
 mod cover;
 mod detector;
 mod handover;
+mod jitter;
 mod log;
 mod member;
 mod message;

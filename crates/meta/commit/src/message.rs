@@ -131,7 +131,7 @@ pub struct PeerReport {
     pub declared_lost: Option<NodeName>,
     /// The weight of all the batches that this process has fetched to catch up.
     pub learned_bytes: u64,
-    /// The peers whose heartbeats keep coming late.
+    /// The peers whose heartbeats keep coming late, or that have just fallen silent.
     pub stuttering: Vec<NodeName>,
     /// How many datanodes have lately reported to it, or asked it who the coordinator is.
     pub datanodes_in_touch: u32,

@@ -17,7 +17,6 @@ use crate::context::MachineContext;
 
 /// A member has not stalled until it has taken this many times as long as its peers.
 pub const OUTLIER_FACTOR: u32 = 4;
-const HALF_LIFE: Duration = Duration::from_secs(2);
 
 /// How long to wait for one member, when the others take `usual`.
 pub fn stall_limit(usual: Duration, cx: &MachineContext) -> Duration {
@@ -26,14 +25,14 @@ pub fn stall_limit(usual: Duration, cx: &MachineContext) -> Duration {
 
 /// The longest of recent delays, which fades exponentially.
 #[derive(Default)]
-pub struct Peak {
+pub struct Peak<const HALF_LIFE_S: u64 = 2> {
     delay: Duration,
     at: Duration,
 }
 
-impl Peak {
+impl<const HALF_LIFE_S: u64> Peak<HALF_LIFE_S> {
     pub fn get(&self, cx: &MachineContext) -> Duration {
-        self.delay.mul_f64(0.5f64.powf(cx.since(self.at).div_duration_f64(HALF_LIFE)))
+        self.delay.mul_f64(0.5f64.powf(cx.since(self.at).div_duration_f64(Duration::from_secs(HALF_LIFE_S))))
     }
 
     pub fn note(&mut self, delay: Duration, cx: &MachineContext) {

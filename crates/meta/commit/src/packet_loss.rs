@@ -20,8 +20,10 @@ pub struct Pauses {
 }
 
 impl Pauses {
-    pub fn note_heartbeat(&mut self, cx: &MachineContext) {
-        self.beat_at = Some(cx.now);
+    /// Returns how late it is. Both ends round times to their ticks.
+    pub fn note_heartbeat(&mut self, cx: &MachineContext) -> Duration {
+        let gap = self.beat_at.replace(cx.now).map_or(Duration::ZERO, |last| cx.since(last));
+        gap.saturating_sub(cx.settings.heartbeat + 2 * cx.settings.tick)
     }
 
     /// A long pause counts as two. Our own adds only two heartbeats to [`MachineContext::now`], and so counts as none.

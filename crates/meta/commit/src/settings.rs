@@ -30,8 +30,10 @@ pub struct Settings {
     /// How often the driver sends [`crate::Event::Tick`].
     pub tick: Duration,
     pub heartbeat: Duration,
-    /// A peer that is silent for this long is given up. It is most of the stall when a process is paused.
+    /// A peer that is silent for this long is given up.
     pub silence: Duration,
+    /// The same, if all miss it and heartbeats have been punctual. It is most of the stall when a process is paused.
+    pub calm_silence: Option<Duration>,
     /// An unanswered message is sent again after this long.
     pub resend: Duration,
     /// Each namenode gives those before it this long to take over.
@@ -68,6 +70,7 @@ impl Default for Settings {
             tick: Duration::from_millis(10),
             heartbeat: Duration::from_millis(50),
             silence: Duration::from_millis(600),
+            calm_silence: Some(Duration::from_millis(250)),
             resend: Duration::from_millis(200),
             stagger: Duration::from_millis(100),
             round_timeout: Duration::from_secs(2),

@@ -127,6 +127,7 @@ fn a_change_that_outlives_its_reign_reads_nothing_of_the_next() {
     let nodes = Vec::from_iter(sockets.into_iter().enumerate().map(|(node, (clients, peers))| {
         let mut config = Config::new(roster.clone(), Key([1; 32]), Layout::default());
         (config.lease, config.replica.settings.silence) = (Duration::from_secs(600), Duration::from_secs(30));
+        config.replica.settings.calm_silence = None;
         let disk = Arc::new(LocalDisk::claim(&folder.path().join(NAMES[node]), NAMES[node]).unwrap());
         let holders = Arc::new(());
         let engine = Box::new(Hanging { inner: ImageEngine::in_memory().engine, node, holders: holders.clone() });

@@ -175,6 +175,7 @@ async fn a_namenode_that_takes_over_is_not_braked_by_its_store() {
         (12 * STEP_BYTES as u64, 16 * STEP_BYTES as u64, Duration::from_secs(600));
     let mut config = Config { flush_bytes, unflushed_bytes_max, flush_interval: never, ..Config::default() };
     (config.settings.silence, config.settings.lag_limit, config.settings.vote_timeout) = (never, never, never);
+    config.settings.calm_silence = None;
     config.settings.stall = never;
     let mut cluster = Cluster::start(config);
     let [leader, member, _] = cluster.whole().await;

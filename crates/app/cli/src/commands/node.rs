@@ -364,7 +364,9 @@ impl NodeBase {
     fn replica_config(&self) -> Result<pactfs_replica::Config> {
         let (mut config, timeouts) = (pactfs_replica::Config::default(), self.config.timeouts.check()?);
         config.roster.clone_from(&self.config.roster);
-        (config.settings.silence, config.settings.stall) = (timeouts.namenode_silence, timeouts.namenode_stall);
+        config.settings.silence = config.settings.silence.max(timeouts.namenode_silence);
+        (config.settings.calm_silence, config.settings.stall) =
+            (Some(timeouts.namenode_silence), timeouts.namenode_stall);
         Ok(config)
     }
 

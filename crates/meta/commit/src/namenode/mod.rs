@@ -308,7 +308,7 @@ impl NamenodeMachine {
             disk: Some(DiskReport { fitness: self.fitness(), ..self.member.report(&self.cx) }),
             declared_lost: self.declared_lost(),
             learned_bytes: self.learned_bytes,
-            stuttering: self.detector.stuttering(&self.cx),
+            stuttering: self.detector.doubted(&self.cx),
             datanodes_in_touch: self.handover.datanodes,
             starvation: self.starvation.share,
         }

@@ -38,6 +38,37 @@ fn members(world: &World) -> String {
 }
 
 #[test]
+fn a_paused_or_cut_off_namenode_stalls_writes_for_a_third_of_a_second() {
+    for (gone, others) in [('a', "bc"), ('b', "ac"), ('c', "ab")] {
+        for is_paused in [true, false] {
+            let mut world = cluster(1);
+            world.node(gone).is_paused = is_paused;
+            world.catch(move |packet| !is_paused && (packet.from() == gone || packet.to == gone));
+            let stall = longest_stall(&mut world, 3);
+            assert!(stall < 0.35, "{gone} stalled writes for {stall} s");
+            assert_eq!(members(&world), others);
+        }
+    }
+}
+
+#[test]
+fn nobody_is_evicted_for_delays_that_grow_as_under_overload() {
+    for held_up in "abcX".chars() {
+        let mut world = cluster(1);
+        let before = world.highest_sealed;
+        // Only then do heartbeats take their own connection too. Nobody loses any.
+        world.lossy = Some(("", 0.0));
+        for seconds in [0.1, 0.15, 0.2, 0.3, 0.4, 0.1, 0.4] {
+            world.node(held_up).is_paused = true;
+            world.run(seconds);
+            world.node(held_up).is_paused = false;
+            world.work(4.0);
+        }
+        assert_eq!(world.highest_sealed, before, "{held_up} was held up");
+    }
+}
+
+#[test]
 fn one_frozen_or_slow_disk_stalls_writes_for_under_a_second_and_rejoins_when_mended() {
     for (sick, others) in [('a', "bc"), ('b', "ac"), ('c', "ab")] {
         for ticks_per_sync in [FROZEN, 500, 100, 45] {

@@ -63,6 +63,7 @@ impl Namenodes {
             let mut config = Config::new(roster.clone(), Key([1; 32]), Layout::default());
             // These tests neither renew sessions nor expect a failover, however busy the machine is.
             (config.lease, config.replica.settings.silence) = (Duration::from_secs(600), Duration::from_secs(30));
+            config.replica.settings.calm_silence = None;
             adjust(&mut config);
             let disk = wrap(LocalDisk::claim(&folder.path().join(name), name).unwrap());
             let vital = VitalSide { host: Host::current(), listener: None };
