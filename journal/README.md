@@ -8,6 +8,7 @@ The entries on backups, packed rows, catching up by file and direct writes descr
 | metadata | the question |
 |---|---|
 | [election](election.md) | How do we go on without a node, if not by a majority vote? |
+| [shorter-silence](shorter-silence.md) | How is a paused namenode given up in 0.3 s, and no overloaded one? |
 | [sick-namenodes](sick-namenodes.md) | How is one sick namenode found in half a second, when a busy disk stalls all of them for longer? |
 | [log-and-catch-up](log-and-catch-up.md) | How does a checked protocol survive real disks and long logs? |
 | [concurrency-control](concurrency-control.md) | How are transactions serializable with no locks? |
@@ -22,6 +23,7 @@ The entries on backups, packed rows, catching up by file and direct writes descr
 | [sessions-and-pins](sessions-and-pins.md) | What shows a transaction open, and keeps its snapshot, with no write to begin it? |
 | [client-resume](client-resume.md) | How does an open transaction outlive its coordinator? |
 | [open-transactions](open-transactions.md) | How do 6,000 large transactions fit in the coordinator, and what happens past its memory? |
+| [lone-calls](lone-calls.md) | Why does one query, or one commit, take so much longer than its work? |
 | [metadata-rates](metadata-rates.md) | What limits creates, renames and stats a second? |
 | [patch-commits](patch-commits.md) | How does one sequencer keep up with thousands of tasks that patch shared files? |
 | [commit-queue](commit-queue.md) | Why did commits queue on 256 machines, with the coordinator a third busy? |
