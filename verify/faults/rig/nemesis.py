@@ -15,7 +15,7 @@ from record import now
 from rig.faults import CATALOGUE, LONG_PAUSE_S, long_pause
 from rig.harsh import HARSH_FAULTS, HARSH_INTERLUDES
 from rig.interludes import INTERLUDES
-from rig.restarts import RESTARTS
+from rig.restarts import RESTART_FAULTS, RESTARTS
 from rig.sickness import SICK_WORKERS
 
 PROGRESS_WAIT_S = 120
@@ -104,13 +104,13 @@ class Scene:
 
 
 class Nemesis:
-    def __init__(self, cluster, load, recorder, seed, only, is_long, harsh):
+    def __init__(self, cluster, load, recorder, seed, only, is_long, harsh, restarts=False):
         """Only a run that `is_long` has long pauses, and sick machines and interludes that `only` does not name."""
         self._cluster, self._load, self._recorder = cluster, load, recorder
         self._draw = random.Random(seed)
         wanted = [
             f
-            for f in CATALOGUE + HARSH_FAULTS * harsh
+            for f in CATALOGUE + HARSH_FAULTS * harsh + RESTART_FAULTS * restarts
             if (not only or any(word in f.kind for word in only)) and (is_long or f.do is not long_pause)
         ]
         wanted = [f for f in wanted if is_long or only or not f.name.startswith("sick:")]

@@ -1,4 +1,4 @@
-"""The scene in which every worker is restarted under running tasks."""
+"""The scene in which every worker is restarted under running tasks, and the fault that `--restarts` adds."""
 
 import os
 import signal
@@ -61,4 +61,15 @@ def _restart_workers(scene: Any, _role: None) -> None:
     load.remove(root)
 
 
+def _restart_main_process(scene: Any, role: str) -> None:
+    """Each start leaves an old executor behind, which must finish its attempts through whatever faults follow."""
+    worker = scene.claim(role)
+    for _ in range(scene.draw.randint(1, 3)):
+        worker.stop(scene.draw.choice([signal.SIGKILL, signal.SIGTERM]))
+        scene.hold(0, scene.draw.choice([0, 1, 4]))
+        worker.start()
+        scene.hold(0, 1)
+
+
+RESTART_FAULTS = [Fault("restart the main process", _restart_main_process, role="worker", needs=None, weight=40, masked=True)]
 RESTARTS = [Fault("restart the workers", _restart_workers, role=None, needs=None, weight=1, masked=False)]
