@@ -80,6 +80,12 @@ struct MeterState {
     checks_begun: Vec<Instant>,
 }
 
+/// What a write has given the disk.
+pub struct DiskWork {
+    pub bytes: u64,
+    pub is_synced: bool,
+}
+
 /// One step of a check, which the disk has in hand until this is dropped.
 pub struct Checking<'a>(&'a VitalsMeter, Instant);
 
@@ -91,15 +97,17 @@ impl Drop for Checking<'_> {
 }
 
 impl VitalsMeter {
-    /// Times `write`, which gives the disk `bytes` and syncs them.
-    pub fn time(&self, host: &Host, bytes: u64, write: impl FnOnce()) {
+    pub fn time(&self, host: &Host, write: impl FnOnce() -> DiskWork) {
         let began = host.now();
         self.state.lock().begun.push(began);
-        write();
+        let DiskWork { bytes, is_synced } = write();
         let (mut state, now) = (self.state.lock(), host.now());
         let ours = state.begun.iter().position(|at| *at == began).expect("it was added above");
         state.begun.swap_remove(ours);
-        state.writing.add(now - began, 1.0 + bytes as f64 / UNIT_BYTES as f64, now);
+        // Idle writers keep asking after their copies, which says nothing of the disk.
+        if is_synced || bytes > 0 {
+            state.writing.add(now - began, f64::from(is_synced) + bytes as f64 / UNIT_BYTES as f64, now);
+        }
     }
 
     pub fn checking(&self, host: &Host) -> Checking<'_> {
@@ -146,7 +154,13 @@ impl VitalsMeter {
             host.sleep(2 * WAKE_EVERY).await;
             if self.is_sick() {
                 let (meter, clock, disk) = (self.clone(), host.clone(), disk.clone());
-                host.blocking(move || meter.time(&clock, UNIT_BYTES as u64, || try_disk(&*disk))).await;
+                host.blocking(move || {
+                    meter.time(&clock, || {
+                        try_disk(&*disk);
+                        DiskWork { bytes: UNIT_BYTES as u64, is_synced: true }
+                    })
+                })
+                .await;
             }
         }
     }

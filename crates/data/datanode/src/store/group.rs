@@ -155,7 +155,7 @@ impl GroupWriter<'_> {
         for request in &requests {
             if self.must_sync_for(request) {
                 let upload = self.uploads.get_mut(&request.block).expect("it has just been found");
-                (upload.parts_kept, upload.unflushed) = (upload.parts, false);
+                upload.parts_kept = upload.parts;
                 copies.push((upload.unfinished_record(), upload.file.clone()));
             }
         }
@@ -180,15 +180,9 @@ impl GroupWriter<'_> {
 
     /// No promise needs this. But left to pile up, the parts of big blocks reach the disk in one burst, and every
     /// other fsync on it, a namenode's included, waits behind them.
-    pub fn flush_parts(&mut self) {
-        let mut flushed = None;
-        for upload in self.uploads.values_mut() {
-            if std::mem::take(&mut upload.unflushed)
-                && flushed.replace(upload.place.segment) != Some(upload.place.segment)
-            {
-                self.volume.or_halt("write a part", upload.file.sync());
-            }
-        }
+    pub fn write_back(&mut self, block: BlockId) {
+        // An error that is given here may not be given again by the fsync.
+        self.volume.or_halt("write a part", self.uploads.get_mut(&block).map_or(Ok(()), PartialCopy::write_back));
     }
 }
 

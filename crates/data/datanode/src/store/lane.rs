@@ -19,7 +19,7 @@ use super::record::{CopyRecord, PAGE_BYTES, pages_of};
 use super::segments::{LANES, Segments};
 use super::volume::{Volume, warn_if_unfreed};
 use crate::config::Tunables;
-use crate::vitals::VitalsMeter;
+use crate::vitals::{DiskWork, VitalsMeter};
 
 pub enum LaneRequest {
     Put(BlockPart, oneshot::Sender<PutOutcome>),
@@ -117,36 +117,40 @@ impl WriteLane {
     /// Writes groups until the queue is empty.
     pub fn run(&self, volume: &Volume, meter: &VitalsMeter, lane: usize) {
         while let Some(group) = self.next_group(volume.host.now()) {
-            let mut writer = GroupWriter { volume, lane, uploads: &mut self.uploads.lock() };
-            let bytes = group.iter().map(cost).sum();
-            let uses_disk =
-                group.iter().any(|it| !matches!(it, LaneRequest::Keep(keep) if !writer.must_sync_for(keep)));
-            let write = || self.write_group(writer, group, bytes);
-            // Idle writers keep asking after their copies, which must not make the disk seem quick.
-            if uses_disk { meter.time(&volume.host, bytes, write) } else { write() }
+            let writer = GroupWriter { volume, lane, uploads: &mut self.uploads.lock() };
+            meter.time(&volume.host, || self.write_group(writer, group));
         }
     }
 
-    fn write_group(&self, mut writer: GroupWriter<'_>, group: Vec<LaneRequest>, bytes: u64) {
-        let (host, mut waiting, mut to_keep) = (&writer.volume.host, Vec::new(), Vec::new());
+    fn write_group(&self, mut writer: GroupWriter<'_>, group: Vec<LaneRequest>) -> DiskWork {
+        let (mut waiting, mut to_keep, mut growing, mut bytes) = (Vec::new(), Vec::new(), Vec::new(), 0);
         for request in group {
+            let cost = cost(&request);
             match request {
                 LaneRequest::Keep(keep) => to_keep.push(keep),
                 LaneRequest::Put(part, answer) if part.is_withdrawn() => _ = answer.send(Err(Refusal::Busy)),
-                LaneRequest::Put(part, answer) => match writer.take(&part) {
-                    Ok(Taken::Whole) => waiting.push((part.whole.block, answer)),
-                    Ok(Taken::Answer(stored)) => _ = answer.send(Ok(stored)),
-                    Err(refusal) => _ = answer.send(Err(refusal)),
-                },
+                LaneRequest::Put(part, answer) => {
+                    bytes += cost;
+                    match writer.take(&part) {
+                        Ok(Taken::Whole) => waiting.push((part.whole.block, answer)),
+                        Ok(Taken::Answer(stored)) => {
+                            growing.push(part.whole.block);
+                            _ = answer.send(Ok(stored));
+                        }
+                        Err(refusal) => _ = answer.send(Err(refusal)),
+                    }
+                }
             }
         }
-        let began = writer.uploads.values().any(|upload| upload.unflushed).then(|| host.now());
+        let is_synced = !waiting.is_empty() || to_keep.iter().any(|keep| writer.must_sync_for(keep));
+        let began = writer.volume.host.now();
         writer.commit(waiting);
         writer.keep(to_keep);
-        writer.flush_parts();
-        if let Some(began) = began {
-            self.queue.lock().sizer.note(bytes, host.now() - began);
+        if is_synced && bytes > 0 {
+            self.queue.lock().sizer.note(bytes, writer.volume.host.now() - began);
         }
+        growing.into_iter().for_each(|block| writer.write_back(block));
+        DiskWork { bytes, is_synced }
     }
 
     /// Gives up the uploads whose writers have fallen silent, or have been aborted.

@@ -16,6 +16,9 @@ use super::index::other_content;
 use super::part::{BlockPart, WholeBlock};
 use super::record::{Allocation, CopyRecord, CopySize, ReadFrom, pages_of};
 
+/// This takes a hard disk about 20 ms, which is worth a seek, and is all that anybody else waits for it.
+const RUN_PARTS: u32 = 4;
+
 pub struct PartialCopy {
     whole: WholeBlock,
     is_open_ended: bool,
@@ -30,7 +33,8 @@ pub struct PartialCopy {
     pub parts_kept: PartSet,
     sums: Vec<PartSum>,
     pages_written: u16,
-    pub unflushed: bool,
+    /// So many of its first parts have been given to the disk.
+    parts_written_back: u32,
 }
 
 impl PartialCopy {
@@ -46,7 +50,7 @@ impl PartialCopy {
             parts_kept: PartSet::default(),
             sums: vec![PartSum::default(); whole.bytes.div_ceil(PART_BYTES) as usize],
             pages_written: 0,
-            unflushed: false,
+            parts_written_back: 0,
         }
     }
 
@@ -97,8 +101,20 @@ impl PartialCopy {
     pub fn write(&mut self, part: &BlockPart) -> io::Result<()> {
         self.place.write(&*self.file, part)?;
         self.note_part(part.number(), part.chunks.table(), part.sum);
-        self.unflushed = true;
         Ok(())
+    }
+
+    /// Has the disk take the parts in order and in runs, however they came. Unlike an fsync, that costs no commit of the
+    /// local filesystem's journal.
+    pub fn write_back(&mut self) -> io::Result<()> {
+        let first = self.parts_written_back;
+        let run = (first..).take_while(|&number| self.parts.contains(number)).count() as u32;
+        if run < RUN_PARTS {
+            return Ok(());
+        }
+        self.parts_written_back += run;
+        let [start, end] = [first, first + run].map(|number| self.place.part_start(number * PART_BYTES));
+        self.file.write_back(start, end - start)
     }
 
     fn note_part(&mut self, number: u32, table: &[Chunk], sum: PartSum) {

@@ -93,7 +93,7 @@ impl Allocation {
     }
 
     /// Where the part that holds `offset` begins in the file.
-    fn part_start(&self, offset: u32) -> u64 {
+    pub fn part_start(&self, offset: u32) -> u64 {
         u64::from(self.page) * PAGE_BYTES + u64::from(offset / PART_BYTES) * PART_STRIDE
     }
 }

@@ -23,6 +23,7 @@ pub struct State {
     pub cut_power_at: Option<u64>,
     pub wreck: Option<TestDisk>,
     pub bytes_read: u64,
+    pub syncs: u32,
     pub fail_syncs: bool,
     pub fail_writes: Option<io::ErrorKind>,
     pub fail_one_byte_writes: bool,
@@ -221,6 +222,7 @@ impl File for TestFile {
 
     fn sync(&self) -> io::Result<()> {
         let mut state = self.0.step();
+        state.syncs += 1;
         if state.fail_syncs {
             return Err(io::Error::other("the disk is failing"));
         }

@@ -78,3 +78,19 @@ async fn a_full_disk_still_gives_back_what_it_kept_and_an_abort_frees_that() {
     store.abandon_uploads_of(&[block.id.txn]);
     eventually("its room is free", || store.usage().free_bytes == free_bytes).await;
 }
+
+#[tokio::test]
+async fn a_copy_takes_one_fsync_and_another_each_time_that_new_parts_are_kept() {
+    let (disk, [whole, streamed]) = (TestDisk::default(), [1, 2].map(|seq| Block::new(seq, 12 * MIB)));
+    let store = TestStore::open(disk.clone());
+    store.save(&whole).await.unwrap();
+    assert_eq!(disk.state().syncs, 1);
+    for number in 0..6 {
+        put_early(&store, &streamed, number).await.unwrap();
+    }
+    for _ in 0..3 {
+        store.keep(streamed.id, 6).await.unwrap();
+    }
+    store.save(&streamed).await.unwrap();
+    assert_eq!(disk.state().syncs, 3);
+}
