@@ -31,15 +31,18 @@ const REST_TIME: Duration = Duration::from_secs(120);
 const STORY_TIME: Duration = Duration::from_secs(3600);
 
 pub fn adjust(knobs: &mut Knobs, dice: &Dice) {
-    knobs.namenode.layout.block_bytes = dice.pick(&[3 * PART_BYTES, 4 * PART_BYTES + 5000, 6 * PART_BYTES]);
+    knobs.namenode.layout.block_bytes =
+        dice.pick(&[3 * PART_BYTES, 4 * PART_BYTES + 5000, 6 * PART_BYTES, 9 * PART_BYTES]);
     knobs.clients.clear();
     // The shortest that can be configured. One of two seconds may end while its client looks for a new coordinator.
     knobs.namenode.lease = Duration::from_millis(LEASE_MS);
     knobs.options = Options {
         renew_every: knobs.options.renew_every,
         last_copies_grace: knobs.options.last_copies_grace,
-        stretch_parts: dice.pick(&[1, 2]),
-        stream_parts_max: dice.pick(&[2, 64]),
+        // A writer with no datanode beside it has long stretches passed from one datanode to another.
+        near: dice.percent(30).then(|| "host0".to_owned()),
+        stretch_parts: dice.pick(&[1, 2, 4, 4]),
+        stream_parts_max: dice.pick(&[2, 64, 64]),
         ..Options::default()
     };
     for datanode in &mut knobs.datanodes {

@@ -4,7 +4,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::checksum::{BlockSum, Chunk};
-use crate::ticket::{ReadTicket, Receipt, Signed, WriteTicket};
+use crate::ticket::{Claim, ReadTicket, Receipt, Signed, WriteTicket};
 use crate::{NodeName, wire};
 
 /// The most bytes of a block in one `Put`. A larger block goes in parts, at multiples of this.
@@ -44,8 +44,50 @@ pub enum Request {
     /// Since format 3. Makes the first `parts` of an unfinished copy durable, and so keeps it for another quarter of an
     /// hour, through restarts too. The ticket may be of any age, so that this needs no coordinator. Answered by `Kept`.
     Keep { ticket: Signed<WriteTicket>, parts: u32 },
-    /// Since format 3. Reads back one whole part of a copy that may be unfinished. Answered by `Part`.
+    /// Since format 3. Reads back one whole part of a copy that may be unfinished. A datanode may do so for the ticket's
+    /// bearer. Answered by `Part`.
     GetPart { ticket: Signed<WriteTicket>, number: u32 },
+    /// Since format 3. As `Put` or `PutPart`, but with no body. The datanode gets that with `GetPart` from `source`, which
+    /// has taken the part already. So a writer's link need carry each byte only once.
+    PutFrom { source: Signed<DatanodeAddress>, put: AnyPut },
+    /// Since format 3. Answered by `Address`.
+    AskAddress,
+}
+
+/// Since format 3.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum AnyPut {
+    Put(Put),
+    Part(PutPart),
+}
+
+impl AnyPut {
+    pub fn ticket(&self) -> &Signed<WriteTicket> {
+        let (Self::Put(Put { ticket, .. }) | Self::Part(PutPart { ticket, .. })) = self;
+        ticket
+    }
+
+    pub fn number(&self) -> u32 {
+        let (Self::Put(Put { offset, .. }) | Self::Part(PutPart { offset, .. })) = self;
+        offset / PART_BYTES
+    }
+}
+
+impl From<AnyPut> for Request {
+    fn from(put: AnyPut) -> Self {
+        match put {
+            AnyPut::Put(put) => Self::Put(put),
+            AnyPut::Part(put) => Self::PutPart(put),
+        }
+    }
+}
+
+/// Since format 3. Where a datanode listens. It signs that with the tickets' key, so no user chooses what a datanode dials.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DatanodeAddress(pub String);
+
+impl Claim for DatanodeAddress {
+    const KIND: &'static str = "address";
 }
 
 /// Since format 3. A whole part that is not its block's last.
@@ -135,6 +177,8 @@ pub enum Response {
     },
     /// Since format 3. Its stored bytes are the body.
     Part(Vec<Chunk>),
+    /// Since format 3.
+    Address(Signed<DatanodeAddress>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]

@@ -20,6 +20,7 @@ use pactfs_net::{Channel, backoff};
 use pactfs_types::block_manager::{Fetch, Source};
 use pactfs_types::config::BLOCK_BYTES_MAX;
 use pactfs_types::datanode::{BlockRange, DatanodeProtocol, PART_BYTES, ReadPermit, Refusal, Request, Response};
+use pactfs_types::ticket::{Signed, WriteTicket};
 use pactfs_types::{BlockId, CopyId, Role, checksum};
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -205,6 +206,15 @@ impl Fetcher {
         };
         let verified = StoredChunks::verified(source.ticket.claim.block, chunks, table, body);
         verified.ok_or(Refusal::Corrupt)
+    }
+
+    /// The stored bytes of a part that its writer has given to the datanode at `addr`. They are not checked here.
+    pub async fn part_of_upload(&self, addr: &str, ticket: Signed<WriteTicket>, number: u32) -> Option<Bytes> {
+        let (channel, request) = (self.channel(addr), Request::GetPart { ticket, number });
+        match channel.call_until(&request, Bytes::new(), channel.stands_still(self.timeout)).await {
+            Ok((Ok(Response::Part(_)), body)) => Some(body),
+            _ => None,
+        }
     }
 
     fn channel(&self, addr: &str) -> Channel<DatanodeProtocol> {

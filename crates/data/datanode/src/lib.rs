@@ -72,6 +72,8 @@ impl Datanode {
         let witness = Arc::new(Witness::recover(&*disk, filesystem));
         vitals::remove_trial(&*disk);
         let incarnation = Incarnation(host.random());
+        let address = config.ticket_key.sign(pactfs_types::datanode::DatanodeAddress(config.addr.clone()));
+        let fetcher = Arc::new(Fetcher::new(host.clone(), network.clone(), store.clone(), tunables.fetch_timeout));
         let gate = Arc::new(TicketGate::new(name, config.ticket_key));
         tracing::info!(%name, %incarnation, used_bytes = store.usage().used_bytes, "datanode started");
         if store.is_read_only() {
@@ -86,6 +88,9 @@ impl Datanode {
             gate: gate.clone(),
             witness: witness.clone(),
             store: store.clone(),
+            fetcher: fetcher.clone(),
+            address,
+            parts_passed: tokio::sync::Semaphore::new(service::PARTS_PASSED_MAX),
             received_bytes: Default::default(),
             sent_bytes: Default::default(),
         });
@@ -97,7 +102,7 @@ impl Datanode {
             gate,
             witness: witness.clone(),
             store: store.clone(),
-            fetcher: Arc::new(Fetcher::new(host.clone(), network, store.clone(), tunables.fetch_timeout)),
+            fetcher,
             location: Location { addr: config.addr, host: config.host, rack: config.rack },
             incarnation,
             filesystem,

@@ -9,10 +9,14 @@ use pactfs_host::Host;
 use pactfs_net::{Call, Caller, Reply};
 use pactfs_types::block_manager::StoredCopy;
 use pactfs_types::checksum::Chunk;
-use pactfs_types::datanode::{BlockRange, DatanodeProtocol, GET_BYTES_MAX, Put, PutPart, Refusal, Request, Response};
+use pactfs_types::datanode::{
+    AnyPut, BlockRange, DatanodeAddress, DatanodeProtocol, GET_BYTES_MAX, Put, PutPart, Refusal, Request, Response,
+};
 use pactfs_types::ticket::{Bearer, Key, Receipt, Signed, WriteTicket};
-use pactfs_types::{Incarnation, NodeName};
+use pactfs_types::{BlockId, Identity, Incarnation, NodeName, Role};
+use tokio::sync::Semaphore;
 
+use crate::fetch::Fetcher;
 use crate::redaction::{Admitted, redact};
 use crate::store::{BlockPart, BlockStore, WholeBlock};
 use crate::ticket_gate::TicketGate;
@@ -21,6 +25,8 @@ use crate::witness::Witness;
 const GET_RANGES_MAX: usize = 4096;
 /// About as long to decompress as waking another thread and being woken by it.
 const REDACT_IN_PLACE_CHUNKS_MAX: usize = 2;
+/// Parts that are on their way from other datanodes to our disk. Their requests are tiny, so the network does not bound them.
+pub const PARTS_PASSED_MAX: usize = 64;
 
 pub struct BlockService {
     pub host: Host,
@@ -30,6 +36,10 @@ pub struct BlockService {
     pub gate: Arc<TicketGate>,
     pub witness: Arc<Witness>,
     pub store: Arc<BlockStore>,
+    pub fetcher: Arc<Fetcher>,
+    pub address: Signed<DatanodeAddress>,
+    /// Begins at [`PARTS_PASSED_MAX`].
+    pub parts_passed: Semaphore,
     pub received_bytes: AtomicU64,
     pub sent_bytes: AtomicU64,
 }
@@ -38,45 +48,59 @@ impl BlockService {
     pub async fn answer(self: Arc<Self>, call: Call<DatanodeProtocol>) -> Reply<DatanodeProtocol> {
         let bearer = Bearer::of(&call.peer);
         match call.request {
-            Request::Put(put) => Reply::new(self.put(bearer, put, call.body, call.connection).await),
+            Request::Put(put) => Reply::new(self.put(bearer, AnyPut::Put(put), call.body, call.connection).await),
             Request::SignAgain(ticket) => Reply::new(self.sign_again(bearer, &ticket).await),
             Request::Get(ranges) => self.get(bearer, &ranges, call.connection).await,
             Request::AskAfter(ticket) => Reply::new(self.ask_after(bearer, &ticket)),
             Request::Renew(ticket) => Reply::new(self.renew(bearer, &ticket)),
-            Request::PutPart(put) => Reply::new(self.put_part(bearer, put, call.body, call.connection).await),
+            Request::PutPart(put) => Reply::new(self.put(bearer, AnyPut::Part(put), call.body, call.connection).await),
+            Request::PutFrom { source, put } => {
+                Reply::new(Box::pin(self.put_from(bearer, &source, put, call.connection)).await)
+            }
+            Request::AskAddress => Reply::new(Ok(Response::Address(self.address.clone()))),
             Request::Keep { ticket, parts } => Reply::new(self.keep(bearer, &ticket, parts).await),
-            Request::GetPart { ticket, number } => match self.get_part(bearer, &ticket, number).await {
+            Request::GetPart { ticket, number } => match self.get_part(&call.peer, &ticket, number).await {
                 Ok((table, body)) => Reply::with_body(Ok(Response::Part(table)), body),
                 Err(refusal) => Reply::new(Err(refusal)),
             },
         }
     }
 
-    async fn put(&self, bearer: Bearer, put: Put, body: Bytes, caller: Caller) -> Result<Response, Refusal> {
-        let whole = WholeBlock { block: put.ticket.claim.block, bytes: put.block_bytes, checksum: Some(put.block_sum) };
-        let part = || BlockPart::new(whole, put.offset, put.chunks, body);
-        let stored = self.store_part(bearer, &put.ticket, part, caller).await?;
-        Ok(stored.map_or(Response::PartTaken, |stored| self.receipt(stored)))
+    async fn put(&self, bearer: Bearer, put: AnyPut, body: Bytes, caller: Caller) -> Result<Response, Refusal> {
+        let block = self.admit(bearer, &put)?;
+        self.received_bytes.fetch_add(body.len() as u64, Ordering::Relaxed);
+        let (ticket, part, earns_receipt) = match put {
+            AnyPut::Put(Put { ticket, block_bytes, block_sum, offset, chunks }) => {
+                let whole = WholeBlock { block, bytes: block_bytes, checksum: Some(block_sum) };
+                (ticket, BlockPart::new(whole, offset, chunks, body)?, true)
+            }
+            AnyPut::Part(PutPart { ticket, block_bytes_max, offset, chunks }) => {
+                (ticket, BlockPart::of_unfinished(block, block_bytes_max, offset, chunks, body)?, false)
+            }
+        };
+        let storing = self.store.put(part.written_by(bearer).sent_by(caller));
+        let (_, stored) = join(self.witness.note_ticket(&ticket.claim), storing).await;
+        Ok(stored?.filter(|_| earns_receipt).map_or(Response::PartTaken, |stored| self.receipt(stored)))
     }
 
-    async fn put_part(&self, bearer: Bearer, put: PutPart, body: Bytes, caller: Caller) -> Result<Response, Refusal> {
-        let part =
-            || BlockPart::of_unfinished(put.ticket.claim.block, put.block_bytes_max, put.offset, put.chunks, body);
-        self.store_part(bearer, &put.ticket, part, caller).await.map(|_| Response::PartTaken)
+    fn admit(&self, bearer: Bearer, put: &AnyPut) -> Result<BlockId, Refusal> {
+        let ticket = put.ticket();
+        self.gate.admit_put(ticket, self.store.is_uploading(ticket.claim.block), bearer, self.host.now())
     }
 
-    /// The part's bytes are looked at only if its ticket is good.
-    async fn store_part(
+    /// If it fails, the writer sends the bytes itself.
+    async fn put_from(
         &self,
         bearer: Bearer,
-        ticket: &Signed<WriteTicket>,
-        part: impl FnOnce() -> Result<BlockPart, Refusal>,
+        source: &Signed<DatanodeAddress>,
+        put: AnyPut,
         caller: Caller,
-    ) -> Result<Option<StoredCopy>, Refusal> {
-        self.gate.admit_put(ticket, self.store.is_uploading(ticket.claim.block), bearer, self.host.now())?;
-        let part = part()?.written_by(bearer).sent_by(caller);
-        self.received_bytes.fetch_add(part.stored_bytes() as u64, Ordering::Relaxed);
-        join(self.witness.note_ticket(&ticket.claim), self.store.put(part)).await.1
+    ) -> Result<Response, Refusal> {
+        self.admit(bearer, &put)?;
+        let addr = self.gate.address(source)?;
+        let _room = self.parts_passed.try_acquire().map_err(|_| Refusal::Busy)?;
+        let body = self.fetcher.part_of_upload(addr, put.ticket().clone(), put.number()).await;
+        self.put(bearer, put, body.ok_or(Refusal::NoCopy)?, caller).await
     }
 
     async fn keep(&self, bearer: Bearer, ticket: &Signed<WriteTicket>, parts: u32) -> Result<Response, Refusal> {
@@ -86,10 +110,12 @@ impl BlockService {
 
     async fn get_part(
         &self,
-        bearer: Bearer,
+        peer: &Identity,
         ticket: &Signed<WriteTicket>,
         number: u32,
     ) -> Result<(Vec<Chunk>, Bytes), Refusal> {
+        // A datanode has the tickets' key, so this gives it nothing that it could not take.
+        let bearer = if peer.role == Role::Datanode { ticket.claim.bearer } else { Bearer::of(peer) };
         let block = self.gate.admit_owner(ticket, bearer, self.host.now())?;
         let (table, body) = self.store.read_part(block, number).await?;
         self.sent_bytes.fetch_add(body.len() as u64, Ordering::Relaxed);

@@ -15,7 +15,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use pactfs_host::Instant;
-use pactfs_types::datanode::{BlockRange, ReadPermit, Refusal};
+use pactfs_types::datanode::{BlockRange, DatanodeAddress, ReadPermit, Refusal};
 use pactfs_types::ticket::{Bearer, Key, Signed, TICKET_LIFE_MS, Validity, WriteTicket};
 use pactfs_types::{BlockId, NodeName, Reign, TxnId};
 use parking_lot::Mutex;
@@ -149,6 +149,11 @@ impl TicketGate {
     /// What the coordinator once gave to `bearer`, whether or not it still holds.
     pub fn authentic<'t>(&self, ticket: &'t Signed<WriteTicket>, bearer: Bearer) -> Result<&'t WriteTicket, Refusal> {
         self.key.verify(ticket).filter(|ticket| ticket.bearer == bearer).ok_or(Refusal::BadTicket)
+    }
+
+    /// The address that a datanode has given as its own.
+    pub fn address<'a>(&self, signed: &'a Signed<DatanodeAddress>) -> Result<&'a str, Refusal> {
+        self.key.verify(signed).map(|address| &*address.0).ok_or(Refusal::BadTicket)
     }
 
     /// What `bearer` may see of a range that it asks for.

@@ -2,7 +2,7 @@
 //!
 //! | direction | modules, in the order in which they act |
 //! |---|---|
-//! | writing | `pending_step`, `own_blocks`, `codec`, `tickets`, `upload` (paced by `congestion`), `sending`, `restore` |
+//! | writing | `pending_step`, `own_blocks`, `codec`, `tickets`, `upload` (paced by `congestion`), `sending`, `exchange`, `restore` |
 //! | writing a long stream | `own_blocks`, `gathering`, `streaming`, and then `upload` for each stretch, with `unfinished` |
 //! | reading | `cache`, `locations`, `side_reads`, `read_plan`, `fetch`, `codec` |
 //!
@@ -13,6 +13,7 @@ pub mod budgets;
 pub mod cache;
 pub mod codec;
 pub mod congestion;
+pub mod exchange;
 pub mod fetch;
 pub mod gathering;
 pub mod locations;

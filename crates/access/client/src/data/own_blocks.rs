@@ -122,7 +122,7 @@ impl OwnBlocks {
         may_stream: bool,
         session_uploads: watch::Sender<()>,
     ) -> Arc<Self> {
-        let tickets = Arc::new(Tickets::new(plane.cluster.clone(), txn));
+        let tickets = Arc::new(Tickets::new(plane.cluster.clone(), txn, may_stream));
         Arc::new(Self {
             plane,
             txn,

@@ -2,8 +2,9 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
+use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
@@ -12,16 +13,20 @@ use pactfs_host::Instant;
 use pactfs_net::CallError;
 use pactfs_types::checksum::BlockSum;
 use pactfs_types::config::COPIES_MAX;
-use pactfs_types::datanode::{PART_BYTES, PartSet, Put, PutPart, Refusal, Request, Response};
+use pactfs_types::datanode::{AnyPut, PART_BYTES, PartSet, Put, PutPart, Refusal, Response};
 use pactfs_types::ticket::{Receipt, Signed, WriteTicket};
+use tokio::sync::MutexGuard;
 
 use super::codec::StoredBlock;
+use super::exchange::{PartExchange, Route};
 use super::plane::DataPlane;
 use super::tickets::{RENEWAL_GAP, TICKET_AGE_MAX, Tickets};
 use super::unfinished::UnfinishedBlock;
 use crate::link::peer::{CallFailure, DataLane, DatanodePeer};
 
 pub const PARTS_AT_ONCE: usize = 4;
+/// How often a copy waits for a part that is on its way to another datanode, before that is sent a second time.
+const WAITS_MAX: u32 = 4;
 /// It took every part and yet lacks some: it restarted in between.
 const HAS_RESTARTED: CallFailure = CallFailure::Lost(CallError::Closed);
 
@@ -65,6 +70,10 @@ pub struct Sending {
     pub copies: u8,
     pub content: Arc<Stretch>,
     pub began: Instant,
+    /// Set if the copies may take parts from one another.
+    pub exchange: Option<Arc<PartExchange>>,
+    /// If so, we send it the rest ourselves.
+    pub has_missed_a_pass: AtomicBool,
     pub parts_taken: Arc<AtomicUsize>,
     pub furthest: Arc<AtomicUsize>,
 }
@@ -96,7 +105,7 @@ impl Sending {
     async fn put_stretch(&self) -> PutResult {
         let own = PartSet::first(self.content.parts_so_far()).without(PartSet::first(self.content.parts_before()));
         match &self.content.block {
-            None => self.put_parts(own).await?.map(Some).ok_or(HAS_RESTARTED),
+            None => self.put_parts(own, None).await?.map(Some).ok_or(HAS_RESTARTED),
             Some(block) => Box::pin(self.add_to_copy(block, own)).await,
         }
     }
@@ -107,11 +116,7 @@ impl Sending {
         let turn = block.turn_at(self.peer.name);
         let is_kept = async || Ok(!is_last && block.keep(&self.peer, parts).await?.is_empty());
 
-        // The next stretch may follow while this one is being synced.
-        let receipt = {
-            let _turn = turn.lock().await;
-            self.put_parts(own).await?
-        };
+        let receipt = self.put_parts(own, Some(turn.lock().await)).await?;
         if receipt.is_some() || is_kept().await? {
             return Ok(receipt);
         }
@@ -120,19 +125,30 @@ impl Sending {
         let lacking = block.keep(&self.peer, parts).await?;
         // An earlier stretch may have made the copy whole meanwhile. Then any part is answered by its receipt.
         let receipt =
-            self.put_parts(if is_last && lacking.is_empty() { lacking.with(parts - 1) } else { lacking }).await?;
+            self.put_parts(if is_last && lacking.is_empty() { lacking.with(parts - 1) } else { lacking }, None).await?;
         if receipt.is_some() || is_kept().await? { Ok(receipt) } else { Err(HAS_RESTARTED) }
     }
 
-    async fn put_parts(&self, parts: PartSet) -> PutResult {
+    /// `turn` is given up when we have no more to send, so that the next stretch follows with no gap.
+    async fn put_parts(&self, mut unsent: PartSet, mut turn: Option<MutexGuard<'_, usize>>) -> PutResult {
         let (host, content) = (&self.plane.cluster.host, &self.content);
-        let put_part = async |number| {
+        let put_part = async |(number, route)| {
             let sent = host.now();
-            (self.put_part(number, sent - self.began >= TICKET_AGE_MAX).await, host.now() - sent)
+            (self.put_part(number, route, sent - self.began >= TICKET_AGE_MAX).await, host.now() - sent)
         };
-        let (mut unsent, mut answers, mut at_once) = (parts.numbers(), FuturesUnordered::new(), 1_usize);
+        let (mut answers, mut at_once) = (FuturesUnordered::new(), turn.as_deref().map_or(1, |&before| before.max(1)));
         for taken in 1.. {
-            answers.extend(unsent.by_ref().take(at_once.saturating_sub(answers.len())).map(&put_part));
+            while answers.len() < at_once
+                && let Some(next) = self.choose(unsent)
+            {
+                unsent = unsent.without(PartSet::default().with(next.0));
+                answers.push(put_part(next));
+            }
+            // Until its first answer the datanode may not have begun the copy, and would refuse a later stretch's ticket.
+            let claimed = self.exchange().map(PartExchange::claimed).unwrap_or_default();
+            if let Some(mut turn) = turn.take_if(|_| taken > 1 && unsent.without(claimed).is_empty()) {
+                *turn = at_once;
+            }
             let Some((answer, delay)) = answers.next().await else { break };
             // No more go at once than can cross while their tickets are young.
             at_once = ((at_once as f64 * TICKET_AGE_MAX.div_duration_f64(delay)) as usize).clamp(1, PARTS_AT_ONCE);
@@ -153,22 +169,74 @@ impl Sending {
         Ok(None)
     }
 
+    fn choose(&self, unsent: PartSet) -> Option<(u32, Route)> {
+        match self.exchange() {
+            Some(exchange) => exchange.choose(unsent),
+            None => unsent.numbers().next().map(|number| (number, Route::Direct)),
+        }
+    }
+
+    fn exchange(&self) -> Option<&PartExchange> {
+        self.exchange.as_deref().filter(|_| !self.has_missed_a_pass.load(Relaxed))
+    }
+
+    /// Has the datanode take a part from another, unless that takes far longer than sending it would.
+    async fn pass(&self, put: &AnyPut) -> Option<Response> {
+        let (host, source) = (&self.plane.cluster.host, self.await_source(put.number()).await?);
+        let passed = host.timeout(self.patience(4), self.peer.put_from(&source, put.clone())).await;
+        let response = passed.ok().and_then(Result::ok);
+        self.has_missed_a_pass.fetch_or(response.is_none(), Relaxed);
+        response
+    }
+
+    /// While our link is carrying other parts, this one would come no sooner for being sent again.
+    async fn await_source(&self, number: u32) -> Option<Arc<DatanodePeer>> {
+        let (cluster, window) = (&self.plane.cluster, &self.plane.large_uploads);
+        for _ in 0..WAITS_MAX {
+            let (moves, wait) = (window.moves(), self.patience(2).min(cluster.options.stuck_after / 2));
+            if let Ok(source) = cluster.host.timeout(wait, self.exchange()?.source_of(number)).await {
+                return Some(source);
+            }
+            if window.moves() == moves {
+                break;
+            }
+            self.peer.excuse_silence_if_unasked();
+        }
+        None
+    }
+
+    fn patience(&self, sends: u32) -> Duration {
+        let send_time = self.exchange.as_ref().map_or(Duration::ZERO, |exchange| exchange.usual_send_time());
+        (send_time * sends).max(self.plane.cluster.options.probe_after)
+    }
+
     /// A block may take longer than a ticket lives, so its later parts go with renewed ones.
-    async fn put_part(&self, number: u32, is_late: bool) -> Result<Response, CallFailure> {
+    async fn put_part(&self, number: u32, route: Route, is_late: bool) -> Result<Response, CallFailure> {
         // Only a datanode that has begun the copy takes a ticket that does not name it.
-        let may_renew = number > 0 || self.content.parts_before() > 0;
+        let may_renew = number > 0 || self.content.parts_before() > 0 || route == Route::ByAnother;
         let send = async |renew: bool| {
             let renewed = if renew { self.renewed_ticket().await } else { None };
             let ticket = renewed.unwrap_or_else(|| self.ticket.clone());
             let part = self.part(number, &ticket).await?;
             let (offset, chunks) = (part.range().start, part.table().to_vec());
-            let request = match *self.content {
+            let put = match *self.content {
                 Stretch { checksum: Some(block_sum), end, .. } => {
-                    Request::Put(Put { ticket, block_bytes: end, block_sum, offset, chunks })
+                    AnyPut::Put(Put { ticket, block_bytes: end, block_sum, offset, chunks })
                 }
-                _ => Request::PutPart(PutPart { ticket, block_bytes_max: self.block().bytes_max, offset, chunks }),
+                _ => AnyPut::Part(PutPart { ticket, block_bytes_max: self.block().bytes_max, offset, chunks }),
             };
-            self.peer.call(DataLane::Write, &request, part.body().clone()).await.map(|(response, _)| response)
+            if route == Route::ByAnother
+                && part.range().len() == PART_BYTES as usize
+                && let Some(response) = Box::pin(self.pass(&put)).await
+            {
+                return Ok(response);
+            }
+            let sent = self.plane.cluster.host.now();
+            let (response, _) = self.peer.call(DataLane::Write, &put.into(), part.body().clone()).await?;
+            if let Some(exchange) = &self.exchange {
+                exchange.note_taken(number, &self.peer, self.plane.cluster.host.now() - sent);
+            }
+            Ok(response)
         };
         match send(may_renew && is_late).await {
             // It grew old behind the parts before it, which need not be sent again for that.

@@ -27,6 +27,8 @@ pub const RENEWAL_GAP: Duration = Duration::from_millis(TICKET_LIFE_MS / 8);
 pub struct Tickets {
     cluster: Arc<ClusterLink>,
     txn: TxnId,
+    /// Whether every datanode knows how to take a part from another.
+    pub may_pass_parts: bool,
     stored_bytes: AtomicU64,
     /// By block index and number of copies.
     in_hand: Mutex<BTreeMap<(u32, u8), HeldTicket>>,
@@ -42,9 +44,17 @@ struct HeldTicket {
 }
 
 impl Tickets {
-    pub fn new(cluster: Arc<ClusterLink>, txn: TxnId) -> Self {
+    pub fn new(cluster: Arc<ClusterLink>, txn: TxnId, may_pass_parts: bool) -> Self {
         let (stored_bytes, in_hand, renewed_at) = Default::default();
-        Self { cluster, txn, stored_bytes, in_hand, next_batch: tokio::sync::Mutex::new(BATCH_MIN), renewed_at }
+        Self {
+            cluster,
+            txn,
+            may_pass_parts,
+            stored_bytes,
+            in_hand,
+            next_batch: tokio::sync::Mutex::new(BATCH_MIN),
+            renewed_at,
+        }
     }
 
     /// Counts a block that is about to be stored. The coordinator refuses tickets far beyond the user's quota.

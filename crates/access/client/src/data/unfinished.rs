@@ -47,8 +47,9 @@ struct Holder {
     turn: SendingTurn,
 }
 
-/// Held while parts go to one datanode, so that they reach its disk in order, and once each.
-pub type SendingTurn = Arc<tokio::sync::Mutex<()>>;
+/// Held while parts go to one datanode, so that they reach its disk in order, and once each. It has
+/// the number that went at once, for the next stretch to begin with.
+pub type SendingTurn = Arc<tokio::sync::Mutex<usize>>;
 
 impl UnfinishedBlock {
     pub fn new(cluster: Arc<ClusterLink>, id: BlockId, bytes_max: u32) -> Arc<Self> {

@@ -1,4 +1,4 @@
-//! Client-driven replication of one block: the client sends each copy itself, and collects the signed receipts.
+//! Client-driven replication of one block: the client sees to each copy itself, and collects the signed receipts.
 //!
 //! A block is *safe* once it has two receipts from datanodes in different failure domains. Until then we try
 //! everything: the ticket's spare datanodes, suspected ones, and new tickets. The remaining copies go only to datanodes
@@ -22,6 +22,7 @@ use pactfs_types::datanode::{PART_BYTES, Refusal, SMALL_BLOCK_BYTES_MAX};
 use pactfs_types::ticket::{Receipt, Signed, WriteTicket};
 use pactfs_types::{BlockId, Error, NodeName, Result};
 
+use super::exchange::PartExchange;
 use super::plane::DataPlane;
 use super::sending::{PARTS_AT_ONCE, PutResult, Sending, Stretch};
 use super::tickets::{TICKET_LIFE, Tickets};
@@ -52,6 +53,7 @@ pub struct BlockUpload {
     receipts: Vec<Signed<Receipt>>,
     ticket: Option<Signed<WriteTicket>>,
     tickets_used: u32,
+    exchange: Option<Arc<PartExchange>>,
     /// The ticket's datanodes that have not been tried with it, in its order.
     candidates: Vec<Arc<DatanodePeer>>,
     puts: HedgedCalls<NodeName, PutResult>,
@@ -94,6 +96,7 @@ impl BlockUpload {
             receipts,
             ticket: None,
             tickets_used: 0,
+            exchange: None,
             candidates: Vec::new(),
             puts: HedgedCalls::new(),
             running: BTreeMap::new(),
@@ -299,6 +302,10 @@ impl BlockUpload {
         };
         self.plane.cluster.datanodes.learn(&ticket.claim.datanodes, deadline).await?;
         self.use_ticket(ticket);
+        // A machine that has a datanode would pass on as many of others' parts as it was spared of its own.
+        let is_outside = || !self.candidates.iter().any(|peer| peer.is_near);
+        let gains = self.tickets_used == 0 && self.content.parts.len() > self.copies.into() && is_outside();
+        self.exchange = (gains && self.tickets.may_pass_parts).then(Arc::default);
         self.tickets_used += 1;
         Ok(())
     }
@@ -359,6 +366,8 @@ impl BlockUpload {
                 copies: self.copies,
                 content: self.content.clone(),
                 began,
+                exchange: self.exchange.clone(),
+                has_missed_a_pass: false.into(),
                 parts_taken: self.parts_taken.clone(),
                 furthest: self.furthest.clone(),
             };

@@ -27,7 +27,9 @@ use futures::channel::oneshot;
 use futures::future::join;
 use pactfs_host::{Host, Instant, Network};
 use pactfs_net::{CallError, Channel, RetryBudget, backoff};
-use pactfs_types::datanode::{DatanodeInfo, DatanodeProtocol, Put, PutPart, Refusal, Request, Response};
+use pactfs_types::datanode::{
+    AnyPut, DatanodeAddress, DatanodeInfo, DatanodeProtocol, Put, PutPart, Refusal, Request, Response,
+};
 use pactfs_types::ticket::{Signed, WriteTicket};
 use pactfs_types::{NodeName, Result, Role};
 use parking_lot::Mutex;
@@ -74,8 +76,9 @@ pub struct DatanodePeer {
     paces: Arc<Paces>,
     /// By [`DataLane`].
     channels: [Channel<DatanodeProtocol>; 2],
-    /// For fresh tickets alone, which must queue neither behind our uploads nor behind the answers to our reads.
+    /// For fresh tickets and `PutFrom`, which must queue neither behind our uploads nor behind the answers to our reads.
     renewals: Channel<DatanodeProtocol>,
+    address: tokio::sync::OnceCell<Signed<DatanodeAddress>>,
     calls_in_flight: AtomicUsize,
     health: Mutex<PeerHealth>,
     probing: tokio::sync::Mutex<()>,
@@ -111,6 +114,7 @@ impl DatanodePeer {
             is_near: options.near.as_ref() == Some(&info.host),
             channels: [(); 2].map(|()| Channel::new(host, network, &info.addr, Role::Datanode)),
             renewals: Channel::new(host, network, &info.addr, Role::Datanode),
+            address: Default::default(),
             machine: info.host,
             rack: info.rack,
             host: host.clone(),
@@ -140,6 +144,39 @@ impl DatanodePeer {
     }
 
     pub async fn call(&self, lane: DataLane, request: &Request, body: Bytes) -> Result<(Response, Bytes), CallFailure> {
+        self.call_on(&self.channels[lane as usize], lane, request, body).await
+    }
+
+    /// Has it take a part from `source`. It counts as an upload, but does not queue behind ours.
+    pub async fn put_from(&self, source: &Self, put: AnyPut) -> Result<Response, CallFailure> {
+        let request = Request::PutFrom { source: source.signed_address().await?.clone(), put };
+        self.call_on(&self.renewals, DataLane::Write, &request, Bytes::new()).await.map(|(response, _)| response)
+    }
+
+    /// For an upload that is waiting for another datanode, and so must not take this one to be stuck.
+    pub fn excuse_silence_if_unasked(&self) {
+        if self.calls_in_flight() == 0 {
+            self.health.lock().last_answer[DataLane::Write as usize] = self.host.now();
+        }
+    }
+
+    async fn signed_address(&self) -> Result<&Signed<DatanodeAddress>, CallFailure> {
+        let ask = || async {
+            match self.renewals.call(&Request::AskAddress, self.options.datanode_timeout).await {
+                Ok(Ok(Response::Address(address))) => Ok(address),
+                answer => Err(CallFailure::Lost(answer.err().unwrap_or(CallError::Malformed))),
+            }
+        };
+        self.address.get_or_try_init(ask).await
+    }
+
+    async fn call_on(
+        &self,
+        channel: &Channel<DatanodeProtocol>,
+        lane: DataLane,
+        request: &Request,
+        body: Bytes,
+    ) -> Result<(Response, Bytes), CallFailure> {
         struct InFlight<'a>(&'a AtomicUsize);
         impl Drop for InFlight<'_> {
             fn drop(&mut self) {
@@ -150,7 +187,7 @@ impl DatanodePeer {
         self.calls_in_flight.fetch_add(1, Ordering::Relaxed);
         let _in_flight = InFlight(&self.calls_in_flight);
         let give_up = async {
-            let stands_still = self.channels[lane as usize].stands_still(self.options.datanode_timeout);
+            let stands_still = channel.stands_still(self.options.datanode_timeout);
             match request {
                 Request::Put(Put { ticket, .. })
                 | Request::PutPart(PutPart { ticket, .. })
@@ -158,12 +195,11 @@ impl DatanodePeer {
                 _ => stands_still.await,
             }
         };
-        if !self.is_dialed(lane) {
+        if !channel.is_dialed() {
             // Dialling never waits for the budget, since the call has no other way to go. But a client that dials much
             // hedges less.
             self.budget.try_spend_spare();
         }
-        let channel = &self.channels[lane as usize];
         let (started, bulk_bytes) = (self.host.now(), channel.bulk_bytes());
         let answer = channel.call_until(request, body, give_up).await;
         let (answer, body) = answer.map_err(CallFailure::Lost).inspect_err(|failure| self.suspect(failure))?;

@@ -232,7 +232,11 @@ async fn act_datanode(world: Arc<Mutex<World>>, place: usize, call: Call<Datanod
         datanode::Request::Get(ranges) => disk.get(&ranges),
         datanode::Request::AskAfter(_) => Reply::new(Err(datanode::Refusal::NoCopy)),
         datanode::Request::Renew(_) => Reply::new(Ok(datanode::Response::Renewed)),
-        datanode::Request::PutPart(_) | datanode::Request::Keep { .. } | datanode::Request::GetPart { .. } => {
+        datanode::Request::PutFrom { .. }
+        | datanode::Request::AskAddress
+        | datanode::Request::PutPart(_)
+        | datanode::Request::Keep { .. }
+        | datanode::Request::GetPart { .. } => {
             unreachable!("no session is told that it may stream")
         }
     }

@@ -75,7 +75,7 @@ impl GroupWriter<'_> {
     }
 
     fn is_kept(&self, block: BlockId) -> bool {
-        self.volume.index.lock().upload(block).is_some_and(|upload| upload.kept_in.is_some())
+        self.volume.index.lock().upload(block).is_some_and(|upload| upload.is_kept)
     }
 
     /// Begins an upload, unless the store has the block already.
@@ -106,6 +106,7 @@ impl GroupWriter<'_> {
             self.volume.index.lock().end_upload(block, size);
             self.volume.refuse_write(error)
         })?;
+        self.volume.index.lock().note_place(block, place);
         self.uploads.insert(block, PartialCopy::new(whole, part.is_open_ended, place, file));
         Ok(None)
     }
@@ -161,7 +162,7 @@ impl GroupWriter<'_> {
         }
         copies.sort_unstable_by_key(|(record, _)| record.place);
         self.volume.or_halt("make parts durable", Segments::keep(&copies));
-        copies.iter().for_each(|(record, _)| self.volume.index.lock().note_kept(record));
+        copies.iter().for_each(|(record, _)| self.volume.index.lock().note_kept(record.copy.block));
         for KeepRequest { block, parts, answer } in requests {
             _ = answer.send(self.lacking(block, parts));
         }

@@ -63,8 +63,10 @@ pub struct UploadEntry {
     pub touched_at: Instant,
     /// Its transaction was aborted.
     pub is_revoked: bool,
-    /// Set once its writer may count on reading it back.
-    pub kept_in: Option<Allocation>,
+    /// Set once it has one.
+    pub place: Option<Allocation>,
+    /// Its writer may be counting on it for parts that it has freed.
+    pub is_kept: bool,
 }
 
 /// A block has one copy or one upload at most, but for an upload that is to replace a corrupt copy. Any other copy leaves
@@ -132,8 +134,12 @@ impl CopyIndex {
         self.uploads.values().any(holds)
     }
 
-    pub fn note_kept(&mut self, record: &CopyRecord) {
-        self.uploads.entry(record.copy.block).and_modify(|upload| upload.kept_in = Some(record.place));
+    pub fn note_place(&mut self, block: BlockId, place: Allocation) {
+        self.uploads.entry(block).and_modify(|upload| upload.place = Some(place));
+    }
+
+    pub fn note_kept(&mut self, block: BlockId) {
+        self.uploads.entry(block).and_modify(|upload| upload.is_kept = true);
     }
 
     pub fn revoke_uploads(&mut self, txn: TxnId) {

@@ -87,7 +87,8 @@ impl WriteLane {
         let (block, file) = (record.copy.block, volume.segments.reopen(record.place.segment)?);
         let mut index = volume.index.lock();
         if index.get(block).is_none() && index.begin_upload(block, record.place.size, None).is_ok() {
-            index.note_kept(&record);
+            index.note_place(block, record.place);
+            index.note_kept(block);
             index.touch_upload(block, volume.host.now());
             drop(index);
             self.uploads.lock().insert(block, PartialCopy::recovered(record, file));
@@ -159,7 +160,7 @@ impl WriteLane {
         let now = volume.host.now();
         let is_idle = |&block: &BlockId| {
             let upload = volume.index.lock().upload(block).expect("the index has every upload");
-            let idle_max = if upload.kept_in.is_some() { tunables.kept_idle_max } else { tunables.upload_idle_max };
+            let idle_max = if upload.is_kept { tunables.kept_idle_max } else { tunables.upload_idle_max };
             upload.is_revoked || now - upload.touched_at > idle_max
         };
         for block in Vec::from_iter(writer.uploads.keys().copied().filter(is_idle)) {

@@ -141,7 +141,7 @@ impl BlockStore {
     /// Whether a writer has lately asked after an unfinished copy that was kept.
     pub fn has_wanted_uploads(&self) -> bool {
         let now = self.volume.host.now();
-        self.volume.index.lock().any_upload(|upload| upload.kept_in.is_some() && now - upload.touched_at < WANTED_FOR)
+        self.volume.index.lock().any_upload(|upload| upload.is_kept && now - upload.touched_at < WANTED_FOR)
     }
 
     /// The space of these transactions' uploads will soon be given back.
@@ -149,12 +149,12 @@ impl BlockStore {
         aborted.iter().for_each(|&txn| self.volume.index.lock().revoke_uploads(txn));
     }
 
-    /// Reads one whole part of a copy, or of an unfinished one that has been kept.
+    /// Reads one whole part of a copy, or of an upload.
     pub async fn read_part(self: &Arc<Self>, block: BlockId, number: u32) -> Result<(Vec<Chunk>, Bytes), Refusal> {
         self.wait_for_disk(move |store| {
             let record = {
                 let index = store.volume.index.lock();
-                index.readable(block).or_else(|| Some(CopyRecord::unfinished(block, index.upload(block)?.kept_in?)))
+                index.readable(block).or_else(|| Some(CopyRecord::unfinished(block, index.upload(block)?.place?)))
             };
             let record = record.filter(|it| number < it.place.size.bytes / PART_BYTES).ok_or(Refusal::NoCopy)?;
             let (range, mut body) = (number * PART_BYTES..(number + 1) * PART_BYTES, Vec::new());
