@@ -28,7 +28,8 @@ The last stretch goes by the old `Put`, with the length and checksum, and earns 
 - **We do not send each part as it fills.** Sixteen in a row are one run on a hard disk, and the failure detector needs no notion of a call that is waiting for its writer.
 - **The writer keeps no account of what a datanode has.** `Keep` answers with the parts that are lacking. The writer sends those from memory, or reads them back from another holder and checks them against the hashes that it kept.
 - **A slot for an unfinished copy promises nothing.** It is never changed, so it cannot be torn. A restarted datanode finds the parts by their CRCs, when it is first asked. The finished copy takes the next slot: with one slot, a power cut in the last fsync could lose the first 48 MiB.
-- **A resting writer asks after its copies every 2 s,** with its old ticket, so that 20,000 idle streams cost the coordinator nothing and outlast its absence. It replaces a copy that is gone, or whose datanode is draining. A datanode drops one that nobody has asked after for 15 minutes, or whose transaction was aborted.
+- **A resting writer asks after its copies every 2 s,** with its old ticket, so that 20,000 idle streams cost the coordinator nothing and outlast its absence. It replaces a copy that is gone, or whose datanode is draining. A datanode drops one that nobody has asked after for 15 minutes, or for 20 s if its transaction has ended.
+  At first only an abort dropped it early. The fault check found the space of copies that a committed stream had left behind; the simulator's short limit had hidden them.
 - **The 32 MiB count only what is not yet on two disks.** If they counted what a lagging third copy still needs, one slow datanode would stop the stream, where before it held one block in three. Those bytes count in the process's budget of 512 MiB.
 - **When gathered parts fill half of that budget, the stream with most sends them early.** Many open files then cost more fsyncs, but their blocks stay whole.
 

@@ -46,7 +46,7 @@ pub fn adjust(knobs: &mut Knobs, dice: &Dice) {
         ..Options::default()
     };
     for datanode in &mut knobs.datanodes {
-        datanode.tunables.kept_idle_max = KEPT_IDLE_MAX;
+        datanode.tunables.kept_idle_max = dice.pick(&[KEPT_IDLE_MAX, STORY_TIME]);
         datanode.tunables.queue_bytes_max = dice.pick(&[3 << 20, 64 << 20, 64 << 20]);
     }
 }

@@ -122,6 +122,9 @@ pub struct News {
     pub probed: Option<Probe>,
     /// Some list was cut short, and the next report follows at once.
     pub has_more: bool,
+    /// Blocks of which it keeps unfinished copies that their writers have stopped asking after.
+    #[serde(with = "crate::format::Since::<3>")]
+    pub left_behind: Vec<BlockId>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -168,6 +171,9 @@ pub struct Orders {
     /// It is to keep no unfinished copy, so that their writers move them. The block manager knows nothing of those.
     #[serde(with = "crate::format::Since::<3>")]
     pub is_leaving: bool,
+    /// Those of [`News::left_behind`] whose transactions have ended.
+    #[serde(with = "crate::format::Since::<3>")]
+    pub abandon: Vec<BlockId>,
 }
 
 impl Orders {
@@ -190,6 +196,7 @@ impl Orders {
             check: None,
             probe: None,
             is_leaving: false,
+            abandon: Vec::new(),
         }
     }
 }

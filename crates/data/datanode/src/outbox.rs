@@ -99,6 +99,7 @@ impl NewsOutbox {
             fetching: Vec::new(),
             probed: self.probed,
             has_more,
+            left_behind: first_items(&self.store.kept_uploads(false)),
         }
     }
 

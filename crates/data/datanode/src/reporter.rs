@@ -117,8 +117,11 @@ impl Reporting {
     /// Sends one report, obeys its answer, and returns how long to rest.
     async fn report(&mut self) -> Duration {
         let (node, mut news) = (&self.node, self.outbox.news());
-        let vitals =
-            node.store.meter.vitals(node.host.now(), node.store.is_read_only(), node.store.has_wanted_uploads());
+        let vitals = node.store.meter.vitals(
+            node.host.now(),
+            node.store.is_read_only(),
+            !node.store.kept_uploads(true).is_empty(),
+        );
         // A fetch gives up by itself on a source that sends nothing, but not on our own disk.
         if vitals.busy_for < DISK_PATIENCE {
             news.fetching = self.fetches.keys().take(ITEMS_MAX).copied().collect();
@@ -193,6 +196,7 @@ impl Reporting {
         self.node.store.meter.set_sick(orders.is_sick);
         self.node.store.set_leaving(orders.is_leaving);
         self.node.store.abandon_uploads_of(&orders.revoked);
+        self.node.store.abandon_uploads(&orders.abandon);
         // Before the verdicts, since its list may have been read before they were reached.
         if let Some(check) = orders.check.take() {
             self.start_check(check);

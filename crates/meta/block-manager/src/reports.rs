@@ -154,6 +154,9 @@ impl Reports {
         }
         self.context.coordinator.confirm().await?;
         let mut orders = self.orders(&mut dialogue, name, verdicts, is_idle).await;
+        orders.abandon.extend(
+            news.left_behind.iter().take(ITEMS_MAX).filter(|block| self.news.transactions.has_ended(block.txn)),
+        );
         self.rollbacks.guard_orders(&news.stored, &mut orders);
         Ok(Orders { is_rolled_back, ..orders })
     }

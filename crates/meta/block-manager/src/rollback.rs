@@ -171,6 +171,7 @@ impl RollbackGuard {
             return;
         }
         orders.delete.clear();
+        orders.abandon.clear();
         for (stored, verdict) in stored.iter().zip(&mut orders.verdicts).filter(|(_, it)| **it == Verdict::Delete) {
             *verdict = Verdict::Open;
             // It is to ask again in its next report, unless an administrator is awaited.

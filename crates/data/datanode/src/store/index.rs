@@ -1,14 +1,14 @@
 //! The in-memory index from blocks to their copies on this disk. Nothing here waits for the disk.
 
 use std::collections::BTreeMap;
-use std::ops::Bound;
+use std::ops::{Bound, RangeInclusive};
 
 use pactfs_host::Instant;
 use pactfs_types::block_manager::StoredCopy;
 use pactfs_types::checksum::BlockSum;
 use pactfs_types::datanode::Refusal;
 use pactfs_types::ticket::Bearer;
-use pactfs_types::{BlockId, CopyId, TxnId};
+use pactfs_types::{BlockId, CopyId};
 
 use super::record::{Allocation, CopyRecord, CopySize};
 
@@ -61,7 +61,7 @@ pub struct UploadEntry {
     writer: Option<Bearer>,
     /// When it was last heard of.
     pub touched_at: Instant,
-    /// Its transaction was aborted.
+    /// Its transaction has ended.
     pub is_revoked: bool,
     /// Set once it has one.
     pub place: Option<Allocation>,
@@ -130,8 +130,8 @@ impl CopyIndex {
         self.uploads.get(&block).copied()
     }
 
-    pub fn any_upload(&self, holds: impl Fn(&UploadEntry) -> bool) -> bool {
-        self.uploads.values().any(holds)
+    pub fn uploads_where(&self, holds: impl Fn(&UploadEntry) -> bool) -> Vec<BlockId> {
+        self.uploads.iter().filter(|(_, upload)| holds(upload)).map(|(&block, _)| block).collect()
     }
 
     pub fn note_place(&mut self, block: BlockId, place: Allocation) {
@@ -142,9 +142,8 @@ impl CopyIndex {
         self.uploads.entry(block).and_modify(|upload| upload.is_kept = true);
     }
 
-    pub fn revoke_uploads(&mut self, txn: TxnId) {
-        let of_txn = BlockId { txn, index: 0 }..=BlockId { txn, index: u32::MAX };
-        self.uploads.range_mut(of_txn).for_each(|(_, upload)| upload.is_revoked = true);
+    pub fn revoke_uploads(&mut self, blocks: RangeInclusive<BlockId>) {
+        self.uploads.range_mut(blocks).for_each(|(_, upload)| upload.is_revoked = true);
     }
 
     pub fn insert(&mut self, CopyRecord { copy, checksum, place }: CopyRecord) {

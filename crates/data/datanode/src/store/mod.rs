@@ -138,15 +138,21 @@ impl BlockStore {
         self.is_leaving.store(is_leaving, Ordering::Relaxed);
     }
 
-    /// Whether a writer has lately asked after an unfinished copy that was kept.
-    pub fn has_wanted_uploads(&self) -> bool {
-        let now = self.volume.host.now();
-        self.volume.index.lock().any_upload(|upload| upload.is_kept && now - upload.touched_at < WANTED_FOR)
+    /// The unfinished copies that were kept, and that their writers have lately asked after, or have not.
+    pub fn kept_uploads(&self, are_wanted: bool) -> Vec<BlockId> {
+        let (index, now) = (self.volume.index.lock(), self.volume.host.now());
+        index.uploads_where(|upload| upload.is_kept && (now - upload.touched_at < WANTED_FOR) == are_wanted)
     }
 
     /// The space of these transactions' uploads will soon be given back.
     pub fn abandon_uploads_of(&self, aborted: &[TxnId]) {
-        aborted.iter().for_each(|&txn| self.volume.index.lock().revoke_uploads(txn));
+        let blocks_of = |txn| BlockId { txn, index: 0 }..=BlockId { txn, index: u32::MAX };
+        aborted.iter().for_each(|&txn| self.volume.index.lock().revoke_uploads(blocks_of(txn)));
+    }
+
+    /// The same for single blocks.
+    pub fn abandon_uploads(&self, blocks: &[BlockId]) {
+        blocks.iter().for_each(|&block| self.volume.index.lock().revoke_uploads(block..=block));
     }
 
     /// Reads one whole part of a copy, or of an upload.
