@@ -71,8 +71,14 @@ pub struct Connection {
 }
 
 pub trait FrameSender: Send + Sync + 'static {
-    /// Queues a frame, or drops it if the connection has closed. Callers bound the queue with the two calls below.
+    /// Queues a frame, or drops it if the connection has closed. Callers bound the queue with [`Self::has_room`] and [`Self::room`].
     fn send(&self, frame: Frame);
+    /// As [`Self::send`], but the frame may wait for [`Self::flush`]. Together they spare the waking of another task.
+    fn queue(&self, frame: Frame) {
+        self.send(frame);
+    }
+    /// Writes what is queued on the caller's thread, as far as that needs no waiting. The rest follows by itself.
+    fn flush(&self) {}
     /// Whether the queue is short enough to add to.
     fn has_room(&self) -> bool;
     /// Waits until it is, or the connection has closed.

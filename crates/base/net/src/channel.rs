@@ -26,6 +26,9 @@ const SLOW_SILENCE_MAX: Duration = Duration::from_secs(30);
 /// More than is ever queued ahead of a call. One that is still waiting when so much has gone by has been passed over.
 const AHEAD_BYTES_MAX: u64 = 256 << 20;
 
+/// The most that a caller writes on its own thread.
+const LONE_CALL_BYTES_MAX: usize = 16 << 10;
+
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum CallError {
     /// The request was not sent. After any other error it may have been carried out.
@@ -177,7 +180,15 @@ impl ChannelDialer {
             while !sender.has_room() {
                 sender.room().await;
             }
-            sender.send(Frame { call: pending.call, head, body });
+            // Calls that come together share a write. Bulk is left to other threads, so that several copies go at once.
+            let is_lone = pending.is_alone && head.len() + body.len() <= LONE_CALL_BYTES_MAX;
+            let frame = Frame { call: pending.call, head, body };
+            if is_lone {
+                sender.queue(frame);
+                sender.flush();
+            } else {
+                sender.send(frame);
+            }
             Ok((answer.await.map_err(|_| CallError::Closed)?, format))
         };
         tokio::select! {
@@ -206,8 +217,9 @@ impl ChannelDialer {
             }
             let (call, (deliver, answer)) = (calls.made, oneshot::channel());
             calls.waiting.insert(call, deliver);
+            let is_alone = calls.waiting.len() == 1;
             drop(calls);
-            return (PendingCall { line, call }, answer);
+            return (PendingCall { line, call, is_alone }, answer);
         }
     }
 
@@ -309,6 +321,7 @@ impl DialedConnection {
 struct PendingCall {
     line: Arc<DialedConnection>,
     call: u64,
+    is_alone: bool,
 }
 
 impl Drop for PendingCall {

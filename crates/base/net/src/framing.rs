@@ -2,7 +2,8 @@
 //! (4 each, little-endian), the head, and the body.
 //!
 //! Senders only queue. One task writes whatever has gathered meanwhile, so small frames share a TLS record and a
-//! system call under load, and wait for nothing when there is none. Neither end holds a buffer while it is idle.
+//! system call under load, and wait for nothing when there is none. A sender that has nothing else to do can *flush*: it then
+//! takes that task's turn itself. Neither end holds a buffer while it is idle.
 //!
 //! A sender cannot see its bytes move once they are in the buffers on the way, which on a slow link hold minutes' worth. So
 //! while a frame is slow to arrive its receiver keeps saying so, in empty frames that go no further than this module.
@@ -12,16 +13,16 @@ use std::io;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, Wake, Waker};
 use std::time::Duration;
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
+use futures::task::AtomicWaker;
 use pactfs_host::{BoxFuture, Connection, FRAME_BYTES_MAX, Frame, FrameReceiver, FrameSender};
 use pactfs_types::{Format, Identity};
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::sync::Notify;
-use tokio::task::AbortHandle;
 use tokio::time::{Instant, timeout_at};
 
 use crate::formats;
@@ -56,10 +57,15 @@ pub(crate) fn connection(
     let idle = share.hold(IDLE_BYTES);
     let outbox = Arc::new(SendQueue { share, ..SendQueue::default() });
     let sender = outbox.clone();
-    let writing = tokio::spawn(async move {
+    *outbox.writer.work.lock() = Some(Box::pin(async move {
         _ = write_all(&sender, writer).await;
         sender.close();
-    });
+    }));
+    let writer = outbox.writer.clone();
+    tokio::spawn(poll_fn(move |cx| {
+        writer.task.register(cx.waker());
+        writer.advance(&mut writer.work.lock())
+    }));
     let receiver = Receiver {
         reader,
         peer: peer.clone(),
@@ -69,7 +75,6 @@ pub(crate) fn connection(
         idle,
         awaited,
         outbox: outbox.clone(),
-        writing: writing.abort_handle(),
     };
     Connection { peer, format, sender: outbox, receiver: Box::new(receiver), detects_cuts: false }
 }
@@ -78,16 +83,39 @@ pub(crate) fn connection(
 struct SendQueue {
     share: ResourceShare,
     queue: Mutex<QueuedFrames>,
-    filled: Notify,
+    writer: Arc<Writer>,
     drained: Notify,
     bulk_bytes: AtomicU64,
     /// When either end last said so.
     still_arriving: Mutex<Option<Instant>>,
 }
 
+/// The writing of a connection, which any thread may advance. Whatever it has to wait for wakes its own task.
+#[derive(Default)]
+struct Writer {
+    work: Mutex<Option<BoxFuture<'static, ()>>>,
+    task: AtomicWaker,
+}
+
+impl Writer {
+    fn advance(self: &Arc<Self>, work: &mut Option<BoxFuture<'static, ()>>) -> Poll<()> {
+        let waker = Waker::from(self.clone());
+        work.take_if(|work| work.as_mut().poll(&mut Context::from_waker(&waker)).is_ready());
+        if work.is_some() { Poll::Pending } else { Poll::Ready(()) }
+    }
+}
+
+impl Wake for Writer {
+    fn wake(self: Arc<Self>) {
+        self.task.wake();
+    }
+}
+
 #[derive(Default)]
 struct QueuedFrames {
     frames: Vec<(Frame, Held)>,
+    /// Whether the writer's task has been woken for them.
+    is_announced: bool,
     /// Counts frames being written too.
     bytes: usize,
     closed: bool,
@@ -100,6 +128,33 @@ impl SendQueue {
         let mut queue = self.queue.lock();
         *queue = QueuedFrames { closed: true, is_overrun: queue.is_overrun, ..QueuedFrames::default() };
         self.drained.notify_waiters();
+    }
+
+    fn push(&self, frame: Frame, announce: bool) {
+        let mut queue = self.queue.lock();
+        if queue.closed {
+            return;
+        }
+        queue.bytes += size_of(&frame);
+        let Some(held) = self.share.hold(size_of(&frame)).filter(|_| queue.bytes <= UNREAD_BYTES_MAX) else {
+            tracing::warn!("closing a connection whose peer does not read its answers");
+            queue.is_overrun = true;
+            drop(queue);
+            return self.close();
+        };
+        queue.frames.push((frame, held));
+        let is_first = announce && !std::mem::replace(&mut queue.is_announced, true);
+        drop(queue);
+        if is_first {
+            self.writer.task.wake();
+        }
+    }
+
+    /// It needs no waker, since whoever adds a frame sees to it that the writer is advanced.
+    fn take_frames(&self) -> Poll<Vec<(Frame, Held)>> {
+        let mut queue = self.queue.lock();
+        queue.is_announced = false;
+        if queue.frames.is_empty() { Poll::Pending } else { Poll::Ready(std::mem::take(&mut queue.frames)) }
     }
 
     fn written(&self, bytes: usize) {
@@ -118,22 +173,21 @@ fn size_of(frame: &Frame) -> usize {
 
 impl FrameSender for SendQueue {
     fn send(&self, frame: Frame) {
-        let mut queue = self.queue.lock();
-        if queue.closed {
+        self.push(frame, true);
+    }
+
+    fn queue(&self, frame: Frame) {
+        self.push(frame, false);
+    }
+
+    fn flush(&self) {
+        if self.queue.lock().frames.is_empty() {
             return;
         }
-        queue.bytes += size_of(&frame);
-        let Some(held) = self.share.hold(size_of(&frame)).filter(|_| queue.bytes <= UNREAD_BYTES_MAX) else {
-            tracing::warn!("closing a connection whose peer does not read its answers");
-            queue.is_overrun = true;
-            drop(queue);
-            return self.close();
-        };
-        queue.frames.push((frame, held));
-        let first = queue.frames.len() == 1;
-        drop(queue);
-        if first {
-            self.filled.notify_one();
+        let is_seen_to =
+            self.writer.work.try_lock().is_some_and(|mut work| self.writer.advance(&mut work).is_pending());
+        if !is_seen_to {
+            self.writer.task.wake();
         }
     }
 
@@ -165,8 +219,7 @@ impl FrameSender for SendQueue {
 async fn write_all(outbox: &SendQueue, writer: impl AsyncWrite) -> io::Result<()> {
     let mut writer = pin!(writer);
     loop {
-        outbox.filled.notified().await;
-        let frames = std::mem::take(&mut outbox.queue.lock().frames);
+        let frames = poll_fn(|_| outbox.take_frames()).await;
         let small_bytes = frames.iter().map(|(frame, _)| size_of(frame).min(GATHER_BYTES)).sum::<usize>();
         let (mut gathered, mut bytes) = (Vec::with_capacity(small_bytes.min(5 * GATHER_BYTES)), 0);
         for (frame, _held) in frames {
@@ -213,7 +266,6 @@ struct Receiver<R> {
     idle: Option<Held>,
     awaited: AwaitedBytes,
     outbox: Arc<SendQueue>,
-    writing: AbortHandle,
 }
 
 struct Arriving {
@@ -317,7 +369,8 @@ impl<R: AsyncRead + Unpin + Send + 'static> FrameReceiver for Receiver<R> {
 impl<R> Drop for Receiver<R> {
     fn drop(&mut self) {
         self.outbox.close();
-        self.writing.abort();
+        *self.outbox.writer.work.lock() = None;
+        self.outbox.writer.task.wake();
     }
 }
 
@@ -352,6 +405,41 @@ mod tests {
         }
         drop(a);
         assert!(b.receiver.receive().await.is_none());
+    }
+
+    #[tokio::test]
+    async fn a_flush_needs_no_other_task_and_what_does_not_fit_follows() {
+        let (a, mut raw) = tokio::io::duplex(777);
+        let a = connect(a);
+        a.sender.queue(Frame { call: 7, body: vec![2; 5000].into(), ..Frame::default() });
+        a.sender.flush();
+        assert_eq!(futures::FutureExt::now_or_never(raw.read_u64_le()).unwrap().unwrap(), 7);
+        let mut rest = [0; 5008];
+        raw.read_exact(&mut rest).await.unwrap();
+        assert_eq!(rest[8..], [2; 5000]);
+    }
+
+    #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+    async fn no_frame_is_left_behind_when_threads_send_and_flush_at_once() {
+        let (a, b) = tokio::io::duplex(777);
+        let (a, mut b) = (connect(a), connect(b));
+        for _ in 0..500 {
+            std::thread::scope(|scope| {
+                scope.spawn(|| a.sender.send(Frame { call: 1, ..Frame::default() }));
+                for call in [2, 4] {
+                    let sender = &a.sender;
+                    scope.spawn(move || {
+                        sender.queue(Frame { call, body: vec![0; 400].into(), ..Frame::default() });
+                        sender.flush();
+                    });
+                }
+            });
+            let mut calls = 0;
+            for _ in 0..3 {
+                calls |= b.receiver.receive().await.unwrap().call;
+            }
+            assert_eq!(calls, 7);
+        }
     }
 
     #[tokio::test]

@@ -1,12 +1,13 @@
 //! The RPC server, with backpressure: it stops reading from a connection that has too much outstanding, so that its
 //! memory stays bounded.
 
+use std::future::poll_fn;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::stream::{FuturesUnordered, StreamExt};
-use pactfs_host::{Connection, FRAME_BYTES_MAX, Frame, Host, Listener, Task};
+use pactfs_host::{Connection, FRAME_BYTES_MAX, Frame, FrameSender, Host, Listener, Task};
 use pactfs_types::wire::{self, Protocol};
 use pactfs_types::{Format, Identity};
 use parking_lot::Mutex;
@@ -19,6 +20,9 @@ use crate::shares::{ResourceShare, Shares};
 const OUTSTANDING_BYTES_MAX: usize = FRAME_BYTES_MAX;
 /// The least that a request counts for, which bounds their number too.
 const REQUEST_BYTES_MIN: usize = 4 << 10;
+
+/// Such an answer is written before the next is made, while it is still in the processor's cache.
+const BULKY_BYTES_MIN: usize = 64 << 10;
 
 /// What a call counts for while it waits, apart from its request. At the coordinator it takes about half as much again.
 const CALL_BYTES: usize = 7 << 10;
@@ -115,7 +119,9 @@ where
                 Some(()) = connections.next() => {}
                 connection = listener.accept() => {
                     let (line, share) = (Arc::<ServedConnection>::default(), shares.of(&connection.peer));
-                    let task = host.spawn(answer_calls(host.clone(), connection, share, handler.clone(), CloseOnDrop(line.clone())));
+                    let sender = connection.sender.clone();
+                    let answering = answer_calls(host.clone(), connection, share, handler.clone(), CloseOnDrop(line.clone()));
+                    let task = host.spawn(flush_before_each_wait(sender, answering));
                     connections.push(async move {
                         line.closed.wait().await;
                         drop(task);
@@ -123,6 +129,15 @@ where
                 }
             }
         }
+    })
+}
+
+fn flush_before_each_wait(sender: Arc<dyn FrameSender>, work: impl Future<Output = ()>) -> impl Future<Output = ()> {
+    let mut work = Box::pin(work);
+    poll_fn(move |cx| {
+        let polled = work.as_mut().poll(cx);
+        sender.flush();
+        polled
     })
 }
 
@@ -145,7 +160,12 @@ async fn answer_calls<P, H, F>(
         let frame = tokio::select! {
             biased;
             Some((answer, weight)) = begun.calls.next() => {
-                sender.send(answer);
+                let Frame { body, .. } = &answer;
+                let is_bulky = body.len() >= BULKY_BYTES_MIN;
+                sender.queue(answer);
+                if is_bulky {
+                    sender.flush();
+                }
                 outstanding_bytes -= weight;
                 continue;
             }
