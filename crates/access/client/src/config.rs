@@ -21,6 +21,8 @@ pub const TRANSACTION_VARIABLE: &str = "PACTFS_TXN";
 pub const TRANSACTION_CLUSTER_VARIABLE: &str = "PACTFS_TXN_CLUSTER";
 /// The environment variable that, set to `off`, clears [`Options::compress`].
 const COMPRESSION_VARIABLE: &str = "PACTFS_COMPRESSION";
+/// The same for [`Options::local_reads`].
+const LOCAL_READS_VARIABLE: &str = "PACTFS_LOCAL_READS";
 
 /// Call this before joining the transaction that this process was started under. It refuses if `named`, or else
 /// [`CLUSTER_VARIABLE`], is not that transaction's own file: joining would act on another cluster, or as another user.
@@ -86,6 +88,8 @@ pub struct Options {
     pub outages: Option<pactfs_net::Outages>,
     /// The client's machine. Its datanodes are preferred, and `txn list` names it.
     pub near: Option<String>,
+    /// Whether to read from that machine's datanodes through a Unix socket, and so without a cipher.
+    pub local_reads: bool,
     /// How often the session's lease is renewed.
     pub renew_every: Duration,
     /// How long a datanode may leave all our calls unanswered before we probe it.
@@ -128,9 +132,10 @@ pub struct Options {
 }
 
 impl Options {
-    /// The defaults, but without compression if `PACTFS_COMPRESSION` is `off`.
+    /// The defaults, but without what `PACTFS_COMPRESSION` and `PACTFS_LOCAL_READS` turn `off`.
     pub fn from_env() -> Self {
-        Self { compress: std::env::var_os(COMPRESSION_VARIABLE).is_none_or(|value| value != "off"), ..Self::default() }
+        let is_on = |variable| std::env::var_os(variable).is_none_or(|value| value != "off");
+        Self { compress: is_on(COMPRESSION_VARIABLE), local_reads: is_on(LOCAL_READS_VARIABLE), ..Self::default() }
     }
 }
 
@@ -141,6 +146,7 @@ impl Default for Options {
             overload_stretch: 1,
             outages: None,
             near: None,
+            local_reads: true,
             renew_every: Duration::from_secs(2),
             probe_after: Duration::from_millis(100),
             probe_timeout: Duration::from_millis(200),

@@ -45,6 +45,10 @@ pub trait Network: Send + Sync + 'static {
     fn connect_vital(&self, addr: &str) -> BoxFuture<'static, io::Result<Connection>> {
         self.connect(addr)
     }
+    /// A connection that may take a shorter way than the network, if `addr` is on this machine.
+    fn connect_near(&self, addr: &str) -> BoxFuture<'static, io::Result<Connection>> {
+        self.connect(addr)
+    }
     /// How long a dial is worth waiting for before it is begun again.
     fn dial_time_max(&self) -> Duration {
         Duration::from_secs(5)

@@ -79,8 +79,14 @@ pub(crate) fn protocol_name(format: Format) -> Vec<u8> {
     format!("pactfs-format/{format}").into_bytes()
 }
 
+/// The same, for a caller that would [move to a Unix socket](crate::local). Only this release's own format is offered so.
+pub(crate) fn local_protocol_name() -> Option<Vec<u8>> {
+    (known().newest >= Format(3)).then(|| format!("pactfs-local/{}", known().newest).into_bytes())
+}
+
 pub(crate) fn of_protocol(name: &[u8]) -> Option<Format> {
-    known().newest_first().find(|&format| protocol_name(format) == name)
+    let local = local_protocol_name().filter(|local| local == name).map(|_| known().newest);
+    local.or_else(|| known().newest_first().find(|&format| protocol_name(format) == name))
 }
 
 /// Whether `peer` is a node that might not understand what the cluster now stores. Clients store nothing themselves,

@@ -176,6 +176,10 @@ impl Network for GuardedNetwork {
         self.guard.watch_dialed(self.network.connect_vital(addr))
     }
 
+    fn connect_near(&self, addr: &str) -> BoxFuture<'static, io::Result<Connection>> {
+        self.guard.watch_dialed(self.network.connect_near(addr))
+    }
+
     fn dial_time_max(&self) -> Duration {
         self.network.dial_time_max()
     }

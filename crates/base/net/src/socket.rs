@@ -8,6 +8,7 @@
 
 use std::cell::Cell;
 use std::io::{self, IoSlice};
+use std::net::SocketAddr;
 use std::os::fd::AsRawFd;
 use std::pin::{Pin, pin};
 use std::sync::Arc;
@@ -81,6 +82,11 @@ impl Socket {
     pub fn detect_cuts(&mut self) -> io::Result<()> {
         self.cut_detector = Some(CutDetector::new(&self.stream)?);
         Ok(())
+    }
+
+    /// Its own address, and its peer's.
+    pub fn addrs(&self) -> io::Result<(SocketAddr, SocketAddr)> {
+        Ok((self.stream.local_addr()?, self.stream.peer_addr()?))
     }
 
     pub fn detects_cuts(&self) -> bool {

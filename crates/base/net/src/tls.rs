@@ -23,6 +23,7 @@ use crate::credentials::{BadCredentials, Credentials, NODE_HOST_NAME, identity_i
 use crate::formats::{self, About};
 use crate::framing;
 use crate::lobby::{Lobby, Place};
+use crate::local::{self, Ends};
 use crate::revoked::Revoked;
 use crate::shares::Shares;
 use crate::socket::Socket;
@@ -137,17 +138,17 @@ impl TlsNetwork {
     fn connect_on(
         &self,
         runtime: &Handle,
+        connector: &TlsConnector,
         mark: &'static [u8],
         addr: &str,
     ) -> BoxFuture<'static, io::Result<Connection>> {
-        let (connector, addr, detects_cuts) = (self.connector.clone(), addr.to_owned(), self.detects_cuts);
+        let (connector, addr, detects_cuts) = (connector.clone(), addr.to_owned(), self.detects_cuts);
         let (time_max, revoked) = (self.dial_time_max(), self.revoked.clone());
         let dialing = runtime.spawn(async move {
-            established(
-                timeout(time_max, dial(connector, &addr, detects_cuts, mark)).await??,
-                &revoked,
-                &Shares::default(),
-            )
+            let dialing = async {
+                established(dial(connector, &addr, detects_cuts, mark).await?, &revoked, &Shares::default()).await
+            };
+            timeout(time_max, dialing).await?
         });
         Box::pin(async move { dialing.await? })
     }
@@ -182,7 +183,9 @@ fn configs(credentials: &Credentials) -> Result<(ClientConfig, ServerConfig), Bo
         .with_client_cert_verifier(verifier)
         .with_single_cert(chain, key)?;
     // The first of these that the client offers is chosen.
-    server.alpn_protocols = [&client.alpn_protocols[..], &[ABOUT, TUNNEL, HTTP].map(<[u8]>::to_vec)].concat();
+    let local = formats::local_protocol_name();
+    server.alpn_protocols =
+        [local.as_slice(), &client.alpn_protocols, &[ABOUT, TUNNEL, HTTP].map(<[u8]>::to_vec)].concat();
     server.send_tls13_tickets = 0;
     Ok((client, server))
 }
@@ -193,11 +196,17 @@ impl Network for TlsNetwork {
     }
 
     fn connect(&self, addr: &str) -> BoxFuture<'static, io::Result<Connection>> {
-        self.connect_on(&self.runtime, &[], addr)
+        self.connect_on(&self.runtime, &self.connector, &[], addr)
+    }
+
+    fn connect_near(&self, addr: &str) -> BoxFuture<'static, io::Result<Connection>> {
+        let mut config = ClientConfig::clone(self.connector.config());
+        config.alpn_protocols.extend(formats::local_protocol_name());
+        self.connect_on(&self.runtime, &Arc::new(config).into(), &[], addr)
     }
 
     fn connect_vital(&self, addr: &str) -> BoxFuture<'static, io::Result<Connection>> {
-        self.connect_on(&pactfs_host::vital_runtime(), &[VITAL_MARK], addr)
+        self.connect_on(&pactfs_host::vital_runtime(), &self.connector, &[VITAL_MARK], addr)
     }
 
     fn dial_time_max(&self) -> Duration {
@@ -356,7 +365,7 @@ async fn greet(
         }
         Some(TUNNEL) => peer_of(&stream, revoked).map(|_| Approach::Private)?,
         Some(HTTP) | None => Approach::Certified(peer_of(&stream, revoked)?),
-        Some(_) => return established(stream, revoked, shares).map(Arrival::Peer),
+        Some(_) => return established(stream, revoked, shares).await.map(Arrival::Peer),
     };
     Ok(Arrival::Visitor(Visitor { stream: Box::new(stream), approach }))
 }
@@ -375,13 +384,23 @@ async fn dial(connector: TlsConnector, addr: &str, detects_cuts: bool, mark: &[u
     })
 }
 
-fn established(stream: TlsStream<Socket>, revoked: &Revoked, shares: &Shares) -> io::Result<Connection> {
+async fn established(mut stream: TlsStream<Socket>, revoked: &Revoked, shares: &Shares) -> io::Result<Connection> {
     let format = stream.get_ref().1.alpn_protocol().and_then(formats::of_protocol).ok_or_else(no_common_format)?;
     let (peer, socket) = (peer_of(&stream, revoked)?, stream.get_ref().0);
     if formats::is_outdated(&peer, format) {
         return Err(io::Error::other(format!("its program does not know format {}; upgrade it", formats::in_force())));
     }
     let (awaited, detects_cuts, share) = (socket.awaited.clone(), socket.detects_cuts(), shares.of(&peer));
+    if stream.get_ref().1.alpn_protocol() == formats::local_protocol_name().as_deref() {
+        let (ours, theirs) = socket.addrs()?;
+        let moved = match stream {
+            TlsStream::Client(_) => local::take_up(&mut stream, Ends { caller: ours, server: theirs }).await?,
+            TlsStream::Server(_) => local::offer(&mut stream, Ends { caller: theirs, server: ours }).await?,
+        };
+        if let Some(moved) = moved {
+            return Ok(Connection { detects_cuts, ..framing::connection(moved, awaited, peer, format, share) });
+        }
+    }
     Ok(Connection { detects_cuts, ..framing::connection(stream, awaited, peer, format, share) })
 }
 
@@ -472,6 +491,27 @@ mod tests {
             let ada: Arc<dyn Network> = Arc::new(network(Role::User, "ada"));
             let ada = crate::Channel::<Numbers>::new(&host, &ada, &addr, Role::Namenode);
             ada.call_with_body(&vec![], vec![0; 63 << 20].into(), Duration::from_secs(120)).await.unwrap();
+        }
+    }
+
+    #[tokio::test]
+    async fn a_near_connection_knows_its_peer_whether_or_not_the_server_can_move_it() {
+        let authority = Authority::generate().unwrap();
+        let [node, ada] = [(Role::Datanode, "dn1"), (Role::User, "ada")]
+            .map(|(role, name)| authority.issue(&Identity::new(role, name)).unwrap());
+        for protocols_unknown in [0, 2] {
+            let mut server = configs(&node).unwrap().1;
+            server.alpn_protocols.drain(..protocols_unknown);
+            let node = TlsNetwork { acceptor: Arc::new(server).into(), ..TlsNetwork::new(&node).unwrap() };
+            let mut listener = node.listen("127.0.0.1:0").unwrap();
+            let dialed = TlsNetwork::new(&ada).unwrap().connect_near(&listener.addr()).await.unwrap();
+            let mut accepted = listener.accept().await;
+            assert_eq!((&dialed.peer.name[..], &accepted.peer.name[..]), ("dn1", "ada"));
+            assert_eq!(dialed.format == formats::known().newest, protocols_unknown == 0);
+            dialed.sender.send(pactfs_host::Frame { call: 7, body: vec![1; 3 << 20].into(), ..Default::default() });
+            assert!(accepted.receiver.receive().await.unwrap().body == vec![1; 3 << 20]);
+            drop(dialed);
+            assert!(accepted.receiver.receive().await.is_none());
         }
     }
 

@@ -5,33 +5,13 @@
 //! thread](pactfs_host::Host::vital). Each announces itself with its first byte, before the handshake, so that a server
 //! can give it to threads that serve nothing else too.
 
-use std::io;
 use std::sync::Arc;
 
-use pactfs_host::{BoxFuture, Connection, Listener, Network};
-use pactfs_types::Identity;
+use pactfs_host::Network;
+
+use crate::redialing::Redialing;
 
 /// `network`, with every connection that it dials in the vital lane.
 pub fn vital(network: &Arc<dyn Network>) -> Arc<dyn Network> {
-    Arc::new(Vital(network.clone()))
-}
-
-struct Vital(Arc<dyn Network>);
-
-impl Network for Vital {
-    fn identity(&self) -> &Identity {
-        self.0.identity()
-    }
-
-    fn connect(&self, addr: &str) -> BoxFuture<'static, io::Result<Connection>> {
-        self.0.connect_vital(addr)
-    }
-
-    fn dial_time_max(&self) -> std::time::Duration {
-        self.0.dial_time_max()
-    }
-
-    fn listen(&self, addr: &str) -> io::Result<Box<dyn Listener>> {
-        self.0.listen(addr)
-    }
+    Arc::new(Redialing(network.clone(), |network, addr| network.connect_vital(addr)))
 }

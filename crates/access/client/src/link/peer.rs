@@ -109,10 +109,12 @@ impl DatanodePeer {
         paces: &Arc<Paces>,
         info: DatanodeInfo,
     ) -> Self {
+        let is_near = options.near.as_ref() == Some(&info.host);
+        let for_reads = if is_near && options.local_reads { &pactfs_net::near(network) } else { network };
         Self {
             name: info.name,
-            is_near: options.near.as_ref() == Some(&info.host),
-            channels: [(); 2].map(|()| Channel::new(host, network, &info.addr, Role::Datanode)),
+            is_near,
+            channels: [for_reads, network].map(|network| Channel::new(host, network, &info.addr, Role::Datanode)),
             renewals: Channel::new(host, network, &info.addr, Role::Datanode),
             address: Default::default(),
             machine: info.host,

@@ -19,6 +19,7 @@ mod last_copy;
 mod library;
 mod limits;
 mod local_cluster;
+mod local_reads;
 mod maintenance;
 mod mount;
 mod namenode_aside;
