@@ -23,7 +23,7 @@ use crate::link::cluster::ClusterLink;
 use crate::link::errors::{link_error, unexpected};
 
 /// The log never leaves this process.
-const LOG_FORMAT: Format = Formats::KNOWN.newest;
+const LOG_ENCODING: Format = Formats::KNOWN.newest;
 /// Thousands may be put off, and for long. So they pause this many times longer than is usual.
 const PUT_OFF_PAUSE_FACTOR: u32 = 10;
 
@@ -96,7 +96,7 @@ impl RequestLog {
 
     fn logged(&self, number: usize) -> LoggedRequest {
         let Ok(found) = self.answered.binary_search_by_key(&number, |it| it.0) else { return LoggedRequest::default() };
-        let (steps, receipts) = LOG_FORMAT.decode(&self.encoded[self.answered[found].1..]).expect("we encoded it");
+        let (steps, receipts) = LOG_ENCODING.decode(&self.encoded[self.answered[found].1..]).expect("we encoded it");
         LoggedRequest { steps, receipts }
     }
 
@@ -194,7 +194,7 @@ impl RequestLog {
             self.start = Start::Granted(grant);
             if !self.never_commits || entry.has_effect() {
                 self.answered.push((newest, self.encoded.len()));
-                self.encoded.extend_from_slice(&LOG_FORMAT.encode(&(entry.steps, entry.receipts)));
+                self.encoded.extend_from_slice(&LOG_ENCODING.encode(&(entry.steps, entry.receipts)));
             }
             self.count += 1;
             return Ok(reply);
