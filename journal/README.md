@@ -60,6 +60,7 @@ The entries on backups, packed rows, catching up by file and direct writes descr
 | [waiting-for-a-core](waiting-for-a-core.md) | Why is a seventh of the processors idle during the night, and can priorities fill it? |
 | [lending-slots](lending-slots.md) | Where do the troubled night's seconds go, and should a task that waits keep its slot? |
 | [large-buffers](large-buffers.md) | What do large buffers cost a sort, and where does the CPU for writing go? |
+| [cost-of-a-hop](cost-of-a-hop.md) | Where does the CPU for reading go, and what does a reader on the same machine save? |
 | [cheaper-writes](cheaper-writes.md) | What does each written byte pay, and which copies need the page cache? |
 | [cpu-of-a-night](cpu-of-a-night.md) | What is a night's CPU time spent on, and which ways of starting tasks sooner paid? |
 | [starting-a-task](starting-a-task.md) | What does a task pay to start, and to call `pactfs`? |

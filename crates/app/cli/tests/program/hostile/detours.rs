@@ -9,7 +9,7 @@ use pactfs_host::Frame;
 use pactfs_job_api::protocol::{self as jobs, Scheduling};
 use pactfs_types::coordinator::{Renewal, SIDE_READ_BYTES_MAX, Watch};
 use pactfs_types::op::{Removal, StepResult};
-use pactfs_types::{ErrorKind, Reign, wire};
+use pactfs_types::{ErrorKind, Formats, Reign};
 use tokio::io::AsyncReadExt;
 
 use super::crowding::pass_lingering;
@@ -145,7 +145,7 @@ async fn requests_about_no_session_do_not_fill_the_sequencers_queue() {
     let execute = first_request(txn, vec![]);
     let allocate = Request::Allocate { txn, first: 0, count: 1, copies: 2, near: None, avoid: vec![], stored_bytes: 0 };
     for request in [Request::CloseSession { session }, Request::Renew(renewal), Request::Execute(execute), allocate] {
-        let head = wire::encode(&request);
+        let head = Formats::KNOWN.newest.encode(&request);
         let flood = async |_| {
             let mut line = eve.network.connect(&addr).await.unwrap();
             (1..=CALLS).for_each(|call| line.sender.send(Frame { call, head: head.clone(), body: Bytes::new() }));
