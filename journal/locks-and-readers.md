@@ -24,7 +24,10 @@ We cannot know whether it has read anything. A circle of read-only descriptors s
 
 With three processes on each of two mounts, `flock(1)` and `filelock` each counted to 120, `h5py` kept 120 of 120 datasets, and SQLite, with three threads in each process, 270 of 270 rows.
 
-This does not remove the lock's half of [read-into-a-mapping-is-lost](bugs/read-into-a-mapping-is-lost.md). The kernel drops a node's pages at any change of its size, so also when a lock brings appends, and a locker's own mapping is still reloaded.
+This does not remove the lock's half of [read-into-a-mapping-is-lost](bugs/read-into-a-mapping-is-lost.md). A locker's own mapping is still reloaded, if another client has rewritten the file.
+
+`verify/mount-model` assumed that a lock is always given, and may move anybody who shares its version. It now allows a refusal beside an outdated reader that has never locked, and no longer allows that reader's bytes to change.
+After an `fcntl` lock it demands the newest version of every reader on that mount.
 
 ## `tail -F` after a truncation
 

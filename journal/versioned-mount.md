@@ -143,3 +143,9 @@ They now wait only for a node that has writes of its own. The steps of `a_store_
 | Two descriptors under their own range locks each had a write accepted, and one was lost at `close`. | Locks had given two nodes the same version. The first one's writes now commit before the second is secured, so the second's write gets `ESTALE`, as on two mounts. |
 | A revoked user read and stored through another user's descriptor. | A node has one base, and the kernel picks any descriptor for a write-back. We now ask about the others, at most once a second. |
 | With `--max-age`, `unlink` missed a new name. | The contract: a `LOOKUP` does not say what it is for. The guide now says so. |
+
+### Zeros in a growing file
+
+On a busy machine, 1 of 69,985 reads beside another mount's appends had zeros. It did not come back in 750,000 more on 0.2.0, so the cause is reasoned from how the kernel works.
+The door gave the kernel a new size in the answer to a `futimens`, and the kernel then drops every page. A reader that already holds the last one reads the size afterwards. If the file has grown again by then, it copies that page's padding.
+A stat could bring the new size too, after which the kernel clears the end of a page with no lock held. Now the door grows a file only by writes, and no answer has a size that it has yet to write. A test checks that no page is dropped.

@@ -63,3 +63,11 @@ if ! has_rust && ! { install_rust && has_rust; }; then
     echo "pactfs needs Rust $rust_wanted or later, which could not be installed. See https://rustup.rs, and run this again." >&2
     exit 1
 fi
+
+# Ends the script, as a failure in CI. Its argument names what is skipped.
+skip_unless_root_can_mount() {
+    ((EUID == 0)) && (: <> /dev/fuse) 2> /dev/null && return
+    echo "SKIPPED $1, for want of root or /dev/fuse." >&2
+    [[ ${CI:-} != true ]]
+    exit
+}

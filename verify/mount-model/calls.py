@@ -240,8 +240,7 @@ class Caller:
         self.say(f"{how} through {handle.descriptor}")
         if how == "uncached":
             os.posix_fadvise(handle.descriptor, 0, 0, os.POSIX_FADV_DONTNEED)
-        if how == "lock":
-            self.take_lock(handle, is_flock := self.dice.random() < 0.5, fcntl.F_RDLCK)
+        if how == "lock" and self.take_lock(handle, is_flock := self.dice.random() < 0.5, fcntl.F_RDLCK):
             lock(handle.descriptor, is_flock, fcntl.F_UNLCK)
         if how == "map" and (size := os.fstat(handle.descriptor).st_size):
             with mmap.mmap(handle.descriptor, size, prot=mmap.PROT_READ) as mapping:
@@ -249,22 +248,34 @@ class Caller:
         else:
             handle.check(read_all(handle.descriptor))
 
-    def take_lock(self, handle: Handle, is_flock: bool, kind: int) -> None:
-        # A descriptor's first `flock` is refused if it would not wait, and the file's size has changed since it was opened.
-        require_equal("a lock that nobody has", outcome(lambda: lock(handle.descriptor, is_flock, kind, waits=True)), None)
-        handle.file.note_lock(handle)
-        rivals = [it for it in handle.file.handles if it is not handle and it.writes]
-        if rivals and not handle.file.is_removed():
-            rival = self.dice.choice(rivals).descriptor
-            require_equal(f"a second lock, through {rival}", outcome(lambda: lock(rival, is_flock, fcntl.F_WRLCK)), "EAGAIN")
+    def take_lock(self, handle: Handle, is_flock: bool, kind: int) -> bool:
+        """False if a reader holds it back."""
+        file = handle.file
+        covered = file.covered_by(handle, is_flock)
+        waits = not file.may_hold_back(handle)
+        found = outcome(lambda: lock(handle.descriptor, is_flock, kind, waits=waits))
+        # A descriptor's first `flock` is also refused if it would not wait, and the file's size has changed since it was opened.
+        if not waits and found == "EAGAIN" and (found := outcome(lambda: lock(handle.descriptor, is_flock, kind))) == "EAGAIN":
+            self.counts["held back"] += 1
+            return False
+        require_equal("a lock that nobody has", found, None)
+        file.note_lock(handle)
+        for other in covered if not file.is_removed() else ():
+            other.may_show = {file.content()}
+        rivals = [it for it in file.handles if it is not handle and it.writes]
+        if rivals and not file.is_removed():
+            file.covered_by(rival := self.dice.choice(rivals), is_flock)
+            found = outcome(lambda: lock(rival.descriptor, is_flock, fcntl.F_WRLCK))
+            require_equal(f"a second lock, through {rival.descriptor}", found, "EAGAIN")
+        return True
 
     def write_open(self) -> None:
         if not (writers := [it for it in self.handles if it.writes and not it.file.is_removed()]):
             return
         handle, is_flock, is_locked = self.dice.choice(writers), self.dice.random() < 0.5, self.dice.random() < 0.6
         self.say(f"{'lock and write' if is_locked else 'write and fsync'} through {handle.descriptor}")
-        if is_locked:
-            self.take_lock(handle, is_flock, fcntl.F_WRLCK)
+        if is_locked and not self.take_lock(handle, is_flock, fcntl.F_WRLCK):
+            return
         has_written = self.edit_some(handle)
         if not is_locked and has_written:
             require_equal("fsync", outcome(lambda: os.fsync(handle.descriptor)), None)

@@ -83,13 +83,24 @@ class File:
             handle.is_outdated = True
         self.sharing = {} if writer.is_outdated else {writer.mount: sharing}
 
+    def covered_by(self, locker: "Handle", is_flock: bool) -> list["Handle"]:
+        """They are lockers from now on. One process has all the handles, so an `fcntl` lock covers every reader of its mount."""
+        covered = [it for it in self.handles if it is locker or (not is_flock and it.mount == locker.mount and it.reads)]
+        for handle in covered:
+            handle.is_locker = True
+        return covered
+
+    def may_hold_back(self, locker: "Handle") -> bool:
+        return locker.is_outdated and any(it.mount == locker.mount and it.is_outdated and it.holds for it in self.handles)
+
     def note_lock(self, locker: "Handle") -> None:
         if not locker.is_outdated or self.is_removed():
             return
         for handle in self.handles:
-            # A lock moves all who share its version.
+            # A lock moves those who share its version, but changes no byte of one who holds that.
             if handle.mount == locker.mount and handle.is_outdated:
-                handle.may_show.add(self.content())
+                if not handle.holds or any(map(self.content().startswith, handle.may_show)):
+                    handle.may_show.add(self.content())
             elif handle.mount == locker.mount:
                 handle.is_outdated = True
         locker.may_show, locker.is_outdated = {self.content()}, False
@@ -107,6 +118,11 @@ class Handle:
     may_show: set[bytes]
     # Whether it may have been left with a version of its own. If so a write in place may be refused.
     is_outdated: bool = False
+    is_locker: bool = False
+
+    @property
+    def holds(self) -> bool:
+        return self.reads and not self.is_locker
 
     @property
     def appends(self) -> bool:

@@ -125,7 +125,7 @@ impl Filesystem for Dispatch {
     ) {
         let (tree, bytes, thread) = (self.tree.clone(), data.len() as u32, request.pid());
         if handle == DOOR_HANDLE {
-            let is_moving = tree.node(ino).is_ok_and(|node| node.state.lock().finish_growing());
+            let is_moving = tree.node(ino).is_ok_and(|node| node.state.lock().shift_size(offset + u64::from(bytes)));
             return if is_moving { reply.written(bytes) } else { reply.error(Errno::ESTALE) };
         }
         let (file, data) = (tree.file(handle), Bytes::copy_from_slice(data));

@@ -6,6 +6,7 @@
 //! Most visits take the kernel's lock on the file. So a request may wait for one only if the kernel sends it without that
 //! lock or a folder's, as it does `OPEN`, `FLUSH`, `RELEASE` and `SETLK`. Nobody may wait while holding a file's turn.
 
+use std::cmp;
 use std::ffi::OsStr;
 use std::fs::File;
 use std::io;
@@ -21,7 +22,7 @@ use nix::libc;
 use nix::sys::signal::SigSet;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
-use rustix::fs::{AtFlags, StatxFlags, Timespec, Timestamps, UTIME_NOW, futimens, statx};
+use rustix::fs::{AtFlags, StatxFlags, statx};
 
 /// The folder of the hidden names. The kernel keeps it, so that a visit needs no lock on the top folder.
 pub const DOOR_FOLDER: INodeNo = INodeNo(u64::MAX - 1);
@@ -33,8 +34,11 @@ pub enum Errand {
     /// Has the kernel write back what was stored through mappings, and send an `FSYNC` between two writes. It also proves
     /// that an `unlink` which was under way has finished.
     Collect,
-    /// Writes the rest of the last page at the old `end`, which we discard, and has the kernel take our size.
-    Move { end: u64, rest: Bytes, drops_pages: bool },
+    /// Writes the rest of the last page at the old `end`, and then the last byte of the new `size`. We discard both.
+    ///
+    /// A file must grow only so. Given a new size in any answer, the kernel clears or drops pages that a reader may be about to
+    /// copy up to a later size.
+    Move { end: u64, rest: Bytes, size: u64, drops_pages: bool },
     /// Only has it drop its pages. That takes their locks, but not the file's.
     Purge,
     /// Fails as too large if the size that the kernel knows is above this. It takes no lock.
@@ -92,7 +96,7 @@ impl Door {
             }
             let thread = rustix::thread::gettid().as_raw_pid() as u32;
             visitors.lock().insert(thread, matches!(errand, Errand::Move { drops_pages: true, .. } | Errand::Purge));
-            let writes = matches!(&errand, Errand::Move { rest, .. } if !rest.is_empty());
+            let writes = matches!(errand, Errand::Move { .. });
             let done = File::options().read(!writes).write(writes).open(path).and_then(|file| run(&file, errand));
             visitors.lock().remove(&thread);
             done
@@ -104,15 +108,19 @@ impl Door {
 
 fn run(file: &File, errand: Errand) -> io::Result<()> {
     match errand {
-        Errand::Collect => return file.sync_data(),
-        Errand::Move { end, rest, .. } => file.write_all_at(&rest, end)?,
-        Errand::Purge => return Ok(()),
+        Errand::Collect => file.sync_data(),
+        Errand::Move { end, rest, size, .. } => {
+            file.write_all_at(&rest, end)?;
+            match size.cmp(&(end + rest.len() as u64)) {
+                cmp::Ordering::Less => file.set_len(size),
+                cmp::Ordering::Equal => Ok(()),
+                cmp::Ordering::Greater => file.write_all_at(&[0], size - 1),
+            }
+        }
+        Errand::Purge => Ok(()),
         Errand::CheckSize(most) => {
             let known = statx(file, "", AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC, StatxFlags::SIZE)?.stx_size;
-            return if known > most { Err(io::ErrorKind::FileTooLarge.into()) } else { Ok(()) };
+            if known > most { Err(io::ErrorKind::FileTooLarge.into()) } else { Ok(()) }
         }
     }
-    // The kernel may ignore the size in a stat, but not that in its answer to this.
-    let now = Timespec { tv_sec: 0, tv_nsec: UTIME_NOW };
-    Ok(futimens(file, &Timestamps { last_access: now, last_modification: now })?)
 }

@@ -90,7 +90,7 @@ impl Tree {
         let _shifting = node.shifting.lock().await;
         let (newest, end) = (self.pin(grip).await.ok()?, node.state.lock().stat.size);
         node.state.lock().may_follow(&newest.stat).then_some(())?;
-        let rest = rest_of_page(&newest, end).await.ok()?;
+        let (rest, size) = (rest_of_page(&newest, end).await.ok()?, newest.size());
         {
             let _turn = node.shared.turn.lock().await;
             let state = &mut *node.state.lock();
@@ -99,11 +99,8 @@ impl Tree {
             }
             state.is_retired = true;
             state.move_to(newest);
-            if rest.is_empty() {
-                state.finish_growing();
-            }
         }
-        let grown = self.door.visit(node.number, Errand::Move { end, rest, drops_pages: false }).await;
+        let grown = self.door.visit(node.number, Errand::Move { end, rest, size, drops_pages: false }).await;
         let state = &mut *node.state.lock();
         // As when it is being run. It keeps the bytes that it had.
         if grown.is_err() && state.shifting_to != Some(state.stat.size) {

@@ -342,7 +342,11 @@ impl AsyncFilesystem for KernelRequests {
         let node = self.tree.node(ino)?;
         let set = async {
             match asked.size {
-                _ if self.tree.door.is_visitor(request.pid()) => Ok(()),
+                Some(size) if self.tree.door.is_visitor(request.pid()) => {
+                    node.state.lock().shift_size(size);
+                    Ok(())
+                }
+                None if self.tree.door.is_visitor(request.pid()) => Ok(()),
                 // Whatever comes with it follows from the truncation.
                 Some(size) => self.set_size(request, &node, handle, size).await,
                 None => {

@@ -52,10 +52,11 @@ impl Tree {
         if self.is_transaction || file.node.state.lock().is_private {
             return Ok(None);
         }
+        let locker = file.handle;
         'covered: for file in self.enlist_lockers(file, process) {
             let _shifting = file.node.shifting.lock().await;
             for _ in 0..RELOADS_MAX {
-                match self.reload(&file).await? {
+                match self.reload(&file, file.handle == locker).await? {
                     Reload::HeldBack => return Ok(Some(file.node.clone())),
                     // To one who only appends, another's write without the lock is as if it came a moment later.
                     Reload::Overtaken if !file.appends || file.access.read => {}
@@ -80,7 +81,8 @@ impl Tree {
         Ok(())
     }
 
-    async fn reload(self: &Arc<Self>, file: &OpenFile) -> Result<Reload> {
+    /// Lookups give the node of the file that `has_asked` for the lock.
+    async fn reload(self: &Arc<Self>, file: &OpenFile, has_asked: bool) -> Result<Reload> {
         let node = &file.node;
         {
             let _turn = node.shared.turn.lock().await;
@@ -121,18 +123,18 @@ impl Tree {
             if drops_pages && end > 0 && state.version_holder().is_some() {
                 return Ok(Reload::HeldBack);
             }
-            let reloading = node.reloading.subscribe();
+            let (reloading, size) = (node.reloading.subscribe(), newest.stat.size);
             if is_lost {
                 (state.loss, state.doubt, state.setback, state.sealed, state.open) = Default::default();
             }
             state.move_to(newest);
-            if rest.is_empty() {
-                state.finish_growing();
-            }
             (state.is_secured, state.changed_at) = (false, self.tick());
+            state.is_retired = true;
             drop(state);
-            self.make_current(node);
-            (Errand::Move { end, rest, drops_pages }, reloading)
+            if has_asked {
+                self.make_current(node);
+            }
+            (Errand::Move { end, rest, size, drops_pages }, reloading)
         };
         let moved = self.door.visit(node.number, errand).await;
         // An append has come first, and the door's write has been refused.

@@ -197,10 +197,13 @@ impl State {
         self.lineage.clear();
     }
 
-    /// The kernel is about to learn the size of the version that the node is moving to. Returns false if it is not moving.
-    pub fn finish_growing(&mut self) -> bool {
-        self.stat.size = self.shifting_to.unwrap_or(self.stat.size);
-        self.shifting_to.is_some()
+    /// The door is about to give the kernel this size. Returns false if the node is not moving, or an append has come first.
+    pub fn shift_size(&mut self, size: u64) -> bool {
+        let is_moving = self.shifting_to == Some(self.settled_size) && !self.has_layers();
+        if is_moving {
+            self.stat.size = size;
+        }
+        is_moving
     }
 
     /// For an append that comes while the node is moving on. If the kernel has yet to take the new size, the node keeps the

@@ -209,3 +209,22 @@ fn tail_follows_a_name_through_another_clients_truncations() {
         print((shown + tail.stdout.read()).decode(), end="")"#;
     assert_eq!(cluster.sh(&super::python(&cluster, program)), "first\n2\nthird\nlonger than all before\nlast\n");
 }
+
+/// A reader that had been given a page just before it was dropped copied its padding, once the file had grown again.
+#[test]
+fn following_an_append_drops_no_page() {
+    let Some(cluster) = cluster(&["python3"]) else { return };
+    let _mounted = [Mounted::new(&cluster, "here"), Mounted::new(&cluster, "there")];
+    cluster.put("/log", b"old");
+    let program = r#"
+        import ctypes
+        pages = mmap.mmap(log := os.open("here/log", os.O_RDONLY), 3, access=mmap.ACCESS_COPY)
+        pages[0]
+        open("there/log", "a").write("x" * 200_000)
+        while os.fstat(log).st_size < 200_003:
+            pass
+        is_cached = ctypes.c_ubyte()
+        assert not ctypes.CDLL(None).mincore(ctypes.byref(ctypes.c_char.from_buffer(pages)), ctypes.c_size_t(1), ctypes.byref(is_cached))
+        print(is_cached.value, os.read(log, 300_000) == b"old" + b"x" * 200_000)"#;
+    assert_eq!(cluster.sh(&super::python(&cluster, program)), "1 True\n");
+}
