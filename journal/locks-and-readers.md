@@ -28,6 +28,7 @@ This does not remove the lock's half of [read-into-a-mapping-is-lost](bugs/read-
 
 `verify/mount-model` assumed that a lock is always given, and may move anybody who shares its version. It now allows a refusal beside an outdated reader that has never locked, and no longer allows that reader's bytes to change.
 After an `fcntl` lock it demands the newest version of every reader on that mount.
+It then found a bug that its own locks had hidden. A hole punched past the end made a commit that changed no version, so the node took itself for one that did not exist. Such a hole is now no edit.
 
 ## `tail -F` after a truncation
 

@@ -195,6 +195,8 @@ impl Tree {
                 self.change_layer(file, state, false, |layer| layer.truncate(size));
             }
             Edit::Extend(size) => self.change_layer(file, state, false, |layer| layer.extend(size)),
+            // A layer must make a new version, since its node will take itself for that.
+            Edit::Punch(range) if range.start >= state.stat.size => {}
             Edit::Punch(range) => self.change_layer(file, state, false, |layer| layer.punch(range)),
         }
         let is_due = state.sealed.len() > sealed || state.open.as_ref().is_some_and(Layer::is_full);

@@ -228,3 +228,14 @@ fn following_an_append_drops_no_page() {
         print(is_cached.value, os.read(log, 300_000) == b"old" + b"x" * 200_000)"#;
     assert_eq!(cluster.sh(&super::python(&cluster, program)), "1 True\n");
 }
+
+#[test]
+fn a_hole_past_the_end_does_not_outdate_its_writer() {
+    let Some(cluster) = cluster(&[]) else { return };
+    let mounted = Mounted::new(&cluster, "mount");
+    let mut file = File::create(mounted.path("f")).unwrap();
+    let how = rustix::fs::FallocateFlags::PUNCH_HOLE | rustix::fs::FallocateFlags::KEEP_SIZE;
+    rustix::fs::fallocate(&file, how, 0, 1).unwrap();
+    file.sync_all().and_then(|()| file.write_all(b"new")).and_then(|()| file.sync_all()).unwrap();
+    assert_eq!(cluster.cat("/f"), b"new");
+}
