@@ -15,6 +15,7 @@ use pactfs_types::op::{Op, Stat};
 use pactfs_types::{Error, ErrorKind, FsPath, TxnId};
 use tokio::sync::RwLock;
 
+use crate::call::yield_before_copying;
 use crate::fault::{FuseError, Result};
 use crate::layer::Layer;
 use crate::nodes::Node;
@@ -89,6 +90,7 @@ impl Tree {
     }
 
     async fn commit_layer(self: &Arc<Self>, node: &Node, layer: &Layer) -> Result<()> {
+        yield_before_copying(layer.written_bytes).await;
         let (is_private, doubt) = {
             let state = node.state.lock();
             (state.is_private, state.doubt)

@@ -1,8 +1,8 @@
 //! Which thread answers a request.
 //!
-//! One thread receives them all, and most become tasks. But a lone program that streams a file waits for each
-//! write, and waking a thread takes about as long as serving one. So the receiver serves those itself if it can do so
-//! without waiting, and stays awake for the next.
+//! One thread receives them all. A program waits for each answer, and waking a thread takes longer than giving most. So the
+//! receiver begins each request itself, and makes it a task only when it has to wait. If it has answered one, it stays awake a
+//! little for the next. Whatever would keep it busy for long must yield first.
 
 use std::ffi::OsStr;
 use std::io::{self, IoSlice};
@@ -12,55 +12,70 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use fuser::asynchronous::AsyncAdapter;
 use fuser::*;
 use futures::FutureExt;
 use nix::libc::O_APPEND;
 use pactfs_types::open_files::LockKind;
 use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use tokio::runtime::Handle;
+use tokio::sync::Notify;
 
+use crate::call::{Call, yield_before_copying};
 use crate::door::DOOR_HANDLE;
-use crate::kernel::KernelRequests;
+use crate::kernel::{KernelEntry, KernelRequests, OPENED};
 use crate::locks::{Locking, WHOLE_FILE};
 use crate::tree::Tree;
 use crate::writing::Edit;
 
-/// How long the receiver stays awake, provided that the last transfer came within that time.
-const LINGER_TIME_MAX: Duration = Duration::from_micros(500);
+/// How long the receiver stays awake after an answer, which is about what it would cost to wake it.
+const LINGER_TIME: Duration = Duration::from_micros(60);
+/// The same after a write, provided that the one before came within that time.
+const STREAM_LINGER_TIME: Duration = Duration::from_micros(500);
 
 pub struct Dispatch {
-    tasks: AsyncAdapter<KernelRequests>,
+    kernel: Arc<KernelRequests>,
     tree: Arc<Tree>,
     runtime: Handle,
     /// Where requests arrive. It is known only once the session has begun.
     device: Arc<OnceLock<OwnedFd>>,
-    served_at: Mutex<Instant>,
+    written_at: Mutex<Instant>,
+    /// Of the requests that are under way.
+    interrupts: Arc<Mutex<FxHashMap<RequestId, Arc<Notify>>>>,
 }
 
 impl Dispatch {
     pub fn new(kernel: KernelRequests, device: Arc<OnceLock<OwnedFd>>) -> Self {
         Self {
             tree: kernel.tree.clone(),
-            tasks: AsyncAdapter::with_runtime(kernel, Handle::current()),
+            kernel: Arc::new(kernel),
             runtime: Handle::current(),
             device,
-            served_at: Mutex::new(Instant::now()),
+            written_at: Mutex::new(Instant::now()),
+            interrupts: Arc::default(),
         }
     }
 
-    /// It is polled here first, so that edits are taken in the order of their requests.
-    fn transfer(&self, work: impl Future<Output = ()> + Send + 'static) {
-        let is_streaming = self.served_at.lock().elapsed() < LINGER_TIME_MAX;
+    /// Requests begin in their order, which edits rely on. Returns whether it has ended too.
+    fn begin(&self, work: impl Future<Output = ()> + Send + 'static) -> bool {
         let (_entered, mut work) = (self.runtime.enter(), Box::pin(work));
-        if work.as_mut().now_or_never().is_none() {
+        let has_ended = work.as_mut().now_or_never().is_some();
+        if !has_ended {
             self.runtime.spawn(work);
-            return;
         }
-        let served_at = Instant::now();
-        *self.served_at.lock() = served_at;
-        while is_streaming && served_at.elapsed() < LINGER_TIME_MAX && !self.has_request() {}
+        has_ended
+    }
+
+    fn serve(&self, work: impl Future<Output = ()> + Send + 'static) {
+        if self.begin(work) {
+            self.linger(LINGER_TIME);
+        }
+    }
+
+    fn linger(&self, time: Duration) {
+        let began = Instant::now();
+        while began.elapsed() < time && !self.has_request() {}
     }
 
     fn has_request(&self) -> bool {
@@ -69,26 +84,64 @@ impl Dispatch {
     }
 }
 
-/// Every request that [`KernelRequests`] answers must be listed.
-macro_rules! as_tasks {
-    ($($request:ident($($argument:ident: $type:ty),*);)*) => {
-        $(fn $request(&self, request: &Request, $($argument: $type),*) {
-            self.tasks.$request(request, $($argument),*)
-        })*
-    };
+/// Each line has a request's parameters, those of them that must be copied, the arguments for [`KernelRequests`]' method of
+/// the same name, and the reply to its success.
+macro_rules! requests {
+    ($call:ident, $reply:ident; $(
+        $name:ident($($parameter:tt: $type:ty),*) [$($copied:ident),*] ($($argument:expr),*)
+            -> $reply_type:ty, $answer:pat => $send:expr;
+    )*) => {$(
+        #[allow(unused_mut)]
+        fn $name(&self, request: &Request, $($parameter: $type,)* mut $reply: $reply_type) {
+            let (kernel, interrupts) = (self.kernel.clone(), self.interrupts.clone());
+            let ($call, id) = (Call::of(request), request.request_id());
+            $(let $copied = $copied.to_owned();)*
+            self.serve(async move {
+                interrupts.lock().insert(id, $call.interrupt.clone());
+                match kernel.$name($($argument),*).await {
+                    Ok($answer) => $send,
+                    Err(errno) => $reply.error(errno),
+                }
+                interrupts.lock().remove(&id);
+            });
+        }
+    )*};
 }
 
+fn send_entry(reply: ReplyEntry, entry: &KernelEntry) {
+    reply.entry_with_ttls(&entry.stat_time, &entry.name_time, &entry.attributes, Generation(0));
+}
+
+/// A `room` of 0 asks only for the size.
+fn send_xattrs(reply: ReplyXattr, room: u32, data: &[u8]) {
+    match room {
+        0 => reply.size(data.len() as u32),
+        _ if data.len() <= room as usize => reply.data(data),
+        _ => reply.error(Errno::ERANGE),
+    }
+}
+
+type Labels<'a> = [SecurityContext<'a>];
+
 impl Filesystem for Dispatch {
-    fn init(&mut self, request: &Request, config: &mut KernelConfig) -> io::Result<()> {
-        self.tasks.init(request, config)
+    fn init(&mut self, _: &Request, config: &mut KernelConfig) -> io::Result<()> {
+        self.kernel.init(config)
     }
 
-    fn destroy(&self) {
-        self.tasks.destroy();
+    fn interrupt(&self, _: &Request, interrupted: RequestId) -> Result<(), Errno> {
+        self.interrupts.lock().get(&interrupted).inspect(|interrupt| interrupt.notify_one());
+        Ok(())
     }
 
-    fn interrupt(&self, request: &Request, interrupted: RequestId) -> Result<(), Errno> {
-        self.tasks.interrupt(request, interrupted)
+    fn forget(&self, _: &Request, ino: INodeNo, lookups: u64) {
+        let _entered = self.runtime.enter();
+        self.tree.nodes.lock().forget(ino, lookups);
+    }
+
+    fn releasedir(&self, _: &Request, _: INodeNo, handle: FileHandle, _: OpenFlags, reply: ReplyEmpty) {
+        let kernel = self.kernel.clone();
+        reply.ok();
+        self.serve(async move { kernel.listings.close(handle) });
     }
 
     fn read(
@@ -103,7 +156,8 @@ impl Filesystem for Dispatch {
         reply: ReplyData,
     ) {
         let (tree, file) = (self.tree.clone(), self.tree.file(handle));
-        self.runtime.spawn(async move {
+        self.serve(async move {
+            yield_before_copying(size as usize).await;
             match async { tree.read(&*file?, offset..offset + u64::from(size)).await }.await {
                 Ok(parts) => reply.data_vectored(&Vec::from_iter(parts.iter().map(|part| IoSlice::new(part)))),
                 Err(fault) => reply.error(fault.into()),
@@ -133,12 +187,17 @@ impl Filesystem for Dispatch {
             true => Edit::WriteBack { offset, data },
             false => Edit::Write { offset, data, appends: flags.0 & O_APPEND != 0, thread },
         };
-        self.transfer(async move {
+        let is_streaming = self.written_at.lock().elapsed() < STREAM_LINGER_TIME;
+        let has_ended = self.begin(async move {
             match async { tree.edit(&*file?, edit).await }.await {
                 Ok(()) => reply.written(bytes),
                 Err(fault) => reply.error(fault.into()),
             }
         });
+        if has_ended {
+            *self.written_at.lock() = Instant::now();
+            self.linger(if is_streaming { STREAM_LINGER_TIME } else { LINGER_TIME });
+        }
     }
 
     /// `close` has returned already, so whatever request comes next must find the file closed.
@@ -159,7 +218,7 @@ impl Filesystem for Dispatch {
         // The kernel may forget the node now, and its locks must not go with it.
         tree.nodes.lock().keep(file.node.number);
         reply.ok();
-        self.runtime.spawn(async move {
+        self.serve(async move {
             tree.release(&file).await;
             for (kind, owner) in owners {
                 _ = tree.unlock(&Locking { file: &file, owner, kind, range: WHOLE_FILE }).await;
@@ -169,46 +228,62 @@ impl Filesystem for Dispatch {
         });
     }
 
-    as_tasks! {
-        lookup(parent: INodeNo, name: &OsStr, reply: ReplyEntry);
-        forget(ino: INodeNo, lookups: u64);
-        batch_forget(forgets: &[Forget]);
-        getattr(ino: INodeNo, handle: Option<FileHandle>, reply: ReplyAttr);
-        setattr(ino: INodeNo, asked: SetAttr, handle: Option<FileHandle>, kills_set_id: bool, reply: ReplyAttr);
-        access(ino: INodeNo, mask: AccessFlags, reply: ReplyEmpty);
-        readlink(ino: INodeNo, reply: ReplyData);
-        mkdir(parent: INodeNo, name: &OsStr, mode: Mode, umask: Mode, owner: Owner, labels: &[SecurityContext<'_>],
-            reply: ReplyEntry);
-        mknod(parent: INodeNo, name: &OsStr, kind: FileType, mode: Mode, umask: Mode, device: u32, owner: Owner,
-            labels: &[SecurityContext<'_>], reply: ReplyEntry);
-        symlink(parent: INodeNo, name: &OsStr, target: &Path, owner: Owner, labels: &[SecurityContext<'_>],
-            reply: ReplyEntry);
-        link(ino: INodeNo, parent: INodeNo, name: &OsStr, reply: ReplyEntry);
-        create(parent: INodeNo, name: &OsStr, mode: Mode, umask: Mode, flags: OpenFlags, kills_set_id: bool,
-            owner: Owner, labels: &[SecurityContext<'_>], reply: ReplyCreate);
-        unlink(parent: INodeNo, name: &OsStr, reply: ReplyEmpty);
-        rmdir(parent: INodeNo, name: &OsStr, reply: ReplyEmpty);
-        rename(parent: INodeNo, name: &OsStr, new_parent: INodeNo, new_name: &OsStr, flags: RenameFlags,
-            owner: Option<Owner>, reply: ReplyEmpty);
-        open(ino: INodeNo, flags: OpenFlags, kills_set_id: bool, reply: ReplyOpen);
-        flush(ino: INodeNo, handle: FileHandle, owner: LockOwner, reply: ReplyEmpty);
-        fsync(ino: INodeNo, handle: FileHandle, data_only: bool, reply: ReplyEmpty);
-        fallocate(ino: INodeNo, handle: FileHandle, offset: u64, length: u64, how: FallocateFlags, reply: ReplyEmpty);
-        copy_file_range(from: INodeNo, source: FileHandle, start: u64, to: INodeNo, target: FileHandle, offset: u64,
-            length: u64, flags: CopyFileRangeFlags, reply: ReplyCopyFileRange);
-        getlk(ino: INodeNo, handle: FileHandle, owner: LockOwner, start: u64, end: u64, how: LockType, reply: ReplyLock);
-        setlk(ino: INodeNo, handle: FileHandle, owner: LockOwner, start: u64, end: u64, how: LockType, process: u32,
-            waits: bool, reply: ReplyEmpty);
-        flock(ino: INodeNo, handle: FileHandle, owner: LockOwner, how: LockType, process: u32, waits: bool,
-            reply: ReplyEmpty);
-        getxattr(ino: INodeNo, name: &OsStr, size: u32, reply: ReplyXattr);
-        listxattr(ino: INodeNo, size: u32, reply: ReplyXattr);
-        setxattr(ino: INodeNo, name: &OsStr, value: &[u8], flags: XattrFlags, position: u32, kills_set_id: bool,
-            reply: ReplyEmpty);
-        removexattr(ino: INodeNo, name: &OsStr, reply: ReplyEmpty);
-        opendir(ino: INodeNo, flags: OpenFlags, reply: ReplyOpen);
-        readdir(ino: INodeNo, handle: FileHandle, offset: u64, reply: ReplyDirectory);
-        releasedir(ino: INodeNo, handle: FileHandle, flags: OpenFlags, reply: ReplyEmpty);
-        statfs(ino: INodeNo, reply: ReplyStatfs);
+    requests! {
+        call, reply;
+        lookup(parent: INodeNo, name: &OsStr) [name] (&call, parent, &name) -> ReplyEntry, it => send_entry(reply, &it);
+        getattr(ino: INodeNo, handle: Option<FileHandle>) [] (&call, ino, handle)
+            -> ReplyAttr, (time, stat) => reply.attr(&time, &stat);
+        setattr(ino: INodeNo, asked: SetAttr, handle: Option<FileHandle>, _: bool) [] (&call, ino, asked, handle)
+            -> ReplyAttr, (time, stat) => reply.attr(&time, &stat);
+        access(ino: INodeNo, mask: AccessFlags) [] (&call, ino, mask) -> ReplyEmpty, () => reply.ok();
+        readlink(ino: INodeNo) [] (&call, ino) -> ReplyData, it => reply.data(it.as_os_str().as_encoded_bytes());
+        mkdir(parent: INodeNo, name: &OsStr, mode: Mode, _: Mode, _: Owner, _: &Labels<'_>)
+            [name] (&call, parent, &name, mode) -> ReplyEntry, it => send_entry(reply, &it);
+        mknod(parent: INodeNo, name: &OsStr, kind: FileType, mode: Mode, _: Mode, _: u32, _: Owner, _: &Labels<'_>)
+            [name] (&call, parent, &name, kind, mode) -> ReplyEntry, it => send_entry(reply, &it);
+        symlink(parent: INodeNo, name: &OsStr, target: &Path, _: Owner, _: &Labels<'_>)
+            [name, target] (&call, parent, &name, &target) -> ReplyEntry, it => send_entry(reply, &it);
+        link(ino: INodeNo, parent: INodeNo, name: &OsStr) [name] (&call, ino, parent, &name)
+            -> ReplyEntry, it => send_entry(reply, &it);
+        create(parent: INodeNo, name: &OsStr, mode: Mode, _: Mode, flags: OpenFlags, _: bool, _: Owner, _: &Labels<'_>)
+            [name] (&call, parent, &name, mode, flags) -> ReplyCreate,
+            (it, handle) =>
+                reply.created_with_ttls(&it.stat_time, &it.name_time, &it.attributes, Generation(0), handle, OPENED);
+        unlink(parent: INodeNo, name: &OsStr) [name] (&call, parent, &name) -> ReplyEmpty, () => reply.ok();
+        rmdir(parent: INodeNo, name: &OsStr) [name] (&call, parent, &name) -> ReplyEmpty, () => reply.ok();
+        rename(parent: INodeNo, name: &OsStr, new_parent: INodeNo, new_name: &OsStr, flags: RenameFlags, _: Option<Owner>)
+            [name, new_name] (&call, parent, &name, new_parent, &new_name, flags) -> ReplyEmpty, () => reply.ok();
+        open(ino: INodeNo, flags: OpenFlags, _: bool) [] (&call, ino, flags)
+            -> ReplyOpen, (handle, how) => reply.opened(handle, how);
+        flush(_: INodeNo, handle: FileHandle, owner: LockOwner) [] (&call, handle, owner) -> ReplyEmpty, () => reply.ok();
+        fsync(ino: INodeNo, handle: FileHandle, _: bool) [] (ino, handle) -> ReplyEmpty, () => reply.ok();
+        fallocate(_: INodeNo, handle: FileHandle, offset: u64, length: u64, how: FallocateFlags)
+            [] (handle, offset, length, how) -> ReplyEmpty, () => reply.ok();
+        copy_file_range(_: INodeNo, source: FileHandle, start: u64, _: INodeNo, target: FileHandle, offset: u64,
+            length: u64, _: CopyFileRangeFlags)
+            [] (source, start, target, offset, length) -> ReplyCopyFileRange, bytes => reply.copied(bytes);
+        getlk(_: INodeNo, handle: FileHandle, owner: LockOwner, start: u64, end: u64, how: LockType)
+            [] (handle, owner, start, end, how) -> ReplyLock, held => match held {
+                Some((start, end, how, process)) => reply.locked(start, end, how, process),
+                None => reply.locked(start, end, LockType::Unlock, 0),
+            };
+        setlk(_: INodeNo, handle: FileHandle, owner: LockOwner, start: u64, end: u64, how: LockType, process: u32,
+            waits: bool)
+            [] (&call, handle, owner, start, end, how, process, waits) -> ReplyEmpty, () => reply.ok();
+        flock(_: INodeNo, handle: FileHandle, owner: LockOwner, how: LockType, process: u32, waits: bool)
+            [] (&call, handle, owner, how, process, waits) -> ReplyEmpty, () => reply.ok();
+        getxattr(ino: INodeNo, name: &OsStr, room: u32) [name] (&call, ino, &name)
+            -> ReplyXattr, value => send_xattrs(reply, room, &value);
+        listxattr(ino: INodeNo, room: u32) [] (&call, ino) -> ReplyXattr, names => send_xattrs(reply, room, &names);
+        setxattr(ino: INodeNo, name: &OsStr, value: &[u8], flags: XattrFlags, _: u32, _: bool)
+            [name, value] (&call, ino, &name, &value, flags) -> ReplyEmpty, () => reply.ok();
+        removexattr(ino: INodeNo, name: &OsStr) [name] (&call, ino, &name) -> ReplyEmpty, () => reply.ok();
+        opendir(ino: INodeNo, _: OpenFlags) [] (&call, ino) -> ReplyOpen, handle => reply.opened(handle, FopenFlags::empty());
+        readdir(_: INodeNo, handle: FileHandle, offset: u64) [] (handle, offset, &mut reply)
+            -> ReplyDirectory, () => reply.ok();
+        readdirplus(_: INodeNo, handle: FileHandle, offset: u64) [] (handle, offset, &mut reply)
+            -> ReplyDirectoryPlus, () => reply.ok();
+        statfs(_: INodeNo) [] (&call) -> ReplyStatfs,
+            it => reply.statfs(it.blocks, it.bfree, it.bavail, it.files, it.ffree, it.bsize, it.namelen, it.frsize);
     }
 }

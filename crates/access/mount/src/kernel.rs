@@ -1,23 +1,20 @@
-//! FUSE's requests but for reads, writes and releases, each a task of its own, so that one that waits holds up no other.
+//! FUSE's requests but for reads, writes and releases.
 //!
 //! The kernel keeps no stat, no missing name and no file's name, so a call by path asks the cluster once, at its last name.
 //! It keeps a folder's name for a moment, and each request in that folder checks that the name still leads there. It keeps
 //! pages for good, since a node's bytes never change behind it.
 
-use std::ffi::{OsStr, OsString};
+use std::ffi::OsStr;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use fuser::asynchronous::{
-    AsyncFilesystem, AttrResponse, DirEntList, DirEntListBuilder, EntryResponse, LockResponse, OpenResponse,
-    RequestContext, Result, StatfsResponse,
-};
+use fuser::asynchronous::{Result, StatfsResponse};
 use fuser::{
-    AccessFlags, CopyFileRangeFlags, Errno, FallocateFlags, FileHandle, FileType, FopenFlags, Forget, Generation,
-    INodeNo, InitFlags, KernelConfig, LockOwner, LockType, Mode, OpenFlags, Owner, RenameFlags, SecurityContext,
-    SetAttr, XattrFlags,
+    AccessFlags, Errno, FallocateFlags, FileAttr, FileHandle, FileType, FopenFlags, Generation, INodeNo, InitFlags,
+    KernelConfig, LockOwner, LockType, Mode, OpenFlags, RenameFlags, ReplyDirectory, ReplyDirectoryPlus, SetAttr,
+    XattrFlags,
 };
 use nix::libc::{O_ACCMODE, O_APPEND, O_EXCL, O_NONBLOCK, O_RDONLY, O_TRUNC, O_WRONLY};
 use pactfs_types::coordinator::{Request, Response};
@@ -26,6 +23,7 @@ use pactfs_types::open_files::{LockKind, OpenAccess};
 use pactfs_types::{FsPath, NAME_BYTES_MAX, block_manager};
 
 use crate::attributes::{OwnerIds, ShownOwners, TRANSFER_BYTES, bare_folder};
+use crate::call::Call;
 use crate::changes::{takes_owner, xattr_name};
 use crate::door::{DOOR_FOLDER, DOOR_HANDLE, DOOR_TIME_MAX};
 use crate::fault::{self, FuseError};
@@ -41,6 +39,7 @@ use crate::tenants::{Tenant, Tenants};
 use crate::threads::Try;
 use crate::tree::{Tree, describe};
 
+pub const OPENED: FopenFlags = FopenFlags::FOPEN_KEEP_CACHE;
 const FOLDER_NAME_TIME: Duration = Duration::from_millis(100);
 const DOOR_NAME_TIME: Duration = Duration::from_secs(1 << 30);
 /// The kernel reads ahead only while fewer requests than this wait.
@@ -51,11 +50,18 @@ const STATFS_UNIT_BYTES: u64 = 4096;
 /// A participant cannot ask how full the cluster is, and programs refuse to start on a disk that seems full.
 const NOMINAL_BYTES: u64 = 1 << 50;
 
+/// A name's node, and for how long the kernel may keep its stat and the name.
+pub struct KernelEntry {
+    pub stat_time: Duration,
+    pub name_time: Duration,
+    pub attributes: FileAttr,
+}
+
 pub struct KernelRequests {
     pub tree: Arc<Tree>,
     owner_ids: OwnerIds,
     folder_name_time: Duration,
-    listings: Listings,
+    pub listings: Listings,
 }
 
 impl KernelRequests {
@@ -70,20 +76,20 @@ impl KernelRequests {
         Self { tree, owner_ids: OwnerIds::new(shown), folder_name_time, listings: Listings::default() }
     }
 
-    async fn caller(&self, request: &RequestContext) -> fault::Result<Arc<Tenant>> {
-        self.tree.tenants.of_account(request.uid()).await
+    async fn caller(&self, request: &Call) -> fault::Result<Arc<Tenant>> {
+        self.tree.tenants.of_account(request.account).await
     }
 
     /// The caller, for a change of names: within its [fence](crate::fences), if it has one.
-    async fn changer(&self, request: &RequestContext) -> fault::Result<Arc<Tenant>> {
+    async fn changer(&self, request: &Call) -> fault::Result<Arc<Tenant>> {
         let tenant = self.caller(request).await?;
-        let Some(holder) = self.tree.fences.of_thread(tenant.number, request.pid()) else { return Ok(tenant) };
+        let Some(holder) = self.tree.fences.of_thread(tenant.number, request.thread) else { return Ok(tenant) };
         Ok(Arc::new(Tenant { number: tenant.number, files: holder.files(), client: tenant.client.clone() }))
     }
 
     /// A file that is opened for writing after the lock has been lost could be its next holder's.
-    async fn check_fence(&self, request: &RequestContext, file: &OpenFile) -> fault::Result<()> {
-        let holder = self.tree.fences.of_thread(file.grip.tenant.number, request.pid());
+    async fn check_fence(&self, request: &Call, file: &OpenFile) -> fault::Result<()> {
+        let holder = self.tree.fences.of_thread(file.grip.tenant.number, request.thread);
         match holder.filter(|_| file.access.write) {
             Some(holder) if holder.has_expired().await => {
                 tracing::warn!("{} may not be written by a program that has lost its lock", describe(&file.node));
@@ -116,35 +122,36 @@ impl KernelRequests {
         if time.is_zero() || self.tree.versions_of(node).iter().any(is_written) { Duration::ZERO } else { time }
     }
 
-    fn entry(&self, node: &Node) -> EntryResponse {
+    fn entry(&self, node: &Node) -> KernelEntry {
         let (time, is_calm) = (self.time_to_keep(node), !self.tree.nodes.lock().is_restless(node));
         let name_time = if node.kind == Kind::Dir && is_calm { time.max(self.folder_name_time) } else { time };
         // This answer gives the node's own number for the inode's, which programs must not see unless they are the same.
         let stat_time = if node.number == usual_number(node.inode) { time } else { Duration::ZERO };
         let attributes = self.owner_ids.attributes(node.number, &self.kernels_stat(node));
-        EntryResponse::new(stat_time, name_time, attributes, Generation(0))
+        KernelEntry { stat_time, name_time, attributes }
     }
 
-    fn attributes(&self, node: &Node, stat: &Stat) -> AttrResponse {
+    fn attributes(&self, node: &Node, stat: &Stat) -> (Duration, FileAttr) {
         // Programs take this for the inode's number, which must be the same by each of its nodes.
-        AttrResponse::new(self.time_to_keep(node), self.owner_ids.attributes(usual_number(stat.inode), stat))
+        (self.time_to_keep(node), self.owner_ids.attributes(usual_number(stat.inode), stat))
     }
 
     /// If a result is stale, the kernel follows the caller's path again.
-    fn answer<T>(&self, request: &RequestContext, result: fault::Result<T>) -> Result<T> {
+    fn answer<T>(&self, request: &Call, result: fault::Result<T>) -> Result<T> {
         self.answer_with_retry(request, result, Try::Second)
     }
 
-    fn answer_with_retry<T>(&self, request: &RequestContext, result: fault::Result<T>, next: Try) -> Result<T> {
+    fn answer_with_retry<T>(&self, request: &Call, result: fault::Result<T>, next: Try) -> Result<T> {
         if matches!(result, Err(FuseError::STALE)) {
-            self.tree.threads.note_stale(request.pid(), next);
+            self.tree.threads.note_stale(request.thread, next);
         }
         Ok(result?)
     }
 
-    fn look_up_for_door(&self, number: INodeNo) -> Result<EntryResponse> {
+    fn look_up_for_door(&self, number: INodeNo) -> Result<KernelEntry> {
         if number == DOOR_FOLDER {
-            return Ok(EntryResponse::new(Duration::ZERO, DOOR_NAME_TIME, bare_folder(number, 0o700), Generation(0)));
+            let attributes = bare_folder(number, 0o700);
+            return Ok(KernelEntry { stat_time: Duration::ZERO, name_time: DOOR_NAME_TIME, attributes });
         }
         let mut nodes = self.tree.nodes.lock();
         let node = nodes.get(number).map_err(|_| Errno::ENOENT)?;
@@ -155,11 +162,11 @@ impl KernelRequests {
 
     async fn make(
         &self,
-        request: &RequestContext,
+        request: &Call,
         link: fault::Result<Link>,
         what: (Kind, u16),
         make: impl FnOnce(FsPath) -> Op,
-    ) -> Result<EntryResponse> {
+    ) -> Result<KernelEntry> {
         let made = self.tree.make(&*self.changer(request).await?, &link?, what, make, |_| Step::new()).await;
         Ok(self.entry(&self.answer(request, made)?.node))
     }
@@ -167,12 +174,12 @@ impl KernelRequests {
     /// The kernel has found the name missing, but another client may have taken it since.
     async fn create_or_open(
         &self,
-        request: &RequestContext,
+        request: &Call,
         link: &Link,
         mode: u16,
         flags: OpenFlags,
     ) -> fault::Result<Arc<OpenFile>> {
-        let (tree, tenant, thread) = (&self.tree, self.caller(request).await?, request.pid());
+        let (tree, tenant, thread) = (&self.tree, self.caller(request).await?, request.thread);
         for _ in 0..TRIES_MAX {
             match tree.create(&tenant, &*self.changer(request).await?, link, mode, opening(request, flags)).await {
                 Err(FuseError(Errno::EEXIST)) if flags.0 & O_EXCL == 0 => {}
@@ -197,7 +204,7 @@ impl KernelRequests {
     /// The kernel takes the file for new, and so does not truncate it.
     async fn open_found(
         &self,
-        request: &RequestContext,
+        request: &Call,
         tenant: &Arc<Tenant>,
         node: &Arc<Node>,
         flags: OpenFlags,
@@ -215,12 +222,12 @@ impl KernelRequests {
 
     async fn set_size(
         &self,
-        request: &RequestContext,
+        request: &Call,
         node: &Arc<Node>,
         handle: Option<FileHandle>,
         size: u64,
     ) -> fault::Result<()> {
-        let opened = self.tree.threads.just_opened(request.pid()).and_then(|handle| self.tree.file(handle).ok());
+        let opened = self.tree.threads.just_opened(request.thread).and_then(|handle| self.tree.file(handle).ok());
         let is_callers = async |file: &OpenFile| {
             self.caller(request).await.is_ok_and(|caller| caller.number == file.grip.tenant.number)
         };
@@ -240,7 +247,7 @@ impl KernelRequests {
 
     async fn set_lock(
         &self,
-        request: &RequestContext,
+        request: &Call,
         asked: Locking<'_>,
         how: LockType,
         process: u32,
@@ -253,23 +260,23 @@ impl KernelRequests {
     }
 }
 
-fn opening(request: &RequestContext, flags: OpenFlags) -> Opening {
+fn opening(request: &Call, flags: OpenFlags) -> Opening {
     let mode = flags.0 & O_ACCMODE;
     let access = OpenAccess { read: mode != O_WRONLY, write: mode != O_RDONLY };
-    Opening { access, appends: flags.0 & O_APPEND != 0, process: process_of(request.pid()) }
+    Opening { access, appends: flags.0 & O_APPEND != 0, process: process_of(request.thread) }
 }
 
-fn opened(file: &OpenFile) -> OpenResponse {
-    OpenResponse::new(file.handle, FopenFlags::FOPEN_KEEP_CACHE)
-}
-
-impl AsyncFilesystem for KernelRequests {
-    async fn init(&self, config: &mut KernelConfig) -> io::Result<()> {
+/// The requests.
+impl KernelRequests {
+    pub fn init(&self, config: &mut KernelConfig) -> io::Result<()> {
         let needs = InitFlags::FUSE_EXPLICIT_INVAL_DATA | InitFlags::FUSE_POSIX_LOCKS | InitFlags::FUSE_FLOCK_LOCKS;
         config.add_capabilities(needs).map_err(|_| io::Error::other("a mount needs Linux 5.9 or later"))?;
         // A kernel that refuses these is only slower. Without the second it asks for an extended attribute at every write.
         for wish in [InitFlags::FUSE_PARALLEL_DIROPS, InitFlags::FUSE_HANDLE_KILLPRIV_V2] {
             _ = config.add_capabilities(wish);
+        }
+        if !self.tree.max_age.is_zero() && matches!(self.tree.tenants, Tenants::One(_)) {
+            _ = config.add_capabilities(InitFlags::FUSE_DO_READDIRPLUS | InitFlags::FUSE_READDIRPLUS_AUTO);
         }
         // With these the kernel changes a size without holding the file's lock.
         config.remove_capabilities(InitFlags::FUSE_ASYNC_DIO | InitFlags::FUSE_ATOMIC_O_TRUNC);
@@ -283,46 +290,39 @@ impl AsyncFilesystem for KernelRequests {
         Ok(())
     }
 
-    async fn lookup(&self, request: &RequestContext, parent: INodeNo, name: &OsStr) -> Result<EntryResponse> {
+    pub async fn lookup(&self, request: &Call, parent: INodeNo, name: &OsStr) -> Result<KernelEntry> {
         if let Some(number) = self.tree.door.find(parent, name) {
-            return if self.tree.door.is_visitor(request.pid()) {
+            return if self.tree.door.is_visitor(request.thread) {
                 self.look_up_for_door(number)
             } else {
                 Err(Errno::ENOENT)
             };
         }
         let (tenant, link) = (self.caller(request).await?, self.link_at(parent, name)?);
-        let mut node = self.answer(request, self.tree.look_up(&tenant, &link, request.pid()).await)?;
+        let mut node = self.answer(request, self.tree.look_up(&tenant, &link, request.thread).await)?;
         if node.kind.is_special() && matches!(self.tree.tenants, Tenants::All(_)) {
             node = self.answer(request, self.tree.guard_special(&tenant, &link, node).await)?;
         }
         Ok(self.entry(&node))
     }
 
-    async fn forget(&self, forgets: &[Forget]) {
-        let mut nodes = self.tree.nodes.lock();
-        forgets.iter().for_each(|forget| nodes.forget(forget.ino(), forget.nlookup()));
-    }
-
-    async fn getattr(
+    pub async fn getattr(
         &self,
-        request: &RequestContext,
+        request: &Call,
         ino: INodeNo,
         handle: Option<FileHandle>,
-    ) -> Result<AttrResponse> {
+    ) -> Result<(Duration, FileAttr)> {
         let node = self.tree.node(ino)?;
         if node.kind == Kind::Dir {
             return match async { self.tree.stat_folder(&*self.caller(request).await?, &node).await }.await {
                 // Root seldom has a user, and its tools must still see that there is a mount.
-                Err(FuseError(Errno::EACCES)) if ino == INodeNo::ROOT => {
-                    Ok(AttrResponse::new(Duration::ZERO, bare_folder(ino, 0)))
-                }
+                Err(FuseError(Errno::EACCES)) if ino == INodeNo::ROOT => Ok((Duration::ZERO, bare_folder(ino, 0))),
                 stat => Ok(self.attributes(&node, &self.answer(request, stat)?)),
             };
         }
         // With a handle it is for a read or a seek, which may hold the file's lock.
-        if handle.is_none() && !self.tree.door.is_visitor(request.pid()) {
-            self.tree.threads.end_path(request.pid());
+        if handle.is_none() && !self.tree.door.is_visitor(request.thread) {
+            self.tree.threads.end_path(request.thread);
             self.tree.refresh(self.caller(request), &node).await?;
             if tokio::time::timeout(DOOR_TIME_MAX, node.unlinking.closed()).await.is_ok() {
                 return Ok(self.attributes(&node, &self.tree.shown(&node)));
@@ -331,22 +331,21 @@ impl AsyncFilesystem for KernelRequests {
         Ok(self.attributes(&node, &self.kernels_stat(&node)))
     }
 
-    async fn setattr(
+    pub async fn setattr(
         &self,
-        request: &RequestContext,
+        request: &Call,
         ino: INodeNo,
         asked: SetAttr,
         handle: Option<FileHandle>,
-        _: bool,
-    ) -> Result<AttrResponse> {
+    ) -> Result<(Duration, FileAttr)> {
         let node = self.tree.node(ino)?;
         let set = async {
             match asked.size {
-                Some(size) if self.tree.door.is_visitor(request.pid()) => {
+                Some(size) if self.tree.door.is_visitor(request.thread) => {
                     node.state.lock().shift_size(size);
                     Ok(())
                 }
-                None if self.tree.door.is_visitor(request.pid()) => Ok(()),
+                None if self.tree.door.is_visitor(request.thread) => Ok(()),
                 // Whatever comes with it follows from the truncation.
                 Some(size) => self.set_size(request, &node, handle, size).await,
                 None => {
@@ -363,7 +362,7 @@ impl AsyncFilesystem for KernelRequests {
         Ok(self.attributes(&node, &self.tree.shown(&node)))
     }
 
-    async fn access(&self, request: &RequestContext, ino: INodeNo, mask: AccessFlags) -> Result<()> {
+    pub async fn access(&self, request: &Call, ino: INodeNo, mask: AccessFlags) -> Result<()> {
         let (node, wants) = (self.tree.node(ino)?, |flag| mask.contains(flag));
         let (read, write, execute) = (wants(AccessFlags::R_OK), wants(AccessFlags::W_OK), wants(AccessFlags::X_OK));
         let rights = Rights { read, write, execute, own: false };
@@ -373,36 +372,23 @@ impl AsyncFilesystem for KernelRequests {
         self.answer(request, self.tree.check_rights(&*self.caller(request).await?, &node, rights).await)
     }
 
-    async fn readlink(&self, request: &RequestContext, ino: INodeNo) -> Result<PathBuf> {
+    pub async fn readlink(&self, request: &Call, ino: INodeNo) -> Result<PathBuf> {
         Ok(self.tree.read_link(&*self.caller(request).await?, &*self.tree.node(ino)?).await?.into())
     }
 
-    async fn mkdir(
-        &self,
-        request: &RequestContext,
-        parent: INodeNo,
-        name: &OsStr,
-        mode: Mode,
-        _: Mode,
-        _: Owner,
-        _: &[SecurityContext<'_>],
-    ) -> Result<EntryResponse> {
+    pub async fn mkdir(&self, request: &Call, parent: INodeNo, name: &OsStr, mode: Mode) -> Result<KernelEntry> {
         let mkdir = |path| Op::Mkdir { path, parents: false, mode: Some(mode.bits()) };
         self.make(request, self.link_at(parent, name), (Kind::Dir, mode.bits()), mkdir).await
     }
 
-    async fn mknod(
+    pub async fn mknod(
         &self,
-        request: &RequestContext,
+        request: &Call,
         parent: INodeNo,
         name: &OsStr,
         kind: FileType,
         mode: Mode,
-        _: Mode,
-        _: u32,
-        _: Owner,
-        _: &[SecurityContext<'_>],
-    ) -> Result<EntryResponse> {
+    ) -> Result<KernelEntry> {
         let (kind, mode) = match kind {
             FileType::RegularFile => (Kind::File, mode.bits()),
             FileType::NamedPipe => (Kind::Fifo, mode.bits()),
@@ -416,67 +402,48 @@ impl AsyncFilesystem for KernelRequests {
         self.make(request, self.link_at(parent, name), (kind, mode), mknod).await
     }
 
-    async fn symlink(
-        &self,
-        request: &RequestContext,
-        parent: INodeNo,
-        name: &OsStr,
-        target: &Path,
-        _: Owner,
-        _: &[SecurityContext<'_>],
-    ) -> Result<EntryResponse> {
+    pub async fn symlink(&self, request: &Call, parent: INodeNo, name: &OsStr, target: &Path) -> Result<KernelEntry> {
         let target = target.to_str().ok_or(Errno::EILSEQ)?.to_owned();
         self.make(request, self.link_at(parent, name), (Kind::Symlink, 0o777), |path| Op::Symlink { target, path })
             .await
     }
 
-    async fn link(
-        &self,
-        request: &RequestContext,
-        ino: INodeNo,
-        parent: INodeNo,
-        name: &OsStr,
-    ) -> Result<EntryResponse> {
+    pub async fn link(&self, request: &Call, ino: INodeNo, parent: INodeNo, name: &OsStr) -> Result<KernelEntry> {
         let (node, link) = (self.tree.node(ino)?, self.link_at(parent, name)?);
         self.answer(request, self.tree.link(&*self.changer(request).await?, &node, &link).await)?;
         Ok(self.entry(&node))
     }
 
-    async fn create(
+    pub async fn create(
         &self,
-        request: &RequestContext,
+        request: &Call,
         parent: INodeNo,
         name: &OsStr,
         mode: Mode,
-        _: Mode,
         flags: OpenFlags,
-        _: bool,
-        _: Owner,
-        _: &[SecurityContext<'_>],
-    ) -> Result<(EntryResponse, OpenResponse)> {
-        self.tree.threads.end_path(request.pid());
+    ) -> Result<(KernelEntry, FileHandle)> {
+        self.tree.threads.end_path(request.thread);
         let file =
             self.answer(request, self.create_or_open(request, &self.link_at(parent, name)?, mode.bits(), flags).await)?;
-        Ok((self.entry(&file.node), opened(&file)))
+        Ok((self.entry(&file.node), file.handle))
     }
 
-    async fn unlink(&self, request: &RequestContext, parent: INodeNo, name: &OsStr) -> Result<()> {
+    pub async fn unlink(&self, request: &Call, parent: INodeNo, name: &OsStr) -> Result<()> {
         Ok(self.tree.remove(&*self.changer(request).await?, &self.link_at(parent, name)?, Removal::File).await?)
     }
 
-    async fn rmdir(&self, request: &RequestContext, parent: INodeNo, name: &OsStr) -> Result<()> {
+    pub async fn rmdir(&self, request: &Call, parent: INodeNo, name: &OsStr) -> Result<()> {
         Ok(self.tree.remove(&*self.changer(request).await?, &self.link_at(parent, name)?, Removal::EmptyFolder).await?)
     }
 
-    async fn rename(
+    pub async fn rename(
         &self,
-        request: &RequestContext,
+        request: &Call,
         parent: INodeNo,
         name: &OsStr,
         new_parent: INodeNo,
         new_name: &OsStr,
         flags: RenameFlags,
-        _: Option<Owner>,
     ) -> Result<()> {
         if !RenameFlags::RENAME_NOREPLACE.contains(flags) {
             return Err(Errno::EINVAL);
@@ -485,11 +452,11 @@ impl AsyncFilesystem for KernelRequests {
         Ok(self.tree.rename(&*self.changer(request).await?, &old, &new, flags.is_empty()).await?)
     }
 
-    async fn open(&self, request: &RequestContext, ino: INodeNo, flags: OpenFlags, _: bool) -> Result<OpenResponse> {
-        let (tree, thread) = (&self.tree, request.pid());
+    pub async fn open(&self, request: &Call, ino: INodeNo, flags: OpenFlags) -> Result<(FileHandle, FopenFlags)> {
+        let (tree, thread) = (&self.tree, request.thread);
         if tree.door.is_visitor(thread) {
             let keeps = if tree.door.drops_pages(thread) { FopenFlags::empty() } else { FopenFlags::FOPEN_KEEP_CACHE };
-            return Ok(OpenResponse::new(DOOR_HANDLE, keeps | FopenFlags::FOPEN_NOFLUSH));
+            return Ok((DOOR_HANDLE, keeps | FopenFlags::FOPEN_NOFLUSH));
         }
         let (tenant, node) = (self.caller(request).await?, tree.node(ino)?);
         // The kernel only sees to it that somebody may run it.
@@ -510,12 +477,12 @@ impl AsyncFilesystem for KernelRequests {
         if file.access.write {
             tree.threads.note_opened(thread, file.handle);
         }
-        Ok(opened(&file))
+        Ok((file.handle, OPENED))
     }
 
-    async fn flush(&self, request: &RequestContext, _: INodeNo, handle: FileHandle, owner: LockOwner) -> Result<()> {
+    pub async fn flush(&self, request: &Call, handle: FileHandle, owner: LockOwner) -> Result<()> {
         let Ok(file) = self.tree.file(handle) else { return Ok(()) };
-        let flushed = if file.access.write { self.tree.flush(&file.node, Some(request.pid())).await } else { Ok(()) };
+        let flushed = if file.access.write { self.tree.flush(&file.node, Some(request.thread)).await } else { Ok(()) };
         let unlocked =
             self.tree.unlock(&Locking { file: &file, owner, kind: LockKind::Fcntl, range: WHOLE_FILE }).await;
         file.forget_lock_owner(owner);
@@ -526,7 +493,7 @@ impl AsyncFilesystem for KernelRequests {
         Ok(flushed.and(unlocked).and(file.check_not_overtaken())?)
     }
 
-    async fn fsync(&self, _: &RequestContext, ino: INodeNo, handle: FileHandle, _: bool) -> Result<()> {
+    pub async fn fsync(&self, ino: INodeNo, handle: FileHandle) -> Result<()> {
         let node = self.tree.node(ino)?;
         {
             let state = &mut *node.state.lock();
@@ -543,109 +510,93 @@ impl AsyncFilesystem for KernelRequests {
         Ok(file.check_not_overtaken()?)
     }
 
-    async fn fallocate(
-        &self,
-        _: &RequestContext,
-        _: INodeNo,
-        handle: FileHandle,
-        offset: u64,
-        length: u64,
-        how: FallocateFlags,
-    ) -> Result<()> {
+    pub async fn fallocate(&self, handle: FileHandle, offset: u64, length: u64, how: FallocateFlags) -> Result<()> {
         Ok(self.tree.allocate(&*self.tree.file(handle)?, offset, length, how).await?)
     }
 
-    async fn copy_file_range(
+    pub async fn copy_file_range(
         &self,
-        _: &RequestContext,
-        _: INodeNo,
         source: FileHandle,
         start: u64,
-        _: INodeNo,
         target: FileHandle,
         offset: u64,
         length: u64,
-        _: CopyFileRangeFlags,
     ) -> Result<u64> {
         let (source, target) = (self.tree.file(source)?, self.tree.file(target)?);
         Ok(self.tree.copy(&source, start, &target, offset, length).await?)
     }
 
-    async fn getlk(
+    /// Gives the first and last byte, type and process of a lock that is in the way.
+    pub async fn getlk(
         &self,
-        _: &RequestContext,
-        _: INodeNo,
         handle: FileHandle,
         owner: LockOwner,
         start: u64,
         end: u64,
         how: LockType,
-    ) -> Result<Option<LockResponse>> {
+    ) -> Result<Option<(u64, u64, LockType, u32)>> {
         let file = self.tree.file(handle)?;
         let asked = Locking { file: &file, owner, kind: LockKind::Fcntl, range: start..end.saturating_add(1) };
         Ok(self.tree.test_lock(&asked, how == LockType::Write).await?.map(|(lock, process)| {
             let how = if lock.is_exclusive { LockType::Write } else { LockType::Read };
-            LockResponse::new(lock.range.start, (lock.range.end - 1).min(i64::MAX as u64), how, process)
+            (lock.range.start, (lock.range.end - 1).min(i64::MAX as u64), how, process)
         }))
     }
 
-    async fn setlk(
+    pub async fn setlk(
         &self,
-        request: &RequestContext,
-        _: INodeNo,
+        request: &Call,
         handle: FileHandle,
         owner: LockOwner,
         start: u64,
         end: u64,
         how: LockType,
         process: u32,
-        non_blocking: bool,
+        waits: bool,
     ) -> Result<()> {
         let file = self.tree.file(handle)?;
         let asked = Locking { file: &file, owner, kind: LockKind::Fcntl, range: start..end.saturating_add(1) };
         if how != LockType::Unlock {
             file.note_lock_owner(owner);
         }
-        self.set_lock(request, asked, how, process, !non_blocking).await
+        self.set_lock(request, asked, how, process, waits).await
     }
 
-    async fn flock(
+    pub async fn flock(
         &self,
-        request: &RequestContext,
-        _: INodeNo,
+        request: &Call,
         handle: FileHandle,
         owner: LockOwner,
         how: LockType,
         process: u32,
-        non_blocking: bool,
+        waits: bool,
     ) -> Result<()> {
         let file = self.tree.file(handle)?;
         let asked = Locking { file: &file, owner, kind: LockKind::Flock, range: WHOLE_FILE };
-        self.set_lock(request, asked, how, process, !non_blocking).await
+        self.set_lock(request, asked, how, process, waits).await
     }
 
-    async fn getxattr(&self, request: &RequestContext, ino: INodeNo, name: &OsStr) -> Result<Vec<u8>> {
+    pub async fn getxattr(&self, request: &Call, ino: INodeNo, name: &OsStr) -> Result<Vec<u8>> {
         let name = xattr_name(name)?;
         let xattrs = self.tree.xattrs(&*self.caller(request).await?, &*self.tree.node(ino)?).await?;
         xattrs.get(name).map(|value| value.to_vec()).ok_or(Errno::NO_XATTR)
     }
 
-    async fn listxattr(&self, request: &RequestContext, ino: INodeNo) -> Result<Vec<OsString>> {
+    pub async fn listxattr(&self, request: &Call, ino: INodeNo) -> Result<Vec<u8>> {
         match self.tree.xattrs(&*self.caller(request).await?, &*self.tree.node(ino)?).await {
             // `ls -l` asks this of every file.
             Err(FuseError(Errno::EACCES)) => Ok(Vec::new()),
-            xattrs => Ok(xattrs?.into_keys().map(OsString::from).collect()),
+            xattrs => Ok(xattrs?.into_keys().flat_map(|name| name.into_bytes().into_iter().chain([0])).collect()),
         }
     }
 
-    async fn setxattr(
+    pub async fn setxattr(
         &self,
-        request: &RequestContext,
+        request: &Call,
         ino: INodeNo,
         name: &OsStr,
         value: &[u8],
         flags: XattrFlags,
-        _: bool,
     ) -> Result<()> {
         let (name, value) = (xattr_name(name)?, value.to_vec().into());
         let change = match flags {
@@ -656,15 +607,15 @@ impl AsyncFilesystem for KernelRequests {
         Ok(self.tree.change_xattr(&*self.caller(request).await?, &*self.tree.node(ino)?, name, change).await?)
     }
 
-    async fn removexattr(&self, request: &RequestContext, ino: INodeNo, name: &OsStr) -> Result<()> {
+    pub async fn removexattr(&self, request: &Call, ino: INodeNo, name: &OsStr) -> Result<()> {
         let (name, node) = (xattr_name(name)?, self.tree.node(ino)?);
         Ok(self.tree.change_xattr(&*self.caller(request).await?, &node, name, XattrChange::Remove).await?)
     }
 
     /// Programs open folders just to sync or enter them, so this must not read the listing.
-    async fn opendir(&self, request: &RequestContext, ino: INodeNo, _: OpenFlags) -> Result<OpenResponse> {
+    pub async fn opendir(&self, request: &Call, ino: INodeNo) -> Result<FileHandle> {
         let (tenant, node) = (self.caller(request).await?, self.tree.node(ino)?);
-        self.tree.threads.end_path(request.pid());
+        self.tree.threads.end_path(request.thread);
         // With a maximum age the listing is worth having anyway, and proves the right to it.
         let may_fetch = !self.tree.max_age.is_zero() && node.state.lock().stat.links > 0;
         if !may_fetch {
@@ -674,27 +625,40 @@ impl AsyncFilesystem for KernelRequests {
         }
         let handle = FileHandle(self.tree.tick());
         self.listings.open(handle, tenant, node);
-        Ok(OpenResponse::new(handle, FopenFlags::empty()))
+        Ok(handle)
     }
 
-    async fn readdir(
-        &self,
-        _: &RequestContext,
-        _: INodeNo,
-        handle: FileHandle,
-        offset: u64,
-        mut reply: DirEntListBuilder,
-    ) -> Result<DirEntList> {
-        self.listings.read(&self.tree, handle, offset, &mut reply).await?;
-        Ok(reply.build())
-    }
-
-    async fn releasedir(&self, _: INodeNo, handle: FileHandle, _: OpenFlags) -> Result<()> {
-        self.listings.close(handle);
+    pub async fn readdir(&self, handle: FileHandle, offset: u64, reply: &mut ReplyDirectory) -> Result<()> {
+        let listed = self.listings.read(&self.tree, handle, offset).await?;
+        _ = listed.from(offset).any(|it| reply.add(it.number, it.next, it.kind, it.name));
         Ok(())
     }
 
-    async fn statfs(&self, request: &RequestContext, _: INodeNo) -> Result<StatfsResponse> {
+    /// With a maximum age, this spares a lookup for each name.
+    pub async fn readdirplus(&self, handle: FileHandle, offset: u64, reply: &mut ReplyDirectoryPlus) -> Result<()> {
+        let listed = self.listings.read(&self.tree, handle, offset).await?;
+        for it in listed.from(offset) {
+            let link = Link { folder: listed.node.clone(), name: it.name.to_owned() };
+            let is_full = match self.tree.recall_node(&listed.tenant, &link).await {
+                Ok(Some(node)) => {
+                    let KernelEntry { stat_time, name_time, attributes } = self.entry(&node);
+                    let is_full =
+                        reply.add_with_ttls(it.next, it.name, &stat_time, &name_time, &attributes, Generation(0));
+                    if is_full {
+                        self.tree.give_back(&node);
+                    }
+                    is_full
+                }
+                _ => reply.add_without_attr(it.number, it.next, it.kind, it.name),
+            };
+            if is_full {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    pub async fn statfs(&self, request: &Call) -> Result<StatfsResponse> {
         let (used_bytes, free_bytes, files) = match self.caller(request).await?.client.as_ref() {
             None => (0, NOMINAL_BYTES, 0),
             Some(client) => {

@@ -7,7 +7,7 @@
 //! | module | owns |
 //! |---|---|
 //! | `session`, `isolation`, `janitor` | mounting, and leaving nothing mounted |
-//! | `dispatch`, `kernel`, `listings`, `threads`, `processes` | FUSE's requests, and what the kernel may cache |
+//! | `dispatch`, `call`, `kernel`, `listings`, `threads`, `processes` | FUSE's requests, and what the kernel may cache |
 //! | `tenants`, `removed` | whose rights a request has |
 //! | `tree`, `nodes`, `state` | what the mount holds, and the numbers by which the kernel knows it |
 //! | `names`, `changes`, `recall`, `listing_cache` | names, attributes, and what is remembered of them |
@@ -19,6 +19,7 @@
 //! | `attributes`, `fault` | stats, owners and errors as POSIX has them |
 
 mod attributes;
+mod call;
 mod changes;
 mod commits;
 mod copying;

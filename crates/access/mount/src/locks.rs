@@ -8,12 +8,12 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use fuser::asynchronous::RequestContext;
 use fuser::{Errno, LockOwner};
 use pactfs_types::ErrorKind;
 use pactfs_types::open_files::{Lock, LockKind};
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::call::Call;
 use crate::fault::{FuseError, Result};
 use crate::lock_table::Owner;
 use crate::nodes::Node;
@@ -63,7 +63,7 @@ impl Tree {
 
     pub async fn lock(
         self: &Arc<Self>,
-        request: &RequestContext,
+        request: &Call,
         asked: &Locking<'_>,
         is_exclusive: bool,
         process: u32,
@@ -80,7 +80,7 @@ impl Tree {
             self.release_range(asked, &kept).await?;
             let held = obstacle?;
             let freed = timeout(self.timeout, self.holding.freed(&held, process, self.tick()));
-            if !waits || request.interruptible(freed).await.map_err(FuseError)?.is_err() {
+            if !waits || request.interruptible(freed).await?.is_err() {
                 explain_refusal(&held);
                 return Err(if waits { FuseError::STALE } else { FuseError(Errno::EAGAIN) });
             }
@@ -100,7 +100,7 @@ impl Tree {
     /// Gives what the owner would keep of the range if the lock were taken back.
     async fn acquire(
         self: &Arc<Self>,
-        request: &RequestContext,
+        request: &Call,
         asked: &Locking<'_>,
         is_exclusive: bool,
         process: u32,
@@ -118,7 +118,7 @@ impl Tree {
             } else if !waits && (is_local || asked.kind == LockKind::Fcntl || began.elapsed() >= RELEASE_TIME) {
                 return Err(FuseError(Errno::EAGAIN));
             } else if waits {
-                _ = request.interruptible(timeout(gap, freed)).await.map_err(FuseError)?;
+                _ = request.interruptible(timeout(gap, freed)).await?;
             } else {
                 sleep(gap).await;
             }

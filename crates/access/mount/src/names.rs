@@ -42,16 +42,10 @@ impl Tree {
     pub async fn look_up(&self, tenant: &Tenant, link: &Link, thread: u32) -> Result<Arc<Node>> {
         let this_try = self.threads.begin_lookup(thread);
         let reserves = this_try != Try::First && !self.is_transaction;
-        match if this_try == Try::First { self.recall_name(tenant, link).await } else { Recalled::Unknown } {
-            Recalled::Missing => return Err(FuseError(Errno::ENOENT)),
-            Recalled::Found(stat, asked) => {
-                let node = self.nodes.lock().remember(link, *stat, asked.tick);
-                if let Some(node) = node {
-                    self.trust(&node, asked);
-                    return Ok(node);
-                }
-            }
-            Recalled::Unknown => {}
+        if this_try == Try::First
+            && let Some(node) = self.recall_node(tenant, link).await?
+        {
+            return Ok(node);
         }
         if reserves && !self.max_age.is_zero() {
             // What we remember of the name has just proved stale.
@@ -75,6 +69,18 @@ impl Tree {
             return Ok(node);
         }
         Err(FuseError::STALE)
+    }
+
+    /// As `look_up`, if a listing has the answer.
+    pub async fn recall_node(&self, tenant: &Tenant, link: &Link) -> Result<Option<Arc<Node>>> {
+        match self.recall_name(tenant, link).await {
+            Recalled::Missing => Err(FuseError(Errno::ENOENT)),
+            Recalled::Found(stat, asked) => {
+                let node = self.nodes.lock().remember(link, *stat, asked.tick);
+                Ok(node.inspect(|node| self.trust(node, asked)))
+            }
+            Recalled::Unknown => Ok(None),
+        }
     }
 
     /// The kernel opens FIFOs and sockets without asking us. So a tenant who may not use one is given a file in its place,
