@@ -482,7 +482,11 @@ impl KernelRequests {
 
     pub async fn flush(&self, request: &Call, handle: FileHandle, owner: LockOwner) -> Result<()> {
         let Ok(file) = self.tree.file(handle) else { return Ok(()) };
-        let flushed = if file.access.write { self.tree.flush(&file.node, Some(request.thread)).await } else { Ok(()) };
+        let flushed = match file.access.write {
+            true if self.tree.is_written_behind(&file) => file.node.state.lock().check_no_loss(),
+            true => self.tree.flush(&file.node, Some(request.thread)).await,
+            false => Ok(()),
+        };
         let unlocked =
             self.tree.unlock(&Locking { file: &file, owner, kind: LockKind::Fcntl, range: WHOLE_FILE }).await;
         file.forget_lock_owner(owner);
@@ -543,6 +547,7 @@ impl KernelRequests {
         }))
     }
 
+    #[expect(clippy::too_many_arguments, reason = "they are those of the request")]
     pub async fn setlk(
         &self,
         request: &Call,

@@ -4,10 +4,11 @@
 //! its version, in a transaction that never commits. So whoever changes or removes the file, its readers read on.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Instant;
 
 use fuser::{Errno, FileHandle};
-use pactfs_client::Files;
+use pactfs_client::{Change, Files};
 use pactfs_types::op::{Answer, IfExists, Kind, Op, Rights, Stat, Step, held_path, held_version_path};
 use pactfs_types::open_files::OpenAccess;
 use pactfs_types::{FsPath, InodeId};
@@ -21,6 +22,8 @@ use crate::state::{Base, Verdict};
 use crate::tenants::{Grip, Tenant};
 use crate::threads::Reservation;
 use crate::tree::{Tree, answers_of, last_stat, stat_op};
+
+const WRITTEN_BEHIND_BYTES_MAX: u64 = 256 << 10;
 
 /// Opening.
 impl Tree {
@@ -225,6 +228,8 @@ impl Tree {
             let guard = (self.is_transaction && access.write).then(|| Op::Guard { path: path.clone(), guard });
             [self.open_op(path, access, access.write && !opening.appends)].into_iter().chain(guard).collect()
         };
+        let first_change = if access.write && !self.is_transaction { Some(tenant.files.change().await?) } else { None };
+        first_change.iter().for_each(Change::expect_bytes);
         let Made { node, stat, answers } = self.make(maker, link, (Kind::File, mode), create, open).await?;
         let grip = answers.and_then(|answers| self.grip_from(tenant, node.inode, &answers).ok());
         let has_gone = grip.is_none();
@@ -239,6 +244,7 @@ impl Tree {
         {
             let state = &mut *node.state.lock();
             state.files.push(file.opener.clone());
+            state.first_change = first_change.map(|change| (tenant.number, change));
             if let Ok(Some(base)) = base.map(|base| base.filter(|base| state.is_version_of(&base.stat))) {
                 state.base.get_or_insert(Arc::new(base));
             }
@@ -291,6 +297,14 @@ impl Tree {
         Ok(file)
     }
 
+    /// A transaction's small new files are left to the upkeep, so that many share a request. Its commands settle them first,
+    /// and it does not commit if one is lost.
+    pub fn is_written_behind(&self, file: &OpenFile) -> bool {
+        self.writes_behind.load(Ordering::Relaxed)
+            && file.is_maker
+            && file.node.state.lock().stat.size <= WRITTEN_BEHIND_BYTES_MAX
+    }
+
     /// Undoes an open that the kernel has yet to hear of, and fails with `fault`.
     pub async fn abandon<T>(self: &Arc<Self>, file: &OpenFile, fault: FuseError) -> Result<T> {
         self.detach(file.handle)?;
@@ -313,6 +327,7 @@ impl Tree {
                     let _turn = node.shared.turn.lock().await;
                     self.lose(node, fault);
                 }
+                None if self.is_written_behind(file) => {}
                 None if node.state.lock().is_dirty() => _ = self.commit(node).await,
                 None => {}
             }
@@ -325,6 +340,7 @@ impl Tree {
     pub fn tidy(&self, node: &Node) {
         let mut active = self.active.lock();
         let mut state = node.state.lock();
+        state.first_change = None;
         if state.reader().is_none() && (state.files.is_empty() || !state.is_private) {
             (state.base, state.spill) = (None, None);
         }

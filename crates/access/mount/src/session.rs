@@ -8,6 +8,7 @@ use std::io::{self, ErrorKind};
 use std::os::fd::AsFd;
 use std::path::Path;
 use std::process::{Command, Stdio};
+use std::sync::atomic::Ordering;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -97,6 +98,12 @@ impl Mount {
             }
         }));
         Ok(())
+    }
+
+    /// Lets a small new file be closed before its writes are in the transaction. That must commit only if [`Self::finish`]
+    /// succeeds, which only its owner can see to.
+    pub fn write_behind(&self) {
+        self.tree.writes_behind.store(self.tree.is_transaction, Ordering::Relaxed);
     }
 
     /// Resolves when someone else has unmounted it.

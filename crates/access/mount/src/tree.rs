@@ -61,6 +61,7 @@ pub struct Tree {
     pub buffers: Buffers,
     pub read_ahead_budget: ReadAheadBudget,
     pub has_ended: AtomicBool,
+    pub writes_behind: AtomicBool,
     ticks: AtomicU64,
     first_failure: Mutex<Option<String>>,
 }
@@ -95,6 +96,7 @@ impl Tree {
             buffers: Buffers::default(),
             read_ahead_budget: ReadAheadBudget::default(),
             has_ended: AtomicBool::new(false),
+            writes_behind: AtomicBool::new(false),
             ticks: AtomicU64::new(1),
             first_failure: Mutex::default(),
         })

@@ -211,6 +211,9 @@ impl RunArgs {
             real_dir = dir.canonicalize().ok();
             let mount = mount::start(Scope::Transaction(txn), &dir, None).await?;
             mount.settle_for_participants(socket).await?;
+            if joined_socket().is_none() {
+                mount.write_behind();
+            }
             mounted = Some(Mounted { mount, _temporary });
             command.env(MOUNTED_VARIABLE, mount_mark(socket, &dir)).env(MOUNT_VARIABLE, dir);
         }
