@@ -162,3 +162,4 @@ The entries on backups, packed rows, catching up by file and direct writes descr
 | [first-use](first-use.md) | Do our own instructions work, for root and for an ordinary user? |
 | [fair-peers](fair-peers.md) | What is a fair comparison with Spark, MapReduce and HDFS? |
 | [logs-in-files](logs-in-files.md) | Where is tasks' stderr kept, and what may a job write while the namenodes are full? |
+| [identity-stages](identity-stages.md) | Must `cat` be a process, and what else could shorten the night? |
