@@ -12,11 +12,12 @@ Suspicions travel in the heartbeat's list of stuttering peers, so no message cha
 ## What failed
 
 - **The adaptive limit alone.** When a coordinator lost 30% of its packets, single links timed out, and the view changed over bad ones. In the protocol's tests, 4 runs of 400 stalled for over 1.5 s and the worst for 2.7 s, against 1 and 1.6 s before.
-  Waiting longer while a second namenode is late gave 3 and 2.7 s, and 280 ms gave 4 and 2.7 s. Hence the others' word.
+  Waiting longer while a second namenode is late gave 3 and 2.7 s, and 280 ms gave 4 and 2.7 s. With the others' word it is 1 and 1.6 s again.
 - **Ignoring our own long pauses,** as we ignore a peer's. After a whole machine had been paused, the first to wake accused the last.
 
 ## Measured
 
 On real processes, at a load of about 57, a paused member stalled one writer for 0.30 s and a paused coordinator for 0.33 s, in one run each.
+`bench overload meta --step-time 12`, on a development build and at a load of 70 to 90, evicted nobody in 90 s. The only change of view followed its own kill of the coordinator. Half an hour of overload has not been run.
 
 The price: a process that is held up for 250 to 600 ms with no warning is now evicted, and rejoins.
