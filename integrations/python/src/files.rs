@@ -95,7 +95,8 @@ impl Files {
 
     fn list(&self, py: Python, path: &str, prefix: &str, stats: bool) -> PyResult<String> {
         let path = parse(path)?;
-        self.look(py, |files| files.list_starting(&path, prefix, if stats { Detail::Stats } else { Detail::Names })).map(json)
+        self.look(py, |files| files.list_starting(&path, prefix, if stats { Detail::Stats } else { Detail::Names }))
+            .map(json)
     }
 
     /// Which version of the file this transaction has now. It counts as no read.
