@@ -9,7 +9,7 @@ use futures::future::BoxFuture;
 use pactfs_records::Result;
 use tokio::sync::oneshot;
 
-use super::{Producer, on_thread};
+use super::threads::{Producer, on_thread};
 use crate::error::AttemptResult;
 
 /// Returns once `produce` has its first bytes, or has ended. They reach `sink` only when the future is awaited, so that

@@ -9,14 +9,14 @@
 
 pub(crate) mod identity;
 mod splicing;
+mod threads;
 pub(crate) mod timeout;
 
 use std::collections::VecDeque;
 use std::io::{self, PipeReader, PipeWriter, Read, Write};
 use std::ops::Range;
 use std::os::fd::OwnedFd;
-use std::sync::{Arc, LazyLock};
-use std::time::Duration;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
@@ -26,10 +26,11 @@ use pactfs_records::{Partitioning, ReadAt, SortBudget, Sorter, Split};
 use pactfs_types::datanode::PART_BYTES;
 use pactfs_types::{Error, FsPath};
 use parking_lot::Mutex;
-use tokio::runtime::{Builder, Handle, Runtime};
+use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot};
 
 use self::splicing::SplicingWriter;
+pub(crate) use self::threads::{Producer, on_thread};
 use self::timeout::StreamWait;
 use crate::error::{AttemptError, AttemptResult};
 use crate::units::mib;
@@ -39,8 +40,6 @@ use crate::units::mib;
 const PIPE_BYTES: usize = 256 << 10;
 /// A stager takes a piece of this size without copying it.
 const PIECE_BYTES: usize = PART_BYTES as usize;
-/// Threads are reused, since a new one starts with no memory of its own and must fault all of it in.
-const THREAD_IDLE_MAX: Duration = Duration::from_secs(1);
 const STDERR_BYTES_MAX: usize = 8 << 10;
 /// A split's last record usually ends this soon after it, so that much is fetched along with it.
 const OVERHANG_BYTES: u64 = 4 << 10;
@@ -51,24 +50,6 @@ pub(crate) fn wide_pipe() -> io::Result<(PipeReader, PipeWriter)> {
     _ = rustix::pipe::fcntl_setpipe_size(&writer, PIPE_BYTES);
     Ok((reader, writer))
 }
-
-/// Starts `work` at once. It runs to its end even if the result is dropped, which a closed pipe soon brings about.
-pub(crate) fn on_thread<T: Send + 'static>(
-    work: impl FnOnce(&Handle) -> pactfs_records::Result<T> + Send + 'static,
-) -> BoxFuture<'static, AttemptResult<T>> {
-    static THREADS: LazyLock<Runtime> = LazyLock::new(|| {
-        let mut pool = Builder::new_current_thread();
-        pool.thread_name("records").max_blocking_threads(u32::MAX as usize).thread_keep_alive(THREAD_IDLE_MAX);
-        pool.build().expect("a runtime without drivers needs nothing of the system")
-    });
-    let runtime = Handle::current();
-    let result = THREADS.spawn_blocking(move || work(&runtime));
-    async move { Ok(result.await.map_err(|_| AttemptError::Interrupted("a thread of the worker panicked".to_owned()))??) }
-        .boxed()
-}
-
-/// Writes all of a command's input. It blocks.
-pub(crate) type Producer = Box<dyn FnOnce(&Handle, &mut dyn Write) -> pactfs_records::Result<()> + Send>;
 
 /// A command's stdin, and whatever fills it.
 pub(crate) struct Feed {
