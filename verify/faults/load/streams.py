@@ -36,6 +36,16 @@ command = '''python3 - {seed} {rest_s} <<"END"
 {feeder}
 END'''
 """
+# Its map starts after its pin has been narrowed to its input, and other removed blocks have been freed.
+LATE_READER_SPEC = """
+name = "{name}"
+input = ["{root}/file"]
+format = "bytes"
+output = "{root}/out"
+max_attempts = 1000
+setup.command = "sleep 16"
+map.command = "{command}"
+"""
 
 
 class Streams:
@@ -45,7 +55,7 @@ class Streams:
         self._writers = WRITERS | (MOUNTED_WRITER if load.mounts else {})
 
     def workloads(self) -> list[Callable]:
-        return [self._workload(ways) for ways in [["task"], *[list(self._writers)] * 4]]
+        return [self._workload(ways) for ways in [["task"], ["late reader"], *[list(self._writers)] * 4]]
 
     def _workload(self, ways: list[str]) -> Callable:
         """Each stream is read when it has ended, and again when the next one has."""
@@ -55,7 +65,8 @@ class Streams:
             root = f"{self._load.root}/users/stream-{next(self._numbers)}"
             self._user.insist("mkdir", path=root, parents=True)
             way, seed, start = draw.choice(ways), draw.randrange(10**9), now()
-            file, ended = self._by_task(root, seed) if way == "task" else self._by_command(root, seed, way)
+            by_job = {"task": self._by_task, "late reader": self._by_late_reader}.get(way)
+            file, ended = by_job(root, seed) if by_job else self._by_command(root, seed, way)
             sent = self._shell("feed 0 | cksum", seed, file)["output"]
             self._load.recorder.add("stream", start=start, path=file, way=way, seed=seed, sent=sent, **ended)
             self._read(file)
@@ -76,6 +87,18 @@ class Streams:
         name = root.replace("/", "-").strip("-")
         self._user.insist("write", path=f"{root}/list", offset=0, data=b"task\n")
         self._user.submit(name, SPEC.format(name=name, root=root, seed=seed, rest_s=4, feeder=FEEDER.read_text()))
+        return self._await_output(root, name)
+
+    def _by_late_reader(self, root: str, seed: int) -> tuple[str, dict]:
+        """A job copies a stream that is removed as soon as the job has been submitted."""
+        name, (file, ended) = root.replace("/", "-").strip("-"), self._by_command(root, seed, "put")
+        if ended["code"] != 0:
+            return file, ended
+        self._user.submit(name, LATE_READER_SPEC.format(name=name, root=root, command=["cat", "cat | cat"][seed % 2]))
+        self._load.remove(file)
+        return self._await_output(root, name)
+
+    def _await_output(self, root: str, name: str) -> tuple[str, dict]:
         status = self._user.wait(name)
         return f"{root}/out/part-00000", dict(code=int(status["state"] != "published"), said=status["error"] or "")
 
