@@ -162,3 +162,26 @@ Each of the mount's mended scripts in `bugs/open` has an ordinary test. Two of t
 | `second-mount-of-transaction-loses-write` | `a_second_mount_of_the_transaction_is_the_first_in_another_place` |
 | `sendfile-can-copy-padding` | `sendfile_copies_no_padding_…` |
 | `writev-append-is-torn` | `appends_of_many_parts_from_two_mounts_land_whole` |
+
+## From 0.2.0 to 0.3.0
+
+An independent reader, who wrote none of these changes, read every test, rig, model and planted bug that lost or changed a line. **Two had become weaker, and both have been mended.**
+
+| test | verdict |
+|---|---|
+| The simulator's model of staleness (`5d2def09`) | Stricter about what `data` must withhold. It also allows withholding wherever others have disturbed a row, as the new rule does. But it was **weaker** about staleness: where an answer might have been withheld, its rows no longer counted as seen, even if the task was shown them. Since `c8b80157` they count unless it was withheld. That mend is this reader's, and nobody else has checked it. |
+| `namenode_jobs`, both (`73e61a86`) | **Weaker**: room could be made before any job had been refused. Since `09e0c49b` they wait for every job's refusal, and a third has a manifest wait alone. Now stricter. |
+| `namenode_room`, the two on the reserve | Stricter: no logs in the reserve, and exact sizes for the errors, where there were wide ranges. |
+| `so_is_the_memory_that_they_hold` | As strict, for the new rule: the transaction waits where it was aborted, and goes on once there is room. Its budget is 8 MiB for all users, and was 1 MiB for each, but it must still be stopped within 20 clones. |
+| `a_replay_that_a_second_failover_interrupts_…` | As strict. It replays one request at a time, as all clients did, or no failover would meet it. So a replay in bulk is interrupted only by random seeds. |
+| `accepting_a_link_in_place_of_a_folder_…` | Stricter: both jobs must be up to date first, and the refusal must name the file. |
+| `bugs/open/lock-changes-anothers-version` | Removed with its bug. The race `lock_beside_reader` demands the same, under faults. |
+| `upgrades.rs`, and `upgrade` in the fault check | As strict, with format 3. The latter's unit test was left at 2 and failed, until `1971663c`. Both begin in format 1, so only `verify/upgrade` tries the step from 2 under load. |
+| Both fault rigs, `verify/crowd`, `accounts.rs`, `cut_links.rs` and `peak_memory_mib` | As strict. They signal or measure a worker's executor, which now has its tasks. The thin parent's memory is not measured. |
+| The simulator's wiretap | As strict. It remembers views and votes across a rollback, and judges confirmations that come as calls. |
+| The simulator's knobs | Every seed now has the shorter silence too, so old seeds no longer run as they did. |
+| `verify/mount-model` (`ddf82085`) | As strict, for the new lock rule. A lock may be refused only beside an outdated reader that has asked for none. It is stricter about that reader's bytes, and about all that an `fcntl` lock covers. |
+| `timeouts.rs` | It has the new range and example. |
+| Planted bugs 3, 9, 15 and 18, `query_unconfirmed`, `read_any_arbiter` and the two `reads_own_*` | The same mistakes, in moved or renamed code. They were not run for this. |
+| `verify/formats/2/schema.txt` | One field was renamed, which changes no byte. |
+| All others | New fields set to the old behaviour, and new names. |

@@ -4,6 +4,57 @@ These are the runs behind [the list of promises](../../docs/internals/promise-li
 All were on one machine of 32 cores that was busy with builds and tests. *Load* is its load average over a minute, lowest and highest.
 Unless a note says so, no breach below was one that starvation explains.
 
+## As the features of 0.3.0 landed
+
+The recorders had builds of the `quick` profile, and ran three or four at a time. The simulator had the `sim` profile.
+
+| commit | check | seed | length | load | result |
+|---|---|---|---|---|---|
+| `5d2def09` | `verify/faults/run --operations` | 14101 | 8 min, 72 faults | 49–165 | held |
+| `5d2def09` | `verify/faults/run --racks --python` | 14102 | 8 min, 70 faults | 72–165 | held. A first start was stopped unjudged, since the Python package had not been built |
+| `5d2def09` | `outside` | 12502 | 606 s, 196 faults, 157,975 operations | 69–164 | M6 held. **Broke B6**, once (1) |
+| `5d2def09` | `verify/faults/run --streams`, mostly faults of datanodes | 14103 | 3 min, 17 faults, 65 streams | 78–165 | **Broke `reclaim`** (2) |
+| `5d2def09`, in part (3) | the simulator | 600 from 14110000; `--jobs` 400 from 14120000; `--reads` 400 from 14130000; `--cramped` 300 from 14140000; `--scattered` 200 from 14160000; those that once failed | | | held |
+| `5d2def09`, in part (3) | the simulator with `--streams` | 300 from 14150000 | | | **Seeds 14150072, 14150236 and 14150254 failed** (3) |
+| `1971663c` | the same | 1,000 from 14150000 | | | held |
+| `c8b80157` | the simulator with `--reads`, and its model made stricter | 500 from 14130000 | | | held |
+| `1971663c` | `verify/upgrade` from 0.2.0's program | 1 | 1,206 tasks | 49–91 | passed, with no attempt lost |
+| `1971663c` | `verify/faults/run --streams --racks` | 14105 | 8 min, 33 faults, 200 streams | 49–119 | **Broke `reclaim`** (2), **and `bytes`** for one stream, by a fault of the recorder (4) |
+| `1971663c` | `verify/faults/run --streams --harsh` | 14106 | 6 min, 31 faults, 179 streams | 59–119 | **Broke `reclaim`** (2), **and `bytes`** for two streams (4) |
+| `1971663c` | `verify/faults/run`, with `PACTFS_TRANSACTION_MEMORY=1MiB` | 14107 | 2.8 min, 39 faults | 78–119 | held. The record does not show whether any transaction waited |
+| `1971663c` | `outside/probe`, with the Python package of `5d2def09` | | | | all 11 held |
+| `1971663c` | `verify/faults/run --streams --restarts`, mostly faults of workers and schedulers, with the recorder mended | 14108 | 3 min, 50 faults, 103 streams | 45–104 | **Broke `reclaim`** (2) |
+| `5963a112` | the simulator | 1,000 from 14210000; `--jobs` 500 from 14220000; `--cramped` 300 from 14240000; `--streams` 500 from 14250000; `--scattered` 200 from 14260000; those that once failed | | | held |
+| `5963a112` | the simulator with `--reads` | 200 from 14230000 | | | **Seed 14230112 failed** (5) |
+| `5963a112` | `verify/faults/run` | 14201 | 2.5 min, 40 faults | 69–89 | held |
+| `5963a112` | `verify/faults/run --streams --only "kill: coord"` | 14202 | 0.5 min, 8 faults, 21 streams | 39–79 | held |
+| `a8b1aa41` | `verify/upgrade` from 0.2.0's program | 1 | 1,206 tasks | 40–122 | passed, with no attempt lost |
+
+1. **A read of one page fitted no version.** It took 47 µs, all within a `pwrite` of that page on the same mount. The reads before and after it were right.
+   The judge lets such a read have the old and the new bytes, cut at two places at most. On ext4, 201 of 381 torn reads in a like race had more cuts than that, so this is probably the kernel's copying.
+   That is not proven: the record has only a checksum, which no four cuts at multiples of 16 bytes give, and no six at multiples of 64. The judge was left as it is.
+2. **Unfinished copies stayed on the disks**, up to 181 MB on one, 90 s after every file had been removed. `df` counted none of it. A datanode that a writer had moved past kept its part of the block for 15 minutes,
+   unless the transaction was aborted. The streams of 14103 did not compress. The later ones mostly do, so that long runs fit the disks, and they still showed it. `5adc170f` frees them once their transaction has ended.
+3. The source was updated during the build. So the product was older than `a9d857ca`, which makes a drain wait for unfinished copies, and the story was newer, and relied on that. Each seed lost a stream to a drain.
+4. **A task's output lacked 2 or 3 MB**, each time while a worker that runs tasks as root was being stopped and continued. Such tasks inherited `PYTHONUNBUFFERED`, under which the feeder dropped the rest of a write that
+   `SIGSTOP` had interrupted. It lost 1.9 MB in the same way into a plain pipe, and none once it had its own buffer.
+5. **A resumed job failed, where it could have waited.** Of three datanodes one was written off, and one was full for a second. The scheduler could not store the job's earlier rounds, and waited only for room on namenodes.
+   Nothing was lost. The code is older than 0.2.0.
+
+### What was added, and the bugs that it finds
+
+`--streams`, `--restarts`, and three races between mounts. The races have a thread of their own, so a seed deals the other workloads what it did.
+These four bugs were planted together in `1971663c`, and run for a minute with `--streams --only "power cut on all"` on seed 14104.
+
+| planted bug | found as |
+|---|---|
+| `27-lock-overtakes-a-reader` | `mounts`, in `lock_beside_reader` |
+| `28-lock-covers-one-version` | `mounts`, in `lock_covers_process` |
+| `29-rename-tears-an-append` | `mounts`, in `rotate` |
+| `streams_kept_before_fsync` | `streams` |
+
+No bug was planted for `--restarts`, which adds a fault and no verdict.
+
 ## As the features of 0.2.0 landed
 
 The recorders had builds of the `quick` profile, and the simulator a debug build. Most shared the machine with a second run. `008f1dc6` was the new mount just before it was merged, and is not in the history.
