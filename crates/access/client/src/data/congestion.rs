@@ -94,14 +94,6 @@ impl WindowShare<'_> {
         self.window.state.lock().landings > self.landings_before
     }
 
-    /// Only one of the block's `copies` will cross our link.
-    pub fn divide_by(&mut self, copies: u8) {
-        let spared = self.bytes - self.bytes / u64::from(copies);
-        self.bytes -= spared;
-        self.window.state.lock().bytes_in_flight -= spared;
-        self.window.opened.notify_one();
-    }
-
     /// The block was too long on its way, so the window is far too wide: the link has become slow.
     pub fn turn_back(self) {
         let mut state = self.window.state.lock();

@@ -184,9 +184,6 @@ impl BlockUpload {
                 cluster.datanodes.refresh(time_to_ask(retries.deadline)).await?;
             }
             self.take_ticket(time_to_ask(retries.deadline)).await?;
-            if let Some(share) = share.as_mut().filter(|_| self.exchange.is_some()) {
-                share.divide_by(self.copies);
-            }
         }
         if self.tickets_used > 1 {
             retries.note_success();
