@@ -38,6 +38,7 @@ The entries on backups, packed rows, catching up by file and direct writes descr
 | [tickets](tickets.md) | What can a datanode judge without a clock? |
 | [client-uploads](client-uploads.md) | Is that datanode paused, or only busy, even past overload? |
 | [sick-datanodes](sick-datanodes.md) | Who can tell a slow datanode from a popular one, and why did a write wait 23 s? |
+| [faster-writes](faster-writes.md) | How few fsyncs does a copy need, how does a lone writer fill its link, and can the digest be cheaper? |
 | [streamed-blocks](streamed-blocks.md) | How can a block of 64 MiB leave its writer's memory before it is full, and still survive faults? |
 | [sending-copies](sending-copies.md) | Does the client send every copy, or do datanodes pass them along? |
 | [compression](compression.md) | Which codec, and where? |

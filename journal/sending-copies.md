@@ -56,3 +56,5 @@ and the chain only adds hops and calls. It also makes datanodes dial addresses t
 **The price is real: a lone writer, such as a sequencer loading a run, gets less than half of what the chain gave it**, because its one
 link carries all three copies. If that comes to matter more than the simpler write path, the chain is in that commit, and would be best
 used only for the large blocks of a writer that has no datanode beside it. That mixture was not measured.
+
+[A later entry](faster-writes.md#a-lone-writers-link) builds that mixture, with datanodes that take parts from one another in place of a chain.

@@ -33,10 +33,23 @@ The last stretch goes by the old `Put`, with the length and checksum, and earns 
 - **The 32 MiB count only what is not yet on two disks.** If they counted what a lagging third copy still needs, one slow datanode would stop the stream, where before it held one block in three. Those bytes count in the process's budget of 512 MiB.
 - **When gathered parts fill half of that budget, the stream with most sends them early.** Many open files then cost more fsyncs, but their blocks stay whole.
 
+## What it gains by itself
+
+These are from `verify/yardsticks/cost-per-gb` on ext4, on a busy machine. The peaks are of whole processes. We did not find out why a command's is so far above the 33 MiB that its stream may hold.
+
+| | 0.2.0 | streamed |
+|---|---|---|
+| `put`, peak MiB | 288 | 92 |
+| a worker with one task's stdout; with two | 290; 360 | 83; 139 |
+| all of a worker's processes, while a task writes 64 files of 24 MiB through its mount | 761 | 427 |
+| four `put`s, GB/s | 0.70 | 0.74 |
+| one `put`, GB/s | 0.54 | **0.35** |
+
 ## What it costs
 
 - If all of a block's holders are away for the writer's whole timeout, while it has a stretch to send, its transaction fails. Before, it would have used other datanodes.
 - A drain waits until no writer has asked after an unfinished copy there for 20 s. But `wait-safe` cannot count such copies. Taking all three disks within the seconds that a writer needs to replace one fails its transaction.
+- **A paused datanode costs a stream about 0.2 s more.** In six tries each on a busy machine, the median `put` of 256 MiB went from 0.99 s to 1.10 s with a pause in 0.2.0, and from 1.04 s to 1.32 s now. We suppose that it is the newcomer's catching up.
 - A lone stream is on one set of datanodes at a time, and was on three. On hard disks it goes at one disk's speed.
 - A mount still commits each layer as blocks of its own, so many files that are open there at once still get small blocks.
 
