@@ -187,11 +187,9 @@ impl Tree {
         txn: &mut Option<TxnId>,
     ) -> pactfs_types::Result<()> {
         let tenant = &layer.author.tenant;
-        let begun = node.state.lock().first_change.take().filter(|(number, _)| *number == tenant.number);
-        let mut change = match (node.shared.locks.holder(tenant), begun) {
-            (Some(holder), _) => holder.change(),
-            (None, Some((_, begun))) => begun,
-            (None, None) => tenant.files.change().await?,
+        let mut change = match node.shared.locks.holder(tenant) {
+            Some(holder) => holder.change(),
+            None => tenant.files.change().await?,
         };
         *txn = change.own_transaction();
         let staged = layer.stage(&change).await?;

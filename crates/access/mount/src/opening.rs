@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering;
 use std::time::Instant;
 
 use fuser::{Errno, FileHandle};
-use pactfs_client::{Change, Files};
+use pactfs_client::Files;
 use pactfs_types::op::{Answer, IfExists, Kind, Op, Rights, Stat, Step, held_path, held_version_path};
 use pactfs_types::open_files::OpenAccess;
 use pactfs_types::{FsPath, InodeId};
@@ -228,8 +228,6 @@ impl Tree {
             let guard = (self.is_transaction && access.write).then(|| Op::Guard { path: path.clone(), guard });
             [self.open_op(path, access, access.write && !opening.appends)].into_iter().chain(guard).collect()
         };
-        let first_change = if access.write && !self.is_transaction { Some(tenant.files.change().await?) } else { None };
-        first_change.iter().for_each(Change::expect_bytes);
         let Made { node, stat, answers } = self.make(maker, link, (Kind::File, mode), create, open).await?;
         let grip = answers.and_then(|answers| self.grip_from(tenant, node.inode, &answers).ok());
         let has_gone = grip.is_none();
@@ -244,7 +242,6 @@ impl Tree {
         {
             let state = &mut *node.state.lock();
             state.files.push(file.opener.clone());
-            state.first_change = first_change.map(|change| (tenant.number, change));
             if let Ok(Some(base)) = base.map(|base| base.filter(|base| state.is_version_of(&base.stat))) {
                 state.base.get_or_insert(Arc::new(base));
             }
@@ -340,7 +337,6 @@ impl Tree {
     pub fn tidy(&self, node: &Node) {
         let mut active = self.active.lock();
         let mut state = node.state.lock();
-        state.first_change = None;
         if state.reader().is_none() && (state.files.is_empty() || !state.is_private) {
             (state.base, state.spill) = (None, None);
         }

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use fuser::FileHandle;
-use pactfs_client::{Change, Files};
+use pactfs_client::Files;
 use pactfs_types::op::{Kind, Stat};
 use pactfs_types::open_files::FileVersion;
 use pactfs_types::{FsPath, InodeId, Position, TxnId};
@@ -102,8 +102,6 @@ pub struct State {
     pub last_writer: u32,
     /// Whether a task is committing it in the background.
     pub is_draining: bool,
-    /// With its tenant. It is begun as a file is made, so that a prompt `close` finds its ticket there.
-    pub first_change: Option<(usize, Change)>,
     /// A commit of the first layer whose outcome we have yet to learn.
     pub doubt: Option<TxnId>,
     /// When a commit last failed but kept its layer, and why.
@@ -145,7 +143,6 @@ impl State {
             open: None,
             last_writer: 0,
             is_draining: false,
-            first_change: None,
             doubt: None,
             setback: None,
             loss: None,
