@@ -218,3 +218,46 @@ SQLite 0.81, 0.91, 0.87 and 0.90, 0.83, 0.83, and the import 3.35, 3.14, 2.97 an
 The mount's tests and a minute of `verify/mount-model` passed. So did a throwaway check of random reads against a model, while two mounts overwrote, cut, punched and cloned into the file. The cache served most reads in 49 of its 231 passes.
 
 Returning leases is the third batch of each file in `tar x`, but no call waits for it. And the servers' idle threads are not the cost: the hand-offs that a call waits for are between runtimes and between processes.
+
+## Answering on the receiving thread
+
+Four changes were timed against the mount from before them, alternately on one cluster, in development builds. The machine's load was 50 to 80, so small differences mean nothing.
+
+| change | what was timed | before | after | |
+|---|---|---|---|---|
+| A request begins on the thread that receives it, which stays awake for 60 µs after an answer. | `find` with `stat`, s | 1.27, 1.63, 2.27 | 1.31, 1.61, 1.92 | Kept, since it saves a hand-off for each answer from memory. No gain shows under this load. |
+| With `--max-age`, listings bring their stats by `READDIRPLUS`. | the same, cold | 0.41, 0.60, 0.77 | 0.40, 0.63, 0.35 | Kept, since it saves a request for each name. Only one pair shows a gain. |
+| `run --mount` leaves small new files to the upkeep. | `tar x` with its commit, s | 4.92, 6.88, 7.03 | 3.58, 4.95, 4.57 | **Kept.** |
+| A new file's ticket is fetched while it is made. | median `close`, ms | 4.1, 9.1, 9.4 | 8.8, 11.3, 9.6 | Removed. It is in 7fcd3edd. |
+
+The last three rows include the first change.
+
+**A wrong guess:** that any transaction's mount may write behind. A nested one can fail or be killed while its transaction goes on to commit, and a test showed a closed file left empty. So only the transaction's owner does it, and a task's mount gains nothing.
+
+These seconds are of 7fcd3edd, built with `--profile quick`, under a load of 108 to 129. The three runs were side by side, each with its own servers. Every answer was right. `tar x` under `run --mount` took 3.66, 3.45 and 3.81.
+
+| | GlusterFS | default | `--max-age 1s` |
+|---|---|---|---|
+| tar | 25.63, 23.89, 26.30 | 24.09, 24.80, 25.07 | 20.95, 21.16, 21.01 |
+| stat-cold | 0.54, 0.64, 0.67 | 0.75, 0.63, 1.07 | 0.28, 0.30, 0.28 |
+| stat-warm | 0.43, 0.48, 0.40 | 1.25, 0.85, 0.84 | 0.12, 0.10, 0.09 |
+| git-warm | 0.61, 0.84, 0.55 | 0.76, 1.02, 1.17 | 0.09, 0.10, 0.08 |
+| rm | 7.61, 7.85, 7.93 | 7.58, 8.00, 8.43 | 6.18, 6.09, 6.26 |
+| install | 6.38, 6.87, 6.10 | 6.16, 6.66, 6.82 | 4.14, 4.28, 4.28 |
+| import-cold | 2.53, 2.76, 2.65 | 4.54, 4.76, 4.76 | 2.72, 2.62, 2.41 |
+| write-1m | 1.12, 0.92, 1.29 | 0.90, 0.88, 0.66 | 0.54, 0.49, 0.41 |
+| read-8k-cold | 0.41, 0.38, 0.50 | 0.37, 0.35, 0.41 | 0.40, 0.39, 0.30 |
+| read-4k-cold | 0.58, 0.49, 0.47 | 0.46, 0.57, 0.34 | 0.33, 0.37, 0.29 |
+| random-read-cold | 0.96, 1.13, 0.81 | 1.40, 0.88, 1.30 | 0.78, 0.70, 0.68 |
+| random-mixed-cold | 2.75, 3.38, 2.45 | 1.13, 0.91, 0.94 | 0.88, 1.12, 1.17 |
+| sqlite | 7.01, 8.10, 7.27 | 2.51, 2.49, 2.01 | 1.73, 1.93, 1.51 |
+
+The causes of the misses are reasoned from [the counts above](#what-a-call-costs), and were not profiled again.
+
+| row | what it waits for | what we would try |
+|---|---|---|
+| `tar x`, `rm -r` | Two synced commits for each file, and one. GlusterFS syncs nothing. | Only a shorter commit helps. |
+| `git status`, `import pandas` | A query for each lookup, and for each file read one to open it, one to locate it, and a fetch. | Locate a small file as it is opened. |
+| `find` with `--max-age` | A query for each folder, one after another. | List its folders ahead. |
+| random reads | A trip to a datanode for each miss. | Fewer hand-offs in a fetch. |
+| `tar x` under `run --mount` | Each create waits for the coordinator, which numbers its inode. | Have the client predict that number. |
