@@ -287,11 +287,16 @@ pub struct Grant {
     pub read_only: bool,
     /// Whether it is also held to the newest permissions, as an ordinary user's on a named snapshot is.
     pub rechecks_rights: bool,
-    /// Whether it began as a [`Start::Reader`].
+    /// Whether it began as a [`Start::Reader`]. With `read_only` it means [`is_narrow`](Self::is_narrow) instead.
     pub never_commits: bool,
 }
 
 impl Grant {
+    /// Whether its snapshot keeps only some files' bytes. That has no field of its own, which older clients would drop.
+    pub fn is_narrow(&self) -> bool {
+        self.read_only && self.never_commits
+    }
+
     pub fn may_commit_changes(&self) -> bool {
         !self.read_only && !self.never_commits
     }

@@ -15,6 +15,7 @@ pub mod datanode;
 pub mod delegation;
 mod error;
 pub mod figures;
+pub mod file_ranges;
 pub mod format;
 pub mod history;
 mod identity;

@@ -11,6 +11,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+use crate::file_ranges::FileRanges;
 pub use crate::kind::Kind;
 use crate::open_files::{FileVersion, Guard, OpenAccess};
 use crate::quota::{Limit, QuotaSubject};
@@ -292,6 +293,12 @@ pub enum Op {
     RenameSnapshot {
         from: String,
         to: String,
+    },
+    /// Has a job's pin keep the bytes of these files only. It still shows every name and attribute. A second narrowing does
+    /// nothing. For superusers. Since format 3.
+    NarrowPin {
+        name: String,
+        files: FileRanges,
     },
 }
 

@@ -4,6 +4,9 @@
 //! version that no pin can see will never be seen again, and can be dropped at leisure. With pins at 10 and 50, for
 //! example, a version that lasted from 20 until 30 can go, although an older snapshot is still open.
 //!
+//! A *narrow* pin keeps the extents of some files only, so that a job holds its input and not everybody's deleted bytes. It
+//! is made from a whole pin. A position that has only narrow pins left can never be pinned whole again.
+//!
 //! A new coordinator does not know its predecessors' pins. It holds an [`Inheritance`], which pins every position up to
 //! the takeover, until each session that was open then has either said which snapshots it needs or ended.
 
@@ -14,6 +17,7 @@ use std::sync::Arc;
 use pactfs_namespace::Snapshot;
 use pactfs_store::Store;
 use pactfs_types::Position;
+use pactfs_types::file_ranges::FileRanges;
 use parking_lot::Mutex;
 
 #[derive(Clone)]
@@ -24,11 +28,15 @@ struct PinsInner {
     state: Mutex<PinnedPositions>,
 }
 
+type Holders = BTreeMap<Position, (Arc<Snapshot>, usize)>;
+
 struct PinnedPositions {
     /// Each pinned position, with its count of pins.
-    holders: BTreeMap<Position, (Arc<Snapshot>, usize)>,
+    holders: Holders,
     /// The last newest one. It outlasts its pins, so that one query after another finds its cache warm.
     newest: Arc<Snapshot>,
+    /// The same for narrow pins. Those of one position share a snapshot, which has the files of all.
+    narrow: Holders,
     /// The position of the takeover, while the inheritance is held.
     inherited: Option<Position>,
     /// Versions superseded up to here have been offered for pruning once.
@@ -58,6 +66,7 @@ impl Pins {
         let state = PinnedPositions {
             holders: BTreeMap::new(),
             newest: Snapshot::new(store.clone(), takeover),
+            narrow: BTreeMap::new(),
             inherited: Some(takeover),
             offered: takeover,
             released: BTreeSet::new(),
@@ -77,6 +86,27 @@ impl Pins {
     pub fn share(&self, position: Position) -> Option<Pin> {
         let mut state = self.0.state.lock();
         state.covers(position..position.next()).then(|| self.hold(&mut state, position))
+    }
+
+    /// Shares the narrow pins of `position`, if it has any.
+    pub fn share_narrow(&self, position: Position) -> Option<Pin> {
+        let mut state = self.0.state.lock();
+        let (snapshot, holders) = state.narrow.get_mut(&position)?;
+        *holders += 1;
+        Some(Pin { pins: self.clone(), snapshot: snapshot.clone() })
+    }
+
+    /// Makes a narrow pin. Without a whole pin to make it from, it gets the files that are still kept there.
+    pub fn narrow(&self, position: Position, files: &FileRanges) -> Option<Pin> {
+        let Some(_whole) = self.share(position) else { return self.share_narrow(position) };
+        let mut state = self.0.state.lock();
+        let (files, holders) = match state.narrow.get(&position) {
+            Some((others, holders)) => (files.union(others.kept_files().expect("it is narrow")), *holders),
+            None => (files.clone(), 0),
+        };
+        let snapshot = Snapshot::keeping(self.0.store.clone(), position, Some(files));
+        state.narrow.insert(position, (snapshot.clone(), holders + 1));
+        Some(Pin { pins: self.clone(), snapshot })
     }
 
     fn hold(&self, state: &mut PinnedPositions, position: Position) -> Pin {
@@ -100,9 +130,18 @@ impl Pins {
     }
 
     /// Leaves in `versions` those that no pin can see. `life` is from where one was written to where it was superseded.
-    pub fn retain_unseen<T>(&self, versions: &mut Vec<T>, life: impl Fn(&T) -> Range<Position>) {
+    pub fn retain_unseen<T>(
+        &self,
+        versions: &mut Vec<T>,
+        life: impl Fn(&T) -> Range<Position>,
+        key: impl Fn(&T) -> &[u8],
+    ) {
         let state = self.0.state.lock();
         versions.retain(|version| !state.covers(life(version)));
+        let narrow = state.narrow.clone();
+        // Every transaction begins under this lock. A later narrow pin needs nothing that was found unseen here.
+        drop(state);
+        versions.retain(|it| !narrow.range(life(it)).any(|(_, (snapshot, _))| snapshot.needs_row(key(it))));
     }
 
     /// The versions superseded since the last call, and the older ones that a released pin may have set free. Those that a
@@ -135,6 +174,10 @@ impl PinnedPositions {
 }
 
 impl Pin {
+    pub fn is_narrow(&self) -> bool {
+        self.snapshot.kept_files().is_some()
+    }
+
     pub fn position(&self) -> Position {
         self.snapshot.position()
     }
@@ -143,10 +186,11 @@ impl Pin {
 impl Drop for Pin {
     fn drop(&mut self) {
         let (position, mut state) = (self.position(), self.pins.0.state.lock());
-        let (_, holders) = state.holders.get_mut(&position).expect("a pin is counted");
+        let of_its_kind = if self.is_narrow() { &mut state.narrow } else { &mut state.holders };
+        let (_, holders) = of_its_kind.get_mut(&position).expect("a pin is counted");
         *holders -= 1;
         if *holders == 0 {
-            state.holders.remove(&position);
+            of_its_kind.remove(&position);
             if position < state.offered {
                 state.released.insert(position);
             }
@@ -172,7 +216,7 @@ mod tests {
     }
 
     fn unseen(pins: &Pins, mut lives: Vec<(u64, u64)>) -> Vec<(u64, u64)> {
-        pins.retain_unseen(&mut lives, |&(from, until)| Position(from)..Position(until));
+        pins.retain_unseen(&mut lives, |&(from, until)| Position(from)..Position(until), |_| &[]);
         lives
     }
 
@@ -192,6 +236,32 @@ mod tests {
         assert!(pins.share(Position(5)).is_none());
         assert_eq!(unseen(&pins, vec![(1, 4), (4, 5), (10, 15)]), [(1, 4), (10, 15)]);
         assert_eq!(pins.worth_pruning(Position::NEWEST), (span(10, 20), vec![span(0, 10)]));
+    }
+
+    #[test]
+    fn narrow_pins_keep_the_extents_of_all_their_files_and_cannot_be_made_whole() {
+        use pactfs_namespace::{Key, Table};
+        let file = |index| pactfs_types::InodeId { index, ..Default::default() };
+        let store = Store::in_memory();
+        let (pins, _) = Pins::inherit(&store);
+        advance_to(&store, 3);
+        let whole = pins.newest();
+        advance_to(&store, 9);
+        let narrow = [1, 3].map(|index| pins.narrow(Position(3), &FileRanges::covering([file(index)])).unwrap());
+        let extent = |index| Key::new(Table::Extent).with(file(index));
+        let unseen = || {
+            let mut keys = vec![extent(1), extent(2), extent(3), Key::new(Table::Inode).with(file(2))];
+            pins.retain_unseen(&mut keys, |_| Position(2)..Position(5), |key| &key[..]);
+            keys
+        };
+        assert!(unseen().is_empty());
+        pins.worth_pruning(Position::NEWEST);
+        drop(whole);
+        assert!(unseen() == [extent(2)] && pins.share(Position(3)).is_none());
+        assert_eq!(pins.worth_pruning(Position::NEWEST).1, [span(3, 9)]);
+        drop(narrow);
+        assert!(unseen().len() == 4 && pins.share_narrow(Position(3)).is_none());
+        assert_eq!(pins.worth_pruning(Position::NEWEST).1, [span(3, 9)]);
     }
 
     #[test]

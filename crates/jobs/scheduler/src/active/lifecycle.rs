@@ -90,6 +90,7 @@ impl Active {
             failpoint("resuming-dependents").await;
             self.resume_dependents(&job.user.name).await?;
         }
+        self.narrow_pin_later(job, &inputs);
         let planned = Planned { inputs: provenance::digest(&inputs), maps: maps.len() as u32, _room: room };
         self.step(|board| {
             if board.jobs.contains_key(&job.id) {

@@ -8,11 +8,13 @@
 //! | `lifecycle` | a job's steps, from its planning to its end |
 //! | `dependencies` | jobs that wait for other jobs |
 //! | `draining` | taking workers out of service |
+//! | `narrowing` | pinning no more than a job's input |
 
 mod admission;
 mod dependencies;
 mod draining;
 mod lifecycle;
+mod narrowing;
 mod reads;
 mod service;
 

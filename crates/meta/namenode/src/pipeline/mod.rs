@@ -77,8 +77,8 @@ impl Pipeline {
         let figures = Arc::<Mutex<Batching>>::default();
         let (changes, queue) = mpsc::unbounded_channel();
         let backlog = Arc::new(AtomicUsize::new(0));
-        let named_pins =
-            ReadView::newest(store).named_pins().map(|named| (named.name, share(&pins, named.position))).collect();
+        let view = ReadView::newest(store);
+        let named_pins = view.named_pins().map(|named| (named.name.clone(), share(&pins, view, &named))).collect();
         let mut batcher = Batcher {
             host: host.clone(),
             leadership,
@@ -281,13 +281,18 @@ impl Batcher {
     /// Pins what the open batch leaves under a snapshot's name, and returns the pin that this replaces. A new snapshot
     /// is still pinned by the transaction that names it, whose result has not been released.
     fn repin(&mut self, name: String) -> Option<Pin> {
-        match self.draft().view().named_pin(&name) {
-            Some(named) => self.named_pins.insert(name, share(&self.pins, named.position)),
+        let (pins, view) = (self.pins.clone(), self.draft().view());
+        match view.named_pin(&name).map(|named| share(&pins, view, &named)) {
+            Some(pin) => self.named_pins.insert(name, pin),
             None => self.named_pins.remove(&name),
         }
     }
 }
 
-fn share(pins: &Pins, position: Position) -> Pin {
-    pins.share(position).expect("a named snapshot is pinned")
+fn share(pins: &Pins, view: ReadView<'_>, named: &pactfs_types::op::NamedSnapshot) -> Pin {
+    let pin = match view.kept_files(&named.name) {
+        Some(files) => pins.narrow(named.position, &files),
+        None => pins.share(named.position),
+    };
+    pin.expect("a named snapshot is pinned")
 }

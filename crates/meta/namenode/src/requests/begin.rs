@@ -51,7 +51,8 @@ impl Coordinator {
     }
 
     fn grant(&self, txn: TxnId, PinnedSnapshot { pin, rechecks_rights }: PinnedSnapshot, start: &Start) -> Granted {
-        let (read_only, never_commits) = (matches!(start, Start::Named(_)), matches!(start, Start::Reader));
+        let (read_only, never_commits) =
+            (matches!(start, Start::Named(_)), matches!(start, Start::Reader) || pin.is_narrow());
         Granted {
             grant: self.config.key.sign(Grant {
                 txn,
@@ -68,7 +69,7 @@ impl Coordinator {
     pub(super) fn resume(&self, session: &Arc<Session>, grant: &Signed<Grant>) -> Option<Arc<OpenTxn>> {
         session.resume(grant, &self.host, || {
             let claim = self.config.key.verify(grant).filter(|claim| !self.has_outcome(claim.txn))?;
-            self.pins.share(claim.snapshot)
+            if claim.is_narrow() { self.pins.share_narrow(claim.snapshot) } else { self.pins.share(claim.snapshot) }
         })
     }
 
@@ -81,8 +82,9 @@ impl Coordinator {
             || Error::not_found(format!("there is no snapshot named {name:?}; `pactfs snapshot list` shows them"));
         let named = newest.snapshot.view().named_pin(name).ok_or_else(missing)?;
         named.check_open_to(user)?;
-        // If it is no longer pinned, it has just been deleted.
-        let pin = self.pins.share(named.position).ok_or_else(missing)?;
+        // If it is no longer pinned, it has just been narrowed or deleted.
+        let whole = if newest.snapshot.view().is_narrowed(name) { None } else { self.pins.share(named.position) };
+        let pin = whole.or_else(|| self.pins.share_narrow(named.position)).ok_or_else(missing)?;
         Ok(PinnedSnapshot { pin, rechecks_rights: named.only_for.is_none() && !user.superuser })
     }
 

@@ -130,7 +130,7 @@ impl Coordinator {
             self.begin_retry(&open, &mut progress, lost_seq).await?;
         }
         let grant = open.grant();
-        if request.commit && grant.claim.never_commits {
+        if request.commit && grant.claim.never_commits && !grant.claim.is_narrow() {
             let why = format!("transaction {} was begun only to read, and cannot commit", open.id);
             return self.refuse(open.id, Error::invalid(why)).await;
         }

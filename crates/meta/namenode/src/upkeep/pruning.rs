@@ -67,7 +67,7 @@ impl Coordinator {
             let found_at = store.applied();
             let mut page = store.superseded(Some((cursor.0, &cursor.1)), through, limit);
             let rest = page.get(limit - 1).map(|last| Sweep { cursor: (last.until, last.key.clone()), through });
-            pins.retain_unseen(&mut page, |version| version.from..version.until);
+            pins.retain_unseen(&mut page, |version| version.from..version.until, |version| &version.key[..]);
             ((!page.is_empty()).then(|| Garbage::new(found_at, page)), rest)
         };
         let (garbage, rest) = self.host.blocking(find).await;

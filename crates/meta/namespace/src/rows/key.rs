@@ -38,6 +38,8 @@ pub enum Table {
     Quota = 12,
     /// (inode): its extended attributes, if it has any. Since format 2.
     Xattrs = 13,
+    /// (name): the only files whose bytes that named snapshot keeps, if it has been narrowed. Since format 3.
+    KeptFiles = 14,
 
     /// The one row that says which filesystem this is. This table and those below keep no history.
     Filesystem = 16,

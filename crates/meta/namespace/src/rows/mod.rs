@@ -17,6 +17,7 @@ pub(crate) mod view;
 
 use std::ops::Range;
 
+use pactfs_types::file_ranges::FileRanges;
 use pactfs_types::format::Since;
 use pactfs_types::op::{Kind, NamedSnapshot};
 use pactfs_types::used_rows::BytesVersion;
@@ -112,6 +113,10 @@ pub(crate) fn xattrs_key(inode: InodeId) -> Key {
 /// The rows that few inodes have, and that go wherever theirs does.
 pub(crate) fn attachment_keys(inode: InodeId) -> [Key; 2] {
     [note_key(inode), xattrs_key(inode)]
+}
+
+pub(crate) fn kept_files_key(name: &str) -> Key {
+    Key::new(Table::KeptFiles).with_name(name)
 }
 
 pub(crate) fn named_pin_key(name: &str) -> Key {
@@ -264,6 +269,14 @@ impl<'a> ReadView<'a> {
 
     pub fn named_pin(self, name: &str) -> Option<NamedSnapshot> {
         self.get(&named_pin_key(name))
+    }
+
+    pub fn kept_files(self, pin: &str) -> Option<FileRanges> {
+        self.get(&kept_files_key(pin))
+    }
+
+    pub fn is_narrowed(self, pin: &str) -> bool {
+        self.row(&kept_files_key(pin)).is_some()
     }
 
     pub fn named_pins(self) -> impl Iterator<Item = NamedSnapshot> + 'a {

@@ -10,10 +10,11 @@ use std::sync::{Arc, OnceLock};
 use pactfs_store::Store;
 use pactfs_types::Position;
 use pactfs_types::batch::RowValue;
+use pactfs_types::file_ranges::FileRanges;
 use rustc_hash::FxBuildHasher;
 use serde::de::DeserializeOwned;
 
-use crate::rows::key::Key;
+use crate::rows::key::{Key, Table};
 use crate::rows::view::{ReadView, decode};
 
 const SLOTS: usize = 64;
@@ -23,18 +24,34 @@ const PROBES: usize = 2;
 pub struct Snapshot {
     store: Store,
     position: Position,
+    /// The only files whose extents it has, if it is narrow.
+    kept_files: Option<FileRanges>,
     path_rows: [OnceLock<Box<(Key, RowValue)>>; SLOTS],
 }
 
 impl Snapshot {
     /// Unless `position` stays pinned while this is read, rows may be missing. Those that are found are always right.
     pub fn new(store: Store, position: Position) -> Arc<Self> {
-        Arc::new(Self { store, position, path_rows: [const { OnceLock::new() }; SLOTS] })
+        Self::keeping(store, position, None)
+    }
+
+    pub fn keeping(store: Store, position: Position, kept_files: Option<FileRanges>) -> Arc<Self> {
+        Arc::new(Self { store, position, kept_files, path_rows: [const { OnceLock::new() }; SLOTS] })
+    }
+
+    pub fn kept_files(&self) -> Option<&FileRanges> {
+        self.kept_files.as_ref()
+    }
+
+    /// Whether its readers can be shown the row with this key.
+    pub fn needs_row(&self, key: &[u8]) -> bool {
+        let key = Key::from_bytes(key);
+        !key.is_in(Table::Extent) || self.kept_files().is_none_or(|files| files.contains(key.parts().take()))
     }
 
     /// The same store at another position.
-    pub(crate) fn at(&self, position: Position) -> Arc<Self> {
-        Self::new(self.store.clone(), position)
+    pub(crate) fn at(&self, position: Position, kept_files: Option<FileRanges>) -> Arc<Self> {
+        Self::keeping(self.store.clone(), position, kept_files)
     }
 
     pub fn position(&self) -> Position {

@@ -3,14 +3,15 @@
 use bytes::Bytes;
 use pactfs_types::batch::RowValue;
 use pactfs_types::config::check_copies;
+use pactfs_types::file_ranges::FileRanges;
 use pactfs_types::op::{AttributeChange, Kind, NOTE_BYTES_MAX, NamedSnapshot};
 use pactfs_types::quota::{Limit, Quota, QuotaSubject};
-use pactfs_types::{Error, FsPath, InodeId, Result, check_name};
+use pactfs_types::{Error, Format, FsPath, InodeId, Result, check_name};
 
 use super::Transaction;
 use super::resolve::{READ, Resolution, Resolved, WRITE};
 use crate::rows::quotas::quota_key;
-use crate::rows::{DirEntry, Inode, NAMED_PINS, named_pin_key, note_key};
+use crate::rows::{DirEntry, Inode, NAMED_PINS, kept_files_key, named_pin_key, note_key};
 use crate::sequencer::removers::Removers;
 
 /// A snapshot keeps everybody's deleted data on the disks, so an ordinary user's lasts a week.
@@ -160,6 +161,9 @@ impl Transaction {
             return Err(Error::denied(format!("only {} or an administrator may delete snapshot {name}", pin.owner)));
         }
         self.delete(named_pin_key(name));
+        if self.read_bytes(kept_files_key(name)).is_some() {
+            self.delete(kept_files_key(name));
+        }
         self.writes.changed(NAMED_PINS, Kind::Dir);
         Ok(())
     }
@@ -173,7 +177,29 @@ impl Transaction {
             return Err(Error::exists(format!("a snapshot named {to} exists already")));
         }
         self.put(named_pin_key(to), &NamedSnapshot { name: to.to_owned(), ..pin });
+        if let Some(files) = self.read::<FileRanges>(kept_files_key(from)) {
+            self.put(kept_files_key(to), &files);
+        }
         self.delete_snapshot(from)
+    }
+
+    pub(super) fn narrow_pin(&mut self, name: &str, files: &FileRanges) -> Result<()> {
+        if !self.user.superuser {
+            return Err(Error::denied("only a scheduler may narrow a snapshot"));
+        }
+        if !self.view().had_format(Format(3), self.snapshot()) {
+            return Err(Error::before_finalize("narrowing a snapshot"));
+        }
+        let pin = self.read_snapshot(name)?.ok_or_else(|| Error::not_found(format!("no snapshot is named {name}")))?;
+        if pin.only_for.is_none() || !files.is_valid() {
+            return Err(Error::invalid("only a job's snapshot can be narrowed, and only to ranges that are in order"));
+        }
+        if self.read_bytes(kept_files_key(name)).is_none() {
+            self.put(kept_files_key(name), files);
+            // So that it is pinned anew.
+            self.put(named_pin_key(name), &pin);
+        }
+        Ok(())
     }
 
     pub(super) fn set_quota(

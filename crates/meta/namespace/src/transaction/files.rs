@@ -112,6 +112,7 @@ impl Transaction {
 
     /// The edits that would give an empty file the same bytes.
     pub(super) fn edits_that_make(&mut self, original: InodeId, from: &FsPath) -> Result<Vec<FileEdit>> {
+        self.check_kept(original, from)?;
         let size = self.read_size(original);
         let beneath = self.beneath(original);
         let loan = Loan { until: beneath.until.min(size), ..beneath };
@@ -149,6 +150,7 @@ impl Transaction {
         let (original, _) = self.open_file(from, READ)?;
         self.expect_version(from, original, version)?;
         let (file, inode) = self.open_file(to, WRITE)?;
+        self.check_kept(original, from)?;
         let page = self.read_page(original, range.clone());
         self.spend(page.extents.len())?;
         if page.end < range.end && !page.end_of_file {
@@ -184,6 +186,7 @@ impl Transaction {
 
     pub(super) fn locate(&mut self, path: &FsPath, offset: u64, length: u64) -> Result<Located> {
         let (file, _) = self.open_file(path, READ)?;
+        self.check_kept(file, path)?;
         let (range, edits) = (offset..offset.saturating_add(length), self.held.version_at(path));
         let page = self.as_of(file, edits, |this| this.read_page(file, range));
         // To find the end of the file is to read what would follow it.
@@ -200,6 +203,16 @@ impl Transaction {
             located.extents.push(op::Extent { file_offset: offset, bytes, block: index as u32, block_offset });
         }
         Ok(located)
+    }
+
+    /// In a narrow snapshot, any other file's extents may have gone, and would be taken for holes.
+    fn check_kept(&self, file: InodeId, path: &FsPath) -> Result<()> {
+        if self.snapshot.kept_files().is_some_and(|files| !files.contains(file)) {
+            return Err(Error::invalid(format!(
+                "this snapshot keeps only its job's input, and not the bytes of {path}"
+            )));
+        }
+        Ok(())
     }
 
     fn locate_block(&self, id: BlockId) -> Result<LocatedBlock> {

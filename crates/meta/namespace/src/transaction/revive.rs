@@ -39,13 +39,14 @@ impl Transaction {
             || Error::not_found(format!("no snapshot is named {snapshot}; `pactfs snapshot list` shows them"));
         let pin = self.read_snapshot(snapshot)?.ok_or_else(missing)?;
         pin.check_open_to(&self.user)?;
+        let kept_files = self.snapshot.newest().kept_files(snapshot);
         let mut past = Self {
             work_left: self.work_left,
             // A loan is of the newest rows, which may hold other bytes than the snapshot's.
             unborrowed_extents_max: usize::MAX,
             rechecks_rights: pin.only_for.is_none() && !self.user.superuser,
             present: Some(self.snapshot.clone()),
-            ..Self::for_query(self.user.clone(), self.snapshot.at(pin.position))
+            ..Self::for_query(self.user.clone(), self.snapshot.at(pin.position, kept_files))
         };
         // As with cp(1), only a recursive copy of a link is a link.
         let resolution = if recursive { Resolution::to_read(from) } else { Resolution::ThroughLinks };
@@ -58,8 +59,9 @@ impl Transaction {
         self.trace.note_past_detour(&past.trace, from);
         self.work_left = past.work_left;
         // Versions are forgotten only after their pin has gone, so if it is still there, none of them was missing.
+        let is_as_wide = self.snapshot.newest().is_narrowed(snapshot) == past.snapshot.kept_files().is_some();
         match self.snapshot.newest().named_pin(snapshot) {
-            Some(still) if still == pin => original,
+            Some(still) if still == pin && is_as_wide => original,
             _ => Err(missing()),
         }
     }

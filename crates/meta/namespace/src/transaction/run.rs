@@ -148,6 +148,7 @@ impl Transaction {
             Op::CreateSnapshot { name } => self.create_snapshot(name, None)?,
             Op::PinInput { name, user } => self.create_snapshot(name, Some(user))?,
             Op::DeleteSnapshot { name } => self.delete_snapshot(name)?,
+            Op::NarrowPin { name, files } => self.narrow_pin(name, files)?,
             Op::RenameSnapshot { from, to } => self.rename_snapshot(from, to)?,
             Op::ExpectLastLink { path } => self.expect_last_link(path)?,
             Op::SetQuota { subject, bytes, files } => self.set_quota(subject, *bytes, *files)?,

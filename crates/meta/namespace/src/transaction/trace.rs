@@ -212,6 +212,9 @@ impl Trace {
             Op::RenameSnapshot { from, to } => {
                 with(Access::new(Action::CreateSnapshot), &format!("{to}, in place of {from}"))
             }
+            Op::NarrowPin { name, .. } => {
+                with(Access::new(Action::DeleteSnapshot), &format!("{name}, but for its input"))
+            }
             Op::DeleteSnapshot { name } => with(Access::new(Action::DeleteSnapshot), name),
             Op::SetQuota { subject, bytes, files } => {
                 let most = |limit: Limit| limit.most().map_or("none".to_owned(), |most| most.to_string());

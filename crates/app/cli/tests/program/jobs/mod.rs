@@ -26,6 +26,7 @@ mod lost_runs;
 mod moves;
 mod names;
 mod outputs;
+mod pins;
 mod processes;
 mod removals;
 mod restarts;
