@@ -61,7 +61,7 @@ It frees nothing while a task has a snapshot of its own, as one does that has ru
 
 ## Tests that changed
 
-None was loosened. Those that kill, pause or measure "the worker" must now reach its executor, or they would test an idle parent.
+The last below asserted the very rule that narrowing withdraws. Those that kill, pause or measure "the worker" must now reach its executor, or they would test an idle parent.
 
 | test | before | now |
 |---|---|---|
@@ -69,3 +69,4 @@ None was loosened. Those that kill, pause or measure "the worker" must now reach
 | both fault rigs, and `verify/crowd` | the worker | its executors too |
 | `jobs::accounts`, `Machine::stop` | killed the worker | kills its executor |
 | `peak_memory_mib`, and the sockets in `jobs::cut_links` | the worker's | its executor's |
+| the simulator's oracle of garbage collection | no block that a job's pin saw may go; it failed 4 of 149 seeds once pins were narrowed | the same, but a narrowed pin of a job whose *spec* has no `data` needs only its input's blocks |

@@ -30,9 +30,9 @@ pub struct ExtentCheck {
 }
 
 impl<'a> ReadView<'a> {
-    /// The block of every extent that this view can see.
-    pub fn blocks_in_use(self) -> impl Iterator<Item = BlockId> + 'a {
-        self.scan::<ExtentRow>(Key::new(Table::Extent).all()).map(|(_, row)| row.extent.block)
+    /// The block of every extent that this view can see, with its file.
+    pub fn blocks_in_use(self) -> impl Iterator<Item = (BlockId, InodeId)> + 'a {
+        self.scan::<ExtentRow>(Key::new(Table::Extent).all()).map(|(key, row)| (row.extent.block, key.parts().take()))
     }
 
     /// Checks up to `limit` extents against their blocks. Commits may go on meanwhile.
