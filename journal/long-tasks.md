@@ -32,6 +32,15 @@ Smaller choices:
 
 The systemd unit could not be tried, nor could cgroups. A unit whose cgroup passes controllers down cannot start a process there, which is why it has `DelegateSubgroup`, and a fallback for systemd before 254.
 
+A calm night and a troubled one together, on 32 cores with the `quick` profile, took these CPU seconds, in alternate runs:
+
+| | first | second | third |
+|---|---|---|---|
+| before, `d476712` | 919* | 822* | 686 |
+| after, `b9d90ab` | 805* | 685 | 693 |
+
+The host was busy during the starred runs, so only one of the old program's counts. The others differ by 1% at most. The troubled night lost 17 to 19 attempts with its worker before, and 18 to 22 after.
+
 ## Whose fault a lost worker is
 
 The scheduler already heard `Drain` from a worker that wanted to stop. Now every orderly end sends it, and an attempt lost after it is merely interrupted. That needed no new message.
