@@ -261,3 +261,4 @@ The causes of the misses are reasoned from [the counts above](#what-a-call-costs
 | `find` with `--max-age` | A query for each folder, one after another. | List its folders ahead. |
 | random reads | A trip to a datanode for each miss. | Fewer hand-offs in a fetch. |
 | `tar x` under `run --mount` | Each create waits for the coordinator, which numbers its inode. | Have the client predict that number. |
+| reading by 4 and 8 KiB | Probably the load. Under it, seven reads by 8 KiB took 0.33 to 0.55 s on 0.2.0 (median 0.35), and beside that 0.32 to 0.59 s on this version (median 0.42). | Time it on an idle machine, since a small loss is not ruled out. |
