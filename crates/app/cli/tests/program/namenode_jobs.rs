@@ -89,3 +89,21 @@ fn for_a_manifest_alone() {
         eventually("it ended", || cluster.json("job status job")["state"] == state);
     }
 }
+
+#[test]
+fn for_the_datanodes_when_resumed() {
+    let settings = ClusterShape { datanodes: 3, schedulers: 1, workers: 1, ..small() };
+    let Some(SmallDisks(cluster)) = &SmallDisks::around(|| Cluster::stopped(settings)) else { return };
+    cluster
+        .sh("for disk in cluster/dn{1,2,3}; do mkdir -p $disk; mount -t tmpfs -o size=512m,mode=700 small $disk; done");
+    cluster.up().unwrap();
+    let spec = "name = 'job'\ninput = ['/in']\noutput = '/out'\nkeep_going = true\nmax_attempts = 1\n\
+                duplicates = false\nmap.data = true\nmap.command = '[ $PACTFS_ATTEMPT != 0 ]'";
+    std::fs::write(cluster.scratch().join("job.toml"), spec).unwrap();
+    cluster.try_sh("echo 1 | pactfs put - /in; pactfs job run job.toml").failed(1, "1 of 1 map tasks failed");
+    cluster.sh("for disk in cluster/dn?; do ! cat /dev/zero > $disk/filler; done");
+    eventually("they were full", || cluster.try_sh("echo 1 | pactfs put - /probe").stderr.contains("room"));
+    cluster.sh("pactfs job resume job &> resuming.log &");
+    await_waiting_jobs(cluster, 1);
+    cluster.sh("rm cluster/dn?/filler; pactfs job wait job");
+}

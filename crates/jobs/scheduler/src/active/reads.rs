@@ -105,7 +105,12 @@ impl Active {
         })?;
         rounds.pop();
         rounds.retain(|round| !round.is_empty());
-        submitter.put(&path, encode(&rounds)).await
+        let (path, content) = (&path, &encode(&rounds));
+        let storing = self.ledger.transact_patiently(&submitter, |txn| async move {
+            txn.put(path, content.clone()).await?;
+            txn.commit().await
+        });
+        storing.await
     }
 
     /// Why the finished tasks of a job that is being resumed would not do the same on its new snapshot, if so.

@@ -189,7 +189,9 @@ impl Ledger {
         let deadline = self.host.now() + ROOM_WAIT_MAX;
         loop {
             match self.transact(client, &work).await {
-                Err(error) if error.is_datanodes_full() && self.host.now() < deadline => {}
+                Err(error) if error.is_datanodes_full() && self.host.now() < deadline => {
+                    tracing::warn!("a job waits for room on the datanodes");
+                }
                 settled => return settled,
             }
             self.host.sleep(ROOM_LOOK_GAP).await;
