@@ -56,6 +56,30 @@ Before the passes we tried the same search with no branch on whether a line repe
 This was reasoned about, and not built. A job's largest tasks start first already. In `bench pipelines` each chain belongs to another user, so putting one first would break fair shares.
 The night's tail leaves about 5 core-seconds idle, of 140.
 
+## The result
+
+**Both goals were missed.** These ran in turn on an idle machine, on its disk, with seed 5519. Neither build had link-time optimisation.
+
+| | `abba8b6` | `2b3e2e5` |
+|---|---|---|
+| troubled night, s | 11.07, 10.78, 10.92 | 8.91, 9.06, 8.84 |
+| its tasks' CPU, s | 95, 88, 90 | 83, 84, 84 |
+| longest write stall, s | 0.62, 0.63, 0.61 | 0.53, 0.28, 0.28 |
+| commit p99, ms | 528, 536, 513 | 202, 192, 201 |
+| analysts' p99, ms | 27, 27, 24 | 33, 35, 29 |
+| small jobs' p99, s | 0.28, 0.21, 0.30 | 0.95, 0.26, 0.26 |
+| `pipelines --scale 0.2`, once, and its local run, s | 12.9 and 11.4 | 13.8 and 11.9 |
+| creates; renames; stats, thousands a second | | 72.6, 66.6, 71.7; 58.1, 54.5, 58.7; 270, 259, 297 |
+| a lone create; a lone stat, µs | | 1,078, 1,052, 1,204; 234, 239, 250 |
+| writing; reading, MB/s | | 1,034, 946, 741; 6,927, 6,841, 6,900 |
+| the same with no local reads | | 1,182, 1,001, 731; 6,467, 6,541, 6,665 |
+| random writes, thousands a second | | 17.3, 18.6, 17.9 |
+
+Real programs took 1.16 times their local run, against 1.13. One short run each does not show that they are no slower.
+
+Beside Spark, the sort took 12.86, 3.51 and 2.75 s against 4.32, 3.56 and 3.66. The first was not explained. The night's 32 jobs took 6.34 and 6.03 s against 11.99 and 11.11, and our time limit cut off the third pair.
+Spark ran its own code, with one and with two tasks for each core, and the faster counted. `pipe` was not tried.
+
 ## What is left
 
 No function of ours takes over 5% of a night. The tasks' programs and bash take a third, much of it in starting. Making those programs lighter would only make the benchmark easier.
