@@ -64,6 +64,12 @@ pub trait File: Send + Sync + 'static {
     /// Asks that the next read of a range come from the disk itself. It promises nothing.
     fn forget_cached(&self, _offset: u64, _bytes: u64) {}
 
+    /// Asks that reads take no more from the disk than they name. It promises nothing.
+    fn stop_reading_ahead(&self) {}
+
+    /// Has the disk begin to read a range into the cache. It promises nothing.
+    fn read_ahead(&self, _offset: u64, _bytes: u64) {}
+
     /// Writes `pieces` end to end.
     fn write_pieces_at(&self, mut offset: u64, pieces: &[&[u8]]) -> io::Result<()> {
         for piece in pieces {

@@ -144,6 +144,8 @@ impl Disk for LocalDisk {
     }
 }
 
+const TMPFS_MAGIC: rustix::fs::FsWord = 0x0102_1994;
+
 impl File for fs::File {
     fn size(&self) -> io::Result<u64> {
         Ok(self.metadata()?.len())
@@ -191,6 +193,19 @@ impl File for fs::File {
         }
     }
 
+    fn stop_reading_ahead(&self) {
+        _ = rustix::fs::fadvise(self, 0, None, Advice::Random);
+    }
+
+    fn read_ahead(&self, offset: u64, bytes: u64) {
+        // The kernel silently cuts each call down to the largest request that the device takes.
+        const STEP_BYTES: u64 = 256 << 10;
+        for done in (0..bytes).step_by(STEP_BYTES as usize) {
+            let step = NonZeroU64::new(STEP_BYTES.min(bytes - done));
+            _ = rustix::fs::fadvise(self, offset + done, step, Advice::WillNeed);
+        }
+    }
+
     fn write_back(&self, offset: u64, bytes: u64) -> io::Result<()> {
         let flags = libc::SYNC_FILE_RANGE_WRITE | libc::SYNC_FILE_RANGE_WAIT_AFTER;
         // SAFETY: the call touches no memory of ours.
@@ -205,7 +220,14 @@ impl File for fs::File {
     }
 
     fn read_cached_onto(&self, offset: u64, bytes: usize, out: &mut Vec<u8>) -> io::Result<()> {
-        read_without_zeroing(self, offset, bytes, out, libc::RWF_NOWAIT)
+        let is_in_memory = || rustix::fs::fstatfs(self).is_ok_and(|found| found.f_type == TMPFS_MAGIC);
+        match read_without_zeroing(self, offset, bytes, out, libc::RWF_NOWAIT) {
+            // tmpfs refuses the flag, but has no disk to wait for.
+            Err(error) if error.raw_os_error() == Some(libc::EOPNOTSUPP) && is_in_memory() => {
+                self.read_onto(offset, bytes, out)
+            }
+            read => read,
+        }
     }
 }
 

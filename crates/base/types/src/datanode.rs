@@ -4,6 +4,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::checksum::{BlockSum, Chunk};
+use crate::format::Since;
 use crate::ticket::{Claim, ReadTicket, Receipt, Signed, WriteTicket};
 use crate::{NodeName, wire};
 
@@ -13,6 +14,9 @@ pub const PART_BYTES: u32 = 1 << 20;
 pub const SMALL_BLOCK_BYTES_MAX: u32 = 256 << 10;
 /// The most bytes that the ranges of one `Get` may add up to.
 pub const GET_BYTES_MAX: u32 = 4 << 20;
+
+/// Since format 3. A block is cut into *runs* at multiples of this. A hard disk reads one in the time of five seeks.
+pub const RUN_BYTES: u32 = 8 << 20;
 
 pub struct DatanodeProtocol;
 
@@ -146,6 +150,9 @@ pub struct BlockRange {
     pub permit: ReadPermit,
     pub offset: u32,
     pub bytes: u32,
+    /// The reader expects to ask this datanode for the rest of the [run](RUN_BYTES), so the disk may as well read on.
+    #[serde(with = "Since::<3>")]
+    pub reads_on: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -165,6 +172,12 @@ pub enum Response {
         tables: Vec<Result<Vec<Chunk>, Refusal>>,
         /// The coordinator has found this datanode sick, so other copies are to be preferred.
         is_sick: bool,
+        /// What other reads have asked of it, and still awaits its disk or its link.
+        #[serde(with = "Since::<3>")]
+        backlog_bytes: u64,
+        /// Some of these bytes were not in its cache.
+        #[serde(with = "Since::<3>")]
+        used_disk: bool,
     },
     /// The part will be written in its turn. Its queue last moved this long ago.
     Queued {

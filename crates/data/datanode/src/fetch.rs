@@ -195,7 +195,8 @@ impl Fetcher {
     async fn read(&self, addr: &str, source: &Source, range: Range<u32>) -> Result<StoredChunks, Refusal> {
         let chunks = checksum::whole_chunks(range, source.block_bytes);
         let permit = ReadPermit::Reader(vec![source.ticket.clone()]);
-        let request = Request::Get(vec![BlockRange { permit, offset: chunks.start, bytes: chunks.end - chunks.start }]);
+        let (offset, bytes) = (chunks.start, chunks.end - chunks.start);
+        let request = Request::Get(vec![BlockRange { permit, offset, bytes, reads_on: bytes >= PART_BYTES }]);
         let channel = self.channel(addr);
         let answer = channel.call_until(&request, Bytes::new(), channel.stands_still(self.timeout)).await;
         let (response, body) = answer.map_err(|error| Refusal::Invalid(error.to_string()))?;

@@ -6,7 +6,8 @@
 //!                └────────► store ◄──── scrub, fetch ◄────────────┘
 //! ```
 //!
-//! Beside these, `redaction` blanks the bytes that a reader may not see, `vitals` measures the datanode's speed for its
+//! Beside these, `redaction` blanks the bytes that a reader may not see, `backlog` tells readers how busy it is,
+//! `vitals` measures the datanode's speed for its
 //! reports, `probe` finds out whether its disk is still there, `filesystem_id` ties the disk to one filesystem, and
 //! `witness` records how far that filesystem's history has got.
 //!
@@ -15,6 +16,7 @@
 
 #![forbid(unsafe_code)]
 
+mod backlog;
 mod config;
 mod fetch;
 mod filesystem_id;
@@ -93,6 +95,7 @@ impl Datanode {
             parts_passed: tokio::sync::Semaphore::new(service::PARTS_PASSED_MAX),
             received_bytes: Default::default(),
             sent_bytes: Default::default(),
+            backlog: Default::default(),
         });
         let reporter = Reporter {
             host: host.vital(),

@@ -16,9 +16,10 @@ use pactfs_types::ticket::{Bearer, Key, Receipt, Signed, WriteTicket};
 use pactfs_types::{BlockId, Identity, Incarnation, NodeName, Role};
 use tokio::sync::Semaphore;
 
+use crate::backlog::Backlog;
 use crate::fetch::Fetcher;
 use crate::redaction::{Admitted, redact};
-use crate::store::{BlockPart, BlockStore, WholeBlock};
+use crate::store::{BlockPart, BlockStore, WantedChunks, WholeBlock};
 use crate::ticket_gate::TicketGate;
 use crate::witness::Witness;
 
@@ -42,6 +43,7 @@ pub struct BlockService {
     pub parts_passed: Semaphore,
     pub received_bytes: AtomicU64,
     pub sent_bytes: AtomicU64,
+    pub backlog: Backlog,
 }
 
 impl BlockService {
@@ -145,17 +147,24 @@ impl BlockService {
             let why = format!("one request reads at most {GET_RANGES_MAX} ranges and {GET_BYTES_MAX} bytes");
             return Reply::new(Err(Refusal::Invalid(why)));
         }
-        let now = self.host.now();
+        let (now, owed) = (self.host.now(), self.backlog.owe(bytes));
         let asked = Vec::from_iter(ranges.iter().map(|range| self.gate.admit_read(range, bearer, now)));
-        let wanted = asked.iter().map(|it| it.as_ref().map(|it| (it.block, it.range.clone())).map_err(Refusal::clone));
-        let stored = self.store.read_for(wanted.collect(), caller).await;
+        let wanted = asked.iter().zip(ranges).map(|(admitted, &BlockRange { reads_on, .. })| {
+            let Admitted { block, range, .. } = admitted.as_ref().map_err(Refusal::clone)?;
+            Ok(WantedChunks { block: *block, range: range.clone(), reads_on })
+        });
+        let (stored, used_disk) = self.store.read_for(wanted.collect(), caller).await;
         let (results, body) = match asked.iter().flatten().map(Admitted::chunks_to_redact).sum() {
             0 => stored,
             1..=REDACT_IN_PLACE_CHUNKS_MAX => redact(asked, stored),
             _ => self.host.blocking(move || redact(asked, stored)).await,
         };
         self.sent_bytes.fetch_add(body.len() as u64, Ordering::Relaxed);
-        Reply::with_body(Ok(Response::Ranges { tables: results, is_sick: self.store.meter.is_sick() }), body)
+        let (is_sick, backlog_bytes) = (self.store.meter.is_sick(), owed.bytes_owed_to_others());
+        Reply::with_body(
+            Ok(Response::Ranges { tables: results, is_sick, backlog_bytes, used_disk }),
+            owed.until_sent(body),
+        )
     }
 
     fn receipt(&self, StoredCopy { copy, bytes, checksum }: StoredCopy) -> Response {

@@ -1,7 +1,8 @@
 //! Fetching ranges of blocks from datanodes, with end-to-end checksums and hedged requests.
 //!
 //! Ranges are widened to whole chunks and merged into *spans*, and the spans that go to one datanode share a request.
-//! If a span's copy is bad or missing, or its datanode stalls, we ask for the span from its next copy.
+//! If a span's copy is bad or missing, or its datanode stalls, we ask for the span from its next copy. The spans of a long
+//! read from disks keep to one copy for each [run](super::runs): the one whose datanode has the least backlog.
 //!
 //! No byte is returned before its chunk's checksum has been verified. The writer made that checksum, unless our tickets
 //! cover only part of the chunk. In that case the datanode verifies the writer's, blanks the bytes that we may not see,
@@ -15,6 +16,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::join_all;
 use pactfs_compression::StoredChunks;
 use pactfs_host::Instant;
 use pactfs_types::datanode::{BlockRange, GET_BYTES_MAX, ReadPermit, Refusal, Request, Response};
@@ -22,18 +24,21 @@ use pactfs_types::{BlockId, NodeName, Result, checksum};
 
 use super::codec::Codec;
 use super::plane::DataPlane;
+use super::runs::{InRun, Runs};
 use super::tickets::TICKET_LIFE;
 use crate::link::cluster::ClusterLink;
 use crate::link::hedging::{CallProgress, HedgedCalls};
 use crate::link::peer::{CallFailure, DataLane, DatanodePeer};
 
-/// No span crosses a multiple of this, so a large block is read from all of its copies at once.
+/// No span crosses a multiple of this, so a large block that is cached is read from all of its copies at once.
 const SPAN_BYTES_MAX: u32 = 1 << 20;
 const GET_RANGES_MAX: usize = 1024;
 /// Each ticket takes about a hundred of the values that a user's request may hold.
 const GET_TICKETS_MAX: usize = 4096;
 /// About what one more request costs. Below this it is better to add to a request than to spread the load.
 const REQUEST_WORTH_BYTES: usize = 256 << 10;
+/// A datanode that has just been slow counts as if it had this much more backlog: all that one stream asks for at once.
+const LAG_WORTH_BYTES: u64 = 16 << 20;
 /// Two chunks, since a range of any length may straddle them.
 const SHORT_READ_BYTES_MAX: usize = 2 * checksum::CHUNK_BYTES as usize;
 
@@ -141,12 +146,19 @@ async fn fetch_all(
     let cluster = &*plane.cluster;
     let names: Vec<NodeName> = sources.values().flat_map(|source| source.datanodes.iter().copied()).collect();
     cluster.datanodes.learn(&names, cluster.deadline()).await?;
+    let now = cluster.host.now();
     let spans = cover(sources, wants).into_iter().map(|want| {
         let mut untried: Vec<_> =
             sources[&want.block].datanodes.iter().filter_map(|&name| cluster.datanodes.peer(name)).collect();
         let turn = cluster.host.random() as usize % untried.len().max(1);
         untried.rotate_left(turn);
+        let is_short = want.range.len() <= SHORT_READ_BYTES_MAX;
         ChunkSpan {
+            in_run: if is_short {
+                None
+            } else {
+                plane.runs.note(want.block, sources[&want.block].bytes, &want.range, now)
+            },
             permit: sources[&want.block].permit_for(&want.range),
             unlikely: sources[&want.block].unlikely.clone(),
             want,
@@ -155,10 +167,24 @@ async fn fetch_all(
             result: Err(BlockMiss::NoGoodCopy),
         }
     });
-    let mut fetch = BlockFetch { cluster, spans: spans.collect(), gets: Vec::new(), calls: HedgedCalls::new() };
+    let spans = Vec::from_iter(spans);
+    learn_backlogs(&spans).await;
+    let mut fetch = BlockFetch { cluster, runs: &plane.runs, spans, gets: Vec::new(), calls: HedgedCalls::new() };
     fetch.run().await;
     let spans = decompress(&plane.codec, fetch.spans).await;
     Ok(wants.iter().map(|want| cut_out(&spans, want)).collect())
+}
+
+/// Asks those datanodes how busy they are among which a run has to choose.
+async fn learn_backlogs(spans: &[ChunkSpan]) {
+    let mut asked = BTreeMap::new();
+    for span in spans.iter().filter(|span| span.in_run.is_some_and(|it| !it.is_ranked)) {
+        let usable = Vec::from_iter(span.untried.iter().filter(|peer| !span.is_last_resort(peer)));
+        if usable.len() > 1 && !usable.iter().any(|peer| peer.is_near) {
+            asked.extend(usable.into_iter().map(|peer| (peer.name, peer)));
+        }
+    }
+    join_all(asked.into_values().map(DatanodePeer::learn_backlog)).await;
 }
 
 /// A span, and its bytes as they were written.
@@ -212,6 +238,7 @@ fn cover(sources: &BTreeMap<BlockId, BlockSource>, wants: &[WantedRange]) -> Vec
 
 struct BlockFetch<'a> {
     cluster: &'a ClusterLink,
+    runs: &'a Runs,
     spans: Vec<ChunkSpan>,
     gets: Vec<GetCall>,
     /// Keyed by index into `gets`.
@@ -220,11 +247,43 @@ struct BlockFetch<'a> {
 
 struct ChunkSpan {
     want: WantedRange,
+    in_run: Option<InRun>,
     permit: ReadPermit,
     untried: Vec<Arc<DatanodePeer>>,
     unlikely: Vec<NodeName>,
     calls_running: u32,
     result: Result<StoredChunks, BlockMiss>,
+}
+
+impl ChunkSpan {
+    fn is_last_resort(&self, peer: &Arc<DatanodePeer>) -> bool {
+        self.unlikely.contains(&peer.name) || peer.is_suspect()
+    }
+
+    /// The place in `untried` of the copy to ask next. `asked` gives the bytes that are about to be asked of a datanode.
+    fn best_copy(&self, runs: &Runs, asked: impl Fn(NodeName) -> Option<usize>) -> Option<usize> {
+        let rank = || {
+            let mut peers = Vec::from_iter(&self.untried);
+            peers.sort_by_cached_key(|peer| {
+                let ours = asked(peer.name).unwrap_or(0) + peer.calls_in_flight() * SPAN_BYTES_MAX as usize;
+                let lag = if peer.lags() { LAG_WORTH_BYTES } else { 0 };
+                (self.is_last_resort(peer), peer.backlog_bytes().saturating_add(ours as u64 + lag))
+            });
+            peers.into_iter().map(|peer| peer.name).collect()
+        };
+        let ranking = self.in_run.map(|it| runs.ranking(it.run, rank));
+        let load = |peer: &DatanodePeer| match &ranking {
+            Some(ranking) => ranking.iter().position(|&name| name == peer.name).unwrap_or(usize::MAX),
+            None => {
+                // A handshake costs both ends more than a short read does.
+                let first_request = || if peer.is_dialed(DataLane::Read) { 1 } else { 3 };
+                asked(peer.name).map_or_else(first_request, |bytes| bytes / REQUEST_WORTH_BYTES * 2)
+                    + peer.calls_in_flight()
+            }
+        };
+        let cost = |peer: &Arc<DatanodePeer>| (self.is_last_resort(peer), !peer.is_near, load(peer));
+        (0..self.untried.len()).min_by_key(|&at| cost(&self.untried[at]))
+    }
 }
 
 struct GetCall {
@@ -260,17 +319,10 @@ impl BlockFetch<'_> {
         let mut asked: BTreeMap<NodeName, (usize, usize)> = BTreeMap::new();
         for index in spans {
             let span = &mut self.spans[index];
-            let cost = |peer: &Arc<DatanodePeer>| {
-                let bytes = asked.get(&peer.name).map(|&(_, bytes)| bytes);
-                // A handshake costs both ends more than a short read does.
-                let first_request = || if peer.is_dialed(DataLane::Read) { 1 } else { 3 };
-                let load =
-                    bytes.map_or_else(first_request, |bytes| bytes / REQUEST_WORTH_BYTES * 2) + peer.calls_in_flight();
-                let is_last_resort = span.unlikely.contains(&peer.name) || peer.is_suspect();
-                (is_last_resort, !peer.is_near, load)
-            };
-            let best =
-                (0..span.untried.len()).filter(|_| span.result.is_err()).min_by_key(|&at| cost(&span.untried[at]));
+            if span.result.is_ok() {
+                continue;
+            }
+            let best = span.best_copy(self.runs, |name| asked.get(&name).map(|&(_, bytes)| bytes));
             let Some(best) = best else { continue };
             let (peer, bytes) = (span.untried.remove(best), span.want.range.len());
             let (get, total) = asked.entry(peer.name).or_insert((usize::MAX, 0));
@@ -293,13 +345,17 @@ impl BlockFetch<'_> {
         }
         for (key, get) in self.gets.iter().enumerate().skip(first_new) {
             let ranges = get.spans.iter().map(|&index| {
-                let ChunkSpan { want: WantedRange { range, .. }, permit, .. } = &self.spans[index];
-                BlockRange { permit: permit.clone(), offset: range.start, bytes: range.len() as u32 }
+                let ChunkSpan { want: WantedRange { range, .. }, permit, in_run, .. } = &self.spans[index];
+                let reads_on = in_run.is_some_and(|it| it.reads_on);
+                BlockRange { permit: permit.clone(), offset: range.start, bytes: range.len() as u32, reads_on }
             });
             let (request, peer) = (Request::Get(ranges.collect()), get.peer.clone());
             let call = async move { peer.call(DataLane::Read, &request, Bytes::new()).await };
             match get.bytes {
                 ..=SHORT_READ_BYTES_MAX => self.calls.start(key, call, get.peer.clone().stalled_short_read()),
+                _ if get.spans.iter().any(|&index| self.spans[index].in_run.is_some()) => {
+                    self.calls.start(key, call, get.peer.clone().stalled_in_run())
+                }
                 _ => self.calls.start(key, call, get.peer.clone().stalled(DataLane::Read)),
             }
         }
@@ -310,6 +366,9 @@ impl BlockFetch<'_> {
         // A call lasts this long only while bytes are crossing.
         let has_queued = self.cluster.host.now() - *asked_at > self.cluster.options.datanode_timeout;
         let not_now = |why: &dyn fmt::Display| Err(BlockMiss::NotNow(format!("datanode {}: {why}", peer.name)));
+        if let Ok((Response::Ranges { used_disk: true, .. }, _)) = answer {
+            self.runs.note_disk_used(self.cluster.host.now());
+        }
         let (ranges, mut body) = match answer {
             Ok((Response::Ranges { tables: ranges, .. }, body)) if ranges.len() == spans.len() => (Ok(ranges), body),
             Ok(_) => (Err("its answer is malformed".to_owned()), Bytes::new()),

@@ -4,7 +4,7 @@
 //! |---|---|
 //! | writing | `pending_step`, `own_blocks`, `codec`, `tickets`, `upload` (paced by `congestion`), `sending`, `exchange`, `restore` |
 //! | writing a long stream | `own_blocks`, `gathering`, `streaming`, and then `upload` for each stretch, with `unfinished` |
-//! | reading | `cache`, `locations`, `side_reads`, `read_plan`, `fetch`, `codec` |
+//! | reading | `cache`, `locations`, `side_reads`, `read_plan`, `fetch` (steered by `runs`), `codec` |
 //!
 //! `plane` holds what all of a client's transactions share, `budgets` bounds their memory, and `range` has the types in
 //! which reads are asked for and answered.
@@ -23,6 +23,7 @@ pub mod plane;
 pub mod range;
 pub mod read_plan;
 pub mod restore;
+pub mod runs;
 pub mod sending;
 pub mod side_reads;
 pub mod streaming;

@@ -7,6 +7,7 @@ use super::cache::Cache;
 use super::codec::Codec;
 use super::congestion::CongestionWindow;
 use super::gathering::StreamBudget;
+use super::runs::Runs;
 use super::side_reads::SideReader;
 use crate::link::cluster::ClusterLink;
 
@@ -20,6 +21,7 @@ pub struct DataPlane {
     pub small_uploads: CongestionWindow,
     pub codec: Codec,
     pub cache: Cache,
+    pub runs: Runs,
     pub side_reader: SideReader,
 }
 
@@ -33,6 +35,7 @@ impl DataPlane {
             small_uploads: CongestionWindow::new(),
             codec: Codec::new(host.clone(), options.compress),
             cache: Cache::new(host.clone(), options.cache_bytes_max),
+            runs: Runs::default(),
             side_reader: SideReader::new(host.clone(), coordinator.clone(), options.side_read_timeout),
             cluster,
         })

@@ -8,6 +8,7 @@
 //! | `datanodes` | the directory of datanodes |
 //! | `peer` | calls to one datanode, and its failure detector |
 //! | `paces` | telling a datanode's slow link from our own |
+//! | `intake` | whether our reads fill our own link |
 //! | `hedging` | concurrent calls, any of which may stall |
 //! | `errors` | the errors of a call, as the library reports them |
 
@@ -15,6 +16,7 @@ pub mod cluster;
 pub mod datanodes;
 pub mod errors;
 pub mod hedging;
+pub mod intake;
 pub mod paces;
 pub mod peer;
 pub mod retry;

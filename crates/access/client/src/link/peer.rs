@@ -34,13 +34,19 @@ use pactfs_types::ticket::{Signed, WriteTicket};
 use pactfs_types::{NodeName, Result, Role};
 use parking_lot::Mutex;
 
-use super::paces::Paces;
+use super::intake::UNFAIRNESS_MAX;
+use super::paces::{OUTLIER_FACTOR, Paces};
 use crate::config::Options;
 
 /// About how many times a call must be scheduled in this process, if it has to dial first.
 const STEPS_OF_A_CALL: u32 = 16;
 /// A call during which less has crossed says nothing of a link.
 const PACED_BYTES_MIN: u64 = 256 << 10;
+
+/// On slow links, choosing a copy may take this fraction of the time that a read does.
+const READ_PER_CHOICE: u32 = 2;
+/// A stream mostly reads from two datanodes at once, so a sound one may have only half of its link.
+const LAG_FACTOR: f64 = 2.5;
 
 /// Each has its own connection, so that reads and probes never queue behind our uploads.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -82,6 +88,7 @@ pub struct DatanodePeer {
     calls_in_flight: AtomicUsize,
     health: Mutex<PeerHealth>,
     probing: tokio::sync::Mutex<()>,
+    learning_backlog: tokio::sync::Mutex<()>,
 }
 
 #[derive(Default)]
@@ -98,6 +105,10 @@ struct PeerHealth {
     next_probe: Option<Instant>,
     /// Whether it last said that it is sick. If so it stays a suspect.
     is_sick: bool,
+    /// As it last said, or the most there is while it has been asked and has not said.
+    backlog_bytes: u64,
+    /// When it was last asked for that alone, or answered.
+    backlog_at: Option<Instant>,
 }
 
 impl DatanodePeer {
@@ -130,6 +141,7 @@ impl DatanodePeer {
                 ..PeerHealth::default()
             }),
             probing: Default::default(),
+            learning_backlog: Default::default(),
         }
     }
 
@@ -143,6 +155,35 @@ impl DatanodePeer {
 
     pub fn calls_in_flight(&self) -> usize {
         self.calls_in_flight.load(Ordering::Relaxed)
+    }
+
+    /// What its readers are waiting for, as far as we have [learnt](Self::learn_backlog).
+    pub fn backlog_bytes(&self) -> u64 {
+        self.health.lock().backlog_bytes
+    }
+
+    /// Asks how busy it is, unless it has just said. One that does not answer soon counts as the busiest, and is not waited
+    /// for again until it has. So a paused datanode is mostly passed over before anything has been asked of it.
+    pub async fn learn_backlog(self: &Arc<Self>) {
+        let _learning = self.learning_backlog.lock().await;
+        let (now, patience) = (self.host.now(), self.options.short_read_patience.min(self.options.probe_timeout));
+        let has_answered = {
+            let mut health = self.health.lock();
+            // The answer would queue behind those to our reads, which tell the same.
+            if self.paces.intake.is_reading_from(self.name) || health.backlog_at.is_some_and(|at| now - at < patience) {
+                return;
+            }
+            health.backlog_at = Some(now);
+            std::mem::replace(&mut health.backlog_bytes, u64::MAX) != u64::MAX
+        };
+        let (peer, (probed, is_probed)) = (self.clone(), oneshot::channel());
+        self.host.detach(async move { _ = probed.send(peer.probe().await) });
+        if has_answered {
+            _ = self
+                .host
+                .timeout(patience.max(self.paces.intake.quickest_read(now) / READ_PER_CHOICE), is_probed)
+                .await;
+        }
     }
 
     pub async fn call(&self, lane: DataLane, request: &Request, body: Bytes) -> Result<(Response, Bytes), CallFailure> {
@@ -188,6 +229,7 @@ impl DatanodePeer {
 
         self.calls_in_flight.fetch_add(1, Ordering::Relaxed);
         let _in_flight = InFlight(&self.calls_in_flight);
+        let _reading = (lane == DataLane::Read && !self.is_near).then(|| self.paces.intake.reading_from(self.name));
         let give_up = async {
             let stands_still = channel.stands_still(self.options.datanode_timeout);
             match request {
@@ -206,7 +248,7 @@ impl DatanodePeer {
         let answer = channel.call_until(request, body, give_up).await;
         let (answer, body) = answer.map_err(CallFailure::Lost).inspect_err(|failure| self.suspect(failure))?;
         if let crossed @ PACED_BYTES_MIN.. = channel.bulk_bytes().saturating_sub(bulk_bytes) {
-            self.paces.note(self.name, crossed, started, self.host.now());
+            self.note_pace(lane, crossed, started);
         }
         {
             let (mut health, now) = (self.health.lock(), self.host.now());
@@ -220,6 +262,13 @@ impl DatanodePeer {
         }
         self.note_answer(&answer);
         answer.map(|response| (response, body)).map_err(CallFailure::Refused)
+    }
+
+    fn note_pace(&self, lane: DataLane, bytes: u64, since: Instant) {
+        self.paces.note(self.name, bytes, since, self.host.now());
+        if lane == DataLane::Read && !self.is_near {
+            self.paces.intake.note_read(self.name, bytes, since, self.host.now());
+        }
     }
 
     /// Sends a fresh ticket after a put that is still on its way. If this fails, the put's answer will tell.
@@ -236,8 +285,13 @@ impl DatanodePeer {
     fn note_answer(&self, answer: &Result<Response, Refusal>) {
         match answer {
             Err(refusal @ Refusal::Full) => self.suspect(refusal),
-            Ok(Response::Ranges { is_sick, .. }) => {
-                self.health.lock().is_sick = *is_sick;
+            Ok(Response::Ranges { is_sick, backlog_bytes, tables, .. }) => {
+                let mut health = self.health.lock();
+                health.is_sick = *is_sick;
+                // The figure that comes with a read counts our other reads, and is out of date once they have ended.
+                (health.backlog_bytes, health.backlog_at) =
+                    (*backlog_bytes, tables.is_empty().then(|| self.host.now()));
+                drop(health);
                 if *is_sick {
                     self.suspect(&"it is sick");
                 }
@@ -305,6 +359,39 @@ impl DatanodePeer {
         self.budget.spend().await;
     }
 
+    /// As `stalled`, for a read of part of a run. So many of those queue up that a slow datanode never falls silent.
+    pub async fn stalled_in_run(self: Arc<Self>) {
+        tokio::select! {
+            biased;
+            () = self.falls_silent(DataLane::Read) => {}
+            () = self.falls_behind() => self.suspect(&"it is far slower than another"),
+        }
+        self.budget.spend().await;
+    }
+
+    async fn falls_behind(&self) {
+        let started = self.host.now();
+        self.host.sleep(self.options.stuck_after / 4).await;
+        let is_behind = |now| {
+            let intake = &self.paces.intake;
+            intake.is_outrun(self.name, OUTLIER_FACTOR, now)
+                && now - started > intake.quickest_read(now) * UNFAIRNESS_MAX
+        };
+        while !is_behind(self.host.now()) || self.is_crowded_out(started) {
+            self.host.sleep(self.options.probe_after).await;
+        }
+    }
+
+    /// Whether its last answers came too slowly to give it another run.
+    pub fn lags(&self) -> bool {
+        self.paces.intake.is_outrun(self.name, LAG_FACTOR, self.host.now())
+    }
+
+    /// Whether a read made at `started` is late because our own link is full. That delays and drops anybody's packets.
+    fn is_crowded_out(&self, started: Instant) -> bool {
+        !self.is_near && self.paces.intake.is_filled_by_others(self.name, started, self.host.now())
+    }
+
     /// Whether a call on `lane` that has just stalled is only slow.
     pub fn is_getting_on(&self, lane: DataLane) -> bool {
         self.health.lock().is_slow[lane as usize]
@@ -322,7 +409,7 @@ impl DatanodePeer {
             let (carried, now) = (channel.bulk_bytes(), self.host.now());
             if std::mem::replace(&mut bulk_bytes, carried) != carried {
                 last_crossing = now;
-                self.paces.note(self.name, carried.saturating_sub(at_first), started, now);
+                self.note_pace(lane, carried.saturating_sub(at_first), started);
             }
             unanswered_for().min(now - last_crossing)
         };
@@ -336,7 +423,12 @@ impl DatanodePeer {
             }
             let quiet = quiet_for();
             // A probe waits behind the answers that are crossing.
-            if quiet >= options.probe_after && !self.seems_alive().await && quiet_for() >= options.probe_after {
+            let is_mute = quiet >= options.probe_after && !self.seems_alive().await;
+            let seems_gone = quiet_for() >= options.stuck_after || (is_mute && self.health.lock().next_probe.is_some());
+            if lane == DataLane::Read && !seems_gone && self.is_crowded_out(started) {
+                continue;
+            }
+            if is_mute && quiet_for() >= options.probe_after {
                 self.suspect(&"it answers no probe");
                 break false;
             }

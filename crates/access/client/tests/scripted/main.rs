@@ -2,6 +2,7 @@
 //! demand.
 
 mod joining;
+mod long_reads;
 mod reading;
 mod resuming;
 mod retrying;

@@ -61,6 +61,8 @@ pub struct Stored {
 pub struct Disk {
     pub mood: Mood,
     pub is_sick: bool,
+    pub backlog_bytes: u64,
+    pub is_cold: bool,
     pub incarnation: u64,
     pub blocks: BTreeMap<BlockId, Stored>,
     pub gets: usize,
@@ -70,6 +72,7 @@ pub struct Disk {
     /// How long those refusals take.
     pub refusal_time: Duration,
     pub ranges_served: usize,
+    pub served: Vec<datanode::BlockRange>,
     /// How long a put takes to reach it.
     pub put_time: Duration,
 }
@@ -195,7 +198,7 @@ async fn act_coordinator(world: Arc<Mutex<World>>, call: Call<CoordinatorProtoco
 }
 
 async fn act_datanode(world: Arc<Mutex<World>>, place: usize, call: Call<DatanodeProtocol>) -> Reply<DatanodeProtocol> {
-    let Disk { mood, is_sick, put_time, .. } = world.lock().disks[place];
+    let Disk { mood, is_sick, backlog_bytes, put_time, .. } = world.lock().disks[place];
     if matches!(call.request, datanode::Request::Put(_)) && !put_time.is_zero() {
         tokio::time::sleep(put_time).await;
     }
@@ -205,7 +208,12 @@ async fn act_datanode(world: Arc<Mutex<World>>, place: usize, call: Call<Datanod
     }
     match mood {
         _ if mood != Mood::Paused && matches!(&call.request, datanode::Request::Get(none) if none.is_empty()) => {
-            return Reply::new(Ok(datanode::Response::Ranges { tables: Vec::new(), is_sick }));
+            return Reply::new(Ok(datanode::Response::Ranges {
+                tables: Vec::new(),
+                is_sick,
+                backlog_bytes,
+                used_disk: false,
+            }));
         }
         Mood::Queueing { still_ms, .. } if matches!(call.request, datanode::Request::AskAfter(_)) => {
             return Reply::new(Ok(datanode::Response::Queued { still_ms }));
@@ -268,11 +276,12 @@ impl Disk {
 
     fn get(&mut self, ranges: &[datanode::BlockRange]) -> Reply<DatanodeProtocol> {
         self.gets += 1;
-        let (mut body, is_sick) = (Vec::new(), self.is_sick);
+        let (mut body, is_sick, backlog_bytes) = (Vec::new(), self.is_sick, self.backlog_bytes);
         let tables = ranges.iter().map(|range| {
             let block = block_of(range);
             self.read_refusals.get_mut(&block).and_then(Vec::pop).map_or(Ok(()), Err)?;
             self.ranges_served += 1;
+            self.served.push(range.clone());
             let stored = self.blocks.get(&block).ok_or(datanode::Refusal::NoCopy)?;
             let (before, rest) = stored.table.split_at((range.offset / CHUNK_BYTES) as usize);
             let table = &rest[..range.bytes.div_ceil(CHUNK_BYTES) as usize];
@@ -280,11 +289,33 @@ impl Disk {
             *body.last_mut().unwrap() ^= u8::from(self.mood == Mood::Rotten);
             Ok(table.to_vec())
         });
-        Reply::with_body(Ok(datanode::Response::Ranges { tables: tables.collect(), is_sick }), body.into())
+        Reply::with_body(
+            Ok(datanode::Response::Ranges {
+                tables: tables.collect(),
+                is_sick,
+                backlog_bytes,
+                used_disk: self.is_cold,
+            }),
+            body.into(),
+        )
     }
 }
 
 impl World {
+    /// Makes a file of one block, larger than a client of ours would write, with a copy on every datanode.
+    pub fn plant(&mut self, path: FsPath, body: &Bytes) {
+        let (block, bytes) = (BlockId { txn: TxnId::default(), index: self.files.len() as u32 }, body.len() as u32);
+        let chunks = body.chunks(CHUNK_BYTES as usize).zip(0..);
+        let table = Vec::from_iter(chunks.map(|(chunk, number)| Chunk::of(block, number, chunk)));
+        for (place, disk) in self.disks.iter_mut().enumerate() {
+            disk.blocks.insert(block, Stored { bytes, table: table.clone(), body: body.clone() });
+            let (copy, datanode) = (CopyId { block, nonce: 0 }, self.datanodes[place].name);
+            let (checksum, incarnation) = (Default::default(), Incarnation(disk.incarnation));
+            self.receipts.push((place, Receipt { copy, bytes, checksum, datanode, incarnation }));
+        }
+        self.files.insert(path, vec![(block.txn, Piece { block_index: block.index, offset: 0, bytes })]);
+    }
+
     fn answer(&mut self, request: Request, bearer: Bearer) -> Option<Result<Response, Error>> {
         let response = match request {
             Request::AwaitReign { after, .. } => {

@@ -81,6 +81,14 @@ pub struct StoreUsage {
     pub load: u32,
 }
 
+/// Whole chunks of a block.
+pub struct WantedChunks {
+    pub block: BlockId,
+    pub range: Range<u32>,
+    /// Whether the rest of the run will be wanted too.
+    pub reads_on: bool,
+}
+
 /// For each range that was asked for, its chunks; and the stored bytes of those that succeeded, end to end.
 pub type Ranges = (Vec<Result<Vec<Chunk>, Refusal>>, Bytes);
 
@@ -193,25 +201,26 @@ impl BlockStore {
 
     /// Reads whole chunks. The caller bounds their total size.
     pub async fn read(self: &Arc<Self>, ranges: Vec<Result<(BlockId, Range<u32>), Refusal>>) -> Ranges {
-        self.read_for(ranges, Caller::default()).await
+        let only = |(block, range)| WantedChunks { block, range, reads_on: false };
+        self.read_for(ranges.into_iter().map(|wanted| wanted.map(only)).collect(), Caller::default()).await.0
     }
 
-    /// As [`Self::read`], but it spares the disk if `caller` has gone by its turn.
+    /// As [`Self::read`], but it spares the disk if `caller` has gone by its turn. It also tells whether the disk was needed.
     pub async fn read_for(
         self: &Arc<Self>,
-        ranges: Vec<Result<(BlockId, Range<u32>), Refusal>>,
+        ranges: Vec<Result<WantedChunks, Refusal>>,
         caller: Caller,
-    ) -> Ranges {
-        let mut body = Vec::with_capacity(ranges.iter().flatten().map(|(_, range)| range.len()).sum());
+    ) -> (Ranges, bool) {
+        let mut body = Vec::with_capacity(ranges.iter().flatten().map(|wanted| wanted.range.len()).sum());
         let mut results = Vec::with_capacity(ranges.len());
         // What the page cache holds is copied right here, which saves waking two threads.
         results.extend(ranges.iter().map_while(|wanted| self.read_cached(wanted.as_ref().ok()?, &mut body).map(Ok)));
         if results.len() == ranges.len() {
-            return (results, body.into());
+            return ((results, body.into()), false);
         }
         let Ok(_queued) = self.unread_bytes.try_acquire_many(body.capacity() as u32) else {
             results.resize(ranges.len(), Err(Refusal::Busy));
-            return (results, body.into());
+            return ((results, body.into()), true);
         };
         self.wait_for_disk(move |store| {
             if caller.has_gone() {
@@ -219,7 +228,7 @@ impl BlockStore {
             }
             let rest = ranges.into_iter().skip(results.len());
             results.extend(rest.map(|wanted| store.read_from_disk(wanted?, &mut body)));
-            (results, body.into())
+            ((results, body.into()), true)
         })
         .await
     }
@@ -387,7 +396,7 @@ impl BlockStore {
     }
 
     /// Any trouble is left for [`Self::read_from_disk`] to name.
-    fn read_cached(&self, (block, range): &(BlockId, Range<u32>), out: &mut Vec<u8>) -> Option<Vec<Chunk>> {
+    fn read_cached(&self, WantedChunks { block, range, .. }: &WantedChunks, out: &mut Vec<u8>) -> Option<Vec<Chunk>> {
         let record = self
             .volume
             .index
@@ -399,17 +408,19 @@ impl BlockStore {
             .ok()
     }
 
-    fn read_from_disk(&self, (block, range): (BlockId, Range<u32>), out: &mut Vec<u8>) -> Result<Vec<Chunk>, Refusal> {
+    fn read_from_disk(&self, wanted: WantedChunks, out: &mut Vec<u8>) -> Result<Vec<Chunk>, Refusal> {
+        let WantedChunks { block, range, reads_on } = wanted;
         let record = self.volume.index.lock().readable(block).ok_or(Refusal::NoCopy)?;
         let bytes = record.place.size.bytes;
         if !is_whole_chunks(&range, bytes) {
             return Err(Refusal::Invalid(format!("{range:?} is not whole chunks of a block of {bytes} bytes")));
         }
-        let read = self
-            .volume
-            .segments
-            .file(record.place.segment)
-            .and_then(|file| record.read(&*file, range, ReadFrom::Disk, out));
+        let read = self.volume.segments.file(record.place.segment).and_then(|file| {
+            if reads_on {
+                record.read_ahead(&*file, range.start);
+            }
+            record.read(&*file, range, ReadFrom::Disk, out)
+        });
         read.map_err(|error| self.refuse_read(record.copy, &error))
     }
 

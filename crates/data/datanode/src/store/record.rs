@@ -14,7 +14,7 @@ use std::ops::Range;
 use pactfs_host::File;
 use pactfs_types::block_manager::StoredCopy;
 use pactfs_types::checksum::{self, BlockSum, CHUNK_BYTES, Chunk, PartSum};
-use pactfs_types::datanode::PART_BYTES;
+use pactfs_types::datanode::{PART_BYTES, RUN_BYTES, SMALL_BLOCK_BYTES_MAX};
 use pactfs_types::{BlockId, CopyId};
 
 use super::part::BlockPart;
@@ -124,6 +124,10 @@ impl CopyRecord {
         reach: ReadFrom,
         out: &mut Vec<u8>,
     ) -> io::Result<Vec<Chunk>> {
+        // The next run is mostly read from another copy. Small blocks have segments of their own, where the kernel guesses well.
+        if self.place.size.bytes > SMALL_BLOCK_BYTES_MAX {
+            file.stop_reading_ahead();
+        }
         let (mut table, mut offset, start) = (Vec::new(), range.start, out.len());
         while offset < range.end {
             let end = range.end.min((offset + 1).next_multiple_of(PART_BYTES));
@@ -131,6 +135,13 @@ impl CopyRecord {
             offset = end;
         }
         Ok(table)
+    }
+
+    /// Has the disk read from the part that holds `offset` to the end of its run, in one sweep.
+    pub fn read_ahead(&self, file: &dyn File, offset: u32) {
+        let run_end = self.place.part_start((offset + 1).next_multiple_of(RUN_BYTES));
+        let start = self.place.part_start(offset);
+        file.read_ahead(start, run_end.min(self.place.span().end).saturating_sub(start));
     }
 
     /// Reads the whole copy, a part at a time.

@@ -24,6 +24,8 @@ pub struct State {
     pub wreck: Option<TestDisk>,
     pub bytes_read: u64,
     pub syncs: u32,
+    /// The length of each stretch that was to be read ahead.
+    pub read_ahead: Vec<u64>,
     pub fail_syncs: bool,
     pub fail_writes: Option<io::ErrorKind>,
     pub fail_one_byte_writes: bool,
@@ -206,6 +208,10 @@ impl File for TestFile {
         }
         self.change(offset, data.to_vec());
         Ok(())
+    }
+
+    fn read_ahead(&self, _offset: u64, bytes: u64) {
+        self.0.state().read_ahead.push(bytes);
     }
 
     fn set_size(&self, _size: u64) -> io::Result<()> {

@@ -9,7 +9,7 @@ use futures::FutureExt;
 use futures::future::join_all;
 use pactfs_compression::StoredChunks;
 use pactfs_datanode::Tunables;
-use pactfs_datanode::store::{BlockPart, Condition, WholeBlock};
+use pactfs_datanode::store::{BlockPart, Condition, WantedChunks, WholeBlock};
 use pactfs_host::{BoxFuture, Disk, DiskSpace, Host, Instant, LocalDisk, Runtime};
 use pactfs_types::CopyId;
 use pactfs_types::checksum::{CHUNK_BYTES, Chunk};
@@ -351,4 +351,17 @@ async fn an_idle_disk_that_is_dead_halts_the_store_and_a_full_one_does_not() {
     };
     assert!(!halts_on(std::io::ErrorKind::StorageFull));
     assert!(halts_on(std::io::ErrorKind::Other) && runtime.1.lock().is_some());
+}
+
+#[tokio::test]
+async fn the_disk_reads_on_only_if_asked_to_and_no_further_than_the_run_or_the_block() {
+    let (disk, block) = (TestDisk::default(), Block::new(1, 11 * MIB));
+    let store = TestStore::open(disk.clone());
+    store.save(&block).await.unwrap();
+    for (part, reads_on) in [(0, false), (2, true), (8, true)] {
+        let wanted = WantedChunks { block: block.id, range: part * PART_BYTES..(part + 1) * PART_BYTES, reads_on };
+        let ((_, body), used_disk) = store.read_for(vec![Ok(wanted)], Default::default()).await;
+        assert!(used_disk && body == block.part_data(part as usize));
+    }
+    assert_eq!(Vec::from_iter(disk.state().read_ahead.iter().map(|bytes| bytes >> 20)), [6, 3]);
 }
