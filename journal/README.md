@@ -154,6 +154,7 @@ The entries on backups, packed rows, catching up by file and direct writes descr
 | [mount-overlapping](reviews/mount-overlapping.md) | Do overlapping calls, `--max-age`, killed mounts, quotas or full disks make the mount lose data or answer wrongly? |
 | [jobs](reviews/jobs.md) | Can staleness by rows, or a resumed job's `data`, give a wrong answer, and are the tests that they replaced as strict? |
 | [resuming-and-replacing](reviews/resuming-and-replacing.md) | Can `job resume`, `--accept`, chains or `replace = true` lose data or answer wrongly, also while nodes fail? |
+| [pins-memory-resuming](reviews/pins-memory-resuming.md) | Can a narrowed pin, an evicted transaction or a resumed job's `data` give a wrong answer? |
 | [streams-and-restarts](reviews/streams-and-restarts.md) | Do kills, outages, drains or restarts lose a streamed block, or throw away a long task? |
 | [testers](reviews/testers.md) | What could independent testers still break, what held, and which leads are left? |
 | [promise-verdicts](reviews/promise-verdicts.md) | Which promises were broken in earlier versions, and which were reworded? |
