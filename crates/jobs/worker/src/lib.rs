@@ -72,6 +72,7 @@ use crate::reporting::held_attempts::HeldAttempts;
 use crate::reporting::kept_lines::KeptLines;
 use crate::reporting::log_tails::LogTails;
 use crate::restart::adopting::Adoption;
+use crate::restart::folders::CLEARING_TIME_MAX;
 use crate::restart::retiring::Retirement;
 use crate::supervisor::pool::SupervisorPool;
 use crate::work_directory::WorkDirectory;
@@ -253,14 +254,21 @@ impl Worker {
         retirement.finish_under(successor, presence).await;
     }
 
-    /// Call this last. The scheduler hears that the worker stops on purpose, and so blames no task, and the attempts from
-    /// before a restart are ended.
+    /// Call this last. The scheduler hears that the worker stops on purpose, and so blames no task, and all attempts
+    /// are ended and their files removed.
     pub async fn leave(&self) {
         _ = self.context.draining.set(());
         if self.presence.lock().is_some() {
             _ = self.context.host.timeout(FAREWELL_TIME_MAX, self.context.drain_heard.wait()).await;
         }
-        self.adoptions.lock().iter().for_each(Adoption::end);
+        // First, so that no task is said to have failed for being killed, and all can start elsewhere at once.
+        self.context.held_attempts.stop_all();
+        (*self.presence.lock(), *self.serving.lock()) = (None, None);
+        let adoptions = std::mem::take(&mut *self.adoptions.lock());
+        futures::future::join_all(adoptions.into_iter().map(|it| it.end(&self.context.host))).await;
+        if let Some(folder) = self.retirement.as_ref().map(|it| it.folder.clone()) {
+            _ = self.context.host.timeout(CLEARING_TIME_MAX, self.context.host.blocking(move || folder.clear())).await;
+        }
     }
 
     pub fn status(&self) -> WorkerStatus {

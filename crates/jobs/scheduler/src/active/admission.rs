@@ -277,7 +277,7 @@ impl Active {
     }
 
     /// Refuses `what` unless `format` is in force, since a job's record would leave it out.
-    async fn await_format(&self, format: Format, what: &str) -> Result<()> {
+    pub(super) async fn await_format(&self, format: Format, what: &str) -> Result<()> {
         let deadline = self.host.now() + FORMAT_WAIT_MAX;
         while formats::in_force() < format {
             if self.host.now() >= deadline {

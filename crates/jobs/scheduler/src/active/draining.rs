@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use pactfs_net::formats;
 use pactfs_types::{Error, Format, NodeName, Result, User};
 use tokio::sync::oneshot;
 
@@ -13,9 +12,7 @@ impl Active {
         if !user.superuser {
             return Err(Error::denied("only an administrator may drain a worker, or take it back"));
         }
-        if formats::in_force() < Format(3) {
-            return Err(Error::invalid("workers can be drained only after `pactfs admin upgrade finalize`"));
-        }
+        self.await_format(Format(3), "draining a worker").await?;
         if !self.read(|board| board.fleet.capacities.contains_key(&worker) || board.fleet.drained.contains(&worker)) {
             return Err(Error::not_found(format!("the scheduler knows no worker called {worker}")));
         }

@@ -81,7 +81,7 @@ impl Active {
                 Ok(self.set_drained(&user()?, worker, is_drained).await.map(|()| Response::Done)?)
             }
             (_, Request::DrainProgress { worker }) => {
-                Ok(Response::Draining(user().and_then(|_| self.read(|board| board.drain_progress(worker)))?))
+                Ok(Response::Draining(user().and_then(|_| self.step(|board| board.drain_progress(worker)))?))
             }
             (_, Request::Overview) => {
                 let (mut overview, user) = (self.overview(), user()?);

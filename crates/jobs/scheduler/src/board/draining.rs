@@ -10,7 +10,7 @@
 use pactfs_types::{Error, NodeName, Result};
 
 use super::Board;
-use crate::progress::JobPhase;
+use crate::progress::{JobPhase, JobProgress};
 
 impl Board {
     pub fn set_drained(&mut self, name: NodeName, is_drained: bool) {
@@ -21,12 +21,13 @@ impl Board {
     }
 
     /// Returns what an administrator's drain still waits for, if anything.
-    pub fn drain_progress(&self, name: NodeName) -> Result<Option<String>> {
+    pub fn drain_progress(&mut self, name: NodeName) -> Result<Option<String>> {
         if !self.fleet.drained.contains(&name) {
             return Err(Error::invalid(format!("{name} has been taken back into service")));
         }
         Ok(match self.fleet.workers.get(&name) {
-            Some(worker) => (!worker.attempts.is_empty()).then(|| "its attempts to end".to_owned()),
+            // Reduces may be reading a sealed job's runs. Any other's can be made again before its reduces begin.
+            Some(_) => self.wind_down(name, |job| job.runs.is_sealed()),
             None => self.may_yet_enrol(name).then(|| "it to enrol with this scheduler".to_owned()),
         })
     }
@@ -38,10 +39,14 @@ impl Board {
 
     /// Returns what the worker must still wait for, if anything.
     pub fn drain(&mut self, name: NodeName) -> Option<String> {
-        let worker = self.worker(name);
-        worker.is_stopping = true;
-        let mut awaited = (!worker.attempts.is_empty()).then(|| "its attempts to end".to_owned());
-        let jobs = self.jobs.iter().filter(|(_, job)| job.phase != JobPhase::Ending);
+        self.worker(name).is_stopping = true;
+        self.wind_down(name, |_| true)
+    }
+
+    /// Has the worker save the runs of the jobs that `matter`, and returns what would be lost with it now.
+    fn wind_down(&mut self, name: NodeName, matter: fn(&JobProgress) -> bool) -> Option<String> {
+        let mut awaited = (!self.worker(name).attempts.is_empty()).then(|| "its attempts to end".to_owned());
+        let jobs = self.jobs.iter().filter(|(_, job)| job.phase != JobPhase::Ending && matter(job));
         for (id, maps) in Vec::from_iter(jobs.map(|(&id, job)| (id, job.runs.unsaved_of(name)))) {
             let job = &self.jobs[&id];
             if !maps.is_empty() {

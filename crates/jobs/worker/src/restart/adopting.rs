@@ -49,7 +49,8 @@ struct Process(OwnedFd);
 /// A predecessor that is being served. Dropping this leaves it to the next successor.
 pub(crate) struct Adoption {
     process: Arc<Process>,
-    _relaying: Task,
+    folder: PathBuf,
+    relaying: Task,
 }
 
 impl Takeover {
@@ -79,18 +80,24 @@ impl Takeover {
             attempts.iter().for_each(|update| context.held_attempts.adopt(update.clone()));
             context.kept_lines.update(Backup { keep: lines, drop: Vec::new() });
             context.note_term(term_seen);
-            let process = predecessor.process.clone();
+            let (process, folder) = (predecessor.process.clone(), predecessor.folder.clone());
             let relaying = predecessor.relay(context.clone(), attempts, context.forwarding.subscribe());
-            Adoption { process, _relaying: context.host.spawn(relaying) }
+            Adoption { process, folder, relaying: context.host.spawn(relaying) }
         };
         (self.folder, self.predecessors.into_iter().map(adopt).collect())
     }
 }
 
 impl Adoption {
-    /// Ends the predecessor, and so its attempts.
-    pub fn end(&self) {
+    /// Ends the predecessor, and so its attempts, and clears its folder.
+    pub async fn end(self, host: &Host) {
+        drop(self.relaying);
         self.process.kill();
+        let cleared = async {
+            self.process.ended(host).await;
+            host.blocking(move || folders::clear(&self.folder)).await;
+        };
+        _ = host.timeout(folders::CLEARING_TIME_MAX, cleared).await;
     }
 }
 

@@ -8,11 +8,15 @@ use std::io;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use tokio::net::{UnixListener, UnixStream};
 
 use crate::supervisor::strays;
 use crate::trees;
+
+/// A worker that is stopping waits no longer for its disk. The next to start removes the rest.
+pub(crate) const CLEARING_TIME_MAX: Duration = Duration::from_secs(10);
 
 const STEM: &str = "tasks";
 const PRIVATE: &str = "executor";
@@ -50,6 +54,11 @@ impl OwnFolder {
         }
     }
 
+    /// Ends its tasks and removes their files. It blocks.
+    pub fn clear(&self) {
+        clear_locked(&self.path);
+    }
+
     /// Those of other executors, living or dead.
     pub fn others(&self) -> io::Result<Vec<PathBuf>> {
         let is_numbered =
@@ -68,8 +77,21 @@ pub(super) async fn connect(folder: &Path) -> io::Result<UnixStream> {
 /// Removes the processes and files that an executor has left, unless one has that folder now. It blocks.
 pub(super) fn clear(folder: &Path) {
     if let Ok(Some(_lock)) = try_lock(folder) {
-        strays::kill_leftovers(&folder.join("jobs"));
-        ["bin", "jobs", "runs"].into_iter().for_each(|name| _ = trees::remove(&folder.join(name)));
+        clear_locked(folder);
+    }
+}
+
+fn clear_locked(folder: &Path) {
+    strays::kill_leftovers(&folder.join("jobs"));
+    for tree in ["bin", "jobs", "runs"].map(|name| folder.join(name)) {
+        // Attempts that are just ending may be removing their parts of it, or still have them mounted.
+        for _ in 0..10 {
+            _ = trees::remove(&tree);
+            if !tree.exists() {
+                break;
+            }
+            std::thread::sleep(Duration::from_millis(50));
+        }
     }
 }
 

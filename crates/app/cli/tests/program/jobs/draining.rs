@@ -105,3 +105,24 @@ fn an_administrators_drain_lasts_until_the_worker_is_taken_back() {
     assert_eq!([rig.status("first").attempts, rig.status("second").attempts], [1, 0]);
     rig.sh("pactfs admin undrain-worker worker1; pactfs job wait second");
 }
+
+/// The drain once returned with runs unsaved, so taking the machine away cost the reduces that had read them.
+#[test]
+fn a_worker_that_an_administrator_has_drained_holds_no_run_that_reduces_need() {
+    let rig = Rig::without_accounts(1, 1);
+    rig.sh("pactfs admin drain-worker worker1; pactfs admin undrain-worker worker1");
+    rig.put("/in", "x\n");
+    let reduce = format!("reduce = {{ command = '{FAILPOINT}; failpoint reducing; cat', tasks = 20 }}");
+    let stages = format!("duplicates = false\nmap.command = 'echo >> $LOCAL/maps; seq 100'\n{reduce}");
+    rig.arm("reducing");
+    rig.sh(&format!("pactfs job submit {}", rig.spec("job", "/in", &stages)));
+    rig.reach("reducing");
+    let draining = rig.spawn("pactfs admin drain-worker worker1");
+    eventually("it is draining", || rig.json("status")["workers"]["draining"][0] == "worker1");
+    rig.release("reducing");
+    succeeded(draining);
+    rig.kill("worker1").unwrap();
+    rig.restart("worker1");
+    rig.sh("pactfs admin undrain-worker worker1; pactfs job wait job");
+    assert_eq!((rig.output("job").lines().count(), fs::read(rig.local.join("maps")).unwrap().len()), (100, 1));
+}

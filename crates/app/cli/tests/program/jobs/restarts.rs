@@ -157,6 +157,7 @@ fn workers_that_are_stopped_for_good_end_their_attempts_and_no_task_is_blamed() 
         stop(&rig, &running.worker, signal);
         eventually("it began again", || !rig.local.join("job").exists());
         eventually("the executor went", || rig.node(&running.worker).unwrap().executors.is_empty());
+        assert!(!rig.dir().join(format!("{}/tasks/jobs", running.worker)).exists(), "its tasks' folders are left");
     }
     assert!(!Path::new(&first).exists() && !rig.exists("/job"));
     finish(&rig, "job", 5);
