@@ -163,7 +163,7 @@ Each of the mount's mended scripts in `bugs/open` has an ordinary test. Two of t
 | `sendfile-can-copy-padding` | `sendfile_copies_no_padding_…` |
 | `writev-append-is-torn` | `appends_of_many_parts_from_two_mounts_land_whole` |
 
-## From 0.2.0 to 0.3.0
+## From 0.2.0 to `efc7fe56`
 
 An independent reader, who wrote none of these changes, read every test, rig, model and planted bug that lost or changed a line. **Two had become weaker, and both have been mended.**
 
@@ -181,7 +181,9 @@ An independent reader, who wrote none of these changes, read every test, rig, mo
 | The simulator's wiretap | As strict. It remembers views and votes across a rollback, and judges confirmations that come as calls. |
 | The simulator's knobs | Every seed now has the shorter silence too, so old seeds no longer run as they did. |
 | `verify/mount-model` (`ddf82085`) | As strict, for the new lock rule. A lock may be refused only beside an outdated reader that has asked for none. It is stricter about that reader's bytes, and about all that an `fcntl` lock covers. |
+| The simulator's check of what snapshots need (`e5961b11`) | As strict, for the new rule. A pin needs less only once it is narrowed and its job has no `data`. What it then needs comes from the job's name, and not from the product's list of files. |
+| The simulator's `--streams` | It has more sizes, and keeps some copies for the whole story, so that one which is left behind shows. Fewer seeds try the expiry of an idle copy. |
 | `timeouts.rs` | It has the new range and example. |
-| Planted bugs 3, 9, 15 and 18, `query_unconfirmed`, `read_any_arbiter` and the two `reads_own_*` | The same mistakes, in moved or renamed code. They were not run for this. |
+| Planted bugs 3, 8, 9, 12, 15 and 18, `job_fall_back_over_saved_run`, `safe_on_old_reports`, `query_unconfirmed`, `read_any_arbiter` and the two `reads_own_*` | The same mistakes, in moved or renamed code. They were not run for this. |
 | `verify/formats/2/schema.txt` | One field was renamed, which changes no byte. |
 | All others | New fields set to the old behaviour, and new names. |

@@ -6,7 +6,7 @@ Unless a note says so, no breach below was one that starvation explains.
 
 ## As the features of 0.3.0 landed
 
-The recorders had builds of the `quick` profile, and ran three or four at a time. The simulator had the `sim` profile.
+The recorders had builds of the `quick` profile, and ran up to six at a time. The simulator had the `sim` profile.
 
 | commit | check | seed | length | load | result |
 |---|---|---|---|---|---|
@@ -29,10 +29,19 @@ The recorders had builds of the `quick` profile, and ran three or four at a time
 | `5963a112` | `verify/faults/run` | 14201 | 2.5 min, 40 faults | 69–89 | held |
 | `5963a112` | `verify/faults/run --streams --only "kill: coord"` | 14202 | 0.5 min, 8 faults, 21 streams | 39–79 | held |
 | `a8b1aa41` | `verify/upgrade` from 0.2.0's program | 1 | 1,206 tasks | 40–122 | passed, with no attempt lost |
+| `a8b1aa41` | `verify/faults/run --operations --python` | 14301 | 25 min, 139 faults | 40–297 | held |
+| `a8b1aa41` | `verify/faults/run --racks --streams --restarts` | 14302 | 25 min, 128 faults, 503 streams | 40–297 | held, `reclaim` too |
+| `a8b1aa41` | `outside` | 14303 | 1,613 s, 420 faults, 400,190 operations | 51–280 | held |
+| `a8b1aa41` | `outside --near` | 12502 | 604 s, 196 faults, 169,486 operations | 84–147 | held. At one look it had 20 connections by Unix socket |
+| `a8b1aa41` | the simulator | 2,000 from 14310000; `--jobs` 1,000 from 14320000; `--reads` 400 from 14330000; `--cramped` 600 from 14340000; `--streams` 1,000 from 14350000; `--scattered` 400 from 14360000; those that once failed, but 14230112 | | | held |
+| `37e964d2` | `verify/faults/run --streams --restarts` | 14401 | 6 min, 51 faults, 139 streams | 130–297 | held |
+| `37e964d2` | `outside --near`, with the Python package of `a8b1aa41` | 14402 | 451 s, 133 faults, 77,405 operations | 142–299 | **Broke B6**, once (1) |
+| `37e964d2` | the simulator | 400 from 14410000; `--jobs` 400 from 14420000; `--reads` 150 from 14430000, and 14230112 | | | held, **but for 14230112** (5) |
 
 1. **A read of one page fitted no version.** It took 47 µs, all within a `pwrite` of that page on the same mount. The reads before and after it were right.
    The judge lets such a read have the old and the new bytes, cut at two places at most. On ext4, 201 of 381 torn reads in a like race had more cuts than that, so this is probably the kernel's copying.
-   That is not proven: the record has only a checksum, which no four cuts at multiples of 16 bytes give, and no six at multiples of 64. The judge was left as it is.
+   That is not proven: the record has only a checksum, which no four cuts at multiples of 16 bytes give, and no six at multiples of 64. The read of 14402 also lay within a write of its page, and its checksum is that of the old and the new bytes
+   with three cuts, at the cache lines 1,408, 1,472 and 1,984. So the judge demands more than a disk gives. It was left as it is, since to judge each byte it needs a record that keeps them.
 2. **Unfinished copies stayed on the disks**, up to 181 MB on one, 90 s after every file had been removed. `df` counted none of it. A datanode that a writer had moved past kept its part of the block for 15 minutes,
    unless the transaction was aborted. The streams of 14103 did not compress. The later ones mostly do, so that long runs fit the disks, and they still showed it. `5adc170f` frees them once their transaction has ended.
 3. The source was updated during the build. So the product was older than `a9d857ca`, which makes a drain wait for unfinished copies, and the story was newer, and relied on that. Each seed lost a stream to a drain.
@@ -43,7 +52,7 @@ The recorders had builds of the `quick` profile, and ran three or four at a time
 
 ### What was added, and the bugs that it finds
 
-`--streams`, `--restarts`, and three races between mounts. The races have a thread of their own, so a seed deals the other workloads what it did.
+`--streams`, `--restarts`, `outside --near`, and three races between mounts. The races have a thread of their own, so a seed deals the other workloads what it did.
 These four bugs were planted together in `1971663c`, and run for a minute with `--streams --only "power cut on all"` on seed 14104.
 
 | planted bug | found as |
@@ -53,7 +62,8 @@ These four bugs were planted together in `1971663c`, and run for a minute with `
 | `29-rename-tears-an-append` | `mounts`, in `rotate` |
 | `streams_kept_before_fsync` | `streams` |
 
-No bug was planted for `--restarts`, which adds a fault and no verdict.
+`30-pin-forgets-a-removed-stream` was planted in `37e964d2`. In 1.5 minutes with `--streams --only "pause: datanode"`, on seed 14403, `streams` found it three times.
+No bug was planted for `--restarts` or `--near`, which add no verdict.
 
 ## As the features of 0.2.0 landed
 
