@@ -37,6 +37,8 @@ The recorders had builds of the `quick` profile, and ran up to six at a time. Th
 | `37e964d2` | `verify/faults/run --streams --restarts` | 14401 | 6 min, 51 faults, 139 streams | 130–297 | held |
 | `37e964d2` | `outside --near`, with the Python package of `a8b1aa41` | 14402 | 451 s, 133 faults, 77,405 operations | 142–299 | **Broke B6**, once (1) |
 | `37e964d2` | the simulator | 400 from 14410000; `--jobs` 400 from 14420000; `--reads` 150 from 14430000, and 14230112 | | | held, **but for 14230112** (5) |
+| `952205f7` | `verify/faults/run --streams --only datanode` | 14501 | 1.7 min, 19 faults, 43 streams | | held |
+| `952205f7` | the simulator | 300 from 14510000; `--jobs` 200 from 14520000; `--streams` 200 from 14550000; `--reads` 14230112 | | | held |
 
 1. **A read of one page fitted no version.** It took 47 µs, all within a `pwrite` of that page on the same mount. The reads before and after it were right.
    The judge lets such a read have the old and the new bytes, cut at two places at most. On ext4, 201 of 381 torn reads in a like race had more cuts than that, so this is probably the kernel's copying.
@@ -48,7 +50,7 @@ The recorders had builds of the `quick` profile, and ran up to six at a time. Th
 4. **A task's output lacked 2 or 3 MB**, each time while a worker that runs tasks as root was being stopped and continued. Such tasks inherited `PYTHONUNBUFFERED`, under which the feeder dropped the rest of a write that
    `SIGSTOP` had interrupted. It lost 1.9 MB in the same way into a plain pipe, and none once it had its own buffer.
 5. **A resumed job failed, where it could have waited.** Of three datanodes one was written off, and one was full for a second. The scheduler could not store the job's earlier rounds, and waited only for room on namenodes.
-   Nothing was lost. The code is older than 0.2.0.
+   Nothing was lost. The code is older than 0.2.0, and `488af4b2` mends it.
 
 ### What was added, and the bugs that it finds
 
