@@ -97,6 +97,9 @@ Reading the old check also showed that it missed a write by another job's task, 
 
 The simulator's model had the same blind spot, since it was written from the same sentence. It now demands that such an answer is withheld if only others changed that row, and allows withholding only where they disturbed it.
 
+A third test, of that mend, found three more ways to mend a file by its old path: through a link that the job had left, by replacing what such a link leads to, and by removing a name that the job had written.
+So the check now walks the old path as it resolves at present, and every row on the way must be unchanged or the job's own. A round also records the names that others have replaced, which needs format 3.
+
 `own-chmod-hides-anothers` is left as a rule of the manual. No record says which mode the job left, and modes never count as reads.
 
 ## Tests that were replaced

@@ -153,8 +153,11 @@ impl JobRows {
 
     /// Takes the name out of the rounds whose snapshots are older than `pin`.
     fn forget(&mut self, row: &NameRow, pin: Position) {
-        let earlier = self.rounds.iter_mut().filter(|round| round.pinned_at < pin);
-        earlier.filter_map(|round| round.names.get_mut(&row.folder)).for_each(|names| _ = names.remove(&row.name));
+        for round in self.rounds.iter_mut().filter(|round| round.pinned_at < pin) {
+            if round.names.get_mut(&row.folder).is_some_and(|names| names.remove(&row.name).is_some()) {
+                round.replaced.entry(row.folder).or_default().insert(row.name.clone());
+            }
+        }
     }
 
     pub fn has_all_tasks(&self) -> bool {

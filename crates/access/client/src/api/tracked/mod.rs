@@ -18,6 +18,7 @@ use std::num::Wrapping;
 use std::ops::Bound::{Excluded, Included, Unbounded};
 use std::sync::Arc;
 
+use pactfs_types::format::Since;
 use pactfs_types::op::{
     Answer, Detail, Entry, FILE_BYTES_MAX, JOBS_FOLDER, Kind, Listing, Located, Op, SYSTEM_FOLDER, Stat,
 };
@@ -40,12 +41,15 @@ pub struct EarlierRound {
     /// By folder, each with whether anything had that name before.
     pub names: BTreeMap<InodeId, BTreeMap<String, bool>>,
     pub inodes: BTreeMap<InodeId, InodeChange>,
+    /// The names that it wrote and others then gave to something else, or removed. They are not among `names`.
+    #[serde(with = "Since::<3>")]
+    pub replaced: BTreeMap<InodeId, BTreeSet<String>>,
 }
 
 impl EarlierRound {
     /// Whether it wrote nothing outside its job's folder.
     pub fn is_empty(&self) -> bool {
-        self.names.is_empty() && self.inodes.is_empty()
+        self.names.is_empty() && self.inodes.is_empty() && self.replaced.is_empty()
     }
 }
 
@@ -127,6 +131,8 @@ impl TrackedSnapshot {
         };
         if folder.round < self.present() {
             self.check_name(folder, &above, name).await?;
+        } else if let Some((round, true)) = written {
+            self.check_name(Folder { round, ..folder }, &above, name).await?;
         }
         if let (true, Occupant::File(file, _)) = (round < self.present(), occupant) {
             self.check_file(round, folder.inode, path, file).await?;

@@ -13,20 +13,48 @@ use pactfs_types::{Error, FsPath, InodeId, Result};
 
 use super::{Folder, TrackedSnapshot};
 
+/// As on Linux.
+const LINKS_FOLLOWED_MAX: usize = 40;
+
 impl TrackedSnapshot {
-    /// For a name in a folder that is read at an earlier snapshot.
+    /// For a name that is read at the earlier snapshot of `folder`. If it is a link now, every name on that link's way counts too.
     pub(super) async fn check_name(&self, folder: Folder, above: &FsPath, name: &str) -> Result<()> {
-        let path = above.join(name)?;
+        let (path, present) = (above.join(name)?, self.files.at(&self.pin));
         for inode in self.with_successor(folder, above).await? {
-            let now = self.stat_in(self.present(), inode, above, name).await?;
-            let then = self.stat_in(folder.round, inode, above, name).await?;
-            let is_same = then.map(|then| then.inode) == now.as_ref().map(|now| now.inode);
-            if !is_same && !self.has_job_written(inode, name) {
-                return Err(changed_by_both(&path));
+            let mut at = self.place_of(self.present(), inode, above).await?.unwrap_or_else(|| above.clone());
+            let (mut inode, mut unwalked, mut links) = (inode, vec![name.to_owned()], 0);
+            while let Some(name) = unwalked.pop().filter(|_| links <= LINKS_FOLLOWED_MAX) {
+                match &name[..] {
+                    "" | "." => continue,
+                    ".." => at = at.parent().unwrap_or(at),
+                    name => match self.check_row(Folder { inode, ..folder }, &at, name, &path).await? {
+                        Some(Stat { target: Some(target), .. }) => {
+                            unwalked.extend(target.rsplit('/').map(str::to_owned));
+                            (at, links) = (if target.starts_with('/') { FsPath::root() } else { at }, links + 1);
+                        }
+                        Some(_) if !unwalked.is_empty() => at = at.join(name)?,
+                        _ => break,
+                    },
+                }
+                inode = present.lstat(&at).await?.inode;
             }
-            now.map_or(Ok(()), |now| self.check_bytes(folder.round, &path, &now))?;
         }
         Ok(())
+    }
+
+    /// Gives what has the name now. `shown` is the path that a task has asked for.
+    async fn check_row(&self, folder: Folder, seen_at: &FsPath, name: &str, shown: &FsPath) -> Result<Option<Stat>> {
+        let now = self.stat_in(self.present(), folder.inode, seen_at, name).await?;
+        let then = self.stat_in(folder.round, folder.inode, seen_at, name).await?;
+        let is_same = then.map(|then| then.inode) == now.as_ref().map(|now| now.inode);
+        if !(is_same || self.has_job_written(folder.inode, name)) || self.replaced_in(folder).any(|it| it == name) {
+            return Err(changed_by_both(shown));
+        }
+        now.as_ref().map_or(Ok(()), |now| self.check_bytes(folder.round, shown, now)).map(|()| now)
+    }
+
+    fn replaced_in(&self, folder: Folder) -> impl Iterator<Item = &String> {
+        self.earlier[folder.round..].iter().filter_map(move |round| round.replaced.get(&folder.inode)).flatten()
     }
 
     /// For the listing of a folder that is read at an earlier snapshot.
@@ -38,7 +66,7 @@ impl TrackedSnapshot {
                     *sum = self.sum_names(round, &place, |name| !self.has_job_written(inode, name)).await?;
                 }
             }
-            if sums[0] != sums[1] {
+            if sums[0] != sums[1] || self.replaced_in(Folder { inode, ..folder }).next().is_some() {
                 return Err(changed_by_both(path));
             }
         }

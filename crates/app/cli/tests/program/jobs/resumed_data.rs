@@ -20,6 +20,7 @@ fn a_resumed_task_is_shown_what_the_finished_ones_were() {
         ("removed", "pactfs rm $D/ref", "cat $S/ref"),
         ("moved", "pactfs mv $D/done $D/moved", "cat $S/moved/old || cat $S/done/old"),
         ("cleared", "pactfs rm -r $D/done; pactfs mkdir $D/done", "cat $S/done/*"),
+        ("aliased", "pactfs mv $D/done $D/away; pactfs ln -s $D/in/../away $D/done", "cat $S/done/*"),
         ("emptied", "rm -r $PACTFS_MOUNT$D/done", "cat $S/done/*"),
         ("copied", "pactfs mv $D/done $D/away; pactfs cp -r $D/away $D/done", "cat $S/done/*"),
         ("listed", "pactfs rm $D/done/old", "ls $S/done"),
@@ -110,6 +111,8 @@ fn nor_what_they_did_to_it_in_its_new_place_or_in_the_folder_that_took_its_place
     let rig = Rig::without_accounts(1, 1);
     let (moving, linking) = ("pactfs mv $D/ref $D/store", "pactfs mv $D/ref $D/store; pactfs ln -s store $D/ref");
     let (clearing, making) = ("pactfs rm -r $D/ref; pactfs mkdir $D/ref", "echo own | pactfs put - $D/ref/own");
+    let aliasing = "pactfs cp $D/ref/genome $D/genome; pactfs rm $D/ref/genome; pactfs ln -s ../genome $D/ref/genome";
+    let copying = "pactfs mv $D/ref $D/store; pactfs cp -r $D/store $D/ref";
     let put = |path| format!("echo new | pactfs put - $D/{path}");
     let by_job = rig.spec("other", "/by-job/in/0", "map.command = 'echo new | pactfs put - /by-job/store/genome'");
     for (name, setup, other, named) in [
@@ -118,6 +121,10 @@ fn nor_what_they_did_to_it_in_its_new_place_or_in_the_folder_that_took_its_place
         ("added", moving, put("store/index"), "ref,"),
         ("deleted", moving, "pactfs rm -r $D/store".to_owned(), "ref,"),
         ("linked", linking, put("ref/genome"), "ref/genome"),
+        ("swapped", linking, format!("pactfs mv $D/store $D/bad; {}", put("store/genome")), "ref,"),
+        ("through", aliasing, put("ref/genome"), "ref/genome"),
+        ("behind", aliasing, format!("{}; pactfs mv $D/new $D/genome", put("new")), "ref/genome"),
+        ("thinned", copying, "pactfs rm $D/ref/genome".to_owned(), "ref,"),
         ("cleared", clearing, put("ref/genome"), "ref,"),
         ("file", "pactfs mv $D/ref/genome $D/genome", put("genome"), "ref/genome"),
         ("own", making, "pactfs mv $D/ref/own $D/ref/renamed".to_owned(), "ref/renamed"),
