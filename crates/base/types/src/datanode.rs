@@ -90,6 +90,7 @@ impl From<AnyPut> for Request {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct DatanodeAddress(pub String);
 
+/// Since format 3.
 impl Claim for DatanodeAddress {
     const KIND: &'static str = "address";
 }

@@ -70,7 +70,12 @@ impl GroupWriter<'_> {
     fn touch(&mut self, block: BlockId) -> Option<&mut PartialCopy> {
         let upload = self.uploads.get_mut(&block)?;
         upload.read_once();
-        self.volume.index.lock().touch_upload(block, self.volume.host.now());
+        // The parts that an earlier process wrote count from when they are found.
+        let found = upload.pages_written.saturating_sub(upload.place.size.pages);
+        upload.place.size.pages += found;
+        let mut index = self.volume.index.lock();
+        index.uploads_bytes += CopySize { pages: found, ..upload.place.size }.footprint();
+        index.touch_upload(block, self.volume.host.now());
         Some(upload)
     }
 

@@ -32,7 +32,7 @@ pub struct PartialCopy {
     pub parts: PartSet,
     pub parts_kept: PartSet,
     sums: Vec<PartSum>,
-    pages_written: u16,
+    pub pages_written: u16,
     /// So many of its first parts have been given to the disk.
     parts_written_back: u32,
 }

@@ -80,6 +80,23 @@ async fn a_full_disk_still_gives_back_what_it_kept_and_an_abort_frees_that() {
 }
 
 #[tokio::test]
+async fn kept_parts_take_the_same_room_after_a_restart() {
+    let (disk, block) = (TestDisk::default(), Block::new(1, 3 * MIB));
+    let open = |disk| TestStore::open_with(Host::current(), disk, Some(3 * MIB as u64 / 2), Tunables::default());
+    let store = open(disk.clone());
+    let when_empty = store.usage().free_bytes;
+    put_early(&store, &block, 0).await.unwrap();
+    store.keep(block.id, 1).await.unwrap();
+
+    let wreck = disk.state().after_power_cut(0);
+    let restarted = open(wreck);
+    restarted.keep(block.id, 1).await.unwrap();
+    assert_eq!(restarted.usage().free_bytes, store.usage().free_bytes);
+    restarted.abandon_uploads_of(&[block.id.txn]);
+    eventually("its room is free", || restarted.usage().free_bytes == when_empty).await;
+}
+
+#[tokio::test]
 async fn a_copy_takes_one_fsync_and_another_each_time_that_new_parts_are_kept() {
     let (disk, [whole, streamed]) = (TestDisk::default(), [1, 2].map(|seq| Block::new(seq, 12 * MIB)));
     let store = TestStore::open(disk.clone());
