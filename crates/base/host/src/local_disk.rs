@@ -144,7 +144,7 @@ impl Disk for LocalDisk {
     }
 }
 
-const TMPFS_MAGIC: rustix::fs::FsWord = 0x0102_1994;
+const TMPFS_TYPE: rustix::fs::FsWord = 0x0102_1994;
 
 impl File for fs::File {
     fn size(&self) -> io::Result<u64> {
@@ -220,7 +220,7 @@ impl File for fs::File {
     }
 
     fn read_cached_onto(&self, offset: u64, bytes: usize, out: &mut Vec<u8>) -> io::Result<()> {
-        let is_in_memory = || rustix::fs::fstatfs(self).is_ok_and(|found| found.f_type == TMPFS_MAGIC);
+        let is_in_memory = || rustix::fs::fstatfs(self).is_ok_and(|found| found.f_type == TMPFS_TYPE);
         match read_without_zeroing(self, offset, bytes, out, libc::RWF_NOWAIT) {
             // tmpfs refuses the flag, but has no disk to wait for.
             Err(error) if error.raw_os_error() == Some(libc::EOPNOTSUPP) && is_in_memory() => {
