@@ -74,15 +74,20 @@ impl TrackedSnapshot {
     }
 
     /// For a file that is read at the snapshot of `round`, where `folder` has it under `path`.
-    pub(super) async fn check_file(&self, round: usize, folder: InodeId, path: &FsPath, file: InodeId) -> Result<()> {
+    pub(super) async fn check_file(&self, round: usize, folder: InodeId, path: &FsPath, old: &Stat) -> Result<()> {
         let (Some(above), Some(name)) = (path.parent(), path.name()) else { return Ok(()) };
-        let mut now = self.stat_in(self.present(), folder, &above, name).await?.filter(|now| now.inode == file);
+        let mut now = self.stat_in(self.present(), folder, &above, name).await?.filter(|now| now.inode == old.inode);
         if now.is_none()
-            && let Some(place) = self.place_of(self.present(), file, path).await?
+            && let Some(place) = self.place_of(self.present(), old.inode, path).await?
         {
             now = if_there(self.files.at(&self.pin).lstat(&place).await)?;
         }
-        self.check_bytes(round, path, &now.ok_or_else(|| changed_by_both(path))?)
+        let now = now.ok_or_else(|| changed_by_both(path))?;
+        let is_own = self.earlier.iter().any(|round| round.inodes.get(&now.inode) == Some(&InodeChange::Permissions));
+        if !is_own && (now.mode, &now.owner, &now.group) != (old.mode, &old.owner, &old.group) {
+            return Err(changed_by_both(path));
+        }
+        self.check_bytes(round, path, &now)
     }
 
     /// Showing `path` as it was before `round` must not undo what others have written to the file that `now` describes.

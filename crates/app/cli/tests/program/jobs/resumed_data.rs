@@ -124,6 +124,7 @@ fn nor_what_they_did_to_it_in_its_new_place_or_in_the_folder_that_took_its_place
         ("swapped", linking, format!("pactfs mv $D/store $D/bad; {}", put("store/genome")), "ref,"),
         ("through", aliasing, put("ref/genome"), "ref/genome"),
         ("behind", aliasing, format!("{}; pactfs mv $D/new $D/genome", put("new")), "ref/genome"),
+        ("mode", moving, "pactfs chmod 755 $D/store/genome".to_owned(), "ref/genome"),
         ("thinned", copying, "pactfs rm $D/ref/genome".to_owned(), "ref,"),
         ("cleared", clearing, put("ref/genome"), "ref,"),
         ("file", "pactfs mv $D/ref/genome $D/genome", put("genome"), "ref/genome"),
