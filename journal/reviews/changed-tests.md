@@ -187,3 +187,8 @@ An independent reader, who wrote none of these changes, read every test, rig, mo
 | Planted bugs 3, 8, 9, 12, 15 and 18, `job_fall_back_over_saved_run`, `safe_on_old_reports`, `query_unconfirmed`, `read_any_arbiter` and the two `reads_own_*` | The same mistakes, in moved or renamed code. They were not run for this. |
 | `verify/formats/2/schema.txt` | One field was renamed, which changes no byte. |
 | All others | New fields set to the old behaviour, and new names. |
+
+## A path that exists in every commit
+
+`a_path_that_exists_in_every_commit_is_always_found` got `ESTALE` once in a whole run, and once in 24 copies side by side. It swapped two folders back to back, so a call could meet two swaps,
+which the mount's contract lets fail. The 40 swaps still race six threads, and no error is excused. But every call now ends, and one more refreshes the kernel's names, before the next swap.

@@ -20,11 +20,19 @@ fn a_path_that_exists_in_every_commit_is_always_found() {
     let mounted = Mounted::new(&cluster, "mount");
     cluster.sh("for top in live new; do printf $top | pactfs put - /$top/deep/f; done");
     let swap = "pactfs mv /live /old && pactfs mv /new /live && pactfs mv /old /new";
-    let swap_often = || _ = cluster.sh(&format!("for n in $(seq 40); do pactfs run -- sh -c '{swap}'; done"));
-    check_during(swap_often, || {
+    let check = || {
         assert!(matches!(&*fs::read_to_string(mounted.path("live/deep/f")).unwrap(), "live" | "new"));
         assert!(matches!(fs::metadata(mounted.path("new/deep/f")).unwrap().len(), 3 | 4));
-    });
+    };
+    let turn = std::sync::RwLock::new(());
+    let swap_often = || {
+        for _ in 0..40 {
+            cluster.sh(&format!("pactfs run -- sh -c '{swap}'"));
+            // A call that meets two swaps may be stale. So each has ended, and the kernel's names are new, before the next.
+            turn.write().map(|_alone| check()).unwrap();
+        }
+    };
+    check_during(swap_often, || turn.read().map(|_shared| check()).unwrap());
 }
 
 #[test]
