@@ -74,7 +74,7 @@ pub struct Formats {
 
 impl Formats {
     /// Those of this program.
-    pub const KNOWN: Self = Self { oldest: Format(1), newest: Format(3) };
+    pub const KNOWN: Self = Self { oldest: Format(1), newest: Format(4) };
 
     pub fn contains(self, format: Format) -> bool {
         (self.oldest..=self.newest).contains(&format)
