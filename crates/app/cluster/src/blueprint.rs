@@ -58,6 +58,8 @@ pub struct NodePlan {
     pub memory_bytes: Option<u64>,
     /// The user ids under which a local worker runs its tasks.
     pub task_accounts: Option<Range<u32>>,
+    /// The rack of a local datanode that counts as a machine of its own.
+    pub rack: Option<String>,
 }
 
 impl Blueprint {
@@ -129,7 +131,8 @@ impl Blueprint {
                 bail!("{wanted} is already {}'s; give {name} another port (a namenode takes two)", holder.name);
             }
         }
-        self.nodes.push(NodePlan { name, role, addr, peer_addr, slots: None, memory_bytes: None, task_accounts: None });
+        let (slots, memory_bytes, task_accounts, rack) = Default::default();
+        self.nodes.push(NodePlan { name, role, addr, peer_addr, slots, memory_bytes, task_accounts, rack });
         Ok(self.nodes.last_mut().expect("it was just added"))
     }
 

@@ -4,6 +4,7 @@
 //! Nodes are stopped by SIGKILL. They have no other way to stop, so every restart exercises recovery.
 
 use std::fs::{self, File};
+use std::num::NonZeroU32;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -11,7 +12,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use pactfs_client::{ClientConfig, TRANSACTION_VARIABLE};
-use pactfs_types::config::{COPIES_MIN, Layout};
+use pactfs_types::config::{COPIES_MIN, DEFAULT_RACK, Layout};
 use pactfs_types::{NodeName, Role};
 use rustix::process::Signal;
 use serde::Serialize;
@@ -36,6 +37,8 @@ pub struct ClusterShape {
     pub namenodes: u32,
     pub arbiters: u32,
     pub datanodes: u32,
+    /// If given, each datanode counts as a machine of its own, and they are dealt out over so many racks.
+    pub racks: Option<NonZeroU32>,
     pub schedulers: u32,
     pub workers: u32,
     /// Tasks at once for each worker. By default the workers share the machine's cores.
@@ -53,6 +56,7 @@ impl Default for ClusterShape {
             namenodes: 3,
             arbiters: 2,
             datanodes: 4,
+            racks: None,
             schedulers: 2,
             workers: 2,
             slots: None,
@@ -73,6 +77,10 @@ pub struct NodeStatus {
     /// The processes in which a worker runs its tasks. They outlive it for a while.
     pub executors: Vec<u32>,
     pub addr: String,
+    /// The machine that it says it is on.
+    pub host: String,
+    /// None for any but a datanode.
+    pub rack: Option<String>,
     /// None for a node with no disk.
     pub data: Option<PathBuf>,
     pub log: PathBuf,
@@ -196,8 +204,10 @@ impl LocalCluster {
         );
         let slots = blueprint.nodes_of(role).find_map(|node| node.slots);
         let memory_bytes = blueprint.nodes_of(role).find_map(|node| node.memory_bytes);
+        let racks = Vec::from_iter(blueprint.nodes_of(role).filter_map(|node| node.rack.clone()));
+        let smallest_rack = racks.iter().min_by_key(|&rack| racks.iter().filter(|&it| it == rack).count()).cloned();
         let node = blueprint.add(role, name, Some(Ports::for_cluster(&self.dir).take(ports_of(role))?))?;
-        (node.slots, node.memory_bytes) = (slots, memory_bytes);
+        (node.slots, node.memory_bytes, node.rack) = (slots, memory_bytes, smallest_rack);
         let name = node.name;
         blueprint.save(&self.dir)?;
         self.blueprint = blueprint;
@@ -212,6 +222,11 @@ impl LocalCluster {
             pid: self.process(node.name).map(|process| process.pid()),
             executors: self.executors(node.name).iter().map(DetachedProcess::pid).collect(),
             addr: node.addr.clone().unwrap_or_default(),
+            host: match node.rack {
+                Some(_) => node.name.to_string(),
+                None => rustix::system::uname().nodename().to_string_lossy().into_owned(),
+            },
+            rack: (node.role == Role::Datanode).then(|| node.rack.as_deref().unwrap_or(DEFAULT_RACK).to_owned()),
             data: has_disk.then(|| self.dir.join(&*node.name)),
             log: self.log_file(node.name),
         }
@@ -277,6 +292,9 @@ impl LocalCluster {
         if let Some(data) = status.data {
             command.arg("--data").arg(data);
         }
+        if let Some(rack) = &node.rack {
+            command.args(["--host", &status.host, "--rack", rack]);
+        }
         if let Some(slots) = node.slots {
             command.args(["--slots", &slots.to_string()]);
         }
@@ -322,8 +340,9 @@ fn plan(dir: &Path, settings: &ClusterShape) -> Result<Blueprint> {
         (Role::Scheduler, schedulers),
         (Role::Worker, workers),
     ];
-    for role in counts.into_iter().flat_map(|(role, count)| (0..count).map(move |_| role)) {
+    for (role, nth) in counts.into_iter().flat_map(|(role, count)| (0..count).map(move |nth| (role, nth))) {
         let node = blueprint.add(role, None, Some(ports.take(ports_of(role))?))?;
+        node.rack = settings.racks.filter(|_| role == Role::Datanode).map(|racks| format!("rack{}", nth % racks + 1));
         node.slots = (role == Role::Worker).then_some(slots);
         node.memory_bytes = (role == Role::Worker).then_some(memory_bytes);
         node.task_accounts = if role == Role::Worker { account_shares.next() } else { None };

@@ -68,6 +68,9 @@ pub struct UpArgs {
     /// How many datanodes
     #[arg(long, value_name = "N", default_value_t = ClusterShape::default().datanodes)]
     datanodes: u32,
+    /// Count each datanode as a machine of its own, and deal them out over so many racks
+    #[arg(long, value_name = "N")]
+    racks: Option<std::num::NonZeroU32>,
     /// How many schedulers, of which one is active
     #[arg(long, value_name = "N", default_value_t = ClusterShape::default().schedulers)]
     schedulers: u32,
@@ -124,6 +127,7 @@ impl UpArgs {
             namenodes,
             arbiters,
             datanodes,
+            racks,
             schedulers,
             workers,
             slots,
@@ -135,6 +139,7 @@ impl UpArgs {
             namenodes,
             arbiters,
             datanodes,
+            racks,
             schedulers,
             workers,
             slots,
