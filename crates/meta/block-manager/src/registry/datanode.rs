@@ -1,0 +1,219 @@
+//! One datanode as the block manager knows it: its row, what it last said, and how far it may be counted on.
+
+use std::time::Duration;
+
+use pactfs_types::block_manager::{Location, Report, Vitals};
+use pactfs_types::datanode::{PART_BYTES, Sickness};
+use pactfs_types::{Incarnation, NodeName};
+use serde::{Deserialize, Serialize};
+
+use crate::config::Config;
+use crate::health::HealthVerdict;
+use crate::topology::FailureDomain;
+
+/// The unit in which a datanode uses its disk.
+const PAGE_BYTES: u32 = 4096;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DatanodeRow {
+    /// The rack is its machine's, whatever the datanode claims.
+    pub location: Location,
+    pub incarnation: Incarnation,
+    /// Whether its disk has been compared with the rows since it started or came back. Until then it may be empty.
+    pub inventoried: bool,
+    pub draining: bool,
+    /// It stayed down for the whole grace, so its copies are being taken out of the rows.
+    pub written_off: bool,
+    /// Copies have at some time left the rows without being deleted. So it may hold one of any block, if only on a disk
+    /// that is not mounted, which no drain would empty.
+    pub has_unlisted: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Presence {
+    /// Inherited from the last coordinator, and not heard from yet.
+    Presumed,
+    Reporting,
+    Down,
+}
+
+/// A logical clock, which each survey advances in order to tell what came before it from what came after.
+pub type SurveyMark = u64;
+
+/// What a datanode last said of itself.
+#[derive(Clone, Copy, Debug)]
+pub struct Gauges {
+    pub used_bytes: u64,
+    pub uncompressed_bytes: u64,
+    pub free_bytes: u64,
+    pub load: u32,
+    pub vitals: Vitals,
+}
+
+impl Gauges {
+    /// Until its first report, a datanode is taken to have room.
+    pub(super) const UNKNOWN: Self = Self {
+        used_bytes: 0,
+        uncompressed_bytes: 0,
+        free_bytes: 1 << 40,
+        load: 0,
+        vitals: Vitals {
+            write_time: None,
+            busy_for: Duration::ZERO,
+            checking_for: Duration::ZERO,
+            lateness: Duration::ZERO,
+            is_read_only: false,
+            has_unfinished_copies: false,
+        },
+    };
+
+    pub fn of(report: &Report) -> Self {
+        let Report { used_bytes, uncompressed_bytes, free_bytes, load, vitals, .. } = *report;
+        Self { used_bytes, uncompressed_bytes, free_bytes, load, vitals }
+    }
+
+    /// How many bytes of blocks, as their rows count them, lie in so many of this disk.
+    pub fn uncompressed(&self, stored_bytes: u64) -> u64 {
+        (stored_bytes as f64 * (self.uncompressed_bytes as f64 / self.used_bytes.max(1) as f64).max(1.0)) as u64
+    }
+
+    pub fn capacity_bytes(self) -> f64 {
+        (self.used_bytes as f64 + self.free_bytes as f64).max(1.0)
+    }
+
+    pub fn fullness(self) -> f64 {
+        self.used_bytes as f64 / self.capacity_bytes()
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct Datanode {
+    pub name: NodeName,
+    pub row: DatanodeRow,
+    pub site: FailureDomain,
+    pub presence: Presence,
+    pub gauges: Gauges,
+    /// The rack that its last report named, if any.
+    pub(super) claimed_rack: Option<String>,
+    /// Since this mark it has written a report that left nothing untold. `None` until this process has, in this reign.
+    pub told_all_in: Option<SurveyMark>,
+    /// Since this mark it has probed its disk, and told what it found.
+    pub(super) probed_in: Option<SurveyMark>,
+    pub(super) health: HealthVerdict,
+    pub(super) silent_for: Duration,
+    /// For how long it had been silent when its last report came.
+    pub(super) last_silence: Duration,
+    /// It has one report in flight at a time, so while that waits for the sequencer the silence is ours.
+    pub(super) report_in_hand: bool,
+}
+
+impl Datanode {
+    pub fn is_live(&self) -> bool {
+        self.presence != Presence::Down
+    }
+
+    pub fn sickness(&self) -> Option<Sickness> {
+        self.is_read_only().then_some(Sickness::ReadOnlyDisk).or(self.health.sickness).filter(|_| self.is_live())
+    }
+
+    pub fn hangs(&self) -> bool {
+        self.sickness() == Some(Sickness::DiskHangs)
+    }
+
+    pub fn is_read_only(&self) -> bool {
+        self.gauges.vitals.is_read_only
+    }
+
+    /// Whether its copies are to be made elsewhere, and read from it meanwhile.
+    pub fn is_being_emptied(&self) -> bool {
+        self.row.draining || self.is_read_only()
+    }
+
+    /// Whether its copies are meant to stay on it, though it may be down or full.
+    pub fn stays(&self) -> bool {
+        !self.is_being_emptied() && !self.row.written_off
+    }
+
+    /// The rack that it claims, if its machine is recorded in another. Nobody can tell which is right, so it takes no copies.
+    pub fn disputed_rack(&self) -> Option<&str> {
+        self.claimed_rack.as_deref().filter(|&rack| rack != self.row.location.rack && !self.row.written_off)
+    }
+
+    /// The same, in words for an operator.
+    pub fn dispute(&self) -> Option<String> {
+        let (name, claim, Location { host, rack, .. }) = (self.name, self.disputed_rack()?, &self.row.location);
+        Some(format!(
+            "{name} names rack {claim}, but its machine {host} is in rack {rack}, so it takes no copies; \
+             restart it with `--rack {rack}`, or run `pactfs admin set-rack {host} {claim}`"
+        ))
+    }
+
+    /// Whether a copy here helps a commit.
+    pub fn is_in_service(&self) -> bool {
+        self.is_live() && self.stays()
+    }
+
+    /// Whether a copy that the rows list here is known to exist, so that another may be given up for it.
+    pub fn is_trusted(&self) -> bool {
+        self.presence == Presence::Reporting && self.row.inventoried && !self.row.written_off && !self.hangs()
+    }
+
+    /// Whether the block manager knows of every copy that it has gained or lost, as of its last report.
+    pub fn is_accounted_for(&self) -> bool {
+        self.is_trusted() && self.told_all_in.is_some()
+    }
+
+    /// Why it is not accounted for, in words for an operator.
+    pub fn doubt(&self) -> Option<String> {
+        let why = match self.presence {
+            _ if self.is_accounted_for() => return None,
+            Presence::Down => "is down",
+            Presence::Presumed => "has yet to report to the new coordinator",
+            Presence::Reporting if self.hangs() => "has a disk that does not answer",
+            Presence::Reporting => "is having its copies checked",
+        };
+        Some(format!("{} {why}", self.name))
+    }
+
+    /// The same, if it has not passed a probe that began in `mark` or later.
+    pub fn doubt_about_disk(&self, mark: SurveyMark) -> Option<String> {
+        let why = "has yet to find its disk in order; if that lasts, see its log";
+        (self.probed_in < Some(mark)).then(|| format!("{} {why}", self.name))
+    }
+
+    /// Whether it has been down for the whole grace, and is yet to be written off.
+    pub fn is_overdue(&self, config: &Config) -> bool {
+        !self.is_live() && !self.row.written_off && self.silent_for >= config.grace
+    }
+
+    /// Each part of a copy has a page of sums besides.
+    pub(super) fn has_room(&self, block_bytes: u32) -> bool {
+        let sums_bytes = block_bytes.div_ceil(PART_BYTES) * PAGE_BYTES;
+        self.gauges.free_bytes >= (block_bytes + sums_bytes).next_multiple_of(PAGE_BYTES).into()
+    }
+
+    pub(super) fn takes_copies(&self, block_bytes: u32) -> bool {
+        self.is_in_service() && !self.hangs() && self.has_room(block_bytes) && self.disputed_rack().is_none()
+    }
+
+    pub(super) fn inherit(name: NodeName, row: DatanodeRow) -> Self {
+        Self {
+            name,
+            site: Self::site(&row.location),
+            presence: if row.written_off { Presence::Down } else { Presence::Presumed },
+            row,
+            gauges: Gauges::UNKNOWN,
+            claimed_rack: None,
+            told_all_in: None,
+            probed_in: None,
+            health: HealthVerdict::default(),
+            silent_for: Duration::ZERO,
+            last_silence: Duration::ZERO,
+            report_in_hand: false,
+        }
+    }
+
+    pub(super) fn site(location: &Location) -> FailureDomain {
+        FailureDomain { rack: FailureDomain::id_of(&location.rack), host: FailureDomain::id_of(&location.host) }
+    }
+}
