@@ -5,7 +5,10 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 
 use crate::op::{JOB_SNAPSHOT_PREFIX, JOBS_FOLDER, SYSTEM_FOLDER};
-use crate::{FsPath, Identity, User, wire};
+use crate::{FsPath, Identity, User, check_name, wire};
+
+/// Begins the `pin` of a run's warrant. No snapshot has such a name. Since format 4.
+const RUN_PREFIX: &str = "scripts/running/";
 
 /// On whose behalf a request is made.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -26,7 +29,7 @@ pub enum Delegation {
 /// deleting its snapshot, ends the warrant too.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Warrant {
-    /// The name of the job's snapshot.
+    /// The name of the job's snapshot. A script's run has none, and this names [its folder](Self::run_folder) instead.
     pub pin: String,
     /// The key that submitted the job. Revoking it ends the warrant.
     pub submitter: Identity,
@@ -43,6 +46,17 @@ impl Warrant {
             submitter,
             secret,
         }
+    }
+
+    /// For one run of a batch script.
+    pub fn for_run(run: impl fmt::Display, submitter: Identity, secret: JobSecret) -> Self {
+        Self { pin: format!("{RUN_PREFIX}{run}-{}", &commitment(&submitter, secret).to_hex()[..32]), submitter, secret }
+    }
+
+    /// If it is a run's: the folder that a scheduler makes to begin the warrant, and removes to end it.
+    pub fn run_folder(&self) -> Option<FsPath> {
+        check_name(self.pin.strip_prefix(RUN_PREFIX)?).ok()?;
+        format!("/{SYSTEM_FOLDER}/{JOBS_FOLDER}/{}", self.pin).parse().ok()
     }
 
     /// Whether its `pin` was named for this submitter and secret. It is good while a job's snapshot has that name.

@@ -16,6 +16,7 @@ use crate::link::SchedulerLink;
 use crate::log_follower::{LogFollower, LogNews};
 use crate::protocol::{Holder, Refusal, Request, Response, WhichJob};
 use crate::report::{AttemptOutcome, AttemptReport, JobState, JobStatus, SchedulerStatus};
+use crate::script_client::ScriptClient;
 use crate::submission::Submission;
 
 /// Finds the active scheduler, and rides out a change of scheduler for up to `timeout`. Clones share connections.
@@ -35,6 +36,11 @@ impl JobClient {
     /// A client for which names are those of this user's jobs, and not the caller's. That is for administrators.
     pub fn of_user(&self, user: Option<&str>) -> Self {
         Self { user: user.map(str::to_owned), ..self.clone() }
+    }
+
+    /// A client for batch scripts, on the same connections.
+    pub fn scripts(&self) -> ScriptClient {
+        ScriptClient::new(&self.host, self.link.clone(), self.timeout, None)
     }
 
     /// Returns once the job is durable. After `Unknown` it is safe to submit it again.

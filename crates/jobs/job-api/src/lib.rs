@@ -25,6 +25,7 @@
 //! | [`record`] | the format of the scheduler's records |
 //! | [`reads`] | what tasks saw, and whether that has changed since |
 //! | [`protocol`], [`link`] | the requests that a scheduler answers, and finding the active one |
+//! | [`scripts`], `script_client` | batch scripts, which are a light kind of task |
 //! | [`failpoint`] | holding a node at a chosen step, for tests |
 
 #![forbid(unsafe_code)]
@@ -41,6 +42,8 @@ pub mod record;
 mod report;
 mod resources;
 pub mod runs;
+mod script_client;
+pub mod scripts;
 pub mod spec;
 pub mod submission;
 pub mod win;
@@ -54,6 +57,7 @@ pub use report::{
     StageStatus, UserStatus, Waste, WorkerSickness, WorkerStatus,
 };
 pub use resources::Resources;
+pub use script_client::ScriptClient;
 pub use submission::Submission;
 
 pub use crate::job::JobId;

@@ -23,6 +23,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use pactfs_records::Split;
+use pactfs_types::delegation::Warrant;
 use pactfs_types::format::Since;
 use pactfs_types::{Error, FsPath, NAME_BYTES_MAX, NodeName, User, wire};
 use serde::{Deserialize, Serialize};
@@ -32,6 +33,7 @@ use crate::report::{AttemptReport, JobStatus, Rival, SchedulerStatus};
 use crate::resources::Resources;
 use crate::runs::{Generation, Recipe, Saving, Starved};
 use crate::runs::{Routes, RunId};
+use crate::scripts::{ScriptOrder, ScriptRequest, ScriptResponse, ScriptUpdate};
 use crate::spec::Mistake;
 use crate::win::Win;
 
@@ -126,6 +128,11 @@ pub enum Request {
     SetDrained { worker: NodeName, is_drained: bool },
     /// What a worker that is out of service still runs. Answered by `Draining`. Since format 3.
     DrainProgress { worker: NodeName },
+
+    /// From a user, or from a worker with the warrant of the `run` that asks. Answered by `Script`. Since format 4.
+    Script { run: Option<Box<Warrant>>, request: ScriptRequest },
+    /// Answered by `Done`. The worker holds these runs until each is released. Since format 4.
+    ScriptsEnded { enrolment: Enrolment, updates: Vec<ScriptUpdate> },
 }
 
 impl Request {
@@ -138,6 +145,7 @@ impl Request {
             Self::Poll { enrolment, .. }
             | Self::Report { enrolment, .. }
             | Self::LogTails { enrolment, .. }
+            | Self::ScriptsEnded { enrolment, .. }
             | Self::Drain { enrolment } => Some(enrolment.worker),
             _ => None,
         }
@@ -194,6 +202,8 @@ pub enum Response {
     Saving(Saving),
     /// What the worker must still wait for. With nothing, it may stop.
     Draining(Option<String>),
+    /// Since format 4.
+    Script(ScriptResponse),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -230,6 +240,9 @@ pub struct Enrol {
     pub held: Vec<Update>,
     pub held_runs: HeldRuns,
     pub lines: Vec<KeptLine>,
+    /// The runs of scripts that it holds, or `None` if it cannot run scripts.
+    #[serde(with = "Since::<4>")]
+    pub scripts: Option<Vec<ScriptUpdate>>,
 }
 
 /// A line of a timeline, which the attempt's worker keeps in case the scheduler dies before it has saved it.
@@ -285,6 +298,8 @@ pub enum Order {
         job: JobId,
         runs: Vec<RunId>,
     },
+    /// Since format 4.
+    Script(ScriptOrder),
 }
 
 /// One try at running a task.

@@ -58,6 +58,7 @@ impl OrderDispatcher {
                 held: held.clone(),
                 held_runs,
                 lines: context.kept_lines.all(),
+                scripts: None,
             });
             context.note_unenrolled();
             let Ok(Response::Enrolled(enrolment)) = link.call(&request, Bytes::new(), 4 * SILENCE_MAX).await else {
@@ -124,6 +125,7 @@ impl OrderDispatcher {
                 self.context.shuffle_store.forget(job);
                 self.context.kept_lines.forget(job);
             }
+            Order::Script(_) => tracing::error!("told of a script, though this worker runs none"),
             Order::Save { job, runs } => {
                 if let Some(job) = self.jobs.get(&job) {
                     self.context.host.detach(self.context.shuffle_store.clone().save_and_report(job.job.clone(), runs));

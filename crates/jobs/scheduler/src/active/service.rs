@@ -77,6 +77,7 @@ impl Active {
             | (_, Request::Heartbeat { .. } | Request::WantSaved { .. } | Request::Saved { .. }) => {
                 Err(refused().into())
             }
+            (_, Request::Script { .. } | Request::ScriptsEnded { .. }) => Err(refused().into()),
             (_, Request::SetDrained { worker, is_drained }) => {
                 Ok(self.set_drained(&user()?, worker, is_drained).await.map(|()| Response::Done)?)
             }

@@ -191,6 +191,7 @@ impl World {
             term_seen: self.term,
             held: worker.take_updates(true),
             held_runs: vec![(JOB, worker.job_runs.clone())],
+            scripts: None,
             lines: Vec::new(),
         };
         self.workers[nth].enrolment = Some(self.step(|board| board.enrol(enrol)));
@@ -218,7 +219,7 @@ impl World {
                 }
                 Order::Stop(id) => _ = worker.held.entry(id).and_modify(|held| held.is_stopped = true),
                 Order::Save { runs, .. } => worker.to_save.push((worker.generation, runs)),
-                Order::Forget(_) | Order::Show { .. } => {}
+                Order::Forget(_) | Order::Show { .. } | Order::Script(_) => {}
             }
         }
     }

@@ -102,6 +102,7 @@ impl Scenario {
             term_seen: TERM,
             held,
             held_runs,
+            scripts: None,
             lines: Vec::new(),
         };
         let enrolment = self.step(|board| board.enrol(enrol));
@@ -153,7 +154,7 @@ impl Scenario {
                     Order::Save { runs, .. } => {
                         self.savings.push((enrolment.worker.to_string(), runs.iter().map(|run| run.map).collect()))
                     }
-                    Order::Learn(_) | Order::Show { .. } => {}
+                    Order::Learn(_) | Order::Show { .. } | Order::Script(_) => {}
                 }
             }
         }

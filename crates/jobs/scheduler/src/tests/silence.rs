@@ -29,6 +29,7 @@ impl Scenario {
             term_seen: TERM,
             held: vec![],
             held_runs: vec![],
+            scripts: None,
         };
         self.step(|board| board.enrol(enrol))
     }

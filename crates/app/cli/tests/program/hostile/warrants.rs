@@ -20,6 +20,7 @@ fn enrolment_of(name: &str) -> jobs::Request {
         term_seen: Default::default(),
         held: Vec::new(),
         held_runs: Vec::new(),
+        scripts: None,
         lines: Vec::new(),
     })
 }

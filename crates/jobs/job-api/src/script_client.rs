@@ -1,0 +1,112 @@
+//! The client for scripts: it submits, lists and cancels them by calling the active scheduler.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use pactfs_host::Host;
+use pactfs_types::delegation::Warrant;
+use pactfs_types::{Error, ErrorKind, Result};
+
+use crate::link::SchedulerLink;
+use crate::protocol::{Refusal, Request, Response};
+use crate::report::SchedulerStatus;
+use crate::scripts::{
+    ScriptAction, ScriptBody, ScriptFilter, ScriptId, ScriptRef, ScriptRequest, ScriptResponse, ScriptSpec,
+    ScriptStatus,
+};
+
+/// Clones share connections.
+#[derive(Clone)]
+pub struct ScriptClient {
+    host: Host,
+    send: Arc<dyn Fn(ScriptRequest) -> BoxFuture<'static, Result<ScriptResponse>> + Send + Sync>,
+}
+
+impl ScriptClient {
+    /// It rides out a change of scheduler for up to `timeout`. A worker gives the warrant of a `run`, and acts as its submitter.
+    pub fn new(host: &Host, link: Arc<SchedulerLink>, timeout: Duration, run: Option<Warrant>) -> Self {
+        Self::over(host, move |request| {
+            let (link, request) = (link.clone(), Request::Script { run: run.clone().map(Box::new), request });
+            async move {
+                match link.call(&request, Bytes::new(), timeout).await {
+                    Ok(Response::Script(response)) => Ok(response),
+                    Err(Refusal::Failed(error)) => Err(error),
+                    _ => Err(unexpected()),
+                }
+            }
+        })
+    }
+
+    /// A client whose requests `send` carries to another's [`call`](Self::call), as from a script to its worker.
+    pub fn over<F>(host: &Host, send: impl Fn(ScriptRequest) -> F + Send + Sync + 'static) -> Self
+    where
+        F: Future<Output = Result<ScriptResponse>> + Send + 'static,
+    {
+        Self { host: host.clone(), send: Arc::new(move |request| send(request).boxed()) }
+    }
+
+    pub async fn call(&self, request: ScriptRequest) -> Result<ScriptResponse> {
+        (self.send)(request).await
+    }
+
+    /// Returns the id of the script or the array, once it is durable. After `Unknown` it may have been submitted.
+    pub async fn submit(&self, spec: ScriptSpec, body: ScriptBody) -> Result<ScriptId> {
+        match self.call(ScriptRequest::Submit { spec: Box::new(spec), body, nonce: self.host.random() }).await? {
+            ScriptResponse::Submitted(id) => Ok(id),
+            _ => Err(unexpected()),
+        }
+    }
+
+    /// Every user's scripts that pass the filter, by id.
+    pub async fn list(&self, filter: &ScriptFilter) -> Result<Vec<ScriptStatus>> {
+        let (mut all, mut page) = (BTreeMap::new(), None);
+        loop {
+            let request = ScriptRequest::List { filter: filter.clone(), page };
+            let ScriptResponse::Listed { scripts, next } = self.ask(request).await? else { return Err(unexpected()) };
+            all.extend(scripts.into_iter().map(|script| (script.id, script)));
+            page = next;
+            if page.is_none() {
+                return Ok(all.into_values().collect());
+            }
+        }
+    }
+
+    /// Acts on the caller's scripts that pass the filter, or on anybody's for an administrator, and says how many there were.
+    /// If the filter names another user's script by its id, it is denied and does nothing. It does not wait for runs to stop.
+    pub async fn act(&self, filter: &ScriptFilter, action: ScriptAction) -> Result<u64> {
+        match self.call(ScriptRequest::Act { filter: filter.clone(), action, nonce: self.host.random() }).await? {
+            ScriptResponse::Acted(count) => Ok(count),
+            _ => Err(unexpected()),
+        }
+    }
+
+    /// For its owner or an administrator, until it has ended.
+    pub async fn body(&self, script: ScriptRef) -> Result<ScriptBody> {
+        match self.ask(ScriptRequest::Body(script)).await? {
+            ScriptResponse::Body(body) => Ok(body),
+            _ => Err(unexpected()),
+        }
+    }
+
+    /// The queues and workers.
+    pub async fn overview(&self) -> Result<SchedulerStatus> {
+        match self.ask(ScriptRequest::Overview).await? {
+            ScriptResponse::Overview(status) => Ok(*status),
+            _ => Err(unexpected()),
+        }
+    }
+
+    /// A call that changes nothing, and whose outcome is therefore never in doubt.
+    async fn ask(&self, request: ScriptRequest) -> Result<ScriptResponse> {
+        let answer = self.call(request).await;
+        answer.map_err(|error| if error.kind == ErrorKind::Unknown { Error::unavailable(error.message) } else { error })
+    }
+}
+
+fn unexpected() -> Error {
+    Error::unavailable("the scheduler's answer makes no sense; is it the same version of pactfs?")
+}

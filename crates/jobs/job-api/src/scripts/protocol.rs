@@ -1,0 +1,56 @@
+//! What users ask the scheduler about scripts. Every request may be repeated.
+
+use serde::{Deserialize, Serialize};
+
+use super::spec::{ScriptBody, ScriptId, ScriptRef, ScriptSignal, ScriptSpec};
+use super::status::{ScriptFilter, ScriptStatus};
+use crate::report::SchedulerStatus;
+
+/// A `nonce` tells a repeat from a new request. Since format 4.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum ScriptRequest {
+    /// Answered by `Submitted`, once that is durable.
+    Submit { spec: Box<ScriptSpec>, body: ScriptBody, nonce: u64 },
+    /// Answered by `Listed`.
+    List { filter: ScriptFilter, page: Option<ScriptPage> },
+    /// Answered by `Acted`, once that is durable.
+    Act { filter: ScriptFilter, action: ScriptAction, nonce: u64 },
+    /// About a script that has not ended. Answered by `Body`.
+    Body(ScriptRef),
+    /// Answered by `Overview`.
+    Overview,
+}
+
+/// Since format 4.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum ScriptResponse {
+    Submitted(ScriptId),
+    /// A script may come again on a later page, which is then the newer.
+    Listed {
+        scripts: Vec<ScriptStatus>,
+        next: Option<ScriptPage>,
+    },
+    /// How many scripts passed the filter, ended ones too.
+    Acted(u64),
+    Body(ScriptBody),
+    Overview(Box<SchedulerStatus>),
+}
+
+/// It leaves alone a script in whose state it means nothing. Since format 4.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ScriptAction {
+    Cancel,
+    /// It is sent at most once, and is lost if the scheduler loses touch with the worker just then.
+    Signal(ScriptSignal),
+    Hold,
+    Release,
+}
+
+/// Where a listing goes on. Since format 4.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ScriptPage {
+    /// Among the scripts that the scheduler has in memory, from this one.
+    Recent(ScriptId),
+    /// In this segment of the history, from this byte.
+    History { segment: u64, offset: u64 },
+}
