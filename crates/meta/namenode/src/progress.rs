@@ -9,7 +9,7 @@ use pactfs_namespace::Transaction;
 use pactfs_types::config::COPIES_MAX;
 use pactfs_types::coordinator::Executed;
 use pactfs_types::op::{Step, StepResult};
-use pactfs_types::{Error, TxnId};
+use pactfs_types::{Error, FsPath, TxnId};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -51,6 +51,8 @@ pub(crate) struct Committing {
     pub rerunnable: Option<Arc<[Step]>>,
     /// Whether its steps were short enough to be run where others wait.
     pub was_brief: bool,
+    /// If it is a script's: the folder without which it may not commit.
+    pub run_folder: Option<FsPath>,
 }
 
 impl TxnProgress {

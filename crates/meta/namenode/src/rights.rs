@@ -5,14 +5,14 @@
 //! | a user's | that user's, with the groups in the [registry], or else the key's | nobody |
 //! | the administrator's, a scheduler's | a superuser's | anybody who is not revoked |
 //! | a mount's | none | any registered user who is not revoked |
-//! | a worker's | none | the submitter of a running job whose [`Warrant`] it shows |
+//! | a worker's | none | the submitter of a running job or script whose [`Warrant`] it shows |
 //!
 //! A scheduler shows a warrant too when it publishes a job, so that a revoked submitter's job cannot.
 
 use pactfs_namespace::ReadView;
 use pactfs_types::accounts::check_account_name;
 use pactfs_types::delegation::{Delegation, Warrant};
-use pactfs_types::{Error, Format, Identity, Role, User, check_name};
+use pactfs_types::{Error, Format, FsPath, Identity, Role, User, check_name};
 
 use crate::registry;
 
@@ -61,6 +61,16 @@ pub(crate) fn check_still_acts_for(
     }
 }
 
+/// Fences a script's run. Call it in the sequencer, so that no commit follows the one that ends the run.
+///
+/// A job's task needs no such check, since its transaction reads the job's folder.
+pub(crate) fn check_run_lasts(view: ReadView, run_folder: &FsPath) -> Result<(), Error> {
+    match view.owner_at(run_folder) {
+        Some(owner) if User::names_a_node(&owner) => Ok(()),
+        _ => Err(Error::denied("this run of a script has ended or was given up, and can do nothing more")),
+    }
+}
+
 pub(crate) fn require_admin(peer: &Identity) -> Result<(), Error> {
     match peer.role {
         Role::Admin => Ok(()),
@@ -99,6 +109,9 @@ fn registered_rights(view: ReadView, name: &str) -> Result<Option<User>, Error> 
 }
 
 fn submitter_of(view: ReadView, warrant: &Warrant) -> Result<User, Error> {
+    if let Some(folder) = warrant.run_folder().filter(|_| warrant.matches_pin()) {
+        return check_run_lasts(view, &folder).and_then(|()| own_rights(view, &warrant.submitter));
+    }
     let is_pinned = || view.named_pin(&warrant.pin).is_some_and(|pin| pin.only_for.is_some());
     let is_vouched_for =
         || warrant.voucher().and_then(|it| view.owner_at(&it)).is_some_and(|it| User::names_a_node(&it));

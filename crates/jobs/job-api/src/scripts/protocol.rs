@@ -51,6 +51,6 @@ pub enum ScriptAction {
 pub enum ScriptPage {
     /// Among the scripts that the scheduler has in memory, from this one.
     Recent(ScriptId),
-    /// In this segment of the history, from this byte.
-    History { segment: u64, offset: u64 },
+    /// In the history, from this segment.
+    History(u64),
 }

@@ -6,8 +6,8 @@
 //! 2. [`Coordinator::run_request`] runs the request's steps on the transaction's snapshot, if there is
 //!    [memory](crate::memory) for them.
 //! 3. [`Coordinator::commit`] queues the transaction for the sequencer, through [`Coordinator::sequence`], and waits.
-//! 4. [`Coordinator::decide`] runs in the sequencer. It checks the receipts of new blocks and the disk reserve, has the
-//!    reads validated and the quotas checked, and adds the writes and the outcome to the open batch.
+//! 4. [`Coordinator::decide`] runs in the sequencer. It checks a script's warrant again, the receipts of new blocks and
+//!    the disk reserve, has the reads validated and the quotas checked, and adds the writes and the outcome to the batch.
 //! 5. Once that batch is on every member's disk, `commit` tells the auditor, and answers the client.
 //!
 //! Commits are idempotent. Only `decide` can commit a transaction, and it first looks in the [transaction
@@ -32,7 +32,7 @@ use crate::admission::{Applicant, Permit, WAIT_MAX};
 use crate::auditor::Requester;
 use crate::coordinator::Coordinator;
 use crate::progress::{Committing, TxnProgress};
-use crate::rights::check_still_acts_for;
+use crate::rights::{check_run_lasts, check_still_acts_for};
 use crate::sessions::OpenTxn;
 use crate::txn_table;
 
@@ -153,7 +153,8 @@ impl Coordinator {
         }
         // Even one that only read: were its commit acknowledged unrecorded, a successor would call it aborted.
         if request.commit {
-            let steps = Committing { results, rerunnable: unseen.then_some(steps), was_brief };
+            let run_folder = request.warrant.and_then(|warrant| warrant.run_folder());
+            let steps = Committing { results, rerunnable: unseen.then_some(steps), was_brief, run_folder };
             return self.commit(peer, PendingCommit { open, progress, steps, waits_for_room }, permit).await;
         }
 
@@ -301,14 +302,15 @@ impl Coordinator {
 
     /// Runs inside the sequencer. Returns `None`, and leaves the transaction open, if it conflicts and `may_lose`.
     fn decide(&self, draft: &mut Draft, pending: &PendingCommit, may_lose: bool) -> Option<Decision> {
-        let PendingCommit { open, progress, steps: Committing { results, .. }, waits_for_room } = pending;
+        let PendingCommit { open, progress, steps: Committing { results, run_folder, .. }, waits_for_room } = pending;
         let txn = open.id;
         if !open.session.allows(txn.seq) || txn_table::recorded(draft.view(), txn).is_some() {
             open.session.release(txn.seq);
             return Some(Decision::EndedBefore(txn_table::outcome(draft.view(), txn)));
         }
         let transaction = progress.transaction.as_ref().expect("its steps have run");
-        let committed = match results.iter().find_map(|result| result.as_ref().err()) {
+        let fenced = run_folder.as_ref().and_then(|folder| check_run_lasts(draft.view(), folder).err());
+        let committed = match fenced.as_ref().or_else(|| results.iter().find_map(|result| result.as_ref().err())) {
             Some(failure) => Err(failure.clone()),
             None if !transaction.has_writes() => Ok(()),
             None => {

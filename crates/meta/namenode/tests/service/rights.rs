@@ -162,3 +162,45 @@ async fn a_worker_takes_a_lease_only_while_it_has_a_warrant() {
     namenodes.session(Role::Scheduler, "s").await.begin(0, end, true).await.unwrap();
     assert_eq!(task.take_lease(inode).await, Err(ErrorKind::Denied));
 }
+
+impl Namenodes {
+    /// Makes the folder of a run of ada's, as its scheduler does.
+    async fn start_run(&self) -> Warrant {
+        let warrant = Warrant::for_run("7.0", ada(), JobSecret([7; 16]));
+        let start = vec![folder(warrant.run_folder().unwrap().as_str(), 0o711)];
+        self.session(Role::Scheduler, "s").await.begin(0, start, true).await.unwrap();
+        warrant
+    }
+}
+
+#[tokio::test]
+async fn a_runs_warrant_gives_only_its_submitters_rights_and_only_with_its_secret() {
+    let namenodes = Namenodes::start(|_| ());
+    let warrant = namenodes.start_run().await;
+    let as_admin = Warrant { submitter: Identity::new(Role::Admin, "admin"), ..warrant.clone() };
+    assert_unwarranted(namenodes.worker(&as_admin).await);
+    assert_unwarranted(namenodes.worker(&Warrant { secret: JobSecret([8; 16]), ..warrant.clone() }).await);
+    let unstarted = namenodes.worker(&Warrant::for_run("7.1", ada(), warrant.secret)).await;
+    assert!(unstarted.is_err_and(|refusal| refusal.message.starts_with("this run of a script has ended")));
+
+    namenodes.session(Role::User, "bob").await.begin(0, vec![folder("/bobs", 0o755)], true).await.unwrap();
+    let run = namenodes.worker(&warrant).await.unwrap();
+    run.begin(0, vec![mkdir("/made")], true).await.unwrap();
+    assert_eq!(run.begin(1, vec![mkdir("/bobs/made")], true).await.unwrap_err(), ErrorKind::Denied);
+}
+
+/// A file's lease holds the commit back, after its warrant was found good.
+#[tokio::test]
+async fn a_commit_that_is_under_way_when_its_run_ends_is_refused() {
+    let namenodes = Namenodes::start(|_| ());
+    let (warrant, holder) = (namenodes.start_run().await, namenodes.session_of(&ada(), None).await.unwrap());
+    let lease = holder.take_lease(holder.make_file(0o644).await).await.unwrap();
+    let run = namenodes.worker(&warrant).await.unwrap();
+    let ending = async {
+        while holder.standing(lease).await != Standing::Recalled {}
+        let end = Op::Remove { path: warrant.run_folder().unwrap(), what: Removal::Tree };
+        namenodes.session(Role::Scheduler, "s").await.begin(0, vec![end], true).await.unwrap();
+        holder.ask(Request::TendLeases { kept: vec![], returned: vec![lease] }).await.unwrap();
+    };
+    assert_eq!(tokio::join!(ending, run.truncate(0)).1.unwrap_err(), ErrorKind::Denied);
+}
