@@ -44,6 +44,8 @@ pub enum ScriptAction {
     Signal(ScriptSignal),
     Hold,
     Release,
+    /// Stops a running script, and runs it again.
+    Requeue,
 }
 
 /// Where a listing goes on. Since format 4.

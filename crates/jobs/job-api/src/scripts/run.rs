@@ -84,6 +84,8 @@ pub enum ScriptVerdict {
     Conflicted(String),
     /// By trouble on the worker. It is requeued, or else `NODE_FAIL`.
     Lost(String),
+    /// Only a scheduler says this: no worker was ever told of it. It is requeued in any case.
+    Undelivered,
 }
 
 impl ScriptRun {

@@ -6,7 +6,7 @@ use std::str::FromStr;
 use std::time::Duration;
 
 use bytes::Bytes;
-use pactfs_types::Error;
+use pactfs_types::{Error, NodeName};
 use serde::{Deserialize, Serialize};
 
 use crate::resources::Resources;
@@ -37,6 +37,12 @@ pub struct ScriptSpec {
     pub needs: Resources,
     /// Counted resources, such as `gpu`.
     pub counted: BTreeMap<String, u32>,
+    /// The workers that it must avoid.
+    pub excluded: Vec<NodeName>,
+    /// Unless this is empty, it runs on one of these.
+    pub only_on: Vec<NodeName>,
+    /// It starts no sooner, in milliseconds since 1970.
+    pub begin_ms: Option<u64>,
     pub time_limit: Option<Duration>,
     pub warning: Option<Warning>,
     /// Whether it runs again when its run is lost. Otherwise it is never preempted.
@@ -47,6 +53,8 @@ pub struct ScriptSpec {
     pub hold: bool,
     pub array: Option<ArraySpec>,
     pub dependencies: Dependencies,
+    /// Whether it is cancelled once they can never be satisfied.
+    pub kill_on_invalid_dependency: bool,
     pub account: String,
     pub comment: String,
     /// Where it runs: an absolute path, as a machine sees it.
@@ -140,6 +148,9 @@ impl Default for ScriptSpec {
             queue: String::new(),
             needs: Resources::ONE_CORE,
             counted: BTreeMap::new(),
+            excluded: Vec::new(),
+            only_on: Vec::new(),
+            begin_ms: None,
             time_limit: None,
             warning: None,
             requeue: true,
@@ -147,6 +158,7 @@ impl Default for ScriptSpec {
             hold: false,
             array: None,
             dependencies: Dependencies::default(),
+            kill_on_invalid_dependency: false,
             account: String::new(),
             comment: String::new(),
             folder: "/".into(),

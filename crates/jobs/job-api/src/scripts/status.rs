@@ -74,8 +74,12 @@ pub enum PendingReason {
     DependencyNeverSatisfied,
     JobHeldUser,
     JobArrayTaskLimit,
-    /// It has been requeued, and pauses first.
+    /// Its time has not come, or it has been requeued and pauses first.
     BeginTime,
+    /// No worker that is in service could run it.
+    ReqNodeNotAvail,
+    /// It would take its queue past `cores_max`.
+    QOSGrpCpuLimit,
 }
 
 /// Slurm's `CODE:SIGNAL`. At least one of them is 0. Since format 4.
