@@ -229,6 +229,7 @@ class Files:
             if target is not None:
                 if (links := links + 1) > _LINKS_MAX:
                     raise errors._of("invalid", f"{path} leads through too many links")
+                target = self._native.link_destination(target)
                 real = "/" if target.startswith("/") else posixpath.dirname(real)
                 names[:0] = target.split("/")
         return real

@@ -93,6 +93,11 @@ impl Files {
         self.look(py, async |files| if follow { files.stat(&path).await } else { files.lstat(&path).await }).map(json)
     }
 
+    fn link_destination(&self, py: Python, target: &str) -> PyResult<String> {
+        let site = self.look(py, |files| files.site())?;
+        Ok(pactfs_types::site::link_destination(site.as_ref(), target).to_owned())
+    }
+
     fn list(&self, py: Python, path: &str, prefix: &str, stats: bool) -> PyResult<String> {
         let path = parse(path)?;
         self.look(py, |files| files.list_starting(&path, prefix, if stats { Detail::Stats } else { Detail::Names }))

@@ -404,6 +404,8 @@ impl KernelRequests {
 
     pub async fn symlink(&self, request: &Call, parent: INodeNo, name: &OsStr, target: &Path) -> Result<KernelEntry> {
         let target = target.to_str().ok_or(Errno::EILSEQ)?.to_owned();
+        let target =
+            self.tree.site_links.stored(&self.caller(request).await?.files, target).await.map_err(FuseError::from)?;
         self.make(request, self.link_at(parent, name), (Kind::Symlink, 0o777), |path| Op::Symlink { target, path })
             .await
     }

@@ -10,7 +10,7 @@
 //! | `dispatch`, `call`, `kernel`, `listings`, `threads`, `processes` | FUSE's requests, and what the kernel may cache |
 //! | `tenants`, `removed` | whose rights a request has |
 //! | `tree`, `nodes`, `state` | what the mount holds, and the numbers by which the kernel knows it |
-//! | `names`, `changes`, `recall`, `listing_cache` | names, attributes, and what is remembered of them |
+//! | `names`, `changes`, `recall`, `listing_cache`, `site_links` | names, attributes, and what is remembered of them |
 //! | `opening`, `open_file`, `opener`, `reading`, `read_ahead`, `spill` | open files, and what they read |
 //! | `writing`, `layer`, `commits`, `copying`, `upkeep` | what has yet to commit, and committing it |
 //! | `leases`, `tenure`, `locks`, `lock_table`, `fences` | keeping other clients out |
@@ -51,6 +51,7 @@ mod recall;
 mod reloading;
 mod removed;
 mod session;
+mod site_links;
 mod spill;
 mod state;
 mod tenants;

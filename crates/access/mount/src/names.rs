@@ -232,6 +232,7 @@ impl Tree {
 
     pub async fn read_link(&self, tenant: &Tenant, node: &Node) -> Result<String> {
         let target = node.state.lock().stat.target.clone().ok_or(FuseError(Errno::EINVAL))?;
+        let target = self.site_links.shown(&tenant.files, target).await?;
         let Some(link) = node.names().into_iter().next() else { return Ok(target) };
         // Only there is it worth a request, which in a transaction also reads the target.
         let mode = link.folder.state.lock().stat.mode;

@@ -106,6 +106,11 @@ impl Mount {
         self.tree.writes_behind.store(self.tree.is_transaction, Ordering::Relaxed);
     }
 
+    /// Says that its users see it at the site path too, so that links which begin with that can be shown as they are.
+    pub fn also_at_site(&self) {
+        self.tree.site_links.is_also_at_site.store(true, Ordering::Relaxed);
+    }
+
     /// Resolves when someone else has unmounted it.
     pub async fn unmounted(&mut self) {
         _ = self.serving.changed().await;

@@ -27,6 +27,7 @@ use crate::nodes::{Link, Node, Nodes};
 use crate::open_file::OpenFile;
 use crate::opener::Opener;
 use crate::read_ahead::ReadAheadBudget;
+use crate::site_links::SiteLinks;
 use crate::state::bare_stat;
 use crate::tenants::{Tenant, Tenants};
 use crate::threads::Threads;
@@ -58,6 +59,7 @@ pub struct Tree {
     pub fences: Fences,
     pub holding: Holding,
     pub door: Door,
+    pub site_links: SiteLinks,
     pub buffers: Buffers,
     pub read_ahead_budget: ReadAheadBudget,
     pub has_ended: AtomicBool,
@@ -92,6 +94,7 @@ impl Tree {
             threads: Threads::default(),
             fences: Fences::default(),
             holding: Holding::default(),
+            site_links: SiteLinks::new(mounted_on.clone()),
             door: Door::new(mounted_on),
             buffers: Buffers::default(),
             read_ahead_budget: ReadAheadBudget::default(),

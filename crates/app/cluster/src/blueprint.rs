@@ -8,6 +8,7 @@ use anyhow::{Context, Result, bail, ensure};
 use pactfs_client::ClientConfig;
 use pactfs_net::Authority;
 use pactfs_types::config::{Address, Layout, NamenodeAddress, Roster};
+use pactfs_types::site::Site;
 use pactfs_types::ticket::Key;
 use pactfs_types::{Identity, NodeName, Role};
 use serde::{Deserialize, Serialize};
@@ -24,6 +25,8 @@ pub struct Blueprint {
     /// Whether `cluster up` runs these nodes, on this machine.
     #[serde(default)]
     pub local: bool,
+    /// The site path that the filesystem is made with, unless that is the default.
+    site_path: Option<Site>,
     pub layout: Layout,
     master_key: Key,
     authority: Authority,
@@ -66,8 +69,13 @@ impl Blueprint {
     /// A cluster with fresh keys and no nodes yet.
     pub fn new(layout: Layout) -> Result<Self> {
         let (master_key, authority) = (Key(rand::random()), Authority::generate()?);
-        let (nodes, timeouts, others) = Default::default();
-        Ok(Self { local: false, layout: layout.check()?, master_key, authority, nodes, timeouts, others })
+        let (site_path, nodes, timeouts, others) = Default::default();
+        Ok(Self { local: false, site_path, layout: layout.check()?, master_key, authority, nodes, timeouts, others })
+    }
+
+    #[must_use]
+    pub fn with_site(self, site: Site) -> Self {
+        Self { site_path: (site != Site::default()).then_some(site), ..self }
     }
 
     pub fn exists_in(dir: &Path) -> bool {
@@ -284,6 +292,7 @@ impl Blueprint {
         Ok(NodeConfig {
             name: node.name,
             datanodes: datanodes.map(|datanode| datanode.name).collect(),
+            site_path: self.site_path.clone().filter(|_| node.role == Role::Namenode),
             layout: self.layout,
             roster: roster.clone(),
             credentials,

@@ -13,6 +13,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, anyhow, ensure};
 use pactfs_client::{ClientConfig, TRANSACTION_VARIABLE};
 use pactfs_types::config::{COPIES_MIN, DEFAULT_RACK, Layout};
+use pactfs_types::site::Site;
 use pactfs_types::{NodeName, Role};
 use rustix::process::Signal;
 use serde::Serialize;
@@ -48,6 +49,7 @@ pub struct ClusterShape {
     /// User ids for tasks to run under, as on a deployed cluster. Each worker gets an equal share. It needs root.
     pub task_accounts: Option<Range<u32>>,
     pub layout: Layout,
+    pub site: Site,
 }
 
 impl Default for ClusterShape {
@@ -63,6 +65,7 @@ impl Default for ClusterShape {
             memory_bytes: None,
             task_accounts: None,
             layout: Layout::default(),
+            site: Site::default(),
         }
     }
 }
@@ -330,7 +333,7 @@ fn plan(dir: &Path, settings: &ClusterShape) -> Result<Blueprint> {
     let slots = slots.unwrap_or(cores.div_ceil(workers.max(1)));
     let mut account_shares = share_accounts(settings.task_accounts.clone(), workers)?;
     let memory_bytes = memory_bytes.unwrap_or(pactfs_host::memory_bytes() / u64::from(workers.max(1)));
-    let mut blueprint = Blueprint::new(layout)?;
+    let mut blueprint = Blueprint::new(layout)?.with_site(settings.site.clone());
     blueprint.local = true;
     let mut ports = Ports::for_cluster(dir);
     let counts = [

@@ -6,6 +6,7 @@ use anyhow::{Context, Result};
 use pactfs_net::Credentials;
 use pactfs_types::NodeName;
 use pactfs_types::config::{Layout, Roster};
+use pactfs_types::site::Site;
 use pactfs_types::ticket::Key;
 use serde::{Deserialize, Serialize};
 
@@ -18,6 +19,8 @@ pub struct NodeConfig {
     /// Only in a namenode's file. No filesystem is made until all of these have said that they have none.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub datanodes: Vec<NodeName>,
+    /// Only in a namenode's file, and only if it is not the default. It counts only when the filesystem is made.
+    pub site_path: Option<Site>,
     pub layout: Layout,
     pub roster: Roster,
     /// These state the node's role.

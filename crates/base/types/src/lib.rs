@@ -25,6 +25,7 @@ pub mod op;
 pub mod open_files;
 mod path;
 pub mod quota;
+pub mod site;
 mod small_bytes;
 pub mod ticket;
 pub mod units;

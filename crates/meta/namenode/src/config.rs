@@ -6,6 +6,7 @@ use pactfs_namespace::Thresholds;
 use pactfs_types::Format;
 use pactfs_types::config::{Layout, Roster};
 use pactfs_types::coordinator::LEASE_MS;
+use pactfs_types::site::Site;
 use pactfs_types::ticket::Key;
 
 #[derive(Clone, Debug)]
@@ -17,6 +18,8 @@ pub struct Config {
     pub new_filesystem_format: Format,
     /// Whether any user may add names to the top folder of a filesystem that these namenodes found.
     pub opens_top_folder: bool,
+    /// The site path of a filesystem that these namenodes found.
+    pub site: Site,
     pub replica: pactfs_replica::Config,
     pub block_manager: pactfs_block_manager::Config,
     pub lease: Duration,
@@ -60,6 +63,7 @@ impl Config {
             layout,
             new_filesystem_format: pactfs_net::formats::known().newest,
             opens_top_folder: true,
+            site: Site::default(),
             replica: pactfs_replica::Config { roster, ..Default::default() },
             block_manager: pactfs_block_manager::Config::default(),
             lease: Duration::from_millis(LEASE_MS),

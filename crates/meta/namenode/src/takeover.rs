@@ -53,9 +53,10 @@ impl Coordinator {
             None => {
                 let (id, copies, format) =
                     (FilesystemId(host.random()), config.layout.copies, config.new_filesystem_format);
-                let opens_top_folder = config.opens_top_folder;
+                let (opens_top_folder, site) = (config.opens_top_folder, config.site.clone());
                 let making = pipeline.submit(move |draft| {
                     draft.raise_format(format);
+                    draft.found_site(&site);
                     if opens_top_folder { draft.format(id, copies) } else { draft.format_with_mode(id, copies, 0o755) }
                 });
                 making.await?

@@ -82,6 +82,9 @@ pub enum AdminCommand {
         host: String,
         rack: String,
     },
+    /// Set the folder at which login nodes, tasks and batch scripts see the filesystem. Links that begin with it lead to the top
+    #[command(after_help = "Example:\n  pactfs admin set-site-path /pactfs")]
+    SetSitePath(super::site::SetSiteArgs),
     /// Move copies off the fullest datanodes. It stops if you do
     #[command(after_help = "Example:\n  pactfs admin rebalance --within 5")]
     Rebalance {
@@ -107,6 +110,7 @@ impl AdminCommand {
             Self::AcceptRollback { yes } => return super::rollback::accept(context, client, yes).await,
             Self::RecoverCut(_) => unreachable!("it needs no client"),
             Self::Upgrade(upgrade) => return upgrade.run(context, client).await,
+            Self::SetSitePath(site) => return site.run(context, client).await,
             Self::DrainWorker { worker } => return set_worker_drained(context, worker, true).await,
             Self::UndrainWorker { worker } => return set_worker_drained(context, worker, false).await,
             Self::Drain { datanode } => {

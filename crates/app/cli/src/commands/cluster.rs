@@ -146,6 +146,7 @@ impl UpArgs {
             memory_bytes: memory,
             task_accounts,
             layout: layout.layout(),
+            site: layout.site_path,
         };
         if Blueprint::exists_in(&dir) && settings != ClusterShape::default() {
             output::note(format!(

@@ -23,6 +23,7 @@ mod recover_cut;
 mod rollback;
 mod run;
 mod setup;
+mod site;
 mod transactions;
 mod transfer;
 mod upgrade;

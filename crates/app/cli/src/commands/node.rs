@@ -411,6 +411,7 @@ impl NodeBase {
         config.audit_bytes = audit_size.unwrap_or(config.audit_bytes);
         config.transaction_memory_bytes = transaction_memory.unwrap_or(pactfs_host::memory_bytes() / 4) as usize;
         config.opens_top_folder = opens_top_folder;
+        config.site = self.config.site_path.clone().unwrap_or_default();
         let lanes = self.tls.listen_in_lanes(&self.listen_addr, &vital_runtime);
         let [listener, vital_listener] = lanes.with_context(|| cannot_listen(&self.listen_addr))?;
         let vital = VitalSide { host: Host::on_tokio(vital_runtime), listener: Some(vital_listener) };

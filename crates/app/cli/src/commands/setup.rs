@@ -7,6 +7,7 @@ use clap::builder::{PossibleValuesParser, TypedValueParser};
 use clap::{Args, Subcommand};
 use pactfs_cluster::{Blueprint, NodePlan, lock};
 use pactfs_types::config::Layout;
+use pactfs_types::site::{DEFAULT_SITE, Site};
 use pactfs_types::{NodeName, Role};
 use serde_json::json;
 
@@ -25,6 +26,9 @@ pub struct LayoutFlags {
     /// How many copies each block has; at least 2
     #[arg(long, value_name = "N", default_value_t = Layout::default().copies)]
     copies: u8,
+    /// Where login nodes mount the filesystem, and where tasks and batch scripts see it
+    #[arg(long, value_name = "DIR", default_value = DEFAULT_SITE)]
+    pub site_path: Site,
 }
 
 impl LayoutFlags {
@@ -67,7 +71,7 @@ pub struct InitArgs {
 impl InitArgs {
     pub fn run(self, context: &Context) -> Result<()> {
         let dir = &self.dir;
-        let mut blueprint = Blueprint::new(self.layout.layout())?;
+        let mut blueprint = Blueprint::new(self.layout.layout())?.with_site(self.layout.site_path);
         for (role, hosts) in
             [(Role::Namenode, self.namenode), (Role::Arbiter, self.arbiter), (Role::Scheduler, self.scheduler)]
         {

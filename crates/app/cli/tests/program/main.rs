@@ -36,6 +36,7 @@ mod recorded_folders;
 mod revoking;
 mod rollbacks;
 mod run;
+mod site;
 mod slow_links;
 mod snapshots;
 mod strangers;

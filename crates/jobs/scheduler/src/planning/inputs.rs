@@ -10,6 +10,7 @@ use pactfs_client::Files;
 use pactfs_job_api::job::InputRules;
 use pactfs_job_api::spec::Glob;
 use pactfs_types::op::{Detail, Kind, Stat};
+use pactfs_types::site::{Site, link_destination};
 use pactfs_types::{Error, ErrorKind, FsPath, InodeId, Position, Result};
 use rustc_hash::FxHashMap;
 
@@ -160,7 +161,7 @@ pub(crate) async fn first_within<'a>(
         Err(error) if is_absence(&error) => return Ok(None),
         exists => _ = exists?,
     }
-    let mut links = Links { files, targets: FxHashMap::default() };
+    let mut links = Links { files, site: files.site().await?, targets: FxHashMap::default() };
     let output = links.resolve(&parent, true, None).await?.join(name)?;
     for (path, file) in found {
         if links.resolve(path, file.is_linked, Some(&output)).await? == output {
@@ -173,6 +174,7 @@ pub(crate) async fn first_within<'a>(
 /// What is known of the links in one snapshot.
 struct Links<'a> {
     files: &'a Files,
+    site: Option<Site>,
     targets: FxHashMap<FsPath, Option<String>>,
 }
 
@@ -189,6 +191,7 @@ impl Links<'_> {
             let is_plain = Some(&next) == stop || (names.is_empty() && !may_end_in_link);
             match if is_plain { None } else { self.target(&next).await? } {
                 Some(target) => {
+                    let target = link_destination(self.site.as_ref(), &target);
                     names.extend(target.rsplit('/').map(str::to_owned));
                     real = if target.starts_with('/') { FsPath::root() } else { real };
                 }

@@ -40,6 +40,8 @@ pub enum Table {
     Xattrs = 13,
     /// (name): the only files whose bytes that named snapshot keeps, if it has been narrowed. Since format 3.
     KeptFiles = 14,
+    /// (which): a setting that transactions read. 0 is the site path. Since format 4.
+    Setting = 15,
 
     /// The one row that says which filesystem this is. This table and those below keep no history.
     Filesystem = 16,

@@ -106,6 +106,10 @@ pub(crate) fn note_key(inode: InodeId) -> Key {
     Key::new(Table::Note).with(inode)
 }
 
+pub(crate) fn site_key() -> Key {
+    Key::new(Table::Setting).with(0_u8)
+}
+
 pub(crate) fn xattrs_key(inode: InodeId) -> Key {
     Key::new(Table::Xattrs).with(inode)
 }

@@ -288,6 +288,13 @@ impl Draft {
         id
     }
 
+    /// For a filesystem that has just been made. An earlier format has no site path.
+    pub fn found_site(&mut self, site: &pactfs_types::site::Site) {
+        if self.format >= Format(4) {
+            self.set(crate::rows::site_key(), site);
+        }
+    }
+
     pub(crate) fn write(&mut self, key: Key, value: Option<RowValue>) {
         let position = self.position();
         self.recent.note(&key, position);

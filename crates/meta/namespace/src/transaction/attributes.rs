@@ -6,6 +6,7 @@ use pactfs_types::config::check_copies;
 use pactfs_types::file_ranges::FileRanges;
 use pactfs_types::op::{AttributeChange, Kind, NOTE_BYTES_MAX, NamedSnapshot};
 use pactfs_types::quota::{Limit, Quota, QuotaSubject};
+use pactfs_types::site::SITE_SETTING;
 use pactfs_types::{Error, Format, FsPath, InodeId, Result, check_name};
 
 use super::Transaction;
@@ -100,6 +101,10 @@ impl Transaction {
     }
 
     pub(super) fn read_note(&mut self, path: &FsPath) -> Result<Bytes> {
+        if path.as_str() == SITE_SETTING {
+            self.reads.about(SITE_SETTING);
+            return Ok(self.site().map(String::from).unwrap_or_default().into());
+        }
         let (id, inode) = self.open(path)?;
         self.require(&inode, READ, path)?;
         self.require_still(id, READ, path)?;
@@ -113,6 +118,10 @@ impl Transaction {
     }
 
     pub(super) fn write_note(&mut self, path: &FsPath, note: &Bytes) -> Result<()> {
+        if path.as_str() == SITE_SETTING {
+            self.reads.about(SITE_SETTING);
+            return self.set_site(note);
+        }
         if note.len() > NOTE_BYTES_MAX {
             return Err(Error::invalid(format!("a note has {} bytes; the most is {NOTE_BYTES_MAX}", note.len())));
         }

@@ -29,6 +29,7 @@ mod removal;
 mod resolve;
 mod revive;
 mod run;
+mod site;
 mod system;
 mod trace;
 mod trail;

@@ -7,6 +7,7 @@ use std::borrow::Cow;
 use std::iter;
 
 use pactfs_types::op::{Kind, SYSTEM_FOLDER, is_held_path};
+use pactfs_types::site::link_destination;
 use pactfs_types::{Error, FsPath, InodeId, PATH_BYTES_MAX, Result, User};
 use smallvec::SmallVec;
 
@@ -206,6 +207,8 @@ impl Transaction {
                     links_followed += 1;
                     place.detour.get_or_insert_with(|| path.names().map(Cow::Borrowed).collect());
                     let target = self.read_link(inode, &mut place)?;
+                    let site = target.starts_with('/').then(|| self.site()).flatten();
+                    let target = link_destination(site.as_ref(), &target);
                     place.must_be_folder |= last && (target.ends_with('/') || target.ends_with("/."));
                     let parts = target.rsplit('/').filter(|part| !matches!(*part, "" | "."));
                     names.extend(parts.map(|part| Cow::Owned(part.to_owned())));

@@ -88,7 +88,11 @@ impl Transaction {
     /// The owner of `contested`, if this user could change it too, whoever else has written there.
     pub fn owner_if_writable(&self, contested: &Contested, draft: &Draft) -> Option<String> {
         let (id, takes_owner) = match contested {
-            Contested::Row(key) if key.is_in(Table::NamedPin) || key.is_in(Table::Quota) => return None,
+            Contested::Row(key)
+                if key.is_in(Table::NamedPin) || key.is_in(Table::Quota) || key.is_in(Table::Setting) =>
+            {
+                return None;
+            }
             Contested::Row(key) if key.is_in(Table::Entry) || is_size_key(key) => (key.parts().take(), false),
             Contested::Row(key) => (key.parts().take(), true),
             Contested::Inode(inode) => (*inode, false),

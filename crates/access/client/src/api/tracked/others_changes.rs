@@ -8,6 +8,7 @@ use std::collections::BTreeSet;
 use std::num::Wrapping;
 
 use pactfs_types::op::{Answer, Kind, Op, SYSTEM_FOLDER, Stat};
+use pactfs_types::site::link_destination;
 use pactfs_types::used_rows::InodeChange;
 use pactfs_types::{Error, FsPath, InodeId, Result};
 
@@ -29,6 +30,8 @@ impl TrackedSnapshot {
                     ".." => at = at.parent().unwrap_or(at),
                     name => match self.check_row(Folder { inode, ..folder }, &at, name, &path).await? {
                         Some(Stat { target: Some(target), .. }) => {
+                            let site = present.site().await?;
+                            let target = link_destination(site.as_ref(), &target);
                             unwalked.extend(target.rsplit('/').map(str::to_owned));
                             (at, links) = (if target.starts_with('/') { FsPath::root() } else { at }, links + 1);
                         }
