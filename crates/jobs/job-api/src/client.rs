@@ -15,6 +15,7 @@ use crate::job::{AttemptId, JobId};
 use crate::link::SchedulerLink;
 use crate::log_follower::{LogFollower, LogNews};
 use crate::protocol::{Holder, Refusal, Request, Response, WhichJob};
+use crate::queues::QueueChange;
 use crate::report::{AttemptOutcome, AttemptReport, JobState, JobStatus, SchedulerStatus};
 use crate::script_client::ScriptClient;
 use crate::submission::Submission;
@@ -194,6 +195,16 @@ impl JobClient {
     /// have been resumed is cancelled too, and its work discarded.
     pub async fn cancel(&self, name: &str) -> Result<JobStatus> {
         self.cancel_and_note(name, &mut None).await
+    }
+
+    /// Makes the queue if there is none. For administrators.
+    pub async fn set_queue(&self, name: &str, change: QueueChange) -> Result<()> {
+        self.call(Request::SetQueue { name: name.to_owned(), change: Some(change) }).await.map(drop)
+    }
+
+    /// It must have no work. For administrators.
+    pub async fn remove_queue(&self, name: &str) -> Result<()> {
+        self.call(Request::SetQueue { name: name.to_owned(), change: None }).await.map(drop)
     }
 
     /// Notes which job it has asked a scheduler to cancel, if it got so far. With no answer, that may have been done.

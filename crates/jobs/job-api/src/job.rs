@@ -5,6 +5,7 @@
 //! /.pactfs/jobs/
 //!     lease/TERM/               who schedules; a takeover renames it
 //!     drained/WORKER/           an administrator has taken that worker out of service
+//!     queues/NAME/              note: that queue's settings
 //!     named/USER:NAME/          note: the newest job of that name, running or ended
 //!         timeline/             pages of its attempts
 //!         work                  a link to its `work`, by which it can be cancelled with no scheduler
@@ -152,6 +153,10 @@ pub fn leases() -> FsPath {
 
 pub fn drained_workers() -> FsPath {
     path(format_args!("drained"))
+}
+
+pub fn queues() -> FsPath {
+    path(format_args!("queues"))
 }
 
 pub fn lease(term: Term) -> FsPath {

@@ -21,6 +21,7 @@
 //! | [`spec`], [`submission`] | what a user writes and ships |
 //! | `client`, with `log_follower` and `cancellation` | what a user can do with jobs |
 //! | `report`, `resources` | what users are told about jobs and workers |
+//! | [`queues`], `counted` | how workers are divided between kinds of work, and GPUs and their like |
 //! | [`job`], [`win`], [`runs`] | what the scheduler and workers agree on: a job's folders, and its tasks' results |
 //! | [`record`] | the format of the scheduler's records |
 //! | [`reads`] | what tasks saw, and whether that has changed since |
@@ -32,11 +33,13 @@
 
 mod cancellation;
 mod client;
+mod counted;
 pub mod failpoint;
 pub mod job;
 pub mod link;
 mod log_follower;
 pub mod protocol;
+pub mod queues;
 pub mod reads;
 pub mod record;
 mod report;
@@ -50,8 +53,10 @@ pub mod win;
 
 pub use cancellation::cancel_without_scheduler;
 pub use client::JobClient;
+pub use counted::Counted;
 pub use log_follower::LogNews;
 pub use protocol::SchedulerTimeouts;
+pub use queues::Wait;
 pub use report::{
     AttemptOutcome, AttemptReport, Interruption, JobCounters, JobState, JobStatus, Rival, SchedulerStatus, Stage,
     StageStatus, UserStatus, Waste, WorkerSickness, WorkerStatus,

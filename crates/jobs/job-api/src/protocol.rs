@@ -28,7 +28,9 @@ use pactfs_types::format::Since;
 use pactfs_types::{Error, FsPath, NAME_BYTES_MAX, NodeName, User, wire};
 use serde::{Deserialize, Serialize};
 
+use crate::counted::Counted;
 use crate::job::{AttemptId, Job, JobId, JobName, TaskId, Term};
+use crate::queues::QueueChange;
 use crate::report::{AttemptReport, JobStatus, Rival, SchedulerStatus};
 use crate::resources::Resources;
 use crate::runs::{Generation, Recipe, Saving, Starved};
@@ -133,6 +135,8 @@ pub enum Request {
     Script { run: Option<Box<Warrant>>, request: ScriptRequest },
     /// Answered by `Done`. The worker holds these runs until each is released. Since format 4.
     ScriptsEnded { enrolment: Enrolment, updates: Vec<ScriptUpdate> },
+    /// An administrator makes or changes a queue, or with no `change` removes it. Answered by `Done`. Since format 4.
+    SetQueue { name: String, change: Option<QueueChange> },
 }
 
 impl Request {
@@ -243,6 +247,8 @@ pub struct Enrol {
     /// The runs of scripts that it holds, or `None` if it cannot run scripts.
     #[serde(with = "Since::<4>")]
     pub scripts: Option<Vec<ScriptUpdate>>,
+    #[serde(with = "Since::<4>")]
+    pub counted: Counted,
 }
 
 /// A line of a timeline, which the attempt's worker keeps in case the scheduler dies before it has saved it.

@@ -7,6 +7,9 @@ use pactfs_types::format::Since;
 use pactfs_types::{FsPath, NodeName};
 use serde::{Deserialize, Serialize};
 
+use crate::counted::Counted;
+use crate::queues::{QueueStatus, Wait};
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum JobState {
@@ -69,7 +72,7 @@ pub struct JobStatus {
     pub ended_ms: Option<u64>,
     /// Why a failed job failed: the task, its input and the end of its stderr. Only its owner is told.
     pub error: Option<String>,
-    /// What a queued job waits for, if that is not just a slot.
+    /// What the job, or those of its tasks that could start, wait for.
     pub queued_for: Option<String>,
     /// Processes that keep an attempt from ending, though its command has exited. Only `status` tells of them.
     pub waiting_for: Option<String>,
@@ -84,6 +87,12 @@ pub struct JobStatus {
     /// The paths that had changed when it was resumed with `--accept`. Only its owner is told.
     #[serde(default, with = "Since::<2>")]
     pub accepted: Vec<FsPath>,
+    /// The queue that its spec names.
+    #[serde(default, with = "Since::<4>")]
+    pub queue: Option<String>,
+    /// Set while it has tasks that could start. `queued_for` says the same in words.
+    #[serde(default, with = "Since::<4>")]
+    pub wait: Option<Wait>,
 }
 
 impl JobStatus {
@@ -127,6 +136,9 @@ pub struct JobCounters {
     pub interrupted_attempts: u64,
     /// Maps that had committed, and were run again because their output was lost with a worker.
     pub recomputed_maps: u64,
+    /// Attempts that were stopped to make room for a higher queue.
+    #[serde(default, with = "Since::<4>")]
+    pub preempted_attempts: u64,
 }
 
 /// The part of [`JobCounters::slot_ms`] that went to attempts that did not commit, by why they did not.
@@ -135,7 +147,7 @@ pub struct Waste {
     pub failures: u64,
     pub memory: u64,
     pub conflicts: u64,
-    /// Another attempt won, or the job ended.
+    /// Another attempt won, the job ended, or a higher queue took the slot.
     pub superseded: u64,
     /// The worker was lost or in trouble. This includes the time spent in making its maps' output again.
     pub workers: u64,
@@ -194,6 +206,9 @@ pub struct AttemptReport {
     pub stderr: String,
     /// How many whole lines they wrote there in all.
     pub stderr_lines: u64,
+    /// It was stopped to make room for a higher queue.
+    #[serde(default, with = "Since::<4>")]
+    pub preempted: bool,
 }
 
 impl AttemptReport {
@@ -218,7 +233,7 @@ pub enum AttemptOutcome {
     Failed,
     /// By a conflict, an expiry or a lost node.
     Interrupted,
-    /// Another attempt won or was left to, or the job ended.
+    /// Another attempt won or was left to, the job ended, or it was preempted.
     Superseded,
 }
 
@@ -260,6 +275,9 @@ pub struct SchedulerStatus {
     pub jobs: Vec<JobStatus>,
     /// The users who have such jobs.
     pub users: BTreeMap<String, UserStatus>,
+    /// The highest first.
+    #[serde(default, with = "Since::<4>")]
+    pub queues: Vec<QueueStatus>,
 }
 
 /// What one user's jobs hold now, and what they wait for.
@@ -283,6 +301,12 @@ pub struct WorkerStatus {
     /// It gets no new tasks, because it is stopping or has been taken out of service.
     #[serde(with = "Since::<3>")]
     pub draining: bool,
+    /// What it offers with `--resource`.
+    #[serde(default, with = "Since::<4>")]
+    pub counted: Counted,
+    /// Only the scheduler counts these.
+    #[serde(default, with = "Since::<4>")]
+    pub busy_counted: Counted,
 }
 
 /// Why a worker that is alive gets little or no work. It is trusted again as soon as it recovers.

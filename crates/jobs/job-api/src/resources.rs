@@ -5,6 +5,8 @@ use std::ops::{Add, Sub};
 
 use serde::{Deserialize, Serialize};
 
+use crate::counted::Counted;
+
 /// Sums saturate, since workers report some of the terms.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Resources {
@@ -21,6 +23,10 @@ impl Resources {
 
     pub fn holds(self, other: Self) -> bool {
         self.cores >= other.cores && self.memory_bytes >= other.memory_bytes
+    }
+
+    pub fn describe_with(self, counted: &Counted) -> String {
+        if counted.is_empty() { self.to_string() } else { format!("{self} and {counted}") }
     }
 
     /// The least that holds either.

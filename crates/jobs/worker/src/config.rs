@@ -5,8 +5,8 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use pactfs_client::Options;
-use pactfs_job_api::Resources;
 use pactfs_job_api::protocol::SchedulerTimeouts;
+use pactfs_job_api::{Counted, Resources};
 use pactfs_types::NodeName;
 use pactfs_types::config::Roster;
 
@@ -18,6 +18,7 @@ pub struct WorkerConfig {
     pub slots: u32,
     /// For tasks to reserve. By default, all of the machine's.
     pub memory_bytes: u64,
+    pub counted: Counted,
     /// The machine, as its datanodes name it.
     pub host: String,
     /// Where other workers reach its listener.
@@ -61,6 +62,7 @@ impl WorkerConfig {
             folder,
             slots,
             memory_bytes,
+            counted: Counted::default(),
             host,
             addr,
             task_accounts: None,

@@ -17,6 +17,7 @@ use tokio::runtime::Handle;
 use tokio::sync::{OnceCell, Semaphore, SetOnce};
 
 use crate::data::Data;
+use crate::devices::Devices;
 use crate::error::AttemptResult;
 use crate::reporting::forwarding::{Forwarding, ToPredecessor};
 use crate::reporting::held_attempts::HeldAttempts;
@@ -37,6 +38,7 @@ pub(crate) struct WorkerContext {
     pub uploads: Arc<Semaphore>,
     /// The memory and scratch folder of one sort or merge.
     pub budget: SortBudget,
+    pub devices: Arc<Devices>,
     pub runner: Runner,
     pub held_attempts: HeldAttempts,
     pub kept_lines: KeptLines,

@@ -54,6 +54,7 @@ impl OrderDispatcher {
                 host,
                 addr,
                 capacity,
+                counted: config.counted.clone(),
                 term_seen: context.term_seen(),
                 held: held.clone(),
                 held_runs,

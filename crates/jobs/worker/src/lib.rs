@@ -19,6 +19,7 @@
 //! | `streams` | a command's stdin, stdout and stderr, and its timeout |
 //! | `outputs` | the files that a task leaves for its job's output |
 //! | `data` | the read-only folder that shows a job's snapshot |
+//! | `devices` | which of the worker's GPUs, or other counted resources, each task has |
 //! | `work_directory`, with `accounts` and `program` | local folders, and the accounts that keep users apart |
 //! | `leftovers`, `machine_lock` | removing what an account leaves behind, and running one at a time where processes cannot be hidden |
 //! | `supervisor` | starting a command's processes, limiting them, and making sure that they end |
@@ -31,6 +32,7 @@ mod attempt;
 mod config;
 mod context;
 mod data;
+mod devices;
 mod dispatcher;
 mod error;
 #[expect(unsafe_code, reason = "it removes System V objects with raw calls")]
@@ -67,6 +69,7 @@ use tokio::sync::{Semaphore, SetOnce, oneshot};
 
 use crate::context::{Processes, Runner, WorkerContext};
 use crate::data::Data;
+use crate::devices::Devices;
 use crate::dispatcher::OrderDispatcher;
 use crate::reporting::held_attempts::HeldAttempts;
 use crate::reporting::kept_lines::KeptLines;
@@ -169,6 +172,10 @@ impl Worker {
             slots: Semaphore::new(config.slots as usize),
             uploads: Arc::new(Semaphore::new(config.slots as usize)),
             budget: SortBudget { memory_bytes: config.sort_bytes, scratch },
+            devices: Arc::new(Devices {
+                offered: config.counted.clone(),
+                folder: config.folder.with_file_name("devices"),
+            }),
             runner,
             held_attempts: HeldAttempts::default(),
             kept_lines: KeptLines::default(),
@@ -281,6 +288,8 @@ impl Worker {
             busy_slots,
             memory_bytes,
             sickness: None,
+            counted: self.context.devices.offered.clone(),
+            busy_counted: Default::default(),
             draining: self.context.draining.initialized(),
         }
     }

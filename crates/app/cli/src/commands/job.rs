@@ -192,8 +192,10 @@ fn live_progress() -> impl FnMut(&JobStatus) + Send {
     move |job| {
         bar.set_length(job.tasks);
         bar.set_position(job.tasks_done);
+        let wait = job.queued_for.as_ref().filter(|_| job.attempts_running == 0);
+        let wait = wait.map(|what| format!("; waits for {what}")).unwrap_or_default();
         bar.set_message(format!(
-            "{}; {} running, {} failed",
+            "{}; {} running, {} failed{wait}",
             stages(job),
             job.attempts_running,
             job.counters.failed_attempts
@@ -285,7 +287,10 @@ fn describe(job: &JobStatus) -> String {
         row!["cpu", units::duration(counted.cpu_ms)],
     ];
     let notes = [
-        ("waits for", job.queued_for.clone().or(job.waiting_for.clone())),
+        ("queue", job.queue.clone()),
+        ("waits for", job.queued_for.clone()),
+        ("waits for", job.waiting_for.clone()),
+        ("preempted", (counted.preempted_attempts > 0).then(|| format!("{} attempts", counted.preempted_attempts))),
         ("accepted", job.accepted.iter().map(ToString::to_string).reduce(|all, path| format!("{all}, {path}"))),
         ("warning", job.warning.clone()),
         ("peak memory", (job.peak_memory_bytes > 0).then(|| units::size(job.peak_memory_bytes))),

@@ -18,6 +18,7 @@ mod keys_folder;
 mod mount;
 mod node;
 mod put;
+mod queue;
 mod quota;
 mod recover_cut;
 mod rollback;
@@ -91,6 +92,8 @@ pub enum Command {
     Txn(transactions::TxnCommand),
     #[command(subcommand)]
     Job(job::JobCommand),
+    #[command(subcommand)]
+    Queue(queue::QueueCommand),
     #[command(flatten)]
     Health(health::HealthCommand),
     /// Print the link that opens the dashboard in a browser, with your rights
@@ -133,6 +136,7 @@ impl Command {
             Self::Snapshot(snapshot) => context.with_files(One, async |files| snapshot.run(context, files).await),
             Self::Txn(txn) => context.with_client(One, async |client| txn.run(context, client).await),
             Self::Job(job) => crate::context::block_on(One, job.run(context)),
+            Self::Queue(queue) => crate::context::block_on(One, queue.run(context)),
             Self::Health(health) => context.with_client(One, async |client| health.run(context, client).await),
             Self::Dashboard(dashboard) => crate::context::block_on(One, dashboard.run(context)),
             Self::Quota(quota) => context.with_client(One, async |client| quota.run(context, client).await),

@@ -14,6 +14,7 @@ use clap::{Args, Subcommand};
 use pactfs_cluster::{NodeConfig, Secrets};
 use pactfs_datanode::Datanode;
 use pactfs_host::{Host, Listener, LocalDisk, Network};
+use pactfs_job_api::Counted;
 use pactfs_monitor::{Dashboard, Site};
 use pactfs_namenode::{Namenode, PeerSide, VitalSide};
 use pactfs_net::{RevocationList, TlsNetwork, Visitor};
@@ -159,6 +160,9 @@ pub struct WorkerFlags {
     /// On a shared cluster: unused user ids, under which tasks run apart from the node and each other. Needs root
     #[arg(long, value_name = "FIRST-LAST", value_parser = parse_accounts)]
     task_accounts: Option<Range<u32>>,
+    /// Things that no two tasks may share, and how many there are, such as gpu=4. May be repeated
+    #[arg(long = "resource", value_name = "NAME=N", value_parser = parse_resource)]
+    resources: Vec<Counted>,
     /// The most processes and threads that one task may have
     #[arg(long, value_name = "N", default_value_t = WorkerConfig::TASK_PROCESSES)]
     task_processes: u32,
@@ -474,6 +478,7 @@ impl NodeBase {
         config.memory_bytes = flags.memory.unwrap_or(config.memory_bytes);
         (config.timeout, config.grace) = (context.timeout, self.config.timeouts.check()?.scheduling.worker_grace);
         config.task_accounts.clone_from(&flags.task_accounts);
+        flags.resources.iter().for_each(|resource| config.counted += resource);
         config.hides_processes = hides_processes;
         config.cluster = self.config.credentials.cluster_id();
         (config.task_processes, config.task_scratch_bytes) = (flags.task_processes, flags.task_scratch);
@@ -536,4 +541,10 @@ fn parse_machine_folder(text: &str) -> Result<PathBuf, &'static str> {
     (folder.is_absolute() && folder.file_name().is_some())
         .then_some(folder)
         .ok_or("name a folder below /, such as /usr")
+}
+
+fn parse_resource(text: &str) -> Result<Counted, String> {
+    let parsed = text.split_once('=').and_then(|(name, count)| Some((name, count.parse().ok()?)));
+    let ((name, count), mut counted) = (parsed.ok_or("write a name and a number, such as gpu=4")?, Counted::default());
+    counted.set(name, count).map(|()| counted)
 }

@@ -32,7 +32,7 @@ pub enum QuotaCommand {
         #[arg(long, value_name = "SIZE", group = "limit", value_parser = parse_bytes)]
         bytes: Option<Limit>,
         /// The most files, folders and links, or `none`
-        #[arg(long, value_name = "N", group = "limit", value_parser = parse_files)]
+        #[arg(long, value_name = "N", group = "limit", value_parser = parse_count)]
         files: Option<Limit>,
     },
     /// Show usage and quotas: your own and your groups', or for an administrator everyone's
@@ -88,7 +88,7 @@ fn parse_bytes(text: &str) -> Result<Limit, String> {
     if text == "none" { Ok(Limit::Unlimited) } else { units::parse_size(text).map(Limit::AtMost) }
 }
 
-fn parse_files(text: &str) -> Result<Limit, String> {
+pub(super) fn parse_count(text: &str) -> Result<Limit, String> {
     let number = || text.parse().map(Limit::AtMost).map_err(|_| "write a number, or none".to_owned());
     if text == "none" { Ok(Limit::Unlimited) } else { number() }
 }

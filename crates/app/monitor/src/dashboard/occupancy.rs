@@ -95,8 +95,14 @@ mod tests {
         const DAY_MS: u64 = 86_400_000;
         let user = |slots: u32| (format!("user{slots}"), UserStatus { slots, ..UserStatus::default() });
         let users = BTreeMap::from_iter((1..=20).map(user));
-        let status =
-            SchedulerStatus { scheduler: "s".parse().unwrap(), cpu_us: 0, workers: vec![], jobs: vec![], users };
+        let status = SchedulerStatus {
+            scheduler: "s".parse().unwrap(),
+            cpu_us: 0,
+            workers: vec![],
+            jobs: vec![],
+            queues: vec![],
+            users,
+        };
         let mut occupancy = Occupancy::default();
         (0..3 * DAY_MS).step_by(20_000).for_each(|at_ms| occupancy.add(at_ms, status.clone()));
         assert_eq!((occupancy.old.len(), occupancy.recent.len()), (OLD_SAMPLES, RECENT_SAMPLES));

@@ -13,6 +13,8 @@ use pactfs_types::FsPath;
 use pactfs_types::format::{Format, Since};
 use serde::{Deserialize, Serialize};
 
+use crate::counted::Counted;
+use crate::queues::DEFAULT_QUEUE;
 use crate::report::Stage;
 
 const KEEP_REPLACED: Duration = Duration::from_secs(24 * 3600);
@@ -53,6 +55,8 @@ pub struct Spec {
     /// Whether BGZF may lack its empty last block.
     #[serde(with = "Since::<2>")]
     pub allow_missing_eof: bool,
+    #[serde(with = "Since::<4>")]
+    pub queue: Option<String>,
 }
 
 /// How a job's input files are divided among its maps.
@@ -96,6 +100,11 @@ pub struct StageProgram {
     pub needs: Resources,
     /// Files, folders or globs below the working folder.
     pub outputs: Vec<String>,
+    #[serde(with = "Since::<4>")]
+    pub counted: Counted,
+    /// As `outputs`, but kept with the attempt's stderr, whether it fails or not.
+    #[serde(with = "Since::<4>")]
+    pub logs: Vec<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -137,9 +146,10 @@ pub struct Lines {
     pub input: Vec<u32>,
     pub output: u32,
     pub after: u32,
+    pub queue: u32,
     /// The local files of all stages.
     pub files: Vec<(String, u32)>,
-    /// The stages' `cores` and `memory`.
+    /// The stages' `resources`, `cores` and `memory`.
     pub resources: [u32; 3],
 }
 
@@ -175,7 +185,9 @@ impl Spec {
 
     /// The oldest format that can store it.
     pub fn oldest_format(&self) -> Format {
-        if self.owns_data() || self.keep_replaced.is_some() || self.allow_missing_eof {
+        if self.queue.is_some() || self.programs().any(|it| !it.counted.is_empty() || !it.logs.is_empty()) {
+            Format(4)
+        } else if self.owns_data() || self.keep_replaced.is_some() || self.allow_missing_eof {
             Format(2)
         } else {
             Format::FIRST
@@ -187,13 +199,28 @@ impl Spec {
         self.setup.iter().chain([&self.map]).chain(&self.combine).chain(reduce)
     }
 
-    pub fn outputs(&self, stage: Stage) -> &[String] {
-        let program = match stage {
+    fn program(&self, stage: Stage) -> Option<&StageProgram> {
+        match stage {
             Stage::Setup => self.setup.as_ref(),
             Stage::Map => Some(&self.map),
             Stage::Reduce => self.reduce.as_ref().map(|reduce| &reduce.program),
-        };
-        program.map_or(&[], |program| &program.outputs)
+        }
+    }
+
+    pub fn outputs(&self, stage: Stage) -> &[String] {
+        self.program(stage).map_or(&[], |program| &program.outputs)
+    }
+
+    pub fn logs(&self, stage: Stage) -> &[String] {
+        self.program(stage).map_or(&[], |program| &program.logs)
+    }
+
+    pub fn counted(&self, stage: Stage) -> &Counted {
+        self.program(stage).map_or(Counted::NONE, |program| &program.counted)
+    }
+
+    pub fn queue(&self) -> &str {
+        self.queue.as_deref().unwrap_or(DEFAULT_QUEUE)
     }
 
     /// What a task of this stage needs. A map's also runs `combine`.

@@ -10,6 +10,8 @@ use serde::Deserialize;
 use toml::Spanned;
 
 use super::{InputFormat, Lines, Mistake, PartitionMethod, Reduce, Spec, StageProgram, glob_parts};
+use crate::counted::Counted;
+use crate::queues::Queue;
 use crate::resources::Resources;
 use crate::spec::glob::Glob;
 
@@ -50,6 +52,7 @@ struct WrittenSpec {
     max_attempts: Option<Spanned<i64>>,
     timeout: Option<Spanned<String>>,
     duplicates: Option<bool>,
+    queue: Option<Spanned<String>>,
     #[serde(default)]
     env: BTreeMap<String, Spanned<toml::Value>>,
     setup: Option<WrittenStage>,
@@ -78,6 +81,10 @@ struct WrittenStage {
     own_data: bool,
     #[serde(default)]
     outputs: Vec<Spanned<String>>,
+    #[serde(default)]
+    logs: Vec<Spanned<String>>,
+    #[serde(default)]
+    resources: BTreeMap<String, Spanned<u32>>,
     cores: Option<Spanned<i64>>,
     memory: Option<Spanned<toml::Value>>,
     tasks: Option<Spanned<i64>>,
@@ -162,6 +169,10 @@ impl SpecSource {
         if let Some(output) = written.combine.iter().flat_map(|combine| &combine.outputs).next() {
             return self.mistake(output, "[combine] may never run, so it has no `outputs`; give them to [map]");
         }
+        if let Some(combine) = written.combine.as_ref().filter(|it| !it.logs.is_empty() || !it.resources.is_empty()) {
+            return self
+                .mistake(&combine.command, "[combine] has the `logs` and `resources` of [map]; give them there");
+        }
         Ok(Spec {
             name: name.clone(),
             input: written.input.get_ref().iter().map(|input| self.input(input)).collect::<Result<_, _>>()?,
@@ -181,6 +192,7 @@ impl SpecSource {
             combine: written.combine.as_ref().map(|stage| self.plain_stage(stage)).transpose()?,
             reduce: written.reduce.as_ref().map(|stage| self.reduce(stage)).transpose()?,
             allow_missing_eof: written.allow_missing_eof,
+            queue: written.queue.as_ref().map(|queue| self.queue(queue)).transpose()?,
         })
     }
 
@@ -189,7 +201,8 @@ impl SpecSource {
         let files = stages.into_iter().flatten().flat_map(|stage| &stage.files);
         let resources = |stage: &WrittenStage| {
             let (cores, memory) = (stage.cores.as_ref().map(Spanned::span), stage.memory.as_ref().map(Spanned::span));
-            self.line_at(cores.or(memory).unwrap_or(stage.command.span()).start)
+            let counted = stage.resources.values().next().map(Spanned::span);
+            self.line_at(counted.or(cores).or(memory).unwrap_or(stage.command.span()).start)
         };
         Lines {
             resources: [stages[0], stages[1], stages[3]].map(|stage| stage.map_or(1, resources)),
@@ -197,6 +210,7 @@ impl SpecSource {
             input: written.input.get_ref().iter().map(|input| self.line(input)).collect(),
             output: self.line(&written.output),
             after: written.after.as_ref().map_or(0, |after| self.line(after)),
+            queue: self.line(written.queue.as_ref().unwrap_or(&written.name)),
             files: files.map(|file| (file.get_ref().clone(), self.line(file))).collect(),
         }
     }
@@ -207,6 +221,10 @@ impl SpecSource {
             all if all.iter().any(|name| name == own) => self.mistake(names, "a job cannot wait for itself"),
             all => Ok(all.clone()),
         }
+    }
+
+    fn queue(&self, name: &Spanned<String>) -> Result<String, Mistake> {
+        Queue::check_name(name.get_ref()).map(|()| name.get_ref().clone()).or_else(|error| self.mistake(name, error))
     }
 
     fn plain_stage(&self, stage: &WrittenStage) -> Result<StageProgram, Mistake> {
@@ -234,15 +252,31 @@ impl SpecSource {
             cores: self.count("cores", stage.cores.as_ref(), 1..=Resources::CORES_MAX.into())?.unwrap_or(1),
             memory_bytes: stage.memory.as_ref().map_or(Ok(0), |memory| self.memory(memory))?,
         };
-        let outputs = stage.outputs.iter().map(|output| self.output(output)).collect::<Result<_, _>>()?;
+        let mut counted = Counted::default();
+        for (name, count) in &stage.resources {
+            counted.set(name, *count.get_ref()).or_else(|why| self.mistake(count, why))?;
+        }
+        let outputs =
+            stage.outputs.iter().map(|it| self.local_path("outputs", "*.bam", it)).collect::<Result<_, _>>()?;
+        let logs = stage.logs.iter().map(|it| self.local_path("logs", "*.log", it)).collect::<Result<_, _>>()?;
         let WrittenStage { mount, data, own_data, .. } = *stage;
-        Ok(StageProgram { outputs, command: command.clone(), mount, data: data || own_data, own_data, needs })
+        Ok(StageProgram {
+            outputs,
+            command: command.clone(),
+            mount,
+            data: data || own_data,
+            own_data,
+            needs,
+            counted,
+            logs,
+        })
     }
 
-    fn output(&self, output: &Spanned<String>) -> Result<String, Mistake> {
+    fn local_path(&self, key: &str, example: &str, output: &Spanned<String>) -> Result<String, Mistake> {
         let text = output.get_ref();
         if text.is_empty() || text.starts_with('/') || glob_parts(text).any(|part| check_name(part).is_err()) {
-            return self.mistake(output, "`outputs` are paths below the task's working folder, such as \"*.bam\"");
+            return self
+                .mistake(output, format!("`{key}` are paths below the task's working folder, such as {example:?}"));
         }
         match glob_parts(text).find_map(|part| Glob::new(part).err()) {
             Some(why) => self.mistake(output, format!("{text} is a mistaken glob: {why}")),
@@ -440,6 +474,11 @@ mod tests {
         }
         check_mistake(&with_map("", "outputs = ['a[']"), 7, "glob");
         check_mistake(&with_map("", "").replace("'/out'", "'/out/.'"), 3, "by its own name");
+        check_mistake(&with_map("", "logs = ['/var/log']"), 7, "`logs` are paths below");
+        check_mistake(&with_map("queue = 'a b'", ""), 4, "a queue's name");
+        check_mistake(&with_map("", "resources = { GPU = 1 }"), 7, "small letters");
+        check_mistake(&with_map("", "resources = { out = 1 }"), 7, "uses that word itself");
+        check_mistake(&with_map("", "resources = { gpu = 2000 }"), 7, "1024 at most");
         check_mistake(&with_map("", "tasks = 3"), 7, "only [reduce]");
         check_mistake(&with_map("", "[reduce]\ncommand = 'cat'\ntasks = 0"), 9, "between 1 and");
         check_mistake(&with_map("", "[reduce]\ncommand = ' '"), 8, "bash");

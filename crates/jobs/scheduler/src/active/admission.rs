@@ -85,7 +85,11 @@ impl Active {
         // In the oldest format that holds all of it, so that it is the same to every release.
         let format = spec.oldest_format();
         let digest: [u8; 32] = blake3::Hasher::new().update(&format.encode(&spec)).update(&it.bundle).finalize().into();
-        self.await_format(format, "`allow_missing_eof`, `own_data` or `keep_replaced`").await?;
+        let keys = match format {
+            Format(4) => "`queue`, `resources` or `logs`",
+            _ => "`allow_missing_eof`, `own_data` or `keep_replaced`",
+        };
+        self.await_format(format, keys).await?;
         let name = JobName { user: user.name.clone(), name: spec.name.clone() };
         loop {
             let holder = self.settled(&name).await?;
@@ -185,6 +189,7 @@ impl Active {
             if let Some(why) = self.compare_predecessors(&named).await? {
                 return refused(&format!("{why}; submit it with --again"));
             }
+            self.read(|board| board.check_queue(&caller.user, job.spec.queue()))?;
             check_meant(&named, holder)?;
             // Joining a group, or getting a new key, may be just what the submitter has done about the failure.
             if caller.user.name == job.user.name {
@@ -469,6 +474,7 @@ impl Active {
                 false => Refusal::Mistake(Mistake { line, message: error.message }),
             }
         };
+        self.read(|board| board.check_queue(user, spec.queue())).map_err(blame(lines.queue))?;
         let (mut predecessors, mut awaited) = (Vec::new(), Vec::new());
         for name in &spec.after {
             let name = JobName { user: user.name.clone(), name: name.clone() };

@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use pactfs_types::{Error, Format, NodeName, Result, User};
-use tokio::sync::oneshot;
 
 use super::Active;
 
@@ -16,13 +15,11 @@ impl Active {
         if !self.read(|board| board.fleet.capacities.contains_key(&worker) || board.fleet.drained.contains(&worker)) {
             return Err(Error::not_found(format!("the scheduler knows no worker called {worker}")));
         }
-        // In a task of its own, so that the board follows the ledger even if the caller hangs up.
-        let (tell, told) = oneshot::channel();
-        self.spawn(|active| async move {
-            let _in_order = active.changing_drained.lock().await;
-            let recorded = active.ledger.set_drained(worker, is_drained).await;
-            _ = tell.send(recorded.map(|()| active.step(|board| board.set_drained(worker, is_drained))));
-        });
-        told.await.unwrap_or_else(|_| Err(Error::unknown("the scheduler has changed; ask again")))
+        self.change_setting(move |active| async move {
+            active.ledger.set_drained(worker, is_drained).await?;
+            active.step(|board| board.set_drained(worker, is_drained));
+            Ok(())
+        })
+        .await
     }
 }

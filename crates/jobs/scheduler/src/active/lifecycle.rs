@@ -271,7 +271,8 @@ impl Active {
         let halt = |board: &mut Board| board.halt(job.id).map(|job| (job.status(), job.unsaved.clone()));
         let halted = self.step(|board| if is_on(board) { halt(board) } else { None });
         let Some((status, unsaved)) = halted else { return Ok(()) };
-        let status = JobStatus { state, error, ended_ms: Some(now(&self.host).wall_ms), queued_for: None, ..status };
+        let status =
+            JobStatus { state, error, ended_ms: Some(now(&self.host).wall_ms), queued_for: None, wait: None, ..status };
         let warning = if state == JobState::Published { self.warn_of_lost_files(job).await } else { None };
         let warning = both(warning, status.warning.clone());
         let status = JobStatus { warning: both(warning, self.warn_of_earlier_removals(job).await), ..status };

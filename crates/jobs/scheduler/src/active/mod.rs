@@ -8,6 +8,7 @@
 //! | `lifecycle` | a job's steps, from its planning to its end |
 //! | `dependencies` | jobs that wait for other jobs |
 //! | `draining` | taking workers out of service |
+//! | `queues` | setting and removing queues |
 //! | `narrowing` | pinning no more than a job's input |
 
 mod admission;
@@ -15,6 +16,7 @@ mod dependencies;
 mod draining;
 mod lifecycle;
 mod narrowing;
+mod queues;
 mod reads;
 mod service;
 
@@ -30,10 +32,10 @@ use pactfs_job_api::job::{JobId, Submitter, Term};
 use pactfs_job_api::protocol::SchedulerTimeouts;
 use pactfs_job_api::{AttemptOutcome, AttemptReport, JobState};
 use pactfs_net::{Caller, RevocationList};
-use pactfs_types::{NodeName, Result};
+use pactfs_types::{Error, NodeName, Result};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
-use tokio::sync::SetOnce;
+use tokio::sync::{SetOnce, oneshot};
 
 use crate::board::Board;
 use crate::clock::{Now, TICK};
@@ -69,8 +71,8 @@ pub(crate) struct Active {
     pub planned: Mutex<FxHashMap<JobId, Planned>>,
     /// Held while a job fails for another's failure, and while such jobs are resumed.
     pub dependents: tokio::sync::Mutex<()>,
-    /// Held while a worker is drained or taken back, first in the ledger and then on the board.
-    changing_drained: tokio::sync::Mutex<()>,
+    /// Held while an administrator's setting is changed, first in the ledger and then on the board.
+    changing_setting: tokio::sync::Mutex<()>,
     /// How many jobs of each user are being recorded, and are not on the board yet. Locked before that.
     pub entering: Mutex<FxHashMap<String, usize>>,
     board: Mutex<Board>,
@@ -113,7 +115,8 @@ impl Active {
         term: Term,
     ) -> Result<(Arc<Self>, TermGuard)> {
         let ledger = Ledger::new(host, client, term, config.resumable_for);
-        let (mut inherited, drained) = tokio::try_join!(ledger.active_jobs(), ledger.drained_workers())?;
+        let (mut inherited, drained, queues) =
+            tokio::try_join!(ledger.active_jobs(), ledger.drained_workers(), ledger.queues())?;
         // The oldest ask for room in the budget first.
         inherited.sort_by_key(|job| job.id);
         tracing::info!(term = term.0, jobs = inherited.len(), "now the active scheduler");
@@ -130,12 +133,13 @@ impl Active {
             budget: Arc::default(),
             planned: Mutex::default(),
             dependents: Default::default(),
-            changing_drained: Default::default(),
+            changing_setting: Default::default(),
             entering: Default::default(),
             contact: Mutex::new(Contact { lease_seen: host.now(), stall_ended: host.now(), worker_called: host.now() }),
             term_ended: term_guard.0.clone(),
         });
         active.step(|board| drained.into_iter().for_each(|worker| board.set_drained(worker, true)));
+        active.step(|board| queues.into_iter().for_each(|(name, queue)| board.shares.set_queue(&name, queue)));
         inherited.into_iter().for_each(|job| active.admit(job));
         Ok((active, term_guard))
     }
@@ -164,6 +168,19 @@ impl Active {
     pub fn spawn<F: Future<Output = ()> + Send + 'static>(self: &Arc<Self>, work: impl FnOnce(Arc<Self>) -> F) {
         let (active, work) = (self.clone(), work(self.clone()));
         self.host.detach(async move { _ = active.within_term(work).await });
+    }
+
+    /// Runs one such change at a time, in a task of its own, so that the board follows the ledger even if the caller hangs up.
+    async fn change_setting<F>(self: &Arc<Self>, change: impl FnOnce(Arc<Self>) -> F) -> Result<()>
+    where
+        F: Future<Output = Result<()>> + Send + 'static,
+    {
+        let ((tell, told), change) = (oneshot::channel(), change(self.clone()));
+        self.spawn(|active| async move {
+            let _in_order = active.changing_setting.lock().await;
+            _ = tell.send(change.await);
+        });
+        told.await.unwrap_or_else(|_| Err(Error::unknown("the scheduler has changed; ask again")))
     }
 
     pub fn read<T>(&self, look: impl FnOnce(&Board) -> T) -> T {

@@ -81,6 +81,9 @@ impl Active {
             (_, Request::SetDrained { worker, is_drained }) => {
                 Ok(self.set_drained(&user()?, worker, is_drained).await.map(|()| Response::Done)?)
             }
+            (_, Request::SetQueue { name, change }) => {
+                Ok(self.set_queue(&user()?, name, change).await.map(|()| Response::Done)?)
+            }
             (_, Request::DrainProgress { worker }) => {
                 Ok(Response::Draining(user().and_then(|_| self.step(|board| board.drain_progress(worker)))?))
             }
@@ -185,13 +188,18 @@ impl Active {
     /// Refuses a stage that no known worker could hold. With no worker known, the job waits for one.
     pub(crate) async fn check_resources(&self, spec: &Spec, lines: &Lines) -> Result<(), Refusal> {
         let mistake = |board: &Board, stage: Stage| {
-            let (needs, known) = (spec.needs(stage), board.fleet.capacities.values());
-            let closest = known.max_by_key(|it| (it.holds(needs), it.cores.min(needs.cores), it.memory_bytes))?;
-            (!closest.holds(needs)).then(|| Mistake {
+            let (needs, counted) = (spec.needs(stage), spec.counted(stage));
+            let (closest, offered) = board.fleet.capacities.values().max_by_key(|(it, offered)| {
+                let found = counted.iter().map(|(kind, count)| offered.of(kind).min(count)).sum::<u32>();
+                (found, it.holds(needs), it.cores.min(needs.cores), it.memory_bytes)
+            })?;
+            let keys = if counted.is_empty() { "`cores` or `memory`" } else { "`resources`, `cores` or `memory`" };
+            (!closest.holds(needs) || !offered.holds(counted)).then(|| Mistake {
                 line: lines.resources[stage as usize],
                 message: format!(
-                    "a {stage} task needs {needs}, which no worker has; the closest has {closest}. \
-                     Lower `cores` or `memory`, or start a larger worker"
+                    "a {stage} task needs {}, which no worker has; the closest has {}. Lower {keys}, or start a larger worker",
+                    needs.describe_with(counted),
+                    closest.describe_with(offered)
                 ),
             })
         };
@@ -219,9 +227,12 @@ impl Active {
                     memory_bytes: worker.capacity.memory_bytes,
                     sickness: worker.health.sickness,
                     draining: worker.is_leaving(),
+                    counted: worker.counted.clone(),
+                    busy_counted: worker.held_counted.clone(),
                 })
                 .collect(),
             users: board.shares_of_users(),
+            queues: board.shares.queues(|claimant| board.waiting_count(claimant)),
             jobs: board.jobs.values().map(|job| job.status()).filter(|job| !job.state.is_final()).collect(),
         })
     }

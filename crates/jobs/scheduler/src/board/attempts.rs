@@ -33,10 +33,12 @@ impl Board {
         job.live_attempts += 1;
         job.live_duplicates += u32::from(attempt.duplicate);
         job.crew.members.insert(name);
+        let counted = job.job.spec.counted(attempt.task.stage).clone();
         self.shares.take(attempt.job, attempt.allowance, attempt.spare);
         let live = Live {
             attempt,
             worker: name,
+            counted,
             since: now,
             assigned: now,
             queued,
@@ -48,11 +50,13 @@ impl Board {
             told_to_stop: false,
             doubted: false,
             called_off: false,
+            preempted_by: None,
             waiting_for: None,
         };
         let worker = self.worker(name);
         worker.attempts.insert(attempt.id);
         worker.held = worker.held + live.footprint();
+        worker.held_counted += &live.counted;
         self.live.insert(attempt.id, live);
     }
 
@@ -62,12 +66,17 @@ impl Board {
             return;
         }
         let (Attempt { job, allowance, spare, .. }, name, footprint) = (live.attempt, live.worker, live.footprint());
+        let (counted, was_preempted) = (std::mem::take(&mut live.counted), live.preempted_by.is_some());
         if !live.doubted {
             self.shares.give_back(job, allowance, spare, self.now.instant);
         }
         let worker = self.worker(name);
         (worker.held, worker.committing) = (worker.held - footprint, worker.committing + 1);
+        worker.held_counted -= &counted;
         self.lift_reservation(name);
+        if was_preempted {
+            self.note_evicted(name);
+        }
     }
 
     /// A doubted attempt stays on the board, but neither holds its task nor uses up its owners' shares.
@@ -167,6 +176,7 @@ impl Board {
             cause: fate.cause,
             rival: fate.rival,
             reason: fate.reason,
+            preempted: fate.preempted,
             stderr: ending.map(|ending| ending.stderr.clone()).unwrap_or_default(),
             stderr_lines: ending.map_or(0, |ending| ending.stderr_lines),
         }

@@ -3,22 +3,24 @@
 
 use std::time::Duration;
 
-use pactfs_job_api::Resources;
 use pactfs_job_api::job::TaskId;
+use pactfs_job_api::{Counted, Resources};
 use pactfs_types::NodeName;
-use rustc_hash::FxHashSet;
 
 use super::Board;
 use crate::clock::TICK;
 use crate::policy::retries::WORKERS_RISKED_MAX;
 use crate::progress::queue::Next;
-use crate::progress::{JobPhase, JobProgress, TaskState};
+use crate::progress::{JobProgress, TaskState};
 
 /// A task that may kill workers fails if none of those that it is confined to has come back in this time.
 const CONFINEMENT_WAIT_MAX: Duration = Duration::from_secs(30);
 
 pub(super) struct Eligibility<'a> {
     pub needs: Resources,
+    pub counted: &'a Counted,
+    /// Whether its queue may hold that much more.
+    pub is_within_cap: bool,
     board: &'a Board,
     job: &'a JobProgress,
     /// Unless nothing has happened to it yet.
@@ -43,8 +45,18 @@ impl Board {
             Next::Fresh(stage) => (job.job.spec.needs(stage), None),
             Next::Again(task) => (self.allowance(job, task), job.known_task(task)),
         };
-        let mut eligibility =
-            Eligibility { needs, board: self, job, task, aversion_max: Aversion::TaskFailedThere, confined_to: None };
+        let (counted, is_within_cap) =
+            (job.job.spec.counted(next.stage()), self.shares.is_within_cap(job.job.id, needs));
+        let mut eligibility = Eligibility {
+            needs,
+            counted,
+            is_within_cap,
+            board: self,
+            job,
+            task,
+            aversion_max: Aversion::TaskFailedThere,
+            confined_to: None,
+        };
         let Some(task) = task else { return eligibility };
         // A task that freezes its workers gets a stand-in long before they are given up.
         let mut risked = task.history.lost_workers();
@@ -78,16 +90,6 @@ impl Board {
         }
     }
 
-    /// Has each job's status say so if no worker could run its tasks.
-    pub(super) fn review_missing_workers(&mut self) {
-        let in_service = self.fleet.workers.values().filter(|worker| !worker.is_drained);
-        let sizes = FxHashSet::from_iter(in_service.map(|worker| worker.capacity));
-        for job in self.jobs.values_mut() {
-            let needs = if let JobPhase::Running(stage) = job.phase { Some(job.job.spec.needs(stage)) } else { None };
-            job.lacks_worker = needs.filter(|&needs| !sizes.iter().any(|size| size.holds(needs)));
-        }
-    }
-
     /// Fails the tasks whose lost workers stay away, rather than let them try the rest of the cluster.
     pub(super) fn review_confined_tasks(&mut self) {
         let mut hopeless = Vec::new();
@@ -106,7 +108,13 @@ impl Board {
 }
 
 impl Eligibility<'_> {
+    /// Whether it may start there now, given the cores and the memory.
     pub fn allows(&self, name: NodeName) -> bool {
+        self.is_within_cap && self.board.vacancies.has_free(name, self.counted) && self.tolerates(name)
+    }
+
+    /// Whether nothing that has happened keeps it from that worker.
+    pub fn tolerates(&self, name: NodeName) -> bool {
         !self.job.exclusions.is_resting(name, self.board.now.instant)
             && self.aversion(name) <= self.aversion_max
             && self.confined_to.as_ref().is_none_or(|workers| workers.contains(&name))

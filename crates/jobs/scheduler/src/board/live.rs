@@ -4,12 +4,13 @@ use std::time::Duration;
 
 use pactfs_host::Instant;
 use pactfs_job_api::protocol::Attempt;
-use pactfs_job_api::{AttemptOutcome, Interruption, Resources, Rival};
+use pactfs_job_api::{AttemptOutcome, Counted, Interruption, Resources, Rival};
 use pactfs_types::NodeName;
 
 pub(super) struct Live {
     pub attempt: Attempt,
     pub worker: NodeName,
+    pub counted: Counted,
     /// When it got its slot, or else when it was assigned.
     pub since: Instant,
     pub assigned: Instant,
@@ -27,6 +28,8 @@ pub(super) struct Live {
     pub doubted: bool,
     /// It stood in for a doubted attempt, and has been stopped since that one is well.
     pub called_off: bool,
+    /// The queue for which it has been told to stop.
+    pub preempted_by: Option<String>,
     /// If its command has exited: the descendants that have not.
     pub waiting_for: Option<String>,
 }
@@ -45,11 +48,18 @@ pub(super) struct AttemptFate {
     pub cause: Option<Interruption>,
     pub rival: Option<Rival>,
     pub reason: String,
+    pub preempted: bool,
 }
 
 impl AttemptFate {
     pub fn new(outcome: AttemptOutcome, reason: &str) -> Self {
-        Self { outcome, cause: None, rival: None, reason: reason.to_owned() }
+        Self { outcome, cause: None, rival: None, reason: reason.to_owned(), preempted: false }
+    }
+
+    /// Like any attempt that is superseded, it is not held against its task.
+    pub fn preempted(queue: &str) -> Self {
+        let reason = format!("it was preempted for the queue {queue}");
+        Self { preempted: true, ..Self::new(AttemptOutcome::Superseded, &reason) }
     }
 
     pub fn out_of_memory(reason: &str) -> Self {

@@ -16,6 +16,7 @@
 //! | `draining` | workers that want to stop without losing anything |
 //! | `placing`, with `eligibility` | which task goes to which worker |
 //! | `reserving`, with `reservations` | keeping room for a task of many cores or much memory |
+//! | `preempting`, `waits`, with `demand` | making room for a higher queue, and saying why work waits |
 //! | `spare_slots`, `duplicates` | attempts beyond a worker's slots, and beside a slow one |
 //! | `updates` | what workers report of their attempts |
 //! | `log_tails` | the stderr of running attempts, for people to read |
@@ -24,12 +25,14 @@
 //! | `attempts`, with `live` | the bookkeeping of live attempts |
 
 mod attempts;
+mod demand;
 mod draining;
 mod duplicates;
 mod eligibility;
 mod live;
 mod log_tails;
 mod placing;
+mod preempting;
 mod presence;
 mod reservations;
 mod reserving;
@@ -37,6 +40,7 @@ mod runs;
 mod spare_slots;
 mod timelines;
 mod updates;
+mod waits;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -44,7 +48,7 @@ use std::sync::Arc;
 use pactfs_host::Instant;
 use pactfs_job_api::job::{AttemptId, Job, JobId, JobName, TaskId, Term};
 use pactfs_job_api::protocol::{Backup, SchedulerTimeouts};
-use pactfs_job_api::{AttemptOutcome, UserStatus};
+use pactfs_job_api::{AttemptOutcome, Counted, Resources, UserStatus};
 use pactfs_types::NodeName;
 use rustc_hash::FxHashMap;
 
@@ -79,6 +83,10 @@ pub(crate) struct Board {
     reconsider: bool,
     /// Since the live attempts were last searched for stragglers.
     ticks_since_review: usize,
+    next_preemption: Instant,
+    /// As of the last tick: the different capacities of the workers in service, and the highest priority that lacks only room.
+    worker_sizes: Vec<(Resources, Counted)>,
+    top_priority: Option<i32>,
     congestion: Congestion,
     slowdown: Slowdown,
     /// Each is also in its worker's `attempts` and its task's `live` or `doubted`.
@@ -97,6 +105,9 @@ impl Board {
             grace: Grace::default(),
             serial: 0,
             ticks_since_review: 0,
+            next_preemption: now.instant,
+            worker_sizes: Vec::new(),
+            top_priority: None,
             fleet: Fleet::new(timeouts),
             jobs: BTreeMap::new(),
             names: FxHashMap::default(),
@@ -132,15 +143,17 @@ impl Board {
         self.congestion.tick(committing, self.live.len() as f32 / self.fleet.workers.len().max(1) as f32);
         self.review_silent_workers();
         self.review_confined_tasks();
-        self.review_missing_workers();
         self.save_runs_at_risk();
 
         self.lift_all_reservations();
         self.shares.set_total(self.fleet.total());
+        self.shares.note_time(self.now.instant);
         self.changed_workers.extend(self.fleet.workers.keys());
         self.changed_jobs.extend(self.jobs.keys());
         self.reconsider = true;
         self.update_indexes();
+        self.review_waits();
+        self.preempt();
         self.fill_spare_slots();
         self.fill_room();
         if flowing {
@@ -150,7 +163,7 @@ impl Board {
 
     pub fn admit(&mut self, job: Arc<Job>) {
         self.names.insert(job.name(), job.id);
-        self.shares.admit(job.id, &job.user.name, self.now.instant);
+        self.shares.admit(job.id, &job.user.name, job.spec.queue(), self.now.instant);
         let inherited = job.id.0 != self.term;
         self.jobs.insert(job.id, JobProgress::new(job, inherited, self.now.instant));
     }

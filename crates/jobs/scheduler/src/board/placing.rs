@@ -13,7 +13,7 @@ use pactfs_types::NodeName;
 use super::Board;
 use super::eligibility::Eligibility;
 use crate::policy::crew;
-use crate::policy::shares::{SlotClaim, Urgency};
+use crate::policy::shares::{Claimant, SlotClaim, Urgency};
 use crate::progress::JobProgress;
 use crate::progress::queue::Next;
 
@@ -30,8 +30,8 @@ pub(super) struct AttemptRole {
 /// What a job would do with the room that there is.
 #[derive(Clone, Copy)]
 pub(super) enum Bid {
-    Start { task: TaskId, worker: NodeName, recruits: bool },
-    Reserve { next: Next, worker: NodeName, needs: Resources },
+    Start { job: JobId, task: TaskId, worker: NodeName, recruits: bool },
+    Reserve { job: JobId, next: Next, worker: NodeName, needs: Resources },
 }
 
 impl Board {
@@ -48,8 +48,8 @@ impl Board {
             // Room only shrinks from here on, so they need not be asked again.
             declined[known..].iter().for_each(|&id| _ = self.shares.set_want(id, None));
             match chosen {
-                Some((id, Bid::Start { task, worker, .. })) => self.assign(id, task, worker, AttemptRole::default()),
-                Some((id, Bid::Reserve { next, worker, needs })) => self.reserve(id, next, worker, needs),
+                Some(Bid::Start { job, task, worker, .. }) => self.assign(job, task, worker, AttemptRole::default()),
+                Some(Bid::Reserve { job, next, worker, needs }) => self.reserve(job, next, worker, needs),
                 None => {
                     self.vacancies.note_all_declined();
                     break;
@@ -66,17 +66,24 @@ impl Board {
         while let Some(name) = self.changed_workers.pop() {
             let worker = self.fleet.workers.get(&name);
             let (reserved, open_max) = (self.reservations.on(name), self.congestion.open_max());
+            self.vacancies.set_counted(name, worker.and_then(|it| it.free_counted(self.reservations.counted_on(name))));
             self.vacancies.set(name, worker.and_then(|worker| worker.vacancy(reserved, open_max, self.now.instant)));
         }
         while let Some(id) = self.changed_jobs.pop() {
             if let Some(job) = self.jobs.get_mut(&id) {
                 job.note_time(self.now.instant);
-                self.reconsider |= self.shares.set_want(id, self.want(id));
+                self.reconsider |= self.shares.set_want(id, self.want_of_job(id));
             }
         }
     }
 
-    fn want(&self, id: JobId) -> Option<Urgency> {
+    fn want(&self, claimant: Claimant) -> Option<Urgency> {
+        match claimant {
+            Claimant::Job(id) => self.want_of_job(id),
+        }
+    }
+
+    fn want_of_job(&self, id: JobId) -> Option<Urgency> {
         let job = &self.jobs[&id];
         let awaits_workers = job.inherited && self.awaits_workers();
         let wants = job.waiting_count() > self.reservations.count(id) && job.can_afford_conflicts() && !awaits_workers;
@@ -84,39 +91,46 @@ impl Board {
     }
 
     /// The bid of the neediest job that makes one. It adds the jobs before it to `declined`.
-    fn choose(&self, declined: &mut Vec<JobId>) -> Option<(JobId, Bid)> {
+    fn choose(&self, declined: &mut Vec<Claimant>) -> Option<Bid> {
         let mut claims = self.shares.claims();
         let (neediest, bid) = claims.find_map(|claim| {
-            let bid = self.bid(claim.job);
-            declined.extend(bid.is_none().then_some(claim.job));
+            let bid = self.bid(claim.claimant);
+            declined.extend(bid.is_none().then_some(claim.claimant));
             Some((claim, bid?))
         })?;
         let recruits = |bid: &Bid| matches!(bid, Bid::Start { recruits: true, .. });
         let goes_before_recruiter = |rival: &SlotClaim| match rival.user == neediest.user {
-            true => crew::goes_before_recruiter(rival.job_rank, neediest.job_rank),
+            true => crew::goes_before_recruiter(rival.rank, neediest.rank),
             false => crew::goes_before_recruiter(rival.user_rank, neediest.user_rank),
         };
-        let rivals = claims.take(if recruits(&bid) { LOOK_AHEAD_MAX } else { 0 }).filter(goes_before_recruiter);
-        let mut bids = rivals.filter_map(|rival| Some((rival.job, self.bid(rival.job)?)));
-        bids.find(|(_, bid)| !recruits(bid)).or(Some((neediest.job, bid)))
+        let peers = claims.take_while(|rival| rival.queue == neediest.queue);
+        let rivals = peers.take(if recruits(&bid) { LOOK_AHEAD_MAX } else { 0 }).filter(goes_before_recruiter);
+        rivals.filter_map(|rival| self.bid(rival.claimant)).find(|bid| !recruits(bid)).or(Some(bid))
     }
 
-    pub(super) fn bid(&self, id: JobId) -> Option<Bid> {
+    fn bid(&self, claimant: Claimant) -> Option<Bid> {
+        match claimant {
+            Claimant::Job(id) => self.bid_of_job(id),
+        }
+    }
+
+    pub(super) fn bid_of_job(&self, id: JobId) -> Option<Bid> {
         let job = &self.jobs[&id];
         job.next_tasks(self.now.instant).filter(|&next| !self.reservations.cover(job, next)).find_map(|next| {
-            let eligibility = self.eligibility(job, next);
+            let eligibility = Some(self.eligibility(job, next)).filter(|it| it.is_within_cap)?;
             self.bid_to_start(job, next, &eligibility).or_else(|| self.bid_to_reserve(job, next, &eligibility))
         })
     }
 
     fn bid_to_start(&self, job: &JobProgress, next: Next, eligibility: &Eligibility) -> Option<Bid> {
         let (needs, members) = (eligibility.needs, &job.crew.members);
-        let eligible = || self.vacancies.admitting(needs).filter(|&name| eligibility.allows(name));
+        let eligible =
+            || self.vacancies.admitting_with(needs, eligibility.counted).filter(|&name| eligibility.allows(name));
         let (roomiest, in_crew, recruits) = if !job.keeps_to_crew() {
             (eligible().next()?, false, false)
         } else if let Some(member) = self.roomiest_member(job, eligibility) {
             (member, true, false)
-        } else if job.may_recruit(self.shares.held(job.job.id).cores / needs.cores, self.now.instant) {
+        } else if self.may_recruit(job, needs) {
             (eligible().next()?, false, true)
         } else {
             return None;
@@ -130,7 +144,11 @@ impl Board {
             let near = near.filter(|(_, name)| (!in_crew || members.contains(name)) && eligibility.allows(*name));
             worker = near.max().map_or(roomiest, |(_, name)| name);
         }
-        Some(Bid::Start { task, worker, recruits })
+        Some(Bid::Start { job: job.job.id, task, worker, recruits })
+    }
+
+    pub(super) fn may_recruit(&self, job: &JobProgress, needs: Resources) -> bool {
+        job.may_recruit(self.shares.held(job.job.id).cores / needs.cores, self.now.instant)
     }
 
     /// It searches the crew or the vacancies, whichever are fewer.

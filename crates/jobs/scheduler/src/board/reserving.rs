@@ -1,6 +1,6 @@
 //! Reservations, which keep narrow tasks from starving a wide one.
 //!
-//! Slots come free one at a time, so a task of many cores or much memory would never find room. When it is a job's turn
+//! Slots come free one at a time, so a task of many cores, much memory or two GPUs would never find room. When it is a job's turn
 //! and its task fits nowhere, it reserves the worker that is closest to having enough. The reservation takes up room, and
 //! counts in the job's share, as the attempt would. It lasts only until the worker frees a slot or the next tick, and is
 //! then made again if it is still that job's turn. So it never outlives its reason, and a job holds no more than its share.
@@ -18,12 +18,13 @@ use crate::progress::queue::Next;
 
 impl Board {
     pub(super) fn bid_to_reserve(&self, job: &JobProgress, next: Next, eligibility: &Eligibility) -> Option<Bid> {
-        let (id, needs) = (job.job.id, eligibility.needs);
+        let (id, needs, counted) = (job.job.id, eligibility.needs, eligibility.counted);
         let is_like_its_peers = needs == job.job.spec.needs(next.stage());
         let has_rivals = || !is_like_its_peers || self.shares.claims().nth(1).is_some();
         // If there is room, it has been declined for the sake of the crew.
-        let has_room = || self.vacancies.admitting(needs).any(|name| eligibility.allows(name));
-        if needs == Resources::ONE_CORE || !has_rivals() || has_room() {
+        let has_room = || self.vacancies.admitting_with(needs, counted).any(|name| eligibility.allows(name));
+        let is_narrow = needs == Resources::ONE_CORE && counted.iter().map(|(_, count)| count).sum::<u32>() <= 1;
+        if is_narrow || !has_rivals() || has_room() {
             return None;
         }
         let suits = |name: NodeName| {
@@ -32,14 +33,16 @@ impl Board {
             let is_own = |attempt| self.live.get(attempt).is_some_and(|live| live.attempt.job == id && live.needs_slot);
             self.reservations.on(name).is_none()
                 && worker.could_run(needs)
-                && eligibility.allows(name)
+                && worker.counted.holds(counted)
+                && eligibility.tolerates(name)
                 && !(is_like_its_peers && worker.attempts.iter().any(is_own))
         };
-        Some(Bid::Reserve { next, worker: self.vacancies.closest(needs, suits)?, needs })
+        Some(Bid::Reserve { job: id, next, worker: self.vacancies.closest(needs, counted, suits)?, needs })
     }
 
     pub(super) fn reserve(&mut self, id: JobId, next: Next, worker: NodeName, needs: Resources) {
-        self.reservations.by_worker.insert(worker, (id, next, needs));
+        let counted = self.jobs[&id].job.spec.counted(next.stage()).clone();
+        self.reservations.by_worker.insert(worker, (id, next, needs, counted));
         *self.reservations.by_job.entry(id).or_default() += 1;
         *self.reservations.by_task.entry((id, next)).or_default() += 1;
         self.shares.adjust(id, |held| held + needs);
@@ -48,7 +51,7 @@ impl Board {
     }
 
     pub(super) fn lift_reservation(&mut self, worker: NodeName) {
-        let Some((id, next, needs)) = self.reservations.by_worker.remove(&worker) else { return };
+        let Some((id, next, needs, _)) = self.reservations.by_worker.remove(&worker) else { return };
         self.reservations.by_job.entry(id).and_modify(|count| *count -= 1);
         self.reservations.by_task.entry((id, next)).and_modify(|count| *count -= 1);
         self.shares.adjust(id, |held| held - needs);

@@ -26,16 +26,18 @@ impl Board {
     pub(super) fn fill_spare_slots(&mut self) {
         let now = self.now.instant;
         let mut claimants = Vec::new();
-        for claim in self.shares.claims() {
+        // A spare attempt delays the next one on its worker, which must not be one of a higher priority.
+        for claim in self.shares.claims().take_while(|claim| Some(claim.priority) >= self.top_priority) {
+            let Some(id) = claim.claimant.job() else { continue };
             let user = self.shares.user(claim.user);
             let has_nothing = user.in_slots == 0 && now - user.last_in_slot >= WAIT_MIN;
             if user.in_spare_slots < PER_USER_MAX && (has_nothing || self.vacancies.count() > 0) {
-                let job = &self.jobs[&claim.job];
+                let job = &self.jobs[&id];
                 let is_small = |next: Next| job.job.spec.needs(next.stage()).cores <= CORES_MAX;
                 // The only room may be on workers where a task has failed, and it is not to go back there.
                 let is_stranded = |next| self.vacancies.count() > 0 && job.failed_at_least(next, WAIT_MIN * 2, now);
                 let next = job.next_tasks(now).find(|&next| (has_nothing && is_small(next)) || is_stranded(next));
-                claimants.extend(next.map(|next| (claim.job, next)));
+                claimants.extend(next.map(|next| (id, next)));
             }
         }
         if claimants.is_empty() {
@@ -56,7 +58,8 @@ impl Board {
     fn start_in_spare_slot(&mut self, id: JobId, next: Next, hosts: &mut Vec<NodeName>) -> Option<()> {
         let job = &self.jobs[&id];
         let has_enough = self.shares.user(&job.job.user.name).in_spare_slots >= PER_USER_MAX;
-        let has_ordinary_slot = || !self.congestion.is_jammed() && matches!(self.bid(id), Some(Bid::Start { .. }));
+        let has_ordinary_slot =
+            || !self.congestion.is_jammed() && matches!(self.bid_of_job(id), Some(Bid::Start { .. }));
         if hosts.is_empty() || has_enough || has_ordinary_slot() {
             return None;
         }

@@ -87,6 +87,9 @@ impl Board {
                 outcome => AttemptFate::new(outcome, ""),
             },
             AttemptVerdict::Recomputed(_) => AttemptFate::new(AttemptOutcome::Recomputed, ""),
+            AttemptVerdict::Stopped if self.live[&id].preempted_by.is_some() => {
+                AttemptFate::preempted(self.live[&id].preempted_by.as_deref().unwrap_or_default())
+            }
             AttemptVerdict::Stopped if self.live[&id].called_off => {
                 AttemptFate::new(AttemptOutcome::Superseded, "it stood in for an attempt whose worker spoke again")
             }

@@ -20,7 +20,7 @@ use pactfs_host::Instant;
 use pactfs_job_api::job::{AttemptId, Job, JobId};
 use pactfs_job_api::protocol::{Enrol, EnrolId, Enrolment, HeldRuns, Order, SchedulerTimeouts};
 use pactfs_job_api::runs::Routes;
-use pactfs_job_api::{Resources, WorkerSickness};
+use pactfs_job_api::{Counted, Resources, WorkerSickness};
 use pactfs_types::NodeName;
 use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::sync::Notify;
@@ -40,7 +40,7 @@ const RUNS_NAMED_AT_ONCE: usize = 100_000;
 pub(crate) struct Fleet {
     pub workers: BTreeMap<NodeName, EnrolledWorker>,
     /// The capacity of every worker that has enrolled in this term. One that is gone stays, since it may be restarting.
-    pub capacities: BTreeMap<NodeName, Resources>,
+    pub capacities: BTreeMap<NodeName, (Resources, Counted)>,
     /// The workers that an administrator has taken out of service, enrolled or not.
     pub drained: BTreeSet<NodeName>,
     /// It may name workers that have gone.
@@ -58,6 +58,11 @@ pub(crate) struct EnrolledWorker {
     pub capacity: Resources,
     /// The resources of its attempts that have a slot or wait for one.
     pub held: Resources,
+    /// The counted resources that it offers, and those that go with `held`.
+    pub counted: Counted,
+    pub held_counted: Counted,
+    /// How many of its attempts have been preempted, and still hold their room.
+    pub victims: u32,
     /// How many of its attempts have given up their slots, and are committing.
     pub committing: usize,
     pub attempts: FxHashSet<AttemptId>,
@@ -96,7 +101,7 @@ impl Fleet {
 
     pub fn add(&mut self, mut worker: EnrolledWorker) {
         worker.is_drained = self.drained.contains(&worker.name());
-        self.capacities.insert(worker.name(), worker.capacity);
+        self.capacities.insert(worker.name(), (worker.capacity, worker.counted.clone()));
         let neighbours = self.by_host.entry(worker.host.clone()).or_default();
         neighbours.extend((!neighbours.contains(&worker.name())).then_some(worker.name()));
         self.workers.insert(worker.name(), worker);
@@ -199,6 +204,9 @@ impl EnrolledWorker {
             addr: enrol.addr.clone(),
             capacity: Resources { cores: enrol.capacity.cores.clamp(1, Resources::CORES_MAX), ..enrol.capacity },
             held: Resources::default(),
+            counted: enrol.counted.clone(),
+            held_counted: Counted::default(),
+            victims: 0,
             committing: 0,
             attempts: FxHashSet::default(),
             last_ended: FxHashSet::default(),
@@ -244,10 +252,18 @@ impl EnrolledWorker {
         // A slow worker runs one small task at a time, which is enough to show when it has recovered.
         let (slots, ahead) = if self.is_slow() { (1, 0) } else { (slots, ahead) };
         let has_room = taken.cores < slots + ahead && self.has_place_for_commit() && self.attempts.len() < open_max;
-        (has_room && self.is_working() && self.health.rest.is_over(now)).then(|| Vacancy {
+        (has_room && self.victims == 0 && self.is_working() && self.health.rest.is_over(now)).then(|| Vacancy {
             cores: i64::from(slots) - i64::from(taken.cores),
             memory_bytes: (self.capacity - taken).memory_bytes,
         })
+    }
+
+    /// What is left of its counted resources, if it offers any.
+    pub fn free_counted(&self, reserved: &Counted) -> Option<Counted> {
+        let mut free = Some(&self.counted).filter(|offered| !offered.is_empty())?.clone();
+        free -= &self.held_counted;
+        free -= reserved;
+        Some(free)
     }
 
     /// Whether it would be given such a task if it were idle.

@@ -4,7 +4,7 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use pactfs_job_api::Resources;
+use pactfs_job_api::{Counted, Resources};
 use pactfs_types::NodeName;
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -20,6 +20,8 @@ pub(crate) struct Vacancy {
 pub(crate) struct Vacancies {
     by_worker: FxHashMap<NodeName, Vacancy>,
     by_cores: BTreeMap<i64, BTreeSet<(Reverse<u64>, NodeName)>>,
+    /// The free counted resources of each worker that offers any, whether or not it has a vacancy.
+    counted: BTreeMap<NodeName, Counted>,
     /// Those that have changed since all jobs last declined them.
     unoffered: FxHashSet<NodeName>,
 }
@@ -62,6 +64,17 @@ impl Vacancies {
         }
     }
 
+    pub fn set_counted(&mut self, name: NodeName, free: Option<Counted>) {
+        _ = match free {
+            Some(free) => self.counted.insert(name, free),
+            None => self.counted.remove(&name),
+        };
+    }
+
+    pub fn has_free(&self, name: NodeName, wanted: &Counted) -> bool {
+        wanted.is_empty() || self.counted.get(&name).is_some_and(|free| free.holds(wanted))
+    }
+
     pub fn of(&self, name: NodeName) -> Option<Vacancy> {
         self.by_worker.get(&name).copied()
     }
@@ -86,8 +99,24 @@ impl Vacancies {
         })
     }
 
-    /// Returns the suitable worker that comes closest to having room for `needs`.
-    pub fn closest(&self, needs: Resources, suits: impl Fn(NodeName) -> bool) -> Option<NodeName> {
+    /// The same for a task that may need counted resources, for which it looks only at the workers that offer any.
+    pub fn admitting_with(&self, needs: Resources, counted: &Counted) -> impl Iterator<Item = NodeName> {
+        let mut equipped = Vec::new();
+        if !counted.is_empty() {
+            let enough = self.counted.iter().filter(|(_, free)| free.holds(counted)).map(|(&name, _)| name);
+            equipped.extend(enough.filter(|&name| self.of(name).is_some_and(|vacancy| vacancy.admits(needs))));
+            equipped.sort_by_key(|&name| Reverse(self.of(name)));
+        }
+        counted.is_empty().then(|| self.admitting(needs)).into_iter().flatten().chain(equipped)
+    }
+
+    /// Returns the suitable worker that comes closest to having room for such a task.
+    pub fn closest(&self, needs: Resources, counted: &Counted, suits: impl Fn(NodeName) -> bool) -> Option<NodeName> {
+        if !counted.is_empty() {
+            let missing = |free: &Counted| counted.iter().map(|(kind, n)| n.saturating_sub(free.of(kind))).sum::<u32>();
+            let rank = |(&name, free)| Some((missing(free), self.of(name)?.shortfall(needs), name));
+            return self.counted.iter().filter_map(rank).filter(|&(.., name)| suits(name)).min().map(|(.., name)| name);
+        }
         let best_of_each = self.by_cores.values().rev().filter_map(|equals| equals.iter().find(|it| suits(it.1)));
         best_of_each.map(|&(_, name)| name).min_by_key(|name| self.by_worker[name].shortfall(needs))
     }

@@ -18,6 +18,7 @@
 mod drained;
 pub(crate) mod name_record;
 pub(crate) mod publication;
+mod queues;
 pub(crate) mod registry;
 mod replaced;
 mod sealing;

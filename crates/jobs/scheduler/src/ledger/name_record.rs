@@ -72,7 +72,7 @@ impl NameRecord {
         // A refusal to resume it does not prolong its time. A job that only waited gets as long as the one before it.
         let kept_until_ms =
             counts.kept_until_ms.filter(|_| self.remains == Remains::Work).or(until_ms).filter(|_| self.keeps_folder());
-        self.status = JobStatus { state, ended_ms, error, kept_until_ms, queued_for: None, ..counts };
+        self.status = JobStatus { state, ended_ms, error, kept_until_ms, queued_for: None, wait: None, ..counts };
     }
 
     pub fn name(&self) -> JobName {

@@ -2,7 +2,7 @@
 //!
 //! | module | technique | decides |
 //! |---|---|---|
-//! | `shares` | dominant resource fairness | which job gets the next slot |
+//! | `shares` | priorities, and weighted dominant resource fairness | which job gets the next slot |
 //! | `crew` | job affinity | how many workers one job spreads over |
 //! | `congestion` | congestion control | how many attempts may start while commits queue up |
 //! | `retries` | bounded retries with back-off | whether and when a task gets another attempt |

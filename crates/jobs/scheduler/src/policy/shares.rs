@@ -1,35 +1,58 @@
-//! Dominant resource fairness between users, and then between each user's jobs.
+//! Hierarchical fair sharing: between queues, then between a queue's users, and then between each user's jobs.
 //!
-//! A share is measured in whichever of cores and memory it holds the larger part of. Whoever has the smallest share is
-//! served next. The jobs that have tasks to start are kept in that order, so choosing one scans nothing.
+//! A queue of a larger priority always goes first. Otherwise it is dominant resource fairness: a share is measured in
+//! whichever of cores and memory it holds the larger part of, and whoever has the smallest is served next. A queue's is
+//! divided by its weight. All who have something to start are kept in that order, so choosing one scans nothing.
 //!
 //! For example, the cluster has 100 cores and 400 GiB. Ann holds 10 cores and 200 GiB, which is half of the memory and
 //! so counts as 50 slots. Bob holds 30 cores and 30 GiB, which counts as 30. Bob is served next, though he has more
 //! cores.
+//!
+//! A queue or a user is also charged half of what it has held in recent hours, as a moving average. If Ann has long had
+//! all 100 slots when Bob comes, she keeps 25 and he gets 75, and they then drift towards 50 each. A new scheduler
+//! remembers nothing of that.
 
-use std::collections::BTreeSet;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use pactfs_host::Instant;
 use pactfs_job_api::Resources;
 use pactfs_job_api::job::JobId;
+use pactfs_job_api::queues::{DEFAULT_QUEUE, Queue, QueueStatus, WEIGHT_MAX};
 use rustc_hash::FxHashMap;
 
-#[derive(Default)]
+const HALF_LIFE: Duration = Duration::from_secs(6 * 3600);
+const SAMPLING_GAP: Duration = Duration::from_secs(10);
+/// A user with no work is forgotten once their average has fallen below this many slots.
+const RECENT_SLOTS_MIN: f64 = 0.001;
+
+/// What slots are given to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) enum Claimant {
+    Job(JobId),
+}
+
 pub(crate) struct Shares {
     /// What all workers have.
     total: Resources,
-    users: FxHashMap<Arc<str>, UserShare>,
-    jobs: FxHashMap<JobId, JobShare>,
-    /// The users who have a job in their own `line`.
-    line: BTreeSet<(ShareRank, Arc<str>)>,
+    queues: BTreeMap<Arc<str>, QueueShare>,
+    users: FxHashMap<Arc<str>, UserSlots>,
+    claimants: FxHashMap<Claimant, ClaimantShare>,
+    /// The queues that have a user in their own `line`.
+    line: BTreeSet<(QueueRank, Arc<str>)>,
     turns: u64,
+    sampled: Option<Instant>,
 }
+
+/// The priority, the share for each unit of weight, and the turn.
+type QueueRank = (Reverse<i32>, u64, u64);
 
 /// A place in the line for slots. The least goes first.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct ShareRank {
-    /// The dominant share, as that part of the cluster's slots.
+    /// The dominant share, as that part of the cluster's slots, and the charge for recent use.
     pub slots: u32,
     /// When it arrived, or last took or freed a slot. So equals take turns, and none starves.
     turn: u64,
@@ -43,29 +66,48 @@ pub(crate) enum Urgency {
     Ordinary,
 }
 
-/// A job that wants a slot.
+/// A claimant that wants a slot.
 #[derive(Clone, Copy)]
 pub(crate) struct SlotClaim<'a> {
-    pub job: JobId,
-    pub job_rank: ShareRank,
+    pub claimant: Claimant,
+    pub rank: ShareRank,
     pub user: &'a str,
     pub user_rank: ShareRank,
+    pub queue: &'a str,
+    pub priority: i32,
 }
 
+/// What a user runs, in all queues.
 #[derive(Default)]
-pub(crate) struct UserShare {
+pub(crate) struct UserSlots {
     /// Attempts that hold workers' slots.
     pub in_slots: u32,
     /// Attempts that run beyond them.
     pub in_spare_slots: u32,
     /// When `in_slots` last fell, or else when the user arrived.
     pub last_in_slot: Instant,
-    share: ResourceShare,
-    jobs: u32,
-    line: BTreeSet<(Urgency, ShareRank, JobId)>,
+    claimants: u32,
 }
 
-struct JobShare {
+#[derive(Default)]
+struct QueueShare {
+    settings: Queue,
+    share: ResourceShare,
+    users: FxHashMap<Arc<str>, UserShare>,
+    /// The users who have a claimant in their own `line`.
+    line: BTreeSet<(ShareRank, Arc<str>)>,
+}
+
+/// A user's part of one queue.
+#[derive(Default)]
+struct UserShare {
+    share: ResourceShare,
+    claimants: u32,
+    line: BTreeSet<(Urgency, ShareRank, Claimant)>,
+}
+
+struct ClaimantShare {
+    queue: Arc<str>,
     user: Arc<str>,
     share: ResourceShare,
     want: Option<Urgency>,
@@ -74,115 +116,263 @@ struct JobShare {
 #[derive(Default)]
 struct ResourceShare {
     held: Resources,
+    /// The moving average of its dominant share. A claimant's stays 0.
+    recent_slots: f64,
     rank: ShareRank,
 }
 
+impl Claimant {
+    pub fn job(self) -> Option<JobId> {
+        match self {
+            Self::Job(id) => Some(id),
+        }
+    }
+}
+
+impl From<JobId> for Claimant {
+    fn from(id: JobId) -> Self {
+        Self::Job(id)
+    }
+}
+
+impl Default for Shares {
+    fn default() -> Self {
+        let (total, users, claimants, line, turns, sampled) = Default::default();
+        let queues = BTreeMap::from([(DEFAULT_QUEUE.into(), QueueShare::default())]);
+        Self { total, queues, users, claimants, line, turns, sampled }
+    }
+}
+
+/// Queues.
 impl Shares {
-    pub fn admit(&mut self, id: JobId, user: &str, now: Instant) {
-        self.turns += 1;
-        let newcomer = || ResourceShare { rank: ShareRank { slots: 0, turn: self.turns }, ..ResourceShare::default() };
-        let arrival = || UserShare { share: newcomer(), last_in_slot: now, ..UserShare::default() };
-        self.users.entry(user.into()).or_insert_with(arrival).jobs += 1;
-        self.jobs.insert(id, JobShare { user: user.into(), share: newcomer(), want: None });
+    pub fn set_queue(&mut self, name: &str, settings: Queue) {
+        self.queues.entry(name.into()).or_default().settings = settings;
+        self.rank_afresh();
     }
 
-    /// The job must hold nothing.
-    pub fn remove(&mut self, id: JobId) {
-        self.set_want(id, None);
-        let Some(JobShare { user: name, .. }) = self.jobs.remove(&id) else { return };
-        let user = self.users.get_mut(&name).expect("admitted with the job");
-        user.jobs -= 1;
-        if user.jobs == 0 {
+    /// One that must stay only loses its settings.
+    pub fn remove_queue(&mut self, name: &str) {
+        if name == DEFAULT_QUEUE || self.has_work(name) {
+            self.set_queue(name, Queue::default());
+        } else {
+            self.queues.remove(name);
+        }
+    }
+
+    pub fn has_work(&self, queue: &str) -> bool {
+        self.queues.get(queue).is_some_and(|queue| queue.users.values().any(|user| user.claimants > 0))
+    }
+
+    pub fn queue(&self, name: &str) -> Option<&Queue> {
+        self.queues.get(name).map(|queue| &queue.settings)
+    }
+
+    /// The highest first. `waiting` says how many tasks a claimant has yet to start.
+    pub fn queues(&self, waiting: impl Fn(Claimant) -> u32) -> Vec<QueueStatus> {
+        let mut tasks_waiting = FxHashMap::<&str, u64>::default();
+        for (&claimant, share) in &self.claimants {
+            *tasks_waiting.entry(&share.queue).or_default() += u64::from(waiting(claimant));
+        }
+        let mut all = Vec::from_iter(self.queues.iter().map(|(name, queue)| QueueStatus {
+            name: name.to_string(),
+            settings: queue.settings.clone(),
+            slots: queue.share.held.cores,
+            recent_slots: queue.share.recent_slots.round() as u32,
+            tasks_waiting: tasks_waiting.get(&**name).copied().unwrap_or_default(),
+        }));
+        all.sort_by_key(|queue| Reverse(queue.settings.priority));
+        all
+    }
+
+    pub fn priority(&self, claimant: impl Into<Claimant>) -> i32 {
+        self.queue_of(claimant.into()).settings.priority
+    }
+
+    /// How many more cores its queue may hold.
+    pub fn cores_left(&self, claimant: impl Into<Claimant>) -> u32 {
+        self.queue_of(claimant.into()).cores_left()
+    }
+
+    pub fn is_within_cap(&self, claimant: impl Into<Claimant>, needs: Resources) -> bool {
+        needs.cores <= self.cores_left(claimant)
+    }
+
+    fn queue_of(&self, claimant: Claimant) -> &QueueShare {
+        &self.queues[&self.claimants[&claimant].queue]
+    }
+}
+
+/// Claimants.
+impl Shares {
+    /// A queue that has just been removed comes back, with the default settings.
+    pub fn admit(&mut self, claimant: impl Into<Claimant>, user: &str, queue: &str, now: Instant) {
+        self.turns += 1;
+        let (user, queue) = (Arc::<str>::from(user), Arc::<str>::from(queue));
+        let newcomer = || ResourceShare { rank: ShareRank { slots: 0, turn: self.turns }, ..ResourceShare::default() };
+        let arrival = || UserShare { share: newcomer(), ..UserShare::default() };
+        self.queues.entry(queue.clone()).or_default().users.entry(user.clone()).or_insert_with(arrival).claimants += 1;
+        self.users.entry(user.clone()).or_insert(UserSlots { last_in_slot: now, ..UserSlots::default() }).claimants +=
+            1;
+        self.claimants.insert(claimant.into(), ClaimantShare { queue, user, share: newcomer(), want: None });
+    }
+
+    /// It must hold nothing.
+    pub fn remove(&mut self, claimant: impl Into<Claimant>) {
+        let claimant = claimant.into();
+        self.set_want(claimant, None);
+        let Some(ClaimantShare { queue, user: name, .. }) = self.claimants.remove(&claimant) else { return };
+        let in_queue = self.queues.get_mut(&queue).and_then(|queue| queue.users.get_mut(&name));
+        in_queue.expect("admitted with the claimant").claimants -= 1;
+        let user = self.users.get_mut(&name).expect("admitted with the claimant");
+        user.claimants -= 1;
+        if user.claimants == 0 {
             self.users.remove(&name);
         }
     }
 
     pub fn set_total(&mut self, total: Resources) {
         if std::mem::replace(&mut self.total, total) != total {
-            Vec::from_iter(self.jobs.keys().copied()).into_iter().for_each(|id| self.change(id, |_, _| {}));
+            self.rank_afresh();
         }
     }
 
+    /// Now and then adds what each queue and user holds to its moving average.
+    pub fn note_time(&mut self, now: Instant) {
+        let elapsed = now - *self.sampled.get_or_insert(now);
+        if elapsed < SAMPLING_GAP {
+            return;
+        }
+        self.sampled = Some(now);
+        let kept = 0.5_f64.powf(elapsed.div_duration_f64(HALF_LIFE));
+        for queue in self.queues.values_mut() {
+            for share in queue.users.values_mut().map(|user| &mut user.share).chain([&mut queue.share]) {
+                let slots = f64::from(dominant_slots(share.held, self.total).min(self.total.cores));
+                share.recent_slots = share.recent_slots * kept + slots * (1.0 - kept);
+            }
+            queue.users.retain(|_, user| user.claimants > 0 || user.share.recent_slots >= RECENT_SLOTS_MIN);
+        }
+        self.rank_afresh();
+    }
+
     /// Returns whether it had wanted nothing until now.
-    pub fn set_want(&mut self, id: JobId, want: Option<Urgency>) -> bool {
-        let Some(former) = self.jobs.get(&id).map(|job| job.want).filter(|&former| former != want) else {
+    pub fn set_want(&mut self, claimant: impl Into<Claimant>, want: Option<Urgency>) -> bool {
+        let claimant = claimant.into();
+        let Some(former) = self.claimants.get(&claimant).map(|it| it.want).filter(|&former| former != want) else {
             return false;
         };
-        self.change(id, |job, _| job.want = want);
+        self.change(claimant, |_| want, |_| {});
         former.is_none()
     }
 
     /// An attempt has taken a slot.
-    pub fn take(&mut self, id: JobId, allowance: Resources, spare: bool) {
-        self.take_turn(id, |held| held + allowance, |user| *user.count(spare) += 1);
+    pub fn take(&mut self, claimant: impl Into<Claimant>, allowance: Resources, spare: bool) {
+        *self.take_turn(claimant.into(), |held| held + allowance).count(spare) += 1;
     }
 
-    pub fn give_back(&mut self, id: JobId, allowance: Resources, spare: bool, now: Instant) {
-        let count = |user: &mut UserShare| {
-            *user.count(spare) -= 1;
-            user.last_in_slot = if spare { user.last_in_slot } else { now };
-        };
-        self.take_turn(id, |held| held - allowance, count);
+    pub fn give_back(&mut self, claimant: impl Into<Claimant>, allowance: Resources, spare: bool, now: Instant) {
+        let user = self.take_turn(claimant.into(), |held| held - allowance);
+        *user.count(spare) -= 1;
+        user.last_in_slot = if spare { user.last_in_slot } else { now };
     }
 
-    /// Changes what a job holds, as for a reservation, without costing it its turn.
-    pub fn adjust(&mut self, id: JobId, adjust: impl Fn(Resources) -> Resources) {
-        self.change(id, |job, user| {
-            [&mut job.share, &mut user.share].into_iter().for_each(|it| it.held = adjust(it.held))
-        });
+    /// Changes what it holds, as for a reservation, without costing it its turn.
+    pub fn adjust(&mut self, claimant: impl Into<Claimant>, adjust: impl Fn(Resources) -> Resources) {
+        self.change(claimant.into(), |want| want, |share| share.held = adjust(share.held));
     }
 
-    pub fn held(&self, id: JobId) -> Resources {
-        self.jobs[&id].share.held
+    pub fn held(&self, claimant: impl Into<Claimant>) -> Resources {
+        self.claimants[&claimant.into()].share.held
     }
 
-    pub fn user(&self, name: &str) -> &UserShare {
+    pub fn user(&self, name: &str) -> &UserSlots {
         &self.users[name]
     }
 
-    /// The jobs that want a slot, in the order in which they are to be served.
+    /// Those that want a slot, and whose queue is not full, in the order in which they are to be served.
     pub fn claims(&self) -> impl Iterator<Item = SlotClaim<'_>> {
-        self.line.iter().flat_map(|(user_rank, user)| {
-            self.users[user].line.iter().map(|&(_, job_rank, job)| SlotClaim {
-                job,
-                job_rank,
-                user,
-                user_rank: *user_rank,
+        self.claims_in(|_| true)
+    }
+
+    /// Those of the [claims](Self::claims) that may preempt something that runs now.
+    pub fn preempting_claims(&self) -> impl Iterator<Item = SlotClaim<'_>> {
+        let busy = self.queues.values().filter(|queue| queue.share.held.cores > 0);
+        let lowest = busy.map(|queue| queue.settings.priority).min().unwrap_or(i32::MAX);
+        self.claims_in(move |queue| queue.preempts && queue.priority > lowest)
+    }
+
+    fn claims_in(&self, is_wanted: impl Fn(&Queue) -> bool) -> impl Iterator<Item = SlotClaim<'_>> {
+        let queues = self.line.iter().map(|(_, name)| (name, &self.queues[name]));
+        queues.filter(move |(_, it)| it.cores_left() > 0 && is_wanted(&it.settings)).flat_map(|(name, queue)| {
+            queue.line.iter().flat_map(move |(user_rank, user)| {
+                queue.users[user].line.iter().map(move |&(_, rank, claimant)| SlotClaim {
+                    claimant,
+                    rank,
+                    user,
+                    user_rank: *user_rank,
+                    queue: name,
+                    priority: queue.settings.priority,
+                })
             })
         })
     }
 
-    fn take_turn(&mut self, id: JobId, adjust: impl Fn(Resources) -> Resources, count: impl FnOnce(&mut UserShare)) {
+    fn take_turn(&mut self, claimant: Claimant, adjust: impl Fn(Resources) -> Resources) -> &mut UserSlots {
         self.turns += 1;
         let turn = self.turns;
-        self.change(id, |job, user| {
-            count(user);
-            for share in [&mut job.share, &mut user.share] {
-                (share.held, share.rank.turn) = (adjust(share.held), turn);
-            }
-        });
+        self.change(claimant, |want| want, |share| (share.held, share.rank.turn) = (adjust(share.held), turn));
+        self.users.get_mut(&self.claimants[&claimant].user).expect("admitted with the claimant")
     }
 
-    /// Takes a job and its user out of their lines, changes them, and puts them back where they then belong.
-    fn change(&mut self, id: JobId, change: impl FnOnce(&mut JobShare, &mut UserShare)) {
-        let job = self.jobs.get_mut(&id).expect("a job outlasts its attempts");
-        let user = self.users.get_mut(&job.user).expect("admitted with the job");
-        self.line.remove(&(user.share.rank, job.user.clone()));
-        if let Some(want) = job.want {
-            user.line.remove(&(want, job.share.rank, id));
+    fn rank_afresh(&mut self) {
+        self.line.clear();
+        for claimant in Vec::from_iter(self.claimants.keys().copied()) {
+            self.change(claimant, |want| want, |_| {});
         }
-        change(job, user);
-        for share in [&mut job.share, &mut user.share] {
-            share.rank.slots = dominant_slots(share.held, self.total);
+    }
+
+    /// Takes a claimant, its user and its queue out of their lines, changes all three shares alike, and puts them back
+    /// where they then belong.
+    fn change(
+        &mut self,
+        id: Claimant,
+        want: impl FnOnce(Option<Urgency>) -> Option<Urgency>,
+        change: impl Fn(&mut ResourceShare),
+    ) {
+        let claimant = self.claimants.get_mut(&id).expect("a claimant outlasts what it runs");
+        let queue = self.queues.get_mut(&claimant.queue).expect("a queue outlasts its work");
+        self.line.remove(&(queue.rank(), claimant.queue.clone()));
+        let user = queue.users.get_mut(&claimant.user).expect("admitted with the claimant");
+        queue.line.remove(&(user.share.rank, claimant.user.clone()));
+        if let Some(want) = claimant.want {
+            user.line.remove(&(want, claimant.share.rank, id));
         }
-        user.line.extend(job.want.map(|want| (want, job.share.rank, id)));
+        claimant.want = want(claimant.want);
+        for share in [&mut claimant.share, &mut user.share, &mut queue.share] {
+            change(share);
+            share.rank.slots = dominant_slots(share.held, self.total).saturating_add((share.recent_slots / 2.0) as u32);
+        }
+        user.line.extend(claimant.want.map(|want| (want, claimant.share.rank, id)));
         if !user.line.is_empty() {
-            self.line.insert((user.share.rank, job.user.clone()));
+            queue.line.insert((user.share.rank, claimant.user.clone()));
+        }
+        if !queue.line.is_empty() {
+            self.line.insert((queue.rank(), claimant.queue.clone()));
         }
     }
 }
 
-impl UserShare {
+impl QueueShare {
+    fn rank(&self) -> QueueRank {
+        let (ShareRank { slots, turn }, Queue { priority, weight, .. }) = (self.share.rank, &self.settings);
+        (Reverse(*priority), u64::from(slots) * u64::from(WEIGHT_MAX) / u64::from(*weight).max(1), turn)
+    }
+
+    fn cores_left(&self) -> u32 {
+        self.settings.cores_max.map_or(u32::MAX, |cores_max| cores_max.saturating_sub(self.share.held.cores))
+    }
+}
+
+impl UserSlots {
     fn count(&mut self, spare: bool) -> &mut u32 {
         if spare { &mut self.in_spare_slots } else { &mut self.in_slots }
     }

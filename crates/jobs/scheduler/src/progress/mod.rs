@@ -34,7 +34,7 @@ use pactfs_host::Instant;
 use pactfs_job_api::job::{AttemptId, Job, TaskId};
 use pactfs_job_api::protocol::Input;
 use pactfs_job_api::win::{Seal, Win};
-use pactfs_job_api::{AttemptOutcome, AttemptReport, Interruption, JobCounters, JobStatus, Resources, Stage, Waste};
+use pactfs_job_api::{AttemptOutcome, AttemptReport, Interruption, JobCounters, JobStatus, Stage, Wait, Waste};
 use rustc_hash::FxHashSet;
 use tokio::sync::watch;
 
@@ -76,8 +76,8 @@ pub(crate) struct JobProgress {
     pub lacks_room: bool,
     /// Names the files that were left out of its input.
     pub left_out: Option<String>,
-    /// What its waiting tasks need, if no worker has that much.
-    pub lacks_worker: Option<Resources>,
+    /// Why its tasks wait, if any do.
+    pub wait: Wait,
     pub has_read_data: bool,
     /// Whether any task has [left files](Win::left_files).
     pub has_left_files: bool,
@@ -153,7 +153,7 @@ impl JobProgress {
             inherited,
             lacks_room: false,
             left_out: None,
-            lacks_worker: None,
+            wait: Wait::Resources,
             has_read_data: false,
             has_left_files: false,
             log_feed: LogFeed::default(),

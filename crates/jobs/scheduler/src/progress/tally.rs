@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use pactfs_host::Instant;
 use pactfs_job_api::job::{AttemptId, TaskId};
-use pactfs_job_api::{AttemptOutcome, AttemptReport, Interruption, JobState, JobStatus, Rival, Stage, StageStatus};
+use pactfs_job_api::{
+    AttemptOutcome, AttemptReport, Interruption, JobState, JobStatus, Rival, Stage, StageStatus, Wait,
+};
 
 use super::{JobPhase, JobProgress};
 use crate::policy::stragglers::StagePace;
@@ -92,6 +94,7 @@ impl JobProgress {
             *total = total.saturating_add(more);
         }
         self.peak_memory_bytes = self.peak_memory_bytes.max(report.peak_memory_bytes);
+        self.counters.preempted_attempts += u64::from(report.preempted);
         self.counters.local_attempts += u64::from(report.local);
         self.counters.duplicate_attempts += u64::from(report.duplicate);
         self.counters.recomputed_maps += u64::from(report.outcome == AttemptOutcome::Recomputed);
@@ -157,14 +160,29 @@ impl JobProgress {
             warning: self.left_out.clone(),
             kept_until_ms: None,
             joined: false,
+            queue: self.job.spec.queue.clone(),
+            wait: self.has_waiting_tasks().then_some(self.wait),
             accepted: Vec::from_iter(BTreeSet::from_iter(self.job.accepted.iter().chain(&self.job.accepting).cloned())),
         }
+    }
+
+    fn describe_wait(&self) -> Option<String> {
+        let (JobPhase::Running(stage), true) = (self.phase, self.has_waiting_tasks()) else { return None };
+        let (spec, queue) = (&self.job.spec, self.job.spec.queue());
+        let needs = spec.needs(stage).describe_with(spec.counted(stage));
+        Some(match self.wait {
+            Wait::NoSuchWorker => format!("a worker with {needs}"),
+            Wait::QueueFull => format!("room for {needs} within the --cores-max of the queue {queue}"),
+            Wait::Priority => "queues of a higher priority, which go first".to_owned(),
+            Wait::Resources => format!("{needs} to come free, since the workers are busy"),
+            Wait::Retry => "the time to try again, after a failure or a conflict".to_owned(),
+        })
     }
 
     fn queued_for(&self) -> Option<String> {
         match &Vec::from_iter(self.job.awaited.iter().map(|awaited| &awaited.name[..]))[..] {
             [] if self.lacks_room => Some("other jobs to end, since the scheduler holds too many tasks".to_owned()),
-            [] => self.lacks_worker.map(|needs| format!("a worker with {needs}")),
+            [] => self.describe_wait(),
             names => Some(format!("{} to publish", names.join(", "))),
         }
     }

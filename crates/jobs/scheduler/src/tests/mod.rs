@@ -5,6 +5,7 @@ mod crews;
 mod interleavings;
 mod lost_runs;
 mod packing;
+mod queues;
 mod random;
 mod retries;
 mod sealing;
@@ -22,7 +23,7 @@ use pactfs_job_api::protocol::{
 use pactfs_job_api::runs::{Generation, Routes, Shuffle};
 use pactfs_job_api::spec::Spec;
 use pactfs_job_api::win::Win;
-use pactfs_job_api::{Resources, Rival, Stage};
+use pactfs_job_api::{Counted, Resources, Rival, Stage};
 use pactfs_types::{Identity, NodeName, Role};
 use rustc_hash::FxHashMap;
 
@@ -41,6 +42,8 @@ struct Scenario {
     workers: Vec<(Enrolment, u64)>,
     holders: FxHashMap<AttemptId, NodeName>,
     enrol_requests: u64,
+    /// What the workers that enrol from now on offer.
+    offered: Counted,
     stopped: Vec<AttemptId>,
     recomputations: Vec<RunPolicy>,
     routes: Vec<Arc<Routes>>,
@@ -63,6 +66,7 @@ impl Scenario {
             workers: vec![],
             holders: Default::default(),
             enrol_requests: 0,
+            offered: Counted::default(),
             stopped: vec![],
             recomputations: vec![],
             routes: vec![],
@@ -94,6 +98,7 @@ impl Scenario {
         self.enrol_requests += 1;
         let enrol_id = EnrolId { process: 0, number: self.enrol_requests };
         let enrol = Enrol {
+            counted: self.offered.clone(),
             worker,
             enrol_id,
             host,

@@ -23,6 +23,7 @@ use pactfs_shuffle::ReduceInput;
 use super::{CommandResults, Printed, RunningAttempt};
 use crate::context::Processes;
 use crate::data;
+use crate::devices::HeldDevices;
 use crate::error::{AttemptError, AttemptResult};
 use crate::machine_lock::MachineLock;
 use crate::outputs::write_behind::WriteBehind;
@@ -40,6 +41,7 @@ struct Setting<'a> {
     folder: &'a AttemptFolder,
     data: Option<&'a DataView>,
     machine_lock: Option<Arc<MachineLock>>,
+    devices: Arc<HeldDevices>,
     /// `PACTFS_ATTEMPT`.
     number: u32,
 }
@@ -80,6 +82,8 @@ impl RunningAttempt {
             None => None,
         };
         let slot = self.take_slot().await?;
+        let counted = self.job.job.spec.counted(self.assignment.attempt.task.stage);
+        let devices = self.context.devices.take(&self.context.host, counted).await?.ok_or(AttemptError::NoSlot)?;
         self.note_start();
         let setting = Setting {
             processes,
@@ -87,6 +91,7 @@ impl RunningAttempt {
             sharing: &sharing,
             folder: &folder,
             data: data.as_ref(),
+            devices: Arc::new(devices),
             machine_lock,
             number,
         };
@@ -257,8 +262,10 @@ impl RunningAttempt {
             let moved_bytes = roughly(self.usage.lock().moved_bytes);
             self.report(AttemptProgress::Running { asleep, moved_bytes });
         };
-        let (launch, needed) =
-            (self.launch(setting, program), (setting.folder.tenancy.clone(), setting.machine_lock.clone()));
+        let (launch, needed) = (
+            self.launch(setting, program),
+            (setting.folder.tenancy.clone(), setting.machine_lock.clone(), setting.devices.clone()),
+        );
         let command = async { Ok(setting.processes.supervisors.run(launch, streams, needed, seen).await?) };
         // A feed that fails looks to the command like the end of its input, so the exit alone proves nothing.
         let ((exit, usage), fed, printed, ()) =
@@ -287,6 +294,7 @@ impl RunningAttempt {
         set("PACTFS_TASK", attempt.task.index.to_string().into());
         set("PACTFS_CORES", attempt.allowance.cores.to_string().into());
         set("PACTFS_ATTEMPT", setting.number.to_string().into());
+        setting.devices.variables().iter().for_each(|(name, numbers)| set(name, numbers.into()));
         if let Input::File { path, .. } | Input::Line { path, .. } = &self.assignment.input {
             set("PACTFS_INPUT", path.to_string().into());
         }

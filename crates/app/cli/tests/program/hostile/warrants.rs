@@ -12,6 +12,7 @@ use super::*;
 
 fn enrolment_of(name: &str) -> jobs::Request {
     jobs::Request::Enrol(Enrol {
+        counted: Default::default(),
         worker: name.parse().unwrap(),
         enrol_id: EnrolId { process: rand::random(), number: 0 },
         host: "elsewhere".into(),

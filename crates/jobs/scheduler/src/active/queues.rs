@@ -1,0 +1,39 @@
+//! An administrator's requests to make, change and remove queues.
+
+use std::sync::Arc;
+
+use pactfs_job_api::queues::{DEFAULT_QUEUE, Queue, QueueChange};
+use pactfs_types::{Error, Format, Result, User};
+
+use super::Active;
+
+impl Active {
+    /// With no `change` it removes the queue, if there is one.
+    pub(super) async fn set_queue(
+        self: &Arc<Self>,
+        user: &User,
+        name: String,
+        change: Option<QueueChange>,
+    ) -> Result<()> {
+        if !user.superuser {
+            return Err(Error::denied("only an administrator may set or remove a queue"));
+        }
+        Queue::check_name(&name)?;
+        self.await_format(Format(4), "a queue").await?;
+        self.change_setting(move |active| async move {
+            let (former, has_work) =
+                active.read(|board| (board.shares.queue(&name).cloned(), board.shares.has_work(&name)));
+            let settings = change.map(|change| former.unwrap_or_default().changed(change)).transpose()?;
+            if settings.is_none() && has_work && name != DEFAULT_QUEUE {
+                return Err(Error::invalid(format!("the queue {name} still has work; wait for that, or cancel it")));
+            }
+            active.ledger.set_queue(&name, settings.as_ref()).await?;
+            active.step(|board| match settings {
+                Some(settings) => board.shares.set_queue(&name, settings),
+                None => board.shares.remove_queue(&name),
+            });
+            Ok(())
+        })
+        .await
+    }
+}

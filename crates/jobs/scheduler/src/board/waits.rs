@@ -1,0 +1,50 @@
+//! Why work waits, and who may put work in a queue.
+
+use pactfs_job_api::Wait;
+use pactfs_types::{Error, Result, User};
+use rustc_hash::FxHashSet;
+
+use super::Board;
+use crate::policy::shares::Claimant;
+
+impl Board {
+    pub fn check_queue(&self, user: &User, name: &str) -> Result<()> {
+        match self.shares.queue(name) {
+            None => Err(Error::not_found(format!("there is no queue called {name:.64}; see `pactfs queue list`"))),
+            Some(queue) if queue.admits(user) => Ok(()),
+            Some(queue) => {
+                let group = queue.group.as_deref().unwrap_or_default();
+                Err(Error::denied(format!("only members of the group {group} may use the queue {name}")))
+            }
+        }
+    }
+
+    /// Why its next task has not started, if it has one.
+    pub fn why_waits(&self, claimant: Claimant) -> Wait {
+        let is_outranked = || Some(self.shares.priority(claimant)) < self.top_priority;
+        self.hindrance(claimant).unwrap_or_else(|| if is_outranked() { Wait::Priority } else { Wait::Resources })
+    }
+
+    /// What would keep it waiting even if all workers were idle.
+    pub(super) fn hindrance(&self, claimant: Claimant) -> Option<Wait> {
+        let (needs, counted) = self.next_needs(claimant)?;
+        if !self.worker_sizes.iter().any(|(capacity, offered)| capacity.holds(needs) && offered.holds(counted)) {
+            Some(Wait::NoSuchWorker)
+        } else if !self.shares.is_within_cap(claimant, needs) {
+            Some(Wait::QueueFull)
+        } else {
+            (self.waiting_count(claimant) > 0 && self.is_put_off(claimant)).then_some(Wait::Retry)
+        }
+    }
+
+    /// Call it while there are no reservations, since those hide what their owners want.
+    pub(super) fn review_waits(&mut self) {
+        let in_service = self.fleet.workers.values().filter(|worker| !worker.is_drained);
+        let sizes = FxHashSet::from_iter(in_service.map(|worker| (worker.capacity, &worker.counted)));
+        self.worker_sizes = sizes.into_iter().map(|(capacity, counted)| (capacity, counted.clone())).collect();
+        let first = self.shares.claims().find(|claim| self.hindrance(claim.claimant).is_none());
+        self.top_priority = first.map(|claim| claim.priority);
+        let waits = Vec::from_iter(self.jobs.keys().map(|&id| self.why_waits(id.into())));
+        self.jobs.values_mut().zip(waits).for_each(|(job, wait)| job.wait = wait);
+    }
+}
