@@ -314,6 +314,7 @@ pub fn bare_stat(inode: InodeId, kind: Kind, mode: u16, time_ns: i64) -> Stat {
         owner: String::new(),
         group: String::new(),
         copies: 0,
+        coding: Default::default(),
         target: None,
         mtime_ns: time_ns,
         ctime_ns: time_ns,

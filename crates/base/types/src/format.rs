@@ -38,6 +38,8 @@ use crate::wire::{self, Malformed};
 thread_local! {
     /// Serde gives a field no way to ask its encoder anything.
     static APPLIED: Cell<Format> = const { Cell::new(Format::FIRST) };
+    /// Whether a row is being decoded, which may end before the fields that later formats added.
+    static IS_ROW: Cell<bool> = const { Cell::new(false) };
 }
 
 /// A version of all layouts on disk and all messages on the wire.
@@ -54,6 +56,14 @@ impl Format {
 
     pub fn decode<T: DeserializeOwned>(self, bytes: &[u8]) -> Result<T, Malformed> {
         self.apply(|| wire::decode(bytes))
+    }
+
+    /// As [`Self::decode`], but the added fields at the end may be missing. So a row of an earlier format is read in one try.
+    pub fn decode_row<T: DeserializeOwned>(self, bytes: &[u8]) -> Result<T, Malformed> {
+        let outer = IS_ROW.replace(true);
+        let row = self.decode(bytes);
+        IS_ROW.set(outer);
+        row
     }
 
     /// Has all that `coding` encodes or decodes be in this format.
@@ -105,7 +115,10 @@ impl<const N: u16> Since<N> {
 
     pub fn deserialize<'de, T: Deserialize<'de> + Default, D: Deserializer<'de>>(decoder: D) -> Result<T, D::Error> {
         let is_present = decoder.is_human_readable() || APPLIED.get() >= Format(N);
-        if is_present { T::deserialize(decoder) } else { Ok(T::default()) }
+        match is_present.then(|| T::deserialize(decoder)) {
+            Some(Err(_)) if IS_ROW.get() => Ok(T::default()),
+            field => field.unwrap_or_else(|| Ok(T::default())),
+        }
     }
 }
 

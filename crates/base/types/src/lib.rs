@@ -8,6 +8,7 @@ mod backoff;
 pub mod batch;
 pub mod block_manager;
 pub mod checksum;
+pub mod coding;
 pub mod config;
 mod conflict;
 pub mod coordinator;

@@ -11,6 +11,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+use crate::coding::Coding;
 use crate::file_ranges::FileRanges;
 pub use crate::kind::Kind;
 use crate::open_files::{FileVersion, Guard, OpenAccess};
@@ -429,6 +430,9 @@ pub struct AttributeChange {
     pub ctime_ns: Option<i64>,
     /// Whether a symbolic link in the last part of the path is changed itself, rather than followed.
     pub of_link: bool,
+    /// Inherited as `copies` is.
+    #[serde(with = "crate::format::Since::<4>")]
+    pub coding: Option<Coding>,
 }
 
 impl AttributeChange {
@@ -530,6 +534,8 @@ pub struct Stat {
     pub rewritten: Position,
     /// How many edits the transaction that asks has made to the file, other than after [`Op::ExpectOpen`].
     pub edits: u32,
+    #[serde(with = "crate::format::Since::<4>")]
+    pub coding: Coding,
 }
 
 impl Stat {
@@ -646,6 +652,10 @@ pub struct LocatedBlock {
     /// For exactly the bytes that the extents name. The namespace leaves this, `down` and `unlisted` empty, and the
     /// coordinator fills them in before it answers.
     pub tickets: Vec<Signed<ReadTicket>>,
+    /// Those of `datanodes` that have only a fragment, each after its number. Any of them serves any range, by asking the
+    /// others, so a reader that ignores this is only slower.
+    #[serde(with = "crate::format::Since::<4>")]
+    pub fragments: Vec<(u8, NodeName)>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use pactfs_namespace::{Draft, Key, ReadView, Table};
+use pactfs_namespace::{Block, Draft, Key, ReadView, Table};
 use pactfs_types::{BlockId, CopyId, NodeName};
 use parking_lot::Mutex;
 use smallvec::SmallVec;
@@ -101,6 +101,20 @@ impl BadCopies {
         let copies = sets.rotten.range((CopyId { block: after.unwrap_or_default(), nonce: 0 }, NodeName::MIN)..);
         let mut last = after;
         copies.map(|(copy, _)| copy.block).filter(|&block| last.replace(block) != Some(block)).take(limit).collect()
+    }
+
+    /// The block's [redundancy](Block::redundancy) in the pieces that are not known to be corrupt, on datanodes that `counts`.
+    pub fn redundancy(&self, id: BlockId, block: &Block, counts: impl Fn(NodeName) -> bool) -> u8 {
+        block.redundancy(|name, nonce| counts(name) && self.is_intact(id, name, nonce))
+    }
+
+    /// Whether those pieces are fewer than it wants.
+    pub fn is_short(&self, id: BlockId, block: &Block, counts: impl Fn(NodeName) -> bool) -> bool {
+        block.is_short_with(|name, nonce| counts(name) && self.is_intact(id, name, nonce))
+    }
+
+    pub fn is_intact(&self, block: BlockId, datanode: NodeName, nonce: u32) -> bool {
+        !self.is_rotten((CopyId { block, nonce }, datanode))
     }
 
     /// The datanodes among `copies` whose copy of `block` is not known to be corrupt.

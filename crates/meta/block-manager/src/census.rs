@@ -100,7 +100,7 @@ impl StrandedCount {
             for (id, stage) in page {
                 self.stage = stage;
                 if let Some(block) = view.block(id) {
-                    self.count(&block, &bad_copies.intact(id, &block.copies));
+                    self.count(id, &block, bad_copies);
                 }
             }
             if rows > 0 {
@@ -113,18 +113,18 @@ impl StrandedCount {
         }
     }
 
-    fn count(&mut self, block: &Block, intact: &[NodeName]) {
+    fn count(&mut self, id: BlockId, block: &Block, bad_copies: &BadCopies) {
         let is_down = |name: &NodeName| self.down.binary_search(name).is_ok();
-        let stranded = || block.copies.iter().map(|copy| copy.0).filter(is_down);
+        let stranded = || block.holders().filter(is_down);
         let is_first_meeting = match self.stage {
             Stage::Down(nth, _) => stranded().min() == Some(self.down[nth]),
             Stage::Short(_) => stranded().count() == 0,
-            Stage::Rotten(_) => stranded().count() == 0 && block.copies.len() >= COPIES_MIN.into(),
+            Stage::Rotten(_) => stranded().count() == 0 && block.redundancy(|_, _| true) >= COPIES_MIN,
         };
         if is_first_meeting {
-            let lacks_copies = block.copies.len() - stranded().count() < block.wanted.into();
+            let lacks_copies = block.is_short_with(|name, _| !is_down(&name));
             self.this_round.stranded += u64::from(lacks_copies && !block.is_short());
-            let copies_left = intact.iter().filter(|name| !is_down(name)).count();
+            let copies_left = usize::from(bad_copies.redundancy(id, block, |name| !is_down(&name)));
             self.this_round.by_copies_left.get_mut(copies_left).into_iter().for_each(|blocks| *blocks += 1);
         }
     }
@@ -198,9 +198,8 @@ impl Census {
         let ids = self.bad_copies.rotten_blocks(None, self.context.config.page);
         let (mut short, mut is_damaged) = (0, false);
         for (id, block) in ids.into_iter().filter_map(|id| Some((id, self.context.view().block(id)?))) {
-            let intact = self.bad_copies.intact(id, &block.copies).len();
-            short += u64::from(intact < block.wanted.into());
-            is_damaged |= intact == 0;
+            short += u64::from(self.bad_copies.is_short(id, &block, |_| true));
+            is_damaged |= self.bad_copies.redundancy(id, &block, |_| true) == 0;
         }
         (short, is_damaged)
     }

@@ -113,13 +113,13 @@ impl Evacuator {
         }
     }
 
-    /// Whether a datanode that is reporting has the block too. If none has, the copy stays listed: when the fault is
+    /// Whether datanodes that are reporting have the block too. If not, the copy stays listed: when the fault is
     /// the coordinator's, and it hears nobody, it must not forget where everything is.
     fn is_held_elsewhere(&self, view: ReadView, name: NodeName, copy: CopyId) -> bool {
         let Some(block) = view.block(copy.block) else { return true };
-        let intact = self.bad_copies.intact(copy.block, &block.copies);
         let registry = self.registry.read();
-        intact.iter().any(|&other| other != name && registry.is(other, |it| it.presence == Presence::Reporting))
+        let counts = |other| other != name && registry.is(other, |it| it.presence == Presence::Reporting);
+        self.bad_copies.redundancy(copy.block, &block, counts) > 0
     }
 
     /// Returns how many of `copies` were kept because they are their blocks' last.

@@ -158,19 +158,22 @@ impl Forgetter {
         block: &Block,
         probed_since: Option<SurveyMark>,
     ) -> Result<Option<String>, Error> {
-        let intact = self.bad_copies.intact(id, &block.copies);
         let registry = self.registry.read();
-        let others = || intact.iter().filter(|&&other| other != name).filter_map(|&other| registry.get(other));
         let doubt = |it: &Datanode| it.doubt().or_else(|| it.doubt_about_disk(probed_since?));
-        if others().any(|other| doubt(other).is_none()) {
+        if self.bad_copies.redundancy(id, block, |other| other != name && registry.is(other, |it| doubt(it).is_none()))
+            > 0
+        {
             return Ok(None);
         }
         // One that has come back may have a copy that the rows no longer list.
         if let Some(doubt) = registry.all().filter(|it| it.is_live()).find_map(doubt) {
             return Ok(Some(doubt));
         }
-        Err(Error::invalid(match others().next().map(|other| other.name) {
-            Some(other) => format!(
+        let is_away = |&(other, nonce): &(NodeName, u32)| {
+            other != name && registry.is(other, |it| !it.is_live()) && self.bad_copies.is_intact(id, other, nonce)
+        };
+        Err(Error::invalid(match block.pieces().find(is_away) {
+            Some((other, _)) => format!(
                 "some blocks may be only on {name} and on others that are down, such as {other}; \
                  start one, or give them up with --force"
             ),

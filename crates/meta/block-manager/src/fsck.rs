@@ -132,12 +132,11 @@ impl Checker {
                 for (id, block) in &blocks {
                     figures.blocks += 1;
                     figures.unspread_blocks += u64::from(confinement(&registry, &block.copies).is_some());
-                    match self.bad_copies.intact(*id, &block.copies).iter().filter(|name| read.contains(name)).count() {
-                        0 => note_missing(figures, *id),
-                        copies if copies < block.wanted.into() || could_be_wider(&registry, block) => {
-                            figures.under_replicated_blocks += 1;
-                        }
-                        _ => {}
+                    let was_read = |name| read.contains(&name);
+                    if self.bad_copies.redundancy(*id, block, was_read) == 0 {
+                        note_missing(figures, *id);
+                    } else if self.bad_copies.is_short(*id, block, was_read) || could_be_wider(&registry, block) {
+                        figures.under_replicated_blocks += 1;
                     }
                 }
             });
@@ -152,9 +151,8 @@ impl Checker {
         let mut next = self.bad_copies.next_rotten(None);
         while let Some(rotten @ (CopyId { block, .. }, _)) = next {
             let is_due_to_go = || {
-                let copies = self.context.view().block(block).map(|row| row.copies).unwrap_or_default();
-                self.bad_copies.is_rotten(rotten)
-                    && self.bad_copies.intact(block, &copies).iter().any(|it| read.contains(it))
+                let is_readable = |row: Block| self.bad_copies.redundancy(block, &row, |it| read.contains(&it)) > 0;
+                self.bad_copies.is_rotten(rotten) && self.context.view().block(block).is_some_and(is_readable)
             };
             let deadline = self.context.host.now() + READ_TIME_MAX;
             while is_due_to_go() {
@@ -180,7 +178,7 @@ impl Checker {
             let (this, read) = (self.clone(), read.clone());
             let check = move |this: &Self, view: ReadView| {
                 let is_missing = |id, block: &Block| {
-                    has_missing && !this.bad_copies.intact(id, &block.copies).iter().any(|it| read.contains(it))
+                    has_missing && this.bad_copies.redundancy(id, block, |it| read.contains(&it)) == 0
                 };
                 view.check_extents(after, page, is_missing)
             };

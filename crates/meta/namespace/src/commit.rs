@@ -302,11 +302,12 @@ impl Draft {
             shape = Shape::all_in(era);
         }
         shape.size = patch.size_over(old.size);
-        let Inode { copies, .. } = self.view().get(&Inode::key(file)).expect("validation found a path to the file");
+        let Inode { copies, coding, .. } =
+            self.view().get(&Inode::key(file)).expect("validation found a path to the file");
         let mut fragments = staged.map_or(remnants, |staged| staged.fragments);
         for extent in patch.extents().chain(borrowed.iter().copied()) {
             fragments = fragments.saturating_add(extent.is_fragment().into());
-            self.add_extent(file, &shape, ExtentRow { extent, copies, version: self.position() }, references);
+            self.add_extent(file, &shape, ExtentRow { extent, copies, version: self.position(), coding }, references);
         }
         match shape {
             shape if shape == *old => {}

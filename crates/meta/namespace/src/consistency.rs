@@ -12,7 +12,7 @@ use crate::rows::extents::{ExtentRow, FileExtent};
 use crate::rows::key::{Key, Table};
 use crate::rows::view::{ReadView, decode};
 use crate::rows::{Counters, DirEntry, Inode, NAMED_PINS, is_size_key};
-use crate::sequencer::blocks::held_key;
+use crate::sequencer::blocks::{held_key, sums_key};
 use crate::sequencer::deferred_work::DeferredWork;
 
 /// A file, and the era and end of one of its extents.
@@ -165,6 +165,7 @@ fn recount_blocks(store: &Store, totals: &mut Counters) -> Result<(), String> {
     let view = ReadView::newest(store);
     // Live references, their bytes, the most copies that they want, and superseded references.
     let mut counts: BTreeMap<BlockId, (u64, u64, u8, u64)> = BTreeMap::new();
+    let mut asking_for_coding = BTreeMap::<BlockId, u64>::new();
     let mut previous = (InodeId::ROOT, 0);
     // For each file and era, beyond where its extents are somebody's to commit or drop.
     let mut loose = BTreeMap::from_iter(view.staged().map(|staged| (staged, 0)));
@@ -173,7 +174,7 @@ fn recount_blocks(store: &Store, totals: &mut Counters) -> Result<(), String> {
             loose.entry((file, era)).and_modify(|least| *least = after.min(*least)).or_insert(after);
         }
     }
-    for (key, ExtentRow { extent, copies, .. }) in view.scan(Key::new(Table::Extent).all()) {
+    for (key, ExtentRow { extent, copies, coding, .. }) in view.scan(Key::new(Table::Extent).all()) {
         let (file, (era, end)) = key.parts().take::<ExtentCursor>();
         let shape = view.shape(file).filter(|shape| shape.era_of(end) == era);
         let is_loose = loose.get(&(file, era)).is_some_and(|&after| after < end);
@@ -186,6 +187,7 @@ fn recount_blocks(store: &Store, totals: &mut Counters) -> Result<(), String> {
         }
         let (live, bytes, wanted, _) = counts.entry(extent.block).or_default();
         (*live, *bytes, *wanted) = (*live + 1, *bytes + u64::from(extent.bytes), copies.max(*wanted));
+        *asking_for_coding.entry(extent.block).or_default() += u64::from(coding.after_s().is_some());
     }
     for version in store.superseded(None, Position::NEWEST, usize::MAX) {
         if Key::from_bytes(&version.key).is_in(Table::Extent) {
@@ -201,7 +203,12 @@ fn recount_blocks(store: &Store, totals: &mut Counters) -> Result<(), String> {
         totals.under_replicated_blocks += u64::from(block.is_short());
         *(if live > 0 { &mut totals.live_bytes } else { &mut totals.pinned_bytes }) += u64::from(block.bytes);
         index.extend(block.uneven_key(id));
-        for &(datanode, nonce) in &block.copies {
+        let asking = asking_for_coding.remove(&id).unwrap_or(0);
+        agree(&format!("extents that want {id} coded"), asking, block.coding.extents_asking())?;
+        totals.coded_blocks += u64::from(block.is_coded());
+        totals.blocks_awaiting_coding += u64::from(block.coding_due_s().is_some());
+        index.extend(block.uncoded_key(id).into_iter().chain(block.is_coded().then(|| sums_key(id))));
+        for (datanode, nonce) in block.pieces() {
             agree(&format!("copy of {id} on {datanode}"), Some(nonce), view.get(&held_key(datanode, id)))?;
             let doomed = view.is_doomed(datanode, pactfs_types::CopyId { block: id, nonce });
             agree(&format!("listed copy of {id} on {datanode} is doomed"), false, doomed)?;
@@ -211,6 +218,8 @@ fn recount_blocks(store: &Store, totals: &mut Counters) -> Result<(), String> {
     agree("a block that is referred to but has no row", counts.keys().next(), None)?;
     totals.doomed_bytes = view.scan::<u32>(Key::new(Table::Doomed).all()).map(|(_, bytes)| u64::from(bytes)).sum();
     index.sort_unstable();
-    let stored = [Table::Held, Table::Short, Table::Surplus].into_iter().flat_map(|table| rows_in(view, table));
+    let stored = [Table::Held, Table::Short, Table::Surplus, Table::FragmentSums, Table::Uncoded]
+        .into_iter()
+        .flat_map(|table| rows_in(view, table));
     agree("indexes of blocks", index, stored.collect())
 }

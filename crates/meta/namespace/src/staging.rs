@@ -53,11 +53,16 @@ impl Draft {
         let lent = Vec::from_iter(self.lent(loan, staged.until).take(round));
         staged.until = lent.get(round - 1).map_or(loan.until, FileExtent::end);
         staged.extents += lent.len();
-        let (shape, copies) = (Shape::all_in(staged.era), transaction.copies_of(file));
+        let (shape, (copies, coding)) = (Shape::all_in(staged.era), transaction.storage_of(file));
         let mut references = References::default();
         for extent in lent.into_iter().flat_map(|extent| patch.showing(extent)) {
             staged.fragments = staged.fragments.saturating_add(extent.is_fragment().into());
-            self.add_extent(file, &shape, ExtentRow { extent, copies, version: self.position() }, &mut references);
+            self.add_extent(
+                file,
+                &shape,
+                ExtentRow { extent, copies, version: self.position(), coding },
+                &mut references,
+            );
         }
         self.settle(references);
         transaction.staging.insert(file, staged);

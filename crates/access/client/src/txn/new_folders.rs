@@ -78,7 +78,7 @@ impl NewFolders {
                 if self.is_file(path) && *offset < FILE_BYTES_MAX / 2 => {}
             Op::SetAttributes {
                 path,
-                change: AttributeChange { mode: None, owner: None, group: None, copies: None, .. },
+                change: AttributeChange { mode: None, owner: None, group: None, copies: None, coding: None, .. },
             } if self.is_file(path) => {}
             Op::Rename { from, to, replace } if self.is_file(from) && self.takes_file(to, *replace) => {
                 self.known.remove(from);

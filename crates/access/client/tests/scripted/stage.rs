@@ -439,6 +439,7 @@ impl World {
                 extents.push(Extent { file_offset: start, bytes, block: blocks.len() as u32, block_offset });
                 let id = BlockId { txn, index: piece.block_index };
                 blocks.push(LocatedBlock {
+                    fragments: Vec::new(),
                     id,
                     bytes: self.receipts.iter().find(|(_, it)| it.copy.block == id).map_or(0, |(_, it)| it.bytes),
                     datanodes: self.holders(id).into_iter().collect(),

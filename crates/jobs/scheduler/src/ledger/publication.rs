@@ -6,6 +6,7 @@ use pactfs_job_api::JobState;
 use pactfs_job_api::failpoint::failpoint;
 use pactfs_job_api::job::Job;
 use pactfs_job_api::spec::Spec;
+use pactfs_types::coding::Coding;
 use pactfs_types::op::{Answer, AttributeChange, Detail, Kind, Op, Removal, Stat};
 use pactfs_types::{Error, ErrorKind, Result};
 
@@ -24,6 +25,7 @@ pub(crate) struct OutputGroup(pub String);
 pub(crate) struct Inherited {
     pub group: Option<OutputGroup>,
     pub copies: u8,
+    pub coding: Coding,
 }
 
 impl OutputGroup {
@@ -90,6 +92,7 @@ pub(crate) async fn rehearse(submitter: &Client, spec: &Spec) -> Result<Inherite
         return Err(Error::unavailable("an answer is missing"));
     };
     let copies = old.as_ref().map_or(new.copies, |old| old.copies.max(new.copies));
+    let coding = old.as_ref().map_or(new.coding, |old| old.coding.or(new.coding));
     let group = match old {
         // Only an administrator, as the scheduler is, can give it a group that the submitter is not in.
         Some(old) if old.group != new.group || (old.mode | new.mode) & SET_GROUP_ID != 0 => {
@@ -98,7 +101,7 @@ pub(crate) async fn rehearse(submitter: &Client, spec: &Spec) -> Result<Inherite
         None if new.mode & SET_GROUP_ID != 0 => Some(OutputGroup(new.group)),
         _ => None,
     };
-    Ok(Inherited { group, copies })
+    Ok(Inherited { group, copies, coding })
 }
 
 /// A link in the new output may lead to the only copy of a file, in the old one. Whether the new one has a file of that name is

@@ -313,7 +313,14 @@ fn inherit(job: &Job, inherited: &Inherited) -> Op {
         None => (job.user.primary_group(), 0o755),
     };
     let (owner, group, copies) = (Some(job.user.name.clone()), Some(group.to_owned()), Some(inherited.copies));
-    let change = AttributeChange { owner, group, mode: Some(mode), copies, ..Default::default() };
+    let change = AttributeChange {
+        owner,
+        group,
+        mode: Some(mode),
+        copies,
+        coding: Some(inherited.coding),
+        ..Default::default()
+    };
     Op::SetAttributes { path: job.id.out(), change }
 }
 

@@ -95,6 +95,7 @@ impl Pipeline {
             counted_until: host.now(),
         };
         batcher.sequencer.draft(0).thresholds = batcher.config.thresholds;
+        batcher.sequencer.draft(0).coded_bytes_min = batcher.config.layout.block_bytes / 4;
         let (decided_rows, overwrites) = (batcher.sequencer.decided_rows(), batcher.sequencer.overwrites());
         (
             Self { decided_rows, overwrites, changes, backlog, figures },

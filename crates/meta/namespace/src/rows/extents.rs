@@ -6,7 +6,9 @@
 use std::iter;
 use std::ops::Range;
 
+use pactfs_types::coding::Coding;
 use pactfs_types::config::BLOCK_BYTES_MIN;
+use pactfs_types::format::Since;
 use pactfs_types::{BlockId, InodeId, Position};
 use serde::{Deserialize, Serialize};
 
@@ -66,6 +68,9 @@ pub(crate) struct ExtentRow {
     /// When a user last wrote these bytes. Cutting an extent or moving its bytes rewrites the row but keeps this, so
     /// neither conflicts with a reader.
     pub version: Position,
+    /// The coding that it asks of its block.
+    #[serde(with = "Since::<4>")]
+    pub coding: Coding,
 }
 
 impl ExtentRow {

@@ -55,9 +55,9 @@ pub enum Table {
     Held = 21,
     /// (datanode, copy): copies to be deleted.
     Doomed = 22,
-    /// (copies left, block): blocks with fewer copies than wanted, and since when, if that is before the row was written.
+    /// (redundancy, block): blocks with fewer copies or fragments than wanted, and since when, if that is before the row was written.
     Short = 23,
-    /// (block): blocks with more copies than wanted.
+    /// (block): blocks with more copies or fragments than wanted, or on their way from one form to the other.
     Surplus = 24,
     /// (file): files that may be worth compacting.
     Fragmented = 25,
@@ -67,6 +67,10 @@ pub enum Table {
     Usage = 32,
     /// The one row that says which inodes the usage counts. Since format 2.
     Tally = 33,
+    /// (block): the checksums of a coded block's twelve fragments. Since format 4.
+    FragmentSums = 40,
+    /// (second from which it may be coded, block): blocks that await coding. Since format 4.
+    Uncoded = 41,
 
     /// The one row that says which format is in force, if that is not the first. Since format 2.
     Format = 63,

@@ -3,6 +3,7 @@
 //! Whatever a transaction can read is in a versioned row, split so finely that reading one thing never depends on
 //! another: a file's size is not in its inode, and a folder has no row that lists its names.
 
+pub(crate) mod coding;
 pub(crate) mod eras;
 pub(crate) mod extents;
 pub(crate) mod homes;
@@ -17,6 +18,7 @@ pub(crate) mod view;
 
 use std::ops::Range;
 
+use pactfs_types::coding::Coding;
 use pactfs_types::file_ranges::FileRanges;
 use pactfs_types::format::Since;
 use pactfs_types::op::{Kind, NamedSnapshot};
@@ -71,6 +73,8 @@ pub(crate) struct Inode {
     pub created_ns: i64,
     /// Only for folders other than the root: the folder that holds this one, or held it last.
     pub parent: Option<InodeId>,
+    #[serde(with = "Since::<4>")]
+    pub coding: Coding,
 }
 
 impl Inode {
@@ -80,7 +84,7 @@ impl Inode {
 
     /// Whether what is made in this folder inherits the same as in `other`.
     pub fn bequeaths_as(&self, other: &Self) -> bool {
-        (self.copies, self.group_passed_on()) == (other.copies, other.group_passed_on())
+        (self.copies, self.coding, self.group_passed_on()) == (other.copies, other.coding, other.group_passed_on())
     }
 
     /// Its mode once somebody has changed what it does or whose it is, after which it must run with nobody's rights.
@@ -225,11 +229,20 @@ pub struct Counters {
     /// The queue of deferred work holds the numbers from `work_done` up to `work_queued`.
     pub work_done: u64,
     pub work_queued: u64,
+    #[serde(with = "Since::<4>")]
+    pub coded_blocks: u64,
+    #[serde(with = "Since::<4>")]
+    pub blocks_awaiting_coding: u64,
 }
 
 /// Where the filesystem's id is, once one that began in format 1 has been upgraded.
 pub(crate) fn moved_filesystem_key() -> Key {
     Key::new(Table::Filesystem).with(2_u8)
+}
+
+/// The format for a row that may say something of coding. Most have nothing to say, and stay as short as they were.
+pub(crate) fn format_for(mentions_coding: bool) -> Format {
+    if mentions_coding { Format(4) } else { Format::FIRST }
 }
 
 pub(crate) fn add(count: u64, change: i64) -> u64 {

@@ -48,14 +48,20 @@ pub(crate) struct Tombstone {
     pub remains: Option<Inode>,
 }
 
+/// These rows have inodes in their middle, so they stay in the first format, without what later ones add to an inode's end.
+fn decode_first<T: serde::de::DeserializeOwned>(value: &[u8]) -> T {
+    pactfs_types::Format::FIRST.decode(value).expect("a row holds what its table says")
+}
+
 impl<'a> ReadView<'a> {
     pub(crate) fn tombstone(self, inode: InodeId) -> Option<Tombstone> {
-        self.get(&Tombstone::key(inode))
+        self.row(&Tombstone::key(inode)).map(|row| decode_first(&row.value))
     }
 
     /// If a file goes with one tree, those of its names there that were open to others than the one in its fate.
     pub(crate) fn further_losses(self, file: InodeId) -> impl Iterator<Item = Loss> + 'a {
-        self.scan(Key::new(Table::Tombstone).with(file).all_after(Some(InodeId::ROOT))).map(|(_, loss)| loss)
+        self.rows(Key::new(Table::Tombstone).with(file).all_after(Some(InodeId::ROOT)))
+            .map(|(_, row)| decode_first(&row.value))
     }
 }
 

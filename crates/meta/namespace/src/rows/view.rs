@@ -110,7 +110,7 @@ impl<'a> ReadView<'a> {
 /// A row does not say which format wrote it. Later ones only add to its end, so it is too short for any after its own.
 pub(crate) fn decode<T: DeserializeOwned>(value: &[u8]) -> T {
     let mut formats = Formats { oldest: Format::FIRST, ..Formats::KNOWN }.newest_first();
-    formats.find_map(|format| format.decode(value).ok()).expect("a row holds what its table says")
+    formats.find_map(|format| format.decode_row(value).ok()).expect("a row holds what its table says")
 }
 
 /// Most scans want a row or two, so pages start small and grow.

@@ -11,15 +11,18 @@ use std::ops::Range;
 
 use pactfs_store::Row;
 use pactfs_types::checksum::BlockSum;
+use pactfs_types::coding::{Coding, DATA_FRAGMENTS, FRAGMENTS, FragmentSet};
 use pactfs_types::config::{COPIES_MAX, COPIES_MIN};
+use pactfs_types::format::Since;
 use pactfs_types::{BlockId, CopyId, InodeId, NodeName, Position};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::rows::add;
+use crate::rows::coding::{BlockCoding, ListedFragment};
 use crate::rows::extents::ExtentRow;
 use crate::rows::key::{Key, Table};
 use crate::rows::view::{ReadView, decode};
+use crate::rows::{add, format_for};
 use crate::sequencer::Draft;
 
 /// Each copy's datanode and nonce. No datanode appears twice.
@@ -50,6 +53,8 @@ pub struct Block {
     live: [u64; SETTINGS],
     live_bytes: u64,
     superseded: u64,
+    #[serde(with = "Since::<4>")]
+    pub(crate) coding: BlockCoding,
 }
 
 impl Block {
@@ -68,7 +73,7 @@ impl Block {
     }
 
     pub fn lists(&self, datanode: NodeName, nonce: u32) -> bool {
-        self.copies.contains(&(datanode, nonce))
+        self.pieces().any(|piece| piece == (datanode, nonce))
     }
 
     /// The total length of the newest extents that refer to this block. Clones count again.
@@ -82,18 +87,92 @@ impl Block {
         self.live_bytes > 0 && wasted > self.live_bytes && wasted >= WASTED_BYTES_MIN
     }
 
+    /// Its copies and its fragments, each as a datanode and a nonce.
+    pub fn pieces(&self) -> impl Iterator<Item = (NodeName, u32)> + Clone {
+        self.copies.iter().copied().chain(self.fragments().iter().map(|it| (it.datanode, it.nonce)))
+    }
+
+    pub fn holders(&self) -> impl Iterator<Item = NodeName> + Clone {
+        self.pieces().map(|(datanode, _)| datanode)
+    }
+
+    pub fn fragments(&self) -> &[ListedFragment] {
+        &self.coding.fragments
+    }
+
+    /// Those that readers are told of. Unproved ones are only a last resort.
+    pub fn readable_fragments(&self) -> &[ListedFragment] {
+        if self.is_coded() || self.copies.len() < COPIES_MIN.into() { self.fragments() } else { &[] }
+    }
+
+    /// Whether its fragments have been proved. It may have copies too, for a while.
+    pub fn is_coded(&self) -> bool {
+        self.coding.is_proved
+    }
+
+    /// Whether it is coded, and its files want that.
+    pub fn stays_coded(&self) -> bool {
+        self.is_coded() && self.coding.wish.is_some()
+    }
+
+    /// If it awaits coding, the second from which that may begin. One that is mostly waste is left for compaction.
+    pub fn coding_due_s(&self) -> Option<u64> {
+        self.coding.wish.filter(|_| !self.is_coded() && !self.is_sparse()).map(|wish| wish.due_s())
+    }
+
+    /// About the size of its piece on this datanode, before compression.
+    pub fn bytes_on(&self, datanode: NodeName) -> u32 {
+        let is_fragment = self.fragments().iter().any(|it| it.datanode == datanode);
+        if is_fragment { self.bytes.div_ceil(DATA_FRAGMENTS.into()) } else { self.bytes }
+    }
+
+    /// How many datanodes must be lost for the block to be, if it has only the pieces that `counts`. So it is 0 for a block that
+    /// cannot be read, 3 for three copies, and 5 for all twelve fragments. Every judgement of a block's safety comes from here.
+    pub fn redundancy(&self, counts: impl Fn(NodeName, u32) -> bool) -> u8 {
+        let (copies, numbers) = self.count_pieces(counts);
+        let of_fragments = numbers.saturating_sub(DATA_FRAGMENTS - 1);
+        if self.is_coded() { copies.saturating_add(of_fragments) } else { copies.max(of_fragments.min(1)) }
+    }
+
+    /// Whether the pieces that `counts` are fewer than it wants.
+    pub fn is_short_with(&self, counts: impl Fn(NodeName, u32) -> bool) -> bool {
+        let (copies, numbers) = self.count_pieces(counts);
+        if self.stays_coded() { numbers < FRAGMENTS } else { copies < self.wanted }
+    }
+
     pub fn is_short(&self) -> bool {
-        self.copies.len() < self.wanted.into()
+        self.is_short_with(|_, _| true)
+    }
+
+    /// Its copies, and its distinct fragment numbers.
+    fn count_pieces(&self, counts: impl Fn(NodeName, u32) -> bool) -> (u8, u8) {
+        let copies = self.copies.iter().filter(|&&(datanode, nonce)| counts(datanode, nonce)).count();
+        let numbers = self.fragments().iter().filter(|it| counts(it.datanode, it.nonce)).map(|it| it.number);
+        (copies as u8, FragmentSet::from_iter(numbers).count())
+    }
+
+    pub(crate) fn unlist(&mut self, datanode: NodeName) {
+        self.copies.retain(|(listed, _)| *listed != datanode);
+        self.coding.fragments.retain(|listed| listed.datanode != datanode);
     }
 
     /// The row that brings this block to the block manager's attention, if it needs any.
     pub(crate) fn uneven_key(&self, id: BlockId) -> Option<Key> {
         if self.is_short() {
-            Some(Key::new(Table::Short).with(self.copies.len() as u8).with(id))
-        } else {
-            (self.copies.len() > self.wanted.into()).then(|| Key::new(Table::Surplus).with(id))
+            return Some(Key::new(Table::Short).with(self.redundancy(|_, _| true)).with(id));
         }
+        let wanted = if self.stays_coded() { FRAGMENTS } else { self.wanted };
+        let has_surplus = self.pieces().count() > wanted.into() || self.is_coded() != self.stays_coded();
+        has_surplus.then(|| Key::new(Table::Surplus).with(id))
     }
+
+    pub(crate) fn uncoded_key(&self, id: BlockId) -> Option<Key> {
+        self.coding_due_s().map(|due_s| Key::new(Table::Uncoded).with(due_s).with(id))
+    }
+}
+
+pub(crate) fn sums_key(block: BlockId) -> Key {
+    Key::new(Table::FragmentSums).with(block)
 }
 
 pub(crate) fn held_key(datanode: NodeName, block: BlockId) -> Key {
@@ -133,7 +212,7 @@ impl<'a> ReadView<'a> {
             .map(|(key, _)| key.parts().skip::<NodeName>().take())
     }
 
-    /// Blocks with fewer copies than wanted, each after the number that it has left, and with the position at which
+    /// Blocks with fewer pieces than wanted, each after its [redundancy](Block::redundancy), and with the position at which
     /// it fell short. The most endangered come first.
     pub fn short_blocks(
         self,
@@ -168,8 +247,9 @@ pub enum Adoption {
 impl Draft {
     pub fn add_copy(&mut self, datanode: NodeName, copy: CopyId) -> Adoption {
         let Some(old) = self.view().block(copy.block) else { return Adoption::NoSuchBlock };
-        match old.copies.iter().find(|(listed, _)| *listed == datanode) {
-            Some(&(_, nonce)) if nonce != copy.nonce => Adoption::OtherListed { nonce },
+        let listed = old.pieces().find(|(listed, _)| *listed == datanode);
+        match listed {
+            Some((_, nonce)) if nonce != copy.nonce => Adoption::OtherListed { nonce },
             Some(_) => Adoption::Listed,
             None if self.view().is_doomed(datanode, copy) => Adoption::Doomed,
             None => {
@@ -187,7 +267,7 @@ impl Draft {
             return false;
         };
         let mut new = old.clone();
-        new.copies.retain(|(listed, _)| *listed != datanode);
+        new.unlist(datanode);
         self.replace_block(copy.block, Some(&old), Some(&new));
         true
     }
@@ -229,31 +309,41 @@ impl Draft {
             if let Some(setting) = block.live.iter().rposition(|&count| count > 0) {
                 block.wanted = COPIES_MIN + setting as u8;
             }
+            change.policies.into_iter().for_each(|(policy, extents)| block.coding.count(policy, extents));
+            let now_s = u64::try_from(self.now_ns / 1_000_000_000).unwrap_or(0);
+            block.coding.reconsider(block.live_references(), block.bytes >= self.coded_bytes_min, now_s);
             if block.live_references() + block.superseded > 0 {
                 wasteful.extend(change.file.filter(|_| block.is_sparse()));
                 self.replace_block(id, old.as_ref(), Some(&block));
                 continue;
             }
             self.replace_block(id, old.as_ref(), None);
-            for (datanode, nonce) in block.copies {
+            for (datanode, nonce) in block.pieces() {
                 let copy = CopyId { block: id, nonce };
                 if !is_new || !self.view().is_doomed(datanode, copy) {
-                    self.doom_new(datanode, copy, block.bytes);
+                    self.doom_new(datanode, copy, block.bytes_on(datanode));
                 }
             }
         }
         wasteful
     }
 
+    pub(crate) fn edit_block(&mut self, id: BlockId, edit: impl FnOnce(&mut Block)) {
+        let Some(old) = self.view().block(id) else { return };
+        let mut new = old.clone();
+        edit(&mut new);
+        self.replace_block(id, Some(&old), Some(&new));
+    }
+
     fn replace_block(&mut self, id: BlockId, old: Option<&Block>, new: Option<&Block>) {
         if old == new {
             return;
         }
-        let (old_copies, new_copies) = (old.map_or(&[][..], |b| &b.copies), new.map_or(&[][..], |b| &b.copies));
-        for &(datanode, _) in old_copies.iter().filter(|copy| !new_copies.contains(copy)) {
+        let lacks = |block: Option<&Block>, &(datanode, nonce): &_| !block.is_some_and(|it| it.lists(datanode, nonce));
+        for (datanode, _) in old.into_iter().flat_map(Block::pieces).filter(|piece| lacks(new, piece)) {
             self.remove(held_key(datanode, id));
         }
-        for &(datanode, nonce) in new_copies.iter().filter(|copy| !old_copies.contains(copy)) {
+        for (datanode, nonce) in new.into_iter().flat_map(Block::pieces).filter(|piece| lacks(old, piece)) {
             self.set(held_key(datanode, id), &nonce);
         }
         let [was_uneven, is_uneven] = [old, new].map(|block| block?.uneven_key(id));
@@ -264,19 +354,29 @@ impl Draft {
             was_uneven.into_iter().for_each(|key| self.remove(key));
             is_uneven.into_iter().for_each(|key| self.set(key, &since.as_ref().map(uneven_since)));
         }
+        let [was_queued, is_queued] = [old, new].map(|block| block?.uncoded_key(id));
+        if was_queued != is_queued {
+            was_queued.into_iter().for_each(|key| self.remove(key));
+            is_queued.into_iter().for_each(|key| self.set(key, &()));
+        }
+        if old.is_some_and(Block::is_coded) && !new.is_some_and(Block::is_coded) {
+            self.remove(sums_key(id));
+        }
         for (block, sign) in [(old, -1), (new, 1)] {
             let Some(block) = block else { continue };
             let count = |total: &mut u64, amount: i64| *total = add(*total, sign * amount);
             let totals = &mut self.counters;
             count(&mut totals.blocks, 1);
             count(&mut totals.under_replicated_blocks, block.is_short().into());
+            count(&mut totals.coded_blocks, block.is_coded().into());
+            count(&mut totals.blocks_awaiting_coding, block.coding_due_s().is_some().into());
             count(
                 if block.live_bytes > 0 { &mut totals.live_bytes } else { &mut totals.pinned_bytes },
                 block.bytes.into(),
             );
         }
         match new {
-            Some(block) => self.set(Block::key(id), block),
+            Some(block) => format_for(block.coding != BlockCoding::default()).apply(|| self.set(Block::key(id), block)),
             None => self.remove(Block::key(id)),
         }
     }
@@ -295,13 +395,23 @@ struct ReferenceChange {
     live: [i64; SETTINGS],
     live_bytes: i64,
     superseded: i64,
+    policies: BTreeMap<Coding, i64>,
 }
 
 impl References {
     /// Brings in a block. If nothing turns out to refer to it, its copies are doomed at once.
     pub fn admit(&mut self, id: BlockId, new: &NewBlock) {
         let (bytes, checksum, copies) = (new.bytes, new.checksum, new.copies.clone());
-        let block = Block { bytes, checksum, wanted: COPIES_MIN, copies, live: [0; _], live_bytes: 0, superseded: 0 };
+        let block = Block {
+            bytes,
+            checksum,
+            wanted: COPIES_MIN,
+            copies,
+            live: [0; _],
+            live_bytes: 0,
+            superseded: 0,
+            coding: BlockCoding::default(),
+        };
         self.0.entry(id).or_default().new = Some(block);
     }
 
@@ -310,6 +420,9 @@ impl References {
         change.file = Some(file);
         change.live[usize::from(row.copies - COPIES_MIN)] += sign;
         change.live_bytes += sign * i64::from(row.extent.bytes);
+        if row.coding != Coding::None {
+            *change.policies.entry(row.coding).or_default() += sign;
+        }
     }
 
     pub fn count_superseded(&mut self, block: BlockId, sign: i64) {

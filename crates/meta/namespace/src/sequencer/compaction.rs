@@ -215,7 +215,7 @@ impl Draft {
             let extent = FileExtent { offset, bytes: zeros + row.extent.bytes, block: id, block_offset };
             let row = ExtentRow { extent, version: if zeros > 0 { written } else { row.version }, ..row };
             block_offset += row.extent.bytes;
-            let class = |row: &ExtentRow| (row.copies, row.version.max(oldest_snapshot));
+            let class = |row: &ExtentRow| (row.copies, row.coding, row.version.max(oldest_snapshot));
             if let Some(last) = new.last_mut()
                 && class(last) == class(&row)
                 && last.extent.absorb(&row.extent)

@@ -39,7 +39,7 @@ pub(crate) enum DeferredWork {
         era: u64,
         after: u64,
     },
-    /// Makes a file's extents ask their blocks for the copies that the file now wants.
+    /// Makes a file's extents ask their blocks for the copies and the coding that the file now wants.
     Recopy {
         file: InodeId,
         offset: u64,
@@ -177,12 +177,12 @@ impl Draft {
     }
 
     fn recopy(&mut self, file: InodeId, offset: u64, budget: usize) -> (usize, Option<DeferredWork>) {
-        let Some(Inode { copies, .. }) = self.view().get(&Inode::key(file)) else { return (0, None) };
+        let Some(Inode { copies, coding, .. }) = self.view().get(&Inode::key(file)) else { return (0, None) };
         let (extents, resume) = self.extents_from(file, offset, budget);
         let (shape, mut references) = (self.view().shape(file).unwrap_or_default(), References::default());
-        for &stored in extents.iter().filter(|stored| stored.row.copies != copies) {
+        for &stored in extents.iter().filter(|stored| (stored.row.copies, stored.row.coding) != (copies, coding)) {
             self.remove_extent(file, &shape, stored, &mut references);
-            self.add_extent(file, &shape, ExtentRow { copies, ..stored.row }, &mut references);
+            self.add_extent(file, &shape, ExtentRow { copies, coding, ..stored.row }, &mut references);
         }
         self.settle(references);
         (extents.len(), resume.map(|offset| DeferredWork::Recopy { file, offset }))

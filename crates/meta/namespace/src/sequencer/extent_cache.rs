@@ -93,7 +93,10 @@ mod tests {
 
     fn stored(offset: u64) -> StoredExtent {
         let extent = FileExtent { offset, bytes: 1, block: BlockId::default(), block_offset: 0 };
-        StoredExtent { row: ExtentRow { extent, copies: 3, version: Position(1) }, written: Position(1) }
+        StoredExtent {
+            row: ExtentRow { extent, copies: 3, version: Position(1), coding: <_>::default() },
+            written: Position(1),
+        }
     }
 
     #[test]

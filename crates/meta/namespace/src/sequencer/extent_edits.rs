@@ -6,11 +6,13 @@ use crate::sequencer::Draft;
 use crate::sequencer::blocks::References;
 use pactfs_store::Row;
 use pactfs_types::InodeId;
+use pactfs_types::coding::Coding;
 use std::iter;
 use std::ops::Range;
 
 use crate::rows::eras::Shape;
 use crate::rows::extents::{ExtentRow, StoredExtent};
+use crate::rows::format_for;
 use crate::rows::view::decode;
 
 /// The most extents cached from one scan. A longer scan reads or truncates a whole file, and is unlikely to be repeated.
@@ -54,7 +56,7 @@ impl Draft {
     /// Adds an extent where the file has none.
     pub(crate) fn add_extent(&mut self, file: InodeId, shape: &Shape, row: ExtentRow, references: &mut References) {
         references.count_live(file, &row, 1);
-        self.set(ExtentRow::key(file, shape, row.extent.end()), &row);
+        format_for(row.coding != Coding::None).apply(|| self.set(ExtentRow::key(file, shape, row.extent.end()), &row));
         self.extent_cache.borrow_mut().added(file, StoredExtent { row, written: self.position() });
     }
 

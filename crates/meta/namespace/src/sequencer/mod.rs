@@ -9,6 +9,7 @@ pub(crate) mod authors;
 mod backfill;
 pub(crate) mod balances;
 pub(crate) mod blocks;
+pub(crate) mod coding;
 pub(crate) mod compaction;
 pub(crate) mod deferred_work;
 pub(crate) mod extent_cache;
@@ -28,6 +29,7 @@ use std::ops::Range;
 use pactfs_store::Store;
 use pactfs_types::batch::RowValue;
 use pactfs_types::batch::{Batch, Mutation};
+use pactfs_types::coding::Coding;
 use pactfs_types::op::{Kind, PAGE_MAX};
 use pactfs_types::{FilesystemId, Format, InodeId, Position};
 use serde::Serialize;
@@ -40,7 +42,7 @@ use crate::rows::quotas::Tally;
 use crate::rows::recent_writes::RecentWrites;
 use crate::rows::tombstones::NamedSnapshots;
 use crate::rows::view::{Overlay, ReadView, Undo};
-use crate::rows::{ChangeTime, Counters, Inode, InodeActivity};
+use crate::rows::{ChangeTime, Counters, Inode, InodeActivity, format_for};
 use crate::sequencer::authors::Authors;
 use crate::sequencer::balances::{Balances, Charges};
 use crate::sequencer::extent_cache::ExtentCache;
@@ -102,6 +104,7 @@ impl Sequencer {
             balances: Balances::default(),
             now_ns: 0,
             thresholds: Thresholds::USUAL,
+            coded_bytes_min: 0,
             changed_named_pins: BTreeSet::new(),
         };
         Self { draft, sealed_counters: counters }
@@ -132,7 +135,8 @@ impl Sequencer {
         draft.write_usage();
         let counters = draft.counters;
         if counters != self.sealed_counters {
-            draft.set(Key::new(Table::Counters), &counters);
+            let format = format_for(counters.coded_blocks + counters.blocks_awaiting_coding > 0);
+            format.apply(|| draft.set(Key::new(Table::Counters), &counters));
             self.sealed_counters = counters;
         }
         if draft.is_empty() {
@@ -185,6 +189,8 @@ pub struct Draft {
     balances: Balances,
     pub(crate) now_ns: i64,
     pub thresholds: Thresholds,
+    /// Smaller blocks stay in copies, whatever their files' policy.
+    pub coded_bytes_min: u32,
     pub(crate) changed_named_pins: BTreeSet<String>,
 }
 
@@ -276,8 +282,17 @@ impl Draft {
             return existing;
         }
         let (owner, group) = (ROOT_OWNER.to_owned(), ROOT_OWNER.to_owned());
-        let root =
-            Inode { kind: Kind::Dir, mode, owner, group, copies, target: None, created_ns: self.now_ns, parent: None };
+        let root = Inode {
+            kind: Kind::Dir,
+            mode,
+            owner,
+            group,
+            copies,
+            target: None,
+            created_ns: self.now_ns,
+            parent: None,
+            coding: Coding::None,
+        };
         self.set(Inode::key(InodeId::ROOT), &root);
         if self.tally.counts(InodeId::ROOT) {
             let mut charges = Charges::default();

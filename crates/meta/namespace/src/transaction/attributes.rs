@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use pactfs_types::batch::RowValue;
+use pactfs_types::coding::Coding;
 use pactfs_types::config::check_copies;
 use pactfs_types::file_ranges::FileRanges;
 use pactfs_types::op::{AttributeChange, Kind, NOTE_BYTES_MAX, NamedSnapshot};
@@ -27,6 +28,9 @@ impl Transaction {
     pub(super) fn set_attributes(&mut self, path: &FsPath, change: &AttributeChange) -> Result<()> {
         change.mode.map(check_mode).transpose()?;
         change.copies.map(check_copies).transpose()?;
+        if change.coding.is_some_and(|it| it != Coding::None) && !self.view().had_format(Format(4), self.snapshot()) {
+            return Err(Error::before_finalize("erasure coding"));
+        }
         [&change.owner, &change.group].into_iter().flatten().try_for_each(|name| check_name(name))?;
         let place = self.reach(path, if change.of_link { Resolution::ToName } else { Resolution::ThroughLinks })?;
         let id = place.found()?.inode;
@@ -35,6 +39,7 @@ impl Transaction {
             owner: change.owner.as_ref().unwrap_or(&old.owner).clone(),
             group: change.group.as_ref().unwrap_or(&old.group).clone(),
             copies: change.copies.unwrap_or(old.copies),
+            coding: change.coding.unwrap_or(old.coding),
             ..old.clone()
         };
         new.mode = match change.mode.filter(|_| old.kind != Kind::Symlink) {
@@ -66,12 +71,12 @@ impl Transaction {
             touch.atime_ns = change.atime_ns.or(touch.atime_ns);
             touch.ctime_ns = change.ctime_ns;
         }
-        if new.copies != old.copies && old.kind == Kind::File {
+        if (new.copies, new.coding) != (old.copies, old.coding) && old.kind == Kind::File {
             self.writes.touch(entry).recopy = true;
         }
         // Everyone who uses a path through this inode has read it, so it is not rewritten for nothing.
         if new != old {
-            self.put(Inode::key(id), &new);
+            self.put_inode(id, &new);
         }
         if old.kind == Kind::Dir && Removers::of(&new) != Removers::of(&old) {
             self.regrade(id, Some(Removers::of(&old)), &place.ancestors);

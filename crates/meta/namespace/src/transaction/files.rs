@@ -79,7 +79,7 @@ impl Transaction {
     pub(super) fn disarm(&mut self, file: InodeId, inode: Inode) {
         let mode = inode.mode_without_set_id();
         if mode != inode.mode && !self.owns(&inode) {
-            self.put(Inode::key(file), &Inode { mode, ..inode });
+            self.put_inode(file, &Inode { mode, ..inode });
         }
     }
 
@@ -223,11 +223,14 @@ impl Transaction {
             down: Vec::new(),
             unlisted: Vec::new(),
             tickets: Vec::new(),
+            fragments: Vec::new(),
         };
         if id.txn != self.id {
             let block = self.view().block(id).ok_or_else(|| self.snapshot_lost())?;
             located.bytes = block.bytes;
             located.datanodes.extend(block.copies.iter().map(|&(datanode, _)| datanode));
+            located.fragments.extend(block.readable_fragments().iter().map(|it| (it.number, it.datanode)));
+            located.datanodes.extend(located.fragments.iter().map(|&(_, datanode)| datanode));
         }
         Ok(located)
     }

@@ -40,7 +40,7 @@ impl Transaction {
     pub(super) fn describe(&mut self, id: InodeId, inode: Inode, census: &mut Census) -> Result<Stat> {
         let activity = self.activity(id);
         let mtime_ns = self.mtime_ns(id, &inode, &activity);
-        let Inode { kind, mode, owner, group, copies, target, created_ns, .. } = inode;
+        let Inode { kind, mode, owner, group, copies, target, created_ns, coding, .. } = inode;
         let size = if kind == Kind::File { self.read_size(id) } else { target.as_ref().map_or(0, String::len) as u64 };
         let may_be_linked = activity.links > 1 || self.writes.touches.get(&id).is_some_and(|touch| touch.links > 0);
         // A held file may have none.
@@ -68,6 +68,7 @@ impl Transaction {
             changed_before_job,
             rewritten: activity.rewritten.unwrap_or(changed),
             edits: self.commands_edits(id),
+            coding,
         })
     }
 

@@ -100,7 +100,7 @@ impl Transaction {
         let name = self.require_rename(&place)?;
         if entry.kind == Kind::Dir {
             let inode = self.read_inode(entry.inode)?;
-            self.put(Inode::key(entry.inode), &Inode { parent: Some(place.folder_id()), ..inode });
+            self.put_inode(entry.inode, &Inode { parent: Some(place.folder_id()), ..inode });
             self.regrade(entry.inode, None, &place.ancestors);
         }
         let touch = self.writes.touch(entry);

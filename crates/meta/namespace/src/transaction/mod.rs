@@ -42,6 +42,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use pactfs_types::batch::RowValue;
+use pactfs_types::coding::Coding;
 use pactfs_types::op::Kind;
 use pactfs_types::{Error, Format, InodeId, Position, Result, TaskLabel, TxnId, User};
 use serde::Serialize;
@@ -57,6 +58,7 @@ use self::reads::{CheckedPrefix, ReadSet};
 pub use self::trace::Trace;
 pub(crate) use self::writes::Touch;
 use self::writes::{EDIT_BYTES, WriteSet};
+use crate::rows::format_for;
 use crate::rows::homes::home_key;
 use crate::rows::key::{Key, Table};
 use crate::rows::snapshot::Snapshot;
@@ -218,7 +220,7 @@ impl Transaction {
     pub fn blocks_named(&self) -> Vec<NamedBlock> {
         let mut named = BTreeMap::new();
         for (file, content) in self.contents() {
-            let copies = self.copies_of(file);
+            let (copies, _) = self.storage_of(file);
             for extent in content.may_survive().filter(|extent| extent.block.txn == self.id) {
                 let index = extent.block.index;
                 let block = named.entry(index).or_insert(NamedBlock { index, bytes_used: 0, copies });
@@ -234,8 +236,8 @@ impl Transaction {
         self.writes.contents.iter().map(|(&file, content)| (file, content)).filter(|&(file, _)| !self.discarded(file))
     }
 
-    pub(crate) fn copies_of(&self, file: InodeId) -> u8 {
-        self.view().get::<Inode>(&Inode::key(file)).map_or(0, |inode| inode.copies)
+    pub(crate) fn storage_of(&self, file: InodeId) -> (u8, Coding) {
+        self.view().get::<Inode>(&Inode::key(file)).map(|inode| (inode.copies, inode.coding)).unwrap_or_default()
     }
 
     pub(crate) fn made(&self, inode: InodeId) -> bool {
@@ -286,6 +288,10 @@ impl Transaction {
 
     fn put<T: Serialize>(&mut self, key: Key, value: &T) {
         self.writes.put(key, Some(RowValue::encoding(value)));
+    }
+
+    fn put_inode(&mut self, id: InodeId, inode: &Inode) {
+        format_for(inode.coding != Coding::None).apply(|| self.put(Inode::key(id), inode));
     }
 
     fn delete(&mut self, key: Key) {

@@ -1,6 +1,7 @@
 //! The operations that make, move and remove names. All but a clone write a few rows, whatever lies below the name.
 
 use pactfs_types::batch::RowValue;
+use pactfs_types::coding::Coding;
 use pactfs_types::op::{IfExists, Kind, REMOVED_FOLDER, Removal};
 use pactfs_types::{Error, ErrorKind, FsPath, InodeId, NAME_BYTES_MAX, PATH_BYTES_MAX, Result};
 
@@ -90,7 +91,7 @@ impl Transaction {
         match mode.filter(|&mode| mode != inode.mode && self.owns(&inode)) {
             Some(mode) => {
                 self.check_not_misled(place, file, None)?;
-                self.put(Inode::key(file), &Inode { mode, ..inode });
+                self.put_inode(file, &Inode { mode, ..inode });
             }
             None => self.disarm(file, inode),
         }
@@ -218,7 +219,7 @@ impl Transaction {
         let inode = self.read_inode(folder)?;
         // As on Linux, where this rewrites the folder's `..`.
         self.require(&inode, WRITE, from)?;
-        self.put(Inode::key(folder), &Inode { parent: Some(place.folder_id()), ..inode });
+        self.put_inode(folder, &Inode { parent: Some(place.folder_id()), ..inode });
         self.regrade(folder, None, &place.ancestors);
         Ok(())
     }
@@ -286,9 +287,9 @@ impl Transaction {
         }
         self.reads.about(from.as_str());
         let mut times = Vec::new();
-        let copies_min = target.folder.copies;
+        let storage = (target.folder.copies, target.folder.coding);
         let (top, inode) =
-            self.clone_inode(original, (target.folder_id(), &target.folder), copies_min, from, &mut times)?;
+            self.clone_inode(original, (target.folder_id(), &target.folder), storage, from, &mut times)?;
         let is_tree = original.kind == Kind::Dir;
         if is_tree {
             self.regrade(top.inode, None, &target.ancestors);
@@ -302,8 +303,7 @@ impl Transaction {
             }
             for (name, child) in page {
                 self.check_not_misled(&place, child.inode, Some(access_to_copy(child.kind)))?;
-                let (child_copy, child_inode) =
-                    self.clone_inode(child, (copy, &inode), copies_min, from, &mut times)?;
+                let (child_copy, child_inode) = self.clone_inode(child, (copy, &inode), storage, from, &mut times)?;
                 self.set_name(copy, &name, Some(child_copy));
                 if child.kind == Kind::Dir {
                     self.regrade(child_copy.inode, None, &[]);
@@ -337,12 +337,12 @@ impl Transaction {
         &mut self,
         original: DirEntry,
         into: (InodeId, &Inode),
-        copies_min: u8,
+        storage: (u8, Coding),
         from: &FsPath,
         times: &mut Vec<(DirEntry, i64)>,
     ) -> Result<(DirEntry, Inode)> {
         let original = self.read_original(original, from)?;
-        let (copy, made) = self.make_copy(&original, into, copies_min, from)?;
+        let (copy, made) = self.make_copy(&original, into, storage, from)?;
         times.push((copy, original.mtime_ns));
         Ok((copy, made))
     }
@@ -361,13 +361,19 @@ impl Transaction {
         &mut self,
         Original { inode, attachments, bytes, .. }: &Original,
         into: (InodeId, &Inode),
-        copies_min: u8,
+        (copies_min, coding): (u8, Coding),
         from: &FsPath,
     ) -> Result<(DirEntry, Inode)> {
         // Another user's program must not come to run with our rights.
         let is_foreign_file = inode.kind == Kind::File && inode.owner != self.user.name;
         let mode = if is_foreign_file { inode.mode & 0o1777 } else { inode.mode };
-        let (copy, made) = self.make(into, inode.kind, mode, inode.copies.max(copies_min), inode.target.clone())?;
+        let (copy, made) = self.make(
+            into,
+            inode.kind,
+            mode,
+            (inode.copies.max(copies_min), inode.coding.or(coding)),
+            inode.target.clone(),
+        )?;
         for (key, attached) in attachment_keys(copy.inode).into_iter().zip(attachments).filter(|(_, it)| it.is_some()) {
             self.writes.put(key, attached.clone());
         }
@@ -391,7 +397,13 @@ impl Transaction {
             Kind::Dir => 0o755,
             Kind::Symlink => 0o777,
         }))?;
-        let (entry, inode) = self.make((place.folder_id(), &place.folder), kind, mode, place.folder.copies, target)?;
+        let (entry, inode) = self.make(
+            (place.folder_id(), &place.folder),
+            kind,
+            mode,
+            (place.folder.copies, place.folder.coding),
+            target,
+        )?;
         if kind == Kind::Dir && !Removers::of(&place.folder).are_among(&Removers::of(&inode)) {
             self.regrade(entry.inode, None, &place.ancestors);
         }
@@ -405,7 +417,7 @@ impl Transaction {
         (folder_id, folder): (InodeId, &Inode),
         kind: Kind,
         mode: u16,
-        copies: u8,
+        (copies, coding): (u8, Coding),
         target: Option<String>,
     ) -> Result<(DirEntry, Inode)> {
         let index = (self.inodes_made.checked_add(FIRST_INODE_INDEX))
@@ -422,8 +434,9 @@ impl Transaction {
             target,
             created_ns: self.now_ns,
             parent: is_folder.then_some(folder_id),
+            coding,
         };
-        self.put(Inode::key(entry.inode), &inode);
+        self.put_inode(entry.inode, &inode);
         self.writes.touch(entry);
         Ok((entry, inode))
     }
