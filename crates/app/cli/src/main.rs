@@ -40,6 +40,9 @@ fn main() -> ExitCode {
     panics::make_fatal();
     exit::skip_destructors();
     pactfs_worker::become_supervisor_if_asked();
+    if let Some(code) = commands::slurm::run_if_called() {
+        return code.into();
+    }
     let Arguments { command, context } = Arguments::of_this_process();
     command.run(&context).map_or_else(complain, |()| 0).into()
 }

@@ -25,6 +25,7 @@ mod rollback;
 mod run;
 mod setup;
 mod site;
+pub mod slurm;
 mod transactions;
 mod transfer;
 mod upgrade;
@@ -94,6 +95,8 @@ pub enum Command {
     Job(job::JobCommand),
     #[command(subcommand)]
     Queue(queue::QueueCommand),
+    /// Put sbatch, srun, squeue, sacct, scancel, scontrol and sinfo in a folder
+    SlurmCommands(slurm::SlurmCommandsArgs),
     #[command(flatten)]
     Health(health::HealthCommand),
     /// Print the link that opens the dashboard in a browser, with your rights
@@ -137,6 +140,7 @@ impl Command {
             Self::Txn(txn) => context.with_client(One, async |client| txn.run(context, client).await),
             Self::Job(job) => crate::context::block_on(One, job.run(context)),
             Self::Queue(queue) => crate::context::block_on(One, queue.run(context)),
+            Self::SlurmCommands(links) => links.run(context),
             Self::Health(health) => context.with_client(One, async |client| health.run(context, client).await),
             Self::Dashboard(dashboard) => crate::context::block_on(One, dashboard.run(context)),
             Self::Quota(quota) => context.with_client(One, async |client| quota.run(context, client).await),

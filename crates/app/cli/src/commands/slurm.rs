@@ -1,0 +1,80 @@
+//! Slurm's commands. Each is a link to this program, which tells by its own name which is meant.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context as _, Result, ensure};
+use clap::Args;
+use pactfs_client::CLUSTER_VARIABLE;
+use pactfs_job_api::ScriptClient;
+use pactfs_slurm::{COMMANDS, Login};
+
+use crate::context::{Context, refuse_under_transaction};
+use crate::{failure, output};
+
+/// Longer than our own commands', since an engine gives up a whole workflow when one of these fails.
+const TIMEOUT: Duration = Duration::from_secs(60);
+
+#[derive(Args)]
+#[command(after_help = "Example:\n  pactfs slurm-commands ~/bin && sbatch --wrap hostname")]
+pub struct SlurmCommandsArgs {
+    /// A folder on your PATH. It is made if it is missing
+    dir: PathBuf,
+}
+
+impl SlurmCommandsArgs {
+    pub fn run(self, context: &Context) -> Result<()> {
+        let (program, links) = (std::env::current_exe()?, COMMANDS.map(|name| self.dir.join(name)));
+        for link in links.iter().filter(|link| link.symlink_metadata().is_ok()) {
+            let is_ours = link.read_link().is_ok_and(|target| target.file_name() == program.file_name());
+            ensure!(is_ours, "{} exists, and is no link to pactfs; choose another folder", link.display());
+        }
+        fs::create_dir_all(&self.dir).with_context(|| format!("cannot make {}", self.dir.display()))?;
+        for link in &links {
+            // An engine may be calling the old one.
+            let made = tempfile::Builder::new().make_in(&self.dir, |path| std::os::unix::fs::symlink(&program, path));
+            made.and_then(|made| Ok(made.persist(link)?)).with_context(|| format!("cannot make {}", link.display()))?;
+        }
+        context.announce(&links, || format!("{} now has {}", self.dir.display(), COMMANDS.join(", ")))
+    }
+}
+
+/// Gives the exit code, if this program was started under the name of one of them.
+pub fn run_if_called() -> Option<u8> {
+    let mut words = std::env::args_os();
+    let called = words.next()?;
+    let name = COMMANDS.into_iter().find(|name| Path::new(&called).ends_with(name))?;
+    let run = || {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let result = runtime.block_on(pactfs_slurm::run(name, &Vec::from_iter(words), &Caller(name)));
+        runtime.shutdown_background();
+        result
+    };
+    Some(run().unwrap_or_else(|error| {
+        Caller(name).note(&format!("error: {error:#}"));
+        failure::describe(&error).0
+    }))
+}
+
+struct Caller(&'static str);
+
+impl Login for Caller {
+    fn scripts(&self) -> Result<ScriptClient> {
+        let cluster = std::env::var_os(CLUSTER_VARIABLE).map(PathBuf::from);
+        ensure!(cluster.is_some(), "no cluster was named; set {CLUSTER_VARIABLE} to your client.toml");
+        Ok(Context { cluster, timeout: TIMEOUT, json: false }.jobs(TIMEOUT)?.scripts())
+    }
+
+    fn check_outside_transaction(&self, what: &str) -> Result<()> {
+        Ok(refuse_under_transaction(what)?)
+    }
+
+    fn print(&self, text: &str) -> Result<()> {
+        output::print(text)
+    }
+
+    fn note(&self, text: &str) {
+        output::note(format_args!("{}: {text}", self.0));
+    }
+}

@@ -1,0 +1,64 @@
+//! `--export`: which of the caller's variables a script or a step gets.
+
+use std::collections::BTreeMap;
+use std::ffi::{OsStr, OsString};
+
+use anyhow::{Result, ensure};
+
+pub type Environment = BTreeMap<OsString, OsString>;
+
+/// For a script that is given none, as a login would set it.
+const PATH: &str = "/usr/local/bin:/usr/bin:/bin";
+
+/// Slurm's own variables always pass.
+pub fn exported(own: &Environment, export: &str) -> Result<Environment> {
+    let items = split_outside_quotes(export);
+    let has = |keyword| items.iter().any(|item| item.eq_ignore_ascii_case(keyword));
+    ensure!(!has("NONE") || items.len() == 1, "--export=NONE cannot be given with variables; name only those");
+    let takes_all = has("ALL");
+    let mut passed = own.clone();
+    passed.retain(|name, _| takes_all || starts_with(name, "SLURM_") || items.iter().any(|item| name == item));
+    passed
+        .extend(items.iter().filter_map(|item| item.split_once('=')).map(|(name, value)| (name.into(), value.into())));
+    passed.entry("PATH".into()).or_insert_with(|| PATH.into());
+    Ok(passed)
+}
+
+pub fn starts_with(name: &OsStr, start: &str) -> bool {
+    name.as_encoded_bytes().starts_with(start.as_bytes())
+}
+
+/// As in Slurm, the quotes stay in the value.
+fn split_outside_quotes(list: &str) -> Vec<&str> {
+    let mut open = None;
+    let ends_item = |letter| {
+        match (open, letter) {
+            (None, '\'' | '"') => open = Some(letter),
+            (Some(quote), _) if quote == letter => open = None,
+            _ => {}
+        }
+        letter == ',' && open.is_none()
+    };
+    list.split(ends_item).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_form_passes_what_slurm_does() {
+        let own = [("A", "1"), ("B", "2"), ("PATH", "p"), ("SLURM_X", "3")];
+        let own = Environment::from(own.map(|(name, value)| (name.into(), value.into())));
+        for (export, expected) in [
+            ("ALL", "A=1 B=2 PATH=p SLURM_X=3"),
+            ("all,A=x=y,C=", "A=x=y B=2 C= PATH=p SLURM_X=3"),
+            ("NONE", "PATH=/usr/local/bin:/usr/bin:/bin SLURM_X=3"),
+            ("B,UNSET,PATH,C='a,b'", "B=2 C='a,b' PATH=p SLURM_X=3"),
+        ] {
+            let passed = exported(&own, export).unwrap();
+            let passed = passed.iter().map(|(name, value)| format!("{}={}", name.display(), value.display()));
+            assert_eq!(Vec::from_iter(passed).join(" "), expected);
+        }
+    }
+}

@@ -1,0 +1,5 @@
+//! What the commands that report have in common.
+
+pub mod columns;
+pub mod job;
+pub mod nodes;
