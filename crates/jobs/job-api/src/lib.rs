@@ -58,8 +58,8 @@ pub use log_follower::LogNews;
 pub use protocol::SchedulerTimeouts;
 pub use queues::Wait;
 pub use report::{
-    AttemptOutcome, AttemptReport, Interruption, JobCounters, JobState, JobStatus, Rival, SchedulerStatus, Stage,
-    StageStatus, UserStatus, Waste, WorkerSickness, WorkerStatus,
+    AttemptOutcome, AttemptReport, Interruption, JobCounters, JobState, JobStatus, Rival, SchedulerStatus,
+    ScriptCounts, Stage, StageStatus, UserStatus, Waste, WorkerSickness, WorkerStatus,
 };
 pub use resources::Resources;
 pub use script_client::ScriptClient;

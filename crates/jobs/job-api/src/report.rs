@@ -278,6 +278,21 @@ pub struct SchedulerStatus {
     /// The highest first.
     #[serde(default, with = "Since::<4>")]
     pub queues: Vec<QueueStatus>,
+    #[serde(default, with = "Since::<4>")]
+    pub scripts: ScriptCounts,
+}
+
+/// Batch scripts, by state. Those that have ended are counted since the cluster was made. Since format 4.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ScriptCounts {
+    pub pending: u64,
+    pub running: u64,
+    pub completed: u64,
+    /// In any way, as by a time limit or a lost worker.
+    pub failed: u64,
+    pub cancelled: u64,
+    /// Runs after which the script was pending again.
+    pub requeued: u64,
 }
 
 /// What one user's jobs hold now, and what they wait for.

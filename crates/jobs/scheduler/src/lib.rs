@@ -17,6 +17,7 @@
 //! | `board` | all decisions about what runs where |
 //! | `progress` | one job's tasks: which are done, and which wait |
 //! | `policy` | fair shares, retries, speculative execution and congestion control |
+//! | `scripts` | batch scripts: their events, their table and their ready queues |
 //! | `fleet` | the workers: their room, liveness and health |
 //! | `map_output_tracker` | which worker holds each map's output |
 //! | `planning` | finding a job's input and cutting it into tasks |
@@ -35,6 +36,7 @@ mod map_output_tracker;
 mod planning;
 mod policy;
 mod progress;
+mod scripts;
 #[cfg(test)]
 mod tests;
 
@@ -90,10 +92,10 @@ impl Scheduler {
             loop {
                 let (host, network, config, lateness) = (&host, &network, &config, Mutex::default());
                 let term = Standby { host, network, client: &lease_client, config, lateness }.acquire().await;
-                match Active::begin(host, &client, config, term).await {
+                match Active::begin(host, &client, config, term, &revocations).await {
                     Ok((active, _term_guard)) => {
                         *current.lock() = Some(active.clone());
-                        active.serve_term(&lease_client, config.history, &revocations).await;
+                        active.serve_term(&lease_client, config.history).await;
                         *current.lock() = None;
                         tracing::warn!(term = term.0, "deposed; standing by");
                     }

@@ -96,6 +96,7 @@ mod tests {
         let user = |slots: u32| (format!("user{slots}"), UserStatus { slots, ..UserStatus::default() });
         let users = BTreeMap::from_iter((1..=20).map(user));
         let status = SchedulerStatus {
+            scripts: Default::default(),
             scheduler: "s".parse().unwrap(),
             cpu_us: 0,
             workers: vec![],

@@ -98,10 +98,9 @@ impl ScriptRun {
         Self::won_path_of(&self.warrant)
     }
 
-    /// Its parent belongs to the submitter.
     pub fn won_path_of(warrant: &Warrant) -> FsPath {
         let folder = warrant.run_folder().expect("it is a run's warrant");
-        format!("{folder}/work/won").parse().expect("it is a path")
+        format!("{folder}/won").parse().expect("it is a path")
     }
 
     /// Slurm's variables that the submitter could not know. They replace any of the same name in the body's environment.

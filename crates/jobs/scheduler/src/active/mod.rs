@@ -9,6 +9,8 @@
 //! | `dependencies` | jobs that wait for other jobs |
 //! | `draining` | taking workers out of service |
 //! | `queues` | setting and removing queues |
+//! | `script_service`, `script_listing` | answering requests about batch scripts |
+//! | `script_writer`, with `script_desk` | committing their events in batches |
 //! | `narrowing` | pinning no more than a job's input |
 
 mod admission;
@@ -18,6 +20,10 @@ mod lifecycle;
 mod narrowing;
 mod queues;
 mod reads;
+mod script_desk;
+mod script_listing;
+mod script_service;
+mod script_writer;
 mod service;
 
 use std::sync::Arc;
@@ -37,6 +43,7 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::{SetOnce, oneshot};
 
+use self::script_desk::ScriptDesk;
 use crate::board::Board;
 use crate::clock::{Now, TICK};
 use crate::config::SchedulerConfig;
@@ -76,6 +83,8 @@ pub(crate) struct Active {
     /// How many jobs of each user are being recorded, and are not on the board yet. Locked before that.
     pub entering: Mutex<FxHashMap<String, usize>>,
     board: Mutex<Board>,
+    desk: ScriptDesk,
+    revocations: RevocationList,
     /// A client with each submitter's rights. They are kept because opening a session costs a commit.
     submitters: Mutex<FxHashMap<Submitter, Client>>,
     jobs_made: AtomicU64,
@@ -113,6 +122,7 @@ impl Active {
         client: &Client,
         config: &SchedulerConfig,
         term: Term,
+        revocations: &RevocationList,
     ) -> Result<(Arc<Self>, TermGuard)> {
         let ledger = Ledger::new(host, client, term, config.resumable_for);
         let (mut inherited, drained, queues) =
@@ -128,6 +138,8 @@ impl Active {
             ledger,
             lifelines: Mutex::default(),
             board: Mutex::new(Board::new(term, now(host), config.timeouts)),
+            desk: ScriptDesk::new(),
+            revocations: revocations.clone(),
             submitters: Mutex::default(),
             jobs_made: AtomicU64::new(0),
             budget: Arc::default(),
@@ -145,14 +157,15 @@ impl Active {
     }
 
     /// Returns once another scheduler has the lease.
-    pub async fn serve_term(self: &Arc<Self>, lease_client: &Client, history: Duration, revocations: &RevocationList) {
+    pub async fn serve_term(self: &Arc<Self>, lease_client: &Client, history: Duration) {
         tokio::select! {
             biased;
             () = self.hold_lease(lease_client) => {}
             () = self.tick() => {}
             () = self.save_timelines() => {}
             () = self.prune_history(history) => {}
-            () = self.fail_revoked_jobs(revocations) => {}
+            () = self.fail_revoked_jobs(&self.revocations) => {}
+            () = self.record_scripts(history) => {}
         }
     }
 
@@ -193,7 +206,9 @@ impl Active {
         let (result, actions) = board.step(now(&self.host), change);
         let actions: Vec<_> =
             actions.into_iter().filter_map(|(id, c)| Some((board.jobs.get(&id)?.job.clone(), c))).collect();
+        let deliveries = std::mem::take(&mut board.scripts.deliveries);
         drop(board);
+        deliveries.into_iter().for_each(|delivery| self.spawn(|active| active.deliver_script(delivery)));
         for (job, action) in actions {
             self.spawn(|active| active.do_action(job, action));
         }
@@ -271,6 +286,7 @@ impl Active {
     async fn fail_revoked_jobs(self: &Arc<Self>, revocations: &RevocationList) {
         loop {
             self.host.sleep(REVOKED_JOBS_LOOK_GAP).await;
+            self.step(|board| board.cancel_revoked_scripts(|key| revocations.check(key).is_err()));
             let revoked =
                 |it: &JobProgress| Some((revocations.check(&it.job.warrant().submitter).err()?, it.job.clone()));
             let jobs = self.read(|board| Vec::from_iter(board.jobs.values().filter_map(revoked)));

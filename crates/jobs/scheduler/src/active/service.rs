@@ -68,16 +68,23 @@ impl Active {
                 board.hear_from(enrolment).ok_or(Refusal::NotEnrolled)?;
                 Ok(Response::Draining(board.drain(enrolment.worker)))
             }),
+            (Role::Worker, Request::ScriptsEnded { enrolment, updates }) => self.step(|board| {
+                board.hear_from(enrolment).ok_or(Refusal::NotEnrolled)?;
+                board.note_script_updates(enrolment.worker, updates);
+                Ok(Response::Done)
+            }),
             (Role::Scheduler, Request::Watch) => {
                 self.host.sleep(HOLD_TIME).await;
                 Ok(Response::Done)
             }
             (_, Request::Enrol(_) | Request::Poll { .. } | Request::Report { .. } | Request::Watch)
-            | (_, Request::LogTails { .. } | Request::Drain { .. })
+            | (_, Request::LogTails { .. } | Request::Drain { .. } | Request::ScriptsEnded { .. })
             | (_, Request::Heartbeat { .. } | Request::WantSaved { .. } | Request::Saved { .. }) => {
                 Err(refused().into())
             }
-            (_, Request::Script { .. } | Request::ScriptsEnded { .. }) => Err(refused().into()),
+            (_, Request::Script { run, request }) => {
+                Box::pin(self.answer_script(&peer, run.as_deref(), request)).await.map(Response::Script)
+            }
             (_, Request::SetDrained { worker, is_drained }) => {
                 Ok(self.set_drained(&user()?, worker, is_drained).await.map(|()| Response::Done)?)
             }
@@ -87,11 +94,7 @@ impl Active {
             (_, Request::DrainProgress { worker }) => {
                 Ok(Response::Draining(user().and_then(|_| self.step(|board| board.drain_progress(worker)))?))
             }
-            (_, Request::Overview) => {
-                let (mut overview, user) = (self.overview(), user()?);
-                overview.jobs = overview.jobs.into_iter().map(|job| shown_to(&user, job)).collect();
-                Ok(Response::Overview(overview))
-            }
+            (_, Request::Overview) => Ok(Response::Overview(self.overview_for(&user()?))),
             (_, Request::Submit { spec, nonce, again, holder }) => self
                 .submit(&peer, Submitted { text: &spec, bundle: body, nonce, again, holder })
                 .await
@@ -212,6 +215,11 @@ impl Active {
         Ok(())
     }
 
+    pub(super) fn overview_for(&self, user: &User) -> SchedulerStatus {
+        let overview = self.overview();
+        SchedulerStatus { jobs: overview.jobs.into_iter().map(|job| shown_to(user, job)).collect(), ..overview }
+    }
+
     pub(crate) fn overview(&self) -> SchedulerStatus {
         let cpu_us = self.host.cpu_time().as_micros() as u64;
         self.read(|board| SchedulerStatus {
@@ -231,6 +239,7 @@ impl Active {
                     busy_counted: worker.held_counted.clone(),
                 })
                 .collect(),
+            scripts: board.scripts.table.counts,
             users: board.shares_of_users(),
             queues: board.shares.queues(|claimant| board.waiting_count(claimant)),
             jobs: board.jobs.values().map(|job| job.status()).filter(|job| !job.state.is_final()).collect(),

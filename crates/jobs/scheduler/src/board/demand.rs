@@ -7,6 +7,7 @@ use super::Board;
 use crate::policy::shares::Claimant;
 use crate::progress::queue::Next;
 use crate::progress::{JobPhase, JobProgress};
+use crate::scripts::lines::LineId;
 
 /// Tasks that could start now, and all need the same.
 pub(super) struct Demand<'a> {
@@ -22,6 +23,7 @@ impl Board {
     pub fn waiting_count(&self, claimant: Claimant) -> u32 {
         match claimant {
             Claimant::Job(id) => self.jobs[&id].waiting_count(),
+            Claimant::Scripts(line) => self.scripts.lines.all[&line].ready.len() as u32,
         }
     }
 
@@ -32,6 +34,7 @@ impl Board {
                 let JobProgress { job, phase: JobPhase::Running(stage), .. } = &self.jobs[&id] else { return None };
                 Some((job.spec.needs(*stage), job.spec.counted(*stage)))
             }
+            Claimant::Scripts(line) => Some((self.head(line)?.1, &self.scripts.lines.all[&line].key.counted)),
         }
     }
 
@@ -42,6 +45,7 @@ impl Board {
                 let job = &self.jobs[&id];
                 !job.can_afford_conflicts() || job.next_tasks(self.now.instant).next().is_none()
             }
+            Claimant::Scripts(_) => false,
         }
     }
 
@@ -52,7 +56,13 @@ impl Board {
                 let job = &self.jobs[&id];
                 job.next_tasks(self.now.instant).filter_map(|next| self.demand_of_job(job, next)).collect()
             }
+            Claimant::Scripts(line) => self.demand_of_line(line).into_iter().collect(),
         }
+    }
+
+    fn demand_of_line(&self, line: LineId) -> Option<Demand<'_>> {
+        let (needs, counted) = self.next_needs(line.into())?;
+        Some(Demand { needs, counted, count: self.waiting_count(line.into()), suits: Box::new(self.suits_line(line)?) })
     }
 
     /// A stand-in is worth nobody's work, since the attempt that it stands in for may be well.

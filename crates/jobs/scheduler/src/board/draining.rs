@@ -1,6 +1,6 @@
 //! Graceful shutdown of a worker: it gets no new attempts, and is told that it may stop once nothing would be lost.
 //!
-//! That is when its attempts have ended and the runs that it holds are saved. Those of a sealed job are saved on the
+//! That is when its attempts and scripts have ended and the runs that it holds are saved. Those of a sealed job are saved on the
 //! scheduler's order, and the worker commits the others by itself. Reduces that still call it afterwards take the detour
 //! through the filesystem, as they do for any holder that has gone.
 //!
@@ -46,6 +46,9 @@ impl Board {
     /// Has the worker save the runs of the jobs that `matter`, and returns what would be lost with it now.
     fn wind_down(&mut self, name: NodeName, matter: fn(&JobProgress) -> bool) -> Option<String> {
         let mut awaited = (!self.worker(name).attempts.is_empty()).then(|| "its attempts to end".to_owned());
+        if !self.scripts.placed_on(name).is_empty() || !self.worker(name).unreconciled_scripts.is_empty() {
+            awaited.get_or_insert_with(|| "its scripts to end".to_owned());
+        }
         let jobs = self.jobs.iter().filter(|(_, job)| job.phase != JobPhase::Ending && matter(job));
         for (id, maps) in Vec::from_iter(jobs.map(|(&id, job)| (id, job.runs.unsaved_of(name)))) {
             let job = &self.jobs[&id];

@@ -14,17 +14,21 @@
 //! |---|---|
 //! | `presence` | workers that come, fall silent, speak again or go |
 //! | `draining` | workers that want to stop without losing anything |
-//! | `placing`, with `eligibility` | which task goes to which worker |
+//! | `placing`, with `bid` and `eligibility` | which task goes to which worker |
 //! | `reserving`, with `reservations` | keeping room for a task of many cores or much memory |
 //! | `preempting`, `waits`, with `demand` | making room for a higher queue, and saying why work waits |
 //! | `spare_slots`, `duplicates` | attempts beyond a worker's slots, and beside a slow one |
 //! | `updates` | what workers report of their attempts |
+//! | `script_placing`, with `script_state` | which batch script goes to which worker |
+//! | `script_presence` | the runs of scripts that workers hold, or have lost |
+//! | `script_batches` | what is to be committed about scripts, and what follows from that |
 //! | `log_tails` | the stderr of running attempts, for people to read |
 //! | `runs` | runs that are wanted, saved or lost |
 //! | `timelines` | the backup that workers keep of lines that are not saved yet |
 //! | `attempts`, with `live` | the bookkeeping of live attempts |
 
 mod attempts;
+mod bid;
 mod demand;
 mod draining;
 mod duplicates;
@@ -37,6 +41,10 @@ mod presence;
 mod reservations;
 mod reserving;
 mod runs;
+mod script_batches;
+mod script_placing;
+mod script_presence;
+pub(crate) mod script_state;
 mod spare_slots;
 mod timelines;
 mod updates;
@@ -54,12 +62,13 @@ use rustc_hash::FxHashMap;
 
 use self::live::{AttemptFate, Live};
 use self::reservations::WorkerReservations;
+use self::script_state::Scripts;
 use crate::clock::Now;
 use crate::fleet::grace::Grace;
 use crate::fleet::vacancies::Vacancies;
 use crate::fleet::{EnrolledWorker, Fleet};
 use crate::policy::congestion::Congestion;
-use crate::policy::shares::Shares;
+use crate::policy::shares::{Claimant, Shares};
 use crate::policy::stragglers::Slowdown;
 use crate::progress::{DeferredAction, JobPhase, JobProgress};
 
@@ -72,6 +81,7 @@ pub(crate) struct Board {
     pub fleet: Fleet,
     pub jobs: BTreeMap<JobId, JobProgress>,
     names: FxHashMap<JobName, JobId>,
+    pub scripts: Scripts,
     pub shares: Shares,
     vacancies: Vacancies,
     reservations: WorkerReservations,
@@ -111,6 +121,7 @@ impl Board {
             fleet: Fleet::new(timeouts),
             jobs: BTreeMap::new(),
             names: FxHashMap::default(),
+            scripts: Scripts::default(),
             shares: Shares::default(),
             vacancies: Vacancies::default(),
             reservations: WorkerReservations::default(),
@@ -142,6 +153,7 @@ impl Board {
         let committing = self.live.values().filter(|live| live.crowds_coordinator && !live.doubted).count();
         self.congestion.tick(committing, self.live.len() as f32 / self.fleet.workers.len().max(1) as f32);
         self.review_silent_workers();
+        self.tick_scripts();
         self.review_confined_tasks();
         self.save_runs_at_risk();
 
@@ -199,14 +211,16 @@ impl Board {
         self.jobs.get(self.names.get(name)?)
     }
 
-    /// What each user who has a job holds and waits for.
+    /// What each user who has a job or a script holds and waits for.
     pub fn shares_of_users(&self) -> BTreeMap<String, UserStatus> {
         let mut users = BTreeMap::<_, UserStatus>::new();
-        for (&id, job) in &self.jobs {
-            let (user, held) = (users.entry(job.job.user.name.clone()).or_default(), self.shares.held(id));
+        let jobs = self.jobs.iter().map(|(&id, job)| (Claimant::Job(id), &job.job.user.name));
+        let lines = self.scripts.lines.all.iter().map(|(&id, line)| (Claimant::Scripts(id), &line.key.user));
+        for (id, name) in jobs.chain(lines) {
+            let (user, held) = (users.entry(name.clone()).or_default(), self.shares.held(id));
             user.slots = user.slots.saturating_add(held.cores);
             user.memory_bytes = user.memory_bytes.saturating_add(held.memory_bytes);
-            user.tasks_waiting += job.waiting_count() as u64;
+            user.tasks_waiting += u64::from(self.waiting_count(id));
         }
         users
     }

@@ -11,6 +11,7 @@ use pactfs_job_api::{Resources, Stage};
 use pactfs_types::NodeName;
 
 use super::Board;
+use super::bid::Bid;
 use super::eligibility::Eligibility;
 use crate::policy::crew;
 use crate::policy::shares::{Claimant, SlotClaim, Urgency};
@@ -25,13 +26,6 @@ const LOOK_AHEAD_MAX: usize = 64;
 pub(super) struct AttemptRole {
     pub duplicate: bool,
     pub spare: bool,
-}
-
-/// What a job would do with the room that there is.
-#[derive(Clone, Copy)]
-pub(super) enum Bid {
-    Start { job: JobId, task: TaskId, worker: NodeName, recruits: bool },
-    Reserve { job: JobId, next: Next, worker: NodeName, needs: Resources },
 }
 
 impl Board {
@@ -49,7 +43,8 @@ impl Board {
             declined[known..].iter().for_each(|&id| _ = self.shares.set_want(id, None));
             match chosen {
                 Some(Bid::Start { job, task, worker, .. }) => self.assign(job, task, worker, AttemptRole::default()),
-                Some(Bid::Reserve { job, next, worker, needs }) => self.reserve(job, next, worker, needs),
+                Some(Bid::StartScript { line, script, worker }) => self.start_script(line, script, worker),
+                Some(Bid::Reserve { claimant, next, worker, needs }) => self.reserve(claimant, next, worker, needs),
                 None => {
                     self.vacancies.note_all_declined();
                     break;
@@ -69,6 +64,7 @@ impl Board {
             self.vacancies.set_counted(name, worker.and_then(|it| it.free_counted(self.reservations.counted_on(name))));
             self.vacancies.set(name, worker.and_then(|worker| worker.vacancy(reserved, open_max, self.now.instant)));
         }
+        self.update_lines();
         while let Some(id) = self.changed_jobs.pop() {
             if let Some(job) = self.jobs.get_mut(&id) {
                 job.note_time(self.now.instant);
@@ -80,6 +76,7 @@ impl Board {
     fn want(&self, claimant: Claimant) -> Option<Urgency> {
         match claimant {
             Claimant::Job(id) => self.want_of_job(id),
+            Claimant::Scripts(line) => self.want_of_line(line),
         }
     }
 
@@ -111,6 +108,7 @@ impl Board {
     fn bid(&self, claimant: Claimant) -> Option<Bid> {
         match claimant {
             Claimant::Job(id) => self.bid_of_job(id),
+            Claimant::Scripts(line) => self.bid_of_line(line),
         }
     }
 

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use pactfs_host::Instant;
 use pactfs_job_api::job::AttemptId;
+use pactfs_job_api::scripts::{ScriptId, ScriptOrder};
 use pactfs_job_api::{Counted, Resources};
 use pactfs_types::NodeName;
 use rustc_hash::FxHashMap;
@@ -26,6 +27,7 @@ const LOOKS_MAX: usize = 100_000;
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum OccupantId {
     Attempt(AttemptId),
+    Script(ScriptId),
 }
 
 /// Something that holds room on a worker, and may be stopped.
@@ -91,7 +93,7 @@ impl Board {
     }
 
     fn occupants(&self) -> impl Iterator<Item = Occupant<'_>> {
-        self.live.values().filter(|live| live.needs_slot).map(|live| Occupant {
+        let attempts = self.live.values().filter(|live| live.needs_slot).map(|live| Occupant {
             id: OccupantId::Attempt(live.attempt.id),
             worker: live.worker,
             priority: self.shares.priority(live.attempt.job),
@@ -100,7 +102,21 @@ impl Board {
             holds: live.footprint(),
             counted: &live.counted,
             is_preempted: live.preempted_by.is_some(),
-        })
+        });
+        let scripts = self
+            .scripts
+            .placed
+            .iter()
+            .filter(|(id, run)| run.has_room && self.scripts.table.submission(**id).spec.requeue);
+        attempts.chain(scripts.map(|(&id, run)| Occupant {
+            id: OccupantId::Script(id),
+            worker: run.worker,
+            priority: self.shares.priority(run.line),
+            since: run.since,
+            holds: run.needs,
+            counted: &self.scripts.lines.all[&run.line].key.counted,
+            is_preempted: run.is_preempted,
+        }))
     }
 
     fn evict(&mut self, victim: OccupantId, queue: String) {
@@ -111,6 +127,12 @@ impl Board {
                 let worker = live.worker;
                 self.worker(worker).victims += 1;
                 self.stop(id);
+            }
+            OccupantId::Script(id) => {
+                self.scripts.run(id).is_preempted = true;
+                let worker = self.scripts.run(id).worker;
+                self.worker(worker).victims += 1;
+                self.order_script(worker, ScriptOrder::Stop(self.scripts.table.run_id(id)));
             }
         }
     }

@@ -17,7 +17,7 @@
 use std::time::Duration;
 
 use pactfs_job_api::job::AttemptId;
-use pactfs_job_api::protocol::{Attempt, Enrol, Enrolment, Update};
+use pactfs_job_api::protocol::{Attempt, Enrol, Enrolment};
 use pactfs_job_api::{AttemptOutcome, Interruption};
 use pactfs_types::NodeName;
 
@@ -33,7 +33,7 @@ impl Board {
         let name = enrol.worker;
         if let Some(&EnrolledWorker { enrolment, enrol_id, .. }) = self.fleet.workers.get(&name) {
             if enrol_id.process != enrol.enrol_id.process {
-                self.note_restart(enrolment, &enrol.held);
+                self.note_restart(enrolment, &enrol);
             } else if enrol_id.number >= enrol.enrol_id.number {
                 // A repeat, which does not know of the attempts that have been handed out since.
                 return enrolment;
@@ -49,6 +49,7 @@ impl Board {
         let mut worker = EnrolledWorker::new(enrolment, &enrol);
         if let Some(former) = self.fleet.workers.remove(&name) {
             (worker.held, worker.committing, worker.health) = (former.held, former.committing, former.health);
+            (worker.held_counted, worker.victims) = (former.held_counted, former.victims);
             (worker.attempts, worker.last_ended) = (former.attempts, former.last_ended);
             (worker.is_stopping, worker.has_inherited) = (former.is_stopping, former.has_inherited);
         }
@@ -67,6 +68,7 @@ impl Board {
                 self.stop(update.attempt.id);
             }
         }
+        self.reconcile_scripts(name);
         self.restore_lines(name, enrol.lines);
         self.note_updates(name, enrol.held);
         for id in undelivered {
@@ -99,14 +101,15 @@ impl Board {
         let Some(worker) = self.fleet.enrolled(enrolment) else { return };
         tracing::info!(worker = %enrolment.worker, attempts = worker.attempts.len(), "lost a worker");
         worker.attempts.clone().into_iter().for_each(|id| self.lose(id));
+        self.miss_scripts_of(enrolment.worker);
         self.fleet.workers.remove(&enrolment.worker);
         self.changed_workers.push(enrolment.worker);
         self.leave_crews(enrolment.worker);
         self.strike_off(enrolment.worker).into_iter().for_each(|job| self.review_runs(job));
     }
 
-    fn note_restart(&mut self, former: Enrolment, kept: &[Update]) {
-        if kept.is_empty() {
+    fn note_restart(&mut self, former: Enrolment, Enrol { held: kept, scripts, .. }: &Enrol) {
+        if kept.is_empty() && scripts.as_ref().is_none_or(Vec::is_empty) {
             return self.give_up(former);
         }
         let mut lost = self.worker(former.worker).attempts.clone();

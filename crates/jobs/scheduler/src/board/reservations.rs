@@ -1,19 +1,19 @@
-//! The table of reservations: at most one for each worker, indexed by job and by task. [`super::reserving`] explains
+//! The table of reservations: at most one for each worker, indexed by claimant and by task. [`super::reserving`] explains
 //! them.
 
-use pactfs_job_api::job::JobId;
 use pactfs_job_api::{Counted, Resources};
 use pactfs_types::NodeName;
 use rustc_hash::FxHashMap;
 
+use crate::policy::shares::Claimant;
 use crate::progress::JobProgress;
 use crate::progress::queue::Next;
 
 #[derive(Default)]
 pub(super) struct WorkerReservations {
-    pub by_worker: FxHashMap<NodeName, (JobId, Next, Resources, Counted)>,
-    pub by_job: FxHashMap<JobId, u32>,
-    pub by_task: FxHashMap<(JobId, Next), u32>,
+    pub by_worker: FxHashMap<NodeName, (Claimant, Option<Next>, Resources, Counted)>,
+    pub by_claimant: FxHashMap<Claimant, u32>,
+    pub by_task: FxHashMap<(Claimant, Option<Next>), u32>,
 }
 
 impl WorkerReservations {
@@ -25,12 +25,12 @@ impl WorkerReservations {
         self.by_worker.get(&worker).map_or(Counted::NONE, |(.., counted)| counted)
     }
 
-    pub fn count(&self, job: JobId) -> u32 {
-        self.by_job.get(&job).copied().unwrap_or_default()
+    pub fn count(&self, claimant: impl Into<Claimant>) -> u32 {
+        self.by_claimant.get(&claimant.into()).copied().unwrap_or_default()
     }
 
     /// Whether there is one for each task that `next` stands for.
     pub fn cover(&self, job: &JobProgress, next: Next) -> bool {
-        self.by_task.get(&(job.job.id, next)).is_some_and(|&count| count >= job.count_of(next))
+        self.by_task.get(&(job.job.id.into(), Some(next))).is_some_and(|&count| count >= job.count_of(next))
     }
 }

@@ -5,26 +5,29 @@
 //! counts in the job's share, as the attempt would. It lasts only until the worker frees a slot or the next tick, and is
 //! then made again if it is still that job's turn. So it never outlives its reason, and a job holds no more than its share.
 
-use pactfs_job_api::Resources;
-use pactfs_job_api::job::JobId;
+use pactfs_job_api::{Counted, Resources};
 use pactfs_types::NodeName;
 
 use super::Board;
+use super::bid::Bid;
 use super::eligibility::Eligibility;
-use super::placing::Bid;
 use super::reservations::WorkerReservations;
+use crate::policy::shares::Claimant;
 use crate::progress::JobProgress;
 use crate::progress::queue::Next;
 
 impl Board {
+    pub(super) fn is_wide(needs: Resources, counted: &Counted) -> bool {
+        needs != Resources::ONE_CORE || counted.iter().map(|(_, count)| count).sum::<u32>() > 1
+    }
+
     pub(super) fn bid_to_reserve(&self, job: &JobProgress, next: Next, eligibility: &Eligibility) -> Option<Bid> {
         let (id, needs, counted) = (job.job.id, eligibility.needs, eligibility.counted);
         let is_like_its_peers = needs == job.job.spec.needs(next.stage());
         let has_rivals = || !is_like_its_peers || self.shares.claims().nth(1).is_some();
         // If there is room, it has been declined for the sake of the crew.
         let has_room = || self.vacancies.admitting_with(needs, counted).any(|name| eligibility.allows(name));
-        let is_narrow = needs == Resources::ONE_CORE && counted.iter().map(|(_, count)| count).sum::<u32>() <= 1;
-        if is_narrow || !has_rivals() || has_room() {
+        if !Self::is_wide(needs, counted) || !has_rivals() || has_room() {
             return None;
         }
         let suits = |name: NodeName| {
@@ -37,26 +40,43 @@ impl Board {
                 && eligibility.tolerates(name)
                 && !(is_like_its_peers && worker.attempts.iter().any(is_own))
         };
-        Some(Bid::Reserve { job: id, next, worker: self.vacancies.closest(needs, counted, suits)?, needs })
+        Some(Bid::Reserve {
+            claimant: id.into(),
+            next: Some(next),
+            worker: self.vacancies.closest(needs, counted, suits)?,
+            needs,
+        })
     }
 
-    pub(super) fn reserve(&mut self, id: JobId, next: Next, worker: NodeName, needs: Resources) {
-        let counted = self.jobs[&id].job.spec.counted(next.stage()).clone();
+    pub(super) fn reserve(&mut self, id: Claimant, next: Option<Next>, worker: NodeName, needs: Resources) {
+        let counted = match id {
+            Claimant::Job(job) => {
+                self.jobs[&job].job.spec.counted(next.expect("a job reserves for a task").stage()).clone()
+            }
+            Claimant::Scripts(line) => self.scripts.lines.all[&line].key.counted.clone(),
+        };
         self.reservations.by_worker.insert(worker, (id, next, needs, counted));
-        *self.reservations.by_job.entry(id).or_default() += 1;
+        *self.reservations.by_claimant.entry(id).or_default() += 1;
         *self.reservations.by_task.entry((id, next)).or_default() += 1;
         self.shares.adjust(id, |held| held + needs);
-        self.changed_jobs.push(id);
+        self.note_change_of(id);
         self.changed_workers.push(worker);
     }
 
     pub(super) fn lift_reservation(&mut self, worker: NodeName) {
         let Some((id, next, needs, _)) = self.reservations.by_worker.remove(&worker) else { return };
-        self.reservations.by_job.entry(id).and_modify(|count| *count -= 1);
+        self.reservations.by_claimant.entry(id).and_modify(|count| *count -= 1);
         self.reservations.by_task.entry((id, next)).and_modify(|count| *count -= 1);
         self.shares.adjust(id, |held| held - needs);
-        self.changed_jobs.push(id);
+        self.note_change_of(id);
         self.changed_workers.push(worker);
+    }
+
+    fn note_change_of(&mut self, claimant: Claimant) {
+        match claimant {
+            Claimant::Job(id) => self.changed_jobs.push(id),
+            Claimant::Scripts(line) => _ = self.scripts.lines.changed.insert(line),
+        }
     }
 
     pub(super) fn lift_all_reservations(&mut self) {

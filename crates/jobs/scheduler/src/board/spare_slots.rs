@@ -10,7 +10,8 @@ use pactfs_job_api::job::JobId;
 use pactfs_types::NodeName;
 
 use super::Board;
-use super::placing::{AttemptRole, Bid};
+use super::bid::Bid;
+use super::placing::AttemptRole;
 use crate::fleet::EnrolledWorker;
 use crate::progress::queue::Next;
 

@@ -38,6 +38,8 @@ pub(crate) struct WorkerHealth {
     pub disk_wait: Duration,
     /// For all jobs. So a broken worker neither spins, nor draws all the work by being the first to have room.
     pub rest: Rest,
+    /// A worker that cannot run scripts may still run tasks.
+    pub rest_from_scripts: Rest,
     /// Whose attempt last met trouble there, if none has committed since.
     troubled_user: Option<Arc<str>>,
     slow_streak: u32,

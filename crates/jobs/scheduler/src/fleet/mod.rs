@@ -20,8 +20,9 @@ use pactfs_host::Instant;
 use pactfs_job_api::job::{AttemptId, Job, JobId};
 use pactfs_job_api::protocol::{Enrol, EnrolId, Enrolment, HeldRuns, Order, SchedulerTimeouts};
 use pactfs_job_api::runs::Routes;
+use pactfs_job_api::scripts::{ScriptOrder, ScriptUpdate};
 use pactfs_job_api::{Counted, Resources, WorkerSickness};
-use pactfs_types::NodeName;
+use pactfs_types::{NodeName, wire};
 use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::sync::Notify;
 
@@ -35,6 +36,7 @@ const EXITS_DECAY: f32 = 0.8;
 const ORDERS_AT_ONCE_MAX: usize = 64;
 /// A job's routes name every map's run, and an answer must fit one frame.
 const RUNS_NAMED_AT_ONCE: usize = 100_000;
+const NAMED_RUN_BYTES: usize = 64;
 
 #[derive(Default)]
 pub(crate) struct Fleet {
@@ -68,6 +70,9 @@ pub(crate) struct EnrolledWorker {
     pub attempts: FxHashSet<AttemptId>,
     /// The attempts whose end was in its last message. It reports them again if our answer is lost.
     pub last_ended: FxHashSet<AttemptId>,
+    pub runs_scripts: bool,
+    /// What it has said of scripts before the scheduler had read their log. Its load is unknown meanwhile.
+    pub unreconciled_scripts: Vec<ScriptUpdate>,
     /// The number of the newest report of this enrolment.
     pub last_report: u64,
     pub liveness: Liveness,
@@ -210,6 +215,8 @@ impl EnrolledWorker {
             committing: 0,
             attempts: FxHashSet::default(),
             last_ended: FxHashSet::default(),
+            runs_scripts: enrol.scripts.is_some(),
+            unreconciled_scripts: enrol.scripts.clone().unwrap_or_default(),
             last_report: 0,
             liveness: Liveness::default(),
             health: WorkerHealth::default(),
@@ -231,7 +238,7 @@ impl EnrolledWorker {
 
     /// Whether it may be given new work.
     pub fn is_working(&self) -> bool {
-        self.suspicion.is_none() && !self.is_leaving()
+        self.suspicion.is_none() && !self.is_leaving() && self.unreconciled_scripts.is_empty()
     }
 
     /// Whether its end is expected, and so is no task's doing.
@@ -347,6 +354,7 @@ impl EnrolledWorker {
             runs_named += match order {
                 Order::Route(_, routes) => routes.holders.iter().map(|holder| holder.runs.len()).sum(),
                 Order::Save { runs, .. } => runs.len(),
+                Order::Script(order @ ScriptOrder::Run(_)) => wire::encode(order).len() / NAMED_RUN_BYTES,
                 _ => 0,
             };
             had_room

@@ -21,6 +21,8 @@ pub(crate) mod publication;
 mod queues;
 pub(crate) mod registry;
 mod replaced;
+pub(crate) mod script_checkpoints;
+pub(crate) mod script_log;
 mod sealing;
 mod timelines;
 pub(crate) mod win_records;

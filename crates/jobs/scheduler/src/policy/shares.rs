@@ -23,6 +23,8 @@ use pactfs_job_api::job::JobId;
 use pactfs_job_api::queues::{DEFAULT_QUEUE, Queue, QueueStatus, WEIGHT_MAX};
 use rustc_hash::FxHashMap;
 
+use crate::scripts::lines::LineId;
+
 const HALF_LIFE: Duration = Duration::from_secs(6 * 3600);
 const SAMPLING_GAP: Duration = Duration::from_secs(10);
 /// A user with no work is forgotten once their average has fallen below this many slots.
@@ -32,6 +34,7 @@ const RECENT_SLOTS_MIN: f64 = 0.001;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) enum Claimant {
     Job(JobId),
+    Scripts(LineId),
 }
 
 pub(crate) struct Shares {
@@ -125,6 +128,7 @@ impl Claimant {
     pub fn job(self) -> Option<JobId> {
         match self {
             Self::Job(id) => Some(id),
+            Self::Scripts(_) => None,
         }
     }
 }
@@ -132,6 +136,12 @@ impl Claimant {
 impl From<JobId> for Claimant {
     fn from(id: JobId) -> Self {
         Self::Job(id)
+    }
+}
+
+impl From<LineId> for Claimant {
+    fn from(id: LineId) -> Self {
+        Self::Scripts(id)
     }
 }
 
@@ -214,6 +224,10 @@ impl Shares {
         self.users.entry(user.clone()).or_insert(UserSlots { last_in_slot: now, ..UserSlots::default() }).claimants +=
             1;
         self.claimants.insert(claimant.into(), ClaimantShare { queue, user, share: newcomer(), want: None });
+    }
+
+    pub fn has(&self, claimant: Claimant) -> bool {
+        self.claimants.contains_key(&claimant)
     }
 
     /// It must hold nothing.

@@ -8,6 +8,7 @@ mod packing;
 mod queues;
 mod random;
 mod retries;
+mod scripts;
 mod sealing;
 mod silence;
 mod slowness;

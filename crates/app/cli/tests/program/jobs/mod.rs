@@ -37,6 +37,7 @@ mod rewriting;
 mod rig;
 mod rights;
 mod scheduling;
+mod script_log;
 mod sealing;
 mod staleness;
 mod system_folder;

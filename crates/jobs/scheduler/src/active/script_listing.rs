@@ -1,0 +1,90 @@
+//! Listing scripts in pages: first the table, and then the history, since they move from the one to the other.
+
+use std::sync::Arc;
+
+use pactfs_job_api::scripts::{ScriptId, ScriptPage, ScriptResponse, ScriptSpec, ScriptStatus};
+use pactfs_types::{Identity, Result};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::Active;
+use crate::board::Board;
+use crate::scripts::history::{HistorySegment, statuses_in};
+use crate::scripts::requests::is_owner;
+use crate::scripts::selection::Selection;
+
+/// Bounds both the time for which a page holds the board, and its size.
+const PAGE_WEIGHT_MAX: u64 = 8192;
+
+impl Active {
+    pub(super) async fn list_scripts(
+        &self,
+        caller: &Identity,
+        which: Selection,
+        page: Option<ScriptPage>,
+    ) -> Result<ScriptResponse> {
+        let in_history = |from| self.next_segment(&which, from).map(|segment| ScriptPage::History(segment.number));
+        let (mut scripts, next) = match page.unwrap_or(ScriptPage::Recent(ScriptId(0))) {
+            ScriptPage::Recent(from) => {
+                let (scripts, next) = self.read(|board| recent_page(board, &which, from));
+                (scripts, next.map(ScriptPage::Recent).or_else(|| in_history(0)))
+            }
+            ScriptPage::History(from) => match self.next_segment(&which, from) {
+                Some(segment) => (self.search(&segment, which.clone()).await?, in_history(segment.number + 1)),
+                None => Default::default(),
+            },
+        };
+        scripts.iter_mut().filter(|script| !is_owner(caller, script)).for_each(hide_secrets);
+        Ok(ScriptResponse::Listed { scripts, next })
+    }
+
+    fn next_segment(&self, Selection { filter, .. }: &Selection, from: u64) -> Option<HistorySegment> {
+        let (history, mut names) =
+            (filter.history.then(|| self.desk.history.lock())?, self.desk.names_in_history.lock());
+        *names = names.split_off(&history.first_number());
+        let may_have_name = |segment: &HistorySegment| match names.get(&segment.number) {
+            Some((bytes, hashes)) if *bytes == segment.bytes && !filter.names.is_empty() => {
+                filter.names.iter().any(|name| hashes.binary_search(&hash(name)).is_ok())
+            }
+            _ => true,
+        };
+        history.segments.iter().find(|it| it.number >= from && it.may_have(filter) && may_have_name(it)).cloned()
+    }
+
+    /// It notes which names the segment has, since an engine asks for its own every few seconds, over days of history.
+    async fn search(&self, segment: &HistorySegment, which: Selection) -> Result<Vec<ScriptStatus>> {
+        let _turn = self.desk.history_readers.acquire().await;
+        let data = self.ledger.history_segment(segment).await?;
+        let sift = move |mut scripts: Vec<ScriptStatus>| {
+            let mut hashes = Vec::from_iter(scripts.iter().map(|script| hash(&script.spec.name)));
+            hashes.sort_unstable();
+            hashes.dedup();
+            hashes.shrink_to_fit();
+            scripts.retain(|script| which.admits(script));
+            (scripts, hashes)
+        };
+        let (scripts, hashes) = self.host.blocking(move || statuses_in(&data).map(sift)).await?;
+        self.desk.names_in_history.lock().insert(segment.number, (segment.bytes, hashes));
+        Ok(scripts)
+    }
+}
+
+fn recent_page(board: &Board, which: &Selection, from: ScriptId) -> (Vec<ScriptStatus>, Option<ScriptId>) {
+    let (table, mut scripts, mut weight) = (&board.scripts.table, Vec::new(), 0);
+    for id in which.candidates(table, from) {
+        if weight >= PAGE_WEIGHT_MAX {
+            return (scripts, Some(id));
+        }
+        weight += table.submission(id).weight;
+        scripts.extend(which.admits(&table.status(id)).then(|| board.script_status(id)));
+    }
+    (scripts, None)
+}
+
+fn hide_secrets(script: &mut ScriptStatus) {
+    let ScriptSpec { folder, command, stdout, stderr, comment, .. } = Arc::make_mut(&mut script.spec);
+    [folder, command, stdout, stderr, comment, &mut script.message].into_iter().for_each(String::clear);
+}
+
+fn hash(name: &str) -> u32 {
+    xxh3_64(name.as_bytes()) as u32
+}

@@ -1,0 +1,178 @@
+//! The handlers of users' requests about scripts, and their authorization.
+//!
+//! Any user sees every script's name, size and state, as they share the slots. Only its submitter or an administrator sees its
+//! paths, its comment, its text and its environment, or may act on it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use pactfs_job_api::protocol::Refusal;
+use pactfs_job_api::queues::DEFAULT_QUEUE;
+use pactfs_job_api::record::{decode, encode};
+use pactfs_job_api::scripts::{
+    ScriptBody, ScriptFilter, ScriptId, ScriptRef, ScriptRequest, ScriptResponse, ScriptSpec,
+};
+use pactfs_job_api::{Counted, Resources};
+use pactfs_types::delegation::Warrant;
+use pactfs_types::{Error, Format, Identity, NodeName, Result, Role};
+use tokio::sync::oneshot;
+
+use super::script_desk::{ScriptChange, WaitingChange};
+use super::{Active, now};
+use crate::board::Board;
+use crate::board::script_state::Delivery;
+use crate::clock::TICK;
+use crate::lease;
+use crate::ledger::persist;
+use crate::scripts::events::BodyPlace;
+use crate::scripts::requests::{CheckedSpec, check_owner, counted_of};
+use crate::scripts::selection::Selection;
+
+impl Active {
+    pub(super) async fn answer_script(
+        self: &Arc<Self>,
+        peer: &Identity,
+        run: Option<&Warrant>,
+        request: ScriptRequest,
+    ) -> Result<ScriptResponse, Refusal> {
+        while self.host.timeout(TICK, self.desk.loaded.wait()).await.is_err() {
+            self.desk.check_no_trouble()?;
+        }
+        let answer = self.serve_script(peer, run, request).await;
+        // Any other answer may rest on a table that a successor has changed, and an engine takes an unknown job for dead.
+        let is_of_a_commit = matches!(answer, Ok(ScriptResponse::Submitted(_) | ScriptResponse::Acted(_)));
+        match is_of_a_commit || lease::check(&self.ledger.client, self.ledger.term, Duration::MAX).await == Ok(true) {
+            true => Ok(answer?),
+            false => Err(Refusal::Standby),
+        }
+    }
+
+    async fn serve_script(
+        self: &Arc<Self>,
+        peer: &Identity,
+        run: Option<&Warrant>,
+        request: ScriptRequest,
+    ) -> Result<ScriptResponse> {
+        let caller = self.caller(peer, run, &request)?;
+        let select = |filter| Selection::new(filter, &caller.name, now(&self.host).wall_ms);
+        Ok(match request {
+            ScriptRequest::Submit { spec, body, nonce } => {
+                let id = self.commit_change(&caller, nonce, self.check_submission(&caller, *spec, &body)).await?;
+                ScriptResponse::Submitted(ScriptId(id))
+            }
+            ScriptRequest::Act { filter, action, nonce } => {
+                let change = async { Ok(ScriptChange::Act(select(filter), action)) };
+                ScriptResponse::Acted(self.commit_change(&caller, nonce, change).await?)
+            }
+            ScriptRequest::List { filter, page } => self.list_scripts(&caller, select(filter), page).await?,
+            ScriptRequest::Body(script) => {
+                ScriptResponse::Body(self.script_body(self.find_body(&caller, script)?).await?)
+            }
+            ScriptRequest::Overview => {
+                ScriptResponse::Overview(Box::new(self.overview_for(&caller.user().expect("it is a user's key"))))
+            }
+        })
+    }
+
+    /// The key with whose rights the request is served.
+    fn caller(&self, peer: &Identity, run: Option<&Warrant>, request: &ScriptRequest) -> Result<Identity> {
+        match (peer.role, run, peer.name.parse()) {
+            (Role::User | Role::Admin, None, _) => Ok(peer.clone()),
+            (Role::Worker, Some(warrant), Ok(worker)) => {
+                let submission = self.read(|board| board.script_with(warrant, worker));
+                let submission =
+                    submission.ok_or_else(|| Error::denied("this run of a script has ended, or was given up"))?;
+                self.revocations.check(&submission.submitter)?;
+                if submission.spec.atomic && matches!(request, ScriptRequest::Submit { .. } | ScriptRequest::Act { .. })
+                {
+                    return Err(Error::denied(
+                        "an atomic script may not submit or change jobs, since that could not be undone",
+                    ));
+                }
+                Ok(submission.submitter.clone())
+            }
+            _ => Err(Error::denied(format!("a {} may not ask that of the scheduler", peer.role.name()))),
+        }
+    }
+
+    /// A repeat gets the first answer, even if it would now be refused.
+    async fn commit_change(
+        &self,
+        caller: &Identity,
+        nonce: u64,
+        change: impl Future<Output = Result<ScriptChange>>,
+    ) -> Result<u64> {
+        if let Some(earlier) = self.read(|board| board.scripts.table.answer(nonce)) {
+            return Ok(earlier);
+        }
+        self.await_format(Format(4), "a batch script").await?;
+        let (answer, answered) = oneshot::channel();
+        self.desk.add(WaitingChange { caller: caller.clone(), nonce, change: change.await?, answer })?;
+        self.read(|board| board.scripts.wake.notify_one());
+        answered.await.unwrap_or_else(|_| Err(Error::unknown("the scheduler has changed; see squeue")))
+    }
+
+    async fn check_submission(
+        &self,
+        caller: &Identity,
+        mut spec: ScriptSpec,
+        body: &ScriptBody,
+    ) -> Result<ScriptChange> {
+        if spec.queue.is_empty() {
+            spec.queue = DEFAULT_QUEUE.to_owned();
+        }
+        // Only the registry knows a user's groups, and asking it takes a round trip.
+        let user = match self.read(|board| board.shares.queue(&spec.queue).is_some_and(|queue| queue.group.is_some())) {
+            true => self.submitter_with(caller).await?.user,
+            false => caller.user().expect("it is a user's key"),
+        };
+        let (body, counted) = (encode(body), counted_of(&spec)?);
+        let checked = CheckedSpec::new(spec, body.len())?;
+        self.read(|board| {
+            board.check_queue(&user, &checked.spec.queue).and(check_fit(board, &checked.spec, &counted))
+        })?;
+        Ok(ScriptChange::Submit(checked, body))
+    }
+
+    fn find_body(&self, caller: &Identity, script: ScriptRef) -> Result<BodyPlace> {
+        let which = Selection::new(ScriptFilter { ids: vec![script], ..ScriptFilter::default() }, &caller.name, 0);
+        self.read(|Board { scripts, .. }| {
+            let id =
+                which.candidates(&scripts.table, ScriptId(0)).find(|&id| !scripts.table.script(id).state.is_final());
+            let id = id.ok_or_else(|| Error::not_found(format!("job {script} has ended, or does not exist")))?;
+            check_owner(caller, &scripts.table.status(id)).map(|()| scripts.table.submission(id).body)
+        })
+    }
+
+    pub(super) async fn deliver_script(self: Arc<Self>, delivery: Delivery) {
+        let body = persist(&self.host, || self.script_body(delivery.body)).await;
+        self.step(|board| board.deliver_script(delivery, body));
+    }
+
+    async fn script_body(&self, place: BodyPlace) -> Result<ScriptBody> {
+        let cached = self.desk.bodies.lock().get(place);
+        let record = match cached {
+            Some(record) => record,
+            // What is read may be a slice of a much larger buffer.
+            None => self.ledger.script_body(place).await?.to_vec().into(),
+        };
+        self.desk.bodies.lock().add(place, record.clone());
+        decode(&record)
+    }
+}
+
+/// Refuses a script that no known worker could hold, unless a larger one may be yet to enrol.
+fn check_fit(board: &Board, spec: &ScriptSpec, counted: &Counted) -> Result<()> {
+    let fits = |(&name, (capacity, offered)): (&NodeName, &(Resources, Counted))| {
+        capacity.holds(spec.needs)
+            && offered.holds(counted)
+            && (spec.only_on.is_empty() || spec.only_on.contains(&name))
+    };
+    match board.awaits_workers() || board.fleet.capacities.iter().any(fits) {
+        true => Ok(()),
+        false => Err(Error::invalid(format!(
+            "Requested node configuration is not available: no worker that it may use has {}",
+            spec.needs.describe_with(counted)
+        ))),
+    }
+}

@@ -1,0 +1,17 @@
+//! What a job, or a line of scripts, would do with the room that there is.
+
+use pactfs_job_api::Resources;
+use pactfs_job_api::job::{JobId, TaskId};
+use pactfs_job_api::scripts::ScriptId;
+use pactfs_types::NodeName;
+
+use crate::policy::shares::Claimant;
+use crate::progress::queue::Next;
+use crate::scripts::lines::LineId;
+
+#[derive(Clone, Copy)]
+pub(super) enum Bid {
+    Start { job: JobId, task: TaskId, worker: NodeName, recruits: bool },
+    StartScript { line: LineId, script: ScriptId, worker: NodeName },
+    Reserve { claimant: Claimant, next: Option<Next>, worker: NodeName, needs: Resources },
+}

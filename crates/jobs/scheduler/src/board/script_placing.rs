@@ -1,0 +1,171 @@
+//! Placing scripts: a line bids for room as a job does, and its runs count in the same loads and shares.
+
+use pactfs_job_api::Resources;
+use pactfs_job_api::Wait;
+use pactfs_job_api::scripts::{PendingReason, ScriptEnding, ScriptId, ScriptState, ScriptStatus};
+use pactfs_types::NodeName;
+
+use super::Board;
+use super::bid::Bid;
+use super::script_state::PlacedRun;
+use crate::fleet::EnrolledWorker;
+use crate::policy::shares::{Claimant, Urgency};
+use crate::scripts::lines::{LineId, obstacle};
+
+/// After this many losses a script keeps off the worker of the last, if it has a choice.
+const LOSSES_BEFORE_AVOIDING: u32 = 2;
+
+impl Board {
+    pub fn script_status(&self, id: ScriptId) -> ScriptStatus {
+        let status = self.scripts.table.status(id);
+        let in_line = || match self.scripts.lines.line_of_ready(id).map(|line| (line, self.why_waits(line.into()))) {
+            None => PendingReason::JobArrayTaskLimit,
+            Some((_, Wait::NoSuchWorker)) => PendingReason::ReqNodeNotAvail,
+            Some((_, Wait::QueueFull)) => PendingReason::QOSGrpCpuLimit,
+            Some((line, Wait::Resources)) if self.head(line).is_some_and(|it| it.0 == id) => PendingReason::Resources,
+            Some(_) => PendingReason::Priority,
+        };
+        let reason = || match self.scripts.placed.contains_key(&id) {
+            true => PendingReason::Resources,
+            false => obstacle(&self.scripts.table, id, self.now.wall_ms).unwrap_or_else(in_line),
+        };
+        ScriptStatus { reason: (status.state == ScriptState::Pending).then(reason), ..status }
+    }
+
+    /// A line's next script.
+    pub(super) fn head(&self, line: LineId) -> Option<(ScriptId, Resources)> {
+        self.scripts.lines.all[&line].ready.first().map(|&id| (id, self.scripts.table.submission(id).spec.needs))
+    }
+
+    pub(super) fn want_of_line(&self, line: LineId) -> Option<Urgency> {
+        (self.waiting_count(line.into()) > self.reservations.count(line)).then_some(Urgency::Ordinary)
+    }
+
+    /// The workers on which a line's next script would take room, if they had any.
+    pub(super) fn suits_line(&self, line: LineId) -> Option<impl Fn(NodeName) -> bool> {
+        let ((id, needs), key) = (self.head(line)?, &self.scripts.lines.all[&line].key);
+        let is_able = move |worker: &EnrolledWorker| {
+            worker.runs_scripts
+                && worker.could_run(needs)
+                && worker.counted.holds(&key.counted)
+                && worker.health.rest_from_scripts.is_over(self.now.instant)
+                && key.allows(worker.name())
+        };
+        let script = self.scripts.table.script(id);
+        let avoided = (script.lost_on.filter(|_| script.losses >= LOSSES_BEFORE_AVOIDING))
+            .filter(|&last| self.fleet.working().any(|other| other.name() != last && is_able(other)));
+        Some(move |name| Some(name) != avoided && is_able(&self.fleet.workers[&name]))
+    }
+
+    pub(super) fn bid_of_line(&self, line: LineId) -> Option<Bid> {
+        let (script, needs) = self.head(line).filter(|&(_, needs)| self.shares.is_within_cap(line, needs))?;
+        let (counted, suits) = (&self.scripts.lines.all[&line].key.counted, self.suits_line(line)?);
+        let has_room = |&name: &NodeName| self.vacancies.of(name).is_some_and(|it| it.holds(needs)) && suits(name);
+        if let Some(worker) = self.vacancies.admitting_with(needs, counted).find(has_room) {
+            return Some(Bid::StartScript { line, script, worker });
+        }
+        if !Self::is_wide(needs, counted) || self.shares.claims().nth(1).is_none() {
+            return None;
+        }
+        let worker =
+            self.vacancies.closest(needs, counted, |name| self.reservations.on(name).is_none() && suits(name))?;
+        Some(Bid::Reserve { claimant: line.into(), next: None, worker, needs })
+    }
+
+    /// Keeps `shares` in step with the lines. One lasts for as long as it has a script ready, or holds anything.
+    pub(super) fn update_lines(&mut self) {
+        while let Some(id) = self.scripts.lines.changed.pop_first() {
+            self.admit_line(id);
+            self.reconsider |= self.shares.set_want(id, self.want_of_line(id));
+            if self.scripts.lines.all[&id].ready.is_empty() && self.shares.held(id).cores == 0 {
+                self.shares.remove(id);
+                self.scripts.lines.remove(id);
+            }
+        }
+    }
+
+    fn admit_line(&mut self, id: LineId) {
+        if !self.shares.has(Claimant::Scripts(id)) {
+            let key = &self.scripts.lines.all[&id].key;
+            self.shares.admit(id, &key.user, &key.queue, self.now.instant);
+        }
+    }
+
+    pub(super) fn start_script(&mut self, line: LineId, id: ScriptId, worker: NodeName) {
+        self.place(line, id, worker, self.fleet.workers[&worker].enrol_id.process);
+        self.take_room(id);
+        self.scripts.unrecorded.insert(id);
+        self.scripts.wake.notify_one();
+    }
+
+    pub(super) fn place(&mut self, line: LineId, id: ScriptId, worker: NodeName, process: u64) {
+        let (needs, since) = (self.scripts.table.submission(id).spec.needs, self.now.instant);
+        let (has_room, is_preempted, may_be_known, ending) = Default::default();
+        let run = PlacedRun { line, worker, process, needs, since, has_room, is_preempted, may_be_known, ending };
+        self.scripts.placed.insert(id, run);
+        self.scripts.by_worker.insert((worker, id));
+        self.refile(id);
+        self.admit_line(line);
+        self.shares.take(line, needs, false);
+    }
+
+    pub(super) fn take_room(&mut self, id: ScriptId) {
+        let run = self.scripts.placed.get_mut(&id).expect("it is placed");
+        if !std::mem::replace(&mut run.has_room, true) {
+            let worker = self.fleet.workers.get_mut(&run.worker).expect("it has just been heard from");
+            worker.held = worker.held + run.needs;
+            worker.held_counted += &self.scripts.lines.all[&run.line].key.counted;
+            self.changed_workers.push(run.worker);
+        }
+    }
+
+    pub(super) fn free_room(&mut self, id: ScriptId) {
+        let run = self.scripts.placed.get_mut(&id).expect("it is placed");
+        if std::mem::take(&mut run.has_room) {
+            let (name, was_preempted) = (run.worker, std::mem::take(&mut run.is_preempted));
+            let worker = self.fleet.workers.get_mut(&name).expect("a worker outlasts what has room there");
+            worker.held = worker.held - run.needs;
+            worker.held_counted -= &self.scripts.lines.all[&run.line].key.counted;
+            self.changed_workers.push(name);
+            self.lift_reservation(name);
+            if was_preempted {
+                self.note_evicted(name);
+            }
+        }
+    }
+
+    /// Frees all that a run holds at once, so that its successor's start shares a commit with its end. The first ending counts.
+    pub(super) fn end_run(&mut self, id: ScriptId, ending: ScriptEnding) {
+        let run = self.scripts.run(id);
+        if run.ending.is_some() {
+            return;
+        }
+        run.ending = Some(ending);
+        let (line, needs) = (run.line, run.needs);
+        self.free_room(id);
+        self.shares.give_back(line, needs, false, self.now.instant);
+        self.scripts.lines.changed.insert(line);
+        self.scripts.missing.remove(&id);
+        self.scripts.unrecorded.insert(id);
+        self.scripts.wake.notify_one();
+    }
+
+    /// Its end has committed, or its start never will.
+    pub(super) fn unplace(&mut self, id: ScriptId) -> NodeName {
+        self.end_run(id, ScriptEnding::default());
+        let worker = self.scripts.placed.remove(&id).expect("it is placed").worker;
+        self.scripts.by_worker.remove(&(worker, id));
+        self.scripts.unrecorded.remove(&id);
+        worker
+    }
+
+    pub(super) fn refile(&mut self, id: ScriptId) {
+        let scripts = &mut self.scripts;
+        if scripts.table.has(id) {
+            scripts.lines.refile(&scripts.table, id, scripts.placed.contains_key(&id), self.now);
+            if scripts.table.is_hopeless(id) && scripts.doomed.insert(id) {
+                scripts.wake.notify_one();
+            }
+        }
+    }
+}

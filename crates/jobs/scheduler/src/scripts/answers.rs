@@ -1,0 +1,31 @@
+//! Deduplication: the answers to the latest requests that changed anything, by their nonces.
+
+use std::collections::VecDeque;
+
+use rustc_hash::FxHashMap;
+
+/// Half a day's, at a million scripts a day.
+const ANSWERS_MAX: usize = 500_000;
+
+#[derive(Default)]
+pub(super) struct Answers {
+    /// The oldest first.
+    pub in_order: VecDeque<(u64, u64)>,
+    by_nonce: FxHashMap<u64, u64>,
+}
+
+impl Answers {
+    pub fn get(&self, nonce: u64) -> Option<u64> {
+        self.by_nonce.get(&nonce).copied()
+    }
+
+    pub fn add(&mut self, nonce: u64, answer: u64) {
+        if self.in_order.len() == ANSWERS_MAX
+            && let Some((oldest, _)) = self.in_order.pop_front()
+        {
+            self.by_nonce.remove(&oldest);
+        }
+        self.in_order.push_back((nonce, answer));
+        self.by_nonce.insert(nonce, answer);
+    }
+}

@@ -1,0 +1,26 @@
+//! What the scheduler knows of batch scripts, by event sourcing. Nothing here does I/O.
+//!
+//! The [table](table::ScriptTable) changes only by a batch of events that has committed, so a new scheduler that replays the log
+//! has the very same one, and nobody is told of a state that could be taken back. What is only intended, such as a start or an
+//! end that is yet to commit, is the board's.
+//!
+//! | module | owns |
+//! |---|---|
+//! | `events` | what the log holds |
+//! | `script` | one script's states, and when it is requeued |
+//! | `dependencies` | what a submission waits for |
+//! | `table`, with `answers` | all scripts that have not been archived, and checkpoints of them |
+//! | `history` | the scripts that have been archived |
+//! | `selection` | filters |
+//! | `requests` | turning a user's request into an event, or refusing it |
+//! | `lines` | the scripts that could start now, in order |
+
+mod answers;
+mod dependencies;
+pub(crate) mod events;
+pub(crate) mod history;
+pub(crate) mod lines;
+pub(crate) mod requests;
+pub(crate) mod script;
+pub(crate) mod selection;
+pub(crate) mod table;

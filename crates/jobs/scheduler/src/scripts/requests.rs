@@ -1,0 +1,175 @@
+//! Admission control for scripts: whether a user's request becomes an event.
+
+use std::sync::Arc;
+
+use pactfs_job_api::scripts::{
+    ARRAY_SIZE_MAX, Condition, SCRIPT_BYTES_MAX, ScriptAction, ScriptId, ScriptSpec, ScriptStatus,
+};
+use pactfs_job_api::{Counted, Resources};
+use pactfs_types::{Error, Identity, Result, Role, wire};
+use rustc_hash::FxHashMap;
+
+use super::dependencies::Awaited;
+use super::events::{BodyPlace, ScriptEvent, ScriptSubmission};
+use super::selection::Selection;
+use super::table::ScriptTable;
+
+/// Limits on the scripts that have not ended, which bound the scheduler's memory and its log.
+const USER_WEIGHT_MAX: u64 = 250_000;
+const TOTAL_WEIGHT_MAX: u64 = 1_000_000;
+/// A script counts once more for each of these.
+const SPEC_BYTES_PER_WEIGHT: u64 = 1 << 10;
+const BODY_BYTES_PER_WEIGHT: u64 = 64 << 10;
+const SPEC_BYTES_MAX: u64 = 128 << 10;
+const LOOKS_MAX: u64 = 20_000;
+
+/// A submission that has passed the checks which need no table.
+#[derive(Clone)]
+pub(crate) struct CheckedSpec {
+    pub spec: Arc<ScriptSpec>,
+    indexes: Vec<u32>,
+    weight: u64,
+}
+
+/// Makes the events for one batch's requests.
+pub(crate) struct Admission<'a> {
+    table: &'a ScriptTable,
+    next_id: ScriptId,
+    /// What this batch adds.
+    weights: FxHashMap<Identity, u64>,
+    /// How many scripts this batch has made or looked at.
+    looks: u64,
+}
+
+impl CheckedSpec {
+    pub fn new(mut spec: ScriptSpec, body_bytes: usize) -> Result<Self> {
+        let indexes = spec.array.as_mut().map(|array| std::mem::take(&mut array.indexes)).unwrap_or_default();
+        let are_sound = indexes.is_sorted_by(|a, b| a < b) && indexes.last().is_some_and(|&last| last < ARRAY_SIZE_MAX);
+        let spec_bytes = wire::encode(&spec).len() as u64;
+        let mistake = if spec.array.as_ref().is_some_and(|array| !are_sound || array.running_max == Some(0)) {
+            format!("an array needs rising indexes below {ARRAY_SIZE_MAX}, and any limit after % must be 1 or more")
+        } else if !(1..=Resources::CORES_MAX).contains(&spec.needs.cores) {
+            format!("a script needs from 1 to {} cores", Resources::CORES_MAX)
+        } else if !spec.folder.starts_with('/') {
+            "a script's folder must be an absolute path".to_owned()
+        } else if spec_bytes > SPEC_BYTES_MAX {
+            format!("a script's names, paths and dependencies may take {} KiB", SPEC_BYTES_MAX >> 10)
+        } else if body_bytes > SCRIPT_BYTES_MAX {
+            format!("a script with its arguments and environment may take {} MiB", SCRIPT_BYTES_MAX >> 20)
+        } else {
+            let share_of_body = (body_bytes / indexes.len().max(1)) as u64;
+            let weight = 1 + spec_bytes / SPEC_BYTES_PER_WEIGHT + share_of_body / BODY_BYTES_PER_WEIGHT;
+            return Ok(Self { spec: Arc::new(spec), indexes, weight });
+        };
+        Err(Error::invalid(mistake))
+    }
+}
+
+impl<'a> Admission<'a> {
+    pub fn new(table: &'a ScriptTable) -> Self {
+        Self { table, next_id: ScriptId(table.last_id.0 + 1), weights: FxHashMap::default(), looks: 0 }
+    }
+
+    /// Whether further requests should wait for the next batch, so that the board is not held for long.
+    pub fn has_taken_long(&self) -> bool {
+        self.looks > LOOKS_MAX
+    }
+
+    pub fn submit(
+        &mut self,
+        submitter: &Identity,
+        CheckedSpec { spec, indexes, weight }: CheckedSpec,
+        body: BodyPlace,
+        nonce: u64,
+        submitted_ms: u64,
+    ) -> Result<ScriptEvent> {
+        let awaited = self.awaited(&spec)?;
+        let submission = ScriptSubmission {
+            id: self.next_id,
+            submitter: submitter.clone(),
+            spec,
+            indexes,
+            body,
+            submitted_ms,
+            weight,
+        };
+        self.make_room(submitter, weight * u64::from(submission.count()))?;
+        (self.next_id, self.looks) = (submission.range().end, self.looks + u64::from(submission.count()));
+        Ok(ScriptEvent::Submitted { nonce, submission: Arc::new(submission), awaited })
+    }
+
+    pub fn act(
+        &mut self,
+        caller: &Identity,
+        which: &Selection,
+        action: ScriptAction,
+        nonce: u64,
+    ) -> Result<ScriptEvent> {
+        let mut scripts = Vec::new();
+        let candidates = which.candidates(self.table, ScriptId(0)).map(|id| self.table.status(id));
+        for script in candidates.inspect(|_| self.looks += 1).filter(|script| which.admits(script)) {
+            match check_owner(caller, &script) {
+                Ok(()) if action == ScriptAction::Requeue && (!script.spec.requeue || script.state.is_final()) => {
+                    return Err(Error::invalid(format!(
+                        "job {} has ended, or may not be requeued",
+                        script.reference()
+                    )));
+                }
+                Ok(()) => scripts.push(script.id),
+                Err(_) if which.filter.ids.is_empty() => {}
+                Err(denied) => return Err(denied),
+            }
+        }
+        Ok(ScriptEvent::Acted { nonce, action, scripts })
+    }
+
+    fn awaited(&self, spec: &ScriptSpec) -> Result<Awaited> {
+        let mut awaited = Awaited::new(&spec.dependencies);
+        for dependency in awaited.undecided() {
+            let (on, condition) = (dependency.on, dependency.condition);
+            // An array that is still known says which indexes it has.
+            let is_wrong_index = self.table.resolve(on).is_none() && self.table.milestones(on.id.into()).is_some();
+            let is_archived = (1..=self.table.last_id.0).contains(&on.id.0) && !is_wrong_index;
+            let decision = match (self.table.milestones(on), condition) {
+                (Some(reached), _) => reached.decide(condition),
+                (None, Condition::After | Condition::AfterAny) if is_archived => Some(true),
+                (None, _) => {
+                    let why = if is_archived { "ended too long ago; see sacct" } else { "does not exist" };
+                    return Err(Error::invalid(format!("Job dependency problem: job {on} {why}")));
+                }
+            };
+            decision.inspect(|&holds| _ = awaited.strike_off(dependency, holds));
+        }
+        Ok(awaited)
+    }
+
+    fn make_room(&mut self, submitter: &Identity, weight: u64) -> Result<()> {
+        let all = || self.table.unended_weights.iter().chain(&self.weights);
+        let own: u64 = all().filter(|(key, _)| key.name == submitter.name).map(|(_, weight)| weight).sum();
+        let total: u64 = all().map(|(_, weight)| weight).sum();
+        for (held, limit, whose) in [(own, USER_WEIGHT_MAX, "a user"), (total, TOTAL_WEIGHT_MAX, "the cluster")] {
+            if held + weight > limit {
+                return Err(Error::unavailable(format!(
+                    "{whose} may have {limit} scripts queued, and a large one counts as several; wait for some to end"
+                )));
+            }
+        }
+        *self.weights.entry(submitter.clone()).or_default() += weight;
+        Ok(())
+    }
+}
+
+pub(crate) fn counted_of(spec: &ScriptSpec) -> Result<Counted> {
+    let mut counted = Counted::default();
+    spec.counted.iter().try_for_each(|(name, &count)| counted.set(name, count)).map_err(Error::invalid)?;
+    Ok(counted)
+}
+
+pub(crate) fn is_owner(caller: &Identity, script: &ScriptStatus) -> bool {
+    caller.role == Role::Admin || caller.name == script.user
+}
+
+pub(crate) fn check_owner(caller: &Identity, script: &ScriptStatus) -> Result<()> {
+    let refusal = || format!("only {} or an administrator may do that to job {}", script.user, script.reference());
+    if is_owner(caller, script) { Ok(()) } else { Err(Error::denied(refusal())) }
+}
