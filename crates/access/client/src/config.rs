@@ -16,8 +16,10 @@ use serde::{Deserialize, Serialize};
 pub const CLUSTER_VARIABLE: &str = "PACTFS_CLUSTER";
 /// The environment variable that names the socket of a [shared](crate::Transaction::share) transaction.
 pub const TRANSACTION_VARIABLE: &str = "PACTFS_TXN";
+/// The environment variable that names the socket by which a batch script's commands reach its worker.
+pub const SCRIPT_VARIABLE: &str = "PACTFS_SCRIPT";
 
-/// The environment variable that names the [`ClientConfig`] file of that transaction's owner. In a task it is empty.
+/// The environment variable that names the [`ClientConfig`] file of a shared transaction's owner. In a task it is empty.
 pub const TRANSACTION_CLUSTER_VARIABLE: &str = "PACTFS_TXN_CLUSTER";
 /// The environment variable that, set to `off`, clears [`Options::compress`].
 const COMPRESSION_VARIABLE: &str = "PACTFS_COMPRESSION";

@@ -76,10 +76,17 @@ pub use api::reader::Reader;
 pub use api::tracked::{EarlierRound, Shown, TrackedSnapshot};
 pub use api::transaction::{Commands, Transaction};
 pub use config::{
-    CLUSTER_VARIABLE, ClientConfig, Options, TRANSACTION_CLUSTER_VARIABLE, TRANSACTION_VARIABLE, check_joinable,
+    CLUSTER_VARIABLE, ClientConfig, Options, SCRIPT_VARIABLE, TRANSACTION_CLUSTER_VARIABLE, TRANSACTION_VARIABLE,
+    check_joinable,
 };
 pub use data::range::{FileRange, TO_THE_END};
 pub use join::courier::Courier;
 pub use join::protocol::JOIN_VERSION;
+// For a worker's other socket, which also serves programs that it does not trust.
 pub use join::settlers::Settler;
 pub use join::sharing::Sharing;
+#[doc(hidden)]
+pub use join::{
+    descriptors::WaryListener,
+    protocol::{JoinConnection, ShortPath},
+};

@@ -33,13 +33,19 @@ pub enum ShownOwners {
 
 pub struct OwnerIds {
     shown: ShownOwners,
+    /// The user and group id that count as ours, in place of this process's.
+    account: Option<u32>,
     users: Numbers,
     groups: Numbers,
 }
 
 impl OwnerIds {
     pub fn new(shown: ShownOwners) -> Self {
-        Self { shown, users: Mutex::default(), groups: Mutex::default() }
+        Self { shown, account: None, users: Mutex::default(), groups: Mutex::default() }
+    }
+
+    pub fn all_of(account: Option<u32>) -> Self {
+        Self { account, ..Self::new(ShownOwners::AllOurs) }
     }
 
     pub fn attributes(&self, ino: INodeNo, stat: &Stat) -> FileAttr {
@@ -83,12 +89,12 @@ impl OwnerIds {
 
     fn uid(&self, name: &str) -> u32 {
         let look_up = || User::from_name(name).ok().flatten().map(|user| user.uid.into());
-        self.number(&self.users, name, look_up).unwrap_or_else(|| Uid::current().into())
+        self.number(&self.users, name, look_up).or(self.account).unwrap_or_else(|| Uid::current().into())
     }
 
     fn gid(&self, name: &str) -> u32 {
         let look_up = || Group::from_name(name).ok().flatten().map(|group| group.gid.into());
-        self.number(&self.groups, name, look_up).unwrap_or_else(|| Gid::current().into())
+        self.number(&self.groups, name, look_up).or(self.account).unwrap_or_else(|| Gid::current().into())
     }
 
     fn number(&self, known: &Numbers, name: &str, look_up: impl FnOnce() -> Option<u32>) -> Option<u32> {

@@ -10,10 +10,11 @@ use std::cmp;
 use std::ffi::OsStr;
 use std::fs::File;
 use std::io;
+use std::os::fd::OwnedFd;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -47,7 +48,9 @@ pub enum Errand {
 
 #[derive(Clone)]
 pub struct Door {
-    mounted_on: PathBuf,
+    pub mounted_on: PathBuf,
+    /// The descriptor that `mounted_on` names, if it is below `/proc/self/fd`.
+    top: Option<Weak<OwnedFd>>,
     name: String,
     is_introduced: Arc<AtomicBool>,
     /// The threads that are visiting, and whether each has come to drop pages.
@@ -57,7 +60,11 @@ pub struct Door {
 impl Door {
     pub fn new(mounted_on: PathBuf) -> Self {
         let name = format!(".pactfs-door-{:032x}", rand::random::<u128>());
-        Self { mounted_on, name, is_introduced: Arc::default(), visitors: Arc::default() }
+        Self { mounted_on, top: None, name, is_introduced: Arc::default(), visitors: Arc::default() }
+    }
+
+    pub fn through(self, top: Weak<OwnedFd>) -> Self {
+        Self { top: Some(top), ..self }
     }
 
     /// Has the kernel look the hidden folder up, before a request that has locked the top folder comes to need it.
@@ -87,6 +94,8 @@ impl Door {
 
     pub async fn visit(&self, node: INodeNo, errand: Errand) -> io::Result<()> {
         let (path, visitors) = (self.mounted_on.join(&self.name).join(node.0.to_string()), self.visitors.clone());
+        // Its number must not pass to another file during the visit.
+        let top = self.top.as_ref().map(|top| top.upgrade().ok_or(io::ErrorKind::NotConnected)).transpose()?;
         let visit = move || {
             // A handler would use a descriptor.
             SigSet::all().thread_block()?;
@@ -101,8 +110,11 @@ impl Door {
             visitors.lock().remove(&thread);
             done
         };
-        let joined = tokio::task::spawn_blocking(|| std::thread::Builder::new().spawn(visit).map(|it| it.join())).await;
-        joined??.map_err(|_| io::Error::other("the door's thread has panicked"))?
+        let joined = tokio::task::spawn_blocking(move || {
+            let _top = top;
+            std::thread::Builder::new().spawn(visit).map(|it| it.join())
+        });
+        joined.await??.map_err(|_| io::Error::other("the door's thread has panicked"))?
     }
 }
 

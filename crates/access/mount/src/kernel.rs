@@ -60,6 +60,8 @@ pub struct KernelEntry {
 pub struct KernelRequests {
     pub tree: Arc<Tree>,
     owner_ids: OwnerIds,
+    /// If it is set, no other account is served but root.
+    only_account: Option<u32>,
     folder_name_time: Duration,
     pub listings: Listings,
 }
@@ -73,10 +75,24 @@ impl KernelRequests {
             Tenants::One(_) if tree.is_transaction => (ShownOwners::AllOurs, usual_time),
             Tenants::One(_) => (ShownOwners::UnknownAsOurs, usual_time),
         };
-        Self { tree, owner_ids: OwnerIds::new(shown), folder_name_time, listings: Listings::default() }
+        Self {
+            tree,
+            owner_ids: OwnerIds::new(shown),
+            only_account: None,
+            folder_name_time,
+            listings: Listings::default(),
+        }
+    }
+
+    /// The mount's namespace has served other accounts before, and a process of theirs may have kept a way into it.
+    pub fn hosted_for(self, account: Option<u32>) -> Self {
+        Self { owner_ids: OwnerIds::all_of(account), only_account: account, ..self }
     }
 
     async fn caller(&self, request: &Call) -> fault::Result<Arc<Tenant>> {
+        if self.only_account.is_some() && ![self.only_account, Some(0)].contains(&request.account) {
+            return Err(FuseError(Errno::EACCES));
+        }
         self.tree.tenants.of_account(request.account).await
     }
 

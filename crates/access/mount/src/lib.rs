@@ -6,7 +6,7 @@
 //!
 //! | module | owns |
 //! |---|---|
-//! | `session`, `isolation`, `janitor` | mounting, and leaving nothing mounted |
+//! | `session`, `hosted`, `isolation`, `janitor` | mounting, and leaving nothing mounted |
 //! | `dispatch`, `call`, `kernel`, `listings`, `threads`, `processes` | FUSE's requests, and what the kernel may cache |
 //! | `tenants`, `removed` | whose rights a request has |
 //! | `tree`, `nodes`, `state` | what the mount holds, and the numbers by which the kernel knows it |
@@ -30,6 +30,7 @@ mod fault;
 mod fences;
 mod following;
 mod holding;
+mod hosted;
 mod isolation;
 mod janitor;
 mod kernel;
@@ -63,7 +64,8 @@ mod writing;
 
 use pactfs_client::{Client, Files};
 
-pub use crate::data::{DataMount, DataView, Viewer};
+pub use crate::data::{DataMount, DataView, LinkRules, Viewer};
+pub use crate::hosted::HostedMount;
 pub use crate::isolation::{bind_mount, isolate_mounts};
 pub use crate::session::Mount;
 

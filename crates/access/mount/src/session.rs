@@ -5,7 +5,7 @@
 
 use std::fs;
 use std::io::{self, ErrorKind};
-use std::os::fd::AsFd;
+use std::os::fd::{AsFd, OwnedFd};
 use std::path::Path;
 use std::process::{Command, Stdio};
 use std::sync::atomic::Ordering;
@@ -21,6 +21,7 @@ use tokio::sync::watch;
 
 use crate::Scope;
 use crate::dispatch::Dispatch;
+use crate::door::Door;
 use crate::fault::FuseError;
 use crate::janitor::Janitor;
 use crate::kernel::KernelRequests;
@@ -35,11 +36,16 @@ const VACATING_TIME_MAX: Duration = Duration::from_millis(500);
 
 /// Dropping it unmounts, and loses the writes that were not yet committed.
 pub struct Mount {
-    tree: Arc<Tree>,
+    served: Served,
     unmounter: SessionUnmounter,
+    _janitor: Janitor,
+}
+
+/// A tree whose requests are being answered, whoever has mounted it.
+pub struct Served {
+    tree: Arc<Tree>,
     /// Closes when the kernel has ended the session.
     serving: watch::Receiver<()>,
-    _janitor: Janitor,
 }
 
 impl Mount {
@@ -59,25 +65,14 @@ impl Mount {
             config.acl = SessionACL::All;
         }
         let folder = check_folder(folder).and_then(|()| Ok(folder.canonicalize()?))?;
-        let (tree, device) =
-            (Arc::new(Tree::new(scope, folder.clone(), max_age.unwrap_or_default()).await?), Arc::new(OnceLock::new()));
+        let (tree, device) = (
+            Arc::new(Tree::new(scope, Door::new(folder.clone()), max_age.unwrap_or_default()).await?),
+            Arc::new(OnceLock::new()),
+        );
         let kernel = Dispatch::new(KernelRequests::new(tree.clone(), max_age), device.clone());
         let (mut session, janitor) = tokio::task::block_in_place(|| mount(kernel, &folder, config))?;
-        _ = device.set(session.as_fd().try_clone_to_owned()?);
-        tokio::spawn(Tree::keep_up(Arc::downgrade(&tree)));
-        if !tree.is_transaction {
-            _ = connection_number(&folder).map(widen_read_ahead);
-            tokio::spawn(Tree::poll(Arc::downgrade(&tree)));
-            tokio::spawn(Tree::tend_leases(Arc::downgrade(&tree)));
-        }
-        let (unmounter, (serves, serving)) = (session.unmount_callable(), watch::channel(()));
-        std::thread::spawn(move || {
-            if let Err(error) = session.run() {
-                tracing::warn!("the mount has failed: {error}");
-            }
-            drop(serves);
-        });
-        let mount = Self { tree, unmounter, serving, _janitor: janitor };
+        let unmounter = session.unmount_callable();
+        let mount = Self { served: Served::start(tree, session, &device, &folder)?, unmounter, _janitor: janitor };
         if !Uid::effective().is_root() {
             tokio::task::block_in_place(|| introduce_top_folder(&folder)).context("cannot start sh")?;
         }
@@ -86,6 +81,61 @@ impl Mount {
 
     /// For a mounted transaction that is shared on `socket`: lets its other participants see what has been written to files
     /// that are still open.
+    pub async fn settle_for_participants(&self, socket: &Path) -> Result<()> {
+        self.served.settle_for_participants(socket).await
+    }
+
+    /// Lets a small new file be closed before its writes are in the transaction. That must commit only if [`Self::finish`]
+    /// succeeds, which only its owner can see to.
+    pub fn write_behind(&self) {
+        let tree = &self.served.tree;
+        tree.writes_behind.store(tree.is_transaction, Ordering::Relaxed);
+    }
+
+    /// Says that its users see it at the site path too, so that links which begin with that can be shown as they are.
+    pub fn also_at_site(&self) {
+        self.served.tree.site_links.is_also_at_site.store(true, Ordering::Relaxed);
+    }
+
+    /// Resolves when someone else has unmounted it.
+    pub async fn unmounted(&mut self) {
+        _ = self.served.serving.changed().await;
+    }
+
+    /// Closes the files that are still open, and unmounts. If this fails some write was lost, and a mounted
+    /// transaction must not commit.
+    pub async fn finish(self) -> Result<()> {
+        if !self.served.tree.is_transaction {
+            self.served.tree.take_failure();
+        }
+        self.served.finish().await
+    }
+}
+
+impl Served {
+    pub fn start(
+        tree: Arc<Tree>,
+        session: Session<Dispatch>,
+        device: &OnceLock<OwnedFd>,
+        folder: &Path,
+    ) -> io::Result<Self> {
+        _ = device.set(session.as_fd().try_clone_to_owned()?);
+        tokio::spawn(Tree::keep_up(Arc::downgrade(&tree)));
+        if !tree.is_transaction {
+            _ = connection_number(folder).map(widen_read_ahead);
+            tokio::spawn(Tree::poll(Arc::downgrade(&tree)));
+            tokio::spawn(Tree::tend_leases(Arc::downgrade(&tree)));
+        }
+        let (serves, serving) = watch::channel(());
+        std::thread::Builder::new().spawn(move || {
+            if let Err(error) = session.run() {
+                tracing::warn!("the mount has failed: {error}");
+            }
+            drop(serves);
+        })?;
+        Ok(Self { tree, serving })
+    }
+
     pub async fn settle_for_participants(&self, socket: &Path) -> Result<()> {
         let refusal = "the transaction has ended, or is mounted already where this command cannot see it";
         let (settler, tree) = (Settler::enlist(socket).await.context(refusal)?, Arc::downgrade(&self.tree));
@@ -100,29 +150,10 @@ impl Mount {
         Ok(())
     }
 
-    /// Lets a small new file be closed before its writes are in the transaction. That must commit only if [`Self::finish`]
-    /// succeeds, which only its owner can see to.
-    pub fn write_behind(&self) {
-        self.tree.writes_behind.store(self.tree.is_transaction, Ordering::Relaxed);
-    }
-
-    /// Says that its users see it at the site path too, so that links which begin with that can be shown as they are.
-    pub fn also_at_site(&self) {
-        self.tree.site_links.is_also_at_site.store(true, Ordering::Relaxed);
-    }
-
-    /// Resolves when someone else has unmounted it.
-    pub async fn unmounted(&mut self) {
-        _ = self.serving.changed().await;
-    }
-
-    /// Closes the files that are still open, and unmounts. If this fails some write was lost, and a mounted
-    /// transaction must not commit.
-    pub async fn finish(self) -> Result<()> {
+    pub async fn finish(&self) -> Result<()> {
         let tree = &self.tree;
-        if !tree.is_transaction {
-            tree.take_failure();
-        } else if tokio::time::timeout(UNMAPPING_TIME_MAX, tree.unmapped()).await.is_err()
+        if tree.is_transaction
+            && tokio::time::timeout(UNMAPPING_TIME_MAX, tree.unmapped()).await.is_err()
             && let Some(node) = tree.mapped_files().pop()
         {
             tree.note_failure("wait for the last writes to", &node, FuseError(fuser::Errno::ETXTBSY));

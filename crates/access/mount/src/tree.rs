@@ -3,7 +3,6 @@
 //! The kernel names things by number and the cluster by path, so each step begins with an `Expect` that its path still leads
 //! to what is meant. What we remember of names can therefore be out of date, but never misdirect a change.
 
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
@@ -69,7 +68,7 @@ pub struct Tree {
 }
 
 impl Tree {
-    pub async fn new(scope: Scope, mounted_on: PathBuf, max_age: Duration) -> pactfs_types::Result<Self> {
+    pub async fn new(scope: Scope, door: Door, max_age: Duration) -> pactfs_types::Result<Self> {
         let (root, timeout) = match &scope {
             Scope::Everyday(client) => (client.stat(&FsPath::root()).await?, client.timeout()),
             Scope::Transaction(files) => (files.stat(&FsPath::root()).await?, Options::default().timeout),
@@ -94,8 +93,8 @@ impl Tree {
             threads: Threads::default(),
             fences: Fences::default(),
             holding: Holding::default(),
-            site_links: SiteLinks::new(mounted_on.clone()),
-            door: Door::new(mounted_on),
+            site_links: SiteLinks::new(door.mounted_on.clone()),
+            door,
             buffers: Buffers::default(),
             read_ahead_budget: ReadAheadBudget::default(),
             has_ended: AtomicBool::new(false),

@@ -15,6 +15,7 @@ use pactfs_host::{Host, Network};
 use pactfs_job_api::JobClient;
 use pactfs_net::TlsNetwork;
 use pactfs_types::Error;
+use pactfs_worker::RunLink;
 use serde::Serialize;
 use tokio::runtime::Builder;
 
@@ -61,6 +62,12 @@ impl Context {
         let config = self.config()?;
         let network: Arc<dyn Network> = Arc::new(TlsNetwork::new(&config.credentials)?);
         Ok(JobClient::new(&Host::current(), &network, &config.roster, timeout))
+    }
+
+    /// The way to the worker of the batch script that this process runs in, unless `--cluster` names another file.
+    pub fn run_link(&self) -> Option<RunLink> {
+        let inherited = std::env::var_os(CLUSTER_VARIABLE).map(PathBuf::from);
+        RunLink::from_env().filter(|_| self.cluster.is_none() || self.cluster == inherited)
     }
 
     /// Runs `work` within the transaction that this process was started under, or else on the cluster.

@@ -19,6 +19,17 @@ use rustix::pipe::SpliceFlags;
 /// The command's pipe holds one page, so it has room exactly when the command has read all that we gave it.
 const PAGE_BYTES: usize = 4096;
 
+const SHORT_BYTES_MAX: u64 = 1 << 20;
+
+/// What a file command reads on this machine.
+#[derive(PartialEq)]
+pub enum Input {
+    /// Nothing, or what can be read again.
+    Repeatable,
+    Stdin,
+    Stream,
+}
+
 pub enum Stdin {
     /// A terminal or `/dev/null`, or anything if there is only one try.
     Inherited,
@@ -27,6 +38,12 @@ pub enum Stdin {
         start: u64,
     },
     Stream(Recording),
+    /// Its start has been read. If there is a `rest`, it serves only one try.
+    Begun {
+        start: Vec<u8>,
+        rest: Option<File>,
+        feeding: Option<JoinHandle<io::Result<()>>>,
+    },
     Playing {
         /// Closing it stops the thread.
         go_on: PipeWriter,
@@ -68,6 +85,13 @@ impl Stdin {
         })
     }
 
+    /// For a command that reads all of its stdin, which may be far too long to record.
+    pub fn repeatable_if_short() -> io::Result<Self> {
+        let (file, mut start) = (crate::streams::stdin()?, Vec::new());
+        let is_long = (&file).take(SHORT_BYTES_MAX).read_to_end(&mut start)? as u64 == SHORT_BYTES_MAX;
+        Ok(Self::Begun { start, rest: is_long.then_some(file), feeding: None })
+    }
+
     /// For the next try. The last must have been [stopped](Self::stop).
     pub fn start(&mut self) -> io::Result<Stdio> {
         match std::mem::replace(self, Self::Inherited) {
@@ -76,6 +100,15 @@ impl Stdin {
                 rustix::pipe::fcntl_setpipe_size(&ours, PAGE_BYTES)?;
                 let thread = std::thread::spawn(move || recording.play(ours, &stop).map(|()| recording));
                 *self = Self::Playing { go_on, thread };
+                return Ok(theirs.into());
+            }
+            Self::Begun { start, rest, .. } => {
+                let ((theirs, mut ours), played) = (io::pipe()?, start.clone());
+                let feeding = std::thread::spawn(move || {
+                    ours.write_all(&played)?;
+                    rest.map_or(Ok(()), |mut rest| io::copy(&mut rest, &mut ours).map(drop))
+                });
+                *self = Self::Begun { start, rest: None, feeding: Some(feeding) };
                 return Ok(theirs.into());
             }
             other => *self = other,
@@ -88,6 +121,9 @@ impl Stdin {
 
     /// If this fails, the command may have been given only part of its input.
     pub fn stop(&mut self) -> io::Result<()> {
+        if let Self::Begun { feeding, .. } = self {
+            return feeding.take().map_or(Ok(()), |thread| thread.join().expect("a panic ends the process"));
+        }
         *self = match std::mem::replace(self, Self::Inherited) {
             Self::Playing { go_on, thread } => {
                 drop(go_on);

@@ -36,6 +36,8 @@ pub struct WorkerConfig {
     pub task_scratch_bytes: Option<u64>,
     /// A link in `data` that points into one of these leads to this machine's own files.
     pub machine_folders: Vec<PathBuf>,
+    /// Further names to which this program answers, for batch scripts to find on their `PATH`.
+    pub slurm_commands: &'static [&'static str],
     /// Whether the cgroup that it starts in has been delegated to it.
     pub owns_cgroup: bool,
     /// How long an attempt waits for datanodes, or for a coordinator that others can reach, before it is cut short.
@@ -74,6 +76,7 @@ impl WorkerConfig {
             task_processes: Self::TASK_PROCESSES,
             task_scratch_bytes: None,
             machine_folders: Vec::new(),
+            slurm_commands: &[],
             owns_cgroup: false,
             sort_bytes: 64 << 20,
             run_memory_bytes,

@@ -1,13 +1,16 @@
 //! The worker context: the slots, stores and pools that all of a worker's attempts share.
 
+use std::io;
+use std::os::unix::fs::chown;
+use std::path::Path;
 use std::sync::Arc;
 
-use pactfs_client::{Client, Commands, EarlierRound, TrackedSnapshot};
+use pactfs_client::{Client, Commands, EarlierRound, Sharing, TrackedSnapshot, Transaction};
 use pactfs_host::{FRAME_BYTES_MAX, Host};
 use pactfs_job_api::job::{AttemptId, Job, Term};
 use pactfs_job_api::protocol::Order;
 use pactfs_job_api::record;
-use pactfs_mount::{DataView, Viewer};
+use pactfs_mount::{DataView, LinkRules, Viewer};
 use pactfs_net::Outages;
 use pactfs_records::SortBudget;
 use pactfs_shuffle::ShuffleStore;
@@ -19,12 +22,15 @@ use tokio::sync::{OnceCell, Semaphore, SetOnce};
 use crate::data::Data;
 use crate::devices::Devices;
 use crate::error::AttemptResult;
+use crate::placement::Placement;
 use crate::reporting::forwarding::{Forwarding, ToPredecessor};
 use crate::reporting::held_attempts::HeldAttempts;
+use crate::reporting::held_scripts::HeldScripts;
 use crate::reporting::kept_lines::KeptLines;
 use crate::reporting::log_tails::LogTails;
 use crate::script::Script;
-use crate::supervisor::pool::SupervisorPool;
+use crate::supervisor::namespace::NamespacePlan;
+use crate::supervisor::pool::{Supervisor, SupervisorPool};
 use crate::work_directory::{JobFolder, WorkDirectory};
 
 const EARLIER_ROUNDS_BYTES_MAX: u64 = 128 << 20;
@@ -33,7 +39,7 @@ const EARLIER_ROUNDS_VALUES_MAX: usize = 8 << 20;
 /// What all of a worker's attempts share.
 pub(crate) struct WorkerContext {
     pub host: Host,
-    pub slots: Semaphore,
+    pub slots: Arc<Semaphore>,
     /// For attempts that store their `outputs`. Tasks that outrun the network would otherwise fill the scratch disk.
     pub uploads: Arc<Semaphore>,
     /// The memory and scratch folder of one sort or merge.
@@ -41,6 +47,7 @@ pub(crate) struct WorkerContext {
     pub devices: Arc<Devices>,
     pub runner: Runner,
     pub held_attempts: HeldAttempts,
+    pub held_scripts: HeldScripts,
     pub kept_lines: KeptLines,
     pub log_tails: LogTails,
     pub forwarding: Forwarding,
@@ -78,10 +85,15 @@ pub(crate) struct LocalJob {
     pub client: Client,
     pub folder: OnceCell<Arc<JobFolder>>,
     pub earlier_rounds: OnceCell<Arc<[EarlierRound]>>,
+    pub placement: OnceCell<Placement>,
 }
 
 /// What the scheduler says, for this executor and for those from before a restart.
 impl WorkerContext {
+    pub fn holds_nothing(&self) -> bool {
+        self.held_attempts.is_empty() && self.held_scripts.is_empty()
+    }
+
     pub fn term_seen(&self) -> Term {
         *self.latest_term.lock()
     }
@@ -103,11 +115,12 @@ impl WorkerContext {
         self.forwarding.send(&ToPredecessor::Confirmed(ended));
     }
 
-    /// For the orders that are about running attempts.
+    /// For the orders that are about running attempts and scripts.
     pub fn apply_to_attempts(&self, order: Order) {
         match order {
             Order::Stop(attempt) => self.held_attempts.stop(attempt),
             Order::Show { job, all } => self.log_tails.show(job, all),
+            Order::Script(ref order) => self.held_scripts.obey(order),
             _ => return,
         }
         self.forwarding.send(&ToPredecessor::Order(Box::new(order)));
@@ -121,6 +134,32 @@ impl Runner {
 }
 
 impl Processes {
+    /// A supervisor that can show its command a folder at `site`. Its refusal to do so is an error of the kind `Other`.
+    pub async fn supervisor_with(&self, site: Option<&Path>) -> io::Result<Supervisor> {
+        // That takes the right to mount. A user namespace would not do, since it has only one account.
+        let names_accounts = self.work_directory.hides_processes;
+        if site.is_some() && self.work_directory.has_accounts() && !names_accounts {
+            return Err(io::Error::other("it may not mount"));
+        }
+        let plan = (site.is_some() || names_accounts).then(|| NamespacePlan {
+            private: self.work_directory.private().into(),
+            site: site.map(Into::into),
+            data: self.data.folder.clone().into(),
+            data_mountings: self.data.mountings(),
+        });
+        self.supervisors.take(plan).await
+    }
+
+    /// Lets the commands of `account` join a transaction.
+    pub fn share(&self, txn: &Transaction, socket: &Path, account: Option<u32>) -> io::Result<Sharing> {
+        let sharing = txn.share_with_couriers(socket, self.commands.clone(), self.request_memory.clone());
+        let sharing = sharing.map_err(|error| io::Error::other(error.message))?;
+        if account.is_some() {
+            chown(socket, account, account)?;
+        }
+        Ok(sharing)
+    }
+
     /// Makes one attempt's `$PACTFS_DATA`.
     pub async fn data_view(
         self: &Arc<Self>,
@@ -129,14 +168,36 @@ impl Processes {
         account: Option<u32>,
     ) -> AttemptResult<DataView> {
         let (processes, snapshot, runtime) = (self.clone(), Arc::new(job.data().await?), Handle::current());
-        let machine_folders = self.data.machine_folders.clone();
-        let viewer = Viewer { account, owns_all: job.job.spec.owns_data(), machine_folders };
+        let (machine_folders, placement) = (self.data.machine_folders.clone(), job.placement(self).await?);
+        let is_at_site = placement.shown_at().is_some() && !job.job.spec.mounts();
+        let links = LinkRules { machine_folders, site: placement.site().cloned(), is_at_site };
+        let viewer = Viewer { account, owns_all: job.job.spec.owns_data(), links };
         let view = move || processes.data.view(&processes.supervisors, runtime, snapshot, viewer);
         Ok(host.blocking(view).await?)
     }
 }
 
 impl LocalJob {
+    /// The site path is that of the job's snapshot, so all of its tasks have the same.
+    pub async fn placement(&self, processes: &Processes) -> AttemptResult<&Placement> {
+        let find = || async {
+            if !self.job.spec.reads_data() && !self.job.spec.mounts() {
+                return Ok(Placement::Unwanted);
+            }
+            let Some(site) = self.client.at(&self.job.pin).site().await? else { return Ok(Placement::Unwanted) };
+            match processes.supervisor_with(Some(site.path.as_str().as_ref())).await {
+                Ok(supervisor) => processes.supervisors.put_back(supervisor),
+                Err(why) if why.kind() == io::ErrorKind::Other => {
+                    tracing::warn!(job = %self.job.id, "this worker cannot show tasks the filesystem at {site}: {why}");
+                    return Ok(Placement::Impossible(site, why.to_string()));
+                }
+                Err(error) => return Err(error.into()),
+            }
+            Ok(Placement::At(site))
+        };
+        self.placement.get_or_try_init(find).await
+    }
+
     /// What one attempt's `data` shows.
     pub async fn data(&self) -> AttemptResult<TrackedSnapshot> {
         let load = || async {

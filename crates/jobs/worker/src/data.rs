@@ -4,6 +4,7 @@
 use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use futures::FutureExt;
 use pactfs_client::TrackedSnapshot;
@@ -15,14 +16,20 @@ use crate::error::{AttemptError, AttemptResult};
 use crate::supervisor::pool::SupervisorPool;
 
 pub(crate) struct Data {
-    folder: PathBuf,
+    pub folder: PathBuf,
     pub machine_folders: Arc<[PathBuf]>,
     mount: Mutex<Option<DataMount>>,
+    mountings: AtomicU64,
 }
 
 impl Data {
     pub fn new(folder: PathBuf, machine_folders: &[PathBuf]) -> Self {
-        Self { folder, machine_folders: machine_folders.into(), mount: Mutex::default() }
+        Self { folder, machine_folders: machine_folders.into(), mount: Mutex::default(), mountings: 0.into() }
+    }
+
+    /// How often it has been mounted.
+    pub fn mountings(&self) -> u64 {
+        self.mountings.load(Ordering::SeqCst)
     }
 
     /// Shows `snapshot`, mounting first if need be. It blocks.
@@ -38,6 +45,7 @@ impl Data {
             Some(serving) => serving,
             None => supervisors
                 .start_others(|| DataMount::start(&self.folder, runtime), DataMount::janitor)
+                .inspect(|_| _ = self.mountings.fetch_add(1, Ordering::SeqCst))
                 .map_err(|error| io::Error::other(format!("cannot serve `data`: {error:#}")))?,
         };
         Ok(mount.insert(serving).view(snapshot, viewer))

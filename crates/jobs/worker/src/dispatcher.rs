@@ -12,10 +12,12 @@ use pactfs_job_api::job::{AttemptId, JobId, Submitter};
 use pactfs_job_api::link::SchedulerLink;
 use pactfs_job_api::protocol::{Enrol, EnrolId, Enrolment, Order, Request, Response, SILENCE_MAX, Update};
 use pactfs_job_api::runs::Routes;
+use pactfs_job_api::scripts::ScriptOrder;
 use rustc_hash::FxHashMap;
 use tokio::sync::OnceCell;
 
 use crate::attempt::RunningAttempt;
+use crate::batch::runner::ScriptRunner;
 use crate::config::WorkerConfig;
 use crate::context::{LocalJob, WorkerContext};
 
@@ -28,6 +30,7 @@ const DRAIN_PAUSE: Duration = Duration::from_millis(200);
 pub(crate) struct OrderDispatcher {
     context: Arc<WorkerContext>,
     client: Client,
+    scripts: Option<ScriptRunner>,
     jobs: FxHashMap<JobId, Arc<LocalJob>>,
     routes: FxHashMap<JobId, Arc<Routes>>,
     /// Each with the last time at which it had a job.
@@ -35,16 +38,23 @@ pub(crate) struct OrderDispatcher {
 }
 
 impl OrderDispatcher {
-    pub fn new(context: Arc<WorkerContext>, client: Client) -> Self {
+    pub fn new(context: Arc<WorkerContext>, client: Client, scripts: Option<ScriptRunner>) -> Self {
         let (jobs, routes, submitters) = Default::default();
-        Self { context, client, jobs, routes, submitters }
+        Self { context, client, scripts, jobs, routes, submitters }
     }
 
     /// Enrols, follows the scheduler's orders until contact is lost, and enrols again, until it is drained.
     pub async fn work(mut self, link: Arc<SchedulerLink>, config: WorkerConfig) {
         let context = self.context.clone();
         let process = context.host.random();
+        if let Some(scripts) = &self.scripts
+            && let Err(why) = scripts.try_mounting().await
+        {
+            tracing::warn!("this worker will run no batch scripts, since it cannot mount for them: {why}");
+            self.scripts = None;
+        }
         for number in 0.. {
+            let scripts = Vec::from_iter(context.held_scripts.all().into_iter().map(|(update, _)| update));
             let (enrol_id, held) = (EnrolId { process, number }, context.held_attempts.all());
             let (worker, host, capacity) = (config.name, config.host.clone(), config.capacity());
             let (addr, held_runs) = (config.addr.as_str().into(), context.shuffle_store.inventory());
@@ -59,7 +69,7 @@ impl OrderDispatcher {
                 held: held.clone(),
                 held_runs,
                 lines: context.kept_lines.all(),
-                scripts: None,
+                scripts: (self.scripts.is_some() || !scripts.is_empty()).then_some(scripts),
             });
             context.note_unenrolled();
             let Ok(Response::Enrolled(enrolment)) = link.call(&request, Bytes::new(), 4 * SILENCE_MAX).await else {
@@ -78,6 +88,7 @@ impl OrderDispatcher {
                 () = self.take_orders(&link, enrolment) => {}
                 () = context.log_tails.send(&link, enrolment) => {}
                 () = send_reports(&context, &link, enrolment) => {}
+                () = send_script_endings(&context, &link, enrolment) => {}
                 is_drained = drain(&context, &link, enrolment) => if is_drained {
                     _ = context.drained.set(());
                     return;
@@ -105,8 +116,8 @@ impl OrderDispatcher {
                 let client =
                     self.submitters.entry(job.submitter()).or_insert_with(acting).0.with_warrant(job.warrant());
                 self.context.shuffle_store.learn(&job, &client);
-                let (folder, earlier_rounds) = (OnceCell::new(), OnceCell::new());
-                self.jobs.insert(job.id, Arc::new(LocalJob { job, client, folder, earlier_rounds }));
+                let (folder, earlier_rounds, placement) = (OnceCell::new(), OnceCell::new(), OnceCell::new());
+                self.jobs.insert(job.id, Arc::new(LocalJob { job, client, folder, earlier_rounds, placement }));
             }
             Order::Route(job, routes) => _ = self.routes.insert(job, routes),
             Order::Run(assignment) => {
@@ -119,14 +130,17 @@ impl OrderDispatcher {
                     .host
                     .detach(RunningAttempt::new(self.context.clone(), job.clone(), assignment, routes).run(stop));
             }
-            Order::Stop(_) | Order::Show { .. } => self.context.apply_to_attempts(order),
+            Order::Script(ScriptOrder::Run(run)) => match &mut self.scripts {
+                Some(scripts) => scripts.start(run),
+                None => tracing::error!("told to run a script, though this worker runs none"),
+            },
+            Order::Stop(_) | Order::Show { .. } | Order::Script(_) => self.context.apply_to_attempts(order),
             Order::Forget(job) => {
                 self.jobs.remove(&job);
                 self.routes.remove(&job);
                 self.context.shuffle_store.forget(job);
                 self.context.kept_lines.forget(job);
             }
-            Order::Script(_) => tracing::error!("told of a script, though this worker runs none"),
             Order::Save { job, runs } => {
                 if let Some(job) = self.jobs.get(&job) {
                     self.context.host.detach(self.context.shuffle_store.clone().save_and_report(job.job.clone(), runs));
@@ -141,6 +155,7 @@ impl OrderDispatcher {
             self.submitters.get_mut(&job.job.submitter()).expect("added with the job").1 = now;
         }
         self.submitters.retain(|_, (_, last_used)| now - *last_used < SESSION_KEPT);
+        self.scripts.iter_mut().for_each(ScriptRunner::tidy);
         self.context.runner.processes().inspect(|processes| processes.supervisors.dismiss_unused());
     }
 }
@@ -172,6 +187,13 @@ async fn send_reports(context: &WorkerContext, link: &SchedulerLink, enrolment: 
         let Some(Response::Noted(backup)) = link.call_same(&report).await else { return };
         context.kept_lines.update(backup);
         context.note_confirmed(ended_among(&updates));
+    }
+}
+
+async fn send_script_endings(context: &WorkerContext, link: &SchedulerLink, enrolment: Enrolment) {
+    loop {
+        let updates = context.held_scripts.news().await;
+        let Some(Response::Done) = link.call_same(&Request::ScriptsEnded { enrolment, updates }).await else { return };
     }
 }
 

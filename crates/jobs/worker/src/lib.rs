@@ -14,10 +14,12 @@
 //! | `restart` | keeping attempts through a restart of the worker |
 //! | `dispatcher` | enrolling with the scheduler, and carrying out its orders |
 //! | `attempt` | one attempt, from its input to its commit |
+//! | `batch` | runs of batch scripts |
 //! | `context` | what all attempts share |
 //! | `reporting` | heartbeats, and what the scheduler has yet to hear |
 //! | `streams` | a command's stdin, stdout and stderr, and its timeout |
 //! | `outputs` | the files that a task leaves for its job's output |
+//! | `placement` | whether a job's tasks see the site path |
 //! | `data` | the read-only folder that shows a job's snapshot |
 //! | `devices` | which of the worker's GPUs, or other counted resources, each task has |
 //! | `work_directory`, with `accounts` and `program` | local folders, and the accounts that keep users apart |
@@ -29,6 +31,7 @@
 
 mod accounts;
 mod attempt;
+mod batch;
 mod config;
 mod context;
 mod data;
@@ -39,6 +42,7 @@ mod error;
 mod leftovers;
 mod machine_lock;
 mod outputs;
+mod placement;
 #[expect(unsafe_code, reason = "it reads this program's ELF headers")]
 mod program;
 mod reporting;
@@ -67,6 +71,7 @@ use pactfs_types::NodeName;
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, SetOnce, oneshot};
 
+use crate::batch::runner::ScriptRunner;
 use crate::context::{Processes, Runner, WorkerContext};
 use crate::data::Data;
 use crate::devices::Devices;
@@ -80,12 +85,13 @@ use crate::restart::retiring::Retirement;
 use crate::supervisor::pool::SupervisorPool;
 use crate::work_directory::WorkDirectory;
 
+pub use crate::batch::link::{LentTransactions, RunLink};
 pub use crate::config::WorkerConfig;
 pub use crate::reporting::heartbeat::HeartbeatSide;
 pub use crate::restart::adopting::Takeover;
 pub use crate::script::{Script, ScriptInput, ScriptOutput};
 pub use crate::supervisor::descendants::Descendants;
-pub use crate::supervisor::launch::restore_withheld;
+pub use crate::supervisor::launch::{MOUNT_VARIABLE, mount_variables, restore_withheld};
 pub use crate::supervisor::{WAITING_NAME, become_supervisor_if_asked};
 
 const CACHE_BYTES_PER_SLOT: u64 = 32 << 20;
@@ -169,7 +175,7 @@ impl Worker {
         let folder = work_directory.map(|work_directory| work_directory.folder().to_owned());
         let context = Arc::new(WorkerContext {
             host: host.clone(),
-            slots: Semaphore::new(config.slots as usize),
+            slots: Arc::new(Semaphore::new(config.slots as usize)),
             uploads: Arc::new(Semaphore::new(config.slots as usize)),
             budget: SortBudget { memory_bytes: config.sort_bytes, scratch },
             devices: Arc::new(Devices {
@@ -178,6 +184,7 @@ impl Worker {
             }),
             runner,
             held_attempts: HeldAttempts::default(),
+            held_scripts: Default::default(),
             kept_lines: KeptLines::default(),
             log_tails: LogTails::default(),
             outages: Default::default(),
@@ -203,8 +210,10 @@ impl Worker {
             cache_bytes_max: (u64::from(config.slots) * CACHE_BYTES_PER_SLOT).min(config.memory_bytes / 16),
             ..Options::from_env()
         };
-        let client = Client::new(host.clone(), network.clone(), &config.roster, options);
-        let dispatcher = OrderDispatcher::new(context.clone(), client);
+        let client = |options| Client::new(host.clone(), network.clone(), &config.roster, options);
+        // A script was told that its writes had been taken, and cannot make them again.
+        let scripts = ScriptRunner::new(&context, || client(Options { waits_for_room: true, ..options.clone() }), link);
+        let dispatcher = OrderDispatcher::new(context.clone(), client(options), scripts);
         let (own_folder, adoptions) = takeover.map(|takeover| takeover.adopt(&context)).unzip();
         let (name, addr, capacity, grace) = (config.name, config.addr.clone(), config.capacity(), config.restart_grace);
         let serving = context.shuffle_store.serve(listener);
@@ -240,7 +249,7 @@ impl Worker {
         *self.serving.lock() = None;
         let is_idle = async {
             context.host.sleep(FAREWELL_TIME_MAX).await;
-            context.held_attempts.is_empty() && !context.shuffle_store.has_unsaved()
+            context.holds_nothing() && !context.shuffle_store.has_unsaved()
         };
         let successor = tokio::select! {
             biased;
@@ -258,6 +267,7 @@ impl Worker {
         }
         self.adoptions.lock().clear();
         context.held_attempts.forget_adopted();
+        context.held_scripts.forget_adopted();
         retirement.finish_under(successor, presence).await;
     }
 
@@ -270,6 +280,7 @@ impl Worker {
         }
         // First, so that no task is said to have failed for being killed, and all can start elsewhere at once.
         self.context.held_attempts.stop_all();
+        self.context.held_scripts.stop_all();
         (*self.presence.lock(), *self.serving.lock()) = (None, None);
         let adoptions = std::mem::take(&mut *self.adoptions.lock());
         futures::future::join_all(adoptions.into_iter().map(|it| it.end(&self.context.host))).await;
@@ -298,5 +309,6 @@ impl Worker {
 impl Drop for Worker {
     fn drop(&mut self) {
         self.context.held_attempts.stop_all();
+        self.context.held_scripts.stop_all();
     }
 }

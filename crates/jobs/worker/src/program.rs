@@ -10,10 +10,12 @@ use std::process::{Command, Stdio};
 
 /// The benchmarks' tasks run this, if it is installed beside our program.
 const BENCH: &str = "pactfs-bench";
+/// Below the folder that is filled. Only batch scripts have it on their `PATH`.
+pub(crate) const SLURM_FOLDER: &str = "slurm";
 
 /// Fills `folder`, and returns where the whole program is. Call it before starting any process, which would inherit the
 /// files that are being written, and so keep them from being run.
-pub(crate) fn install(folder: &Path, for_other_accounts: bool) -> io::Result<PathBuf> {
+pub(crate) fn install(folder: &Path, for_other_accounts: bool, slurm_commands: &[&str]) -> io::Result<PathBuf> {
     let (whole, on_path) = (folder.join("whole/pactfs"), folder.join("pactfs"));
     fs::create_dir(folder.join("whole"))?;
     fs::set_permissions(folder.join("whole"), Permissions::from_mode(0o711))?;
@@ -24,6 +26,9 @@ pub(crate) fn install(folder: &Path, for_other_accounts: bool) -> io::Result<Pat
     } else {
         symlink(&ours, &whole)?
     }
+    fs::create_dir(folder.join(SLURM_FOLDER))?;
+    fs::set_permissions(folder.join(SLURM_FOLDER), Permissions::from_mode(0o711))?;
+    slurm_commands.iter().try_for_each(|name| symlink(&whole, folder.join(SLURM_FOLDER).join(name)))?;
     let (bench, bench_on_path) = (ours.with_file_name(BENCH), folder.join(BENCH));
     match bench.exists() {
         true if is_closed => _ = fs::copy(bench, bench_on_path)?,

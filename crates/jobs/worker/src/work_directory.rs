@@ -4,18 +4,21 @@
 //! ```text
 //! FOLDER/bin/             first on the tasks' PATH: see `program`
 //! FOLDER/data/N/          one attempt's `$PACTFS_DATA`, in a mount that the worker serves and so must never enter
+//! FOLDER/private/         empty: each supervisor mounts room for its own files on it
 //! FOLDER/runs/            maps' output that does not fit in memory: see `shuffle`
-//! FOLDER/jobs/N/          one job; only its account may enter
+//! FOLDER/jobs/N/          one job, or one user's batch scripts; only its account may enter
 //!     files/              what it ships
 //!     ATTEMPT/            a working folder, with its own copies of those files
 //!     ATTEMPT.txn         the socket of that attempt's transaction
 //!     ATTEMPT.mount/      where it is mounted, if the job asks for that
+//!     RUN.script/         a batch script, and the sockets of that run of it; RUN/ is its home
 //! ```
 //!
 //! On a shared cluster the worker is root, so it writes only in folders that no task can change: a working folder is
 //! given away last.
 
-use std::ffi::OsString;
+use std::ffi::{OsStr, OsString};
+use std::fmt::Display;
 use std::fs::{self, DirBuilder, Permissions};
 use std::io::{self, Write};
 use std::ops::Range;
@@ -27,14 +30,13 @@ use std::time::Duration;
 
 use crate::accounts::Accounts;
 use pactfs_host::Host;
-use pactfs_job_api::job::AttemptId;
 use pactfs_job_api::submission::{Bundle, folders_of};
 use pactfs_types::{Error, check_name};
 
 use crate::accounts::Tenancy;
 use crate::config::WorkerConfig;
 use crate::program::{self, closed_to_others};
-use crate::supervisor::launch::TaskAccount;
+use crate::supervisor::launch::{Launch, TaskAccount};
 use crate::supervisor::limits::Limits;
 use crate::supervisor::{cgroup, strays};
 use crate::trees;
@@ -61,6 +63,7 @@ pub(crate) struct WorkDirectory {
 
 pub(crate) struct JobFolder {
     folder: Scratch,
+    user: Arc<str>,
     pub account: Option<u32>,
     tenancy: Option<Arc<Tenancy>>,
     /// The files below `files/`.
@@ -71,6 +74,7 @@ pub(crate) struct JobFolder {
 
 pub(crate) struct AttemptFolder {
     pub folder: Scratch,
+    user: Arc<str>,
     pub account: Option<u32>,
     pub tenancy: Option<Arc<Tenancy>>,
     pub socket: PathBuf,
@@ -101,12 +105,12 @@ impl WorkDirectory {
         fs::create_dir_all(&config.folder)?;
         let folder = config.folder.canonicalize()?;
         strays::kill_leftovers(&folder.join("jobs"));
-        for name in ["bin", "jobs"] {
+        for name in ["bin", "jobs", "private"] {
             _ = trees::remove(&folder.join(name));
             fs::create_dir_all(folder.join(name))?;
             fs::set_permissions(folder.join(name), Permissions::from_mode(0o711))?;
         }
-        let pactfs = program::install(&folder.join("bin"), config.task_accounts.is_some())?;
+        let pactfs = program::install(&folder.join("bin"), config.task_accounts.is_some(), config.slurm_commands)?;
 
         let path = std::env::var_os("PATH").unwrap_or_else(|| "/usr/local/bin:/usr/bin:/bin".into());
         let bash = std::env::split_paths(&path).map(|folder| folder.join("bash")).find(|bash| bash.is_file());
@@ -141,13 +145,42 @@ impl WorkDirectory {
     }
 
     /// A job may set its own `PATH`, but its tasks must still find our `pactfs` first.
-    pub fn path_before(&self, jobs_path: &str) -> OsString {
+    pub fn path_before(&self, jobs_path: impl AsRef<OsStr>) -> OsString {
         [self.folder.join("bin").as_os_str(), jobs_path.as_ref()].join(":".as_ref())
     }
 
-    pub fn account(&self, id: u32) -> TaskAccount {
+    /// The same for a batch script, which must find our `sbatch` and its kin first too. With no `PATH` it gets a task's.
+    pub fn path_for_script(&self, own: Option<&OsStr>) -> OsString {
+        let tasks = || self.environment.iter().rfind(|(name, _)| name == "PATH").expect("it is always set").1.clone();
+        let rest = own.map_or_else(tasks, |own| self.path_before(own));
+        [self.folder.join("bin").join(program::SLURM_FOLDER).into_os_string(), rest].join(":".as_ref())
+    }
+
+    /// Starts bash in `folder`, with no arguments. A `memory_bytes` of 0 is no limit.
+    pub fn launch(&self, folder: &AttemptFolder, memory_bytes: u64) -> Launch {
         // One more, so that a single task meets its own limit first, and is told so.
-        TaskAccount { id, processes_max: u64::from(self.limits.processes) * (u64::from(self.slots) + 1) }
+        let processes_max = u64::from(self.limits.processes) * (u64::from(self.slots) + 1);
+        Launch {
+            program: self.bash.clone().into(),
+            arguments: Vec::new(),
+            is_wrapped: false,
+            environment: Vec::new(),
+            folder: folder.folder.path.clone().into(),
+            shown_at_site: None,
+            batch: None,
+            outputs: Vec::new(),
+            account: folder.account.map(|id| TaskAccount { id, name: folder.user.to_string(), processes_max }),
+            limits: Limits { memory_bytes: Some(memory_bytes).filter(|&bytes| bytes > 0), ..self.limits },
+            cgroups: self.cgroups.clone().map(Into::into),
+        }
+    }
+
+    pub fn has_accounts(&self) -> bool {
+        self.accounts.is_some()
+    }
+
+    pub fn private(&self) -> PathBuf {
+        self.folder.join("private")
     }
 
     pub fn folder(&self) -> &Path {
@@ -179,7 +212,7 @@ impl WorkDirectory {
             chown(&folder.path, None, account)?;
             fs::set_permissions(&folder.path, Permissions::from_mode(0o710))?;
         }
-        Ok(JobFolder { folder, account, tenancy, shipped: bundle.into_keys().collect(), subfolders })
+        Ok(JobFolder { folder, user: user.into(), account, tenancy, shipped: bundle.into_keys().collect(), subfolders })
     }
 }
 
@@ -204,8 +237,16 @@ impl JobFolder {
         names.any(|name| name.to_str().is_none_or(|name| !name.starts_with('.') && !is_shipped(name)))
     }
 
+    /// A folder that only we may change, and in it a file with this `script`. It blocks.
+    pub fn script_folder(&self, run: impl Display, script: &[u8]) -> io::Result<(Scratch, PathBuf)> {
+        let folder = Scratch::create(&self.folder.host, self.folder.path.join(format!("{run}.script")))?;
+        fs::set_permissions(&folder.path, Permissions::from_mode(0o711))?;
+        let path = folder.path.join("slurm_script");
+        write_for(self.account, &path, script, true).map(|()| (folder, path))
+    }
+
     /// It blocks.
-    pub fn attempt_folder(&self, attempt: AttemptId, mounts: bool) -> io::Result<AttemptFolder> {
+    pub fn attempt_folder(&self, attempt: impl Display, mounts: bool) -> io::Result<AttemptFolder> {
         let folder = Scratch::create(&self.folder.host, self.folder.path.join(attempt.to_string()))?;
         let subfolders = Vec::from_iter(self.subfolders.iter().map(|name| folder.path.join(name)));
         subfolders.iter().try_for_each(fs::create_dir)?;
@@ -218,15 +259,26 @@ impl JobFolder {
             let mut given = subfolders.iter().chain(mount.iter().chain([&folder]).map(|scratch| &scratch.path));
             given.try_for_each(|path| chown(path, self.account, self.account))?;
         }
-        Ok(AttemptFolder { account: self.account, tenancy: self.tenancy.clone(), socket: beside("txn"), folder, mount })
+        Ok(AttemptFolder {
+            user: self.user.clone(),
+            account: self.account,
+            tenancy: self.tenancy.clone(),
+            socket: beside("txn"),
+            folder,
+            mount,
+        })
     }
 }
 
 /// A link would let one attempt change what the next one gets, and `gunzip` refuses a file that has one.
 fn copy_shipped(from: &Path, to: &Path, account: Option<u32>) -> io::Result<()> {
-    let (mut original, mut copy) = (fs::File::open(from)?, fs::File::create_new(to)?);
-    let is_executable = original.metadata()?.permissions().mode() & 0o100 != 0;
-    io::copy(&mut original, &mut copy)?;
+    let original = fs::File::open(from)?;
+    write_for(account, to, &original, original.metadata()?.permissions().mode() & 0o100 != 0)
+}
+
+fn write_for(account: Option<u32>, to: &Path, mut content: impl io::Read, is_executable: bool) -> io::Result<()> {
+    let mut copy = fs::File::create_new(to)?;
+    io::copy(&mut content, &mut copy)?;
     copy.set_permissions(Permissions::from_mode(if is_executable { 0o755 } else { 0o644 }))?;
     fchown(&copy, account, account)?;
     if is_executable {

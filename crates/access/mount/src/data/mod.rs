@@ -12,8 +12,10 @@
 //! | `view` | one attempt's snapshot and rights, what it has read, and what has gone wrong for it |
 //! | `shared_file` | a file that views share: whose an `open` is, and who fetches |
 //! | `table` | the nodes that the kernel knows, and the modes by which it keeps accounts apart |
+//! | `links` | where symbolic links lead |
 //! | `requests` | FUSE's requests |
 
+mod links;
 mod requests;
 mod shared_file;
 mod table;
@@ -33,6 +35,7 @@ use tokio::sync::watch;
 
 use crate::janitor::Janitor;
 use crate::session;
+pub use links::LinkRules;
 use requests::DataRequests;
 use table::ViewNodes;
 use view::SnapshotView;
@@ -64,8 +67,7 @@ pub struct Viewer {
     pub account: Option<u32>,
     /// Whether public files too seem to be the account's. An overlay in a user namespace can copy up no others.
     pub owns_all: bool,
-    /// A link into one of these leads to the machine's own files, and not to the snapshot's.
-    pub machine_folders: Arc<[PathBuf]>,
+    pub links: LinkRules,
 }
 
 impl DataMount {
@@ -105,7 +107,7 @@ impl DataMount {
             snapshot,
             account,
             viewer.owns_all,
-            viewer.machine_folders,
+            viewer.links,
             self.folder.join(top.0.to_string()),
         ));
         table.add_top(top, &view);

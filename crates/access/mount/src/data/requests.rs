@@ -4,8 +4,6 @@
 
 use std::ffi::OsStr;
 use std::io::{self, IoSlice};
-use std::os::unix::ffi::OsStrExt;
-use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
@@ -107,25 +105,6 @@ async fn look_up(table: &Mutex<ViewNodes>, name: Name, thread: u32) -> Result<Fi
     Ok(attributes)
 }
 
-/// The target of `link` as the kernel must be told it. An absolute one starts at the view's `top`, and `..` leads no higher.
-fn target_within(top: &Path, link: &FsPath, target: &str) -> Vec<u8> {
-    let (mut rest, mut climbs) = (target, 0);
-    while let Some((first @ ("" | "." | ".."), after)) =
-        rest.split_once('/').or((!rest.is_empty()).then_some((rest, "")))
-    {
-        (rest, climbs) = (after, climbs + usize::from(first == ".."));
-    }
-    match target.starts_with('/') || climbs >= link.names().count() {
-        true => [top.as_os_str().as_bytes(), b"/", rest.as_bytes()].concat(),
-        false => target.into(),
-    }
-}
-
-/// It goes by the link's text alone, so no folder that a user makes can redirect such a link.
-fn leads_to_machine(folders: &[PathBuf], target: &Path) -> bool {
-    folders.iter().any(|folder| target.starts_with(folder)) && !target.iter().any(|name| name == "..")
-}
-
 /// Adds names from `offset` on, until `reply` is full.
 async fn list(
     body: Result<NodeBody>,
@@ -200,10 +179,7 @@ impl Filesystem for DataRequests {
             return reply.error(Errno::ESTALE);
         };
         let Some(target) = stat.target else { return reply.error(Errno::EACCES) };
-        match leads_to_machine(&view.machine_folders, Path::new(&target)) {
-            true => reply.data(target.as_bytes()),
-            false => reply.data(&target_within(&view.top, &path, &target)),
-        }
+        reply.data(&view.links.shown_target(&view.top, &path, &target));
     }
 
     fn open(&self, request: &Request, number: INodeNo, _: OpenFlags, _: bool, reply: ReplyOpen) {

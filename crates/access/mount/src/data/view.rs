@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::watch;
 
+use super::links::LinkRules;
 use crate::fault::{FuseError, Result};
 use crate::tree::{planting_probes, shows_planting};
 
@@ -22,7 +23,7 @@ pub struct SnapshotView {
     pub snapshot: Arc<TrackedSnapshot>,
     pub account: u32,
     pub owns_all: bool,
-    pub machine_folders: Arc<[PathBuf]>,
+    pub links: LinkRules,
     pub top: PathBuf,
     found: Mutex<FxHashMap<FsPath, FoundPath>>,
     waits: Mutex<Vec<Instant>>,
@@ -43,18 +44,12 @@ pub struct FoundPath {
 pub struct ViewWait(Arc<SnapshotView>, Instant);
 
 impl SnapshotView {
-    pub fn new(
-        snapshot: Arc<TrackedSnapshot>,
-        account: u32,
-        owns_all: bool,
-        machine_folders: Arc<[PathBuf]>,
-        top: PathBuf,
-    ) -> Self {
+    pub fn new(snapshot: Arc<TrackedSnapshot>, account: u32, owns_all: bool, links: LinkRules, top: PathBuf) -> Self {
         Self {
             snapshot,
             account,
             owns_all,
-            machine_folders,
+            links,
             top,
             found: Mutex::default(),
             waits: Mutex::default(),

@@ -3,10 +3,12 @@
 use anyhow::Result;
 use clap::{Parser, Subcommand};
 
+use super::run::RunArgs;
 use super::{edit, get, inspect, put, transfer};
 use crate::context::Threads::{Many, One};
 use crate::context::{Context, joined_socket};
 use crate::output;
+use crate::replay::Input;
 
 /// The arguments of a file command. Merely describing all the others would be a tenth of their running time.
 #[derive(Parser)]
@@ -41,6 +43,14 @@ pub enum FileCommand {
 
 impl FileCommand {
     pub fn run(self, context: &Context) -> Result<()> {
+        if let Some(link) = context.run_link().filter(|_| joined_socket().is_none()) {
+            let input = match &self {
+                Self::Put(put) => put.input(),
+                Self::Write(_) => Input::Stdin,
+                _ => Input::Repeatable,
+            };
+            return RunArgs::repeat_in_script(link, input);
+        }
         match self {
             Self::Ls(ls) => context.with_files(One, async |files| ls.run(context, files).await),
             Self::Stat(stat) => {

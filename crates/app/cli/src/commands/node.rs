@@ -483,6 +483,7 @@ impl NodeBase {
         config.cluster = self.config.credentials.cluster_id();
         (config.task_processes, config.task_scratch_bytes) = (flags.task_processes, flags.task_scratch);
         config.machine_folders.clone_from(&flags.machine_folders);
+        config.slurm_commands = &pactfs_slurm::COMMANDS;
         (config.owns_cgroup, config.restart_grace) = (flags.own_cgroup, flags.restart_grace);
         let heart = pactfs_host::vital_runtime();
         let network = Arc::new(TlsNetwork::on_tokio(&self.config.credentials, heart.clone())?.outwaiting_cuts());

@@ -20,6 +20,7 @@ use rustix::fs::FileType;
 
 use crate::context::joined_socket;
 use crate::local_tree::{LocalTree, names_in, read_link_in, stat_in};
+use crate::replay::Input;
 use crate::{output, streams, units};
 
 const CHUNK_BYTES: usize = 1 << 20;
@@ -92,6 +93,14 @@ impl PutArgs {
             }
             Some(_) => self.put_stream(files, make_parents, &open(&self.local)?).await,
             None => self.put_stream(files, make_parents, &streams::stdin()?).await,
+        }
+    }
+
+    pub fn input(&self) -> Input {
+        match fs::metadata(&self.local) {
+            _ if self.reads_stdin() => Input::Stdin,
+            Ok(metadata) if metadata.is_file() || metadata.is_dir() => Input::Repeatable,
+            _ => Input::Stream,
         }
     }
 

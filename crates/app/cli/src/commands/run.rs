@@ -19,7 +19,7 @@ use pactfs_client::{CLUSTER_VARIABLE, Files, TRANSACTION_CLUSTER_VARIABLE, TRANS
 use pactfs_mount::{Mount, Scope};
 use pactfs_types::coordinator::Watch;
 use pactfs_types::{Error, ErrorKind};
-use pactfs_worker::{Descendants, WAITING_NAME};
+use pactfs_worker::{Descendants, MOUNT_VARIABLE, RunLink, WAITING_NAME, mount_variables};
 use rustix::process::Pid;
 use tempfile::TempDir;
 use tokio::signal::unix::{SignalKind, signal};
@@ -27,18 +27,15 @@ use tokio::signal::unix::{SignalKind, signal};
 use super::mount;
 use crate::context::{Context, Threads, block_on, joined_socket};
 use crate::output;
-use crate::replay::Stdin;
+use crate::replay::{Input, Stdin};
 
-const MOUNT_VARIABLE: &str = "PACTFS_MOUNT";
-
-/// Says which transaction is mounted where, since a command may begin another or set the above.
-const MOUNTED_VARIABLE: &str = "PACTFS_MOUNT_TXN";
 /// After this long, the user is told why we have not exited though the command has.
 const SILENT_WAIT_MAX: Duration = Duration::from_secs(5);
+const FILE_COMMAND_RETRIES: u32 = 50;
 const REPLAY_FAILED: &str =
     "cannot keep stdin for a retry, so nothing changed; give a file as stdin, or free some of $TMPDIR";
 
-#[derive(Args)]
+#[derive(Args, Default)]
 #[command(after_help = "Example:\n  pactfs run -- sh -c 'pactfs mv /live /old && pactfs mv /new /live'\n  \
 pactfs run --mount -- sh -c 'cd $PACTFS_MOUNT/sample && samtools sort -o sorted.bam raw.bam && rm raw.bam'")]
 pub struct RunArgs {
@@ -58,6 +55,9 @@ pub struct RunArgs {
     /// For a worker: an entry of its task's `outputs`
     #[arg(long, hide = true)]
     task_output: Vec<String>,
+    /// For a worker: a second folder at which to show the mount
+    #[arg(long, hide = true, requires = "mount")]
+    task_site: Option<PathBuf>,
     #[arg(skip)]
     has_own_mounts: bool,
     #[arg(required = true, trailing_var_arg = true)]
@@ -76,13 +76,16 @@ impl RunArgs {
             ensure!(self.mount, "transactions do not nest; leave out `pactfs run`, or unset {TRANSACTION_VARIABLE}");
             return block_on(Threads::Many, self.mount_joined(txn));
         }
+        let mut stdin = if self.retries > 0 { Stdin::repeatable().context(REPLAY_FAILED)? } else { Stdin::Inherited };
+        if let Some(link) = context.run_link() {
+            return self
+                .run_in_script(link, stdin, |status| anyhow!("the command failed ({status}), so nothing changed"));
+        }
         context.with_client(Threads::Many, async |client| {
             let mut interrupt = signal(SignalKind::interrupt())?;
             let mut terminate = signal(SignalKind::terminate())?;
             let mut stop_asked = async || tokio::select! { _ = interrupt.recv() => {}, _ = terminate.recv() => {} };
             let mut retries_left = self.retries;
-            let mut stdin =
-                if self.retries > 0 { Stdin::repeatable().context(REPLAY_FAILED)? } else { Stdin::Inherited };
             let mut txn = client.begin().await?;
             loop {
                 let (tried, mut running) = (txn.id(), None);
@@ -95,10 +98,42 @@ impl RunArgs {
                 running.iter_mut().for_each(|running| running.descendants.kill_all());
                 stdin.stop().context(REPLAY_FAILED)?;
                 retries_left -= 1;
-                // Rivals that collided once would otherwise keep in step.
-                let pause_ms_max = 10 << (self.retries - retries_left).min(6);
-                tokio::time::sleep(Duration::from_millis(rand::random_range(0..pause_ms_max))).await;
+                back_off(self.retries - retries_left).await;
                 txn = client.begin_again(tried).await?;
+            }
+        })
+    }
+
+    /// In a batch script a file command has no session of its own. So it runs itself again, under a transaction of its worker's.
+    pub fn repeat_in_script(link: RunLink, input: Input) -> Result<()> {
+        let stdin = if input == Input::Stdin { Stdin::repeatable_if_short()? } else { Stdin::Inherited };
+        let retries = if input == Input::Stream || matches!(stdin, Stdin::Begun { rest: Some(_), .. }) {
+            0
+        } else {
+            FILE_COMMAND_RETRIES
+        };
+        let command = Vec::from_iter(["/proc/self/exe".into()].into_iter().chain(std::env::args_os().skip(1)));
+        // It has said why it failed.
+        Self { retries, command, ..Self::default() }.run_in_script(link, stdin, |status| exit_as(status))
+    }
+
+    fn run_in_script(&self, link: RunLink, mut stdin: Stdin, failed: fn(ExitStatus) -> anyhow::Error) -> Result<()> {
+        block_on(if self.mount { Threads::Many } else { Threads::One }, async {
+            let (mut transactions, mut conflicts) = (link.transactions().await?, 0);
+            loop {
+                let (socket, mut command) = (transactions.begin().await?, self.command());
+                command.stdin(stdin.start().context(REPLAY_FAILED)?).env(TRANSACTION_VARIABLE, &socket);
+                let (mut running, mounted) = self.spawn(command, Files::join(&socket), &socket).await?;
+                let status = Mounted::finish(mounted, running.wait().await?).await?;
+                if !status.success() {
+                    return Err(failed(status));
+                }
+                stdin.stop().context(REPLAY_FAILED)?;
+                match transactions.commit().await {
+                    Err(error) if error.kind == ErrorKind::Conflict && conflicts < self.retries => conflicts += 1,
+                    committed => return Ok(committed?),
+                }
+                back_off(conflicts).await;
             }
         })
     }
@@ -178,7 +213,7 @@ impl RunArgs {
         let (mut running, mounted) =
             self.spawn(command, txn, &joined_socket().context("no transaction has been joined")?).await?;
         let status = Mounted::finish(mounted, running.wait().await?).await?;
-        std::process::exit(status.code().unwrap_or_else(|| 128 + status.signal().unwrap_or(0)))
+        exit_as(status)
     }
 
     fn command(&self) -> Command {
@@ -194,13 +229,14 @@ impl RunArgs {
         socket: &Path,
     ) -> Result<(RunningCommand, Option<Mounted>)> {
         let (mut mounted, mut real_dir) = (None, None);
+        let real_site = self.task_site.as_deref().and_then(|site| site.canonicalize().ok());
         if let Some(mut dir) = inherited_mount(socket).filter(|_| self.mount) {
             // A second mount would not see what has been written to the first one's open files.
             if let Some(second) = self.mount_at.as_deref().map(std::path::absolute).transpose()? {
                 let (first, name) = (std::mem::replace(&mut dir, second), dir.display());
                 ensure!(self.has_own_mounts, "this transaction is mounted on {} already; use that", first.display());
                 pactfs_mount::bind_mount(&first, &dir).with_context(|| format!("cannot mount on {name}"))?;
-                command.env(MOUNTED_VARIABLE, mount_mark(socket, &dir)).env(MOUNT_VARIABLE, &dir);
+                command.envs(mount_variables(socket, &dir));
             }
             real_dir = dir.canonicalize().ok();
         } else if self.mount {
@@ -215,10 +251,18 @@ impl RunArgs {
                 mount.write_behind();
             }
             mounted = Some(Mounted { mount, _temporary });
-            command.env(MOUNTED_VARIABLE, mount_mark(socket, &dir)).env(MOUNT_VARIABLE, dir);
+            command.envs(mount_variables(socket, &dir));
+        }
+        let mut real_dirs = Vec::from_iter(real_dir);
+        if let Some(site) = &self.task_site {
+            let refusal = || format!("cannot show the transaction at {}", site.display());
+            let dir = real_dirs.first().filter(|_| self.has_own_mounts).with_context(refusal)?;
+            pactfs_mount::bind_mount(dir, site).with_context(refusal)?;
+            mounted.iter().for_each(|mounted| mounted.mount.also_at_site());
+            real_dirs.extend(real_site);
         }
         let (stdin, stdout, stderr) = (io::stdin(), io::stdout(), io::stderr());
-        let descendants = Descendants::adopt([stdin.as_fd(), stdout.as_fd(), stderr.as_fd()], real_dir.as_deref())?;
+        let descendants = Descendants::adopt([stdin.as_fd(), stdout.as_fd(), stderr.as_fd()], real_dirs)?;
         let descendants = match self.task_output.is_empty() {
             true => descendants,
             false => descendants.keeping(&std::env::current_dir()?, &self.task_output),
@@ -226,6 +270,15 @@ impl RunArgs {
         let child = command.spawn().with_context(|| format!("cannot run {}", self.command[0].display()))?;
         Ok((RunningCommand { command: Some(Pid::from_child(&child)), descendants }, mounted))
     }
+}
+
+/// Rivals that collided once would otherwise keep in step.
+async fn back_off(conflicts: u32) {
+    tokio::time::sleep(Duration::from_millis(rand::random_range(0..10 << conflicts.min(6)))).await;
+}
+
+fn exit_as(status: ExitStatus) -> ! {
+    std::process::exit(status.code().unwrap_or_else(|| 128 + status.signal().unwrap_or(0)))
 }
 
 #[derive(Debug, PartialEq)]
@@ -300,15 +353,11 @@ impl Mounted {
 /// Removed when dropped, but only if it is empty: were it still mounted, emptying it would empty the filesystem.
 struct EmptyFolder(PathBuf);
 
-fn mount_mark(socket: &Path, dir: &Path) -> OsString {
-    [socket.as_os_str(), dir.as_os_str()].join(":".as_ref())
-}
-
 /// Where the transaction on `socket` is mounted already, unless a sandbox hides that.
 fn inherited_mount(socket: &Path) -> Option<PathBuf> {
     const FUSE_MAGIC: u32 = 0x6573_5546;
     let dir = PathBuf::from(std::env::var_os(MOUNT_VARIABLE)?);
-    let is_ours = std::env::var_os(MOUNTED_VARIABLE)? == mount_mark(socket, &dir);
+    let is_ours = mount_variables(socket, &dir).into_iter().all(|(name, value)| std::env::var_os(name) == Some(value));
     (is_ours && rustix::fs::statfs(&dir).ok()?.f_type as u32 == FUSE_MAGIC).then_some(dir)
 }
 

@@ -7,8 +7,10 @@ use std::time::Duration;
 use anyhow::{Context as _, Result, ensure};
 use clap::Args;
 use pactfs_client::CLUSTER_VARIABLE;
+use pactfs_host::Host;
 use pactfs_job_api::ScriptClient;
 use pactfs_slurm::{COMMANDS, Login};
+use pactfs_worker::RunLink;
 
 use crate::context::{Context, refuse_under_transaction};
 use crate::{failure, output};
@@ -61,6 +63,9 @@ struct Caller(&'static str);
 
 impl Login for Caller {
     fn scripts(&self) -> Result<ScriptClient> {
+        if let Some(link) = RunLink::from_env() {
+            return Ok(link.scripts(&Host::current()));
+        }
         let cluster = std::env::var_os(CLUSTER_VARIABLE).map(PathBuf::from);
         ensure!(cluster.is_some(), "no cluster was named; set {CLUSTER_VARIABLE} to your client.toml");
         Ok(Context { cluster, timeout: TIMEOUT, json: false }.jobs(TIMEOUT)?.scripts())

@@ -199,10 +199,11 @@ impl RunningAttempt {
                 && !wanted.is_empty()
             {
                 let mounts = folder.mount.iter().map(|mount| mount.path.clone());
+                let site = self.job.placement.get().and_then(|it| Some(it.shown_at()?.path.as_str().into()));
                 let places = LocalPlaces {
                     worker: processes.work_directory.folder().to_owned(),
                     working: folder.folder.path.clone(),
-                    mounts: mounts.chain(ran.data_folder.clone()).collect(),
+                    mounts: mounts.chain(ran.data_folder.clone()).chain(site).collect(),
                 };
                 let account = folder.account;
                 let find = move || {

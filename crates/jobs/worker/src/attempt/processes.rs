@@ -5,7 +5,7 @@
 use std::ffi::OsString;
 use std::io::PipeReader;
 use std::os::unix::ffi::OsStringExt;
-use std::os::unix::fs::chown;
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -27,9 +27,10 @@ use crate::devices::HeldDevices;
 use crate::error::{AttemptError, AttemptResult};
 use crate::machine_lock::MachineLock;
 use crate::outputs::write_behind::WriteBehind;
+use crate::placement::Placement;
 use crate::streams::{Feed, Producer, SplitSource, sort_all, start_sorting, start_storing, store_all, wide_pipe};
 use crate::supervisor::launch::{Launch, withhold};
-use crate::supervisor::limits::{Excess, Limits};
+use crate::supervisor::limits::Excess;
 use crate::supervisor::{CommandSample, Exit};
 use crate::work_directory::AttemptFolder;
 
@@ -40,6 +41,7 @@ struct Setting<'a> {
     sharing: &'a Sharing,
     folder: &'a AttemptFolder,
     data: Option<&'a DataView>,
+    placement: &'a Placement,
     machine_lock: Option<Arc<MachineLock>>,
     devices: Arc<HeldDevices>,
     /// `PACTFS_ATTEMPT`.
@@ -54,6 +56,11 @@ enum Prefetched<'a> {
 }
 
 impl Setting<'_> {
+    /// The site path, if this program finds the filesystem there.
+    fn site_for(&self, program: &StageProgram) -> Option<&Path> {
+        self.placement.shown_at().filter(|_| program.data || program.mount).map(|site| site.path.as_str().as_ref())
+    }
+
     fn data_unanswered_since(&self) -> Option<Instant> {
         self.data?.unanswered_since()
     }
@@ -65,12 +72,8 @@ impl RunningAttempt {
         let txn = self.begin().await?;
         let (folder, input) = tokio::try_join!(self.prepare_folder(processes), self.prefetch(processes, &txn))?;
         let account = folder.account;
-        let sharing =
-            txn.share_with_couriers(&folder.socket, processes.commands.clone(), processes.request_memory.clone());
-        let sharing = sharing.map_err(|error| AttemptError::from(std::io::Error::other(error.message)))?;
-        if account.is_some() {
-            chown(&folder.socket, account, account)?;
-        }
+        let sharing = processes.share(&txn, &folder.socket, account)?;
+        let placement = self.job.placement(processes).await?;
 
         let mut data = None;
         if self.job.job.spec.reads_data() {
@@ -92,6 +95,7 @@ impl RunningAttempt {
             folder: &folder,
             data: data.as_ref(),
             devices: Arc::new(devices),
+            placement,
             machine_lock,
             number,
         };
@@ -108,7 +112,7 @@ impl RunningAttempt {
         let ran = tokio::select! {
             biased;
             Err(error) = txn.ended() => Err(error.into()),
-            ran = data::watch(setting.data, self.run_commands(&setting, input)) => ran,
+            ran = data::watch(setting.data, placement.guard(self.run_commands(&setting, input))) => ran,
             timeout = self.time_out(&setting) => Err(timeout),
             never = following => match never {},
         };
@@ -266,7 +270,10 @@ impl RunningAttempt {
             self.launch(setting, program),
             (setting.folder.tenancy.clone(), setting.machine_lock.clone(), setting.devices.clone()),
         );
-        let command = async { Ok(setting.processes.supervisors.run(launch, streams, needed, seen).await?) };
+        let command = async {
+            let supervisor = setting.processes.supervisor_with(setting.site_for(program)).await?;
+            Ok(setting.processes.supervisors.run(supervisor, launch, streams, needed, seen, None).await?)
+        };
         // A feed that fails looks to the command like the end of its input, so the exit alone proves nothing.
         let ((exit, usage), fed, printed, ()) =
             tokio::try_join!(command, feed.feeding, take_stdout(stdout), self.stderr.clone().follow(stderr))?;
@@ -305,7 +312,6 @@ impl RunningAttempt {
             set("PACTFS_DATA", data.path().into());
         }
         if setting.folder.account.is_some() {
-            // The account has no name that a program could look up.
             set("USER", self.job.job.user.name.clone().into());
             set("LOGNAME", self.job.job.user.name.clone().into());
             set("HOME", folder.into());
@@ -320,6 +326,7 @@ impl RunningAttempt {
         if let Some(mount) = setting.folder.mount.as_ref().filter(|_| program.mount) {
             words.extend([work_directory.pactfs.clone().into(), "run".into(), "--mount".into()]);
             words.extend(outputs.iter().map(|output| format!("--task-output={output}").into()));
+            words.extend(setting.site_for(program).into_iter().flat_map(|site| ["--task-site".into(), site.into()]));
             words.extend(["--mount-at".into(), mount.path.clone().into(), "--".into()]);
         }
         words.extend([
@@ -334,14 +341,13 @@ impl RunningAttempt {
             arguments: words,
             is_wrapped: program.mount,
             environment,
-            folder: folder.into(),
+            shown_at_site: setting
+                .site_for(program)
+                .and(setting.data)
+                .filter(|_| !program.mount)
+                .map(|data| data.path().into()),
             outputs,
-            account: setting.folder.account.map(|id| work_directory.account(id)),
-            limits: Limits {
-                memory_bytes: Some(attempt.allowance.memory_bytes).filter(|&bytes| bytes > 0),
-                ..work_directory.limits
-            },
-            cgroups: work_directory.cgroups.clone().map(Into::into),
+            ..work_directory.launch(setting.folder, attempt.allowance.memory_bytes)
         }
     }
 }

@@ -12,6 +12,7 @@ use futures::future::join_all;
 use pactfs_host::{Host, Task};
 use pactfs_job_api::job::AttemptId;
 use pactfs_job_api::protocol::{AttemptProgress, AttemptVerdict, Backup, Ending, Update};
+use pactfs_job_api::scripts::{ScriptEnding, ScriptRunId, ScriptUpdate, ScriptVerdict};
 use pactfs_net::formats::{self, OlderProgram};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::process::{Pid, PidfdFlags, Signal};
@@ -75,13 +76,17 @@ impl Takeover {
 
     /// Call it before the worker enrols.
     pub(crate) fn adopt(self, context: &Arc<WorkerContext>) -> (OwnFolder, Vec<Adoption>) {
-        let adopt = |(predecessor, Handover { attempts, lines, term_seen }): (Predecessor, Handover)| {
+        let adopt = |(predecessor, Handover { attempts, lines, term_seen, scripts }): (Predecessor, Handover)| {
             tracing::info!(attempts = attempts.len(), "taking over the attempts of an earlier executor");
             attempts.iter().for_each(|update| context.held_attempts.adopt(update.clone()));
             context.kept_lines.update(Backup { keep: lines, drop: Vec::new() });
             context.note_term(term_seen);
+            let runs = Vec::from_iter(scripts.iter().map(|(update, _)| update.run));
+            for (update, cores) in scripts {
+                context.held_scripts.adopt(update, cores, context.slots.clone().try_acquire_many_owned(cores).ok());
+            }
             let (process, folder) = (predecessor.process.clone(), predecessor.folder.clone());
-            let relaying = predecessor.relay(context.clone(), attempts, context.forwarding.subscribe());
+            let relaying = predecessor.relay(context.clone(), attempts, runs, context.forwarding.subscribe());
             Adoption { process, folder, relaying: context.host.spawn(relaying) }
         };
         (self.folder, self.predecessors.into_iter().map(adopt).collect())
@@ -127,6 +132,7 @@ impl Predecessor {
         mut self,
         context: Arc<WorkerContext>,
         attempts: Vec<Update>,
+        runs: Vec<ScriptRunId>,
         mut forwarded: mpsc::Receiver<ToPredecessor>,
     ) {
         let mut unfinished = Unfinished::new();
@@ -149,6 +155,9 @@ impl Predecessor {
         }
         self.process.ended(&context.host).await;
         unfinished.into_keys().for_each(|id| context.held_attempts.report(id, lost()));
+        let verdict = ScriptVerdict::Lost("lost its executor".to_owned());
+        let ending = ScriptEnding { verdict, ..ScriptEnding::default() };
+        runs.into_iter().for_each(|run| context.held_scripts.report(run, ending.clone()));
         context.host.blocking(move || folders::clear(&self.folder)).await;
         drop(self._program);
     }
@@ -170,6 +179,11 @@ async fn pass_up<'a>(
         };
         match news {
             ToSuccessor::LogTails(tails) => context.log_tails.pass_on(tails),
+            ToSuccessor::ScriptsEnded(updates) => {
+                for ScriptUpdate { run, ending } in updates {
+                    ending.into_iter().for_each(|ending| context.held_scripts.report(run, ending));
+                }
+            }
             ToSuccessor::Updates(updates) => {
                 for update in updates {
                     note(context, unfinished, &update);

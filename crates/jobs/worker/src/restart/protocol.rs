@@ -7,7 +7,9 @@ use std::io;
 
 use pactfs_job_api::job::Term;
 use pactfs_job_api::protocol::{KeptLine, LogTail, Update};
+use pactfs_job_api::scripts::ScriptUpdate;
 use pactfs_net::formats;
+use pactfs_types::format::Since;
 use pactfs_types::{Format, Formats};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -21,6 +23,9 @@ pub(super) struct Handover {
     pub attempts: Vec<Update>,
     pub lines: Vec<KeptLine>,
     pub term_seen: Term,
+    /// Each with its cores.
+    #[serde(with = "Since::<4>")]
+    pub scripts: Vec<(ScriptUpdate, u32)>,
 }
 
 /// Since format 3.
@@ -28,6 +33,8 @@ pub(super) struct Handover {
 pub(super) enum ToSuccessor {
     Updates(Vec<Update>),
     LogTails(Vec<LogTail>),
+    /// Since format 4.
+    ScriptsEnded(Vec<ScriptUpdate>),
 }
 
 pub(super) struct Sender(OwnedWriteHalf, Format);

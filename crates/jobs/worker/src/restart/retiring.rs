@@ -84,7 +84,9 @@ impl Retirement {
         let (mut sender, mut receiver, _) = protocol::greet(successor).await?;
         let (attempts, lines) = (without_unsaved_runs(context.held_attempts.all()), context.kept_lines.take());
         tracing::info!(attempts = attempts.len(), "the worker is back; finishing the attempts from before");
-        sender.send(&Handover { attempts, lines, term_seen: context.term_seen() }).await?;
+        sender
+            .send(&Handover { attempts, lines, term_seen: context.term_seen(), scripts: context.held_scripts.all() })
+            .await?;
         let obeying = async {
             loop {
                 match receiver.receive().await? {
@@ -93,10 +95,10 @@ impl Retirement {
                     ToPredecessor::Confirmed(ended) => {
                         *presence = None;
                         context.note_confirmed(ended);
-                        if context.held_attempts.is_empty() {
-                            return Ok(());
-                        }
                     }
+                }
+                if presence.is_none() && context.holds_nothing() {
+                    return Ok(());
                 }
             }
         };
@@ -110,6 +112,7 @@ impl Retirement {
         loop {
             let news = tokio::select! {
                 updates = self.context.held_attempts.news() => ToSuccessor::Updates(without_unsaved_runs(updates)),
+                updates = self.context.held_scripts.news() => ToSuccessor::ScriptsEnded(updates),
                 tails = self.context.log_tails.due() => ToSuccessor::LogTails(tails),
                 () = self.context.host.sleep(HEARTBEAT_GAP) => ToSuccessor::Updates(Vec::new()),
             };

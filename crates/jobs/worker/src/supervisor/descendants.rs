@@ -36,7 +36,7 @@ pub struct Descendants {
     spared: Vec<Pid>,
     /// Where the command's output goes.
     stdout: Option<PathBuf>,
-    mount: Option<PathBuf>,
+    mounts: Vec<PathBuf>,
     /// A task's working folder, and its `outputs`.
     kept: Option<(PathBuf, Vec<String>)>,
     /// Those of stdin and stderr that are the same file as stdout, as on a terminal.
@@ -47,8 +47,8 @@ pub struct Descendants {
 
 impl Descendants {
     /// Call this just before starting a command on these `streams`, and start no other process until it has ended.
-    /// `mount` is where the command sees its transaction, with no symbolic link in it.
-    pub fn adopt(streams: [impl AsFd; 3], mount: Option<&Path>) -> io::Result<Self> {
+    /// `mounts` are where the command sees its transaction, with no symbolic link in them.
+    pub fn adopt(streams: [impl AsFd; 3], mounts: Vec<PathBuf>) -> io::Result<Self> {
         rustix::process::set_child_subreaper(Some(getpid()))?;
         if !Path::new("/proc/thread-self/children").exists() {
             return Err(io::Error::other("cannot follow processes without /proc, or without CONFIG_PROC_CHILDREN"));
@@ -57,7 +57,7 @@ impl Descendants {
         Ok(Self {
             spared: own_children(),
             stdout: names[1].clone().filter(|name| name != Path::new("/dev/null")),
-            mount: mount.map(Path::to_owned),
+            mounts,
             kept: None,
             stdout_twins: [0, 2].into_iter().filter(|&stream| names[stream as usize] == names[1]).collect(),
             waiting_since: None,
@@ -79,9 +79,7 @@ impl Descendants {
     /// For after the command has exited 0. It gives nothing while there is more to wait for: call it again after
     /// [`pause`](Self::pause). Otherwise no descendant is left, and an error reads on from "the command".
     pub fn try_finish(&mut self) -> Option<Result<(), String>> {
-        self.waiting_since.get_or_insert_with(Instant::now);
-        self.children().into_iter().for_each(|child| _ = reap(child));
-        let children = self.children();
+        let children = self.living_children();
         if children.is_empty() {
             return Some(Ok(()));
         }
@@ -103,6 +101,22 @@ impl Descendants {
         });
         self.kill_all();
         Some(complaint.map_or(Ok(()), Err))
+    }
+
+    /// As [`try_finish`](Self::try_finish), but it waits for daemons too.
+    pub(crate) fn have_gone(&mut self) -> bool {
+        self.living_children().is_empty()
+    }
+
+    fn living_children(&mut self) -> Vec<Pid> {
+        self.waiting_since.get_or_insert_with(Instant::now);
+        self.children().into_iter().for_each(|child| _ = reap(child));
+        self.children()
+    }
+
+    pub(crate) fn signal_some(&self, sent: Signal, is_meant: impl Fn(Pid) -> bool) {
+        let meant = Vec::from_iter(self.walk(|_, _| {}).into_iter().filter(|&(pid, _)| is_meant(pid)));
+        meant.into_iter().rev().for_each(|(pid, parent)| signal(pid, parent, sent));
     }
 
     pub fn pause(&self) -> Duration {
@@ -189,7 +203,7 @@ impl Descendants {
     }
 
     fn name_as_output(&self, file: &Path) -> Option<String> {
-        if let Some(below) = self.mount.as_ref().and_then(|mount| file.strip_prefix(mount).ok()) {
+        if let Some(below) = self.mounts.iter().find_map(|mount| file.strip_prefix(mount).ok()) {
             return Some(format!("/{}", below.display()));
         }
         let (folder, outputs) = self.kept.as_ref()?;

@@ -2,21 +2,24 @@
 //! follow.
 
 use std::ffi::OsString;
-use std::io::{self, Write};
+use std::io::{self, Read, Write};
 use std::os::fd::OwnedFd;
 use std::os::unix::process::CommandExt;
+use std::path::Path;
 use std::process::Command;
 
+use rustix::fs::{Mode, OFlags};
 use rustix::process::{Gid, Pid, Resource, Rlimit, Uid};
 use serde::{Deserialize, Serialize};
 
 use super::cgroup::Cgroup;
 use super::limits::Limits;
 
+pub const MOUNT_VARIABLE: &str = "PACTFS_MOUNT";
 /// A job's `env` is for its command and not for a wrapper, which gets those variables under names with this prefix.
 const WITHHELD: &str = "PACTFS_ENV_";
 
-/// All that a worker ever sends to a supervisor. It comes with three descriptors: stdin, stdout and stderr.
+/// A command to run.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Launch {
     pub program: OsString,
@@ -24,7 +27,11 @@ pub(crate) struct Launch {
     /// Whether `program` is `pactfs run`, which mounts and then starts the task's own command.
     pub is_wrapped: bool,
     pub environment: Vec<(OsString, OsString)>,
+    /// Its own local folder, which is its account's home. A task runs there.
     pub folder: OsString,
+    /// A folder that it is to find at the site path too.
+    pub shown_at_site: Option<OsString>,
+    pub batch: Option<BatchStart>,
     /// What is kept of that folder.
     pub outputs: Vec<String>,
     pub account: Option<TaskAccount>,
@@ -33,13 +40,32 @@ pub(crate) struct Launch {
     pub cgroups: Option<OsString>,
 }
 
+/// Where a batch script starts. Its own process follows these paths, once it has only its account's rights.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct BatchStart {
+    pub site: String,
+    pub folder: String,
+    pub umask: u32,
+    /// Files that take the place of the stdout and the stderr that it is given.
+    pub logs: Option<[String; 2]>,
+    pub empties_logs: bool,
+}
+
 /// The account that a command runs under, in place of the worker's own.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct TaskAccount {
     /// Serves as both the user id and the group id.
     pub id: u32,
+    /// The submitter's.
+    pub name: String,
     /// For all of its tasks together. The kernel enforces it, and so stops a fork bomb sooner than a supervisor could.
     pub processes_max: u64,
+}
+
+/// Tell a command that the transaction on `socket` is mounted on `folder`. The second says which transaction that is, since the
+/// command may begin another, or set the first.
+pub fn mount_variables(socket: &Path, folder: &Path) -> [(&'static str, OsString); 2] {
+    [(MOUNT_VARIABLE, folder.into()), ("PACTFS_MOUNT_TXN", [socket.as_os_str(), folder.as_os_str()].join(":".as_ref()))]
 }
 
 pub(crate) fn withhold(variable: &str) -> String {
@@ -60,7 +86,8 @@ impl Launch {
         let mut command = Command::new(&self.program);
         command.args(&self.arguments);
         let environment = self.environment.iter().map(|(name, value)| (name, value));
-        command.env_clear().envs(environment).env("PWD", &self.folder).current_dir(&self.folder);
+        let runs_in = self.batch.as_ref().map_or(&*self.folder, |batch| batch.folder.as_ref());
+        command.env_clear().envs(environment).env("PWD", runs_in).current_dir(&self.folder);
         let [stdin, stdout, stderr] = streams;
         // In a group of its own, a script's `kill 0` spares the supervisor.
         command.stdin(stdin.try_clone()?).stdout(stdout.try_clone()?).stderr(stderr.try_clone()?).process_group(0);
@@ -69,17 +96,71 @@ impl Launch {
             if let Some(mut entrance) = cgroup.map(Cgroup::entrance).transpose()? {
                 command.pre_exec(move || entrance.write_all(b"0"));
             }
-            if let Some(account) = self.account {
+            if let Some(account) = self.account.clone() {
                 command.pre_exec(move || account.assume());
             }
         }
-        Ok(Pid::from_child(&command.spawn()?))
+        match &self.batch {
+            Some(batch) => batch.clone().spawn(command),
+            None => Ok(Pid::from_child(&command.spawn()?)),
+        }
+    }
+}
+
+impl BatchStart {
+    fn spawn(self, mut command: Command) -> io::Result<Pid> {
+        // `spawn` passes on only the number of an error.
+        let (complaints, mut complaining) = io::pipe()?;
+        let is_unprivileged = !rustix::process::geteuid().is_root();
+        let enter = move || {
+            self.enter(is_unprivileged).map_err(|why| {
+                // Any pipe has room for this much.
+                _ = write!(complaining, "{why:.1000}");
+                io::Error::other(why)
+            })
+        };
+        // SAFETY: a supervisor has one thread, so no lock is held at the fork and the child may do anything.
+        let spawned = unsafe { command.pre_exec(enter) }.spawn();
+        drop(command);
+        spawned.map(|child| Pid::from_child(&child)).map_err(|error| {
+            let mut why = String::new();
+            _ = (&complaints).read_to_string(&mut why);
+            io::Error::other(if why.is_empty() {
+                format!("cannot run the program of its #! line: {error}")
+            } else {
+                why
+            })
+        })
+    }
+
+    fn enter(&self, is_unprivileged: bool) -> Result<(), String> {
+        rustix::process::umask(Mode::from_bits_truncate(self.umask));
+        if is_unprivileged {
+            // Until someone asks, the kernel takes the top folder to be root's, and in a user namespace lets nobody change it.
+            _ = rustix::fs::stat(&self.site);
+        }
+        let entered = rustix::process::chdir(&self.folder);
+        entered.map_err(|error| format!("cannot enter {} on its worker: {error}", self.folder))?;
+        let Some([stdout_path, stderr_path]) = &self.logs else { return Ok(()) };
+        let emptying = if self.empties_logs { OFlags::TRUNC } else { OFlags::empty() };
+        let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::APPEND | OFlags::NOCTTY | OFlags::CLOEXEC | emptying;
+        let open = |path: &String| {
+            // A FIFO that nobody reads would hold up the supervisor, which waits for our `exec`.
+            let opened = rustix::fs::open(path, flags | OFlags::NONBLOCK, Mode::from_bits_truncate(0o666));
+            let opened = opened.and_then(|file| rustix::fs::fcntl_setfl(&file, OFlags::APPEND).map(|()| file));
+            opened.map_err(|error| format!("cannot open {path}: {error}"))
+        };
+        let stdout = open(stdout_path)?;
+        let stderr = (stderr_path != stdout_path).then(|| open(stderr_path)).transpose()?;
+        rustix::stdio::dup2_stdout(&stdout)
+            .and_then(|()| rustix::stdio::dup2_stderr(stderr.as_ref().unwrap_or(&stdout)))
+            .map_err(|error| error.to_string())
     }
 }
 
 impl TaskAccount {
     /// Drops privileges for good. The process must have only one thread.
-    fn assume(self) -> io::Result<()> {
+    fn assume(&self) -> io::Result<()> {
         rustix::thread::set_no_new_privs(true)?;
         rustix::thread::set_thread_groups(&[])?;
         rustix::thread::set_thread_gid(Gid::from_raw(self.id))?;

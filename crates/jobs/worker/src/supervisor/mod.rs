@@ -12,7 +12,9 @@
 //! | module | owns |
 //! |---|---|
 //! | `pool` | the worker's side: starting supervisors and talking to them |
+//! | `messages` | what the two say to each other |
 //! | `launch` | the fork and exec of a command |
+//! | `namespace`, `passwd` | the mounts that only its commands see: the site path, and their account's entry |
 //! | `descendants`, `strays` | deciding when a command has ended, and killing what is left |
 //! | `meter`, with `limits`, `cgroup` and `procfs` | measuring what it uses, and enforcing its limits |
 
@@ -20,36 +22,41 @@ pub(crate) mod cgroup;
 pub(crate) mod descendants;
 pub(crate) mod launch;
 pub(crate) mod limits;
+pub(crate) mod messages;
 pub(crate) mod meter;
+pub(crate) mod namespace;
+mod passwd;
 pub(crate) mod pool;
 pub(crate) mod procfs;
 pub(crate) mod strays;
 
 use std::fs;
-use std::io::{self, IoSliceMut, Read, Write};
-use std::mem::MaybeUninit;
+use std::io::{self, Read, Write};
 use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::net::UnixStream;
 use std::os::unix::process::ExitStatusExt;
 use std::process::ExitStatus;
 use std::time::{Duration, Instant};
 
-use bytes::Bytes;
 use pactfs_job_api::protocol::CommandUsage;
+use pactfs_job_api::scripts::{KILL_WAIT, ScriptSignal, SignalTarget};
 use pactfs_types::wire;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::fs::Mode;
 use rustix::io::Errno;
-use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, recvmsg};
-use rustix::process::{Pid, PidfdFlags};
-use serde::{Deserialize, Serialize};
+use rustix::process::{Pid, PidfdFlags, Signal};
 
 use self::cgroup::Cgroup;
 use self::descendants::{Descendants, name_leaves};
 use self::launch::Launch;
 use self::limits::Excess;
+use self::messages::{Interruption, SupervisorMessage, SupervisorOrder, frame, receive_with, send_with};
 use self::meter::UsageMeter;
+use self::namespace::{Namespace, NamespacePlan};
+use self::passwd::AccountFiles;
 use self::strays::Tripwire;
+
+pub(crate) use self::messages::{CommandSample, Exit};
 
 /// A process started under this name is a supervisor, with its worker on stdin.
 pub(crate) const PROGRAM_NAME: &str = "pactfs-supervisor";
@@ -66,37 +73,10 @@ const WATCHFUL_GAP_MAX: Duration = Duration::from_millis(250);
 const NICENESS: i32 = 5;
 /// So that a machine that runs out of memory kills a task, and not the worker or a datanode.
 const OOM_SCORE_ADJUSTMENT: &str = "500";
-
-#[derive(Serialize, Deserialize)]
-pub(crate) enum SupervisorMessage {
-    Running(CommandSample),
-    /// No process of the command is left.
-    Ended(Exit, CommandUsage),
-}
-
-#[derive(Serialize, Deserialize)]
-pub(crate) struct CommandSample {
-    /// Whether the command's processes have all but stopped using the CPU.
-    pub asleep: bool,
-    pub usage: CommandUsage,
-    /// If the command has exited 0: those of its descendants that have not.
-    pub waiting_for: Option<String>,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum Exit {
-    Code(i32),
-    Signal(i32),
-    /// Whatever it exited with.
-    Excess(Excess),
-    NotStarted(String),
-}
-
-/// A message as it crosses the socket: its length in four bytes, then itself.
-pub(crate) fn frame(message: &impl Serialize) -> Bytes {
-    let encoded = wire::encode(message);
-    [&(encoded.len() as u32).to_le_bytes(), &encoded[..]].concat().into()
-}
+/// How long the processes that a batch script leaves behind may go on, so that a `tee` can finish.
+const STRAGGLING_TIME_MAX: Duration = Duration::from_secs(1);
+/// In the environment of what `srun` has started.
+const STEP_MARK: &[u8] = b"SLURM_STEP_ID=";
 
 /// Call this first in `main`. Workers start their own program again as the supervisor of each slot's processes, and in
 /// such a process this does not return.
@@ -108,34 +88,92 @@ pub fn become_supervisor_if_asked() {
     }
 }
 
+/// What a supervisor keeps from one command to the next.
+struct Supervision {
+    worker: UnixStream,
+    tripwire: Tripwire,
+    namespace: Option<Namespace>,
+    account_files: Option<AccountFiles>,
+}
+
 fn serve() -> io::Result<()> {
     shed_inheritance()?;
-    let mut worker = UnixStream::from(io::stdin().as_fd().try_clone_to_owned()?);
-    let tripwire = Tripwire::new()?;
+    let worker = UnixStream::from(io::stdin().as_fd().try_clone_to_owned()?);
+    let mut supervision = Supervision { worker, tripwire: Tripwire::new()?, namespace: None, account_files: None };
     loop {
-        let (launch, streams) = receive(&mut worker)?;
-        let ended = match start(&launch, streams) {
+        match receive(&mut supervision.worker)? {
+            (SupervisorOrder::Isolate(plan), _) => supervision.isolate(plan)?,
+            (SupervisorOrder::MountFuse { for_other_accounts }, _) => supervision.mount_fuse(for_other_accounts)?,
+            (SupervisorOrder::Launch(launch), streams) => supervision.run(&launch, streams)?,
+            (SupervisorOrder::Interrupt(_), _) => {}
+        }
+    }
+}
+
+impl Supervision {
+    fn isolate(&mut self, plan: NamespacePlan) -> io::Result<()> {
+        let entered = Namespace::enter(plan).map(|namespace| self.namespace = Some(namespace));
+        self.answer(entered.map(|()| Vec::new()))
+    }
+
+    fn mount_fuse(&mut self, for_other_accounts: bool) -> io::Result<()> {
+        let mounted = self.namespace().and_then(|namespace| namespace.mount_fuse(for_other_accounts));
+        self.answer(mounted)
+    }
+
+    fn namespace(&mut self) -> io::Result<&mut Namespace> {
+        self.namespace.as_mut().ok_or_else(|| io::Error::other("this supervisor has no mounts of its own"))
+    }
+
+    fn answer(&mut self, result: io::Result<Vec<OwnedFd>>) -> io::Result<()> {
+        let frame = frame(&SupervisorMessage::Ready(result.as_ref().map(drop).map_err(ToString::to_string)));
+        let sent = send_with(&self.worker, &frame, result.as_deref().unwrap_or_default())?;
+        self.worker.write_all(&frame[sent..]).and(result.map(drop))
+    }
+
+    fn run(&mut self, launch: &Launch, streams: Vec<OwnedFd>) -> io::Result<()> {
+        let ended = match self.start(launch, streams) {
             Ok((command, descendants, cgroup)) => {
-                tripwire.aim_at(command);
-                let meter = UsageMeter::new(launch.limits, launch.folder.as_ref(), cgroup.as_ref());
-                let (started, cpu_before, moved_before) = (Instant::now(), reaped_cpu(), reaped_moved_bytes());
-                let (worker, launch, last_report) = (&mut worker, &launch, (started, Duration::ZERO));
+                self.tripwire.aim_at(command);
+                let started = Instant::now();
                 WatchedCommand {
-                    worker,
+                    worker: &mut self.worker,
+                    account_files: self.account_files.as_mut(),
                     launch,
                     command,
                     descendants,
-                    meter,
+                    meter: UsageMeter::new(launch.limits, launch.folder.as_ref(), cgroup.as_ref()),
                     started,
-                    cpu_before,
-                    moved_before,
-                    last_report,
+                    cpu_before: reaped_cpu(),
+                    moved_before: reaped_moved_bytes(),
+                    last_report: (started, Duration::ZERO),
+                    kill_at: None,
                 }
                 .run()?
             }
             Err(error) => SupervisorMessage::Ended(Exit::NotStarted(error.to_string()), CommandUsage::default()),
         };
-        worker.write_all(&frame(&ended))?;
+        self.worker.write_all(&frame(&ended))?;
+        self.namespace.as_mut().map_or(Ok(()), Namespace::uncover)
+    }
+
+    fn start(&mut self, launch: &Launch, streams: Vec<OwnedFd>) -> io::Result<(Pid, Descendants, Option<Cgroup>)> {
+        let streams = <[OwnedFd; 3]>::try_from(streams).map_err(|_| Errno::MFILE)?;
+        self.furnish(launch).map_err(|error| io::Error::other(format!("cannot prepare its mounts: {error}")))?;
+        let cgroup =
+            launch.cgroups.as_ref().map(|parent| Cgroup::create(parent.as_ref(), &launch.limits)).transpose()?;
+        let descendants =
+            Descendants::adopt(streams.each_ref(), Vec::new())?.keeping(launch.folder.as_ref(), &launch.outputs);
+        Ok((launch.spawn(&streams, cgroup.as_ref())?, descendants, cgroup))
+    }
+
+    /// Gives the next command its account's entry, and its view of the filesystem.
+    fn furnish(&mut self, launch: &Launch) -> io::Result<()> {
+        if let Some((account, namespace)) = launch.account.as_ref().zip(self.namespace.as_ref()) {
+            let files = self.account_files.take().map_or_else(|| AccountFiles::new(&namespace.private), Ok)?;
+            self.account_files.insert(files).enter(account.id, &account.name, launch.folder.as_ref())?;
+        }
+        launch.shown_at_site.iter().try_for_each(|folder| self.namespace()?.bind(folder.as_ref()))
     }
 }
 
@@ -159,34 +197,19 @@ fn shed_inheritance() -> io::Result<()> {
     Ok(())
 }
 
-fn receive(worker: &mut UnixStream) -> io::Result<(Launch, Vec<OwnedFd>)> {
-    let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(3))];
-    let (mut length, mut ancillary) = ([0; 4], RecvAncillaryBuffer::new(&mut space));
-    let received = rustix::io::retry_on_intr(|| {
-        recvmsg(&*worker, &mut [IoSliceMut::new(&mut length)], &mut ancillary, RecvFlags::CMSG_CLOEXEC)
-    })?;
-    let mut descriptors = Vec::new();
-    for message in ancillary.drain() {
-        if let RecvAncillaryMessage::ScmRights(rights) = message {
-            descriptors.extend(rights);
-        }
-    }
-    worker.read_exact(&mut length[received.bytes..])?;
+fn receive(worker: &mut UnixStream) -> io::Result<(SupervisorOrder, Vec<OwnedFd>)> {
+    let mut length = [0; 4];
+    let (received, descriptors) = receive_with(&*worker, &mut length)?;
+    worker.read_exact(&mut length[received..])?;
     let mut encoded = vec![0; u32::from_le_bytes(length) as usize];
     worker.read_exact(&mut encoded)?;
     Ok((wire::decode(&encoded).map_err(io::Error::other)?, descriptors))
 }
 
-fn start(launch: &Launch, streams: Vec<OwnedFd>) -> io::Result<(Pid, Descendants, Option<Cgroup>)> {
-    let streams = <[OwnedFd; 3]>::try_from(streams).map_err(|_| Errno::MFILE)?;
-    let cgroup = launch.cgroups.as_ref().map(|parent| Cgroup::create(parent.as_ref(), &launch.limits)).transpose()?;
-    let descendants = Descendants::adopt(streams.each_ref(), None)?.keeping(launch.folder.as_ref(), &launch.outputs);
-    Ok((launch.spawn(&streams, cgroup.as_ref())?, descendants, cgroup))
-}
-
 /// One running command.
 struct WatchedCommand<'a> {
     worker: &'a mut UnixStream,
+    account_files: Option<&'a mut AccountFiles>,
     launch: &'a Launch,
     command: Pid,
     descendants: Descendants,
@@ -197,6 +220,8 @@ struct WatchedCommand<'a> {
     moved_before: u64,
     /// When the worker was last told of it, and the CPU time that it had used by then.
     last_report: (Instant, Duration),
+    /// When whatever is left of a batch script is killed.
+    kill_at: Option<Instant>,
 }
 
 impl WatchedCommand<'_> {
@@ -212,39 +237,77 @@ impl WatchedCommand<'_> {
     }
 
     fn await_end(&mut self) -> io::Result<Exit> {
-        let mut running = Some(rustix::process::pidfd_open(self.command, PidfdFlags::empty())?);
-        let mut next_look = self.started + self.look_gap();
+        if self.launch.batch.is_some() {
+            self.worker.write_all(&frame(&SupervisorMessage::Running(CommandSample::default())))?;
+        }
+        let process = rustix::process::pidfd_open(self.command, PidfdFlags::empty())?;
+        let (mut status, mut next_look) = (None, self.started + self.look_gap());
         loop {
-            let until_look = next_look.saturating_duration_since(Instant::now());
-            let pause = if running.is_some() { until_look } else { until_look.min(self.descendants.pause()) };
-            self.sleep(pause, running.as_ref())?;
-            // This also reaps orphans, of which a long command may leave many.
-            match running.as_ref().and_then(|_| self.descendants.reap(self.command)) {
-                Some(status) if status.success() => running = None,
-                Some(status) => return Ok(exit_of(status)),
-                None => {}
+            let pause = self.kill_at.unwrap_or(next_look).min(next_look).saturating_duration_since(Instant::now());
+            match status {
+                None => self.sleep(pause, Some(&process))?,
+                Some(_) => self.sleep(pause.min(self.descendants.pause()), None)?,
             }
-            if let Some(finished) = running.is_none().then(|| self.descendants.try_finish()).flatten() {
-                return Ok(finished.map_or_else(|why| Exit::Excess(Excess::Other(why)), |()| Exit::Code(0)));
+            // This also reaps orphans, of which a long command may leave many.
+            status = status.or_else(|| self.descendants.reap(self.command));
+            let end = if self.launch.batch.is_some() { self.end_of_script(status) } else { self.end_of_task(status) };
+            if let Some(exit) = end {
+                return Ok(exit);
             }
             if Instant::now() >= next_look {
                 let wrapper = self.launch.is_wrapped.then_some(self.command);
                 if let Err(excess) = self.meter.look(|| self.descendants.all(), wrapper) {
                     return Ok(Exit::Excess(excess));
                 }
-                self.report(running.is_none())?;
+                self.report(status.is_some())?;
                 next_look = Instant::now() + self.look_gap();
             }
         }
     }
 
-    /// It ends early if `process` exits, and fails if the worker hangs up.
-    fn sleep(&self, time: Duration, process: Option<&OwnedFd>) -> io::Result<()> {
+    fn end_of_task(&mut self, status: Option<ExitStatus>) -> Option<Exit> {
+        if !status?.success() {
+            return status.map(exit_of);
+        }
+        Some(self.descendants.try_finish()?.map_or_else(|why| Exit::Excess(Excess::Other(why)), |()| Exit::Code(0)))
+    }
+
+    /// As in Slurm, a script ends with its own process. But after TERM the traps of its children get their time too.
+    fn end_of_script(&mut self, status: Option<ExitStatus>) -> Option<Exit> {
+        let now = Instant::now();
+        self.kill_at = self.kill_at.or(status.map(|_| now + STRAGGLING_TIME_MAX));
+        let has_ended = (status.is_some() && self.descendants.have_gone()) || now >= self.kill_at?;
+        has_ended.then(|| status.map_or(Exit::Signal(libc::SIGKILL), exit_of))
+    }
+
+    /// It ends early if `process` exits or an order comes, and fails if the worker hangs up.
+    fn sleep(&mut self, time: Duration, process: Option<&OwnedFd>) -> io::Result<()> {
         let watched = [self.worker.as_fd()].into_iter().chain(process.map(AsFd::as_fd));
         let mut ready: Vec<_> = watched.map(|file| PollFd::from_borrowed_fd(file, PollFlags::IN)).collect();
         let limit = Timespec::try_from(time).expect("a few seconds");
         rustix::io::retry_on_intr(|| poll(&mut ready, Some(&limit)))?;
-        if ready[0].revents().is_empty() { Ok(()) } else { Err(io::ErrorKind::UnexpectedEof.into()) }
+        if !ready[0].revents().is_empty()
+            && let (SupervisorOrder::Interrupt(interruption), _) = receive(self.worker)?
+        {
+            self.interrupt(interruption);
+        }
+        Ok(())
+    }
+
+    fn interrupt(&mut self, interruption: Interruption) {
+        let Interruption::Signal(ScriptSignal { number, target }) = interruption else {
+            self.kill_at.get_or_insert(Instant::now() + KILL_WAIT);
+            return self.descendants.terminate_all();
+        };
+        let is_meant = |pid| match target {
+            SignalTarget::Shell => pid == self.command,
+            SignalTarget::Steps => procfs::has_variable(pid, STEP_MARK),
+            SignalTarget::All => true,
+        };
+        if let Some(number) = std::num::NonZero::new(number.into()) {
+            // SAFETY: it goes to other processes, so the numbers that our C library reserves do not matter.
+            self.descendants.signal_some(unsafe { Signal::from_raw_nonzero_unchecked(number) }, is_meant);
+        }
     }
 
     fn report_gap(&self) -> Duration {
@@ -266,6 +329,7 @@ impl WatchedCommand<'_> {
         if reported_at.elapsed() < self.report_gap() * 3 / 4 {
             return Ok(());
         }
+        self.account_files.iter_mut().for_each(|files| _ = files.keep_covered());
         let cpu = self.cpu();
         let asleep = !self.meter.is_runnable && cpu.saturating_sub(cpu_reported) <= reported_at.elapsed() / 10;
         let waiting_for = if has_exited { Some(self.descendants.awaited()) } else { self.awaited_by_wrapper() };

@@ -4,9 +4,8 @@
 //! and the worker kills every child of its own that is not a supervisor. So the worker's program must start no other
 //! processes that matter.
 
-use std::io::{self, IoSlice};
-use std::mem::MaybeUninit;
-use std::os::fd::{AsFd, OwnedFd};
+use std::io;
+use std::os::fd::OwnedFd;
 use std::process::Stdio;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -15,15 +14,20 @@ use pactfs_job_api::protocol::CommandUsage;
 use pactfs_types::wire;
 use parking_lot::Mutex;
 use rustix::fs::FileType;
-use rustix::net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags, sendmsg};
+use rustix::io::Errno;
 use rustix::process::{Pid, Signal, WaitOptions};
-use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader, Interest};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt, BufReader, Interest};
 use tokio::net::UnixStream;
 use tokio::process::Command;
+use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::task::JoinHandle;
 
 use super::launch::{Launch, TaskAccount};
-use super::{CommandSample, Exit, PROGRAM_NAME, SupervisorMessage, frame, procfs};
+use super::messages::{
+    CommandSample, Exit, Interruption, SupervisorMessage, SupervisorOrder, frame, receive_with, send_with,
+};
+use super::namespace::NamespacePlan;
+use super::{PROGRAM_NAME, procfs};
 
 /// A supervisor with nothing to do for this long is let go, so that an idle worker is one small process.
 const UNUSED_TIME_MAX: Duration = Duration::from_secs(10);
@@ -36,8 +40,9 @@ pub(crate) struct SupervisorPool {
 }
 
 /// Dropping one closes its socket, upon which it kills what it runs and exits.
-struct Supervisor {
-    socket: BufReader<UnixStream>,
+pub(crate) struct Supervisor {
+    socket: UnixStream,
+    plan: Option<NamespacePlan>,
     /// Ends after the process, and after any strays that it left.
     watching: JoinHandle<()>,
     /// What its command's processes need. `watching` shares it, since they outlast a supervisor that is dropped.
@@ -50,31 +55,46 @@ impl SupervisorPool {
         Ok(Self { unused: Mutex::default(), living: Arc::default() })
     }
 
+    /// One that is unused and has this plan, or else a new one. With no plan, its commands see the worker's own mounts.
+    pub async fn take(&self, plan: Option<NamespacePlan>) -> io::Result<Supervisor> {
+        if let Some(supervisor) = self.take_unused(&plan) {
+            return Ok(supervisor);
+        }
+        let mut supervisor = Supervisor::start(self.living.clone(), plan.clone())?;
+        if let Some(plan) = plan {
+            supervisor.ask(&SupervisorOrder::Isolate(plan)).await?;
+        }
+        Ok(supervisor)
+    }
+
+    /// It must have nothing mounted for a command.
+    pub fn put_back(&self, supervisor: Supervisor) {
+        self.unused.lock().push((supervisor, Instant::now()));
+    }
+
     /// Runs a command on `streams`, which are its stdin, stdout and stderr. Returns its exit and what it used,
     /// once all of its processes have gone. Dropping this future kills them. Either way `needed` is kept until they have gone.
     pub async fn run(
         &self,
+        mut supervisor: Supervisor,
         launch: Launch,
         streams: [OwnedFd; 3],
         needed: impl Send + 'static,
         seen: impl Fn(CommandSample),
+        interruptions: Option<&mut UnboundedReceiver<Interruption>>,
     ) -> io::Result<(Exit, CommandUsage)> {
         if let Some(TaskAccount { id, .. }) = launch.account {
             give_pipes(&streams, id)?;
         }
-        let mut supervisor = self.take()?;
         *supervisor.needed.lock() = Some(Box::new(needed));
         supervisor.launch(launch, streams).await?;
-        loop {
-            match supervisor.news().await? {
-                SupervisorMessage::Running(sample) => seen(sample),
-                SupervisorMessage::Ended(exit, usage) => {
-                    *supervisor.needed.lock() = None;
-                    self.unused.lock().push((supervisor, Instant::now()));
-                    return Ok((exit, usage));
-                }
-            }
+        let (exit, usage) = supervisor.await_end(seen, interruptions).await?;
+        *supervisor.needed.lock() = None;
+        // Its namespace may be to blame.
+        if !matches!(exit, Exit::NotStarted(_)) {
+            self.put_back(supervisor);
         }
+        Ok((exit, usage))
     }
 
     /// For work that starts processes of its own, which must not be taken for strays. One of them outlasts it.
@@ -91,25 +111,21 @@ impl SupervisorPool {
         self.unused.lock().retain(|(_, since)| since.elapsed() < UNUSED_TIME_MAX);
     }
 
-    fn take(&self) -> io::Result<Supervisor> {
-        loop {
-            let Some((supervisor, _)) = self.unused.lock().pop() else { break };
-            if !supervisor.watching.is_finished() {
-                return Ok(supervisor);
-            }
-        }
-        Supervisor::start(self.living.clone())
+    fn take_unused(&self, plan: &Option<NamespacePlan>) -> Option<Supervisor> {
+        let mut unused = self.unused.lock();
+        let place = unused.iter().rposition(|(it, _)| it.plan == *plan && !it.watching.is_finished())?;
+        Some(unused.remove(place).0)
     }
 }
 
 impl Supervisor {
-    fn start(living: Arc<Mutex<Vec<Pid>>>) -> io::Result<Self> {
+    fn start(living: Arc<Mutex<Vec<Pid>>>, plan: Option<NamespacePlan>) -> io::Result<Self> {
         let (ours, theirs) = std::os::unix::net::UnixStream::pair()?;
         ours.set_nonblocking(true)?;
         // This path still works after an upgrade has replaced the program's file.
         let mut command = Command::new("/proc/self/exe");
         command.arg0(PROGRAM_NAME).stdin(OwnedFd::from(theirs)).stdout(Stdio::null());
-        let socket = BufReader::with_capacity(256, UnixStream::from_std(ours)?);
+        let socket = UnixStream::from_std(ours)?;
         let (mut process, pid) = {
             let mut living = living.lock();
             let process = command.spawn()?;
@@ -127,29 +143,72 @@ impl Supervisor {
             }
             drop(kept);
         });
-        Ok(Self { socket, watching, needed })
+        Ok(Self { socket, plan, watching, needed })
+    }
+
+    /// Mounts a FUSE filesystem at the site path, for its next command. Returns the device to serve, and the top folder.
+    pub async fn mount_fuse(&mut self, for_other_accounts: bool) -> io::Result<[OwnedFd; 2]> {
+        let descriptors = self.ask(&SupervisorOrder::MountFuse { for_other_accounts }).await?;
+        Ok(descriptors.try_into().map_err(|_| Errno::MFILE)?)
+    }
+
+    async fn ask(&mut self, order: &SupervisorOrder) -> io::Result<Vec<OwnedFd>> {
+        self.socket.write_all(&frame(order)).await?;
+        let mut start = [0; 256];
+        let (received, descriptors) =
+            self.socket.async_io(Interest::READABLE, || receive_with(&self.socket, &mut start)).await?;
+        match receive(&mut start[..received].chain(&mut self.socket)).await? {
+            SupervisorMessage::Ready(result) => result.map(|()| descriptors).map_err(io::Error::other),
+            _ => Err(io::ErrorKind::InvalidData.into()),
+        }
     }
 
     async fn launch(&mut self, launch: Launch, streams: [OwnedFd; 3]) -> io::Result<()> {
-        let (frame, socket) = (frame(&launch), self.socket.get_mut());
-        let send = || {
-            let descriptors = streams.each_ref().map(AsFd::as_fd);
-            let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(3))];
-            let mut ancillary = SendAncillaryBuffer::new(&mut space);
-            ancillary.push(SendAncillaryMessage::ScmRights(&descriptors));
-            Ok(sendmsg(&*socket, &[IoSlice::new(&frame[..frame.len() - 1])], &mut ancillary, SendFlags::NOSIGNAL)?)
-        };
-        let sent = socket.async_io(Interest::WRITABLE, send).await?;
+        let frame = frame(&SupervisorOrder::Launch(Box::new(launch)));
+        let send = || send_with(&self.socket, &frame[..frame.len() - 1], &streams);
+        let sent = self.socket.async_io(Interest::WRITABLE, send).await?;
         // The command cannot start before it has the last byte, and after that closing its pipes could block.
         drop(streams);
-        socket.write_all(&frame[sent..]).await
+        self.socket.write_all(&frame[sent..]).await
     }
 
-    async fn news(&mut self) -> io::Result<SupervisorMessage> {
-        let mut encoded = vec![0; self.socket.read_u32_le().await? as usize];
-        self.socket.read_exact(&mut encoded).await?;
-        wire::decode(&encoded).map_err(io::Error::other)
+    async fn await_end(
+        &mut self,
+        seen: impl Fn(CommandSample),
+        mut interruptions: Option<&mut UnboundedReceiver<Interruption>>,
+    ) -> io::Result<(Exit, CommandUsage)> {
+        let (reading, mut writing) = self.socket.split();
+        let listening = async move {
+            let mut reading = BufReader::with_capacity(256, reading);
+            loop {
+                match receive(&mut reading).await? {
+                    SupervisorMessage::Running(sample) => seen(sample),
+                    SupervisorMessage::Ended(exit, usage) => return Ok((exit, usage)),
+                    SupervisorMessage::Ready(_) => return Err(io::ErrorKind::InvalidData.into()),
+                }
+            }
+        };
+        let interrupting = async {
+            while let Some(receiver) = &mut interruptions
+                && let Some(interruption) = receiver.recv().await
+            {
+                // A frame this small is written whole or not at all.
+                _ = writing.write_all(&frame(&SupervisorOrder::Interrupt(interruption))).await;
+            }
+            std::future::pending().await
+        };
+        tokio::select! {
+            biased;
+            ended = listening => ended,
+            never = interrupting => never,
+        }
     }
+}
+
+async fn receive(socket: &mut (impl AsyncRead + Unpin)) -> io::Result<SupervisorMessage> {
+    let mut encoded = vec![0; socket.read_u32_le().await? as usize];
+    socket.read_exact(&mut encoded).await?;
+    wire::decode(&encoded).map_err(io::Error::other)
 }
 
 /// Opening `/dev/stdin` checks the pipe's owner, as if it were a file. `/dev/null` must stay root's.

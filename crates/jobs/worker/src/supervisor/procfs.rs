@@ -117,3 +117,9 @@ pub(crate) fn moved_bytes(process: impl std::fmt::Display) -> u64 {
     let counters = fs::read_to_string(format!("/proc/{process}/io")).unwrap_or_default();
     ["rchar:", "wchar:"].into_iter().filter_map(|name| counter(&counters, name)).sum()
 }
+
+/// Whether an entry of the environment with which a process started begins with `start`.
+pub(crate) fn has_variable(pid: Pid, start: &[u8]) -> bool {
+    let environment = fs::read(format!("/proc/{}/environ", pid.as_raw_pid())).unwrap_or_default();
+    environment.split(|&byte| byte == 0).any(|variable| variable.starts_with(start))
+}

@@ -10,9 +10,11 @@ use std::path::Path;
 use std::time::Duration;
 use std::{fs, thread};
 
-use pactfs_client::TRANSACTION_VARIABLE;
+use pactfs_client::{SCRIPT_VARIABLE, TRANSACTION_VARIABLE};
 use rustix::io::FdFlags;
 use rustix::process::{Pid, PidfdFlags, Signal};
+
+use super::procfs;
 
 /// From `fcntl.h`. It is the same on every Linux that Rust supports, but `libc` lacks it for glibc.
 const F_SETSIG: libc::c_int = 10;
@@ -52,13 +54,13 @@ pub(crate) fn kill_leftovers(jobs: &Path) {
     if !fs::read_dir(jobs).is_ok_and(|mut folders| folders.next().is_some()) {
         return;
     }
-    let mark = [TRANSACTION_VARIABLE.as_bytes(), b"=", jobs.as_os_str().as_bytes(), b"/"].concat();
+    let marks = [TRANSACTION_VARIABLE, SCRIPT_VARIABLE]
+        .map(|name| [name.as_bytes(), b"=", jobs.as_os_str().as_bytes(), b"/"].concat());
     let kill_if_marked = |entry: fs::DirEntry| {
         // Opened before the look, so that the signal cannot go to a later owner of the id.
         let pid = Pid::from_raw(entry.file_name().to_str()?.parse().ok()?)?;
         let process = rustix::process::pidfd_open(pid, PidfdFlags::empty()).ok()?;
-        let environment = fs::read(entry.path().join("environ")).ok()?;
-        environment.split(|&byte| byte == 0).find(|variable| variable.starts_with(&mark))?;
+        marks.iter().find(|mark| procfs::has_variable(pid, mark))?;
         rustix::process::pidfd_send_signal(process, Signal::KILL).ok()
     };
     // They may fork meanwhile, so it takes rounds.

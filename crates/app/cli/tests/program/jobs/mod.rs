@@ -39,6 +39,7 @@ mod rights;
 mod scheduling;
 mod script_log;
 mod sealing;
+mod site_path;
 mod staleness;
 mod system_folder;
 mod tampering;

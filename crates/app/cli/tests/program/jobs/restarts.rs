@@ -14,12 +14,12 @@ fn stop(rig: &Rig, worker: &str, signal: &str) {
     eventually("it stopped", || rig.node(worker).unwrap().pid.is_none());
 }
 
-fn restart(rig: &Rig, signal: &str) {
+pub fn restart(rig: &Rig, signal: &str) {
     stop(rig, "worker1", signal);
     rig.restart("worker1");
 }
 
-fn await_executors(rig: &Rig, count: usize) {
+pub fn await_executors(rig: &Rig, count: usize) {
     eventually(&format!("{count} executors were left"), || rig.node("worker1").unwrap().executors.len() == count);
 }
 

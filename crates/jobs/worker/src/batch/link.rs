@@ -1,0 +1,110 @@
+//! A command's end of the socket to its script's worker, and the messages that cross it.
+//!
+//! The worker acts for the command with the run's warrant, so the command needs no credentials and is fenced as the run is.
+
+use std::io;
+use std::path::PathBuf;
+
+use pactfs_client::{JoinConnection, SCRIPT_VARIABLE, ShortPath};
+use pactfs_host::Host;
+use pactfs_job_api::ScriptClient;
+use pactfs_job_api::scripts::{ScriptRequest, ScriptResponse};
+use pactfs_types::{Error, Format, Result};
+use serde::{Deserialize, Serialize};
+use tokio::net::UnixStream;
+
+/// Each message is the body of a frame, in this encoding. The command may be of a later release than its worker.
+pub(super) const ENCODING: Format = Format(4);
+
+/// Since format 4.
+#[derive(Serialize, Deserialize)]
+pub(super) enum RunRequest {
+    Scheduler(Box<ScriptRequest>),
+    /// Begins this connection's transaction, which aborts if the connection closes. Answered by `Begun`.
+    Begin,
+    /// Answered by `Committed`.
+    Commit,
+}
+
+/// Since format 4.
+#[derive(Serialize, Deserialize)]
+pub(super) enum RunResponse {
+    Scheduler(ScriptResponse),
+    /// With the name of the socket on which the transaction is shared, beside the run's own.
+    Begun(String),
+    Committed,
+}
+
+/// The way from a command in a batch script to that script's worker.
+#[derive(Clone)]
+pub struct RunLink {
+    socket: PathBuf,
+}
+
+/// Transactions that the worker owns for a command, one after another.
+pub struct LentTransactions {
+    link: RunLink,
+    connection: JoinConnection,
+}
+
+impl RunLink {
+    /// That of the script which this process was started under, if there is one.
+    pub fn from_env() -> Option<Self> {
+        let socket = std::env::var_os(SCRIPT_VARIABLE).filter(|socket| !socket.is_empty())?;
+        Some(Self { socket: socket.into() })
+    }
+
+    /// A client with the rights of the script's submitter.
+    pub fn scripts(self, host: &Host) -> ScriptClient {
+        ScriptClient::over(host, move |request| {
+            let link = self.clone();
+            async move {
+                match call(&mut link.connect().await?, RunRequest::Scheduler(Box::new(request))).await? {
+                    RunResponse::Scheduler(response) => Ok(response),
+                    _ => Err(unexpected()),
+                }
+            }
+        })
+    }
+
+    pub async fn transactions(self) -> Result<LentTransactions> {
+        Ok(LentTransactions { connection: self.connect().await?, link: self })
+    }
+
+    async fn connect(&self) -> Result<JoinConnection> {
+        let connecting = async { JoinConnection::new(UnixStream::connect(&ShortPath::of(&self.socket)?.path).await?) };
+        connecting.await.map_err(|error| {
+            Error::unavailable(format!(
+                "cannot reach this script's worker: {error}; outside a script, unset {SCRIPT_VARIABLE}"
+            ))
+        })
+    }
+}
+
+impl LentTransactions {
+    /// Returns the socket through which to join it. After a conflict, the next one has priority.
+    pub async fn begin(&mut self) -> Result<PathBuf> {
+        match call(&mut self.connection, RunRequest::Begin).await? {
+            RunResponse::Begun(name) => Ok(self.link.socket.with_file_name(name)),
+            _ => Err(unexpected()),
+        }
+    }
+
+    pub async fn commit(&mut self) -> Result<()> {
+        call(&mut self.connection, RunRequest::Commit).await.map(drop)
+    }
+}
+
+async fn call(connection: &mut JoinConnection, request: RunRequest) -> Result<RunResponse> {
+    let exchange = async {
+        connection.send(&(), &[ENCODING.encode(&request)]).await?;
+        let size = connection.receive_prefix(usize::MAX).await?;
+        let ((), body) = connection.receive_rest(size, 1).await?;
+        ENCODING.decode(&body).map_err(io::Error::other)
+    };
+    exchange.await.map_err(|error| Error::unknown(format!("lost touch with this script's worker: {error}")))?
+}
+
+fn unexpected() -> Error {
+    Error::unknown("this script's worker gave an answer of the wrong kind")
+}

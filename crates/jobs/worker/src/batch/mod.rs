@@ -1,0 +1,20 @@
+//! Running batch scripts, as `sbatch` submits them.
+//!
+//! Each run has a FUSE mount of its own at the site path. A supervisor mounts it in its own namespace, and this process serves it.
+//! All that a run writes goes through one client, which has nothing but the run's warrant. So when the scheduler ends that warrant
+//! the run can write no more, whatever becomes of this worker.
+//!
+//! | module | owns |
+//! |---|---|
+//! | `runner` | what all runs share, and one run from its order to its report |
+//! | `atomic` | a run that is one transaction |
+//! | `process` | a run's folder, environment, mount and process |
+//! | `alarms` | its time limit and its signals |
+//! | `socket`, `link` | the two ends of the socket by which its commands act with its rights |
+
+mod alarms;
+mod atomic;
+pub(crate) mod link;
+mod process;
+pub(crate) mod runner;
+mod socket;

@@ -1,0 +1,205 @@
+//! One run's folder, environment, mount and process.
+
+use std::ffi::{OsStr, OsString};
+use std::fs::File;
+use std::io;
+use std::os::fd::OwnedFd;
+use std::os::unix::ffi::OsStrExt;
+use std::path::PathBuf;
+use std::sync::{Arc, OnceLock};
+
+use pactfs_client::{Client, SCRIPT_VARIABLE};
+use pactfs_host::Host;
+use pactfs_job_api::scripts::{KILL_WAIT, ScriptEnding, ScriptExit, ScriptRun, ScriptSpec, ScriptVerdict};
+use pactfs_job_api::{Counted, ScriptClient};
+use pactfs_mount::{HostedMount, Scope};
+use pactfs_types::site::Site;
+use tokio::sync::mpsc::{self, UnboundedReceiver};
+
+use super::alarms;
+use super::socket::{RunRights, RunSocket};
+use crate::context::{Processes, WorkerContext};
+use crate::devices::HeldDevices;
+use crate::error::{AttemptError, AttemptResult};
+use crate::supervisor::Exit;
+use crate::supervisor::launch::{BatchStart, Launch};
+use crate::supervisor::limits::Excess;
+use crate::supervisor::messages::Interruption;
+use crate::supervisor::pool::Supervisor;
+use crate::work_directory::{AttemptFolder, JobFolder, Scratch};
+
+/// These describe the place from which a script was submitted, and would mislead it.
+const UNINHERITED: [&str; 7] = [
+    "PACTFS_TXN",
+    "PACTFS_TXN_CLUSTER",
+    "PACTFS_MOUNT",
+    "PACTFS_MOUNT_TXN",
+    "PACTFS_GPU",
+    "SLURM_JOB_GPUS",
+    "SLURM_STEP_ID",
+];
+
+/// A run that has all it needs but its mount.
+pub(super) struct PreparedRun {
+    pub host: Host,
+    pub processes: Arc<Processes>,
+    pub run: Arc<ScriptRun>,
+    /// With the run's warrant.
+    pub client: Client,
+    pub site: Site,
+    pub home: AttemptFolder,
+    devices: Arc<HeldDevices>,
+    script: PathBuf,
+    socket: RunSocket,
+    /// Holds the script and the sockets.
+    _control: Scratch,
+}
+
+impl PreparedRun {
+    pub async fn new(
+        context: &WorkerContext,
+        processes: Arc<Processes>,
+        folder: Arc<JobFolder>,
+        run: Arc<ScriptRun>,
+        client: Client,
+        scheduler: ScriptClient,
+    ) -> AttemptResult<Self> {
+        let (host, id, content) = (context.host.clone(), run.id(), run.body.script.clone());
+        let making = host
+            .blocking(move || io::Result::Ok((folder.attempt_folder(id, false)?, folder.script_folder(id, &content)?)));
+        let (folders, site) = tokio::join!(making, client.site());
+        let ((home, (control, script)), site) = (folders?, site?.unwrap_or_default());
+        let devices = Arc::new(take_devices(context, &run.status.spec).await?);
+        let rights = RunRights {
+            scheduler,
+            client: (!run.status.spec.atomic).then(|| client.clone()),
+            processes: processes.clone(),
+            folder: control.path.clone(),
+            account: home.account,
+        };
+        let socket = RunSocket::serve(&host, rights)?;
+        Ok(Self { host, processes, run, client, site, home, devices, script, socket, _control: control })
+    }
+
+    pub fn spec(&self) -> &ScriptSpec {
+        &self.run.status.spec
+    }
+
+    pub async fn run_everyday(
+        &self,
+        ordered: UnboundedReceiver<Interruption>,
+        ending: &mut ScriptEnding,
+    ) -> AttemptResult<()> {
+        let (supervisor, mount) = self.mount(Scope::Everyday(self.client.clone())).await?;
+        let launch = self.launch(Some([self.run.status.stdout_path(), self.run.status.stderr_path()]));
+        let ran = self.supervise(supervisor, launch, [nothing()?, nothing()?, nothing()?], ordered).await;
+        let ran = ran.map(|ended| *ending = ended);
+        ran.and(finish(mount).await)
+    }
+
+    /// A supervisor whose next command finds `scope` at the site path.
+    pub async fn mount(&self, scope: Scope) -> AttemptResult<(Supervisor, HostedMount)> {
+        let mut supervisor = self.processes.supervisor_with(Some(self.site.path.as_str().as_ref())).await?;
+        let descriptors = supervisor.mount_fuse(self.home.account.is_some()).await?;
+        Ok((supervisor, HostedMount::start(scope, descriptors, self.home.account).await?))
+    }
+
+    /// `logs` are the files for its stdout and stderr, if it is to write those itself.
+    pub fn launch(&self, logs: Option<[String; 2]>) -> Launch {
+        let (body, spec) = (&self.run.body, self.spec());
+        let batch = BatchStart {
+            site: self.site.to_string(),
+            folder: spec.folder.clone(),
+            umask: body.umask,
+            logs,
+            empties_logs: !spec.append,
+        };
+        Launch {
+            program: self.script.clone().into(),
+            arguments: body.arguments.iter().map(|word| OsStr::from_bytes(word).into()).collect(),
+            environment: self.environment(),
+            batch: Some(batch),
+            ..self.processes.work_directory.launch(&self.home, spec.needs.memory_bytes)
+        }
+    }
+
+    /// Of two entries with one name, the later counts.
+    fn environment(&self) -> Vec<(OsString, OsString)> {
+        let (work_directory, user) = (&self.processes.work_directory, &self.run.status.user);
+        let home = self.home.folder.path.as_os_str();
+        let defaults = [("HOME", home), ("TMPDIR", home), ("USER", user.as_ref()), ("LOGNAME", user.as_ref())];
+        let mut all = Vec::from(defaults.map(|(name, value)| (OsString::from(name), value.to_owned())));
+        for entry in &self.run.body.environment {
+            let mut parts = entry.splitn(2, |&byte| byte == b'=').map(OsStr::from_bytes);
+            if let Some((name, value)) = parts.next().zip(parts.next())
+                && !UNINHERITED.iter().any(|&other| name == other)
+            {
+                all.push((name.into(), value.into()));
+            }
+        }
+        let path = work_directory.path_for_script(all.iter().rfind(|(name, _)| name == "PATH").map(|it| &*it.1));
+        let mut set = |name: &str, value: OsString| all.push((name.into(), value));
+        set("PATH", path);
+        set(SCRIPT_VARIABLE, self.socket.path.clone().into());
+        self.run.variables().into_iter().for_each(|(name, value)| set(name, value.into()));
+        for (name, numbers) in self.devices.variables() {
+            set(name, numbers.into());
+            if name == "PACTFS_GPU" {
+                set("SLURM_JOB_GPUS", numbers.into());
+            }
+        }
+        all
+    }
+
+    /// Returns when none of the script's processes is left.
+    pub async fn supervise(
+        &self,
+        supervisor: Supervisor,
+        launch: Launch,
+        streams: [OwnedFd; 3],
+        ordered: UnboundedReceiver<Interruption>,
+    ) -> AttemptResult<ScriptEnding> {
+        let ((interrupt, mut interruptions), stopped_as) = (mpsc::unbounded_channel(), OnceLock::new());
+        let needed = (self.home.tenancy.clone(), self.devices.clone());
+        let running =
+            self.processes.supervisors.run(supervisor, launch, streams, needed, drop, Some(&mut interruptions));
+        let (exit, usage) = tokio::select! {
+            biased;
+            ran = running => ran?,
+            never = alarms::sound(&self.host, self.spec(), ordered, interrupt, &stopped_as) => match never {},
+        };
+        let killed = ScriptExit { code: 0, signal: libc::SIGKILL as u8 };
+        let (verdict, exit) = match exit {
+            Exit::Code(code) => (ScriptVerdict::Exited, ScriptExit { code: code as u8, signal: 0 }),
+            Exit::Signal(signal) => (ScriptVerdict::Exited, ScriptExit { code: 0, signal: signal as u8 }),
+            Exit::Excess(Excess::Memory(_)) => (ScriptVerdict::OutOfMemory, killed),
+            Exit::Excess(Excess::Other(why)) => (ScriptVerdict::Failed(why), killed),
+            Exit::NotStarted(why) => (ScriptVerdict::Failed(why), ScriptExit { code: 1, signal: 0 }),
+        };
+        let verdict = stopped_as.into_inner().unwrap_or(verdict);
+        Ok(ScriptEnding { verdict, exit, cpu_ms: usage.cpu_ms, peak_memory_bytes: usage.peak_memory_bytes })
+    }
+}
+
+/// The scheduler has counted them as free, so their last holder is on its way out.
+async fn take_devices(context: &WorkerContext, spec: &ScriptSpec) -> AttemptResult<HeldDevices> {
+    let (mut wanted, deadline) = (Counted::default(), context.host.now() + KILL_WAIT);
+    for (kind, &count) in &spec.counted {
+        wanted.set(kind, count).map_err(|why| AttemptError::Failed(why.to_string()))?;
+    }
+    while context.host.now() < deadline {
+        if let Some(devices) = context.devices.take(&context.host, &wanted).await? {
+            return Ok(devices);
+        }
+    }
+    Err(AttemptError::NoSlot)
+}
+
+/// Returns once all that was written to the mount has committed, or is in its transaction.
+pub(super) async fn finish(mount: HostedMount) -> AttemptResult<()> {
+    mount.finish().await.map_err(|error| AttemptError::Failed(error.to_string()))
+}
+
+pub(super) fn nothing() -> io::Result<OwnedFd> {
+    Ok(File::options().read(true).write(true).open("/dev/null")?.into())
+}

@@ -1,0 +1,125 @@
+//! The worker's end of a run's socket. Its callers are other people's programs, so nothing that they send is trusted.
+
+use std::io;
+use std::os::unix::fs::chown;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use pactfs_client::{Client, JoinConnection, Sharing, ShortPath, Transaction, WaryListener};
+use pactfs_host::{Host, Task};
+use pactfs_job_api::ScriptClient;
+use pactfs_job_api::scripts::SCRIPT_BYTES_MAX;
+use pactfs_types::{Error, Result, TxnId, wire};
+use tokio::net::UnixListener;
+use tokio::sync::Semaphore;
+use tokio::task::JoinSet;
+
+use super::link::{ENCODING, RunRequest, RunResponse};
+use crate::context::Processes;
+
+/// Further commands wait in the socket's backlog.
+const CONNECTIONS_MAX: usize = 128;
+/// With the size of one, this bounds the memory that a run can make its worker hold.
+const REQUESTS_AT_ONCE_MAX: usize = 8;
+const REQUEST_BYTES_MAX: usize = 2 * SCRIPT_BYTES_MAX;
+/// Accepting fails when descriptors run out, and then fails again at once.
+const ACCEPT_PAUSE: Duration = Duration::from_millis(20);
+
+/// What a run's commands may act with.
+pub(super) struct RunRights {
+    pub scheduler: ScriptClient,
+    /// An atomic run has none, since it may write only in its own transaction.
+    pub client: Option<Client>,
+    pub processes: Arc<Processes>,
+    /// For the sockets. The run cannot change it.
+    pub folder: PathBuf,
+    pub account: Option<u32>,
+}
+
+/// Dropping it cuts the commands off, and aborts their transactions.
+pub(super) struct RunSocket {
+    pub path: PathBuf,
+    _serving: Task,
+}
+
+/// One connection.
+struct Caller {
+    rights: Arc<RunRights>,
+    number: u64,
+    open: Option<(Transaction, Sharing)>,
+    last_tried: Option<TxnId>,
+}
+
+impl RunSocket {
+    pub fn serve(host: &Host, rights: RunRights) -> io::Result<Self> {
+        let path = rights.folder.join("worker");
+        let listener = WaryListener(UnixListener::bind(&ShortPath::of(&path)?.path)?);
+        chown(&path, rights.account, rights.account)?;
+        Ok(Self { path, _serving: host.spawn(accept(listener, Arc::new(rights))) })
+    }
+}
+
+async fn accept(listener: WaryListener, rights: Arc<RunRights>) {
+    let (mut connections, turns) = (JoinSet::new(), Arc::new(Semaphore::new(REQUESTS_AT_ONCE_MAX)));
+    for number in 0.. {
+        tokio::select! {
+            biased;
+            Some(_) = connections.join_next() => {}
+            accepted = listener.0.accept(), if connections.len() < CONNECTIONS_MAX => {
+                let caller = Caller { rights: rights.clone(), number, open: None, last_tried: None };
+                match accepted.and_then(|(stream, _)| JoinConnection::with_participant(stream)) {
+                    Ok(connection) => _ = connections.spawn(caller.serve(connection, turns.clone())),
+                    Err(_) => tokio::time::sleep(ACCEPT_PAUSE).await,
+                }
+            }
+        }
+    }
+}
+
+impl Caller {
+    async fn serve(mut self, mut connection: JoinConnection, turns: Arc<Semaphore>) -> io::Result<()> {
+        loop {
+            let size = connection.receive_prefix(REQUEST_BYTES_MAX).await?;
+            if size.message_bytes > 0 {
+                return Err(io::ErrorKind::InvalidData.into());
+            }
+            let _turn = turns.acquire().await;
+            let body = connection.read(size.body_bytes).await?;
+            let response = match ENCODING.apply(|| wire::decode_within(&body, wire::USER_VALUES_MAX)) {
+                Ok((request, _)) => self.answer(request).await,
+                Err(why) => Err(Error::invalid(format!("this script's worker cannot read the request: {why}"))),
+            };
+            connection.send(&(), &[ENCODING.encode(&response)]).await?;
+        }
+    }
+
+    async fn answer(&mut self, request: RunRequest) -> Result<RunResponse> {
+        match request {
+            RunRequest::Scheduler(request) => self.rights.scheduler.call(*request).await.map(RunResponse::Scheduler),
+            RunRequest::Begin => self.begin().await.map(RunResponse::Begun),
+            RunRequest::Commit => {
+                let (txn, sharing) = self.open.take().ok_or_else(|| Error::invalid("no transaction has begun"))?;
+                sharing.check_finished()?;
+                sharing.close();
+                txn.commit().await.map(|()| RunResponse::Committed)
+            }
+        }
+    }
+
+    async fn begin(&mut self) -> Result<String> {
+        let RunRights { client, processes, folder, account, .. } = &*self.rights;
+        let client =
+            client.as_ref().ok_or_else(|| Error::invalid("an atomic script can act only in its own transaction"))?;
+        self.open = None;
+        let txn = match self.last_tried {
+            Some(lost) => client.begin_again(lost).await?,
+            None => client.begin().await?,
+        };
+        let name = format!("{}.txn", self.number);
+        let sharing = processes.share(&txn, &folder.join(&name), *account);
+        let sharing = sharing.map_err(|error| Error::unavailable(error.to_string()))?;
+        (self.last_tried, self.open) = (Some(txn.id()), Some((txn, sharing)));
+        Ok(name)
+    }
+}
