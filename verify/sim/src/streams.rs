@@ -8,13 +8,14 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::TryFutureExt;
 use futures::future::{join, join_all, try_join_all};
 use pactfs_client::{Client, Options, Stager};
 use pactfs_namespace::ReadView;
 use pactfs_types::coordinator::{LEASE_MS, Request, Response};
 use pactfs_types::datanode::PART_BYTES;
 use pactfs_types::op::{IfExists, Op, WriteAt};
-use pactfs_types::{FsPath, Identity, Role, block_manager};
+use pactfs_types::{BlockId, FsPath, Identity, Role, block_manager};
 
 use crate::dice::{Dice, mix};
 use crate::knobs::Knobs;
@@ -57,7 +58,12 @@ pub async fn tell(world: Arc<World>) -> Result<(), String> {
     let network = world.fabric.attach(&world.director, Identity::new(Role::User, "ann"));
     let user = Client::new(world.host.clone(), network, &world.knobs.roster, world.knobs.options.clone());
     let story = Story { user, operator: world.client(Role::Admin), world: world.clone() };
-    world.host.timeout(STORY_TIME, story.run()).await.map_err(|_| "a stream hangs")?
+    world.host.timeout(STORY_TIME, story.run()).await.map_err(|_| "a stream hangs")??;
+    if world.dice.percent(25) {
+        let outwaited = world.host.timeout(STORY_TIME, story.outwait_holders()).await;
+        outwaited.map_err(|_| "a task's stream hangs")?.map_err(|error| format!("a task's stream failed: {error}"))?;
+    }
+    Ok(())
 }
 
 struct Story {
@@ -135,6 +141,47 @@ impl Story {
             blocks if blocks == needed => Ok(()),
             blocks => Err(format!("{blocks} blocks hold what would fit in {needed}")),
         }
+    }
+
+    /// A worker's stream, all of whose holders are down for many timeouts, while any other datanodes serve on.
+    async fn outwait_holders(&self) -> pactfs_types::Result<()> {
+        let world @ World { dice, host, knobs, wiretap, .. } = &*self.world;
+        let outages = pactfs_net::Outages::default();
+        outages.end(host.now());
+        let network = world.fabric.attach(&world.director, Identity::new(Role::User, "ann"));
+        let options = Options { outages: Some(outages), ..knobs.options.clone() };
+        let txn = Client::new(host.clone(), network, &knobs.roster, options).begin().await?;
+        let content = content(dice, dice.within(2 * PART as u64..=2 * u64::from(knobs.namenode.layout.block_bytes)));
+        let (path, id): (FsPath, _) = ("/task".parse().expect("it is a path"), txn.id());
+        let writing = async {
+            let (unwritten, stager) = (content.clone(), txn.stager(None));
+            let mut stream = Stream { path: path.clone(), content: content.clone(), unwritten, stager };
+            stream.write(dice, usize::MAX).await?;
+            let create = Op::Create { path: path.clone(), if_exists: IfExists::Refuse, mode: None };
+            let mut change = txn.change().await?;
+            change.extend([create, stream.stager.finish().await?.write_op(&path, WriteAt::Offset(0))]);
+            change.apply().await?;
+            txn.commit().await
+        };
+        let outage = async {
+            let moment = wiretap.lock().await_moment(Moment::BlockCall, dice.below(120));
+            _ = host.timeout(Duration::from_secs(2), moment).await;
+            let holds = |datanode: &&Machine| {
+                let (store, mut blocks) = (datanode.blocks(), (0..2).map(|index| BlockId { txn: id, index }));
+                store.is_some_and(|store| blocks.any(|it| store.is_uploading(it) || store.held(it).is_some()))
+            };
+            let holders = Vec::from_iter(world.all(Role::Datanode).filter(holds));
+            holders.iter().for_each(|holder| holder.kill());
+            host.sleep(dice.millis(60_000..=300_000)).await;
+            holders.iter().for_each(|holder| self.world.start(holder.name));
+        };
+        let began = host.now();
+        let ended = join(writing.map_ok(|_| host.now()), outage).await.0?;
+        (ended - began > knobs.options.timeout).then(|| world.count("streams that outwaited their holders"));
+        if self.user.read(&path).await? != content {
+            world.fail("a stream that has waited has other bytes than were written".into());
+        }
+        Ok(())
     }
 
     /// One spell of faults, while parts are on their way. It is over well before a writer may give up.

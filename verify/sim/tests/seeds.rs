@@ -64,7 +64,12 @@ fn a_stream_survives_a_fault_at_any_point_of_a_block() {
         ControlFlow::Continue(())
     });
     assert!(failures.is_empty(), "{failures:#?}");
-    for what in ["struck at a message", "struck at a write to a disk", "that outlived every disk"] {
+    for what in [
+        "struck at a message",
+        "struck at a write to a disk",
+        "that outlived every disk",
+        "that outwaited their holders",
+    ] {
         assert!(tally.contains_key(&format!("streams {what}")), "no streams {what}: {tally:#?}");
     }
 }

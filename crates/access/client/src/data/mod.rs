@@ -2,13 +2,14 @@
 //!
 //! | direction | modules, in the order in which they act |
 //! |---|---|
-//! | writing | `pending_step`, `own_blocks`, `codec`, `tickets`, `upload` (paced by `congestion`), `sending`, `exchange`, `restore` |
+//! | writing | `pending_step`, `own_blocks`, `codec`, `tickets`, `upload` (paced by `congestion`), `sending`, `exchange`, `absence`, `restore` |
 //! | writing a long stream | `own_blocks`, `gathering`, `streaming`, and then `upload` for each stretch, with `unfinished` |
 //! | reading | `cache`, `locations`, `side_reads`, `read_plan`, `fetch` (steered by `runs`), `codec` |
 //!
 //! `plane` holds what all of a client's transactions share, `budgets` bounds their memory, and `range` has the types in
 //! which reads are asked for and answered.
 
+pub mod absence;
 pub mod budgets;
 pub mod cache;
 pub mod codec;

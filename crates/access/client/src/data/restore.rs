@@ -13,6 +13,7 @@ use pactfs_types::datanode::{ReadPermit, Request, Response};
 use pactfs_types::ticket::{Receipt, Signed, WriteTicket};
 use pactfs_types::{BlockId, Error, NodeName, Result};
 
+use super::absence::AbsenceWait;
 use super::fetch::{BlockMiss, BlockSource, Kept, WantedRange, fetch, spans_of};
 use super::plane::DataPlane;
 use super::range::concatenate;
@@ -36,6 +37,7 @@ pub async fn restore_block(
     let Receipt { bytes, checksum, .. } = old.first().ok_or_else(unexpected)?.claim;
     let (mut deadline, mut tries, mut kept) = (cluster.deadline(), 0, Kept::default());
     let mut holders: Vec<NodeName> = old.iter().map(|receipt| receipt.claim.datanode).collect();
+    let absence = AbsenceWait::new(cluster.clone(), tickets.began);
     loop {
         cluster.datanodes.refresh(deadline).await?;
         if data.is_none() {
@@ -78,6 +80,12 @@ pub async fn restore_block(
                 return Ok(upload.receipts().to_vec());
             }
             Err(BlockMiss::Queued) => deadline = cluster.deadline(),
+            Err(BlockMiss::NotNow(_)) if absence.excuses(&holders) => {
+                if absence.is_long() {
+                    absence.rest(&holders).await?;
+                }
+                (deadline, tries) = (cluster.deadline(), tries + 1);
+            }
             Err(BlockMiss::NotNow(_)) if !cluster.is_past(deadline) => tries += 1,
             Err(miss) => return Err(lost(id, &miss)),
         }

@@ -207,7 +207,7 @@ impl Sending {
 
     fn patience(&self, sends: u32) -> Duration {
         let send_time = self.exchange.as_ref().map_or(Duration::ZERO, |exchange| exchange.usual_send_time());
-        (send_time * sends).max(self.plane.cluster.options.probe_after)
+        send_time.max(self.plane.cluster.options.probe_after / 8) * sends
     }
 
     /// A block may take longer than a ticket lives, so its later parts go with renewed ones.

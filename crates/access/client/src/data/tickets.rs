@@ -27,6 +27,8 @@ pub const RENEWAL_GAP: Duration = Duration::from_millis(TICKET_LIFE_MS / 8);
 pub struct Tickets {
     cluster: Arc<ClusterLink>,
     txn: TxnId,
+    /// When the transaction began.
+    pub began: Instant,
     /// Whether every datanode knows how to take a part from another.
     pub may_pass_parts: bool,
     stored_bytes: AtomicU64,
@@ -47,6 +49,7 @@ impl Tickets {
     pub fn new(cluster: Arc<ClusterLink>, txn: TxnId, may_pass_parts: bool) -> Self {
         let (stored_bytes, in_hand, renewed_at) = Default::default();
         Self {
+            began: cluster.host.now(),
             cluster,
             txn,
             may_pass_parts,

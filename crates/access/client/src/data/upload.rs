@@ -22,6 +22,7 @@ use pactfs_types::datanode::{PART_BYTES, Refusal, SMALL_BLOCK_BYTES_MAX};
 use pactfs_types::ticket::{Receipt, Signed, WriteTicket};
 use pactfs_types::{BlockId, Error, NodeName, Result};
 
+use super::absence::AbsenceWait;
 use super::exchange::PartExchange;
 use super::plane::DataPlane;
 use super::sending::{PARTS_AT_ONCE, PutResult, Sending, Stretch};
@@ -138,7 +139,8 @@ impl BlockUpload {
         };
         let mut share = enter().await;
         let (mut started, mut parts_taken, mut moves) = (host.now(), 0, window.moves());
-        let mut retries = Retries::new(cluster);
+        let (mut retries, absence) =
+            (Retries::new(cluster), AbsenceWait::new(plane.cluster.clone(), self.tickets.began));
         if share.is_none() {
             retries.deadline = host.now() + cluster.options.timeout / 2;
         }
@@ -180,6 +182,14 @@ impl BlockUpload {
                 if std::mem::replace(&mut parts_taken, taken) < taken || is_queued {
                     retries = Retries::new(cluster);
                 }
+                let past_holders = self.content.block.as_ref().map_or(Vec::new(), |block| block.past_holders());
+                if absence.excuses(&past_holders) {
+                    if absence.is_long() {
+                        share = None;
+                        absence.rest(&past_holders).await?;
+                    }
+                    retries = Retries::new(cluster);
+                }
                 self.check_hope(retries.deadline)?;
                 cluster.datanodes.refresh(time_to_ask(retries.deadline)).await?;
             }
@@ -194,10 +204,17 @@ impl BlockUpload {
         // When the cluster is busy all copies are slow, and the last one no slower in proportion.
         let grace = cluster.options.last_copies_grace;
         self.start_puts();
-        if !self.is_finished() {
+        if !self.is_finished() && !self.awaits_only_the_silent(started) {
             _ = host.timeout(((host.now() - started) / 2).clamp(grace, grace * 4), self.await_last_copies()).await;
         }
         Ok(())
+    }
+
+    /// A stream waits a little for its last copy, so that all keep in step. But until a paused datanode is found out, every
+    /// stretch would wait for it in vain.
+    fn awaits_only_the_silent(&self, since: Instant) -> bool {
+        let mut awaited = self.running.keys().filter_map(|&name| self.plane.cluster.datanodes.peer(name));
+        self.content.checksum.is_none() && !awaited.any(|peer| peer.has_answered_since(DataLane::Write, since))
     }
 
     pub fn is_finished(&self) -> bool {

@@ -38,6 +38,7 @@ pub struct Datanodes {
 #[derive(Default)]
 struct Directory {
     peers: BTreeMap<NodeName, Arc<DatanodePeer>>,
+    down: BTreeSet<NodeName>,
     several_racks: bool,
     several_hosts: bool,
     asked_at: Instant,
@@ -51,6 +52,11 @@ impl Datanodes {
 
     pub fn peer(&self, name: NodeName) -> Option<Arc<DatanodePeer>> {
         self.directory.lock().peers.get(&name).cloned()
+    }
+
+    /// Whether the coordinator had lost it, when we last asked.
+    pub fn is_down(&self, name: NodeName) -> bool {
+        self.directory.lock().down.contains(&name)
     }
 
     pub fn suspects(&self) -> Vec<NodeName> {
@@ -107,6 +113,7 @@ impl Datanodes {
         };
         let several_racks = in_service().map(|info| &info.rack).collect::<BTreeSet<_>>().len() > 1;
         let several_hosts = in_service().map(|info| &info.host).collect::<BTreeSet<_>>().len() > 1;
+        let down = listed.iter().filter(|it| !it.live).map(|it| it.name).collect();
         let mut directory = self.directory.lock();
         let peers = listed.into_iter().map(|info| match directory.peers.get(&info.name) {
             Some(peer) if peer.is_at(&info) => (info.name, peer.clone()),
@@ -122,7 +129,7 @@ impl Datanodes {
                 )),
             ),
         });
-        *directory = Directory { peers: peers.collect(), several_racks, several_hosts, asked_at };
+        *directory = Directory { peers: peers.collect(), down, several_racks, several_hosts, asked_at };
         Ok(())
     }
 }

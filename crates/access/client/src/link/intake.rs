@@ -71,6 +71,11 @@ impl Intake {
         self.lately(now).measured.values().map(|flow| flow.read_time).min().unwrap_or_default()
     }
 
+    /// Whether any read has lately been so slow that our link may be full.
+    pub fn is_slow(&self, now: Instant) -> bool {
+        self.lately(now).measured.values().any(|flow| flow.read_time >= SLOW_READ_TIME_MIN)
+    }
+
     /// Whether another datanode has lately been more than `factor` times as fast.
     pub fn is_outrun(&self, datanode: NodeName, factor: f64, now: Instant) -> bool {
         let measured = &self.lately(now).measured;

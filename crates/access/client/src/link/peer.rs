@@ -153,6 +153,10 @@ impl DatanodePeer {
         self.channels[lane as usize].is_dialed()
     }
 
+    pub fn has_answered_since(&self, lane: DataLane, since: Instant) -> bool {
+        self.health.lock().last_answer[lane as usize] >= since
+    }
+
     pub fn calls_in_flight(&self) -> usize {
         self.calls_in_flight.load(Ordering::Relaxed)
     }
@@ -424,13 +428,12 @@ impl DatanodePeer {
             let quiet = quiet_for();
             // A probe waits behind the answers that are crossing.
             let is_mute = quiet >= options.probe_after && !self.seems_alive().await;
-            let seems_gone = quiet_for() >= options.stuck_after || (is_mute && self.health.lock().next_probe.is_some());
-            if lane == DataLane::Read && !seems_gone && self.is_crowded_out(started) {
-                continue;
-            }
             if is_mute && quiet_for() >= options.probe_after {
                 self.suspect(&"it answers no probe");
                 break false;
+            }
+            if lane == DataLane::Read && quiet_for() < options.stuck_after && self.is_crowded_out(started) {
+                continue;
             }
             if quiet_for() >= stuck_after {
                 self.suspect(&"it answers only probes");
@@ -490,7 +493,12 @@ impl DatanodePeer {
                 return false;
             }
         }
-        let answered = self.probe().await;
+        // A full link drops packets, and a connection that has lost one may stand still for longer than a probe waits.
+        let answered = tokio::select! {
+            biased;
+            answered = self.probe() => answered,
+            true = self.probe_on(&self.renewals), if self.paces.intake.is_slow(started) => true,
+        };
         let (mut health, now) = (self.health.lock(), self.host.now());
         // A timer that fires late shows that it was we who were not running.
         let alive = answered || health.last_sign_of_life > started || now - started > options.probe_timeout * 5 / 4;
@@ -499,8 +507,12 @@ impl DatanodePeer {
     }
 
     async fn probe(&self) -> bool {
+        self.probe_on(&self.channels[DataLane::Read as usize]).await
+    }
+
+    async fn probe_on(&self, channel: &Channel<DatanodeProtocol>) -> bool {
         let nothing = Request::Get(Vec::new());
-        let answer = self.channels[DataLane::Read as usize].call(&nothing, self.options.probe_timeout).await;
+        let answer = channel.call(&nothing, self.options.probe_timeout).await;
         let Ok(answer) = answer else { return false };
         self.health.lock().last_sign_of_life = self.host.now();
         self.note_answer(&answer);
