@@ -49,10 +49,12 @@ pub fn adjust(knobs: &mut Knobs, dice: &Dice) {
     for datanode in &mut knobs.datanodes {
         datanode.tunables.kept_idle_max = dice.pick(&[KEPT_IDLE_MAX, STORY_TIME]);
         datanode.tunables.queue_bytes_max = dice.pick(&[3 << 20, 64 << 20, 64 << 20]);
+        datanode.tunables.crowd_machines_min = 1;
     }
 }
 
 pub async fn tell(world: Arc<World>) -> Result<(), String> {
+    pactfs_net::formats::raise_in_force(pactfs_net::formats::known().newest);
     world.is_winding_down.store(true, Relaxed);
     world.machines.iter().for_each(|machine| world.start(machine.name));
     let network = world.fabric.attach(&world.director, Identity::new(Role::User, "ann"));
@@ -62,6 +64,9 @@ pub async fn tell(world: Arc<World>) -> Result<(), String> {
     if world.dice.percent(25) {
         let outwaited = world.host.timeout(STORY_TIME, story.outwait_holders()).await;
         outwaited.map_err(|_| "a task's stream hangs")?.map_err(|error| format!("a task's stream failed: {error}"))?;
+    }
+    if world.dice.percent(50) {
+        world.host.timeout(STORY_TIME, story.read_in_a_crowd()).await.map_err(|_| "a reader in a crowd hangs")??;
     }
     Ok(())
 }
@@ -141,6 +146,26 @@ impl Story {
             blocks if blocks == needed => Ok(()),
             blocks => Err(format!("{blocks} blocks hold what would fit in {needed}")),
         }
+    }
+
+    /// Every machine reads the first file at once, during a spell of faults.
+    async fn read_in_a_crowd(&self) -> Result<(), String> {
+        let world @ World { dice, host, knobs, .. } = &*self.world;
+        let (path, complain) = ("/0".parse().expect("it is a path"), |error| format!("a reader failed: {error}"));
+        self.await_safety().await;
+        let content = self.user.read(&path).await.map_err(complain)?;
+        let read_on = async |machine: String| {
+            let network = world.fabric.attach(&world.director, Identity::new(Role::User, "ann"));
+            let options = Options { near: Some(machine), ..knobs.options.clone() };
+            let reader = Client::new(host.clone(), network, &knobs.roster, options);
+            host.sleep(dice.millis(1..=100)).await;
+            let is_right = reader.read(&path).await.map_err(complain)? == content;
+            is_right.then_some(()).ok_or("a reader in a crowd got other bytes".to_owned())
+        };
+        let machines = Vec::from_iter(knobs.datanodes.iter().map(|datanode| datanode.host.clone()));
+        join(try_join_all(machines.into_iter().map(read_on)), self.strike()).await.0?;
+        world.count("streams read in a crowd");
+        Ok(())
     }
 
     /// A worker's stream, all of whose holders are down for many timeouts, while any other datanodes serve on.

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use crate::checksum::{BlockSum, Chunk};
 use crate::format::Since;
 use crate::ticket::{Claim, ReadTicket, Receipt, Signed, WriteTicket};
-use crate::{NodeName, wire};
+use crate::{BlockId, NodeName, wire};
 
 /// The most bytes of a block in one `Put`. A larger block goes in parts, at multiples of this.
 pub const PART_BYTES: u32 = 1 << 20;
@@ -56,6 +56,30 @@ pub enum Request {
     PutFrom { source: Signed<DatanodeAddress>, put: AnyPut },
     /// Since format 3. Answered by `Address`.
     AskAddress,
+    /// Since format 4. Sent only after some datanode has refused a read as `Crowded`.
+    Crowd(CrowdRequest),
+}
+
+/// Since format 4. How the machines that read one block at once take its ranges from one another. Each range is at most a part,
+/// and its tickets must name every byte.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum CrowdRequest {
+    /// To a holder of the block. Answered by `Turn`, once somebody is free to send the range.
+    AwaitTurn(BlockRange),
+    /// To the passer that a turn names. Answered by `Part`, if it has bytes with that sum.
+    Take { asked: BlockRange, sum: BlockSum },
+    /// To the reader's own passer, which keeps the body in memory for some seconds. Answered by `PartTaken`.
+    Deposit { asked: BlockRange, chunks: Vec<Chunk> },
+    /// To the holder. Answered by `PartTaken`.
+    EndTurn { block: BlockId, number: u64, end: TurnEnd },
+}
+
+/// Since format 4.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum TurnEnd {
+    Deposited,
+    SourceFailed,
+    NotKept,
 }
 
 /// Since format 3.
@@ -154,6 +178,9 @@ pub struct BlockRange {
     /// The reader expects to ask this datanode for the rest of the [run](RUN_BYTES), so the disk may as well read on.
     #[serde(with = "Since::<3>")]
     pub reads_on: bool,
+    /// A datanode on the reader's machine, which would pass the range on. Only with this can it be refused as `Crowded`.
+    #[serde(with = "Since::<4>")]
+    pub passer: Option<NodeName>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -193,6 +220,11 @@ pub enum Response {
     Part(Vec<Chunk>),
     /// Since format 3.
     Address(Signed<DatanodeAddress>),
+    /// Since format 4. The passer to take the range from, and its sum. With none, the holder itself will answer a `Get`.
+    Turn {
+        number: u64,
+        from: Option<(NodeName, BlockSum)>,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -216,6 +248,9 @@ pub enum Refusal {
     Corrupt,
     #[error("{0}")]
     Invalid(String),
+    /// Since format 4.
+    #[error("many machines are reading the block; ask for a turn")]
+    Crowded,
 }
 
 /// A datanode as the coordinator knows it.

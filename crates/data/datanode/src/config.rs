@@ -43,6 +43,10 @@ pub struct Tunables {
     pub fetch_timeout: Duration,
     /// How fast to read copies in search of corruption. At 0 there is no scrubbing.
     pub scrub_bytes_per_s: u64,
+    /// Readers of a block take its ranges from one another once so many machines want them at once.
+    pub crowd_machines_min: usize,
+    /// The most memory for the ranges that this machine's readers have left for others.
+    pub passed_bytes_max: usize,
     /// The rest before each pass of scrubbing.
     pub scrub_pause: Duration,
 }
@@ -59,6 +63,8 @@ impl Default for Tunables {
             fetch_timeout: Duration::from_secs(5),
             // A pass over 18 TB takes four weeks.
             scrub_bytes_per_s: 8 << 20,
+            crowd_machines_min: 4,
+            passed_bytes_max: 256 << 20,
             scrub_pause: Duration::from_secs(60),
         }
     }

@@ -196,7 +196,8 @@ impl Fetcher {
         let chunks = checksum::whole_chunks(range, source.block_bytes);
         let permit = ReadPermit::Reader(vec![source.ticket.clone()]);
         let (offset, bytes) = (chunks.start, chunks.end - chunks.start);
-        let request = Request::Get(vec![BlockRange { permit, offset, bytes, reads_on: bytes >= PART_BYTES }]);
+        let request =
+            Request::Get(vec![BlockRange { permit, offset, bytes, reads_on: bytes >= PART_BYTES, passer: None }]);
         let channel = self.channel(addr);
         let answer = channel.call_until(&request, Bytes::new(), channel.stands_still(self.timeout)).await;
         let (response, body) = answer.map_err(|error| Refusal::Invalid(error.to_string()))?;

@@ -7,6 +7,7 @@
 //! ```
 //!
 //! Beside these, `redaction` blanks the bytes that a reader may not see, `backlog` tells readers how busy it is,
+//! `crowds` and `passing` let the readers of one block take it from one another,
 //! `vitals` measures the datanode's speed for its
 //! reports, `probe` finds out whether its disk is still there, `filesystem_id` ties the disk to one filesystem, and
 //! `witness` records how far that filesystem's history has got.
@@ -18,9 +19,11 @@
 
 mod backlog;
 mod config;
+mod crowds;
 mod fetch;
 mod filesystem_id;
 mod outbox;
+mod passing;
 mod probe;
 mod redaction;
 mod reporter;
@@ -41,7 +44,9 @@ use pactfs_types::Incarnation;
 use pactfs_types::block_manager::Location;
 
 pub use crate::config::{Config, Tunables};
+use crate::crowds::Crowds;
 use crate::fetch::Fetcher;
+use crate::passing::PassingService;
 use crate::reporter::Reporter;
 use crate::service::BlockService;
 use crate::store::BlockStore;
@@ -82,7 +87,14 @@ impl Datanode {
             tracing::error!("the disk is read-only; serving what it holds until its copies have been made elsewhere");
         }
 
+        let crowds = Crowds::new(host.clone(), tunables.crowd_machines_min, tunables.passed_bytes_max);
         let service = Arc::new(BlockService {
+            passing: PassingService {
+                host: host.clone(),
+                gate: gate.clone(),
+                store: store.clone(),
+                crowds: crowds.clone(),
+            },
             host: host.clone(),
             name,
             incarnation,
@@ -115,6 +127,7 @@ impl Datanode {
             serve(&host, listener, move |call| served.clone().answer(call)),
             host.vital().spawn(reporter.run()),
             host.spawn(store.clone().tidy()),
+            host.spawn(crowds.tidy()),
             host.spawn(witness.keep_writing(host.clone(), disk.clone())),
             host.spawn(probe::keep_trying(host.clone(), store.clone())),
             host.vital().spawn(store.meter.clone().watch_waking(host.vital())),

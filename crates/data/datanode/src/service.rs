@@ -18,6 +18,7 @@ use tokio::sync::Semaphore;
 
 use crate::backlog::Backlog;
 use crate::fetch::Fetcher;
+use crate::passing::PassingService;
 use crate::redaction::{Admitted, redact};
 use crate::store::{BlockPart, BlockStore, WantedChunks, WholeBlock};
 use crate::ticket_gate::TicketGate;
@@ -44,6 +45,7 @@ pub struct BlockService {
     pub received_bytes: AtomicU64,
     pub sent_bytes: AtomicU64,
     pub backlog: Backlog,
+    pub passing: PassingService,
 }
 
 impl BlockService {
@@ -61,6 +63,15 @@ impl BlockService {
             }
             Request::AskAddress => Reply::new(Ok(Response::Address(self.address.clone()))),
             Request::Keep { ticket, parts } => Reply::new(self.keep(bearer, &ticket, parts).await),
+            Request::Crowd(request) => {
+                match Box::pin(self.passing.answer(bearer, request, call.body, call.connection)).await {
+                    Ok((response, body)) => {
+                        self.sent_bytes.fetch_add(body.len() as u64, Ordering::Relaxed);
+                        Reply::with_body(Ok(response), body)
+                    }
+                    Err(refusal) => Reply::new(Err(refusal)),
+                }
+            }
             Request::GetPart { ticket, number } => match self.get_part(&call.peer, &ticket, number).await {
                 Ok((table, body)) => Reply::with_body(Ok(Response::Part(table)), body),
                 Err(refusal) => Reply::new(Err(refusal)),
@@ -148,7 +159,8 @@ impl BlockService {
             return Reply::new(Err(Refusal::Invalid(why)));
         }
         let (now, owed) = (self.host.now(), self.backlog.owe(bytes));
-        let asked = Vec::from_iter(ranges.iter().map(|range| self.gate.admit_read(range, bearer, now)));
+        let admit = |range| self.passing.unless_crowded(range, self.gate.admit_read(range, bearer, now)?);
+        let asked = Vec::from_iter(ranges.iter().map(admit));
         let wanted = asked.iter().zip(ranges).map(|(admitted, &BlockRange { reads_on, .. })| {
             let Admitted { block, range, .. } = admitted.as_ref().map_err(Refusal::clone)?;
             Ok(WantedChunks { block: *block, range: range.clone(), reads_on })

@@ -16,13 +16,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::join_all;
+use futures::future::{join_all, pending};
 use pactfs_compression::StoredChunks;
 use pactfs_host::Instant;
 use pactfs_types::datanode::{BlockRange, GET_BYTES_MAX, ReadPermit, Refusal, Request, Response};
 use pactfs_types::{BlockId, NodeName, Result, checksum};
 
 use super::codec::Codec;
+use super::crowds::Crowds;
 use super::plane::DataPlane;
 use super::runs::{InRun, Runs};
 use super::tickets::TICKET_LIFE;
@@ -153,7 +154,11 @@ async fn fetch_all(
         let turn = cluster.host.random() as usize % untried.len().max(1);
         untried.rotate_left(turn);
         let is_short = want.range.len() <= SHORT_READ_BYTES_MAX;
+        let may_pass = !is_short && !untried.iter().any(|peer| peer.is_near);
+        let passer = may_pass.then(|| cluster.datanodes.passer()).flatten();
         ChunkSpan {
+            passer,
+            is_crowded: passer.is_some() && plane.crowds.is_expected_at(want.block),
             in_run: if is_short {
                 None
             } else {
@@ -169,7 +174,14 @@ async fn fetch_all(
     });
     let spans = Vec::from_iter(spans);
     learn_backlogs(&spans).await;
-    let mut fetch = BlockFetch { cluster, runs: &plane.runs, spans, gets: Vec::new(), calls: HedgedCalls::new() };
+    let mut fetch = BlockFetch {
+        cluster,
+        runs: &plane.runs,
+        crowds: &plane.crowds,
+        spans,
+        gets: Vec::new(),
+        calls: HedgedCalls::new(),
+    };
     fetch.run().await;
     let spans = decompress(&plane.codec, fetch.spans).await;
     Ok(wants.iter().map(|want| cut_out(&spans, want)).collect())
@@ -178,7 +190,7 @@ async fn fetch_all(
 /// Asks those datanodes how busy they are among which a run has to choose.
 async fn learn_backlogs(spans: &[ChunkSpan]) {
     let mut asked = BTreeMap::new();
-    for span in spans.iter().filter(|span| span.in_run.is_some_and(|it| !it.is_ranked)) {
+    for span in spans.iter().filter(|span| !span.is_crowded && span.in_run.is_some_and(|it| !it.is_ranked)) {
         let usable = Vec::from_iter(span.untried.iter().filter(|peer| !span.is_last_resort(peer)));
         if usable.len() > 1 && !usable.iter().any(|peer| peer.is_near) {
             asked.extend(usable.into_iter().map(|peer| (peer.name, peer)));
@@ -239,6 +251,7 @@ fn cover(sources: &BTreeMap<BlockId, BlockSource>, wants: &[WantedRange]) -> Vec
 struct BlockFetch<'a> {
     cluster: &'a ClusterLink,
     runs: &'a Runs,
+    crowds: &'a Arc<Crowds>,
     spans: Vec<ChunkSpan>,
     gets: Vec<GetCall>,
     /// Keyed by index into `gets`.
@@ -248,6 +261,10 @@ struct BlockFetch<'a> {
 struct ChunkSpan {
     want: WantedRange,
     in_run: Option<InRun>,
+    /// Set until it has been tried in a [crowd](super::crowds).
+    passer: Option<NodeName>,
+    /// Whether that try is next.
+    is_crowded: bool,
     permit: ReadPermit,
     untried: Vec<Arc<DatanodePeer>>,
     unlikely: Vec<NodeName>,
@@ -258,6 +275,15 @@ struct ChunkSpan {
 impl ChunkSpan {
     fn is_last_resort(&self, peer: &Arc<DatanodePeer>) -> bool {
         self.unlikely.contains(&peer.name) || peer.is_suspect()
+    }
+
+    /// The holder that gives the turns for this span. All readers pick the same.
+    fn tracker(&self) -> Option<Arc<DatanodePeer>> {
+        let mut holders = Vec::from_iter(self.untried.iter().filter(|peer| !self.unlikely.contains(&peer.name)));
+        holders.sort_unstable_by_key(|peer| peer.name);
+        let first = ((self.want.range.start / SPAN_BYTES_MAX) as usize).checked_rem(holders.len())?;
+        holders.rotate_left(first);
+        holders.into_iter().min_by_key(|peer| peer.is_suspect()).cloned()
     }
 
     /// The place in `untried` of the copy to ask next. `asked` gives the bytes that are about to be asked of a datanode.
@@ -306,9 +332,9 @@ impl BlockFetch<'_> {
             if let CallProgress::Ended(answer) = progress {
                 self.take_answer(get, answer);
             }
-            if !had_stalled {
-                self.ask_for(self.gets[get].spans.clone());
-            }
+            let mut spans = self.gets[get].spans.clone();
+            spans.retain(|&index| !had_stalled || self.spans[index].is_crowded);
+            self.ask_for(spans);
         }
     }
 
@@ -321,6 +347,16 @@ impl BlockFetch<'_> {
             let span = &mut self.spans[index];
             if span.result.is_ok() {
                 continue;
+            }
+            span.is_crowded &= span.passer.is_some();
+            if span.is_crowded {
+                if let Some(peer) = span.tracker() {
+                    let (bytes, asked_at) = (span.want.range.len(), self.cluster.host.now());
+                    self.gets.push(GetCall { peer, spans: vec![index], bytes, tickets: 0, asked_at, stalled: false });
+                    span.calls_running += 1;
+                    continue;
+                }
+                (span.is_crowded, span.passer) = (false, None);
             }
             let best = span.best_copy(self.runs, |name| asked.get(&name).map(|&(_, bytes)| bytes));
             let Some(best) = best else { continue };
@@ -345,11 +381,23 @@ impl BlockFetch<'_> {
         }
         for (key, get) in self.gets.iter().enumerate().skip(first_new) {
             let ranges = get.spans.iter().map(|&index| {
-                let ChunkSpan { want: WantedRange { range, .. }, permit, in_run, .. } = &self.spans[index];
+                let ChunkSpan { want: WantedRange { range, .. }, permit, in_run, passer, .. } = &self.spans[index];
                 let reads_on = in_run.is_some_and(|it| it.reads_on);
-                BlockRange { permit: permit.clone(), offset: range.start, bytes: range.len() as u32, reads_on }
+                BlockRange {
+                    permit: permit.clone(),
+                    offset: range.start,
+                    bytes: range.len() as u32,
+                    reads_on,
+                    passer: *passer,
+                }
             });
-            let (request, peer) = (Request::Get(ranges.collect()), get.peer.clone());
+            let (mut ranges, peer) = (Vec::from_iter(ranges), get.peer.clone());
+            if let span @ ChunkSpan { is_crowded: true, .. } = &mut self.spans[get.spans[0]] {
+                (span.is_crowded, span.passer) = (false, None);
+                self.calls.start(key, self.crowds.clone().read(peer, span.want.block, ranges.remove(0)), pending());
+                continue;
+            }
+            let request = Request::Get(ranges);
             let call = async move { peer.call(DataLane::Read, &request, Bytes::new()).await };
             match get.bytes {
                 ..=SHORT_READ_BYTES_MAX => self.calls.start(key, call, get.peer.clone().stalled_short_read()),
@@ -387,6 +435,13 @@ impl BlockFetch<'_> {
                 }
                 Ok(Err(Refusal::NoCopy | Refusal::Corrupt)) => Err(BlockMiss::NoGoodCopy),
                 Ok(Err(Refusal::OldTicket)) if has_queued => Err(BlockMiss::Queued),
+                Ok(Err(Refusal::Crowded)) => {
+                    self.crowds.note_crowd(*block);
+                    span.is_crowded = true;
+                    span.untried.push(peer.clone());
+                    // That says nothing of the copy, which will be tried again.
+                    Err(BlockMiss::NoGoodCopy)
+                }
                 Ok(Err(refusal)) => not_now(refusal),
                 Err(why) => not_now(why),
             };

@@ -4,7 +4,7 @@
 //! |---|---|
 //! | writing | `pending_step`, `own_blocks`, `codec`, `tickets`, `upload` (paced by `congestion`), `sending`, `exchange`, `absence`, `restore` |
 //! | writing a long stream | `own_blocks`, `gathering`, `streaming`, and then `upload` for each stretch, with `unfinished` |
-//! | reading | `cache`, `locations`, `side_reads`, `read_plan`, `fetch` (steered by `runs`), `codec` |
+//! | reading | `cache`, `locations`, `side_reads`, `read_plan`, `fetch` (steered by `runs`), `crowds`, `codec` |
 //!
 //! `plane` holds what all of a client's transactions share, `budgets` bounds their memory, and `range` has the types in
 //! which reads are asked for and answered.
@@ -14,6 +14,7 @@ pub mod budgets;
 pub mod cache;
 pub mod codec;
 pub mod congestion;
+pub mod crowds;
 pub mod exchange;
 pub mod fetch;
 pub mod gathering;

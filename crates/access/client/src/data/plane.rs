@@ -6,6 +6,7 @@ use super::budgets::MemoryBudgets;
 use super::cache::Cache;
 use super::codec::Codec;
 use super::congestion::CongestionWindow;
+use super::crowds::Crowds;
 use super::gathering::StreamBudget;
 use super::runs::Runs;
 use super::side_reads::SideReader;
@@ -22,6 +23,7 @@ pub struct DataPlane {
     pub codec: Codec,
     pub cache: Cache,
     pub runs: Runs,
+    pub crowds: Arc<Crowds>,
     pub side_reader: SideReader,
 }
 
@@ -36,6 +38,7 @@ impl DataPlane {
             codec: Codec::new(host.clone(), options.compress),
             cache: Cache::new(host.clone(), options.cache_bytes_max),
             runs: Runs::default(),
+            crowds: Crowds::new(cluster.clone()),
             side_reader: SideReader::new(host.clone(), coordinator.clone(), options.side_read_timeout),
             cluster,
         })

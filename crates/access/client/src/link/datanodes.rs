@@ -39,6 +39,8 @@ pub struct Datanodes {
 struct Directory {
     peers: BTreeMap<NodeName, Arc<DatanodePeer>>,
     down: BTreeSet<NodeName>,
+    /// The first live one on our machine.
+    passer: Option<NodeName>,
     several_racks: bool,
     several_hosts: bool,
     asked_at: Instant,
@@ -57,6 +59,12 @@ impl Datanodes {
     /// Whether the coordinator had lost it, when we last asked.
     pub fn is_down(&self, name: NodeName) -> bool {
         self.directory.lock().down.contains(&name)
+    }
+
+    /// The datanode with which we leave what other machines may want too.
+    pub fn passer(&self) -> Option<NodeName> {
+        let name = self.directory.lock().passer?;
+        (!self.peer(name)?.is_suspect()).then_some(name)
     }
 
     pub fn suspects(&self) -> Vec<NodeName> {
@@ -113,6 +121,7 @@ impl Datanodes {
         };
         let several_racks = in_service().map(|info| &info.rack).collect::<BTreeSet<_>>().len() > 1;
         let several_hosts = in_service().map(|info| &info.host).collect::<BTreeSet<_>>().len() > 1;
+        let passer = in_service().find(|it| Some(&it.host) == self.options.near.as_ref()).map(|it| it.name);
         let down = listed.iter().filter(|it| !it.live).map(|it| it.name).collect();
         let mut directory = self.directory.lock();
         let peers = listed.into_iter().map(|info| match directory.peers.get(&info.name) {
@@ -129,7 +138,7 @@ impl Datanodes {
                 )),
             ),
         });
-        *directory = Directory { peers: peers.collect(), down, several_racks, several_hosts, asked_at };
+        *directory = Directory { peers: peers.collect(), down, passer, several_racks, several_hosts, asked_at };
         Ok(())
     }
 }

@@ -82,7 +82,7 @@ pub struct DatanodePeer {
     paces: Arc<Paces>,
     /// By [`DataLane`].
     channels: [Channel<DatanodeProtocol>; 2],
-    /// For fresh tickets and `PutFrom`, which must queue neither behind our uploads nor behind the answers to our reads.
+    /// For fresh tickets, turns and `PutFrom`, which must queue neither behind our uploads nor behind the answers to our reads.
     renewals: Channel<DatanodeProtocol>,
     address: tokio::sync::OnceCell<Signed<DatanodeAddress>>,
     calls_in_flight: AtomicUsize,
@@ -192,6 +192,32 @@ impl DatanodePeer {
 
     pub async fn call(&self, lane: DataLane, request: &Request, body: Bytes) -> Result<(Response, Bytes), CallFailure> {
         self.call_on(&self.channels[lane as usize], lane, request, body).await
+    }
+
+    /// For a read that is given up, and not hedged, if it stalls.
+    pub async fn call_unless_stalled(&self, request: &Request, body: Bytes) -> Result<(Response, Bytes), CallFailure> {
+        tokio::select! {
+            biased;
+            answer = self.call(DataLane::Read, request, body) => answer,
+            () = self.falls_silent(DataLane::Read) => Err(CallFailure::Lost(CallError::TimedOut)),
+        }
+    }
+
+    /// For a short request whose answer may rightly be long in coming.
+    pub async fn ask_while_alive(&self, request: &Request) -> Result<Response, CallFailure> {
+        let (reads, until) = (&self.channels[DataLane::Read as usize], self.host.now() + self.options.datanode_timeout);
+        let give_up = async {
+            while self.host.now() < until {
+                self.host.sleep(self.options.probe_after).await;
+                let bulk_bytes = reads.bulk_bytes();
+                if !self.seems_alive().await && reads.bulk_bytes() == bulk_bytes {
+                    return self.suspect(&"it answers no probe");
+                }
+            }
+        };
+        let (answer, _) = self.renewals.call_until(request, Bytes::new(), give_up).await.map_err(CallFailure::Lost)?;
+        self.health.lock().last_sign_of_life = self.host.now();
+        answer.map_err(CallFailure::Refused)
     }
 
     /// Has it take a part from `source`. It counts as an upload, but does not queue behind ours.

@@ -242,6 +242,7 @@ async fn act_datanode(world: Arc<Mutex<World>>, place: usize, call: Call<Datanod
         datanode::Request::Renew(_) => Reply::new(Ok(datanode::Response::Renewed)),
         datanode::Request::PutFrom { .. }
         | datanode::Request::AskAddress
+        | datanode::Request::Crowd(_)
         | datanode::Request::PutPart(_)
         | datanode::Request::Keep { .. }
         | datanode::Request::GetPart { .. } => {

@@ -209,8 +209,13 @@ impl Node {
 
     /// Reads a block, which must yield the right bytes and sums or none.
     pub async fn get_with(&self, block: &Block, permit: ReadPermit) -> Result<(), Refusal> {
-        let request =
-            Request::Get(vec![BlockRange { permit, offset: 0, bytes: block.data.len() as u32, reads_on: false }]);
+        let request = Request::Get(vec![BlockRange {
+            permit,
+            offset: 0,
+            bytes: block.data.len() as u32,
+            reads_on: false,
+            passer: None,
+        }]);
         let (Response::Ranges { tables: mut results, .. }, body) = self.call(request, Bytes::new()).await? else {
             panic!("no ranges")
         };

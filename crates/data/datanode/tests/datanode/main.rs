@@ -2,6 +2,7 @@
 
 mod cluster;
 mod crashes;
+mod crowds;
 mod disk;
 mod hoarding;
 mod leftovers;

@@ -190,7 +190,7 @@ async fn malformed_puts_and_gets_are_refused_and_store_nothing() {
 
     node.put(&block).await.unwrap();
     let permit = ReadPermit::Reader(vec![read_ticket(&block, &alice(), NOW)]);
-    let range = |offset, bytes| BlockRange { permit: permit.clone(), offset, bytes, reads_on: true };
+    let range = |offset, bytes| BlockRange { permit: permit.clone(), offset, bytes, reads_on: true, passer: None };
     for ranges in [vec![range(0, u32::MAX); 2], vec![range(0, GET_BYTES_MAX + 1)], vec![range(0, 0); 5000]] {
         assert!(matches!(node.call(Request::Get(ranges), Bytes::new()).await, Err(Refusal::Invalid(_))));
     }

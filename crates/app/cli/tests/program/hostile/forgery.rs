@@ -98,6 +98,7 @@ async fn a_read_ticket_serves_only_its_bearer_and_its_block() {
             offset: 0,
             bytes: 7,
             reads_on: false,
+            passer: None,
         }]);
         let answer = eve.ask_datanode(secret.datanodes[0], &get, Bytes::new()).await;
         let Ok(datanode::Response::Ranges { tables: ranges, .. }) = answer else { panic!("{answer:?}") };
@@ -123,8 +124,13 @@ async fn a_read_ticket_shows_nothing_that_was_overwritten_or_cut_off() {
         let Answer::Located(located) = results.remove(0).unwrap().remove(0) else { panic!("it is not located") };
         let (block, patch) = (&located.blocks[0], &located.blocks[1]);
         let get = async |tickets, bytes: usize| {
-            let range =
-                BlockRange { permit: ReadPermit::Reader(tickets), offset: 0, bytes: bytes as u32, reads_on: false };
+            let range = BlockRange {
+                permit: ReadPermit::Reader(tickets),
+                offset: 0,
+                bytes: bytes as u32,
+                reads_on: false,
+                passer: None,
+            };
             let channel = target.channel::<DatanodeProtocol>(&eve.network, &block.datanodes[0]);
             let answer = channel.call_with_body(&datanode::Request::Get(vec![range]), Bytes::new(), LONG).await;
             let Ok((Ok(datanode::Response::Ranges { mut tables, .. }), body)) = answer else { panic!("{answer:?}") };

@@ -1,0 +1,323 @@
+//! Matching the machines that want ranges of one block with those that have them.
+//!
+//! A machine sends one range at a time, and receives one. A range can be passed on only once it has arrived, so ranges that
+//! shared a link would each spread more slowly. For example, with 48 readers the holder sends a range twice, those two pass
+//! it on, and after five rounds all have it. By then the next four ranges are spreading too.
+//!
+//! Nobody is sent to a machine that is still waiting for the range. So a slow one gets fewer turns, and no chain forms behind it.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
+use std::time::Duration;
+
+use futures::channel::oneshot;
+use pactfs_host::Instant;
+use pactfs_net::Caller;
+use pactfs_types::NodeName;
+use pactfs_types::checksum::CHUNK_BYTES;
+use pactfs_types::datanode::TurnEnd;
+use pactfs_types::ticket::Bearer;
+
+/// Where a turn is quicker than this, its round trips would leave the links idle. So a machine then has several at once.
+const TURN_TIME_GOAL: Duration = Duration::from_millis(20);
+const TURNS_AT_ONCE_MAX: usize = 16;
+/// A turn stops counting after this many usual ones, and after the least time.
+const LAPSE_TURNS: u32 = 4;
+const LAPSE_TIME_MIN: Duration = Duration::from_millis(100);
+const IDLE_TIME_MAX: Duration = Duration::from_secs(5);
+/// For each machine.
+const WAITING_MAX: usize = 256;
+
+/// One bit for each seat.
+type Seats = u128;
+type Seat = u32;
+
+pub struct TurnRequest {
+    /// These rise with time.
+    pub number: u64,
+    pub range: Range<u32>,
+    pub bearer: Bearer,
+    pub caller: Caller,
+    pub answer: oneshot::Sender<Grant>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Grant {
+    pub number: u64,
+    /// `None` stands for the holder.
+    pub from: Option<NodeName>,
+}
+
+#[derive(Default)]
+pub struct Tracker {
+    members: BTreeMap<Seat, Member>,
+    /// Who has each chunk.
+    owners: Vec<Seats>,
+    turns: BTreeMap<u64, Turn>,
+    /// A moving mean.
+    turn_time: Option<Duration>,
+}
+
+struct Member {
+    passer: NodeName,
+    heard_at: Instant,
+    /// The end of the last range that it got.
+    reached: u32,
+    /// Oldest first.
+    waiting: VecDeque<TurnRequest>,
+}
+
+struct Turn {
+    from: Option<Seat>,
+    to: Seat,
+    range: Range<u32>,
+    bearer: Bearer,
+    began: Instant,
+    has_lapsed: bool,
+}
+
+fn chunks_of(range: &Range<u32>) -> Range<usize> {
+    (range.start / CHUNK_BYTES) as usize..range.end.div_ceil(CHUNK_BYTES) as usize
+}
+
+impl Tracker {
+    pub fn machines(&self) -> usize {
+        self.members.len()
+    }
+
+    pub fn has_room(&self) -> bool {
+        self.members.len() < Seats::BITS as usize
+    }
+
+    pub fn knows(&self, passer: NodeName) -> bool {
+        self.seat_of(passer).is_some()
+    }
+
+    /// It must know `passer`, or have room.
+    pub fn ask(&mut self, passer: NodeName, request: TurnRequest, now: Instant) {
+        let free = || (0..Seats::BITS).find(|seat| !self.members.contains_key(seat));
+        let seat = self.seat_of(passer).or_else(free).expect("it has room");
+        self.owners.resize(self.owners.len().max(chunks_of(&request.range).end), 0);
+        let member =
+            self.members.entry(seat).or_insert(Member { passer, heard_at: now, reached: 0, waiting: [].into() });
+        member.heard_at = now;
+        if member.waiting.len() < WAITING_MAX {
+            member.waiting.push_back(request);
+        }
+        self.grant_turns(now);
+    }
+
+    pub fn end_turn(&mut self, number: u64, bearer: Bearer, end: TurnEnd, now: Instant) {
+        if self.turns.get(&number).is_none_or(|turn| turn.bearer != bearer) {
+            return;
+        }
+        let Turn { from, to, range, began, has_lapsed, .. } = self.turns.remove(&number).expect("it was just found");
+        match end {
+            TurnEnd::Deposited => {
+                self.owners[chunks_of(&range)].iter_mut().for_each(|owners| *owners |= 1 << to);
+                self.members.entry(to).and_modify(|member| (member.reached, member.heard_at) = (range.end, now));
+                // One reader that was paused must not make every later turn last long.
+                let took = if has_lapsed { self.lapse_time() } else { now - began };
+                self.turn_time = Some((self.turn_time.unwrap_or(took) * 7 + took) / 8);
+            }
+            TurnEnd::SourceFailed => from.into_iter().for_each(|seat| self.disown(seat)),
+            TurnEnd::NotKept => {}
+        }
+        self.grant_turns(now);
+    }
+
+    pub fn end_lapsed_turns(&mut self, now: Instant) {
+        let (lapse_time, mut has_any) = (self.lapse_time(), false);
+        for turn in self.turns.values_mut().filter(|turn| !turn.has_lapsed && now - turn.began > lapse_time) {
+            (turn.has_lapsed, has_any) = (true, true);
+        }
+        if has_any {
+            self.grant_turns(now);
+        }
+    }
+
+    pub fn forget_the_idle(&mut self, now: Instant) {
+        let idle = self.members.iter().filter(|(_, member)| now - member.heard_at > IDLE_TIME_MAX);
+        for seat in Vec::from_iter(idle.map(|(&seat, _)| seat)) {
+            self.members.remove(&seat);
+            self.turns.retain(|_, turn| turn.to != seat && turn.from != Some(seat));
+            self.disown(seat);
+        }
+        self.turns.retain(|_, turn| now - turn.began <= IDLE_TIME_MAX);
+        self.grant_turns(now);
+    }
+
+    fn seat_of(&self, passer: NodeName) -> Option<Seat> {
+        self.members.iter().find(|(_, member)| member.passer == passer).map(|(&seat, _)| seat)
+    }
+
+    fn disown(&mut self, seat: Seat) {
+        self.owners.iter_mut().for_each(|owners| *owners &= !(1 << seat));
+    }
+
+    fn lapse_time(&self) -> Duration {
+        self.turn_time.map_or(LAPSE_TIME_MIN * LAPSE_TURNS, |usual| LAPSE_TIME_MIN.max(usual * LAPSE_TURNS))
+    }
+
+    fn owners_of(&self, range: &Range<u32>) -> Seats {
+        self.owners[chunks_of(range)].iter().fold(Seats::MAX, |all, owners| all & owners)
+    }
+
+    /// Those who have waited longest come first. The holder is kept for ranges that nobody has, while any is wanted.
+    fn grant_turns(&mut self, now: Instant) {
+        let at_once = self.turn_time.map_or(1, |usual| TURN_TIME_GOAL.div_duration_f64(usual) as usize);
+        let mut links = Links::new(at_once.clamp(1, TURNS_AT_ONCE_MAX));
+        self.turns.values().filter(|turn| !turn.has_lapsed).for_each(|turn| links.count(turn));
+        let oldest = |(&seat, member): (&Seat, &Member)| Some((member.waiting.front()?.number, seat));
+        let mut receivers = Vec::from_iter(self.members.iter().filter_map(oldest));
+        receivers.sort_unstable();
+        for is_holder_spare in [false, true] {
+            for &(_, to) in &receivers {
+                while links.can_receive(to)
+                    && let Some((place, from)) = self.find_match(to, &links, is_holder_spare)
+                {
+                    let member = self.members.get_mut(&to).expect("it was just listed");
+                    let request = member.waiting.remove(place).expect("it was just found");
+                    let TurnRequest { number, range, bearer, caller, answer } = request;
+                    let grant = Grant { number, from: from.map(|seat| self.members[&seat].passer) };
+                    if !caller.has_gone() && answer.send(grant).is_ok() {
+                        let turn = Turn { from, to, range, bearer, began: now, has_lapsed: false };
+                        links.count(&turn);
+                        self.turns.insert(number, turn);
+                    }
+                }
+            }
+        }
+    }
+
+    /// The first of a member's requests that can be served now, and by whom.
+    fn find_match(&self, to: Seat, links: &Links, is_holder_spare: bool) -> Option<(usize, Option<Seat>)> {
+        self.members[&to].waiting.iter().enumerate().find_map(|(place, TurnRequest { range, .. })| {
+            let owners = self.owners_of(range);
+            if let free @ 1.. = owners & !links.full_senders {
+                // The least advanced, since those ahead have more that others want.
+                let seats = self.members.iter().filter(|&(seat, _)| free & 1 << seat != 0);
+                return Some((place, seats.min_by_key(|(_, member)| member.reached).map(|(&seat, _)| seat)));
+            }
+            let is_new = owners == 0 && !links.leaving_holder.contains(&range.start);
+            (links.can_holder_send() && (is_new || is_holder_spare)).then_some((place, None))
+        })
+    }
+}
+
+/// What the turns that count are taking.
+struct Links {
+    at_once: usize,
+    sending: [usize; Seats::BITS as usize],
+    receiving: [usize; Seats::BITS as usize],
+    full_senders: Seats,
+    /// The offsets of the ranges that the holder is sending.
+    leaving_holder: Vec<u32>,
+}
+
+impl Links {
+    fn new(at_once: usize) -> Self {
+        Self { at_once, sending: [0; _], receiving: [0; _], full_senders: 0, leaving_holder: Vec::new() }
+    }
+
+    fn count(&mut self, turn: &Turn) {
+        self.receiving[turn.to as usize] += 1;
+        let Some(from) = turn.from else { return self.leaving_holder.push(turn.range.start) };
+        self.sending[from as usize] += 1;
+        self.full_senders |= Seats::from(self.sending[from as usize] >= self.at_once) << from;
+    }
+
+    fn can_receive(&self, seat: Seat) -> bool {
+        self.receiving[seat as usize] < self.at_once
+    }
+
+    /// Everything comes through its link, so one slow reader must not leave that idle.
+    fn can_holder_send(&self) -> bool {
+        self.leaving_holder.len() < 2 * self.at_once
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use pactfs_types::datanode::PART_BYTES;
+    use pactfs_types::{Identity, Role};
+
+    use super::*;
+
+    const ROUND: Duration = Duration::from_millis(40);
+
+    fn bearer(name: &str) -> Bearer {
+        Bearer::of(&Identity::new(Role::User, name))
+    }
+
+    #[derive(Default)]
+    struct Scene {
+        tracker: Tracker,
+        now: Instant,
+        asked: u64,
+    }
+
+    impl Scene {
+        fn ask(&mut self, reader: usize, part: u32) -> oneshot::Receiver<Grant> {
+            let ((answer, granted), range) = (oneshot::channel(), part * PART_BYTES..(part + 1) * PART_BYTES);
+            self.asked += 1;
+            let request =
+                TurnRequest { number: self.asked, range, bearer: bearer("ann"), caller: Caller::default(), answer };
+            self.tracker.ask(format!("dn{reader}").parse().unwrap(), request, self.now);
+            granted
+        }
+
+        fn turn(&mut self, reader: usize, part: u32) -> Grant {
+            self.ask(reader, part).try_recv().unwrap().expect("it is granted at once")
+        }
+
+        fn end(&mut self, grant: Grant, end: TurnEnd) {
+            self.tracker.end_turn(grant.number, bearer("ann"), end, self.now);
+        }
+    }
+
+    #[test]
+    fn a_hundred_readers_of_a_block_need_few_more_rounds_than_one_would() {
+        const PARTS: u32 = 64;
+        let mut scene = Scene::default();
+        let requests = (0..16).flat_map(|part| (0..100).map(move |reader| (reader, part)));
+        let mut waiting = Vec::from_iter(requests.map(|(reader, part)| (reader, part, scene.ask(reader, part))));
+        let mut rounds = 0;
+        while !waiting.is_empty() {
+            let mut granted = Vec::new();
+            waiting.retain_mut(|(reader, part, answer)| {
+                answer.try_recv().unwrap().map(|grant| granted.push((*reader, *part, grant))).is_none()
+            });
+            let senders = std::collections::BTreeSet::from_iter(granted.iter().filter_map(|it| it.2.from));
+            assert!((1..=senders.len() + 2).contains(&granted.len()), "{granted:?}");
+            (scene.now, rounds) = (scene.now + ROUND, rounds + 1);
+            for (reader, part, grant) in granted {
+                scene.end(grant, TurnEnd::Deposited);
+                waiting.extend((part + 16 < PARTS).then(|| (reader, part + 16, scene.ask(reader, part + 16))));
+            }
+        }
+        assert!(rounds < 2 * PARTS, "{rounds}");
+    }
+
+    #[test]
+    fn a_reader_that_never_ends_its_turn_holds_others_up_only_until_that_lapses() {
+        let mut scene = Scene::default();
+        (0..2).for_each(|reader| _ = scene.turn(reader, 0));
+        let mut third = scene.ask(2, 0);
+        assert_eq!(third.try_recv(), Ok(None));
+        scene.tracker.end_lapsed_turns(scene.now + Duration::from_secs(1));
+        assert_eq!(third.try_recv(), Ok(Some(Grant { number: 3, from: None })));
+    }
+
+    #[test]
+    fn nobody_is_sent_to_a_passer_that_has_failed_and_only_its_reader_ends_a_turn() {
+        let mut scene = Scene::default();
+        let first = scene.turn(0, 0);
+        scene.tracker.end_turn(first.number, bearer("bob"), TurnEnd::NotKept, scene.now);
+        scene.end(first, TurnEnd::Deposited);
+        let second = scene.turn(1, 0);
+        assert_eq!(second.from, "dn0".parse().ok());
+        scene.end(second, TurnEnd::SourceFailed);
+        assert_eq!(scene.turn(1, 0).from, None);
+    }
+}
