@@ -38,13 +38,16 @@ class Jobs:
         """Submits and waits."""
         return _published(self._native.follow(self._submit(spec, again)))
 
-    def resume(self, name: str, *, accept: Path | Iterable[Path] = (), user: str | None = None) -> JobStatus:
+    def resume(
+        self, name: str, *, accept: Path | Iterable[Path] = (), skip_failed: bool = False, user: str | None = None
+    ) -> JobStatus:
         """Runs the unfinished tasks of a failed job that has `keep_going`, and waits.
 
         It goes on although the paths in `accept` have changed since finished tasks read them.
+        With `skip_failed` it publishes without the maps that have failed, and lists them in the output's `_SKIPPED`.
         """
         paths = [os.fspath(path) for path in ([accept] if isinstance(accept, str | os.PathLike) else accept)]
-        return _published(self._native.follow(self._for_change().resume(name, paths, user)))
+        return _published(self._native.follow(self._for_change().resume(name, paths, skip_failed, user)))
 
     def wait(self, name: str, *, user: str | None = None) -> JobStatus:
         """Returns once the job is published, or raises `JobFailed`. Ctrl-C stops the waiting, not the job."""

@@ -45,7 +45,7 @@ class JobStatus:
     error: str | None
     """Why it failed. Only its owner is told."""
     queued_for: str | None
-    """What a queued job waits for, if that is not just a slot."""
+    """What the job, or those of its tasks that could start, wait for."""
     waiting_for: str | None
     """From `status`: processes that keep an attempt from ending, though its command has exited."""
     warning: str | None
@@ -54,6 +54,8 @@ class JobStatus:
     """Until when a failed job can be resumed."""
     joined: bool
     """From `submit`: the job existed already. From `run`: it had been published already, so nothing ran."""
+    tasks_skipped: int
+    """The maps that `skip_failed` has left out."""
 
 
 @dataclass(frozen=True)

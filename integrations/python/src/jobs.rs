@@ -45,9 +45,9 @@ impl Jobs {
         self.0.call(py, async |jobs| jobs.follow(parse()?, |_| {}).await).map(json)
     }
 
-    fn resume(&self, py: Python, name: &str, accept: Vec<String>, user: Option<&str>) -> PyResult<String> {
+    fn resume(&self, py: Python, name: &str, accept: Vec<String>, skip: bool, user: Option<&str>) -> PyResult<String> {
         let accept = accept.iter().map(|path| parse(path)).collect::<PyResult<Vec<_>>>()?;
-        self.0.call(py, async |jobs| jobs.of_user(user).resume_accepting(name, &accept).await).map(json)
+        self.0.call(py, async |jobs| jobs.of_user(user).resume_with(name, &accept, skip).await).map(json)
     }
 
     fn wait(&self, py: Python, name: &str, user: Option<&str>) -> PyResult<String> {

@@ -9,8 +9,16 @@ use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 
 /// Prints `text` as whole lines. A reader that has left, as `head` does, is no error.
 pub fn print(text: &str) -> Result<()> {
-    let lines = [&fit_for(io::stdout(), text), missing_newline(text)].concat();
-    match crate::streams::stdout().and_then(|mut stdout| stdout.write_all(lines.as_bytes())) {
+    write([&fit_for(io::stdout(), text), missing_newline(text)].concat().as_bytes())
+}
+
+/// A program gets these very bytes, and a terminal what is safe to show of them.
+pub fn print_exactly(content: &[u8]) -> Result<()> {
+    if io::stdout().is_terminal() { print(&String::from_utf8_lossy(content)) } else { write(content) }
+}
+
+fn write(content: &[u8]) -> Result<()> {
+    match crate::streams::stdout().and_then(|mut stdout| stdout.write_all(content)) {
         Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(()),
         printed => printed.context("cannot write to stdout"),
     }

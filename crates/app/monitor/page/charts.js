@@ -130,8 +130,8 @@ export function drawTimeline(box, job, attempts, { events, to: now }, point) {
     stroke(pen, [[LEFT, top], [right, top]], "line");
   }
   mark(frame, events, false);
-  canvas.onmousemove = ({ offsetX, offsetY }) => {
+  canvas.onmousemove = canvas.onclick = ({ offsetX, offsetY, type }) => {
     const under = bars.find(({ rect: [x, y, w, h] }) => offsetX >= x - 1 && offsetX <= x + w + 1 && offsetY >= y && offsetY <= y + h);
-    if (under) point(under.attempt);
+    if (under) point(under.attempt, type === "click");
   };
 }

@@ -4,6 +4,7 @@ import { drawChart, drawTimeline } from "./charts.js";
 import { drawNight } from "./night.js";
 import { describeAttempt, drawCluster, drawJobs, drawTables, showHealth } from "./panels.js";
 import { byId, duration } from "./words.js";
+import { drawFailures, drawQueues, showLog } from "./work.js";
 
 const POLL_MS = 1000, NIGHT_POLL_MS = 2000, PATIENCE_MS = 10_000, KEPT_MS = 3_600_000;
 const main = document.querySelector("main");
@@ -36,6 +37,7 @@ function draw() {
   const shown = period();
   drawCluster(overview);
   drawTables(overview);
+  drawQueues(overview);
   drawJobs(overview, chosen, choose);
   if (night) drawNight(night, overview.events, chosen, choose);
   drawChart(byId("rate"), shown, [
@@ -59,10 +61,11 @@ function draw() {
   const { job, attempts, refusal } = timeline;
   const note = () => {
     const attempt = pointed ?? attempts.findLast((it) => it.outcome === "failed" || it.cause === "conflict");
-    byId("attempt").textContent = refusal ?? (!pointed && (job.error ?? job.warning ?? (job.queued_for && `It waits for ${job.queued_for}.`)) || (attempt ? describeAttempt(attempt) : "Point at an attempt to read about it."));
+    byId("attempt").textContent = refusal ?? (!pointed && (job.error ?? job.warning ?? (job.queued_for && `It waits for ${job.queued_for}.`)) || (attempt ? describeAttempt(attempt) : "Point at an attempt to read about it, and click for its log."));
   };
   byId("job-name").textContent = `of ${job.name}${job.stages.some((it) => it.stage === "reduce") ? "; reduces are darker" : ""}`;
-  drawTimeline(byId("timeline"), job, attempts, shown, (attempt) => { pointed = attempt; note(); });
+  drawTimeline(byId("timeline"), job, attempts, shown, (attempt, isClicked) => { pointed = attempt; note(); if (isClicked) openLog(job, attempt); });
+  drawFailures(job, attempts, (attempt) => openLog(job, attempt));
   note();
 }
 
@@ -71,13 +74,23 @@ function choose(id) {
   fetchAttempts().then(draw);
 }
 
+const hex = (text) => Array.from(new TextEncoder().encode(text), (byte) => byte.toString(16).padStart(2, "0")).join("");
+const naming = (job) => `job=${hex(job.name)}&user=${hex(job.user)}`;
+
+async function openLog(job, attempt) {
+  try {
+    showLog(job, attempt, attempt.log ? await ask(`api/log?${naming(job)}&log=${attempt.log}`) : []);
+  } catch (error) {
+    showLog(job, attempt, [], error.message);
+  }
+}
+
 async function fetchAttempts() {
   const { jobs, viewer } = overview;
   chosen ??= jobs.find((job) => viewer.superuser || job.user === viewer.name)?.id;
   const job = [...jobs, ...(night?.jobs ?? [])].find((job) => job.id === chosen);
   if (!job || (job.ended_ms && timeline?.job.id === job.id && timeline.job.ended_ms === job.ended_ms && !timeline.refusal)) return;
-  const hex = (text) => Array.from(new TextEncoder().encode(text), (byte) => byte.toString(16).padStart(2, "0")).join("");
-  const answer = await ask(`api/attempts?job=${hex(job.name)}&user=${hex(job.user)}`).then((attempts) => ({ attempts }), (error) => ({ attempts: [], refusal: error.message }));
+  const answer = await ask(`api/attempts?${naming(job)}`).then((attempts) => ({ attempts }), (error) => ({ attempts: [], refusal: error.message }));
   if (job.id === chosen) timeline = { job, ...answer };
 }
 

@@ -9,7 +9,7 @@ const CAUSES = {
   failures: "tasks that failed",
   memory: "out of memory",
   conflicts: "conflicts",
-  superseded: "duplicates, ended jobs",
+  superseded: "duplicates, preemption, ended jobs",
   workers: "lost or sick workers",
   filesystem: "filesystem out of reach",
 };

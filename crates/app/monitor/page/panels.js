@@ -9,6 +9,13 @@ const SICKNESSES = {
   disk_hangs: "has a scratch disk that does not answer",
   failing: "keeps interrupting the attempts of several users",
 };
+const WAITS = {
+  no_such_worker: "no worker fits",
+  queue_full: "its queue is full",
+  priority: "a higher queue goes first",
+  resources: "workers are busy",
+  retry: "waits to retry",
+};
 const ADVICE_SHOWN = 8;
 
 export const fill = (id, children, otherwise) => byId(id).replaceChildren(...(children.length || !otherwise ? children : [otherwise]));
@@ -71,7 +78,8 @@ export function drawCluster({ status, roster, viewer, scheduler, workers, datano
 
   const worker = (it) => {
     const [tone, state] = it.sickness ? ["amber", it.sickness.replace("_", " ")] : ["blue", `${it.busy_slots} of ${it.slots} busy`];
-    return node(it.name, tone, state, bar(tone, it.busy_slots, it.slots));
+    const counted = Object.entries(it.counted).map(([kind, all]) => element("span", "", `${it.busy_counted[kind] ?? 0} of ${all} ${kind}`));
+    return node(it.name, tone, state, ...counted, bar(tone, it.busy_slots, it.slots));
   };
   byId("scheduler").textContent = scheduler ? `scheduled by ${scheduler}` : "no scheduler is active";
   fill("workers", (workers ?? []).toSorted((a, b) => !a.sickness - !b.sickness || byName(a, b)).map(worker), faint(workers ? "none yet" : "unknown"));
@@ -99,8 +107,8 @@ export function drawJobs({ jobs, jobs_running, now_ms }, chosen, choose) {
     const made = row(
       element("button", "", job.name), faint(job.user), element("span", `chip ${tone}`, job.state),
       bar(tone, job.tasks_done, job.tasks), `${count(job.tasks_done)} / ${count(job.tasks)}`,
-      faint(setbacks ? `${count(setbacks)} undone` : ""), duration(Math.max(0, (job.ended_ms ?? now_ms) - job.submitted_ms)));
-    return Object.assign(made, { className: job.id === chosen ? "chosen" : "", onclick: () => choose(job.id) });
+      faint(job.wait && !job.attempts_running ? WAITS[job.wait] : setbacks ? `${count(setbacks)} undone` : ""), duration(Math.max(0, (job.ended_ms ?? now_ms) - job.submitted_ms)));
+    return Object.assign(made, { className: job.id === chosen ? "chosen" : "", title: job.queued_for ? `It waits for ${job.queued_for}.` : "", onclick: () => choose(job.id) });
   });
   byId("job-count").textContent = `${count(jobs_running)} running`;
   fill("jobs", rows, row(faint("none yet"), ""));

@@ -16,7 +16,7 @@ use crate::link::SchedulerLink;
 use crate::log_follower::{LogFollower, LogNews};
 use crate::protocol::{Holder, Refusal, Request, Response, WhichJob};
 use crate::queues::QueueChange;
-use crate::report::{AttemptOutcome, AttemptReport, JobState, JobStatus, SchedulerStatus};
+use crate::report::{AttemptOutcome, AttemptReport, JobState, JobStatus, Origin, SchedulerStatus};
 use crate::script_client::ScriptClient;
 use crate::submission::Submission;
 
@@ -57,13 +57,15 @@ impl JobClient {
     /// Has a failed job run its unfinished tasks, and returns once that is durable. If what its finished tasks read has
     /// changed, the job soon fails again, having run nothing.
     pub async fn resume(&self, name: &str) -> Result<JobStatus> {
-        self.resume_accepting(name, &[]).await
+        self.resume_with(name, &[], false).await
     }
 
-    /// The same, but it goes on although these very paths have changed.
-    pub async fn resume_accepting(&self, name: &str, accept: &[FsPath]) -> Result<JobStatus> {
+    /// The same, but it goes on although the very paths in `accept` have changed, and with `skip_failed` does without its
+    /// failed maps.
+    pub async fn resume_with(&self, name: &str, accept: &[FsPath], skip_failed: bool) -> Result<JobStatus> {
         let nonce = self.host.random();
-        let request = |holder| Request::Resume { job: self.which(name), accept: accept.to_vec(), nonce, holder };
+        let request =
+            |holder| Request::Resume { job: self.which(name), accept: accept.to_vec(), nonce, holder, skip_failed };
         status_in(self.call_for_holder(request, Bytes::new()).await.map_err(error_in)?)
     }
 
@@ -143,6 +145,30 @@ impl JobClient {
     /// The timeline and the logs: every attempt, with the end of its stderr, in order of starting.
     pub async fn attempts(&self, name: &str) -> Result<Vec<AttemptReport>> {
         Ok(self.timeline(name).await?.into_iter().map(|(_, report)| report).collect())
+    }
+
+    /// The same, but running attempts have the end of their stderr too. That takes a moment longer.
+    pub async fn attempts_with_tails(&self, name: &str) -> Result<Vec<AttemptReport>> {
+        let mut timeline = self.timeline(name).await?;
+        let is_running = |report: &AttemptReport| report.outcome == AttemptOutcome::Running;
+        if timeline.iter().any(|(_, report)| is_running(report))
+            && let Response::Logs { attempts, .. } =
+                self.ask(Request::Logs { job: self.which(name), after: None }).await?
+        {
+            let mut newest = BTreeMap::from_iter(attempts);
+            for (id, report) in timeline.iter_mut().filter(|(_, report)| is_running(report)) {
+                newest.remove(id).into_iter().for_each(|newer| *report = newer);
+            }
+        }
+        Ok(timeline.into_iter().map(|(_, report)| report).collect())
+    }
+
+    /// The job and task that made a file, which the caller must be able to read.
+    pub async fn why(&self, path: &FsPath) -> Result<Origin> {
+        match self.ask(Request::Why { path: path.clone() }).await? {
+            Response::Origin(origin) => Ok(origin),
+            _ => Err(unexpected()),
+        }
     }
 
     /// Tells of what attempts have written to stderr and how they ended, first so far and then as it happens. It returns

@@ -8,6 +8,8 @@
 //!     queues/NAME/              note: that queue's settings
 //!     named/USER:NAME/          note: the newest job of that name, running or ended
 //!         timeline/             pages of its attempts
+//!         logs/                 what was `work/logs`, once the job has ended
+//!         origins/              which task committed each of its transactions, for `pactfs why`
 //!         work                  a link to its `work`, by which it can be cancelled with no scheduler
 //!         manifest/             with `keep_going`: the list of its tasks
 //!         reads/                what the tasks of a published job saw through `data` or their transactions
@@ -26,6 +28,8 @@
 //!             out/              $PACTFS_OUT
 //!             won-0/map-00017   made by the one attempt at that task that commits; note: its `Win`
 //!                               (the number is the job's generation; a map that changed nothing needs none: see `shuffle`)
+//!             logs/map-00017.ID/    that attempt's whole stderr and its kept files, if its line of the timeline is too small
+//!             skipped               the maps that `job resume --skip-failed` has left out
 //!             by-TXID           if the job has `outputs`: a link whose text is the task that committed that transaction
 //!             reads-TXID        what the task that committed that transaction has read, if it is too much for a note
 //!             earlier-1         what it had written when it was resumed as that generation, which `data` must not show
@@ -57,6 +61,11 @@ use crate::spec::Spec;
 pub const CANCELLED: &str = "cancelled";
 pub const PUBLISHED_PREFIX: &str = "published";
 pub const WINS_PREFIX: &str = "won";
+pub const LOGS: &str = "logs";
+pub const SKIPPED_MAPS: &str = "skipped";
+
+/// The file in a job's output that lists the maps which were skipped.
+pub const SKIPPED: &str = "_SKIPPED";
 
 /// One scheduler's unbroken hold on the lease. Each takeover yields a larger one.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -111,6 +120,9 @@ pub struct Job {
     /// Those that were accepted before that.
     #[serde(with = "Since::<2>")]
     pub accepted: Vec<FsPath>,
+    /// Whether it was last resumed with `--skip-failed`.
+    #[serde(with = "Since::<4>")]
+    pub skips_failed: bool,
 }
 
 /// How a job's input becomes its tasks, and how their parts are named. Finished tasks are known by number, so a job keeps
@@ -121,7 +133,10 @@ pub enum InputRules {
     /// that can only be read whole, and pads parts' numbers to five digits.
     #[default]
     FirstRelease,
+    /// Those of formats 2 and 3.
     Current,
+    /// Leaves out files called [`SKIPPED`] too. Since format 4.
+    WithoutSkipped,
 }
 
 /// Whose jobs may share a session. One that was opened with other groups may lack rights, and one from before a
@@ -211,6 +226,10 @@ impl JobId {
         path(format_args!("active/{self}/work/out"))
     }
 
+    pub fn logs(self) -> FsPath {
+        path(format_args!("active/{self}/work/{LOGS}"))
+    }
+
     pub fn signature(self, txn: TxnId) -> FsPath {
         path(format_args!("active/{self}/work/by-{txn}"))
     }
@@ -245,6 +264,18 @@ impl JobName {
 
     pub fn work(&self) -> FsPath {
         self.below("/work")
+    }
+
+    pub fn logs(&self) -> FsPath {
+        self.below("/logs")
+    }
+
+    pub fn origins(&self) -> FsPath {
+        self.below("/origins")
+    }
+
+    pub fn kept_work(&self) -> FsPath {
+        self.below("/kept/work")
     }
 
     pub fn manifest(&self) -> FsPath {
@@ -305,6 +336,7 @@ impl Job {
             awaited: Vec::new(),
             accepting: Vec::new(),
             accepted: Vec::new(),
+            skips_failed: false,
             resumed_after: None,
             ships_files: false,
             submitted_ms: 0,
@@ -349,7 +381,7 @@ impl Job {
     pub fn part(&self, index: u32, maps: u32) -> FsPath {
         let width = match self.rules {
             InputRules::FirstRelease => 5,
-            InputRules::Current => maps.saturating_sub(1).to_string().len().max(5),
+            InputRules::Current | InputRules::WithoutSkipped => maps.saturating_sub(1).to_string().len().max(5),
         };
         path(format_args!("active/{}/work/out/part-{index:0width$}", self.id))
     }

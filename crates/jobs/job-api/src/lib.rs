@@ -19,7 +19,7 @@
 //! | module | owns |
 //! |---|---|
 //! | [`spec`], [`submission`] | what a user writes and ships |
-//! | `client`, with `log_follower` and `cancellation` | what a user can do with jobs |
+//! | `client`, with `log_follower`, [`kept_logs`] and `cancellation` | what a user can do with jobs |
 //! | `report`, `resources` | what users are told about jobs and workers |
 //! | [`queues`], `counted` | how workers are divided between kinds of work, and GPUs and their like |
 //! | [`job`], [`win`], [`runs`] | what the scheduler and workers agree on: a job's folders, and its tasks' results |
@@ -36,6 +36,7 @@ mod client;
 mod counted;
 pub mod failpoint;
 pub mod job;
+pub mod kept_logs;
 pub mod link;
 mod log_follower;
 pub mod protocol;
@@ -58,7 +59,7 @@ pub use log_follower::LogNews;
 pub use protocol::SchedulerTimeouts;
 pub use queues::Wait;
 pub use report::{
-    AttemptOutcome, AttemptReport, Interruption, JobCounters, JobState, JobStatus, Rival, SchedulerStatus,
+    AttemptOutcome, AttemptReport, Interruption, JobCounters, JobState, JobStatus, Origin, Rival, SchedulerStatus,
     ScriptCounts, Stage, StageStatus, UserStatus, Waste, WorkerSickness, WorkerStatus,
 };
 pub use resources::Resources;

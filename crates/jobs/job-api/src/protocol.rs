@@ -31,7 +31,7 @@ use serde::{Deserialize, Serialize};
 use crate::counted::Counted;
 use crate::job::{AttemptId, Job, JobId, JobName, TaskId, Term};
 use crate::queues::QueueChange;
-use crate::report::{AttemptReport, JobStatus, Rival, SchedulerStatus};
+use crate::report::{AttemptReport, JobStatus, Origin, Rival, SchedulerStatus};
 use crate::resources::Resources;
 use crate::runs::{Generation, Recipe, Saving, Starved};
 use crate::runs::{Routes, RunId};
@@ -87,7 +87,14 @@ pub enum Request {
     /// The body is the job's bundle, and `nonce` tells a repeat from a new submission. Answered by `Job`.
     Submit { spec: String, nonce: u64, again: bool, holder: Option<Holder> },
     /// Answered by `Job`.
-    Resume { job: WhichJob, accept: Vec<FsPath>, nonce: u64, holder: Option<Holder> },
+    Resume {
+        job: WhichJob,
+        accept: Vec<FsPath>,
+        nonce: u64,
+        holder: Option<Holder>,
+        #[serde(with = "Since::<4>")]
+        skip_failed: bool,
+    },
     /// With an `id`, it is about that job even if the name has passed to another. Answered by `Job`; with `hold`, only
     /// once the job ends or [`HOLD_TIME`] has passed.
     Status { job: WhichJob, id: Option<String>, hold: bool },
@@ -137,6 +144,8 @@ pub enum Request {
     ScriptsEnded { enrolment: Enrolment, updates: Vec<ScriptUpdate> },
     /// An administrator makes or changes a queue, or with no `change` removes it. Answered by `Done`. Since format 4.
     SetQueue { name: String, change: Option<QueueChange> },
+    /// Answered by `Origin`. Since format 4.
+    Why { path: FsPath },
 }
 
 impl Request {
@@ -208,6 +217,8 @@ pub enum Response {
     Draining(Option<String>),
     /// Since format 4.
     Script(ScriptResponse),
+    /// Since format 4.
+    Origin(Origin),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -408,13 +419,16 @@ pub struct Ending {
     pub usage: CommandUsage,
     pub stderr: String,
     pub stderr_lines: u64,
+    /// Whether it has stored [a log](crate::kept_logs).
+    #[serde(with = "Since::<4>")]
+    pub has_log: bool,
 }
 
 impl Ending {
     /// Of an attempt of which no more is known.
     pub fn bare(verdict: AttemptVerdict) -> Self {
-        let (duration, committing, usage, stderr, stderr_lines) = Default::default();
-        Self { verdict, duration, committing, usage, stderr, stderr_lines }
+        let (duration, committing, usage, stderr, stderr_lines, has_log) = Default::default();
+        Self { verdict, duration, committing, usage, stderr, stderr_lines, has_log }
     }
 }
 

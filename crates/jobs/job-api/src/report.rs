@@ -93,12 +93,29 @@ pub struct JobStatus {
     /// Set while it has tasks that could start. `queued_for` says the same in words.
     #[serde(default, with = "Since::<4>")]
     pub wait: Option<Wait>,
+    /// With `keep_going`: the tasks that have used up their attempts since it was last resumed.
+    #[serde(default, with = "Since::<4>")]
+    pub tasks_failed: u64,
+    /// The maps that `--skip-failed` has left out. They do not count as done.
+    #[serde(default, with = "Since::<4>")]
+    pub tasks_skipped: u64,
+    /// The first few of those, with their inputs. Only its owner is told.
+    #[serde(default, with = "Since::<4>")]
+    pub skipped: Vec<String>,
 }
 
 impl JobStatus {
     /// As other users may see it: without its output's path, and the texts that quote its paths and its output.
     pub fn without_secrets(self) -> Self {
-        Self { error: None, warning: None, last_conflict: None, accepted: Vec::new(), output: FsPath::root(), ..self }
+        Self {
+            error: None,
+            warning: None,
+            last_conflict: None,
+            accepted: Vec::new(),
+            skipped: Vec::new(),
+            output: FsPath::root(),
+            ..self
+        }
     }
 }
 
@@ -209,6 +226,9 @@ pub struct AttemptReport {
     /// It was stopped to make room for a higher queue.
     #[serde(default, with = "Since::<4>")]
     pub preempted: bool,
+    /// Names the folder of its [whole stderr and kept files](crate::kept_logs), if it has one.
+    #[serde(default, with = "Since::<4>")]
+    pub log: Option<String>,
 }
 
 impl AttemptReport {
@@ -218,7 +238,7 @@ impl AttemptReport {
 
     /// An upper bound on its size when encoded.
     pub fn about_bytes(&self) -> usize {
-        256 + self.reason.len() + self.stderr.len()
+        256 + self.log.as_ref().map_or(0, String::len) + self.reason.len() + self.stderr.len()
     }
 }
 
@@ -261,6 +281,30 @@ pub enum Rival {
     OwnJob,
     Outsider,
     Unknown,
+}
+
+/// Where a file came from. Since format 4.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Origin {
+    pub job: String,
+    pub id: String,
+    pub user: String,
+    pub state: JobState,
+    pub submitted_ms: u64,
+    /// Neither is set for a job's output folder itself.
+    pub stage: Option<Stage>,
+    pub task: Option<u32>,
+    /// If not, the file existed already, and the task was the last to write to it.
+    pub made: bool,
+    /// Whether something else has written to the file since.
+    pub changed_since: bool,
+    /// Set only for the job's owner, and for those who may read all of the input.
+    pub command: Option<String>,
+    /// A map's own input, or else the job's, as far as the caller may read it.
+    pub inputs: Vec<String>,
+    pub inputs_hidden: u32,
+    /// The maps that the job's output lacks.
+    pub tasks_skipped: u64,
 }
 
 /// The active scheduler's view of the cluster.

@@ -4,7 +4,7 @@
 //! The worker may be root, and the same user's other tasks may still be changing the folder. So no path is checked and
 //! then used. Each is opened by `openat2`, which refuses any link on the way, and then judged by its descriptor.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ffi::{OsStr, OsString};
 use std::fs::{File, Metadata};
 use std::io;
@@ -66,6 +66,25 @@ impl WorkingFolder {
             }
         }
         Ok(entries)
+    }
+
+    /// The files that `logs` name or that lie below what they name. It passes over whatever it cannot read, and stops once it has
+    /// more than `files_max`.
+    pub fn find_logs(&self, logs: &[String], files_max: usize) -> io::Result<BTreeSet<String>> {
+        let _rights = self.account.map(AssumedAccount::assume).transpose()?;
+        let mut unseen = VecDeque::from_iter(logs.iter().flat_map(|log| self.expand(log).unwrap_or_default()));
+        let mut files = BTreeSet::new();
+        for _ in 0..ENTRIES_MAX {
+            let Some(path) = unseen.pop_front().filter(|_| files.len() <= files_max) else { break };
+            match self.look(&path) {
+                Ok(Some(found)) if found.is_file() => files.extend(into_text(path)),
+                Ok(Some(found)) if found.is_dir() && unseen.len() < ENTRIES_MAX => {
+                    unseen.extend(self.list(&path).into_iter().flatten().map(|name| path.join(name)));
+                }
+                _ => {}
+            }
+        }
+        Ok(files)
     }
 
     pub fn open_file(&self, path: &str) -> io::Result<(File, Metadata)> {

@@ -5,12 +5,11 @@ use std::path::PathBuf;
 use anyhow::{Result, bail, ensure};
 use clap::{Args, Subcommand};
 use pactfs_job_api::job::JobId;
-use pactfs_job_api::{
-    AttemptOutcome, AttemptReport, JobState, JobStatus, LogNews, Submission, cancel_without_scheduler,
-};
+use pactfs_job_api::{JobState, JobStatus, Submission, cancel_without_scheduler};
 use pactfs_types::{Error, ErrorKind, FsPath};
 use serde_json::json;
 
+use super::job_logs::LogsArgs;
 use crate::context::{Context, refuse_under_transaction};
 use crate::output::{self, list, row, table};
 use crate::units;
@@ -51,15 +50,13 @@ pub enum JobCommand {
         #[arg(long)]
         user: Option<String>,
     },
-    /// Show each attempt, with the end of its stderr
-    #[command(after_help = "Example:\n  pactfs job logs --failed count\n  pactfs job logs --follow count")]
+    /// Show each attempt, with its stderr or its kept files. Of one that passes 16MiB, the start and the end are kept
+    #[command(
+        after_help = "Example:\n  pactfs job logs --failed count\n  pactfs job logs count --task 17 --file '*.log'\n  pactfs job logs --follow count"
+    )]
     Logs {
-        /// Only attempts that failed
-        #[arg(long)]
-        failed: bool,
-        /// Go on showing what running attempts write, until the job ends
-        #[arg(short, long, conflicts_with = "failed")]
-        follow: bool,
+        #[command(flatten)]
+        shown: LogsArgs,
         #[command(flatten)]
         job: Which,
     },
@@ -85,6 +82,11 @@ pub struct ResumeArgs {
     /// Go on although this very path has changed since finished tasks read it. May be repeated
     #[arg(long, value_name = "PATH")]
     accept: Vec<FsPath>,
+    // Finishes a job whose bad samples cannot be mended; there is no gain to measure. Off, since the output is then
+    // incomplete. Turn it on once you have read why those tasks failed. See journal/finishing-a-failed-night.md.
+    /// Publish without the maps that have failed, and list them in the output's _SKIPPED
+    #[arg(long)]
+    skip_failed: bool,
 }
 
 #[derive(Args)]
@@ -110,8 +112,8 @@ impl JobCommand {
         let of = |job: &Which| jobs.of_user(job.user.as_deref());
         match self {
             Self::Run(it) => report_end(context, &jobs.run(&it.load()?, live_progress()).await?),
-            Self::Resume(ResumeArgs { job, accept }) => {
-                let resumed = of(&job).resume_accepting(&job.name, &accept).await?;
+            Self::Resume(ResumeArgs { job, accept, skip_failed }) => {
+                let resumed = of(&job).resume_with(&job.name, &accept, skip_failed).await?;
                 report_end(context, &jobs.follow(resumed, live_progress()).await?)
             }
             Self::Wait(it) => report_end(context, &of(&it).wait(&it.name, live_progress()).await?),
@@ -137,20 +139,7 @@ impl JobCommand {
                 let heading = row!["NAME", "USER", "STATE", "TASKS", "SUBMITTED", "OUTPUT"];
                 context.report(&all, || table([heading].into_iter().chain(rows)))
             }
-            Self::Logs { follow: true, job, .. } => {
-                let mut printed = Ok(());
-                let print = |news: LogNews| {
-                    printed = context.report(&news, || describe_news(&news));
-                    printed.is_ok()
-                };
-                of(&job).follow_logs(&job.name, print).await?;
-                printed
-            }
-            Self::Logs { failed, job, .. } => {
-                let mut attempts = of(&job).attempts(&job.name).await?;
-                attempts.retain(|attempt| !failed || attempt.outcome == AttemptOutcome::Failed);
-                context.report(&attempts, || attempts.iter().map(describe_attempt).collect())
-            }
+            Self::Logs { shown, job } => shown.run(context, &of(&job), job.user.as_deref(), &job.name).await,
             Self::Cancel(it) => {
                 let mut meant = None;
                 let (state, report) = match of(&it).cancel_and_note(&it.name, &mut meant).await {
@@ -261,6 +250,11 @@ fn took(job: &JobStatus) -> String {
     output::or_dash(job.ended_ms.map(|ended_ms| units::duration(ended_ms.saturating_sub(job.submitted_ms))))
 }
 
+fn describe_skipped(job: &JobStatus) -> String {
+    let more = job.tasks_skipped.saturating_sub(job.skipped.len() as u64);
+    list(job.skipped.iter().cloned().chain((more > 0).then(|| format!("and {more} more"))))
+}
+
 fn describe(job: &JobStatus) -> String {
     let counted = job.counters;
     let attempts = format!(
@@ -292,6 +286,7 @@ fn describe(job: &JobStatus) -> String {
         ("waits for", job.waiting_for.clone()),
         ("preempted", (counted.preempted_attempts > 0).then(|| format!("{} attempts", counted.preempted_attempts))),
         ("accepted", job.accepted.iter().map(ToString::to_string).reduce(|all, path| format!("{all}, {path}"))),
+        ("skipped", (job.tasks_skipped > 0).then(|| describe_skipped(job))),
         ("warning", job.warning.clone()),
         ("peak memory", (job.peak_memory_bytes > 0).then(|| units::size(job.peak_memory_bytes))),
         (
@@ -304,22 +299,4 @@ fn describe(job: &JobStatus) -> String {
         ("error", job.error.clone()),
     ];
     table(rows.into_iter().chain(notes.into_iter().filter_map(|(label, note)| Some(row![label, note?]))))
-}
-
-fn describe_news(news: &LogNews) -> String {
-    let attempt = format!("{} {} attempt {}", news.stage, news.task, news.attempt);
-    let skipped = (news.skipped > 0).then(|| format!("{attempt}: {} lines are left out here\n", news.skipped));
-    let reason = if news.reason.is_empty() { String::new() } else { format!(": {}", news.reason) };
-    let end = (news.outcome != AttemptOutcome::Running).then(|| format!("{attempt}: {}{reason}\n", news.outcome));
-    skipped.into_iter().chain(news.lines.iter().map(|line| format!("{attempt} | {line}\n"))).chain(end).collect()
-}
-
-fn describe_attempt(it: &AttemptReport) -> String {
-    let reason = if it.reason.is_empty() { String::new() } else { format!(": {}", it.reason) };
-    let (started, took) = (units::date(it.started_ms), units::duration(it.duration_ms));
-    let heading = format!(
-        "{started} {} {} attempt {} on {}, {took}, {}{reason}\n",
-        it.stage, it.task, it.attempt, it.worker, it.outcome
-    );
-    it.stderr.lines().fold(heading, |text, line| text + "    " + line + "\n")
 }

@@ -14,6 +14,7 @@ mod get;
 mod health;
 mod inspect;
 mod job;
+mod job_logs;
 mod keys_folder;
 mod mount;
 mod node;
@@ -30,6 +31,7 @@ mod transactions;
 mod transfer;
 mod upgrade;
 mod users;
+mod why;
 
 use std::path::PathBuf;
 
@@ -97,6 +99,8 @@ pub enum Command {
     Queue(queue::QueueCommand),
     /// Put sbatch, srun, squeue, sacct, scancel, scontrol and sinfo in a folder
     SlurmCommands(slurm::SlurmCommandsArgs),
+    /// Show the job and task that made a file, with its command and inputs as far as you may see those
+    Why(why::WhyArgs),
     #[command(flatten)]
     Health(health::HealthCommand),
     /// Print the link that opens the dashboard in a browser, with your rights
@@ -141,6 +145,7 @@ impl Command {
             Self::Job(job) => crate::context::block_on(One, job.run(context)),
             Self::Queue(queue) => crate::context::block_on(One, queue.run(context)),
             Self::SlurmCommands(links) => links.run(context),
+            Self::Why(why) => crate::context::block_on(One, why.run(context)),
             Self::Health(health) => context.with_client(One, async |client| health.run(context, client).await),
             Self::Dashboard(dashboard) => crate::context::block_on(One, dashboard.run(context)),
             Self::Quota(quota) => context.with_client(One, async |client| quota.run(context, client).await),

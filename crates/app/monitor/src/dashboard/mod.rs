@@ -5,6 +5,7 @@
 //! However many watch, the cluster is asked for one survey at a time.
 
 mod history;
+mod logs;
 mod occupancy;
 mod usage;
 
@@ -15,6 +16,8 @@ use std::time::Duration;
 
 use pactfs_client::{Client, Options};
 use pactfs_host::{Host, Instant, Network, Task};
+use pactfs_job_api::job::JobName;
+use pactfs_job_api::protocol::WhichJob;
 use pactfs_job_api::{AttemptOutcome, JobClient, JobStatus, SchedulerStatus};
 use pactfs_types::block_manager::{self, Space};
 use pactfs_types::config::Roster;
@@ -72,6 +75,7 @@ pub(crate) fn page_file(path: &str) -> Option<HttpResponse> {
         "/panels.js" => ("text/javascript", include_str!("../../page/panels.js")),
         "/charts.js" => ("text/javascript", include_str!("../../page/charts.js")),
         "/night.js" => ("text/javascript", include_str!("../../page/night.js")),
+        "/work.js" => ("text/javascript", include_str!("../../page/work.js")),
         "/words.js" => ("text/javascript", include_str!("../../page/words.js")),
         _ => return None,
     };
@@ -103,10 +107,13 @@ impl Dashboard {
                 let span_ms = request.parameter("span").and_then(|span| span.parse().ok());
                 Ok(self.night(&viewer, span_ms.unwrap_or(SPAN_MAX_MS)).await)
             }
-            "/api/attempts" => {
-                let text = |name| String::from_utf8(hex::decode(request.parameter(name)?).ok()?).ok();
-                let job = text("job").ok_or_else(|| Error::invalid("give the job's name, in hex"))?;
-                self.attempts(&viewer, &text("user").unwrap_or_else(|| viewer.name.clone()), &job).await
+            "/api/attempts" => self.attempts(&own_job(request, &viewer)?).await,
+            "/api/log" => {
+                let (job, folder) = (own_job(request, &viewer)?, request.parameter("log").unwrap_or_default());
+                let files = self.client.acting_for(viewer);
+                let shown = logs::read(&files, &job, folder).await;
+                files.close().await;
+                Ok(HttpResponse::json(&shown?))
             }
             _ => Err(Error::not_found("there is no such page")),
         }
@@ -136,6 +143,7 @@ impl Dashboard {
             "transactions": transactions,
             "scheduler": survey.scheduling.as_ref().map(|it| it.scheduler),
             "workers": survey.scheduling.as_ref().map(|it| &it.workers),
+            "queues": survey.scheduling.as_ref().map(|it| &it.queues),
             "jobs_running": running.len(),
             "jobs": jobs,
         }))
@@ -165,11 +173,8 @@ impl Dashboard {
         }))
     }
 
-    async fn attempts(&self, viewer: &User, user: &str, job: &str) -> Result<HttpResponse> {
-        if !owns(viewer, user) {
-            return Err(Error::denied(format!("only {user} or an administrator may see its attempts")));
-        }
-        let mut attempts = self.jobs.of_user(Some(user)).attempts(job).await?;
+    async fn attempts(&self, job: &JobName) -> Result<HttpResponse> {
+        let mut attempts = self.jobs.of_user(Some(&job.user)).attempts(&job.name).await?;
         // What went well is most of the bytes, and `pactfs job logs` has it.
         attempts.iter_mut().filter(|it| it.outcome == AttemptOutcome::Committed).for_each(|it| it.stderr.clear());
         Ok(HttpResponse::json(&attempts))
@@ -224,6 +229,13 @@ fn all_jobs<'a>(survey: &'a LiveDetails, ended: &'a [JobStatus]) -> impl Iterato
     let running = survey.scheduling.iter().flat_map(|scheduling| &scheduling.jobs);
     let names = HashSet::<_>::from_iter(running.clone().map(|job| (&job.user, &job.name)));
     running.chain(ended.iter().filter(move |job| !names.contains(&(&job.user, &job.name))))
+}
+
+/// The job that a request names, if the viewer may see its attempts.
+fn own_job(request: &HttpRequest, viewer: &User) -> Result<JobName> {
+    let text = |name| String::from_utf8(hex::decode(request.parameter(name)?).ok()?).ok();
+    let name = text("job").ok_or_else(|| Error::invalid("give the job's name, in hex"))?;
+    WhichJob { user: text("user"), name }.resolve(viewer)
 }
 
 fn shown_to(viewer: &User, job: &JobStatus) -> JobStatus {

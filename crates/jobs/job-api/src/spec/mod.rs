@@ -199,7 +199,7 @@ impl Spec {
         self.setup.iter().chain([&self.map]).chain(&self.combine).chain(reduce)
     }
 
-    fn program(&self, stage: Stage) -> Option<&StageProgram> {
+    pub fn program(&self, stage: Stage) -> Option<&StageProgram> {
         match stage {
             Stage::Setup => self.setup.as_ref(),
             Stage::Map => Some(&self.map),

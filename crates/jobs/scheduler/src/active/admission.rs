@@ -16,11 +16,11 @@ use std::time::Duration;
 use bytes::Bytes;
 use pactfs_client::Files;
 use pactfs_job_api::failpoint::failpoint;
-use pactfs_job_api::job::{AwaitedJob, InputRules, Job, JobId, JobName, Submitter};
+use pactfs_job_api::job::{AwaitedJob, InputRules, Job, JobId, JobName, SKIPPED_MAPS, Submitter};
 use pactfs_job_api::protocol::{HOLD_TIME, Holder, Refusal};
 use pactfs_job_api::reads::Settled;
 use pactfs_job_api::spec::{Lines, Mistake, Spec};
-use pactfs_job_api::{JobState, JobStatus};
+use pactfs_job_api::{JobState, JobStatus, Stage};
 use pactfs_types::{Error, Format, FsPath, Identity, KeyGeneration, Result};
 
 use pactfs_net::formats;
@@ -150,6 +150,7 @@ impl Active {
         key: &Identity,
         name: &JobName,
         accept: Vec<FsPath>,
+        skip_failed: bool,
         nonce: u64,
         holder: Option<Holder>,
     ) -> Result<JobStatus, Refusal> {
@@ -161,6 +162,9 @@ impl Active {
         }
         if !accept.is_empty() {
             self.await_format(Format(2), "`--accept`").await?;
+        }
+        if skip_failed {
+            self.await_format(Format(4), "`--skip-failed`").await?;
         }
         loop {
             let named = self.settled(name).await?.ok_or_else(|| name.not_found())?;
@@ -189,6 +193,16 @@ impl Active {
             if let Some(why) = self.compare_predecessors(&named).await? {
                 return refused(&format!("{why}; submit it with --again"));
             }
+            let has_skipped =
+                job.skips_failed && self.ledger.client.exists(&name.kept_work().join(SKIPPED_MAPS)?).await?;
+            if has_skipped && !skip_failed {
+                return refused("it has skipped maps already; add --skip-failed, or submit it with --again");
+            } else if skip_failed && !has_skipped && !lacks_only_failed_maps(&named.status) {
+                return refused(
+                    "--skip-failed skips only failed maps, and it failed in another way; resume it without that",
+                );
+            }
+            job.skips_failed = skip_failed;
             self.read(|board| board.check_queue(&caller.user, job.spec.queue()))?;
             check_meant(&named, holder)?;
             // Joining a group, or getting a new key, may be just what the submitter has done about the failure.
@@ -270,7 +284,11 @@ impl Active {
     }
 
     async fn newest_storable_rules(&self) -> Result<InputRules> {
-        Ok(if self.has_format_2().await? { InputRules::Current } else { InputRules::FirstRelease })
+        Ok(match self.has_format_2().await? {
+            true if formats::in_force() >= Format(4) => InputRules::WithoutSkipped,
+            true => InputRules::Current,
+            false => InputRules::FirstRelease,
+        })
     }
 
     pub(super) async fn has_format_2(&self) -> Result<bool> {
@@ -412,10 +430,12 @@ impl Active {
             if difference.is_none() {
                 let compare = |found| compare_inputs(&found, publication.digest, provenance.pinned_at);
                 let under = |rules| self.with_inputs(caller, &files, &publication.input, rules, compare);
-                difference = under(InputRules::Current).await?.unwrap_or_else(Some);
-                // Its record does not say which rules it had. If either gives the very files that it read, it is up to date.
-                if difference.is_some() && under(InputRules::FirstRelease).await? == Ok(None) {
-                    difference = None;
+                difference = under(InputRules::WithoutSkipped).await?.unwrap_or_else(Some);
+                // Its record does not say which rules it had. If any give the very files that it read, it is up to date.
+                for rules in [InputRules::Current, InputRules::FirstRelease] {
+                    if difference.is_some() && under(rules).await? == Ok(None) {
+                        difference = None;
+                    }
                 }
             }
             if let Some(difference) = difference.or(self.compare_predecessors(named).await?) {
@@ -516,6 +536,13 @@ impl Active {
             }
         }
     }
+}
+
+/// Whether some of its maps are unfinished, and each of those has used up its attempts.
+fn lacks_only_failed_maps(job: &JobStatus) -> bool {
+    let mut maps = job.stages.iter().filter(|stage| stage.stage == Stage::Map);
+    let is_set_up = job.stages.iter().all(|stage| stage.stage != Stage::Setup || stage.tasks_done == stage.tasks);
+    is_set_up && job.tasks_failed > 0 && maps.any(|maps| maps.tasks_done + job.tasks_failed == maps.tasks)
 }
 
 fn keeps_work(name: &str) -> Error {

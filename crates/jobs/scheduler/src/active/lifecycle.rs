@@ -83,6 +83,10 @@ impl Active {
         if job.resumed_after.is_some() && job.spec.reads_data() {
             self.store_earlier_rounds(job, maps.len() as u32).await?;
         }
+        let mut skipped = Vec::new();
+        if job.skips_failed {
+            skipped = self.ledger.skip_failed(&self.submitter(&job.submitter()), job, &maps, &mut wins).await?;
+        }
         if seal.as_ref().is_some_and(|seal| seal.wins.len() != maps.len()) {
             return Err(Error::corrupt("its input makes other maps than those that have run"));
         }
@@ -96,7 +100,10 @@ impl Active {
             if board.jobs.contains_key(&job.id) {
                 self.planned.lock().insert(job.id, planned);
             }
-            board.change_job(job.id, |job| job.install_plan(maps, wins, seal, timeline));
+            board.change_job(job.id, |job| {
+                job.skipped = skipped;
+                job.install_plan(maps, wins, seal, timeline)
+            });
         });
         Ok(())
     }
@@ -281,8 +288,8 @@ impl Active {
             // That is durable already, and the rest is tidying up.
             self.read(|board| announce(board, status.clone()));
         }
-        self.ledger.save_or_drop(job, &unsaved).await;
-        let verdict = self.ledger.retire(job, &status).await?;
+        let ((), sessions) = tokio::join!(self.ledger.save_or_drop(job, &unsaved), self.store_origins(job, &status));
+        let verdict = self.ledger.retire(job, &status, sessions).await?;
         self.step(|board| {
             if !is_on(board) {
                 return;

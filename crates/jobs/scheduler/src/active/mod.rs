@@ -11,6 +11,7 @@
 //! | `queues` | setting and removing queues |
 //! | `script_service`, `script_listing` | answering requests about batch scripts |
 //! | `script_writer`, with `script_desk` | committing their events in batches |
+//! | `why` | which job and task made a file |
 //! | `narrowing` | pinning no more than a job's input |
 
 mod admission;
@@ -25,6 +26,7 @@ mod script_listing;
 mod script_service;
 mod script_writer;
 mod service;
+mod why;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};

@@ -99,9 +99,9 @@ impl Active {
                 .submit(&peer, Submitted { text: &spec, bundle: body, nonce, again, holder })
                 .await
                 .map(Response::Job),
-            (_, Request::Resume { job, accept, nonce, holder }) => {
-                Ok(Response::Job(self.resume(&peer, &job.resolve(&user()?)?, accept, nonce, holder).await?))
-            }
+            (_, Request::Resume { job, accept, nonce, holder, skip_failed }) => Ok(Response::Job(
+                self.resume(&peer, &job.resolve(&user()?)?, accept, skip_failed, nonce, holder).await?,
+            )),
             (_, Request::Status { job, id, hold }) => {
                 Ok(Response::Job(self.status(&job.resolve(&user()?)?, id.as_deref(), hold).await?))
             }
@@ -112,6 +112,7 @@ impl Active {
             (_, Request::Cancel { job, holder }) => {
                 Ok(Response::Job(self.cancel(&job.resolve(&user()?)?, holder).await?))
             }
+            (_, Request::Why { path }) => Ok(Response::Origin(self.why(&peer, &path).await?)),
             (_, Request::Attempts { job, after }) => self.attempts(&job.resolve(&user()?)?, after).await,
             (_, Request::Logs { job, after }) => Ok(self.logs(&job.resolve(&user()?)?, after).await),
             (_, Request::List { after }) => {

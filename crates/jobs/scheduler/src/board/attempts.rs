@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use pactfs_job_api::job::{AttemptId, JobId, TaskId};
 use pactfs_job_api::protocol::{Attempt, AttemptVerdict, Ending, KeptLine, Order};
-use pactfs_job_api::{AttemptOutcome, AttemptReport};
+use pactfs_job_api::{AttemptOutcome, AttemptReport, kept_logs};
 use pactfs_types::NodeName;
 
 use super::Board;
@@ -177,6 +177,7 @@ impl Board {
             rival: fate.rival,
             reason: fate.reason,
             preempted: fate.preempted,
+            log: ending.filter(|it| it.has_log).map(|_| kept_logs::folder_name(live.attempt.task, live.attempt.id)),
             stderr: ending.map(|ending| ending.stderr.clone()).unwrap_or_default(),
             stderr_lines: ending.map_or(0, |ending| ending.stderr_lines),
         }

@@ -9,6 +9,7 @@
 //! | `create` | the job, its name, and its pin unless it waits for others | waits, plans it, reads its wins, runs the rest |
 //! | `stop_awaiting` | the job with one less to wait for, and its pin after the last | likewise |
 //! | `resume` | a kept job in a new generation, with a new pin | checks what has changed, resumes its dependents, runs the rest |
+//! | `skip_failed` | `_SKIPPED`, the list of those maps, and empty wins for some of them | records the others, and goes on |
 //! | `seal` | which run counts for each map, and each reduce's keys | learns from workers where the runs are, and runs the reduces |
 //! | `fall_back` | the job in a new generation, unsealed, and wins that no longer count | revokes those, and runs the rest |
 //! | `publish` | the output, its mark in `work`, and what it [replaced] | retires it as published |
@@ -17,6 +18,7 @@
 
 mod drained;
 pub(crate) mod name_record;
+pub(crate) mod origins;
 pub(crate) mod publication;
 mod queues;
 pub(crate) mod registry;
@@ -24,6 +26,7 @@ mod replaced;
 pub(crate) mod script_checkpoints;
 pub(crate) mod script_log;
 mod sealing;
+mod skipping;
 mod timelines;
 pub(crate) mod win_records;
 
@@ -40,7 +43,7 @@ use pactfs_types::op::{Answer, Detail, Entry, Kind, Listing, Op, Removal, Step};
 use pactfs_types::{Error, ErrorKind, FsPath, Result, User};
 use serde::de::DeserializeOwned;
 
-use self::name_record::{NameRecord, Remains};
+use self::name_record::{NameRecord, Remains, Sessions};
 use crate::planning::inputs::both;
 use crate::planning::provenance::Provenance;
 
@@ -96,7 +99,7 @@ impl Ledger {
     /// Its pin goes in the same commit, and so does its folder. If the job may be resumed that is set aside, and so is a pin that
     /// it will need. Either way its warrant ends. What its tasks
     /// removed goes only if it has been published.
-    pub async fn retire(&self, job: &Job, status: &JobStatus) -> Result<Option<JobStatus>> {
+    pub async fn retire(&self, job: &Job, status: &JobStatus, sessions: Sessions) -> Result<Option<JobStatus>> {
         let (id, name) = (job.id, &job.name());
         self.transact(&self.client, |txn| async move {
             let looks = [
@@ -128,6 +131,7 @@ impl Ledger {
                 (_, state) => (state, Remains::Nothing),
             };
             named.end(JobStatus { state, ..status.clone() }, remains, self.resumable_for);
+            named.sessions = sessions.or(named.sessions);
             let mut step = Vec::new();
             let mut warning = None;
             match removed.map(|_| job.removed()).transpose()? {
@@ -148,6 +152,7 @@ impl Ledger {
             tidying.extend(
                 job.spec.keep_going.then(|| vec![Op::Remove { path: job.released_work(), what: Removal::File }]),
             );
+            tidying.push(vec![Op::Rename { from: id.logs(), to: name.logs(), replace: false }]);
             _ = txn.run_steps(tidying).await?;
             step.push(Op::WriteNote { path: name.record(), note: encode(&named) });
             step.push(match named.keeps_folder() {

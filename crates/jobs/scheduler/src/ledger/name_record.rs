@@ -6,6 +6,8 @@ use std::time::Duration;
 use pactfs_job_api::job::{AwaitedJob, JobId, JobName};
 use pactfs_job_api::protocol::Holder;
 use pactfs_job_api::{JobState, JobStatus};
+use pactfs_types::SessionId;
+use pactfs_types::format::Since;
 use serde::{Deserialize, Serialize};
 
 use crate::planning::provenance::Provenance;
@@ -14,6 +16,9 @@ use crate::planning::provenance::Provenance;
 const FORMER_JOBS_MAX: usize = 8;
 
 const FORMER_ERROR_CHARS_MAX: usize = 2000;
+
+/// The first and the last session in which a job's tasks committed.
+pub(crate) type Sessions = Option<(SessionId, SessionId)>;
 
 /// The record of a name.
 #[derive(Clone, Serialize, Deserialize)]
@@ -31,6 +36,9 @@ pub(crate) struct NameRecord {
     pub remains: Remains,
     /// The nonce and final status of the jobs that had the name before, the latest first.
     pub former: Vec<(u64, JobStatus)>,
+    /// Set once its origins are stored, and tells whether a search need load them.
+    #[serde(with = "Since::<4>")]
+    pub sessions: Sessions,
 }
 
 /// What is kept of a job that has ended, beside its status and timeline.
@@ -58,7 +66,7 @@ impl NameRecord {
             [vec![(holder.nonce, JobStatus { error, kept_until_ms: None, ..holder.status })], holder.former].concat()
         });
         former.truncate(FORMER_JOBS_MAX);
-        Self { id, origin: id, digest, nonce, predecessors, status, remains: Remains::Nothing, former }
+        Self { id, origin: id, digest, nonce, predecessors, status, remains: Remains::Nothing, former, sessions: None }
     }
 
     pub fn end(&mut self, status: JobStatus, remains: Remains, resumable_for: Duration) {

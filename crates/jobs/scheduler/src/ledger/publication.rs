@@ -164,7 +164,7 @@ async fn check_no_link_is_broken(submitter: &Client, job: &Job) -> Result<()> {
 }
 
 /// Gives nothing for an error that trying again would not mend.
-fn unless_refused<T>(result: Result<T>) -> Result<Option<T>> {
+pub(crate) fn unless_refused<T>(result: Result<T>) -> Result<Option<T>> {
     match result {
         Err(error) if !error.kind.ends_transaction() => Ok(None),
         result => result.map(Some),

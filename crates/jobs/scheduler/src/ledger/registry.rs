@@ -5,7 +5,7 @@
 //! decides at leisure. The transaction is then a compare-and-swap, which does nothing if the record has another job.
 
 use bytes::Bytes;
-use pactfs_client::Transaction;
+use pactfs_client::{Client, Transaction};
 use pactfs_job_api::failpoint::{barrier, failpoint};
 use pactfs_job_api::job::{self, Job, JobName};
 use pactfs_job_api::protocol::Holder;
@@ -104,6 +104,9 @@ impl Ledger {
             named.status =
                 JobStatus { state: JobState::Queued, ended_ms: None, error: None, warning: None, ..named.status };
             let (job, pinning) = pin_unless_waiting(&txn, job.clone())?;
+            // It may have none.
+            let logs = Op::Rename { from: name.logs(), to: name.kept_work().join(job::LOGS)?, replace: false };
+            _ = txn.run_steps(vec![vec![logs]]).await?;
             let mut step = vec![
                 Op::Rename { from: name.kept(), to: job.id.folder(), replace: false },
                 Op::WriteNote { path: job.id.folder(), note: encode(&job) },
@@ -220,6 +223,10 @@ impl Ledger {
     pub async fn store(&self, job: &Job, path: &FsPath, value: &impl Serialize) -> Result<()> {
         let content = &encode(value);
         let client = if content.len() <= MARK_BYTES_MAX { &self.client } else { &self.outside_reserve };
+        self.store_as(client, job, path, content).await
+    }
+
+    pub(super) async fn store_as(&self, client: &Client, job: &Job, path: &FsPath, content: &Bytes) -> Result<()> {
         self.transact_patiently(client, |txn| async move {
             let [Some(stored), old] = self.look(&txn, [read_note(job.id.folder()), stat(path.clone())]).await? else {
                 return Ok(());

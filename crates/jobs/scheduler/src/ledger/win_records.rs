@@ -9,7 +9,7 @@ use pactfs_job_api::job::{Job, TaskId};
 use pactfs_job_api::reads::{Commit, History};
 use pactfs_job_api::win::Win;
 use pactfs_types::op::{Answer, Detail, Entry, Kind, Listing, Op, PAGE_MAX};
-use pactfs_types::{Error, FsPath, Result};
+use pactfs_types::{Error, FsPath, Result, TxnId};
 
 use super::stat;
 
@@ -67,6 +67,20 @@ pub(crate) async fn require_records(files: &Files, job: &Job, maps: u32) -> Resu
         after = entries.last().filter(|_| more).map(|last| last.name.clone());
         if after.is_none() {
             return require_none_missing(missing);
+        }
+    }
+}
+
+/// The transaction that made each record. The submitter may have linked others' files there, which are left out.
+pub(super) async fn read_transactions(files: &Files, job: &Job, maps: u32) -> Result<Vec<(TxnId, TaskId)>> {
+    let (mut found, mut after) = (Vec::new(), None);
+    loop {
+        let Listing { entries, more } = read_page(files, &job.wins(), after, PAGE_MAX, Detail::Stats).await?;
+        let maker = |entry: &Entry| Some(entry.stat.as_ref().filter(|it| it.owner == job.user.name)?.inode.txn);
+        found.extend(entries.iter().filter_map(|entry| maker(entry).zip(task_of(entry, job, maps))));
+        after = entries.last().filter(|_| more).map(|last| last.name.clone());
+        if after.is_none() {
+            return Ok(found);
         }
     }
 }

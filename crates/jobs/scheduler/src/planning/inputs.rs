@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 
 use pactfs_client::Files;
-use pactfs_job_api::job::InputRules;
+use pactfs_job_api::job::{InputRules, SKIPPED};
 use pactfs_job_api::spec::Glob;
 use pactfs_types::op::{Detail, Kind, Stat};
 use pactfs_types::site::{Site, link_destination};
@@ -53,11 +53,12 @@ pub(crate) struct Gathering {
     rules: InputRules,
     found: InputFiles,
     hidden: Mentions,
+    skipped: Mentions,
 }
 
 impl Gathering {
     pub fn new(rules: InputRules) -> Self {
-        Self { rules, found: InputFiles::new(), hidden: Mentions::default() }
+        Self { rules, found: InputFiles::new(), hidden: Mentions::default(), skipped: Mentions::default() }
     }
 
     /// It is an error if `input` stands for no file. FIFOs and sockets are passed over.
@@ -69,13 +70,16 @@ impl Gathering {
             None => walk.match_glob(input).await?,
         };
         let (mut visits, mut has_matched, hidden_before) = (Visits::default(), false, self.hidden.count);
+        let takes_skipped = self.rules != InputRules::WithoutSkipped || input.name() == Some(SKIPPED);
         while let Some((path, node)) = unvisited.pop() {
-            if node.kind == Kind::File {
+            if node.kind == Kind::File && !takes_skipped && path.name() == Some(SKIPPED) {
+                self.skipped.add(format_args!("{path}"));
+            } else if node.kind == Kind::File {
                 self.found.insert(path, node);
                 has_matched = true;
             } else if node.kind == Kind::Dir && visits.enter(&path, node)? {
                 let is_wanted = |name: &str| {
-                    let is_left_out = name.starts_with('.') && self.rules == InputRules::Current;
+                    let is_left_out = name.starts_with('.') && self.rules != InputRules::FirstRelease;
                     if is_left_out {
                         self.hidden.add(format_args!("{}/{name}", path.as_str().trim_end_matches('/')));
                     }
@@ -94,7 +98,7 @@ impl Gathering {
     /// The files, and what the submitter is to be told of those that were left out.
     pub fn finish(mut self) -> (InputFiles, Option<String>) {
         let mut repeats = Mentions::default();
-        if self.rules == InputRules::Current {
+        if self.rules != InputRules::FirstRelease {
             // Of the paths to a file, the first with no link is kept, or else the first.
             let mut paths = Vec::from_iter(self.found.iter().map(|(path, it)| (it.inode, it.is_beyond_link, path)));
             paths.sort_unstable();
@@ -108,6 +112,8 @@ impl Gathering {
             surplus.iter().for_each(|path| _ = self.found.remove(path));
         }
         let hidden = self.hidden.after("the input leaves out names that begin with a dot");
+        let hidden =
+            both(hidden, self.skipped.after("the input lacks the work of skipped tasks, and leaves out their list"));
         (self.found, both(hidden, repeats.after("the input leaves out further paths to the same file")))
     }
 }

@@ -12,7 +12,7 @@ pub(crate) fn task_lines(text: &[u8], rules: InputRules) -> impl Iterator<Item =
     let lines = text.strip_prefix(BYTE_ORDER_MARK).unwrap_or(text).split(|&byte| byte == b'\n');
     let lines = lines.map(move |line| match rules {
         InputRules::FirstRelease => line.strip_suffix(b"\r").unwrap_or(line),
-        InputRules::Current => trim(line),
+        InputRules::Current | InputRules::WithoutSkipped => trim(line),
     });
     (1..).zip(lines).filter(|(_, line)| !line.is_empty())
 }
@@ -27,7 +27,7 @@ pub(crate) fn flaw_in(line: &[u8], rules: InputRules) -> Option<&'static str> {
     if line.contains(&b'\r') {
         // Some spreadsheets end lines with nothing else, and all samples would go to one task.
         Some("has a carriage return within it; end each line with a newline")
-    } else if rules == InputRules::Current && line.windows(3).any(|bytes| bytes == BYTE_ORDER_MARK) {
+    } else if rules != InputRules::FirstRelease && line.windows(3).any(|bytes| bytes == BYTE_ORDER_MARK) {
         Some("has a byte order mark within it, as when a file with no last newline is joined to another")
     } else {
         (line.len() > LINE_BYTES_MAX).then_some("is longer than 64KiB")

@@ -58,13 +58,29 @@ impl MapTask {
 
     /// Its input, for a message.
     pub fn describe(&self) -> String {
+        self.describe_part() + self.path.as_str()
+    }
+
+    /// The words before the path in [`Self::describe`].
+    pub fn describe_part(&self) -> String {
         match &self.part {
             InputPart::Split(split) if split.end - split.start < split.file_bytes => {
-                format!("bytes {} to {} of {}", split.start, split.end, self.path)
+                format!("bytes {} to {} of ", split.start, split.end)
             }
-            InputPart::Line(line) => format!("the line \"{:.100}\" of {}", String::from_utf8_lossy(line), self.path),
-            InputPart::Split(_) | InputPart::Name => self.path.to_string(),
+            InputPart::Line(line) => format!("the line \"{:.100}\" of ", String::from_utf8_lossy(line)),
+            InputPart::Split(_) | InputPart::Name => String::new(),
         }
+    }
+
+    /// Its number, its file, and its line or its range of bytes if it has one, between tabs.
+    pub fn line_in_skipped(&self, number: u32) -> Vec<u8> {
+        let path = self.path.as_str().replace('\\', r"\\").replace('\t', r"\t").replace('\n', r"\n");
+        let part = match &self.part {
+            InputPart::Name => Vec::new(),
+            InputPart::Split(split) => format!("\t{}-{}", split.start, split.end).into_bytes(),
+            InputPart::Line(line) => [b"\t", &line[..]].concat(),
+        };
+        [format!("{number}\t{path}").as_bytes(), &part, b"\n"].concat()
     }
 }
 
@@ -151,7 +167,7 @@ impl SplitPlanner<'_> {
                 let head = if file.size > split_bytes { heads.next().transpose()? } else { None };
                 let plan = match self.rules {
                     InputRules::FirstRelease => plan_splits_of_first_release,
-                    InputRules::Current => plan_splits,
+                    InputRules::Current | InputRules::WithoutSkipped => plan_splits,
                 };
                 let head = head.unwrap_or_default();
                 let splits = plan(format, file.size, split_bytes, &head);

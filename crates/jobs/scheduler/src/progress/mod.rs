@@ -113,7 +113,9 @@ pub(crate) struct JobProgress {
     /// How often lost runs have sent the job back to its map stage.
     run_losses: u32,
     stages: [StageTasks; 3],
-    maps: Vec<MapTask>,
+    pub maps: Arc<Vec<MapTask>>,
+    /// The maps that it does without. Each has an empty win.
+    pub skipped: Vec<u32>,
     /// For each reduce, the machines of its relays, if the shuffle has any.
     relay_hosts: Vec<Arc<[Arc<str>]>>,
     reducing_since: Option<Instant>,
@@ -180,7 +182,8 @@ impl JobProgress {
             peak_memory_bytes: 0,
             run_losses: 0,
             stages: Default::default(),
-            maps: Vec::new(),
+            maps: Arc::default(),
+            skipped: Vec::new(),
             relay_hosts: Vec::new(),
             reducing_since: None,
             next_saving_sweep: now,
@@ -230,7 +233,7 @@ impl JobProgress {
         if self.phase != JobPhase::Planning {
             return None;
         }
-        (self.maps, self.phase) = (maps, JobPhase::Running(Stage::Setup));
+        (self.maps, self.phase) = (Arc::new(maps), JobPhase::Running(Stage::Setup));
         for stage in Stage::ALL {
             let count = self.task_count(stage) as usize;
             let stage = &mut self.stages[stage as usize];

@@ -5,13 +5,16 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use pactfs_host::Instant;
-use pactfs_job_api::job::{AttemptId, TaskId};
+use pactfs_job_api::job::{AttemptId, SKIPPED, TaskId};
 use pactfs_job_api::{
     AttemptOutcome, AttemptReport, Interruption, JobState, JobStatus, Rival, Stage, StageStatus, Wait,
 };
 
 use super::{JobPhase, JobProgress};
+use crate::planning::inputs::both;
 use crate::policy::stragglers::StagePace;
+
+const SKIPPED_NAMED_MAX: usize = 10;
 
 impl JobProgress {
     pub fn next_number(&mut self, task: TaskId) -> u32 {
@@ -127,10 +130,21 @@ impl JobProgress {
         if let Some(verdict) = self.verdict.borrow().clone() {
             return verdict;
         }
+        let tasks_skipped = self.skipped.len() as u64;
+        let skipped_in = |stage| if stage == Stage::Map { tasks_skipped } else { 0 };
+        let skipped = self.skipped.iter().take(SKIPPED_NAMED_MAX).map(|&map| self.describe(TaskId::map(map)));
+        let incomplete = (tasks_skipped > 0).then(|| {
+            format!(
+                "{tasks_skipped} of {} maps were skipped; {}/{SKIPPED} lists them",
+                self.maps.len(),
+                self.job.spec.output
+            )
+        });
         let stage_status = |stage: Stage| StageStatus {
             stage,
             tasks: self.task_count(stage).into(),
-            tasks_done: self.stages[stage as usize].won.min(self.task_count(stage)).into(),
+            tasks_done: u64::from(self.stages[stage as usize].won.min(self.task_count(stage)))
+                .saturating_sub(skipped_in(stage)),
         };
         let stages: Vec<_> = Stage::ALL.into_iter().map(stage_status).filter(|stage| stage.tasks > 0).collect();
         JobStatus {
@@ -157,9 +171,12 @@ impl JobProgress {
             error: None,
             queued_for: self.queued_for(),
             waiting_for: None,
-            warning: self.left_out.clone(),
+            warning: both(incomplete, self.left_out.clone()),
             kept_until_ms: None,
             joined: false,
+            tasks_failed: self.given_up.len() as u64,
+            tasks_skipped,
+            skipped: skipped.map(|task| format!("{task:.300}")).collect(),
             queue: self.job.spec.queue.clone(),
             wait: self.has_waiting_tasks().then_some(self.wait),
             accepted: Vec::from_iter(BTreeSet::from_iter(self.job.accepted.iter().chain(&self.job.accepting).cloned())),

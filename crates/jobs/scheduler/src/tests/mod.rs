@@ -188,6 +188,7 @@ impl Scenario {
 
     fn end_after(&mut self, duration: Duration, attempt: Attempt, verdict: AttemptVerdict) {
         let ending = Ending {
+            has_log: false,
             stderr_lines: 0,
             verdict,
             committing: None,

@@ -7,6 +7,7 @@
 //! |---|---|---|
 //! | begin the transaction, make the working folder, fetch the start of the input | no | `processes` |
 //! | run the command, and then `combine` if there is one | yes | `processes` |
+//! | store its log, if it has a long one or kept files | no | `logs` |
 //! | upload the `outputs`, and commit | no | `commit` |
 //! | report the verdict | no | here |
 //!
@@ -16,6 +17,7 @@
 //! Dropping an attempt at any point kills its processes and aborts its transaction, unless the commit has been sent.
 
 mod commit;
+mod logs;
 mod processes;
 mod scripted;
 
@@ -64,6 +66,7 @@ pub(crate) struct RunningAttempt {
     exited: Mutex<Option<pactfs_host::Instant>>,
     usage: Mutex<CommandUsage>,
     stderr: Arc<StderrTail>,
+    has_log: Mutex<bool>,
     timeout: Timeout,
     /// If it has `outputs`, it takes this before it gives up its slot, and keeps it while it uploads them.
     upload_permit: Mutex<Option<OwnedSemaphorePermit>>,
@@ -111,6 +114,7 @@ impl RunningAttempt {
             started: Mutex::new(None),
             exited: Mutex::new(None),
             usage: Mutex::default(),
+            has_log: Mutex::new(false),
             timeout: Timeout::default(),
             upload_permit: Mutex::default(),
         }
@@ -127,7 +131,9 @@ impl RunningAttempt {
         self.report(verdict.map_or(AttemptProgress::Returned, |verdict| {
             let (duration, usage, (stderr, stderr_lines)) = (self.elapsed(), *self.usage.lock(), self.stderr.text());
             let committing = self.exited.lock().map(|exited| self.context.host.now() - exited);
-            AttemptProgress::Ended(Arc::new(Ending { verdict, duration, committing, usage, stderr, stderr_lines }))
+            let has_log = *self.has_log.lock();
+            let ending = Ending { verdict, duration, committing, usage, stderr, stderr_lines, has_log };
+            AttemptProgress::Ended(Arc::new(ending))
         }));
     }
 

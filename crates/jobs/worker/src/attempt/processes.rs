@@ -123,9 +123,12 @@ impl RunningAttempt {
         }
         drop(slot);
         let ran = ran.and_then(|ran| Ok(sharing.check_finished().map(|()| ran)?));
-        let (input_bytes, printed) = ran?;
         let (snapshots, used_txn) = (sharing.snapshots_read(), sharing.close());
-        self.note_exit();
+        if ran.is_ok() {
+            self.note_exit();
+        }
+        self.keep_log(&folder).await;
+        let (input_bytes, printed) = ran?;
         let data_folder = data.as_ref().map(|view| view.path().to_owned());
         let data = data.map(|view| view.snapshot());
         let rows = TaskRows::collect(used_txn.then_some(&txn), snapshots, data.as_deref()).await?;

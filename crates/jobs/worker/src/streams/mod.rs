@@ -1,4 +1,4 @@
-//! Streaming I/O for a command: feeding its stdin, storing or sorting its stdout, and keeping the tail of its stderr.
+//! Streaming I/O for a command: feeding its stdin, storing or sorting its stdout, and keeping its stderr.
 //! Pipes give backpressure in both directions.
 //!
 //! Splitting, sorting and merging are blocking code that may wait on a pipe for hours, so each gets a thread of its own:
@@ -7,12 +7,12 @@
 //! No other thread may read or close a task's pipe. A task that splices into one holds its lock while it waits, perhaps
 //! for this very worker to serve `data`, and even a read that is not to block waits for that lock.
 
+pub(crate) mod clipped;
 pub(crate) mod identity;
 mod splicing;
 mod threads;
 pub(crate) mod timeout;
 
-use std::collections::VecDeque;
 use std::io::{self, PipeReader, PipeWriter, Read, Write};
 use std::ops::Range;
 use std::os::fd::OwnedFd;
@@ -29,6 +29,7 @@ use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot};
 
+use self::clipped::ClippedLog;
 use self::splicing::SplicingWriter;
 pub(crate) use self::threads::{Producer, on_thread};
 use self::timeout::StreamWait;
@@ -243,13 +244,13 @@ fn too_much_to_sort(scratch_bytes: u64) -> String {
     format!("printed more than its worker can sort, whose --task-scratch is {}", mib(scratch_bytes))
 }
 
-/// The end of what an attempt's commands wrote to stderr.
+/// What an attempt's commands wrote to stderr. Only its end is reported.
 #[derive(Default)]
 pub(crate) struct StderrTail(Mutex<StderrBuffer>);
 
 #[derive(Default)]
 struct StderrBuffer {
-    bytes: VecDeque<u8>,
+    bytes: ClippedLog,
     /// Those that have been dropped too.
     lines: u64,
 }
@@ -269,21 +270,28 @@ impl StderrTail {
         })
     }
 
-    fn add(&self, text: &[u8]) {
-        let StderrBuffer { bytes: tail, lines } = &mut *self.0.lock();
+    pub fn add(&self, text: &[u8]) {
+        let StderrBuffer { bytes, lines } = &mut *self.0.lock();
         *lines += text.iter().filter(|&&byte| byte == b'\n').count() as u64;
-        tail.extend(text);
-        let excess = tail.len().saturating_sub(STDERR_BYTES_MAX);
-        tail.drain(..excess);
+        bytes.add(text);
+    }
+
+    /// Whether there is more than [`Self::text`] gives.
+    pub fn is_long(&self) -> bool {
+        self.0.lock().bytes.kept_bytes() > STDERR_BYTES_MAX
+    }
+
+    pub fn whole(&self) -> Vec<u8> {
+        self.0.lock().bytes.whole()
     }
 
     pub fn lines(&self) -> u64 {
         self.0.lock().lines
     }
 
-    /// With the number of lines by then.
+    /// The end, with the number of lines by then.
     pub fn text(&self) -> (String, u64) {
-        let mut tail = self.0.lock();
-        (String::from_utf8_lossy(tail.bytes.make_contiguous()).into_owned(), tail.lines)
+        let tail = self.0.lock();
+        (String::from_utf8_lossy(&tail.bytes.last(STDERR_BYTES_MAX)).into_owned(), tail.lines)
     }
 }
