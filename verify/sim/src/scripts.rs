@@ -8,6 +8,7 @@ mod full_disks;
 pub(crate) mod jobs;
 pub(crate) mod latecomers;
 mod memory;
+mod preemption;
 pub(crate) mod repair;
 mod rollbacks;
 mod sick;

@@ -91,6 +91,8 @@ pub(crate) struct Board {
     changed_jobs: Vec<JobId>,
     /// Whether a job may now want room that all have declined.
     reconsider: bool,
+    /// Whether `vacancies` include room for attempts that wait on a worker for its next slot.
+    may_hold_ahead: bool,
     /// Since the live attempts were last searched for stragglers.
     ticks_since_review: usize,
     next_preemption: Instant,
@@ -128,6 +130,7 @@ impl Board {
             changed_workers: Vec::new(),
             changed_jobs: Vec::new(),
             reconsider: false,
+            may_hold_ahead: true,
             congestion: Congestion::default(),
             slowdown: Slowdown::default(),
             live: FxHashMap::default(),

@@ -58,11 +58,19 @@ impl Board {
 
     /// Brings `vacancies` and the order of jobs up to date with the workers and jobs that may have changed.
     pub(super) fn update_indexes(&mut self) {
+        // While a task waited on one worker, a slot on another could go to a lower priority.
+        if self.may_hold_ahead == self.shares.has_many_priorities() {
+            self.may_hold_ahead = !self.shares.has_many_priorities();
+            self.changed_workers.extend(self.fleet.workers.keys());
+        }
         while let Some(name) = self.changed_workers.pop() {
             let worker = self.fleet.workers.get(&name);
             let (reserved, open_max) = (self.reservations.on(name), self.congestion.open_max());
             self.vacancies.set_counted(name, worker.and_then(|it| it.free_counted(self.reservations.counted_on(name))));
-            self.vacancies.set(name, worker.and_then(|worker| worker.vacancy(reserved, open_max, self.now.instant)));
+            self.vacancies.set(
+                name,
+                worker.and_then(|worker| worker.vacancy(reserved, open_max, self.may_hold_ahead, self.now.instant)),
+            );
         }
         self.update_lines();
         while let Some(id) = self.changed_jobs.pop() {

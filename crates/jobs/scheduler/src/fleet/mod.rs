@@ -251,11 +251,17 @@ impl EnrolledWorker {
     }
 
     /// What it can take on, given the reservation on it and the cluster's limit on each worker's open attempts.
-    pub fn vacancy(&self, reserved: Option<Resources>, open_max: usize, now: Instant) -> Option<Vacancy> {
+    pub fn vacancy(
+        &self,
+        reserved: Option<Resources>,
+        open_max: usize,
+        may_hold_ahead: bool,
+        now: Instant,
+    ) -> Option<Vacancy> {
         let (slots, taken) = (self.capacity.cores, self.held + reserved.unwrap_or_default());
         // A worker whose slots turn over quickly also holds attempts that wait with their input fetched, so that no slot
         // idles for a round trip. Behind long tasks it holds none, since another worker may come free first.
-        let ahead = if reserved.is_some() { 0 } else { slots.min((self.recent_exits / 2.0) as u32) };
+        let ahead = if reserved.is_some() || !may_hold_ahead { 0 } else { slots.min((self.recent_exits / 2.0) as u32) };
         // A slow worker runs one small task at a time, which is enough to show when it has recovered.
         let (slots, ahead) = if self.is_slow() { (1, 0) } else { (slots, ahead) };
         let has_room = taken.cores < slots + ahead && self.has_place_for_commit() && self.attempts.len() < open_max;

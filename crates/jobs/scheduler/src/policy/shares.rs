@@ -47,6 +47,7 @@ pub(crate) struct Shares {
     line: BTreeSet<(QueueRank, Arc<str>)>,
     turns: u64,
     sampled: Option<Instant>,
+    has_many_priorities: bool,
 }
 
 /// The priority, the share for each unit of weight, and the turn.
@@ -147,9 +148,9 @@ impl From<LineId> for Claimant {
 
 impl Default for Shares {
     fn default() -> Self {
-        let (total, users, claimants, line, turns, sampled) = Default::default();
+        let (total, users, claimants, line, turns, sampled, has_many_priorities) = Default::default();
         let queues = BTreeMap::from([(DEFAULT_QUEUE.into(), QueueShare::default())]);
-        Self { total, queues, users, claimants, line, turns, sampled }
+        Self { total, queues, users, claimants, line, turns, sampled, has_many_priorities }
     }
 }
 
@@ -157,6 +158,7 @@ impl Default for Shares {
 impl Shares {
     pub fn set_queue(&mut self, name: &str, settings: Queue) {
         self.queues.entry(name.into()).or_default().settings = settings;
+        self.review_priorities();
         self.rank_afresh();
     }
 
@@ -167,6 +169,16 @@ impl Shares {
         } else {
             self.queues.remove(name);
         }
+    }
+
+    /// Whether the work that there is, running or not, differs in priority.
+    pub fn has_many_priorities(&self) -> bool {
+        self.has_many_priorities
+    }
+
+    fn review_priorities(&mut self) {
+        let mut all = self.queues.iter().filter(|(name, _)| self.has_work(name)).map(|(_, it)| it.settings.priority);
+        self.has_many_priorities = all.next().is_some_and(|first| all.any(|other| other != first));
     }
 
     pub fn has_work(&self, queue: &str) -> bool {
@@ -224,6 +236,7 @@ impl Shares {
         self.users.entry(user.clone()).or_insert(UserSlots { last_in_slot: now, ..UserSlots::default() }).claimants +=
             1;
         self.claimants.insert(claimant.into(), ClaimantShare { queue, user, share: newcomer(), want: None });
+        self.review_priorities();
     }
 
     pub fn has(&self, claimant: Claimant) -> bool {
@@ -242,6 +255,7 @@ impl Shares {
         if user.claimants == 0 {
             self.users.remove(&name);
         }
+        self.review_priorities();
     }
 
     pub fn set_total(&mut self, total: Resources) {

@@ -63,6 +63,20 @@ fn a_larger_priority_goes_first_and_weights_share_the_rest() {
 }
 
 #[test]
+fn a_task_does_not_wait_on_one_worker_while_another_gives_its_slot_to_a_lower_queue() {
+    let mut scenario = Scenario::with_queues(&[1, 1]);
+    scenario.submit_to("high", 0, "ann", 10, "");
+    scenario.submit_to("low", 1, "ann", 10, "");
+    let [mut quick, long] = scenario.poll()[..] else { panic!("there are two slots") };
+    for _ in 0..7 {
+        scenario.commit(quick);
+        [quick] = scenario.poll().try_into().unwrap();
+    }
+    scenario.commit(long);
+    assert_eq!(counts(&scenario.poll()), [1, 0]);
+}
+
+#[test]
 fn a_full_queue_starts_no_task_or_duplicate_and_holds_up_no_other() {
     let mut scenario = Scenario::new(&[8]);
     scenario.set_queue("narrow", Queue { priority: 1, cores_max: Some(3), ..Queue::default() });
