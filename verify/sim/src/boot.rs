@@ -86,6 +86,8 @@ impl World {
                 Box::new(Arbiter::start(host, network.clone(), listen(PEER_SERVICE)?, knobs.namenode.replica.clone())?)
             }
             Role::Datanode => {
+                // A real one hears of it from the namenodes.
+                pactfs_net::formats::raise_in_force(pactfs_net::formats::known().newest);
                 let config = knobs.datanodes.iter().find(|config| config.name == name).expect("each has a config");
                 let datanode = Datanode::start(host, network.clone(), listen(BLOCK_SERVICE)?, disk, config.clone())?;
                 machine.state.lock().blocks = Some(datanode.store().clone());

@@ -176,6 +176,8 @@ fn datanode_configs(roster: &Roster, key: &Key, dice: &Dice) -> Vec<pactfs_datan
     let (hosts, racks) = dice.pick(&[(1, 1), (9, 1), (9, 2), (9, 9)]);
     let tunables = Tunables {
         segment_copies_max: dice.pick(&[1, 5, 1024]),
+        unsummarized_max: 1,
+        summary_gap: Duration::from_secs(2),
         queue_bytes_max: dice.pick(&[1, 1 << 20, 1 << 20]),
         fetch_timeout: dice.millis(200..=3000),
         scrub_bytes_per_s: dice.pick(&[0, 1 << 20]),
@@ -190,6 +192,7 @@ fn datanode_configs(roster: &Roster, key: &Key, dice: &Dice) -> Vec<pactfs_datan
         roster: roster.clone(),
         ticket_key: key.for_tickets(),
         receipt_key: key.for_receipts_of(name),
+        process: None,
         capacity_bytes: None,
         tunables: tunables.clone(),
     };

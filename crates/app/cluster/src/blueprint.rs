@@ -63,6 +63,9 @@ pub struct NodePlan {
     pub task_accounts: Option<Range<u32>>,
     /// The rack of a local datanode that counts as a machine of its own.
     pub rack: Option<String>,
+    /// The datanodes whose folders this one has been given.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub gathered: Vec<NodeName>,
 }
 
 impl Blueprint {
@@ -139,8 +142,8 @@ impl Blueprint {
                 bail!("{wanted} is already {}'s; give {name} another port (a namenode takes two)", holder.name);
             }
         }
-        let (slots, memory_bytes, task_accounts, rack) = Default::default();
-        self.nodes.push(NodePlan { name, role, addr, peer_addr, slots, memory_bytes, task_accounts, rack });
+        let (slots, memory_bytes, task_accounts, rack, gathered) = Default::default();
+        self.nodes.push(NodePlan { name, role, addr, peer_addr, slots, memory_bytes, task_accounts, rack, gathered });
         Ok(self.nodes.last_mut().expect("it was just added"))
     }
 
@@ -149,6 +152,21 @@ impl Blueprint {
         self.nodes.retain(|node| node.name != removed.name);
         self.others.removed.push(removed.name);
         Ok(removed)
+    }
+
+    /// Takes the datanode `other` out, and lets the datanode `name` serve its disks.
+    pub fn gather(&mut self, name: NodeName, other: NodeName) -> Result<()> {
+        if self.node(&name)?.gathered.contains(&other) {
+            return Ok(());
+        }
+        ensure!(name != other, "{name} has its own disks already; name only the others after it");
+        for name in [name, other] {
+            ensure!(self.node(&name)?.role == Role::Datanode, "{name} is not a datanode");
+        }
+        let theirs = self.remove(&other)?.gathered;
+        let node = self.nodes.iter_mut().find(|node| node.name == name).expect("it has just been found");
+        node.gathered.extend(theirs.into_iter().chain([other]));
+        Ok(())
     }
 
     /// Nodes that are started with files saved from now on refuse every key that the user has been given so far.
@@ -192,7 +210,7 @@ impl Blueprint {
     }
 
     fn names(&self) -> impl Iterator<Item = &NodeName> {
-        self.nodes.iter().map(|node| &node.name).chain(&self.others.mounts)
+        self.nodes.iter().flat_map(|node| node.gathered.iter().chain([&node.name])).chain(&self.others.mounts)
     }
 
     fn new_name(&self, prefix: &str, wanted: Option<NodeName>) -> Result<NodeName> {
@@ -200,6 +218,7 @@ impl Blueprint {
             self.names().chain(&self.others.removed).filter_map(|name| name.strip_prefix(prefix)?.parse::<u32>().ok());
         let name =
             wanted.map_or_else(|| format!("{prefix}{}", u64::from(numbers.max().unwrap_or(0)) + 1).parse(), Ok)?;
+        ensure!(name.adder().is_none(), "only a disk's name has a dot; use letters, digits, - and _");
         ensure!(
             self.names().all(|taken| *taken != name),
             "this cluster already has a node {name}; choose another name"
@@ -284,6 +303,7 @@ impl Blueprint {
             Role::Datanode => Some(Secrets::Datanode {
                 ticket_key: self.master_key.for_tickets(),
                 receipt_key: self.master_key.for_receipts_of(node.name),
+                gathered: node.gathered.iter().map(|&name| (name, self.master_key.for_receipts_of(name))).collect(),
             }),
             _ => None,
         };

@@ -1,5 +1,6 @@
 //! What one node is told in its file. Its addresses and data folder are flags, since they belong to its machine.
 
+use std::collections::BTreeMap;
 use std::path::Path;
 
 use anyhow::{Context, Result};
@@ -35,8 +36,16 @@ pub struct NodeConfig {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Secrets {
-    Namenode { master_key: Key },
-    Datanode { ticket_key: Key, receipt_key: Key },
+    Namenode {
+        master_key: Key,
+    },
+    Datanode {
+        ticket_key: Key,
+        receipt_key: Key,
+        /// Those of the receipts of other datanodes, whose folders it has been given.
+        #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+        gathered: BTreeMap<NodeName, Key>,
+    },
 }
 
 impl NodeConfig {

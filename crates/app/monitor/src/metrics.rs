@@ -24,6 +24,15 @@ impl Metrics {
         self.family(name, "counter", help, [("", value)]);
     }
 
+    /// Each value comes after its labels, in their braces.
+    pub fn gauges(&mut self, name: &str, help: &str, samples: impl IntoIterator<Item = (String, u64)>) {
+        self.family(name, "gauge", help, samples);
+    }
+
+    pub fn counters(&mut self, name: &str, help: &str, samples: impl IntoIterator<Item = (String, u64)>) {
+        self.family(name, "counter", help, samples);
+    }
+
     pub fn commits(&mut self, commits: &Commits) {
         self.counter("pactfs_commits_total", "Writing transactions committed in this reign.", commits.committed());
         self.counter("pactfs_conflicts_total", "Transactions aborted by a conflict in this reign.", commits.conflicts);

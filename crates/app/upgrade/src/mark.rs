@@ -11,7 +11,7 @@ use std::sync::Arc;
 use anyhow::{Error, Result};
 use pactfs_host::{Disk, LocalDisk, replace_file};
 use pactfs_net::formats;
-use pactfs_types::Format;
+use pactfs_types::{Format, NodeName};
 
 const FILE: &str = "format";
 /// The file has the same line over several sectors, so that rot in some leaves others.
@@ -25,6 +25,16 @@ pub struct DataFolder {
 }
 
 impl DataFolder {
+    /// What a node's folder is labelled with.
+    pub fn owner(name: NodeName, cluster: &str) -> String {
+        format!("{name} of cluster {cluster}")
+    }
+
+    /// The node that a folder's label names, whatever its cluster.
+    pub fn name_of(folder: &Path) -> Option<NodeName> {
+        LocalDisk::owner_of(folder)?.split(' ').next()?.parse().ok()
+    }
+
     /// Takes the folder, unless its format is too new or `open` refuses it. That format is in force from then on.
     pub fn claim<T>(folder: &Path, owner: &str, open: impl FnOnce(&LocalDisk) -> Result<T>) -> Result<(Self, T)> {
         let disk = LocalDisk::reserve(folder, owner)?;
@@ -53,7 +63,7 @@ impl DataFolder {
     }
 
     /// A crash leaves the old mark or the new. The label comes first, so no marked folder lacks the note.
-    pub(crate) fn mark(&self, format: Format) -> io::Result<()> {
+    pub fn mark(&self, format: Format) -> io::Result<()> {
         if format > Format::FIRST {
             self.disk.note_in_label(NOTE_IN_LABEL)?;
         }

@@ -12,6 +12,7 @@
 
 #![deny(unsafe_code)]
 
+mod bulkhead;
 mod connection;
 mod disk;
 #[expect(unsafe_code, reason = "it starts write-back, and reads into uninitialised memory")]
@@ -21,6 +22,7 @@ mod memory;
 mod runtime;
 mod tokio_runtime;
 
+pub use bulkhead::Bulkhead;
 pub use connection::{Connection, FRAME_BYTES_MAX, Frame, FrameReceiver, FrameSender, Listener, Network};
 pub use disk::{Disk, DiskSpace, File, PAGE_BYTES, replace_file};
 pub use futures::future::BoxFuture;

@@ -49,13 +49,18 @@ impl LocalDisk {
         })?;
         let mut disk = Self { root: root.to_owned(), folder, owner: owner.to_owned(), lacking_label: None };
         let found = disk.read_label();
-        match found.lines().next().filter(|named| label(named) == found) {
-            Some(named) if named.split_once(" (").map_or(named, |(owner, _note)| owner) == owner => {}
+        match named_by(&found) {
+            Some(named) if named == owner => {}
             Some(named) => return Err(refuse(format!("belongs to {named}, not to {owner}; give another folder"))),
             // A rotten label must not keep a node down. What the folder holds is checked again by its reader.
             None => disk.lacking_label = Some(label(owner)),
         }
         Ok(disk)
+    }
+
+    /// Whose folder it is, if it has an intact label.
+    pub fn owner_of(root: &Path) -> Option<String> {
+        named_by(&fs::read_to_string(root.join(OWNER_FILE)).ok()?).map(str::to_owned)
     }
 
     pub fn write_label(&self) -> io::Result<()> {
@@ -80,6 +85,11 @@ impl LocalDisk {
 
 fn label(owner: &str) -> String {
     format!("{owner}\n{:08x}\n", crc32fast::hash(owner.as_bytes()))
+}
+
+fn named_by(found: &str) -> Option<&str> {
+    let named = found.lines().next().filter(|named| label(named) == found)?;
+    Some(named.split_once(" (").map_or(named, |(owner, _note)| owner))
 }
 
 impl Disk for LocalDisk {

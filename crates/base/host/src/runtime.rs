@@ -56,12 +56,12 @@ pub trait Runtime: Send + Sync + 'static {
         None
     }
     fn random(&self) -> u64;
-    /// Stops the process, because it cannot safely go on; as after a failed fsync.
+    /// Stops the process, or its [part](crate::Bulkhead), because it cannot safely go on; as after a failed fsync.
     fn halt(&self, why: &str) -> !;
 }
 
 #[derive(Clone)]
-pub struct Host(Arc<dyn Runtime>);
+pub struct Host(pub(crate) Arc<dyn Runtime>);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct TimedOut;

@@ -22,6 +22,7 @@ mod redialing;
 mod revocation;
 mod revoked;
 mod server;
+mod shared_port;
 mod shares;
 #[expect(unsafe_code, reason = "it sets a socket's low-water mark")]
 mod socket;
@@ -38,6 +39,7 @@ pub use outages::Outages;
 pub use pass::BadPass;
 pub use revocation::{REVOCATIONS_HOLD_TIME, RevocationList};
 pub use server::{Call, Caller, Reply, serve};
+pub use shared_port::SharedPort;
 pub use tls::{TlsNetwork, prepare_thread_for_exit};
 pub use visitor::{Approach, ByteStream, Visitor};
 pub use vital::vital;

@@ -25,6 +25,7 @@ use crate::framing;
 use crate::lobby::{Lobby, Place};
 use crate::local::{self, Ends};
 use crate::revoked::Revoked;
+use crate::shared_port::{self, QueueListener};
 use crate::shares::Shares;
 use crate::socket::Socket;
 use crate::visitor::{Approach, ByteStream, Visitor};
@@ -105,7 +106,7 @@ impl TlsNetwork {
     async fn dial_for(&self, protocol: &[u8], addr: &str, role: Role) -> io::Result<TlsStream<Socket>> {
         let mut config = ClientConfig::clone(self.connector.config());
         config.alpn_protocols = vec![protocol.to_vec()];
-        let dialing = dial(Arc::new(config).into(), addr, self.detects_cuts, &[]);
+        let dialing = dial(Arc::new(config).into(), shared_port::split(addr).0, self.detects_cuts, &[]);
         let stream = timeout(HANDSHAKE_TIME_MAX, dialing).await??;
         if peer_of(&stream, &self.revoked)?.role != role {
             return Err(io::Error::other(format!("{addr} is not a {}", role.name())));
@@ -142,13 +143,16 @@ impl TlsNetwork {
         mark: &'static [u8],
         addr: &str,
     ) -> BoxFuture<'static, io::Result<Connection>> {
+        let (addr, naming) = shared_port::split(addr);
         let (connector, addr, detects_cuts) = (connector.clone(), addr.to_owned(), self.detects_cuts);
         let (time_max, revoked) = (self.dial_time_max(), self.revoked.clone());
         let dialing = runtime.spawn(async move {
             let dialing = async {
                 established(dial(connector, &addr, detects_cuts, mark).await?, &revoked, &Shares::default()).await
             };
-            timeout(time_max, dialing).await?
+            let connection = timeout(time_max, dialing).await??;
+            naming.into_iter().for_each(|frame| connection.sender.send(frame));
+            Ok(connection)
         });
         Box::pin(async move { dialing.await? })
     }
@@ -236,27 +240,6 @@ fn bind(addr: &str, runtime: &Handle) -> io::Result<(TcpListener, String)> {
     Ok((socket, addr))
 }
 
-struct TlsListener {
-    addr: String,
-    peers: mpsc::Receiver<Connection>,
-}
-
-impl Listener for TlsListener {
-    fn addr(&self) -> String {
-        self.addr.clone()
-    }
-
-    fn accept(&mut self) -> BoxFuture<'_, Connection> {
-        Box::pin(async {
-            match self.peers.recv().await {
-                Some(connection) => connection,
-                // The runtime is shutting down.
-                None => std::future::pending().await,
-            }
-        })
-    }
-}
-
 /// The threads that serve one kind of connection, and where those go once their peers have proved who they are.
 #[derive(Clone)]
 struct ServingPool {
@@ -267,7 +250,7 @@ struct ServingPool {
 impl ServingPool {
     fn new(runtime: &Handle, addr: &str) -> (Self, Box<dyn Listener>) {
         let (proved, peers) = mpsc::channel(64);
-        (Self { runtime: runtime.clone(), proved }, Box::new(TlsListener { addr: addr.to_owned(), peers }))
+        (Self { runtime: runtime.clone(), proved }, Box::new(QueueListener { addr: addr.to_owned(), peers }))
     }
 }
 

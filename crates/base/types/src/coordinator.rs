@@ -138,6 +138,8 @@ pub enum Request {
 
     /// Any namenode answers by `Audit`, from its own log. For administrators.
     Audit(Box<AuditSearch>),
+    /// As `Report`, from a process that serves several disks, each of which counts as a datanode. Since format 4.
+    ReportOfDisk(crate::ticket::Signed<crate::ticket::Custody>, Box<block_manager::Report>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -126,13 +126,20 @@ pub struct NodeName(ArrayString<20>);
 impl NodeName {
     /// It names no node, and sorts before all that do.
     pub const MIN: Self = Self(ArrayString::new_const());
+
+    /// If it is the name of a disk that a datanode has added, such as `dn1.k3f7`, then that datanode's.
+    pub fn adder(self) -> Option<Self> {
+        ArrayString::from(self.split_once('.')?.0).ok().map(Self)
+    }
 }
 
 impl FromStr for NodeName {
     type Err = Error;
 
     fn from_str(text: &str) -> Result<Self> {
-        let plain = !text.is_empty() && text.bytes().all(|b| b.is_ascii_alphanumeric() || b == b'-' || b == b'_');
+        let is_plain =
+            |part: &str| !part.is_empty() && part.bytes().all(|b| b.is_ascii_alphanumeric() || b == b'-' || b == b'_');
+        let plain = text.splitn(2, '.').all(is_plain);
         match ArrayString::from(text) {
             Ok(name) if plain => Ok(Self(name)),
             _ => Err(Error::invalid(format!("{text:?} cannot name a node; use 1 to 20 letters, digits, - and _"))),

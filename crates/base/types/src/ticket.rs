@@ -19,7 +19,15 @@ pub struct Key(#[serde(with = "hex")] pub [u8; 32]);
 impl Key {
     /// The key of one datanode's receipts, from the namenodes' master key. No datanode can sign for another.
     pub fn for_receipts_of(&self, datanode: NodeName) -> Self {
-        self.derive(&format!("receipts of {datanode}"))
+        match datanode.adder() {
+            Some(adder) => self.for_receipts_of(adder).for_added_disk(datanode),
+            None => self.derive(&format!("receipts of {datanode}")),
+        }
+    }
+
+    /// The same key, from that of the disk's [adder](NodeName::adder). So a new disk needs no new file.
+    pub fn for_added_disk(&self, disk: NodeName) -> Self {
+        self.derive(&format!("receipts of disk {disk}"))
     }
 
     /// The key of all tickets, from the namenodes' master key. Every datanode holds it.
@@ -118,6 +126,18 @@ pub struct Receipt {
     pub checksum: BlockSum,
     pub datanode: NodeName,
     pub incarnation: Incarnation,
+}
+
+/// That a process serves a disk. It is signed with the key of that disk's receipts. Since format 4.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Custody {
+    pub disk: NodeName,
+    /// As its certificate names it.
+    pub process: NodeName,
+}
+
+impl Claim for Custody {
+    const KIND: &'static str = "custody";
 }
 
 impl Claim for WriteTicket {

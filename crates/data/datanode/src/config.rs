@@ -19,6 +19,8 @@ pub struct Config {
     pub ticket_key: Key,
     /// [`Key::for_receipts_of`] this datanode.
     pub receipt_key: Key,
+    /// The name in the certificate of a process that serves several disks.
+    pub process: Option<NodeName>,
     /// The most to store, if that is less than the disk holds.
     pub capacity_bytes: Option<u64>,
     pub tunables: Tunables,
@@ -31,6 +33,10 @@ pub struct Tunables {
     pub reserved_bytes: u64,
     /// A segment takes no more copies than this, nor more than its table has slots.
     pub segment_copies_max: u32,
+    /// The summary is written again once it lacks more segments than this, each of which costs a start a seek and an fsync.
+    pub unsummarized_max: usize,
+    /// But no more often than this.
+    pub summary_gap: Duration,
     /// Writes are refused as `Busy` while this much is queued for one lane of the disk.
     pub queue_bytes_max: u64,
     /// With this many blocks half sent, only a writer who has few of them may begin another. Each takes up to 2 KiB of memory.
@@ -56,6 +62,8 @@ impl Default for Tunables {
         Self {
             reserved_bytes: 256 << 20,
             segment_copies_max: 1024,
+            unsummarized_max: 64,
+            summary_gap: Duration::from_secs(120),
             queue_bytes_max: 512 << 20,
             uploads_max: 4096,
             upload_idle_max: Duration::from_secs(12),

@@ -11,7 +11,7 @@ use std::io;
 use pactfs_host::{Disk, replace_file};
 use pactfs_types::FilesystemId;
 
-const FILE: &str = "filesystem";
+pub const FILE: &str = "filesystem";
 /// The file has the same line over several sectors, so that rot in some leaves others.
 const LINES: usize = 64;
 const FORMAT: u32 = 2;

@@ -42,6 +42,7 @@ use pactfs_host::{Disk, Host, Listener, Network, Task};
 use pactfs_net::{CoordinatorLink, serve, vital};
 use pactfs_types::Incarnation;
 use pactfs_types::block_manager::Location;
+use pactfs_types::ticket::Custody;
 
 pub use crate::config::{Config, Tunables};
 use crate::crowds::Crowds;
@@ -58,7 +59,12 @@ pub fn check_format(disk: &dyn Disk) -> io::Result<()> {
     if filesystem_id::read(disk)?.is_some() { Ok(()) } else { store::check_format(disk) }
 }
 
-/// A running datanode. It stops when dropped.
+/// Whether the folder has been tied to a filesystem, and so may hold copies.
+pub fn has_filesystem(folder: &std::path::Path) -> bool {
+    folder.join(filesystem_id::FILE).exists()
+}
+
+/// A running datanode, which has one disk. It stops when dropped.
 pub struct Datanode {
     service: Arc<BlockService>,
     _tasks: Vec<Task>,
@@ -80,6 +86,7 @@ impl Datanode {
         vitals::remove_trial(&*disk);
         let incarnation = Incarnation(host.random());
         let address = config.ticket_key.sign(pactfs_types::datanode::DatanodeAddress(config.addr.clone()));
+        let custody = config.process.map(|process| config.receipt_key.sign(Custody { disk: name, process }));
         let fetcher = Arc::new(Fetcher::new(host.clone(), network.clone(), store.clone(), tunables.fetch_timeout));
         let gate = Arc::new(TicketGate::new(name, config.ticket_key));
         tracing::info!(%name, %incarnation, used_bytes = store.usage().used_bytes, "datanode started");
@@ -118,6 +125,7 @@ impl Datanode {
             witness: witness.clone(),
             store: store.clone(),
             fetcher,
+            custody,
             location: Location { addr: config.addr, host: config.host, rack: config.rack },
             incarnation,
             filesystem,

@@ -16,6 +16,7 @@ use pactfs_types::block_manager::{
 };
 use pactfs_types::coordinator::{Request, Response};
 use pactfs_types::history::HistoryMark;
+use pactfs_types::ticket::{Custody, Signed};
 use pactfs_types::{BlockId, CopyId, FilesystemId, Incarnation};
 use tokio::sync::{mpsc, watch};
 
@@ -45,6 +46,8 @@ pub struct Reporter {
     pub witness: Arc<Witness>,
     pub store: Arc<BlockStore>,
     pub fetcher: Arc<Fetcher>,
+    /// For one of several disks of a process.
+    pub custody: Option<Signed<Custody>>,
     pub location: Location,
     pub incarnation: Incarnation,
     pub filesystem: Option<FilesystemId>,
@@ -74,6 +77,10 @@ struct Reporting {
 impl Reporter {
     /// While a report goes unanswered. Namenodes that are all blank wait for this, since only we may know that they are not new.
     async fn tell_allegiance(&self) -> Infallible {
+        // It would speak for the process's other disks too.
+        if self.custody.is_some() && self.filesystem.is_none() {
+            return std::future::pending().await;
+        }
         let request = Request::Allegiance { has_filesystem: self.filesystem.is_some() };
         if self.link.coordinator().is_some() {
             self.host.sleep(REPORT_TIMEOUT / 2).await;
@@ -142,7 +149,10 @@ impl Reporting {
             vitals,
             news: news.clone(),
         };
-        let request = Request::Report(Box::new(report));
+        let request = match &node.custody {
+            Some(custody) => Request::ReportOfDisk(custody.clone(), Box::new(report)),
+            None => Request::Report(Box::new(report)),
+        };
         let answer = tokio::select! {
             biased;
             answer = node.link.call(&request, node.host.now() + REPORT_TIMEOUT) => answer,

@@ -78,8 +78,8 @@ use pactfs_types::config::{COPIES_MAX, COPIES_MIN, Layout};
 use pactfs_types::coordinator::Refusal;
 use pactfs_types::datanode::{DatanodeInfo, Sickness};
 use pactfs_types::history::{HistoryMark, Rollback};
-use pactfs_types::ticket::{Key, Receipt, Signed};
-use pactfs_types::{BlockId, FilesystemId, Identity, NodeName, Reign, TxnId};
+use pactfs_types::ticket::{Custody, Key, Receipt, Signed};
+use pactfs_types::{BlockId, Error, FilesystemId, Identity, NodeName, Reign, Role, TxnId};
 
 use crate::admin::Admin;
 use crate::bad_copies::BadCopies;
@@ -194,6 +194,14 @@ impl BlockManager {
         has_hung_up: impl Fn() -> bool + Send + 'static,
     ) -> Result<Orders, Refusal> {
         self.reports.answer(from, report, has_hung_up).await
+    }
+
+    /// The datanode for which `process` may report, by this proof.
+    pub fn disk_of(&self, process: &Identity, custody: &Signed<Custody>) -> Result<Identity, Refusal> {
+        let proved = self.key.for_receipts_of(custody.claim.disk).verify(custody);
+        let proved = proved.filter(|it| process.role == Role::Datanode && *it.process == *process.name);
+        let disk = proved.ok_or_else(|| Error::denied("this key may not report for that disk"))?.disk;
+        Ok(Identity::new(Role::Datanode, &disk))
     }
 
     pub async fn serve(&self, from: &Identity, request: Request) -> Result<Response, Refusal> {

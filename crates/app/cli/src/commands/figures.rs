@@ -1,6 +1,7 @@
 //! What each role adds to `/metrics`. docs/operating/monitoring.md says which of them deserve an alert.
 
 use pactfs_datanode::Datanode;
+use pactfs_disks::{Disks, FolderStatus};
 use pactfs_monitor::Metrics;
 use pactfs_namenode::Namenode;
 use pactfs_replica::Arbiter;
@@ -62,13 +63,40 @@ impl Measured for Arbiter {
 
 impl Measured for Datanode {
     fn measure(&self, metrics: &mut Metrics) {
-        let (usage, (received_bytes, sent_bytes)) = (self.store().usage(), self.traffic_bytes());
-        metrics.gauge("pactfs_datanode_used_bytes", "In copies.", usage.used_bytes);
-        metrics.gauge("pactfs_datanode_free_bytes", "Left for copies.", usage.free_bytes);
-        metrics.gauge("pactfs_datanode_disk_queue", "Reads and writes that wait for the disk.", usage.load);
-        metrics.counter("pactfs_datanode_received_bytes_total", "Of blocks, from clients.", received_bytes);
-        metrics.counter("pactfs_datanode_sent_bytes_total", "Of blocks, to clients and datanodes.", sent_bytes);
+        measure_disks(metrics, &[(String::new(), self)]);
     }
+}
+
+impl Measured for Disks {
+    fn measure(&self, metrics: &mut Metrics) {
+        let folders = self.folders();
+        let labels = |folder: &FolderStatus| {
+            let (disk, path) = (folder.name.as_deref().unwrap_or_default(), folder.path.to_string_lossy());
+            format!("{{disk=\"{disk}\",folder={}}}", serde_json::json!(path))
+        };
+        let are_up = folders.iter().map(|folder| (labels(folder), folder.datanode.is_some().into()));
+        metrics.gauges("pactfs_datanode_disk_up", "Whether this folder is being served.", are_up);
+        measure_disks(
+            metrics,
+            &Vec::from_iter(folders.iter().filter_map(|it| Some((labels(it), it.datanode.as_deref()?)))),
+        );
+    }
+}
+
+/// Each comes with its labels.
+fn measure_disks(metrics: &mut Metrics, disks: &[(String, &Datanode)]) {
+    let each = |figure: fn(&Datanode) -> u64| disks.iter().map(move |(labels, disk)| (labels.clone(), figure(disk)));
+    metrics.gauges("pactfs_datanode_used_bytes", "In copies.", each(|it| it.store().usage().used_bytes));
+    metrics.gauges("pactfs_datanode_free_bytes", "Left for copies.", each(|it| it.store().usage().free_bytes));
+    let help = "Reads and writes that wait for the disk.";
+    metrics.gauges("pactfs_datanode_disk_queue", help, each(|it| it.store().usage().load.into()));
+    metrics.counters(
+        "pactfs_datanode_received_bytes_total",
+        "Of blocks, from clients.",
+        each(|it| it.traffic_bytes().0),
+    );
+    let help = "Of blocks, to clients and datanodes.";
+    metrics.counters("pactfs_datanode_sent_bytes_total", help, each(|it| it.traffic_bytes().1));
 }
 
 impl Measured for Scheduler {

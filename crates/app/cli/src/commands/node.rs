@@ -3,6 +3,7 @@
 //! A node has no orderly way to stop: it must survive a crash anyway, so a signal simply ends the process. Only a
 //! worker would lose anything by that, so its tasks run in [a process that outlives it](crate::executor).
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
@@ -13,6 +14,7 @@ use anyhow::{Context as _, Result, bail, ensure};
 use clap::{Args, Subcommand};
 use pactfs_cluster::{NodeConfig, Secrets};
 use pactfs_datanode::Datanode;
+use pactfs_disks::Disks;
 use pactfs_host::{Host, Listener, LocalDisk, Network};
 use pactfs_job_api::Counted;
 use pactfs_monitor::{Dashboard, Site};
@@ -21,8 +23,8 @@ use pactfs_net::{RevocationList, TlsNetwork, Visitor};
 use pactfs_replica::Arbiter;
 use pactfs_scheduler::{Scheduler, SchedulerConfig};
 use pactfs_store::Store;
-use pactfs_types::Role;
 use pactfs_types::ticket::Key;
+use pactfs_types::{NodeName, Role};
 use pactfs_upgrade::{DataFolder, Follower};
 use pactfs_worker::{HeartbeatSide, Takeover, Worker, WorkerConfig};
 use tokio::signal::unix::{SignalKind, signal};
@@ -71,6 +73,8 @@ pub enum ServeCommand {
     #[command(after_help = "Example:\n  pactfs arbiter --config arb1.toml")]
     Arbiter(Flags),
     /// Run a datanode, which stores blocks
+    ///
+    /// Given several disks, it serves each under a name of its own, and each fails by itself.
     #[command(
         after_help = "Example:\n  pactfs datanode --config dn1.toml --data /disk1/pactfs --advertise 10.0.0.7 --rack r2"
     )]
@@ -112,16 +116,19 @@ pub struct Flags {
 
 #[derive(Args)]
 pub struct DatanodeFlags {
-    /// Its data folder
+    /// Its data folder. Give one for each disk
+    #[arg(long, value_name = "DIR", required_unless_present = "disks_in")]
+    data: Vec<PathBuf>,
+    /// Each folder in this one is a disk's, including those that are mounted later
     #[arg(long, value_name = "DIR")]
-    data: PathBuf,
+    disks_in: Option<PathBuf>,
     /// The machine, so that copies go to different ones [default: this machine's name]
     #[arg(long)]
     host: Option<String>,
     /// The machine's rack. The first that is named is recorded, and `admin set-rack` changes it
     #[arg(long, default_value = pactfs_types::config::DEFAULT_RACK)]
     rack: String,
-    /// The most to store, if that is less than the disk holds
+    /// The most to store on each disk, if that is less than it holds
     #[arg(long, value_name = "SIZE", value_parser = units::parse_size)]
     capacity: Option<u64>,
     #[command(flatten)]
@@ -237,8 +244,9 @@ impl ServeCommand {
             Self::Arbiter(_) => {
                 Arc::new(Arbiter::start(Host::current(), node.network.clone(), node.listen()?, node.replica_config()?)?)
             }
+            Self::Datanode(flags) if flags.data.len() > 1 || flags.disks_in.is_some() => node.start_disks(flags)?,
             Self::Datanode(flags) => {
-                let (claimed, ()) = node.claim(&flags.data, |disk| Ok(pactfs_datanode::check_format(disk)?))?;
+                let (claimed, ()) = node.claim(&flags.data[0], |disk| Ok(pactfs_datanode::check_format(disk)?))?;
                 node.start_datanode(folder.insert(claimed).disk(), flags)?
             }
             Self::Scheduler(flags) => node.start_scheduler(flags)?,
@@ -422,9 +430,15 @@ impl NodeBase {
         Ok(Arc::new(Namenode::start(Host::current(), listener, vital, peers, disk, store, config)?))
     }
 
-    fn start_datanode(&self, disk: Arc<LocalDisk>, flags: &DatanodeFlags) -> Result<RunningNode> {
-        let Some(Secrets::Datanode { ticket_key, receipt_key }) = self.config.secrets.clone() else { bail!(NO_KEYS) };
-        let listener = self.listen()?;
+    /// Also returns the keys of the receipts of the datanodes that it has gathered.
+    fn datanode_config(
+        &self,
+        listener: &dyn Listener,
+        flags: &DatanodeFlags,
+    ) -> Result<(pactfs_datanode::Config, BTreeMap<NodeName, Key>)> {
+        let Some(Secrets::Datanode { ticket_key, receipt_key, gathered }) = self.config.secrets.clone() else {
+            bail!(NO_KEYS)
+        };
         let addr = match (self.advertised_addr.strip_suffix(":0"), split_addr(&listener.addr())) {
             (Some(host), Some((_, chosen_port))) => with_port(host, chosen_port),
             _ => self.advertised_addr.clone(),
@@ -435,12 +449,28 @@ impl NodeBase {
             host: flags.host.clone().unwrap_or_else(host_name),
             rack: flags.rack.clone(),
             roster: self.config.roster.clone(),
+            process: None,
             ticket_key,
             receipt_key,
             capacity_bytes: flags.capacity,
             tunables: Default::default(),
         };
+        Ok((config, gathered))
+    }
+
+    fn start_datanode(&self, disk: Arc<LocalDisk>, flags: &DatanodeFlags) -> Result<RunningNode> {
+        let listener = self.listen()?;
+        let (config, _) = self.datanode_config(&*listener, flags)?;
         Ok(Arc::new(Datanode::start(Host::current(), self.network.clone(), listener, disk, config)?))
+    }
+
+    fn start_disks(&self, flags: &DatanodeFlags) -> Result<RunningNode> {
+        let listener = self.listen()?;
+        let (template, gathered) = self.datanode_config(&*listener, flags)?;
+        let folders = pactfs_disks::Folders { named: flags.data.clone(), parent: flags.disks_in.clone() };
+        let cluster = self.config.credentials.cluster_id().to_string();
+        let config = pactfs_disks::Config { template, gathered, cluster, folders };
+        Ok(Arc::new(Disks::start(Host::current(), self.network.clone(), listener, config)?))
     }
 
     fn start_scheduler(&self, flags: &SchedulerFlags) -> Result<RunningNode> {
@@ -520,7 +550,7 @@ fn listen(network: &dyn Network, addr: &str) -> Result<Box<dyn Listener>> {
 
 /// What a node's data folder is labelled with.
 pub fn owner(config: &NodeConfig) -> String {
-    format!("{} of cluster {}", config.name, config.credentials.cluster_id())
+    DataFolder::owner(config.name, &config.credentials.cluster_id().to_string())
 }
 
 fn cannot_use(data: &Path) -> String {

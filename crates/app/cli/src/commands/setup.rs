@@ -138,6 +138,18 @@ pub enum NodeCommand {
         dir: PathBuf,
         name: String,
     },
+    /// Let one datanode's process serve the folders of others on its machine. They keep their names, and nothing is copied
+    #[command(after_help = "Example:\n  pactfs node gather --dir keys dn1 dn2 dn3 dn4")]
+    Gather {
+        /// The folder that `init` or `cluster up` wrote
+        #[arg(long)]
+        dir: PathBuf,
+        /// The one whose file is kept
+        name: NodeName,
+        /// Those whose files are removed
+        #[arg(required = true)]
+        others: Vec<NodeName>,
+    },
     /// Replace every key of a stopped cluster, and keep its data. All nodes and users need new files
     #[command(after_help = "Example:\n  pactfs node rekey --dir keys")]
     Rekey {
@@ -185,6 +197,7 @@ impl NodeCommand {
             Self::Add { dir, role: Role::Mount, name, .. } => add_mount(context, &dir, name),
             Self::Add { dir, role, name, addr } => add(context, &dir, role, name, addr),
             Self::Remove { dir, name } => remove(context, &dir, &name),
+            Self::Gather { dir, name, others } => gather(context, &dir, name, &others),
             Self::Rewrite { dir, new_secrets } => rewrite(context, &dir, new_secrets),
             Self::Revoke { name, dir: Some(dir) } => replace_key(context, &dir, &name),
             Self::Revoke { name, dir: None } => revoke(context, name),
@@ -234,6 +247,19 @@ fn remove(context: &Context, dir: &Path, name: &str) -> Result<()> {
     blueprint.save(dir)?;
     std::fs::remove_file(Blueprint::node_file(dir, node.name))?;
     announce_change(context, &blueprint, &node, format!("Removed {name}.\n"))
+}
+
+fn gather(context: &Context, dir: &Path, name: NodeName, others: &[NodeName]) -> Result<()> {
+    let (mut blueprint, _lock) = load_locked(dir)?;
+    others.iter().try_for_each(|&other| blueprint.gather(name, other))?;
+    blueprint.save(dir)?;
+    let files = others.iter().map(|&other| Blueprint::node_file(dir, other));
+    files.filter(|file| file.exists()).try_for_each(std::fs::remove_file)?;
+    context.announce(&blueprint.node(&name)?, || {
+        format!(
+            "Give {name} its new file. Stop it and the others, and start it with a --data for each of their folders."
+        )
+    })
 }
 
 fn rewrite(context: &Context, dir: &Path, new_secrets: bool) -> Result<()> {

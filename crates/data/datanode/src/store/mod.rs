@@ -20,6 +20,7 @@ mod partial;
 mod record;
 mod segments;
 mod slot;
+mod summary;
 mod volume;
 
 use std::io;
@@ -35,8 +36,8 @@ use pactfs_net::Caller;
 use pactfs_types::block_manager::StoredCopy;
 use pactfs_types::checksum::{CHUNK_BYTES, Chunk};
 use pactfs_types::datanode::{PART_BYTES, PartSet, Refusal};
-use pactfs_types::{BlockId, CopyId, TxnId};
-use tokio::sync::{Notify, Semaphore};
+use pactfs_types::{BlockId, CopyId, Format, TxnId};
+use tokio::sync::{Notify, Semaphore, SetOnce};
 
 use self::group::KeepRequest;
 pub use self::index::{Condition, HeldCopy, StoreEvents};
@@ -68,6 +69,7 @@ pub struct BlockStore {
     doomed: Notify,
     found_corrupt: Notify,
     is_leaving: AtomicBool,
+    tables_read: SetOnce<()>,
     pub(crate) meter: Arc<VitalsMeter>,
 }
 
@@ -111,6 +113,7 @@ impl BlockStore {
             tunables,
             lanes,
             is_leaving: AtomicBool::new(false),
+            tables_read: SetOnce::new(),
             disk_reads: Semaphore::new(DISK_READS_MAX),
             unread_bytes: Semaphore::new(UNREAD_BYTES_MAX),
             doomed: Notify::new(),
@@ -257,11 +260,57 @@ impl BlockStore {
         }
     }
 
-    /// Mends every copy's slot, and finds corrupt those whose segment is gone or cut short. It blocks the caller.
-    pub fn check_tables(&self) -> Result<(), Refusal> {
+    /// Resolves once every table has been read since the store was opened, so that what happened to them meanwhile is known.
+    pub async fn tables_read(&self) {
+        self.tables_read.wait().await;
+    }
+
+    /// Reads the tables for which recovery used the summary, and all of each copy that one of them lacks.
+    async fn read_skipped_tables(self: &Arc<Self>) {
+        let store = self.clone();
+        let find_suspects = move || {
+            let (skipped, segments) = (store.volume.segments.summarized(), &store.volume.segments);
+            let mut records = store.records_where(|_| !skipped.is_empty());
+            records.retain(|record| skipped.binary_search(&record.place.segment).is_ok());
+            let suspects = |of_segment: &[_]| {
+                segments.with_damaged_slots(of_segment).map_or_else(|_| of_segment.to_vec(), |it| it.1)
+            };
+            Vec::from_iter(records.chunk_by(|a, b| a.place.segment == b.place.segment).flat_map(suspects))
+        };
+        for record in self.volume.host.blocking(find_suspects).await {
+            while self.verify(record.copy).await == Err(Refusal::Busy) {
+                self.volume.host.sleep(TIDY_EVERY).await;
+            }
+        }
+        _ = self.tables_read.set(());
+    }
+
+    /// In order of place. None is doomed.
+    fn records_where(&self, holds: impl Fn(&HeldCopy) -> bool) -> Vec<CopyRecord> {
         let readable = |held: HeldCopy| self.volume.index.lock().readable(held.stored.copy.block);
-        let mut records = Vec::from_iter(self.copies(None).filter_map(readable));
+        let mut records = Vec::from_iter(self.copies(None).filter(holds).filter_map(readable));
         records.sort_unstable_by_key(|record| record.place);
+        records
+    }
+
+    /// Writes the summary afresh, if it lacks too many segments. Returns whether it did. It blocks the caller.
+    pub fn summarize(&self) -> bool {
+        let segments = &self.volume.segments;
+        let is_due = segments.count() > segments.summarized().len() + self.tunables.unsummarized_max
+            && pactfs_net::formats::in_force() >= Format(4)
+            // A segment that has been cut short must not be recorded at that size.
+            && self.check_tables().is_ok();
+        if is_due {
+            let summarized = segments.summarize(|| self.records_where(|held| held.condition == Condition::Good));
+            self.volume.or_halt("replace its summary", summarized);
+        }
+        is_due
+    }
+
+    /// Mends the slot of each copy that the summary lacks, and finds corrupt those whose segment is gone or cut short. It blocks the caller.
+    pub fn check_tables(&self) -> Result<(), Refusal> {
+        let (summarized, mut records) = (self.volume.segments.summarized_on_disk(), self.records_where(|_| true));
+        records.retain(|record| summarized.binary_search(&record.place.segment).is_err());
         for of_segment in records.chunk_by(|a, b| a.place.segment == b.place.segment) {
             let file = self.mend(of_segment);
             for record in of_segment.iter().rev() {
@@ -356,14 +405,22 @@ impl BlockStore {
 
     /// Gives back the space of doomed copies, of abandoned uploads, and of what the last crash left, for as long as it is run.
     pub async fn tidy(self: Arc<Self>) {
+        self.read_skipped_tables().await;
         if self.is_read_only() {
             return;
         }
         let store = self.clone();
         self.volume.host.blocking(move || warn_if_unfreed(store.volume.segments.sweep())).await;
+        let mut summary_due = self.volume.host.now();
         loop {
-            let store = self.clone();
-            self.volume.host.blocking(move || store.tidy_once()).await;
+            let (store, may_summarize) = (self.clone(), self.volume.host.now() >= summary_due);
+            let tidy = move || {
+                store.tidy_once();
+                may_summarize && store.summarize()
+            };
+            if self.volume.host.blocking(tidy).await {
+                summary_due = self.volume.host.now() + self.tunables.summary_gap;
+            }
             _ = self.volume.host.timeout(TIDY_EVERY, self.doomed.notified()).await;
         }
     }

@@ -6,8 +6,8 @@
 //! ```
 //!
 //! A segment is filled once, from front to back, by one lane of one process. Deleting a copy punches a hole, and
-//! the last deletion removes the file; nothing is ever moved, so there is no compaction. A restart reads the tables,
-//! and the bytes only of copies whose fsync may not have finished. On a read-only disk it finds the same copies, and
+//! the last deletion removes the file; nothing is ever moved, so there is no compaction. A restart reads the
+//! [summary](super::summary), the tables that it lacks, and the bytes only of copies whose fsync may not have finished. On a read-only disk it finds the same copies, and
 //! tidies and mends nothing.
 
 use std::collections::{BTreeMap, VecDeque};
@@ -20,6 +20,7 @@ use parking_lot::Mutex;
 
 use super::record::{Allocation, CopyRecord, CopySize, PAGE_BYTES};
 use super::slot::{self, SLOTS, SegmentSlot, TABLE_BYTES};
+use super::summary::{Entry, Found, Summary};
 
 /// How many segments are filled at once, each by a lane of its own. There is one for small blocks, so that their fsync
 /// does not wait for megabytes, and two for the rest, so that one can fill the page cache while the other waits for the
@@ -28,7 +29,7 @@ pub const LANES: usize = 3;
 
 const FOLDER: &str = "segments";
 const PROBE_FILE: &str = "probe";
-/// With blocks of 64 MiB, 18 TB is then 4,500 tables to read at a restart.
+/// With blocks of 64 MiB, 18 TB is then 4,500 files.
 const SEGMENT_BYTES_MAX: u64 = 4 << 30;
 const OPEN_FILES_MAX: usize = 128;
 
@@ -40,8 +41,8 @@ pub struct Segments {
     /// The segment that each lane is filling.
     filling: [Mutex<Option<Filling>>; LANES],
     state: Mutex<SegmentsState>,
-    /// Held while slots are emptied or mended, so that no deleted copy gets its slot back.
-    rewriting: Mutex<()>,
+    /// Held while slots are emptied, mended or summarized, so that no deleted copy gets its slot back.
+    rewriting: Mutex<Summary>,
 }
 
 struct Filling {
@@ -93,16 +94,22 @@ impl Segments {
         }
         let mut state = SegmentsState::default();
         let mut table = Vec::new();
+        let Found { mut entries, mut summary, mut is_damaged } = Summary::read(&*disk);
         for segment in disk.list(FOLDER)?.iter().filter_map(|name| u32::from_str_radix(name, 16).ok()) {
             state.next_segment = state.next_segment.max(segment + 1);
             let file = disk.open(&name(segment))?;
             let size = file.size()?;
+            let mut entry = entries.remove(&segment);
+            is_damaged |= entry.take_if(|entry| entry.segment_bytes != size).is_some();
             table.clear();
-            if let Err(error) = file.read_onto(0, size.min(TABLE_BYTES as u64) as usize, &mut table) {
+            let records = if let Some(Entry { records, .. }) = entry {
+                records.into_iter().map(|record| SegmentSlot { record, marked: true, is_unfinished: false }).collect()
+            } else if let Err(error) = file.read_onto(0, size.min(TABLE_BYTES as u64) as usize, &mut table) {
                 tracing::error!(segment, %error, "cannot read a segment's table; carrying on without its copies");
                 continue;
-            }
-            let records = Self::recover_segment(&*file, segment, &table, is_read_only)?;
+            } else {
+                Self::recover_segment(&*file, segment, &table, is_read_only)?
+            };
             if records.is_empty() && !is_read_only {
                 disk.remove(&name(segment))?;
                 continue;
@@ -113,6 +120,10 @@ impl Segments {
         }
         if !is_read_only {
             disk.sync_folder(FOLDER)?;
+            // No entry may stay that would not be struck out, or whose segment's number could be used again.
+            if is_damaged || !entries.is_empty() {
+                summary.remove(&*disk)?;
+            }
         }
         Ok(Self {
             disk,
@@ -120,7 +131,7 @@ impl Segments {
             copies_max: copies_max.min(SLOTS),
             filling: Default::default(),
             state: Mutex::new(state),
-            rewriting: Mutex::default(),
+            rewriting: Mutex::new(summary),
         })
     }
 
@@ -197,7 +208,8 @@ impl Segments {
     ///
     /// A crash in here leaves each whole or gone, since no hole is punched until its slot is durably empty.
     pub fn forget(&self, places: &[Allocation]) -> io::Result<()> {
-        let _rewriting = self.rewriting.lock();
+        let mut summary = self.rewriting.lock();
+        summary.strike_out(&*self.disk, places[0].segment)?;
         // A descriptor hears of a failed write only once, so sharing a lane's could hide one from that lane.
         unless_gone(self.disk.open(&name(places[0].segment)).and_then(|file| {
             places.iter().try_for_each(|place| file.write_at(slot::offset(place), &slot::EMPTY))?;
@@ -209,15 +221,8 @@ impl Segments {
     ///
     /// A crash in here leaves a slot as damaged as it was, or mended.
     pub fn mend(&self, records: &[CopyRecord], is_wanted: impl Fn(&CopyRecord) -> bool) -> io::Result<Arc<dyn File>> {
-        let (file, mut table) = (self.disk.open(&name(records[0].place.segment))?, Vec::new());
-        file.forget_cached(0, TABLE_BYTES as u64);
-        file.read_onto(0, TABLE_BYTES, &mut table)?;
-        let is_damaged = |record: &&CopyRecord| {
-            let Allocation { segment, slot, .. } = record.place;
-            let found = slot::decode(segment, slot, &table.as_chunks().0[slot as usize]);
-            !found.is_ok_and(|found| found.is_some_and(|found| found.record == **record))
-        };
-        for record in records.iter().filter(is_damaged) {
+        let (file, damaged) = self.with_damaged_slots(records)?;
+        for record in &damaged {
             let _rewriting = self.rewriting.lock();
             if is_wanted(record) && !self.is_read_only {
                 tracing::warn!(block = %record.copy.block, "a copy's slot is damaged; writing it again");
@@ -227,6 +232,52 @@ impl Segments {
             }
         }
         Ok(file)
+    }
+
+    /// Reads the table of these copies' segment from the disk, and returns those that it does not describe.
+    pub fn with_damaged_slots(&self, records: &[CopyRecord]) -> io::Result<(Arc<dyn File>, Vec<CopyRecord>)> {
+        let (file, mut table) = (self.disk.open(&name(records[0].place.segment))?, Vec::new());
+        file.forget_cached(0, TABLE_BYTES as u64);
+        file.read_onto(0, TABLE_BYTES, &mut table)?;
+        let is_damaged = |record: &CopyRecord| {
+            let Allocation { segment, slot, .. } = record.place;
+            let found = slot::decode(segment, slot, &table.as_chunks().0[slot as usize]);
+            !found.is_ok_and(|found| found.is_some_and(|found| found.record == *record))
+        };
+        Ok((file, records.iter().copied().filter(is_damaged).collect()))
+    }
+
+    /// The segments that have an entry in the summary, in order.
+    pub fn summarized(&self) -> Vec<u32> {
+        self.rewriting.lock().segments()
+    }
+
+    /// Those of them whose entries a restart would use, judged from the disk.
+    pub fn summarized_on_disk(&self) -> Vec<u32> {
+        // An error that our fsync heard of would be hidden from a deletion's.
+        let _rewriting = self.rewriting.lock();
+        let entries = Summary::read(&*self.disk).entries.into_iter();
+        entries.filter(|(segment, entry)| self.size_of(*segment) == Some(entry.segment_bytes)).map(|it| it.0).collect()
+    }
+
+    pub fn count(&self) -> usize {
+        self.state.lock().holders.len()
+    }
+
+    fn size_of(&self, segment: u32) -> Option<u64> {
+        self.disk.open(&name(segment)).and_then(|file| file.size()).ok()
+    }
+
+    /// Writes the summary afresh, of the segments in which the `good_copies` are all that there is. Those are in order of place.
+    pub fn summarize(&self, good_copies: impl FnOnce() -> Vec<CopyRecord>) -> io::Result<()> {
+        // Under the lock none of them is deleted. So if a segment has no more holders afterwards, it has no lane and no upload.
+        let (mut summary, records) = (self.rewriting.lock(), good_copies());
+        let entries = records.chunk_by(|a, b| a.place.segment == b.place.segment).filter_map(|records| {
+            let segment = records[0].place.segment;
+            let is_settled = self.state.lock().holders.get(&segment) == Some(&(records.len() as u32));
+            Some(Entry { segment_bytes: is_settled.then(|| self.size_of(segment))??, records: records.to_vec() })
+        });
+        summary.replace(&*self.disk, entries).or_else(|_| summary.remove(&*self.disk))
     }
 
     /// Fails if the disk has stopped taking writes, or the segments' folder is gone. A crash leaves a file that the next try replaces.

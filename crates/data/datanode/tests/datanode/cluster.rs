@@ -91,6 +91,7 @@ impl Cluster {
             roster: Roster { namenodes: vec![namenode], ..Roster::default() },
             ticket_key: MASTER_KEY.for_tickets(),
             receipt_key: MASTER_KEY.for_receipts_of(name),
+            process: None,
             capacity_bytes: None,
             tunables,
         };

@@ -117,10 +117,9 @@ impl Coordinator {
             }
             Request::Quotas => self.quotas(peer).await,
             Request::Datanodes => Ok(Response::Datanodes(self.block_manager.datanodes())),
-            Request::Report(report) => {
-                self.note_allegiance(peer, report.filesystem);
-                let has_hung_up = move || call.connection.is_closed();
-                Ok(Response::Orders(Box::new(self.block_manager.report(peer, *report, has_hung_up).await?)))
+            Request::Report(report) => self.answer_report(peer, *report, call.connection).await,
+            Request::ReportOfDisk(custody, report) => {
+                self.answer_report(&self.block_manager.disk_of(peer, &custody)?, *report, call.connection).await
             }
             Request::BlockManager(request) => self.block_manager.serve(peer, request).await.map(Response::BlockManager),
             Request::Finalize(format) => {
