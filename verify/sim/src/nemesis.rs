@@ -21,7 +21,7 @@ use pactfs_types::{NodeName, Role, block_manager};
 use parking_lot::Mutex;
 
 use crate::machine::{Fate, Image, LinkCut, Weather};
-use crate::operator::{fsck, is_clean, replace_disk, wait_safe};
+use crate::operator::{fsck, is_clean, replace_disk, start_maintenance, wait_safe};
 use crate::wiretap::{Censor, Moment};
 use crate::world::{DATANODE_LOSSES, Machine, World};
 
@@ -47,6 +47,7 @@ enum Fault {
     Rot,
     DeclaredLost,
     Drain,
+    Maintenance,
     Inspection,
 }
 
@@ -69,6 +70,7 @@ const FAULTS: &[(Fault, usize)] = &[
     (Fault::Rot, 1),
     (Fault::DeclaredLost, 1),
     (Fault::Drain, 1),
+    (Fault::Maintenance, 2),
     (Fault::Inspection, 1),
 ];
 
@@ -366,6 +368,18 @@ impl Nemesis {
                     _ = host.timeout(lasts, self.operator.request(&Request::BlockManager(request))).await;
                     host.sleep(lasts / 2).await;
                 }
+            }
+            Fault::Maintenance => {
+                let config = dice.pick(&Vec::from_iter(&knobs.datanodes));
+                let of = match dice.percent(50) {
+                    true => block_manager::HostOrRack::Host(config.host.clone()),
+                    false => block_manager::HostOrRack::Rack(config.rack.clone()),
+                };
+                // Half of them run out before the machines are back.
+                let wish = block_manager::Maintenance { of, lasts: dice.pick(&[lasts / 2, lasts * 2]) };
+                let away = host.timeout(lasts * 2, start_maintenance(&self.world, &self.operator, wish)).await;
+                let away = away.into_iter().flatten().flatten().map(|name| self.world.machine(name));
+                futures::future::join_all(away.map(|machine| self.crash(machine, true, lasts))).await;
             }
             Fault::Inspection => _ = host.timeout(lasts, self.inspect()).await,
             Fault::Rot | Fault::DeclaredLost | Fault::Drain => {}

@@ -3,9 +3,10 @@
 use std::sync::Arc;
 
 use pactfs_client::Client;
-use pactfs_types::Role;
-use pactfs_types::block_manager::{self, Fsck};
+use pactfs_namespace::ReadView;
+use pactfs_types::block_manager::{self, Fsck, Maintenance};
 use pactfs_types::coordinator::{Request, Response};
+use pactfs_types::{NodeName, Role};
 use parking_lot::Mutex;
 
 use crate::machine::{Image, LinkCut};
@@ -40,6 +41,24 @@ pub async fn wait_safe(world: &World, operator: &Client, why: &Mutex<String>) {
         }
         world.host.sleep(world.dice.millis(1..=200)).await;
     }
+}
+
+/// What `pactfs admin maintenance start` does. Returns the datanodes that may then be switched off.
+pub async fn start_maintenance(
+    world: &World,
+    operator: &Client,
+    wish: Maintenance,
+) -> pactfs_types::Result<Vec<NodeName>> {
+    let away = world.knobs.datanodes.iter().filter(|it| wish.of.includes(&it.host, &it.rack));
+    let away = Vec::from_iter(away.map(|it| it.name));
+    let earlier = Vec::from_iter(ReadView::newest(&world.decided_rows()).blocks(None).map(|(id, _)| id));
+    let request = Request::BlockManager(block_manager::Request::StartMaintenance(wish));
+    while !matches!(operator.request(&request).await?, Response::BlockManager(block_manager::Response::Done)) {
+        world.host.sleep(world.dice.millis(1..=200)).await;
+    }
+    world.count("maintenances granted");
+    world.check_machines_may_go(&away, &earlier);
+    Ok(away)
 }
 
 /// Gives a machine an empty disk, and starts it again. Nothing stands between this and a loss of data but `wait_safe`.

@@ -277,7 +277,6 @@ impl Story {
                 for datanode in &datanodes {
                     replace_disk(&self.world, datanode).await;
                     self.await_safety().await;
-                    host.sleep(MEND_TIME).await;
                 }
                 return world.count("streams that outlived every disk");
             }

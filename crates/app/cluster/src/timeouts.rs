@@ -22,6 +22,7 @@ pub struct TimeoutsTable {
     session_lease: Option<String>,
     repair_grace: Option<String>,
     repair_mib_per_second: Option<u32>,
+    rebalance_mib_per_second: Option<u32>,
     scheduler_silence: Option<String>,
     worker_silence: Option<String>,
     worker_grace: Option<String>,
@@ -35,6 +36,7 @@ pub struct Timeouts {
     pub session_lease: Duration,
     pub repair_grace: Duration,
     pub repair_bytes_per_second: u64,
+    pub rebalance_bytes_per_second: u64,
     pub scheduling: SchedulerTimeouts,
 }
 
@@ -47,6 +49,7 @@ impl TimeoutsTable {
             session_lease: time("session_lease", &self.session_lease, "20s", "10s"..="10m")?,
             repair_grace: time("repair_grace", &self.repair_grace, "30s", "5s"..="24h")?,
             repair_bytes_per_second: u64::from(self.repair_mib_per_second.unwrap_or(64)) << 20,
+            rebalance_bytes_per_second: u64::from(self.rebalance_mib_per_second.unwrap_or(8)) << 20,
             scheduling: SchedulerTimeouts {
                 scheduler_silence: time("scheduler_silence", &self.scheduler_silence, "1200ms", "800ms"..="1m")?,
                 worker_silence: time("worker_silence", &self.worker_silence, "1200ms", "800ms"..="1m")?,

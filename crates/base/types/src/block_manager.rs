@@ -89,6 +89,10 @@ pub struct Vitals {
     /// Some writer still counts on an unfinished copy that it has.
     #[serde(with = "crate::format::Since::<3>")]
     pub has_unfinished_copies: bool,
+    /// Every copy has been written or scrubbed within this time. Until one pass has ended, it is the age of the first.
+    /// It is `None` only from an older program.
+    #[serde(with = "crate::format::Since::<4>")]
+    pub scrub_age: Option<Duration>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -97,6 +101,39 @@ pub struct Location {
     pub addr: String,
     pub host: String,
     pub rack: String,
+}
+
+/// All the datanodes of a machine, or of a rack. Since format 4.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum HostOrRack {
+    Host(String),
+    Rack(String),
+}
+
+impl HostOrRack {
+    pub fn includes(&self, host: &str, rack: &str) -> bool {
+        match self {
+            Self::Host(name) => name == host,
+            Self::Rack(name) => name == rack,
+        }
+    }
+}
+
+impl std::fmt::Display for HostOrRack {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        match self {
+            Self::Host(name) => write!(f, "machine {name}"),
+            Self::Rack(name) => write!(f, "rack {name}"),
+        }
+    }
+}
+
+/// A planned absence. Since format 4.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Maintenance {
+    pub of: HostOrRack,
+    /// From now.
+    pub lasts: Duration,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -125,6 +162,9 @@ pub struct News {
     /// Blocks of which it keeps unfinished copies that their writers have stopped asking after.
     #[serde(with = "crate::format::Since::<3>")]
     pub left_behind: Vec<BlockId>,
+    /// All the others, each with the parts that its writer has been told are kept. That is 0 until this process has told it.
+    #[serde(with = "crate::format::Since::<4>")]
+    pub unfinished: Vec<(BlockId, u32)>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -311,6 +351,17 @@ pub enum Request {
     /// Gives up the commits that the namenodes lack, and so their blocks. `generation` is that of the rollback's newest
     /// mark, so that a repeat accepts no later rollback. Answered by `Done`.
     AcceptRollback { generation: u32 },
+    /// Begins a maintenance, or gives it a new deadline. Answered by `Waiting` while the blocks that it would leave are checked, and
+    /// then by `Done`. Since format 4.
+    StartMaintenance(Maintenance),
+    /// Answered by `Done`. Since format 4.
+    EndMaintenance(HostOrRack),
+    /// Answered by `Maintenances`. Since format 4.
+    Maintenances,
+    /// `Drain` or `Undrain`, for all of these datanodes or none. Since format 4.
+    SetDraining { of: HostOrRack, draining: bool },
+    /// As `Fsck`, for the files at or below a path. Since format 4.
+    FsckTree { id: u64, path: crate::FsPath },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -331,6 +382,8 @@ pub enum Response {
     },
     /// `None` if no rollback is pending.
     RollbackLoss(Option<Box<RollbackLoss>>),
+    /// Since format 4.
+    Maintenances(Vec<Maintenance>),
 }
 
 /// How far a survey has got. Only the coordinator that wrote it reads it.

@@ -268,6 +268,15 @@ pub struct DatanodeInfo {
     pub sickness: Option<Sickness>,
     pub used_bytes: u64,
     pub free_bytes: u64,
+    /// It takes no copies, and may be down without being written off.
+    #[serde(with = "crate::format::Since::<4>")]
+    pub in_maintenance: bool,
+    /// Whether it is fetching copies, as for a repair, a drain or a rebalance.
+    #[serde(with = "crate::format::Since::<4>")]
+    pub fetching: bool,
+    /// See [`Vitals::scrub_age`](crate::block_manager::Vitals::scrub_age).
+    #[serde(with = "crate::format::Since::<4>")]
+    pub scrub_age_ms: Option<u64>,
 }
 
 /// How a datanode that reports is far worse than its peers. It is given work only when no other can do it.

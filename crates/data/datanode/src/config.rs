@@ -53,7 +53,7 @@ pub struct Tunables {
     pub crowd_machines_min: usize,
     /// The most memory for the ranges that this machine's readers have left for others.
     pub passed_bytes_max: usize,
-    /// The rest before each pass of scrubbing.
+    /// The rest before each pass of scrubbing, and the time between two savings of its place.
     pub scrub_pause: Duration,
 }
 

@@ -3,7 +3,7 @@
 //! ```text
 //!  clients ─► service ─► ticket_gate           coordinator ◄─► reporter ─► outbox (news)
 //!                │                                                │
-//!                └────────► store ◄──── scrub, fetch ◄────────────┘
+//!                └────────► store ◄──── scrub, checks, fetch ◄────┘
 //! ```
 //!
 //! Beside these, `redaction` blanks the bytes that a reader may not see, `backlog` tells readers how busy it is,
@@ -18,6 +18,7 @@
 #![forbid(unsafe_code)]
 
 mod backlog;
+mod checks;
 mod config;
 mod crowds;
 mod fetch;
@@ -49,6 +50,7 @@ use crate::crowds::Crowds;
 use crate::fetch::Fetcher;
 use crate::passing::PassingService;
 use crate::reporter::Reporter;
+use crate::scrub::Scrubber;
 use crate::service::BlockService;
 use crate::store::BlockStore;
 use crate::ticket_gate::TicketGate;
@@ -67,6 +69,7 @@ pub fn has_filesystem(folder: &std::path::Path) -> bool {
 /// A running datanode, which has one disk. It stops when dropped.
 pub struct Datanode {
     service: Arc<BlockService>,
+    scrubber: Arc<Scrubber>,
     _tasks: Vec<Task>,
 }
 
@@ -116,7 +119,9 @@ impl Datanode {
             sent_bytes: Default::default(),
             backlog: Default::default(),
         });
+        let scrubber = Scrubber::recover(host.clone(), disk.clone());
         let reporter = Reporter {
+            scrubber: scrubber.clone(),
             host: host.vital(),
             work_host: host.clone(),
             disk: disk.clone(),
@@ -142,15 +147,19 @@ impl Datanode {
             host.spawn(store.meter.clone().try_disk_while_sick(host.clone(), disk)),
         ];
         if tunables.scrub_bytes_per_s > 0 {
-            let scrub = scrub::scrub(host.clone(), store.clone(), tunables.scrub_bytes_per_s, tunables.scrub_pause);
-            tasks.push(host.spawn(scrub));
+            tasks.push(host.spawn(scrubber.clone().run(store, tunables)));
         }
-        Ok(Self { service, _tasks: tasks })
+        Ok(Self { service, scrubber, _tasks: tasks })
     }
 
     /// What the datanode holds, for tests and the simulator to inspect.
     pub fn store(&self) -> &Arc<BlockStore> {
         &self.service.store
+    }
+
+    /// See [`pactfs_types::block_manager::Vitals::scrub_age`].
+    pub fn scrub_age(&self) -> std::time::Duration {
+        self.scrubber.age()
     }
 
     /// The bytes of blocks that it has been sent, and has sent, since it started.

@@ -70,6 +70,8 @@ impl NewsOutbox {
     }
 
     pub fn news(&mut self) -> News {
+        // Before the events, so that a copy which is finished meanwhile is in one list or both.
+        let unfinished = first_items(&self.store.kept_uploads(true));
         self.take_store_events();
         self.fetched.retain(|&copy| self.store.condition(copy) == Some(Condition::Good));
         let queued = [self.new.len(), self.missing.len(), self.corrupt.len(), self.fetched.len(), self.unfetched.len()];
@@ -99,7 +101,8 @@ impl NewsOutbox {
             fetching: Vec::new(),
             probed: self.probed,
             has_more,
-            left_behind: first_items(&self.store.kept_uploads(false)),
+            left_behind: first_items(self.store.kept_uploads(false).iter().map(|(block, _)| block)),
+            unfinished,
         }
     }
 

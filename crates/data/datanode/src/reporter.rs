@@ -22,10 +22,11 @@ use tokio::sync::{mpsc, watch};
 
 use crate::fetch::Fetcher;
 use crate::outbox::{Findings, NewsOutbox};
+use crate::scrub::Scrubber;
 use crate::store::BlockStore;
 use crate::ticket_gate::TicketGate;
 use crate::witness::Witness;
-use crate::{filesystem_id, probe, scrub};
+use crate::{checks, filesystem_id, probe};
 
 /// After this long without an answer the report is written afresh.
 const REPORT_TIMEOUT: Duration = Duration::from_secs(5);
@@ -45,6 +46,7 @@ pub struct Reporter {
     pub gate: Arc<TicketGate>,
     pub witness: Arc<Witness>,
     pub store: Arc<BlockStore>,
+    pub scrubber: Arc<Scrubber>,
     pub fetcher: Arc<Fetcher>,
     /// For one of several disks of a process.
     pub custody: Option<Signed<Custody>>,
@@ -127,7 +129,8 @@ impl Reporting {
         let vitals = node.store.meter.vitals(
             node.host.now(),
             node.store.is_read_only(),
-            !node.store.kept_uploads(true).is_empty(),
+            !news.unfinished.is_empty(),
+            node.scrubber.age(),
         );
         // A fetch gives up by itself on a source that sends nothing, but not on our own disk.
         if vitals.busy_for < DISK_PATIENCE {
@@ -241,7 +244,7 @@ impl Reporting {
         let (id, unlisted_bytes) = (check.id, self.outbox.find_unlisted(&check));
         let (host, store, events) = (self.node.work_host.clone(), self.node.store.clone(), self.events.clone());
         let checking = async move {
-            let findings = scrub::examine(&host, &store, check).await;
+            let findings = checks::examine(&host, &store, check).await;
             let checked = Checked { id, corrupt_copies: findings.corrupt.len() as u64, unlisted_bytes };
             _ = events.send(ReporterEvent::CheckEnded(checked, findings)).await;
         };
@@ -255,7 +258,7 @@ impl Reporting {
         }
         let (host, store, events) = (self.node.work_host.clone(), self.node.store.clone(), self.events.clone());
         self.reading = Some(self.node.work_host.spawn(async move {
-            let findings = scrub::examine_each(&host, &store, copies.clone(), true).await;
+            let findings = checks::examine_each(&host, &store, copies.clone(), true).await;
             _ = events.send(ReporterEvent::ReadingEnded(copies, findings)).await;
         }));
     }

@@ -1,72 +1,95 @@
-//! Scrubbing: reading copies to find silent corruption, slowly and for ever in the background, or at once for a check.
+//! Scrubbing: reading every copy, slowly and for ever, to find silent corruption.
+//!
+//! A pass takes weeks, so its place is saved now and then. Nothing rests on that file: without it a new pass begins.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::{StreamExt, stream};
-use pactfs_host::Host;
-use pactfs_types::CopyId;
-use pactfs_types::block_manager::Check;
-use pactfs_types::datanode::Refusal;
+use pactfs_host::{Disk, Host, replace_file};
+use pactfs_types::{BlockId, Format, wire};
+use parking_lot::Mutex;
 
-use crate::outbox::{Findings, unlisted};
-use crate::store::{BlockStore, Condition};
+use crate::config::Tunables;
+use crate::store::BlockStore;
 
+/// Since format 4.
+const FILE: &str = "scrub";
 /// What a small copy counts for against the rate, since it too costs a seek.
 const COPY_BYTES_MIN: u32 = 128 << 10;
-const CHECK_READS_MAX: usize = 4;
-const BUSY_PAUSE: Duration = Duration::from_millis(100);
 
-/// Verifies every copy, over and over. The store tells the reporter of those that fail.
-pub async fn scrub(host: Host, store: Arc<BlockStore>, bytes_per_s: u64, pause: Duration) {
-    // A pass takes weeks. Were the first always to start at the beginning, restarts could keep it from the end.
-    let skipped = host.random() as usize % store.copies(None).count().max(1);
-    let mut after = store.copies(None).take(skipped).last().map(|held| held.stored.copy.block);
-    loop {
-        host.sleep(pause).await;
-        // New copies come last. Were the pass to follow them, it might never come back to the old ones.
-        let last = store.last_block();
-        for held in store.copies(after.take()).take_while(|held| Some(held.stored.copy.block) <= last) {
-            _ = store.verify(held.stored.copy).await;
-            let bytes = held.stored.bytes.max(COPY_BYTES_MIN);
-            host.sleep(Duration::from_secs_f64(f64::from(bytes) / bytes_per_s as f64)).await;
-        }
+/// Its times are the wall clock's.
+#[derive(Clone, Copy)]
+struct Progress {
+    after: Option<BlockId>,
+    pass_began: Duration,
+    /// When the last pass began that has ended, or else the first.
+    all_read_since: Duration,
+}
+
+impl Progress {
+    fn encode(self) -> Vec<u8> {
+        let body = wire::encode(&(self.after, self.pass_began, self.all_read_since));
+        [&crc32fast::hash(&body).to_le_bytes()[..], &body].concat()
+    }
+
+    fn decode(content: &[u8]) -> Option<Self> {
+        let (_, body) =
+            content.split_first_chunk().filter(|(sum, body)| **sum == crc32fast::hash(body).to_le_bytes())?;
+        let (after, pass_began, all_read_since) = wire::decode(body).ok()?;
+        Some(Self { after, pass_began, all_read_since })
     }
 }
 
-/// Finds which listed copies the store lacks and, if the check reads, which copies in its range are corrupt.
-pub async fn examine(host: &Host, store: &Arc<BlockStore>, check: Check) -> Findings {
-    let (read, mut copies) = (check.read, check.listed.clone());
-    if read {
-        copies.extend(unlisted(store, &check).iter().map(|stored| stored.copy));
-    }
-    let mut findings = examine_each(host, store, copies, read).await;
-    findings.missing.retain(|copy| check.listed.binary_search(copy).is_ok());
-    findings
+pub struct Scrubber {
+    host: Host,
+    disk: Arc<dyn Disk>,
+    progress: Mutex<Progress>,
 }
 
-pub async fn examine_each(host: &Host, store: &Arc<BlockStore>, copies: Vec<CopyId>, read: bool) -> Findings {
-    let examine_one = |copy| async move {
+impl Scrubber {
+    /// It blocks the caller.
+    pub fn recover(host: Host, disk: Arc<dyn Disk>) -> Arc<Self> {
+        let saved = disk.open(FILE).and_then(|file| file.read_all()).ok().and_then(|it| Progress::decode(&it));
+        let now = host.wall_clock();
+        let progress = Mutex::new(saved.unwrap_or(Progress { after: None, pass_began: now, all_read_since: now }));
+        Arc::new(Self { host, disk, progress })
+    }
+
+    /// See [`pactfs_types::block_manager::Vitals::scrub_age`].
+    pub fn age(&self) -> Duration {
+        self.host.wall_clock().saturating_sub(self.progress.lock().all_read_since)
+    }
+
+    /// Verifies every copy, over and over. The store tells the reporter of those that fail.
+    pub async fn run(self: Arc<Self>, store: Arc<BlockStore>, tunables: Tunables) {
+        let (host, mut saved_at) = (&self.host, self.host.now());
         loop {
-            let result = match store.condition(copy) {
-                None | Some(Condition::Doomed) => Err(Refusal::NoCopy),
-                Some(_) if read => store.verify(copy).await,
-                Some(_) => Ok(()),
-            };
-            if result != Err(Refusal::Busy) {
-                return (copy, result);
+            host.sleep(tunables.scrub_pause).await;
+            // New copies come last. Were the pass to follow them, it might never come back to the old ones.
+            let (after, last) = (self.progress.lock().after, store.last_block());
+            for held in store.copies(after).take_while(|held| Some(held.stored.copy.block) <= last) {
+                let began = host.now();
+                _ = store.verify(held.stored.copy).await;
+                self.progress.lock().after = Some(held.stored.copy.block);
+                if began - saved_at >= tunables.scrub_pause {
+                    saved_at = began;
+                    self.save().await;
+                }
+                let bytes = held.stored.bytes.max(COPY_BYTES_MIN);
+                host.sleep(Duration::from_secs_f64(f64::from(bytes) / tunables.scrub_bytes_per_s as f64)).await;
             }
-            host.sleep(BUSY_PAUSE).await;
-        }
-    };
-    let mut results = stream::iter(copies).map(examine_one).buffered(CHECK_READS_MAX);
-    let mut findings = Findings::default();
-    while let Some((copy, result)) = results.next().await {
-        match result {
-            Ok(()) => {}
-            Err(Refusal::NoCopy) => findings.missing.push(copy),
-            Err(_) => findings.corrupt.push(copy),
+            let all_read_since = self.progress.lock().pass_began;
+            *self.progress.lock() = Progress { after: None, pass_began: host.wall_clock(), all_read_since };
+            self.save().await;
         }
     }
-    findings
+
+    async fn save(&self) {
+        let (disk, content) = (self.disk.clone(), self.progress.lock().encode());
+        if pactfs_net::formats::in_force() >= Format(4)
+            && let Err(error) = self.host.blocking(move || replace_file(&*disk, FILE, &content)).await
+        {
+            tracing::debug!(%error, "cannot save how far scrubbing has got");
+        }
+    }
 }

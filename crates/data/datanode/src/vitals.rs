@@ -4,7 +4,7 @@
 //! no writes to measure, so it probes its disk with writes of its own.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use pactfs_host::{Disk, Host, Instant};
@@ -68,6 +68,7 @@ impl TrimmedMean {
 pub struct VitalsMeter {
     state: Mutex<MeterState>,
     is_sick: AtomicBool,
+    uses: AtomicU64,
 }
 
 #[derive(Default)]
@@ -106,8 +107,18 @@ impl VitalsMeter {
         state.begun.swap_remove(ours);
         // Idle writers keep asking after their copies, which says nothing of the disk.
         if is_synced || bytes > 0 {
+            self.note_use();
             state.writing.add(now - began, f64::from(is_synced) + bytes as f64 / UNIT_BYTES as f64, now);
         }
+    }
+
+    pub fn note_use(&self) {
+        self.uses.fetch_add(1, Ordering::Relaxed);
+    }
+
+    /// How often the disk has been needed for anything but checks.
+    pub fn uses(&self) -> u64 {
+        self.uses.load(Ordering::Relaxed)
     }
 
     pub fn checking(&self, host: &Host) -> Checking<'_> {
@@ -116,7 +127,7 @@ impl VitalsMeter {
         Checking(self, began)
     }
 
-    pub fn vitals(&self, now: Instant, is_read_only: bool, has_unfinished_copies: bool) -> Vitals {
+    pub fn vitals(&self, now: Instant, is_read_only: bool, has_unfinished_copies: bool, scrub_age: Duration) -> Vitals {
         let state = self.state.lock();
         let oldest = |begun: &[Instant]| begun.iter().min().map_or(Duration::ZERO, |began| now - *began);
         Vitals {
@@ -126,6 +137,7 @@ impl VitalsMeter {
             lateness: state.waking.get(now).unwrap_or_default(),
             is_read_only,
             has_unfinished_copies,
+            scrub_age: Some(scrub_age),
         }
     }
 

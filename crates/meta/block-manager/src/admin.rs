@@ -10,6 +10,7 @@ use pactfs_types::{Error, Identity, NodeName, Role};
 use crate::context::Context;
 use crate::forgetting::Forgetter;
 use crate::fsck::Checker;
+use crate::maintenance::Maintainer;
 use crate::rebalance::Rebalancer;
 use crate::registry::{Presence, Registry};
 use crate::reports::LOCATION_BYTES_MAX;
@@ -25,6 +26,7 @@ pub struct Admin {
     pub checker: Arc<Checker>,
     pub surveyor: Arc<Surveyor>,
     pub forgetter: Arc<Forgetter>,
+    pub maintainer: Arc<Maintainer>,
     pub rebalancer: Arc<Rebalancer>,
 }
 
@@ -42,13 +44,23 @@ impl Admin {
                 self.rollbacks.accept_rollback(generation).await.map(|()| Response::Done)?
             }
             // The rows cannot say which disks the newer commits need.
-            Request::Survey { .. } | Request::Forget { .. } if self.rollbacks.rollback().is_some() => {
+            Request::Survey { .. } | Request::Forget { .. } | Request::StartMaintenance(_)
+                if self.rollbacks.rollback().is_some() =>
+            {
                 Response::Waiting(self.rollbacks.rollback().map(|it| it.advice()).unwrap_or_default())
             }
-            Request::Fsck { id } => Response::Fsck(self.checker.poll(id).await?),
+            Request::Fsck { id } => Response::Fsck(self.checker.poll(id, None).await?),
+            Request::FsckTree { id, path } => Response::Fsck(self.checker.poll(id, Some(&path)).await?),
+            Request::StartMaintenance(wish) => self.maintainer.start(wish).await?,
+            Request::EndMaintenance(of) => self.maintainer.end(of).await.map(|()| Response::Done)?,
+            Request::Maintenances => Response::Maintenances(self.maintainer.list()),
+            Request::SetDraining { of, draining } => {
+                let names = self.registry.read().names_in(&of)?;
+                self.set_draining(names, draining).await.map(|()| Response::Done)?
+            }
             Request::Survey { only, so_far } => self.surveyor.survey(only, so_far).await?,
-            Request::Drain(name) => self.set_draining(name, true).await.map(|()| Response::Done)?,
-            Request::Undrain(name) => self.set_draining(name, false).await.map(|()| Response::Done)?,
+            Request::Drain(name) => self.set_draining(vec![name], true).await.map(|()| Response::Done)?,
+            Request::Undrain(name) => self.set_draining(vec![name], false).await.map(|()| Response::Done)?,
             Request::SetRack { host, rack } => self.set_rack(host, rack).await.map(|()| Response::Done)?,
             Request::Forget { datanode, force } => self.forgetter.forget_page(datanode, force).await?,
             Request::Rebalance { within_percent } => self.rebalancer.poll(within_percent)?,
@@ -93,24 +105,29 @@ impl Admin {
         Ok(change.await??)
     }
 
-    async fn set_draining(self: &Arc<Self>, name: NodeName, draining: bool) -> Result<(), Refusal> {
+    async fn set_draining(self: &Arc<Self>, mut names: Vec<NodeName>, draining: bool) -> Result<(), Refusal> {
         let change = self.context.sequence(self, move |this, draft| {
             let mut registry = this.registry.write();
-            let Some(datanode) = registry.get(name) else {
+            if let Some(name) = names.iter().find(|&&name| registry.get(name).is_none()) {
                 return Err(Error::not_found(format!("there is no datanode {name}; `pactfs df` lists them")));
-            };
-            if datanode.row.draining == draining {
-                return Ok(());
             }
-            let others = registry.all().filter(|other| other.name != name && other.is_in_service()).count();
+            names.retain(|&name| registry.is(name, |datanode| datanode.row.draining != draining));
+            let leaving = match names[..] {
+                [] => return Ok(()),
+                [name] => name.to_string(),
+                _ => format!("these {}", names.len()),
+            };
+            let others = registry.all().filter(|other| !names.contains(&other.name) && other.is_in_service()).count();
             let copies = this.context.layout.copies;
             if draining && others < copies.into() {
                 return Err(Error::invalid(format!(
-                    "blocks want {copies} copies, and without {name} only {others} datanodes are in service; add one first"
+                    "blocks want {copies} copies, and without {leaving} only {others} datanodes are in service; add one first"
                 )));
             }
-            tracing::info!(datanode = %name, draining, "an administrator has changed a datanode's service");
-            registry.edit_row(draft, name, |row| row.draining = draining);
+            for name in names {
+                tracing::info!(datanode = %name, draining, "an administrator has changed a datanode's service");
+                registry.edit_row(draft, name, |row| row.draining = draining);
+            }
             Ok(())
         });
         Ok(change.await??)

@@ -21,6 +21,8 @@ pub struct Config {
     pub straggler_wait: Duration,
     /// What each datanode may be told to fetch in a second.
     pub fetch_bytes_per_second: u64,
+    /// What each datanode that is too full sheds in a second, unasked. At 0 only an administrator rebalances.
+    pub rebalance_bytes_per_second: u64,
     /// A datanode that is fetching this many blocks, or this many bytes, is given no more.
     pub fetches_max: u32,
     pub fetching_bytes_max: u64,
@@ -44,6 +46,7 @@ impl Default for Config {
             inventory_gap: Duration::from_secs(30),
             straggler_wait: Duration::from_secs(2),
             fetch_bytes_per_second: 64 << 20,
+            rebalance_bytes_per_second: 8 << 20,
             fetches_max: 256,
             fetching_bytes_max: 32 << 20,
             fetch_timeout: Duration::from_secs(30),

@@ -19,7 +19,7 @@ use crate::bad_copies::BadCopies;
 use crate::context::Context;
 use crate::fetches::Fetches;
 use crate::pass::{PassCursor, TopUp};
-use crate::placement::{REPAIR_GROUP_HOSTS_MIN, breadth_goal, draw, has_its_share_free};
+use crate::placement::{REPAIR_GROUP_HOSTS_MIN, breadth_goal, draw, has_its_share_free, outlasts_maintenance};
 use crate::registry::{Datanode, DatanodeTable, Registry};
 use crate::topology::{Breadth, Distance, Sites};
 
@@ -139,8 +139,9 @@ impl Copier {
             return TopUp::Ordered(0);
         }
         let relieving = relief.map(|relief| relief.of);
-        let stays = |it: &&Datanode| it.stays() && Some(it.name) != relieving;
         let holders = intact.iter().chain(fetches.targets(id)).filter_map(|&name| registry.get(name));
+        let can_wait = outlasts_maintenance(holders.clone());
+        let stays = |it: &&Datanode| it.stays() && Some(it.name) != relieving && (can_wait || !it.is_in_maintenance());
         let mut sites: Sites = holders.filter(stays).map(|datanode| datanode.site).collect();
         // A repair takes whatever distance it can get. A rebalance must not leave the block worse spread.
         let nearest = relieving.and_then(|name| registry.get(name)).map(|it| Distance::from(&sites, it.site));

@@ -1,4 +1,4 @@
-//! fsck: has every live datanode read all its copies, and then counts what each block is left with.
+//! fsck: has every live datanode read all its copies, or those of some files, and then counts what each block is left with.
 //!
 //! It is an inventory pass that reads, so what it finds is repaired as any loss is. Its figures are of a moving
 //! filesystem, not of one snapshot.
@@ -10,10 +10,10 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::channel::oneshot;
 use pactfs_host::{Instant, Task};
-use pactfs_namespace::{Block, PathSearch, ReadView};
+use pactfs_namespace::{Block, PathSearch, ReadView, TreeWalk};
 use pactfs_types::block_manager::{Fsck, POLL_WAIT};
 use pactfs_types::coordinator::Refusal;
-use pactfs_types::{BlockId, CopyId, InodeId, NodeName};
+use pactfs_types::{BlockId, CopyId, Error, FsPath, InodeId, NodeName};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
@@ -25,6 +25,10 @@ use crate::spread::{confinement, could_be_wider};
 
 /// A run that nobody has asked after for this long gives way to a new one.
 const ABANDONED_AFTER: Duration = Duration::from_secs(5);
+/// And after this long it stops by itself.
+const STOPPED_AFTER: Duration = Duration::from_secs(60);
+/// How many pages of a tree are read at once. It must be enough to keep all disks busy.
+const TREE_PAGES: usize = 128;
 /// A disk that takes so long over one read is given up. While nobody writes, it has no peers to be compared with.
 const READ_TIME_MAX: Duration = Duration::from_secs(20);
 const MISSING_NAMED_MAX: usize = 100;
@@ -72,8 +76,8 @@ impl Checker {
         })
     }
 
-    pub async fn poll(self: &Arc<Self>, id: u64) -> Result<Fsck, Refusal> {
-        let (figures, ended) = self.join_or_start(id)?;
+    pub async fn poll(self: &Arc<Self>, id: u64, path: Option<&FsPath>) -> Result<Fsck, Refusal> {
+        let (figures, ended) = self.join_or_start(id, path)?;
         _ = self.context.host.timeout(POLL_WAIT, ended).await;
         let figures = figures.borrow().clone();
         if let Some(run) = self.current.lock().as_mut().filter(|run| run.id == id) {
@@ -82,7 +86,11 @@ impl Checker {
         Ok(figures)
     }
 
-    fn join_or_start(self: &Arc<Self>, id: u64) -> Result<(watch::Receiver<Fsck>, Ended), Refusal> {
+    fn join_or_start(
+        self: &Arc<Self>,
+        id: u64,
+        path: Option<&FsPath>,
+    ) -> Result<(watch::Receiver<Fsck>, Ended), Refusal> {
         let (now, mut current) = (self.context.host.now(), self.current.lock());
         let run = match &mut *current {
             Some(run) if run.id == id => run,
@@ -91,7 +99,12 @@ impl Checker {
             }
             _ => {
                 let ((progress, figures), (running, ended)) = (watch::channel(Fsck::default()), oneshot::channel());
-                let task = self.context.host.spawn(self.clone().run(progress).map(|()| drop(running)));
+                let tree = path.map(|path| {
+                    let why = || Error::not_found(format!("there is no file or folder {path}; fsck follows no link"));
+                    TreeWalk::of(self.context.view(), path).ok_or_else(why)
+                });
+                let task =
+                    self.context.host.spawn(self.clone().run(tree.transpose()?, progress).map(|()| drop(running)));
                 current.insert(Run {
                     id,
                     last_asked: now,
@@ -106,18 +119,100 @@ impl Checker {
         Ok((run.figures.clone(), run.ended.clone()))
     }
 
-    async fn run(self: Arc<Self>, progress: watch::Sender<Fsck>) {
-        let read = self.read_every_copy(&progress).await;
-        self.count_copies(&read, &progress).await;
-        let damaged = self.check_extents(Arc::new(read.clone()), &progress).await;
+    async fn run(self: Arc<Self>, tree: Option<TreeWalk>, progress: watch::Sender<Fsck>) {
+        self.inventories.stop_reading();
+        let checking = async {
+            match tree {
+                Some(tree) => self.check_tree(tree, &progress).await,
+                None => self.check_all(&progress).await,
+            }
+        };
+        tokio::select! {
+            biased;
+            files = checking => progress.send_modify(|figures| (figures.files, figures.finished) = (files, true)),
+            () = self.stop_once_abandoned() => {}
+        }
+    }
+
+    async fn stop_once_abandoned(&self) {
+        loop {
+            self.context.host.sleep(ABANDONED_AFTER).await;
+            let mut current = self.current.lock();
+            if current.take_if(|run| self.context.host.now() - run.last_asked > STOPPED_AFTER).is_some() {
+                return self.inventories.stop_reading();
+            }
+        }
+    }
+
+    /// Returns the number of files.
+    async fn check_all(self: &Arc<Self>, progress: &watch::Sender<Fsck>) -> u64 {
+        let read = self.await_reading(progress, |name| self.inventories.start_reading(name)).await;
+        self.count_copies(&read, progress).await;
+        let damaged = self.check_extents(Arc::new(read.clone()), progress).await;
         if progress.borrow().corrupt_copies > 0 {
             self.await_discards(&read).await;
             // The last of them may not be decided yet.
-            _ = self.context.sequence(&self, |_, _| ()).await;
+            _ = self.context.sequence(self, |_, _| ()).await;
         }
-        self.name_damaged(damaged, &progress).await;
-        progress
-            .send_modify(|figures| (figures.files, figures.finished) = (self.context.view().counters().files, true));
+        self.name_damaged(damaged, progress).await;
+        self.context.view().counters().files
+    }
+
+    /// The same for some files. It goes in waves, and a block that comes in several is read and counted in each.
+    async fn check_tree(self: &Arc<Self>, mut tree: TreeWalk, progress: &watch::Sender<Fsck>) -> u64 {
+        let mut damaged = BTreeSet::new();
+        while !tree.is_done() {
+            let this = self.clone();
+            let (files, rest) = self.context.host.blocking(move || (this.choose_wave(&mut tree), tree)).await;
+            let read = self.await_reading(progress, |_| ()).await;
+            let (this, figures) = (self.clone(), progress.clone());
+            let found = self.context.host.blocking(move || this.count_wave(files, &read, &figures)).await;
+            damaged.extend(found.into_iter().take(DAMAGED_FILES_MAX + 1 - damaged.len()));
+            tree = rest;
+        }
+        progress.send_modify(|figures| figures.has_more_damaged_files = damaged.len() > DAMAGED_FILES_MAX);
+        list_damaged(damaged.into_iter(), progress);
+        tree.files
+    }
+
+    fn choose_wave(&self, tree: &mut TreeWalk) -> Vec<(String, Vec<BlockId>)> {
+        let files = tree.step(self.context.view(), self.context.config.page * TREE_PAGES);
+        for &block in BTreeSet::from_iter(files.iter().flat_map(|(_, blocks)| blocks)) {
+            for (name, nonce) in self.context.view().block(block).iter().flat_map(Block::pieces) {
+                self.inventories.choose(name, CopyId { block, nonce });
+            }
+        }
+        files
+    }
+
+    /// Returns those of the files that are damaged.
+    fn count_wave(
+        &self,
+        files: Vec<(String, Vec<BlockId>)>,
+        read: &BTreeSet<NodeName>,
+        progress: &watch::Sender<Fsck>,
+    ) -> Vec<String> {
+        let mut figures = progress.borrow().clone();
+        let mut missing = BTreeSet::from_iter(files.iter().flat_map(|(_, blocks)| blocks).copied());
+        missing.retain(|&id| {
+            self.context.view().block(id).is_some_and(|block| !self.count(&mut figures, id, &block, read))
+        });
+        progress.send_replace(figures);
+        files.into_iter().filter(|(_, blocks)| blocks.iter().any(|id| missing.contains(id))).map(|it| it.0).collect()
+    }
+
+    /// Returns whether the block can be had from the datanodes that were `read`.
+    fn count(&self, figures: &mut Fsck, id: BlockId, block: &Block, read: &BTreeSet<NodeName>) -> bool {
+        let (registry, was_read) = (self.registry.read(), |name| read.contains(&name));
+        figures.blocks += 1;
+        figures.unspread_blocks += u64::from(confinement(&registry, &block.copies).is_some());
+        let is_readable = self.bad_copies.redundancy(id, block, was_read) > 0;
+        if !is_readable {
+            note_missing(figures, id);
+        } else if self.bad_copies.is_short(id, block, was_read) || could_be_wider(&registry, block) {
+            figures.under_replicated_blocks += 1;
+        }
+        is_readable
     }
 
     /// Counts the intact copies that each block has on the datanodes that were `read`.
@@ -127,19 +222,8 @@ impl Checker {
             let this = self.clone();
             let blocks: Vec<_> =
                 self.context.host.blocking(move || this.context.view().blocks(after).take(page).collect()).await;
-            progress.send_modify(|figures| {
-                let registry = self.registry.read();
-                for (id, block) in &blocks {
-                    figures.blocks += 1;
-                    figures.unspread_blocks += u64::from(confinement(&registry, &block.copies).is_some());
-                    let was_read = |name| read.contains(&name);
-                    if self.bad_copies.redundancy(*id, block, was_read) == 0 {
-                        note_missing(figures, *id);
-                    } else if self.bad_copies.is_short(*id, block, was_read) || could_be_wider(&registry, block) {
-                        figures.under_replicated_blocks += 1;
-                    }
-                }
-            });
+            progress
+                .send_modify(|figures| blocks.iter().for_each(|(id, block)| _ = self.count(figures, *id, block, read)));
             let Some(&(last, _)) = blocks.get(page - 1) else { return };
             after = Some(last);
         }
@@ -218,23 +302,11 @@ impl Checker {
             };
             search = self.context.host.blocking(step).await;
         }
-        let (mut paths, mut bytes) = (Vec::new(), 0);
-        for path in search.paths() {
-            bytes += path.len();
-            if bytes > DAMAGED_PATH_BYTES_MAX {
-                break;
-            }
-            paths.push(path);
-        }
-        paths.sort_unstable();
-        progress.send_modify(|figures| {
-            figures.has_more_damaged_files |= bytes > DAMAGED_PATH_BYTES_MAX;
-            figures.damaged_files = paths;
-        });
+        list_damaged(search.paths(), progress);
     }
 
-    /// Returns the datanodes that are live at the end, less those whose disks hang.
-    async fn read_every_copy(&self, progress: &watch::Sender<Fsck>) -> BTreeSet<NodeName> {
+    /// Calls `begin` once for each live datanode. Returns those that are live at the end, less those whose disks hang.
+    async fn await_reading(&self, progress: &watch::Sender<Fsck>, begin: impl Fn(NodeName)) -> BTreeSet<NodeName> {
         let mut started = BTreeSet::new();
         loop {
             {
@@ -242,18 +314,17 @@ impl Checker {
                 let hangs = |it: &Datanode| it.hangs() || it.gauges.vitals.checking_for > READ_TIME_MAX;
                 let (live, down): (Vec<&Datanode>, _) = registry.all().partition(|it| it.is_live() && !hangs(it));
                 for datanode in live.iter().filter(|datanode| started.insert(datanode.name)) {
-                    self.inventories.start_reading(datanode.name);
+                    begin(datanode.name);
                 }
                 let readings = BTreeMap::from_iter(started.iter().map(|&name| (name, self.inventories.reading(name))));
                 let total = |of: fn(ReadTotals) -> u64| {
                     readings.values().fold(0, |sum: u64, &(totals, _)| sum.saturating_add(of(totals)))
                 };
-                progress.send_replace(Fsck {
-                    copies_read: total(|totals| totals.copies_read),
-                    corrupt_copies: total(|totals| totals.corrupt_copies),
-                    orphan_bytes: total(|totals| totals.unlisted_bytes),
-                    datanodes_unread: down.iter().map(|datanode| datanode.name).collect(),
-                    ..Fsck::default()
+                progress.send_modify(|figures| {
+                    figures.copies_read = total(|totals| totals.copies_read);
+                    figures.corrupt_copies = total(|totals| totals.corrupt_copies);
+                    figures.orphan_bytes = total(|totals| totals.unlisted_bytes);
+                    figures.datanodes_unread = down.iter().map(|datanode| datanode.name).collect();
                 });
                 // One that was read, and has restarted since, may have come back empty.
                 if live.iter().all(|datanode| !readings[&datanode.name].1 && datanode.is_accounted_for()) {
@@ -270,4 +341,20 @@ fn note_missing(figures: &mut Fsck, block: BlockId) {
     if figures.missing.len() < MISSING_NAMED_MAX {
         figures.missing.push(block);
     }
+}
+
+fn list_damaged(found: impl Iterator<Item = String>, progress: &watch::Sender<Fsck>) {
+    let (mut paths, mut bytes) = (Vec::new(), 0);
+    for path in found {
+        bytes += path.len();
+        if bytes > DAMAGED_PATH_BYTES_MAX {
+            break;
+        }
+        paths.push(path);
+    }
+    paths.sort_unstable();
+    progress.send_modify(|figures| {
+        figures.has_more_damaged_files |= bytes > DAMAGED_PATH_BYTES_MAX;
+        figures.damaged_files = paths;
+    });
 }

@@ -10,7 +10,7 @@
 //! A datanode reads the unlisted copies that it is told to keep before it ends a slice, but a restart forgets which they
 //! were. So if it may have brought some back, and its first pass may have been cut short, the next reads every copy.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use pactfs_host::Instant;
@@ -38,6 +38,8 @@ struct Inventory {
     due: Instant,
     /// Whether this pass reads every copy, as fsck asks.
     reading: bool,
+    /// Copies that an fsck of some files wants read, ahead of any slice. Each stays until it has been.
+    chosen: BTreeSet<CopyId>,
     /// What reading has found.
     totals: ReadTotals,
 }
@@ -46,6 +48,8 @@ struct CheckedRange {
     id: u64,
     through: Option<BlockId>,
     copies: u64,
+    /// If there are any, it is a check of just these, and no part of the pass.
+    chosen: Vec<CopyId>,
     /// Known to be corrupt, and being read again. One that failed for a passing reason gets its good name back.
     on_trial: Vec<CopyId>,
 }
@@ -65,13 +69,16 @@ impl Inventory {
     /// Returns the slice that this answers.
     fn advance(&mut self, checked: Checked) -> Option<CheckedRange> {
         let slice = self.slice.take_if(|slice| slice.id == checked.id)?;
-        if self.reading {
+        if self.reading || !slice.chosen.is_empty() {
             self.totals.copies_read += slice.copies;
             self.totals.corrupt_copies = self.totals.corrupt_copies.saturating_add(checked.corrupt_copies);
             self.totals.unlisted_bytes = self.totals.unlisted_bytes.saturating_add(checked.unlisted_bytes);
         }
-        self.after = slice.through;
-        self.reading &= slice.through.is_some();
+        slice.chosen.iter().for_each(|copy| _ = self.chosen.remove(copy));
+        if slice.chosen.is_empty() {
+            self.after = slice.through;
+            self.reading &= slice.through.is_some();
+        }
         Some(slice)
     }
 }
@@ -111,9 +118,26 @@ impl Inventories {
         (inventory.reading, inventory.totals) = (true, ReadTotals::default());
     }
 
-    /// What that pass has found, and whether it goes on.
+    /// Has a copy read that the rows list.
+    pub fn choose(&self, name: NodeName, copy: CopyId) {
+        self.by_datanode.lock().entry(name).or_default().chosen.insert(copy);
+    }
+
+    /// Orders no more reading, and forgets what has been found.
+    pub fn stop_reading(&self) {
+        for inventory in self.by_datanode.lock().values_mut() {
+            inventory.slice.take_if(|slice| inventory.reading || !slice.chosen.is_empty());
+            (inventory.reading, inventory.chosen, inventory.totals) = Default::default();
+        }
+    }
+
+    /// What reading has found, and whether it goes on.
     pub fn reading(&self, name: NodeName) -> (ReadTotals, bool) {
-        self.by_datanode.lock().get(&name).map(|inventory| (inventory.totals, inventory.reading)).unwrap_or_default()
+        self.by_datanode
+            .lock()
+            .get(&name)
+            .map(|inventory| (inventory.totals, inventory.reading || !inventory.chosen.is_empty()))
+            .unwrap_or_default()
     }
 
     pub fn note_corrupt(&self, name: NodeName, corrupt: &[CopyId]) {
@@ -124,6 +148,9 @@ impl Inventories {
 
     /// A datanode whose slice cannot be read soon is answered without one, and has another chance at its next report.
     pub async fn next_check(self: &Arc<Self>, name: NodeName, joined_settled: bool) -> Option<Check> {
+        if let Some(check) = self.check_of_chosen(name) {
+            return Some(check);
+        }
         let after = self.due_slice(name)?;
         let _reading = self.context.host.timeout(self.context.config.tick, self.slice_readers.acquire()).await.ok()?;
         let (this, page) = (self.clone(), self.context.config.page.min(ITEMS_MAX));
@@ -141,9 +168,21 @@ impl Inventories {
         // The answer to an earlier coordinator's check may still be on its way, and must not pass for this one's.
         let id = self.context.host.random();
         on_trial.retain(|_| inventory.reading);
-        inventory.slice = Some(CheckedRange { id, through, copies: listed.len() as u64, on_trial });
+        inventory.slice = Some(CheckedRange { id, through, copies: listed.len() as u64, chosen: Vec::new(), on_trial });
         inventory.due = self.context.host.now() + self.context.config.inventory_gap;
         Some(Check { id, after, through, listed, read: inventory.reading || may_have_unread })
+    }
+
+    /// Its range is empty, so that no other copy counts as unlisted.
+    fn check_of_chosen(&self, name: NodeName) -> Option<Check> {
+        let mut inventories = self.by_datanode.lock();
+        let inventory = inventories.get_mut(&name).filter(|inventory| inventory.slice.is_none())?;
+        let listed = Vec::from_iter(inventory.chosen.iter().copied().take(self.context.config.page.min(ITEMS_MAX)));
+        let (through, id) = (Some(listed.first()?.block), self.context.host.random());
+        let on_trial = listed.iter().copied().filter(|&copy| self.bad_copies.is_rotten((copy, name))).collect();
+        inventory.slice =
+            Some(CheckedRange { id, through, copies: listed.len() as u64, chosen: listed.clone(), on_trial });
+        Some(Check { id, after: through, through, listed, read: true })
     }
 
     /// Where the datanode's next slice starts, if it is time for one.

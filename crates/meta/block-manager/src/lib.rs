@@ -28,11 +28,11 @@
 //! | `bad_copies`, `receipts` | copies that are lost or corrupt; which copies a commit may count on |
 //! | `takeovers`, `transactions`, `rollback` | the ids that each reign leapt over; which transactions are open; noticing that the namenodes have been rolled back |
 //! | `fetches`, `copier` | the copies that are being made, and the ordering of more |
-//! | `uncommitted`, `watches` | the blocks of open transactions, so that those are repaired too; who waits for their ends |
+//! | `uncommitted`, `streams`, `watches` | the blocks of open transactions, so that those are repaired too; those still being written; who waits for their ends |
 //! | `verdicts` | what becomes of each copy that is reported, and so every deletion |
 //! | `inventory`, `census` | comparing disks with rows; the figures of `pactfs status` |
 //! | `news`, `reports` | the dialogue with each datanode |
-//! | `sweep`, `repair`, `spread`, `rebalance`, `room`, `evacuation`, `compaction` | the background passes |
+//! | `sweep`, `repair`, `spread`, `rebalance`, `levelling`, `maintenance`, `room`, `evacuation`, `compaction` | the background passes |
 //! | `fsck`, `forgetting`, `survey`, `admin` | administrators' requests, such as whether a disk may be wiped, or taken |
 
 mod admin;
@@ -48,6 +48,8 @@ mod forgetting;
 mod fsck;
 mod health;
 mod inventory;
+mod levelling;
+mod maintenance;
 mod news;
 mod pass;
 mod placement;
@@ -59,6 +61,7 @@ mod reports;
 mod rollback;
 mod room;
 mod spread;
+mod streams;
 mod survey;
 mod sweep;
 mod takeovers;
@@ -94,6 +97,8 @@ use crate::evacuation::Evacuator;
 use crate::forgetting::Forgetter;
 use crate::fsck::Checker;
 use crate::inventory::Inventories;
+use crate::levelling::Leveller;
+use crate::maintenance::Maintainer;
 use crate::news::NewsHandler;
 use crate::placement::PlacementRequest;
 use crate::rebalance::Rebalancer;
@@ -105,6 +110,7 @@ use crate::rollback::RollbackGuard;
 pub use crate::rollback::record_break;
 use crate::room::RoomMaker;
 use crate::spread::Spreader;
+use crate::streams::Streams;
 use crate::survey::Surveyor;
 use crate::sweep::Sweeper;
 pub use crate::takeovers::record_leap;
@@ -137,13 +143,14 @@ pub struct BlockManager {
     key: Key,
     registry: Arc<Registry>,
     bad_copies: Arc<BadCopies>,
+    copier: Arc<Copier>,
     open_blocks: Arc<OpenBlocks>,
     watches: Arc<Watches>,
     rollbacks: Arc<RollbackGuard>,
     census: Arc<Census>,
     reports: Arc<Reports>,
     admin: Arc<Admin>,
-    _passes: [Task; 8],
+    _passes: [Task; 10],
 }
 
 impl BlockManager {
@@ -164,26 +171,44 @@ impl BlockManager {
         let open_blocks = OpenBlocks::new(&context, &registry, &bad_copies, &transactions, &copier);
         let watches = Watches::new(&transactions, &open_blocks);
         let rebalancer = Rebalancer::new(&context, &registry, &copier);
+        let maintainer = Maintainer::load(&context, &registry, &bad_copies, &copier);
+        let narrow = registry.read().narrow_blocks();
+        let streams = Streams::new(&registry, &transactions, &open_blocks);
         let reclaimer = part!(Reclaimer: context, registry, bad_copies, transactions, copier);
-        let news = part!(NewsHandler: context, registry, bad_copies, transactions, copier, reclaimer, inventories, open_blocks, watches);
+        let news = part!(NewsHandler: context, registry, bad_copies, transactions, copier, reclaimer, inventories, open_blocks, streams, watches);
         let reports = Reports::new(&context, &registry, &copier, &inventories, &watches, &rollbacks, &news);
         let checker = Checker::new(&context, &registry, &bad_copies, &inventories);
         let forgetter = Forgetter::new(&context, &registry, &bad_copies, &open_blocks, &reclaimer);
-        let surveyor = part!(Surveyor: context, registry, bad_copies, copier, open_blocks, forgetter);
-        let admin = part!(Admin: context, registry, open_blocks, rollbacks, checker, surveyor, forgetter, rebalancer);
+        let surveyor = part!(Surveyor: context, registry, bad_copies, copier, open_blocks, forgetter, narrow, streams);
+        let admin = part!(Admin: context, registry, open_blocks, rollbacks, checker, surveyor, forgetter, maintainer, rebalancer);
 
         let host = &context.host;
         let _passes = [
             host.spawn(registry.clone().detect_failures()),
             host.spawn(part!(Sweeper: context, bad_copies, transactions, copier, reclaimer, watches).run()),
             host.spawn(part!(Repairer: context, copier, open_blocks, reclaimer).run()),
-            host.spawn(part!(Spreader: context, registry, copier).run()),
+            host.spawn(part!(Spreader: context, registry, copier, narrow).run()),
+            host.spawn(maintainer.run()),
+            host.spawn(part!(Leveller: context, registry, copier, rebalancer).run()),
             host.spawn(part!(RoomMaker: context, registry, copier).run()),
             host.spawn(part!(Evacuator: context, registry, bad_copies, copier, reclaimer, rebalancer, census).run()),
             host.spawn(part!(Compactor: context, registry, bad_copies, transactions, copier, watches, rollbacks).run()),
             host.spawn(census.clone().run()),
         ];
-        Self { context, key, registry, bad_copies, open_blocks, watches, rollbacks, census, reports, admin, _passes }
+        Self {
+            context,
+            key,
+            registry,
+            bad_copies,
+            copier,
+            open_blocks,
+            watches,
+            rollbacks,
+            census,
+            reports,
+            admin,
+            _passes,
+        }
     }
 
     /// `has_hung_up` tells whether the connection that brought the report has closed. It is asked at every tick.
@@ -268,7 +293,7 @@ impl BlockManager {
     }
 
     pub fn datanodes(&self) -> Vec<DatanodeInfo> {
-        self.registry.read().describe()
+        self.registry.read().describe(|name| self.copier.is_busy(name))
     }
 
     pub fn sick_datanodes(&self) -> Vec<(NodeName, Sickness)> {
@@ -277,8 +302,13 @@ impl BlockManager {
 
     /// What is wrong with where copies go, a sentence each.
     pub fn advice_on_placement(&self) -> Vec<String> {
+        let maintenances = self.admin.maintainer.list().into_iter().map(|it| {
+            let (of, minutes) = (it.of, it.lasts.as_secs().div_ceil(60));
+            format!("The maintenance of {of} runs out in {minutes} min. Until it ends, its datanodes take no copies.")
+        });
         let registry = self.registry.read();
-        registry.all().filter_map(|datanode| Some(datanode.dispute()? + ".")).chain(spread::advice(&registry)).collect()
+        let disputes = registry.all().filter_map(|datanode| Some(datanode.dispute()? + "."));
+        disputes.chain(maintenances).chain(spread::advice(&registry)).collect()
     }
 
     /// How much each open transaction has stored, by the datanodes' reports.

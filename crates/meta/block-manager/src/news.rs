@@ -13,6 +13,7 @@ use crate::context::Context;
 use crate::copier::Copier;
 use crate::inventory::Inventories;
 use crate::registry::Registry;
+use crate::streams::Streams;
 use crate::transactions::Transactions;
 use crate::uncommitted::OpenBlocks;
 use crate::verdicts::Reclaimer;
@@ -27,6 +28,7 @@ pub struct NewsHandler {
     pub reclaimer: Arc<Reclaimer>,
     pub inventories: Arc<Inventories>,
     pub open_blocks: Arc<OpenBlocks>,
+    pub streams: Arc<Streams>,
     pub watches: Arc<Watches>,
 }
 
@@ -51,6 +53,7 @@ impl NewsHandler {
 
         let open = news.stored.iter().zip(&verdicts).filter(|(_, verdict)| **verdict == Verdict::Open);
         self.note_open(name, incarnation, open.map(|(&stored, _)| stored).collect());
+        self.streams.note(name, &news.unfinished);
         self.inventories.note_corrupt(name, &news.corrupt);
         self.copier.note_news(name, &news);
         let settles_rot = |copy: &CopyId| !self.bad_copies.rotten_of(copy.block).is_empty();

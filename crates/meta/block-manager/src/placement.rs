@@ -64,6 +64,12 @@ pub fn breadth_of(registry: &DatanodeTable, holders: &[NodeName]) -> Breadth {
     Breadth::of(&holders.map(|datanode| datanode.site).collect::<Sites>())
 }
 
+/// Whether two machines would still have the block, of which these have copies, if all in maintenance were switched off.
+pub fn outlasts_maintenance<'a>(holders: impl Iterator<Item = &'a Datanode>) -> bool {
+    let sites: Sites = holders.filter(|it| !it.is_in_maintenance() && !it.row.written_off).map(|it| it.site).collect();
+    Breadth::of(&sites).hosts >= COPIES_MIN.into()
+}
+
 pub struct PlacementRequest<'a> {
     pub copies: u8,
     pub spares: usize,
@@ -161,7 +167,9 @@ pub fn surplus(
     wanted: u8,
     relieving: Option<NodeName>,
 ) -> Option<NodeName> {
-    let stays = |name| registry.get(name).filter(|datanode| datanode.is_trusted() && datanode.stays());
+    let stays = |name| {
+        registry.get(name).filter(|datanode| datanode.is_trusted() && datanode.stays() && !datanode.is_in_maintenance())
+    };
     let floor = breadth_floor(registry, holders, wanted);
     let merit = |&leaver: &NodeName| {
         let rest: Sites =

@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use crate::context::Context;
 use crate::copier::{Copier, Relief, ReliefTarget};
 use crate::pass::PassCursor;
-use crate::registry::{Datanode, Presence, Registry};
+use crate::registry::{Datanode, DatanodeTable, Presence, Registry};
 
 /// How many heartbeats a rebalance outlives the last request for it.
 const REBALANCE_LEASE_HEARTBEATS: u32 = 20;
@@ -49,11 +49,8 @@ impl Rebalancer {
         })
     }
 
-    /// Keeps a rebalance going, and says how much is still out of place.
-    pub fn poll(&self, within_percent: u8) -> Result<Response, Refusal> {
-        let (now, heartbeat) = (self.context.host.now(), self.context.config.heartbeat);
-        let registry = self.registry.read();
-        registry.require_all_heard()?;
+    /// The mean fullness, and how many bytes of blocks each datanode has beyond `within_percent` above that.
+    pub fn excesses(&self, registry: &DatanodeTable, within_percent: u8) -> (f64, BTreeMap<NodeName, u64>) {
         let serving = || registry.all().filter(|it| it.presence == Presence::Reporting && it.is_in_service());
         let used_bytes: f64 = serving().map(|it| it.gauges.used_bytes as f64).sum();
         let mean_fullness = used_bytes / serving().map(|it| it.gauges.capacity_bytes()).sum::<f64>().max(1.0);
@@ -63,7 +60,20 @@ impl Rebalancer {
         };
         // Blocks move whole, so an excess of a block or two cannot be cured, only passed round.
         let slack_bytes = 2 * u64::from(self.context.layout.block_bytes);
-        let excesses: BTreeMap<_, _> = serving().map(excess).filter(|&(_, bytes)| bytes > slack_bytes).collect();
+        (mean_fullness, serving().map(excess).filter(|&(_, bytes)| bytes > slack_bytes).collect())
+    }
+
+    /// Whether an administrator is running one.
+    pub fn is_running(&self) -> bool {
+        self.rebalance.lock().lease > self.context.host.now()
+    }
+
+    /// Keeps a rebalance going, and says how much is still out of place.
+    pub fn poll(&self, within_percent: u8) -> Result<Response, Refusal> {
+        let (now, heartbeat) = (self.context.host.now(), self.context.config.heartbeat);
+        let registry = self.registry.read();
+        registry.require_all_heard()?;
+        let (mean_fullness, excesses) = self.excesses(&registry, within_percent);
         let bytes_to_move = excesses.values().fold(0, |sum: u64, &bytes| sum.saturating_add(bytes));
 
         let is_moving = self.copier.any_relieving();

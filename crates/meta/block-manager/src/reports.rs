@@ -180,7 +180,9 @@ impl Reports {
         let lists =
             [stored.len(), deleted.len(), missing.len(), corrupt.len(), fetched.len(), unfetched.len(), fetching.len()];
         let location_bytes = at.addr.len() + at.host.len() + at.rack.len();
-        if lists.iter().any(|&items| items > ITEMS_MAX) || location_bytes > LOCATION_BYTES_MAX {
+        if lists.iter().chain([&report.news.unfinished.len()]).any(|&items| items > ITEMS_MAX)
+            || location_bytes > LOCATION_BYTES_MAX
+        {
             return Err(Error::invalid("the report is too long"));
         }
         from.name.parse()

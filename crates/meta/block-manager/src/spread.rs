@@ -1,8 +1,7 @@
 //! Finding blocks that are on one machine, or in one rack, when they need not be.
 //!
-//! A commit settles for the datanodes that take copies just then, and so does a repair. What is too close depends on
-//! where the datanodes are now, so no index of the rows can tell. Instead a pass goes round all blocks whenever the
-//! datanodes that take copies have changed, until a round finds none that could be spread wider.
+//! A commit settles for the datanodes that take copies just then, and so does a repair. Such blocks enter an
+//! [index](NarrowBlocks), and a pass goes round that. It walks all blocks only when the index is incomplete.
 
 use std::sync::Arc;
 
@@ -13,8 +12,11 @@ use crate::context::Context;
 use crate::copier::Copier;
 use crate::pass::{PassCursor, TopUp};
 use crate::placement::attainable;
-use crate::registry::{Datanode, DatanodeTable, Registry};
+use crate::registry::{Datanode, DatanodeTable, NarrowBlocks, Registry};
 use crate::topology::{Breadth, Confinement, Distance, Sites};
+
+/// How many pages of rows each step of a walk reads.
+const WALK_PAGES: usize = 4;
 
 /// The sites of the copies that stay or, if all are being moved, of those. Until they have gone they are all that there is.
 fn staying_sites(registry: &DatanodeTable, copies: &Copies) -> Sites {
@@ -53,23 +55,65 @@ pub struct Spreader {
     pub context: Arc<Context>,
     pub registry: Arc<Registry>,
     pub copier: Arc<Copier>,
+    pub narrow: Arc<NarrowBlocks>,
 }
 
 impl Spreader {
-    pub async fn run(self: Arc<Self>) {
-        let mut settled_in = None;
+    /// The index begins to watch before the future is polled, and so ahead of this reign's commits.
+    pub fn run(self: Arc<Self>) -> impl Future<Output = ()> {
+        let narrow = self.narrow.clone();
+        let watching = self.context.coordinator.sequence(Box::new(|draft| narrow.watch(draft)));
+        async move {
+            let mut outcome = watching.await;
+            while outcome.is_err() {
+                self.context.tick().await;
+                outcome = self.context.sequence(&self, |this, draft| this.narrow.clone().watch(draft)).await;
+            }
+            futures::future::join(self.keep_index_complete(), self.keep_spreading()).await;
+        }
+    }
+
+    async fn keep_index_complete(self: &Arc<Self>) {
         loop {
+            // What was changed before the index lapsed must be in the decided rows.
+            if let Some(lapses) = self.narrow.due_walk()
+                && self.context.sequence(self, |_, _| ()).await.is_ok()
+            {
+                self.walk(lapses).await;
+            }
             self.context.tick().await;
-            let (changes, hosts) = {
-                let registry = self.registry.read();
-                (registry.changes(), registry.staying_breadth().hosts)
+        }
+    }
+
+    async fn walk(self: &Arc<Self>, lapses: u64) {
+        let (rows, mut after) = (self.context.config.page * WALK_PAGES, None);
+        while !self.narrow.has_lapsed_since(lapses) {
+            let this = self.clone();
+            let step = move || {
+                let blocks = Vec::from_iter(this.context.view().blocks(after).take(rows));
+                blocks
+                    .iter()
+                    .filter(|(_, block)| this.needs_watching(block))
+                    .for_each(|&(id, _)| this.narrow.insert(id));
+                blocks.get(rows - 1).map(|&(id, _)| id)
             };
-            // Commits that were judged before the change must be in the rows.
-            if hosts <= 1 {
+            after = self.context.host.blocking(step).await;
+            if after.is_none() {
+                return self.narrow.note_walked(lapses);
+            }
+            self.context.host.sleep(self.context.config.tick / 4).await;
+        }
+    }
+
+    fn needs_watching(&self, block: &Block) -> bool {
+        self.narrow.is_narrow(block) || could_be_wider(&self.registry.read(), block)
+    }
+
+    async fn keep_spreading(self: &Arc<Self>) {
+        loop {
+            let (changes, was_complete) = (self.registry.read().changes(), self.narrow.is_complete());
+            if self.spread_round().await && was_complete {
                 self.registry.write().note_spread(changes);
-            } else if settled_in != Some(changes) && self.context.sequence(&self, |_, _| ()).await.is_ok() {
-                settled_in = self.spread_round().await.then_some(changes);
-                settled_in.inspect(|&changes| self.registry.write().note_spread(changes));
             }
         }
     }
@@ -78,32 +122,27 @@ impl Spreader {
     async fn spread_round(self: &Arc<Self>) -> bool {
         let (page, mut cursor, mut is_settled) = (self.context.config.page, PassCursor::<BlockId>::default(), true);
         loop {
-            let (this, after) = (self.clone(), cursor.after);
-            let blocks: Vec<_> =
-                self.context.host.blocking(move || this.context.view().blocks(after).take(page).collect()).await;
-            let ids = Vec::from_iter(blocks.iter().map(|&(id, _)| id));
-            let mut has_work = false;
+            self.context.tick().await;
+            let (ids, mut retired) = (self.narrow.page(cursor.after, page), Vec::new());
             let round_ended = cursor.step(&ids, page, |nth| {
-                let is_narrow = could_be_wider(&self.registry.read(), &blocks[nth].1);
-                has_work |= is_narrow;
+                let Some(block) = self.context.view().block(ids[nth]).filter(|it| self.needs_watching(it)) else {
+                    retired.push(ids[nth]);
+                    return TopUp::Ordered(0);
+                };
+                let has_room = could_be_wider(&self.registry.read(), &block);
+                is_settled &= !has_room;
                 // One that is short is repair's, which goes by danger, and as far as it can.
-                if is_narrow && !blocks[nth].1.is_short() {
-                    self.copier.top_up(ids[nth], None)
-                } else {
-                    TopUp::Ordered(0)
-                }
+                if has_room && !block.is_short() { self.copier.top_up(ids[nth], None) } else { TopUp::Ordered(0) }
             });
-            if has_work {
-                is_settled = false;
+            if !is_settled {
                 self.registry.write().note_confined();
+            }
+            if !retired.is_empty() || self.narrow.has_row_to_write(self.context.view()) {
+                _ = self.context.sequence(self, move |this, draft| this.narrow.retire(draft, &retired)).await;
             }
             if round_ended {
                 return is_settled;
             }
-            self.context
-                .host
-                .sleep(if has_work { self.context.config.tick } else { self.context.config.tick / 4 })
-                .await;
         }
     }
 }

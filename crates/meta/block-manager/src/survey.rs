@@ -5,10 +5,12 @@
 //!
 //! 1. Each datanode probes its disk and tells all that it knows, after the survey began, or else is written off and
 //!    leaves the rows. Every earlier loss now shows. No block may be left with a single copy.
-//! 2. Each block of an open transaction that is known by then gets two copies that a commit could count on.
+//! 2. Each block that is being streamed gets what it has so far onto two machines. Then each whole block of an open transaction
+//!    that is known by then gets two copies that a commit could count on.
 //! 3. Each committed block that is short by then gets all its copies.
 //! 4. No block is left on one machine, or in one rack, if the cluster has several.
 //!
+//! Each stage reads an index of the blocks that concern it, so its time does not grow with the filesystem.
 //! Later blocks are not waited for, so it ends under any load. They have two copies, or they could not commit.
 //!
 //! The caller carries the survey's state from one request to the next. A new coordinator starts it over.
@@ -27,8 +29,9 @@ use crate::copier::Copier;
 use crate::forgetting::Forgetter;
 use crate::pass::{PAGES_PER_REQUEST, TopUp};
 use crate::receipts;
-use crate::registry::{Datanode, DatanodeTable, Registry, SurveyMark};
+use crate::registry::{Datanode, DatanodeTable, NarrowBlocks, Registry, SurveyMark};
 use crate::spread::{confinement, could_be_wider};
+use crate::streams::Streams;
 use crate::topology::Confinement;
 use crate::uncommitted::{OpenBlock, OpenBlocks};
 
@@ -44,6 +47,8 @@ pub struct Surveyor {
     pub copier: Arc<Copier>,
     pub open_blocks: Arc<OpenBlocks>,
     pub forgetter: Arc<Forgetter>,
+    pub narrow: Arc<NarrowBlocks>,
+    pub streams: Arc<Streams>,
 }
 
 impl Surveyor {
@@ -63,6 +68,10 @@ impl Surveyor {
             self.context.sequence(self, move |this, draft| this.survey_datanodes(draft.view(), only, began)).await?;
         let horizon = survey.horizon.take();
         let outcome = datanodes.and_then(|()| {
+            // First, so that a block which is finished meanwhile comes before the horizon.
+            if only.is_none() && horizon.is_none() {
+                self.streams.survey(began)?;
+            }
             let horizon = survey.horizon.insert(horizon.unwrap_or_else(|| self.horizon()));
             self.survey_uncommitted(only, horizon)?;
             match only {
@@ -200,9 +209,9 @@ impl Surveyor {
         if self.registry.read().staying_breadth().hosts <= 1 {
             return Ok(());
         }
-        let mut blocks = self.context.view().blocks(horizon.spread_after);
-        for _ in 0..self.context.config.page * PAGES_PER_REQUEST {
-            let Some((id, block)) = blocks.next() else { return Ok(()) };
+        let (was_complete, page) = (self.narrow.is_complete(), self.context.config.page * PAGES_PER_REQUEST);
+        let ids = self.narrow.page(horizon.spread_after, page);
+        for (id, block) in ids.iter().filter_map(|&id| Some((id, self.context.view().block(id)?))) {
             let registry = self.registry.read();
             let (confined, has_room) = (confinement(&registry, &block.copies), could_be_wider(&registry, &block));
             drop(registry);
@@ -212,9 +221,9 @@ impl Surveyor {
                 let why = if has_room { "is being spread" } else { "no other has room yet; see `pactfs status`" };
                 return Err(format!("block {id} is {place}, and {why}"));
             }
-            horizon.spread_after = Some(id);
         }
-        Err("the spread of every block is being checked".to_owned())
+        horizon.spread_after = ids.last().copied().filter(|_| was_complete);
+        require(was_complete && ids.len() < page, || "the spread of every block is being checked".to_owned())
     }
 }
 

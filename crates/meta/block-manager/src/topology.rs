@@ -79,6 +79,15 @@ impl Breadth {
         Self { racks, hosts: BTreeSet::from_iter(sites.map(|site| (site.rack, site.host))).len() }
     }
 
+    /// The farthest that two of the sites are apart.
+    pub fn reach(self) -> Distance {
+        match self {
+            Self { racks: 2.., .. } => Distance::OtherRack,
+            Self { hosts: 2.., .. } => Distance::SameRack,
+            _ => Distance::SameHost,
+        }
+    }
+
     pub fn confinement(self, cluster: Self) -> Option<Confinement> {
         let machine = (self.hosts == 1 && cluster.hosts > 1).then_some(Confinement::Machine);
         machine.or((self.racks == 1 && cluster.racks > 1).then_some(Confinement::Rack))

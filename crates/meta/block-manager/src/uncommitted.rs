@@ -193,12 +193,17 @@ impl OpenBlocks {
         (!intact.is_empty()).then(|| RepairNeed { id, bytes, checksum, wanted, holders: intact.clone(), intact })
     }
 
+    /// The datanodes that have reported a copy since they last started.
+    pub fn present_holders(&self, registry: &DatanodeTable, id: BlockId) -> Vec<NodeName> {
+        let copies = self.table.lock().blocks.get(&id).map(|block| block.copies.clone()).unwrap_or_default();
+        let is_current = |copy: &&Receipt| registry.is(copy.datanode, |it| it.row.incarnation == copy.incarnation);
+        copies.iter().filter(is_current).map(|copy| copy.datanode).collect()
+    }
+
     /// The datanodes on which the writer of an uncommitted block should look for it.
     pub fn holders(&self, id: BlockId) -> Result<Vec<NodeName>, Refusal> {
-        let copies = self.table.lock().blocks.get(&id).map(|block| block.copies.clone()).unwrap_or_default();
         let registry = self.registry.read();
-        let is_current = |copy: &&Receipt| registry.is(copy.datanode, |it| it.row.incarnation == copy.incarnation);
-        let mut holders: Vec<_> = copies.iter().filter(is_current).map(|copy| copy.datanode).collect();
+        let mut holders = self.present_holders(&registry, id);
         if holders.len() < COPIES_MIN.into() {
             registry.require_all_heard()?;
             let unknown = registry.all().filter(|it| it.is_live() && !it.is_accounted_for()).map(|it| it.name);

@@ -29,6 +29,7 @@ mod rows;
 mod sequencer;
 mod staging;
 mod transaction;
+mod tree_walk;
 
 pub use consistency::{ExtentCheck, ExtentCursor, recount};
 pub use limits::COMMIT_BYTES_MAX;
@@ -46,3 +47,4 @@ pub use sequencer::garbage::Garbage;
 pub use sequencer::overwrites::Overwrites;
 pub use sequencer::{Draft, Sequencer, Thresholds};
 pub use transaction::{Contested, NamedBlock, Trace, Transaction, answer_bytes};
+pub use tree_walk::TreeWalk;

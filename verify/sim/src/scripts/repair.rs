@@ -1,9 +1,10 @@
-//! How fast blocks are made again.
+//! How fast blocks are made again, and when they are not.
 
+use pactfs_types::block_manager::{HostOrRack, Maintenance};
 use pactfs_types::config::{BLOCK_BYTES_MIN, Layout};
 
 use super::*;
-use crate::operator::{replace_disk, wait_safe};
+use crate::operator::{replace_disk, start_maintenance, wait_safe};
 
 /// One datanode, alone in its rack, holds a copy of every block and may fetch only two at a time.
 #[test]
@@ -33,5 +34,34 @@ fn a_datanode_that_has_just_fetched_is_not_left_idle_for_a_heartbeat() {
         let why = Default::default();
         let waiting = world.host.timeout(120 * SECOND, wait_safe(&world, &operator, &why)).await;
         assert!(waiting.is_ok(), "it never became safe to take a disk: {}", why.lock());
+    });
+}
+
+#[test]
+fn a_machine_in_maintenance_is_repaired_around_only_after_its_deadline() {
+    let adjust = |knobs: &mut Knobs| {
+        knobs.namenode.layout.copies = 3;
+        for (number, datanode) in knobs.datanodes.iter_mut().enumerate() {
+            (datanode.host, datanode.rack) = (format!("host{number}"), "rack".to_owned());
+        }
+    };
+    play_adjusted(6, adjust, |world| async move {
+        let (client, operator) = (world.client(Role::User), world.client(Role::Admin));
+        for number in 0..20 {
+            client.put(&path(&format!("/{number}")), "precious".into()).await.unwrap();
+        }
+        wait_safe(&world, &operator, &Default::default()).await;
+        let wish = Maintenance { of: HostOrRack::Host("host1".into()), lasts: 100 * SECOND };
+        let away = start_maintenance(&world, &operator, wish).await.unwrap()[0];
+        let listed = || ReadView::newest(&world.decided_rows()).copies_on(away, None).count();
+        let before = listed();
+        world.machine(away).kill();
+        world.host.sleep(30 * SECOND).await;
+        let coordinator = world.wiretap.lock().view.as_ref().unwrap().coordinator;
+        world.machine(coordinator).kill();
+        world.host.sleep(60 * SECOND).await;
+        assert!(before > 0 && listed() == before);
+        world.host.sleep(30 * SECOND).await;
+        assert_eq!(listed(), 0);
     });
 }

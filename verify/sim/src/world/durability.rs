@@ -39,6 +39,26 @@ impl World {
         }
     }
 
+    /// A maintenance of `away` has just been granted, which was asked for after `blocks` were committed.
+    pub fn check_machines_may_go(&self, away: &[NodeName], blocks: &[BlockId]) {
+        let rows = self.decided_rows();
+        for (block, row) in blocks.iter().filter_map(|&block| Some((block, ReadView::newest(&rows).block(block)?))) {
+            let is_good = |name| {
+                self.machine(name)
+                    .blocks()
+                    .and_then(|it| it.held(block))
+                    .is_some_and(|it| it.condition == Condition::Good)
+            };
+            let holders = self.knobs.datanodes.iter().filter(|it| !away.contains(&it.name) && is_good(it.name));
+            let left = std::collections::BTreeSet::from_iter(holders.map(|it| &it.host)).len();
+            // The block manager may be counting on a copy that is lost, and cannot know it yet.
+            let needed = if row.copies.is_empty() { 10 } else { usize::from(COPIES_MIN) };
+            if left + usize::from(self.counted(DATANODE_LOSSES) > 0) < needed {
+                self.fail(format!("a maintenance of {away:?} leaves block {block} on {left} machines"));
+            }
+        }
+    }
+
     pub fn good_copies(&self, block: BlockId) -> usize {
         let held = self.all(Role::Datanode).filter_map(|machine| machine.blocks()?.held(block));
         held.filter(|held| held.condition == Condition::Good).count()

@@ -153,11 +153,19 @@ impl Client {
 
     /// Sends any request to the coordinator, through failovers; for administrators' requests.
     pub async fn request(&self, request: &Request) -> Result<Response> {
-        use pactfs_types::block_manager::Request::{Drain, Forget, SetRack, Undrain};
+        use pactfs_types::block_manager::Request::{
+            Drain, EndMaintenance, Forget, SetDraining, SetRack, StartMaintenance, Undrain,
+        };
         match request {
-            Request::BlockManager(Drain(_) | Undrain(_) | Forget { .. } | SetRack { .. }) => {
-                self.login.cluster.order(request).await
-            }
+            Request::BlockManager(
+                Drain(_)
+                | Undrain(_)
+                | Forget { .. }
+                | SetRack { .. }
+                | SetDraining { .. }
+                | StartMaintenance(_)
+                | EndMaintenance(_),
+            ) => self.login.cluster.order(request).await,
             _ => self.login.cluster.ask(request).await,
         }
     }

@@ -116,7 +116,8 @@ impl Datanodes {
         let (_, coordinator::Response::Datanodes(listed)) = answer else { return Err(unexpected()) };
 
         let in_service = || {
-            let serving = listed.iter().filter(|it| it.live && !it.draining && it.disputed_rack.is_none());
+            let serving =
+                listed.iter().filter(|it| it.live && !it.draining && !it.in_maintenance && it.disputed_rack.is_none());
             serving.filter(|it| !matches!(it.sickness, Some(Sickness::DiskHangs | Sickness::ReadOnlyDisk)))
         };
         let several_racks = in_service().map(|info| &info.rack).collect::<BTreeSet<_>>().len() > 1;

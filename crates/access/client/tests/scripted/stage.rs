@@ -140,6 +140,9 @@ impl Stage {
             let listener = network(Role::Datanode).listen("127.0.0.1:0").unwrap();
             world.lock().disks.push(Disk::default());
             world.lock().datanodes.push(DatanodeInfo {
+                in_maintenance: false,
+                fetching: false,
+                scrub_age_ms: None,
                 name: format!("dn{place}").parse().unwrap(),
                 addr: listener.addr(),
                 host: rack.into(),

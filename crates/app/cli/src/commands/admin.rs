@@ -12,7 +12,8 @@ use pactfs_types::datanode::DatanodeInfo;
 use pactfs_types::{Error, NodeName, block_manager};
 use serde_json::json;
 
-use super::asking::{UNEXPECTED, ask_block_manager, see_through};
+use super::asking::{UNEXPECTED, ask_block_manager, require_finalized, see_through};
+use super::maintenance::{HostOrRackFlags, MaintenanceCommand};
 use crate::context::Context;
 use crate::output;
 
@@ -52,12 +53,25 @@ pub enum AdminCommand {
     /// See how far a rolling upgrade has got, and finish it
     #[command(subcommand, after_help = "Example:\n  pactfs admin upgrade status")]
     Upgrade(super::upgrade::UpgradeCommand),
-    /// Move all copies off a datanode, and wait until that is done. It goes on if you stop waiting
-    #[command(after_help = "Example:\n  pactfs admin drain dn7")]
-    Drain { datanode: NodeName },
-    /// Take a draining datanode back into service
-    #[command(after_help = "Example:\n  pactfs admin undrain dn7")]
-    Undrain { datanode: NodeName },
+    /// Let a machine or a rack be away for a while, as for a reboot, at no cost in repair
+    #[command(subcommand, after_help = "Example:\n  pactfs admin maintenance start --rack r2 --for 2h")]
+    Maintenance(MaintenanceCommand),
+    /// Move all copies off a datanode, a machine or a rack, and wait until that is done. It goes on if you stop waiting
+    #[command(group = HostOrRackFlags::group(), after_help = "Example:\n  pactfs admin drain dn7")]
+    Drain {
+        #[arg(group = "which")]
+        datanode: Option<NodeName>,
+        #[command(flatten)]
+        all: HostOrRackFlags,
+    },
+    /// Take draining datanodes back into service
+    #[command(group = HostOrRackFlags::group(), after_help = "Example:\n  pactfs admin undrain dn7")]
+    Undrain {
+        #[arg(group = "which")]
+        datanode: Option<NodeName>,
+        #[command(flatten)]
+        all: HostOrRackFlags,
+    },
     /// Give a worker no new tasks, and wait until those that it runs have ended. It stays drained, through restarts too
     #[command(after_help = "Example:\n  pactfs admin drain-worker worker7 && ssh node7 reboot")]
     DrainWorker { worker: NodeName },
@@ -85,7 +99,7 @@ pub enum AdminCommand {
     /// Set the folder at which login nodes, tasks and batch scripts see the filesystem. Links that begin with it lead to the top
     #[command(after_help = "Example:\n  pactfs admin set-site-path /pactfs")]
     SetSitePath(super::site::SetSiteArgs),
-    /// Move copies off the fullest datanodes. It stops if you do
+    /// Move copies off the fullest datanodes, faster than the cluster does by itself. It stops if you do
     #[command(after_help = "Example:\n  pactfs admin rebalance --within 5")]
     Rebalance {
         /// How far above the mean a disk may stay, in percent of its size
@@ -102,7 +116,9 @@ fn is_one_machine(datanodes: &[DatanodeInfo]) -> bool {
 impl AdminCommand {
     pub async fn run(self, context: &Context, client: &Client) -> Result<()> {
         let is_wait_safe = matches!(self, Self::WaitSafe);
-        if !is_wait_safe && !matches!(self, Self::Upgrade(super::upgrade::UpgradeCommand::Status)) {
+        if !is_wait_safe
+            && !matches!(self, Self::Maintenance(_) | Self::Upgrade(super::upgrade::UpgradeCommand::Status))
+        {
             crate::context::refuse_under_transaction("a change to the cluster's nodes")?;
         }
         let (request, mut done) = match self {
@@ -113,16 +129,34 @@ impl AdminCommand {
             Self::SetSitePath(site) => return site.run(context, client).await,
             Self::DrainWorker { worker } => return set_worker_drained(context, worker, true).await,
             Self::UndrainWorker { worker } => return set_worker_drained(context, worker, false).await,
-            Self::Drain { datanode } => {
+            Self::Maintenance(maintenance) => return maintenance.run(context, client).await,
+            Self::Drain { datanode: Some(datanode), .. } => {
                 ask_block_manager(client, block_manager::Request::Drain(datanode)).await?;
-                let done = format!("{datanode} is drained; stop it, then `pactfs admin forget {datanode}`");
-                (block_manager::Request::Survey { only: Some(datanode), so_far: None }, done)
+                await_drained(client, |it| it.name == datanode).await?;
+                let done = || format!("{datanode} is drained; stop it, then `pactfs admin forget {datanode}`");
+                return context.announce(&json!({"done": true}), done);
+            }
+            Self::Drain { datanode: None, all } => {
+                let of = all.chosen();
+                require_finalized(client, "draining a machine or a rack").await?;
+                ask_block_manager(client, block_manager::Request::SetDraining { of: of.clone(), draining: true })
+                    .await?;
+                let names = await_drained(client, |it| of.includes(&it.host, &it.rack)).await?;
+                let done =
+                    || format!("{of} is drained; stop it, then `pactfs admin forget` each of {}", output::list(&names));
+                return context.announce(&json!({"done": true, "datanodes": names}), done);
             }
             Self::WaitSafe => (
                 block_manager::Request::Survey { only: None, so_far: None },
                 "it is safe to take one disk or machine".to_owned(),
             ),
-            Self::Undrain { datanode } => {
+            Self::Undrain { datanode: None, all } => {
+                let of = all.chosen();
+                require_finalized(client, "draining a machine or a rack").await?;
+                let done = format!("{of} is back in service");
+                (block_manager::Request::SetDraining { of, draining: false }, done)
+            }
+            Self::Undrain { datanode: Some(datanode), .. } => {
                 (block_manager::Request::Undrain(datanode), format!("{datanode} is back in service"))
             }
             Self::Forget { datanode, force } => {
@@ -136,8 +170,7 @@ impl AdminCommand {
                 (block_manager::Request::Rebalance { within_percent: within }, "the datanodes are balanced".to_owned())
             }
         };
-        let is_draining = matches!(request, block_manager::Request::Survey { only: Some(_), .. });
-        let mut begun = is_draining.then_some("the drain has begun, and goes on; ask again to wait for it");
+        let mut begun = None;
         see_through(client, request, &mut begun).await.map_err(|error| match begun {
             Some(begun) => Error::unknown(format!("{begun} ({error:#})")).into(),
             None => error,
@@ -147,6 +180,20 @@ impl AdminCommand {
         }
         context.announce(&json!({"done": true}), || done)
     }
+}
+
+/// Returns the datanodes that it waited for.
+async fn await_drained(client: &Client, is_meant: impl Fn(&DatanodeInfo) -> bool) -> Result<Vec<NodeName>> {
+    let waiting = async {
+        let names = Vec::from_iter(client.datanodes().await?.into_iter().filter(is_meant).map(|it| it.name));
+        for &name in &names {
+            see_through(client, block_manager::Request::Survey { only: Some(name), so_far: None }, &mut None).await?;
+        }
+        anyhow::Ok(names)
+    };
+    let begun =
+        |error| Error::unknown(format!("the drain has begun, and goes on; ask again to wait for it ({error:#})"));
+    Ok(waiting.await.map_err(begun)?)
 }
 
 async fn set_worker_drained(context: &Context, worker: NodeName, is_drained: bool) -> Result<()> {

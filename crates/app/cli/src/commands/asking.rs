@@ -4,8 +4,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
 use pactfs_client::Client;
-use pactfs_types::block_manager;
 use pactfs_types::coordinator::{Request, Response};
+use pactfs_types::{Error, Format, block_manager};
 
 use crate::{output, units};
 
@@ -44,6 +44,13 @@ pub async fn see_through(client: &Client, mut request: block_manager::Request, b
         progress.set_message(why);
         tokio::time::sleep(WATCH_PAUSE).await;
     }
+}
+
+/// For what format 4 has added. An older coordinator could not even read the request.
+pub async fn require_finalized(client: &Client, what: &str) -> Result<()> {
+    // A namenode that is not the coordinator may be behind.
+    client.datanodes().await?;
+    if client.status().await?.format < Format(4) { Err(Error::before_finalize(what).into()) } else { Ok(()) }
 }
 
 pub async fn ask_block_manager(client: &Client, request: block_manager::Request) -> Result<block_manager::Response> {

@@ -90,8 +90,9 @@ fn measure_disks(metrics: &mut Metrics, disks: &[(String, &Datanode)]) {
     metrics.gauges("pactfs_datanode_free_bytes", "Left for copies.", each(|it| it.store().usage().free_bytes));
     let help = "Reads and writes that wait for the disk.";
     metrics.gauges("pactfs_datanode_disk_queue", help, each(|it| it.store().usage().load.into()));
-    metrics.counters(
-        "pactfs_datanode_received_bytes_total",
+    let help = "Every copy has been written or scrubbed within this time.";
+    metrics.gauges("pactfs_datanode_scrub_age_seconds", help, each(|it| it.scrub_age().as_secs()));
+    metrics.counters("pactfs_datanode_received_bytes_total",
         "Of blocks, from clients.",
         each(|it| it.traffic_bytes().0),
     );

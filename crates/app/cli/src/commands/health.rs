@@ -11,7 +11,7 @@ use pactfs_types::{FsPath, block_manager};
 use serde_json::json;
 
 use super::asking::SCHEDULER_PATIENCE;
-use super::asking::{UNEXPECTED, ask_block_manager};
+use super::asking::{UNEXPECTED, ask_block_manager, require_finalized};
 use super::inspect::At;
 use crate::context::Context;
 use crate::output::{self, list, or_dash, row, table};
@@ -24,8 +24,13 @@ pub enum HealthCommand {
     #[command(after_help = "Example:\n  pactfs status --json")]
     Status,
     /// Read every copy of every block and compare the name-replicas. Exits 1 if anything is lost or differs
-    #[command(after_help = "Example:\n  pactfs fsck --json")]
-    Fsck,
+    ///
+    /// It takes a quarter of the time of a disk that others are using, and stops soon after you do.
+    #[command(after_help = "Example:\n  pactfs fsck /reads --json")]
+    Fsck {
+        /// Read only the files at or below this, and do not compare the name-replicas. No link is followed
+        path: Option<FsPath>,
+    },
     /// Show the space that is live, pinned, awaiting reclaim and free
     #[command(after_help = "Example:\n  pactfs df")]
     Df,
@@ -42,7 +47,7 @@ impl HealthCommand {
     pub async fn run(self, context: &Context, client: &Client) -> Result<()> {
         match self {
             Self::Status => status(context, client).await,
-            Self::Fsck => fsck(context, client).await,
+            Self::Fsck { path } => fsck(context, client, path).await,
             Self::Df => df(context, client).await,
             Self::Blocks { at, path } => blocks(context, &at.of(client).consistent().await?, &path).await,
         }
@@ -137,15 +142,20 @@ async fn status(context: &Context, client: &Client) -> Result<()> {
     })
 }
 
-async fn fsck(context: &Context, client: &Client) -> Result<()> {
-    let comparing = output::progress(None, "{spinner} comparing the name-replicas, {elapsed}");
-    comparing.enable_steady_tick(block_manager::POLL_WAIT);
-    let replicas = client.compare_replicas().await?;
-    drop(comparing);
+async fn fsck(context: &Context, client: &Client, path: Option<FsPath>) -> Result<()> {
+    let (id, is_of_all) = (rand::random(), path.is_none());
+    let (request, replicas) = if let Some(path) = path {
+        require_finalized(client, "fsck of a path").await?;
+        (block_manager::Request::FsckTree { id, path }, Default::default())
+    } else {
+        let comparing = output::progress(None, "{spinner} comparing the name-replicas, {elapsed}");
+        comparing.enable_steady_tick(block_manager::POLL_WAIT);
+        (block_manager::Request::Fsck { id }, client.compare_replicas().await?)
+    };
     let replicas_agree = replicas.damaged.is_empty() && replicas.odd.is_empty();
-    let (id, progress) = (rand::random(), output::progress(None, "{spinner} {human_pos} copies read"));
+    let progress = output::progress(None, "{spinner} {human_pos} copies read");
     let found = loop {
-        match ask_block_manager(client, block_manager::Request::Fsck { id }).await? {
+        match ask_block_manager(client, request.clone()).await? {
             block_manager::Response::Fsck(found) if found.finished => break found,
             block_manager::Response::Fsck(so_far) => progress.set_position(so_far.copies_read),
             _ => bail!(UNEXPECTED),
@@ -163,7 +173,7 @@ async fn fsck(context: &Context, client: &Client) -> Result<()> {
         "under_replicated_blocks": found.under_replicated_blocks,
         "unspread_blocks": found.unspread_blocks,
         "orphan_bytes": found.orphan_bytes,
-        "replicas_agree": replicas_agree,
+        "replicas_agree": is_of_all.then_some(replicas_agree),
         "replicas_damaged": replicas.damaged,
         "replicas_odd": replicas.odd,
         "missing": found.missing.iter().map(ToString::to_string).collect::<Vec<_>>(),
@@ -172,7 +182,9 @@ async fn fsck(context: &Context, client: &Client) -> Result<()> {
         "datanodes_unread": found.datanodes_unread,
     });
     context.report(&report, || {
-        let verdict = if replicas_agree {
+        let verdict = if !is_of_all {
+            "not compared"
+        } else if replicas_agree {
             "agree"
         } else if replicas.odd.is_empty() {
             "DAMAGED"
@@ -243,17 +255,24 @@ async fn df(context: &Context, client: &Client) -> Result<()> {
         ]);
         let rows = datanodes.iter().map(|it| {
             let state = match (it.live, it.draining) {
+                (false, _) if it.in_maintenance => "away",
                 (false, _) => "dead",
+                (true, false) if it.in_maintenance => "maintenance",
                 (true, true) => "draining",
                 (true, false) if it.disputed_rack.is_some() => "other rack",
                 (true, false) if it.sickness.is_some() => "sick",
                 (true, false) => "live",
             };
-            row![it.name, state, size(it.used_bytes), size(it.free_bytes), it.addr, it.rack, it.host]
+            let scrub_age = or_dash(it.scrub_age_ms.map(|ms| format!("{}d", ms / (24 * 3600 * 1000))));
+            row![it.name, state, size(it.used_bytes), size(it.free_bytes), scrub_age, it.addr, it.rack, it.host]
         });
         totals
             + "\n"
-            + &table([row!["DATANODE", "STATE", "USED", "FREE", "ADDRESS", "RACK", "HOST"]].into_iter().chain(rows))
+            + &table(
+                [row!["DATANODE", "STATE", "USED", "FREE", "SCRUBBED", "ADDRESS", "RACK", "HOST"]]
+                    .into_iter()
+                    .chain(rows),
+            )
     })
 }
 

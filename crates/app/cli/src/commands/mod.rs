@@ -16,6 +16,7 @@ mod inspect;
 mod job;
 mod job_logs;
 mod keys_folder;
+mod maintenance;
 mod mount;
 mod node;
 mod put;

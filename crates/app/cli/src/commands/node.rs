@@ -131,6 +131,9 @@ pub struct DatanodeFlags {
     /// The most to store on each disk, if that is less than it holds
     #[arg(long, value_name = "SIZE", value_parser = units::parse_size)]
     capacity: Option<u64>,
+    /// How much of each disk to read in a second, in search of corruption. 0 turns that off
+    #[arg(long, value_name = "SIZE", default_value = "8MiB", value_parser = units::parse_size)]
+    scrub_rate: u64,
     #[command(flatten)]
     flags: Flags,
 }
@@ -392,6 +395,7 @@ impl NodeBase {
         (config.block_manager.silence_max, config.block_manager.grace) =
             (timeouts.datanode_silence, timeouts.repair_grace);
         config.block_manager.fetch_bytes_per_second = timeouts.repair_bytes_per_second;
+        config.block_manager.rebalance_bytes_per_second = timeouts.rebalance_bytes_per_second;
         Ok(config)
     }
 
@@ -453,7 +457,7 @@ impl NodeBase {
             ticket_key,
             receipt_key,
             capacity_bytes: flags.capacity,
-            tunables: Default::default(),
+            tunables: pactfs_datanode::Tunables { scrub_bytes_per_s: flags.scrub_rate, ..Default::default() },
         };
         Ok((config, gathered))
     }

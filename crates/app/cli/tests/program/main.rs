@@ -21,6 +21,7 @@ mod limits;
 mod local_cluster;
 mod local_reads;
 mod maintenance;
+mod many_disks;
 mod mount;
 mod namenode_aside;
 mod namenode_catching_up;

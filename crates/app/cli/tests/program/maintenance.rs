@@ -78,3 +78,46 @@ fn a_new_coordinator_says_that_it_may_not_know_of_every_open_transaction() {
     ));
     assert!(said.contains("may be incomplete") && said.contains("at least 0 open"), "{said}");
 }
+
+fn in_racks() -> (Cluster, Vec<u8>) {
+    let cluster = Cluster::with(ClusterShape { datanodes: 8, racks: 4.try_into().ok(), ..small() });
+    let data = random_bytes(2_000_000);
+    cluster.put("/reads/data", &data);
+    (cluster, data)
+}
+
+#[test]
+fn a_rack_is_rebooted_in_a_maintenance_that_outlives_the_coordinator() {
+    let (cluster, data) = in_racks();
+    cluster.sh("pactfs admin wait-safe; pactfs admin maintenance start --rack rack1 --for 2h");
+    let blocks = cluster.json("blocks /reads/data");
+    for node in ["dn1", "dn5", cluster.json("status")["coordinator"].as_str().unwrap()] {
+        cluster.kill(node).unwrap();
+    }
+    cluster.put("/meanwhile", &data);
+    assert_eq!(cluster.json("admin maintenance list")[0]["rack"], "rack1");
+    cluster.try_sh("pactfs admin maintenance start --rack rack2 --for 2h").failed(1, "end the maintenance of dn");
+    cluster.add_user("ada", "lab");
+    cluster.try_sh("pactfs --cluster ada.toml admin maintenance end --rack rack1").failed(1, "administrator");
+
+    cluster.up().unwrap();
+    cluster.sh("pactfs admin maintenance end --rack rack1; pactfs admin wait-safe");
+    assert_eq!(cluster.json("admin maintenance list"), serde_json::json!([]));
+    assert_eq!(cluster.json("blocks /reads/data"), blocks);
+    assert!(cluster.cat("/reads/data") == data && cluster.cat("/meanwhile") == data);
+}
+
+#[test]
+fn a_rack_and_a_machine_are_drained_and_a_folder_is_then_checked() {
+    let (cluster, data) = in_racks();
+    cluster.put("/other", &data);
+    assert_eq!(cluster.json("admin drain --rack rack1")["datanodes"], serde_json::json!(["dn1", "dn5"]));
+    cluster.sh("pactfs admin drain --host dn2; pactfs admin wait-safe");
+    ["dn1", "dn5", "dn2"].into_iter().for_each(|node| cluster.kill(node).unwrap());
+    let found = cluster.json("fsck /reads");
+    assert_eq!(
+        ["files", "blocks", "copies_read", "under_replicated_blocks"].map(|it| found[it].as_u64().unwrap()),
+        [1, 31, 93, 0]
+    );
+    cluster.try_sh("pactfs admin drain dn3 --host dn3").failed(2, "cannot be used with");
+}

@@ -169,7 +169,11 @@ impl GroupWriter<'_> {
         self.volume.or_halt("make parts durable", Segments::keep(&copies));
         copies.iter().for_each(|(record, _)| self.volume.index.lock().note_kept(record.copy.block));
         for KeepRequest { block, parts, answer } in requests {
-            _ = answer.send(self.lacking(block, parts));
+            let lacking = self.lacking(block, parts);
+            if lacking == Ok(PartSet::default()) {
+                self.volume.index.lock().note_vouched(block, parts.numbers().count() as u32);
+            }
+            _ = answer.send(lacking);
         }
     }
 

@@ -67,6 +67,8 @@ pub struct UploadEntry {
     pub place: Option<Allocation>,
     /// Its writer may be counting on it for parts that it has freed.
     pub is_kept: bool,
+    /// How many of its first parts this process has told the writer are durable.
+    pub parts_vouched: u32,
 }
 
 /// A block has one copy or one upload at most, but for an upload that is to replace a corrupt copy. Any other copy leaves
@@ -130,8 +132,8 @@ impl CopyIndex {
         self.uploads.get(&block).copied()
     }
 
-    pub fn uploads_where(&self, holds: impl Fn(&UploadEntry) -> bool) -> Vec<BlockId> {
-        self.uploads.iter().filter(|(_, upload)| holds(upload)).map(|(&block, _)| block).collect()
+    pub fn uploads_where(&self, holds: impl Fn(&UploadEntry) -> bool) -> Vec<(BlockId, u32)> {
+        self.uploads.iter().filter(|(_, it)| holds(it)).map(|(&block, it)| (block, it.parts_vouched)).collect()
     }
 
     pub fn note_place(&mut self, block: BlockId, place: Allocation) {
@@ -140,6 +142,10 @@ impl CopyIndex {
 
     pub fn note_kept(&mut self, block: BlockId) {
         self.uploads.entry(block).and_modify(|upload| upload.is_kept = true);
+    }
+
+    pub fn note_vouched(&mut self, block: BlockId, parts: u32) {
+        self.uploads.entry(block).and_modify(|upload| upload.parts_vouched = upload.parts_vouched.max(parts));
     }
 
     pub fn revoke_uploads(&mut self, blocks: RangeInclusive<BlockId>) {

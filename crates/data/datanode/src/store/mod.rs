@@ -149,8 +149,9 @@ impl BlockStore {
         self.is_leaving.store(is_leaving, Ordering::Relaxed);
     }
 
-    /// The unfinished copies that were kept, and that their writers have lately asked after, or have not.
-    pub fn kept_uploads(&self, are_wanted: bool) -> Vec<BlockId> {
+    /// The unfinished copies that were kept, and that their writers have lately asked after, or have not. Each comes with
+    /// the number of parts that this process has vouched for.
+    pub fn kept_uploads(&self, are_wanted: bool) -> Vec<(BlockId, u32)> {
         let (index, now) = (self.volume.index.lock(), self.volume.host.now());
         index.uploads_where(|upload| upload.is_kept && (now - upload.touched_at < WANTED_FOR) == are_wanted)
     }
@@ -221,6 +222,7 @@ impl BlockStore {
         if results.len() == ranges.len() {
             return ((results, body.into()), false);
         }
+        self.meter.note_use();
         let Ok(_queued) = self.unread_bytes.try_acquire_many(body.capacity() as u32) else {
             results.resize(ranges.len(), Err(Refusal::Busy));
             return ((results, body.into()), true);
@@ -269,7 +271,7 @@ impl BlockStore {
     async fn read_skipped_tables(self: &Arc<Self>) {
         let store = self.clone();
         let find_suspects = move || {
-            let (skipped, segments) = (store.volume.segments.summarized(), &store.volume.segments);
+            let (skipped, segments) = (&store.volume.segments.skipped, &store.volume.segments);
             let mut records = store.records_where(|_| !skipped.is_empty());
             records.retain(|record| skipped.binary_search(&record.place.segment).is_ok());
             let suspects = |of_segment: &[_]| {
@@ -296,7 +298,7 @@ impl BlockStore {
     /// Writes the summary afresh, if it lacks too many segments. Returns whether it did. It blocks the caller.
     pub fn summarize(&self) -> bool {
         let segments = &self.volume.segments;
-        let is_due = segments.count() > segments.summarized().len() + self.tunables.unsummarized_max
+        let is_due = segments.count_unsummarized() > self.tunables.unsummarized_max
             && pactfs_net::formats::in_force() >= Format(4)
             // A segment that has been cut short must not be recorded at that size.
             && self.check_tables().is_ok();

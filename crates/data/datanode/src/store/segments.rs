@@ -37,6 +37,8 @@ pub struct Segments {
     disk: Arc<dyn Disk>,
     /// As it was at recovery.
     pub is_read_only: bool,
+    /// The segments whose tables recovery did not read, in order.
+    pub skipped: Vec<u32>,
     copies_max: u32,
     /// The segment that each lane is filling.
     filling: [Mutex<Option<Filling>>; LANES],
@@ -93,7 +95,7 @@ impl Segments {
             disk.sync_folder("")?;
         }
         let mut state = SegmentsState::default();
-        let mut table = Vec::new();
+        let (mut table, mut skipped) = (Vec::new(), Vec::new());
         let Found { mut entries, mut summary, mut is_damaged } = Summary::read(&*disk);
         for segment in disk.list(FOLDER)?.iter().filter_map(|name| u32::from_str_radix(name, 16).ok()) {
             state.next_segment = state.next_segment.max(segment + 1);
@@ -103,6 +105,7 @@ impl Segments {
             is_damaged |= entry.take_if(|entry| entry.segment_bytes != size).is_some();
             table.clear();
             let records = if let Some(Entry { records, .. }) = entry {
+                skipped.push(segment);
                 records.into_iter().map(|record| SegmentSlot { record, marked: true, is_unfinished: false }).collect()
             } else if let Err(error) = file.read_onto(0, size.min(TABLE_BYTES as u64) as usize, &mut table) {
                 tracing::error!(segment, %error, "cannot read a segment's table; carrying on without its copies");
@@ -128,6 +131,7 @@ impl Segments {
         Ok(Self {
             disk,
             is_read_only,
+            skipped,
             copies_max: copies_max.min(SLOTS),
             filling: Default::default(),
             state: Mutex::new(state),
@@ -247,12 +251,7 @@ impl Segments {
         Ok((file, records.iter().copied().filter(is_damaged).collect()))
     }
 
-    /// The segments that have an entry in the summary, in order.
-    pub fn summarized(&self) -> Vec<u32> {
-        self.rewriting.lock().segments()
-    }
-
-    /// Those of them whose entries a restart would use, judged from the disk.
+    /// The segments for which a restart would use the summary, in order, judged from the disk.
     pub fn summarized_on_disk(&self) -> Vec<u32> {
         // An error that our fsync heard of would be hidden from a deletion's.
         let _rewriting = self.rewriting.lock();
@@ -260,8 +259,9 @@ impl Segments {
         entries.filter(|(segment, entry)| self.size_of(*segment) == Some(entry.segment_bytes)).map(|it| it.0).collect()
     }
 
-    pub fn count(&self) -> usize {
-        self.state.lock().holders.len()
+    pub fn count_unsummarized(&self) -> usize {
+        let summarized = self.rewriting.lock().count();
+        self.state.lock().holders.len().saturating_sub(summarized)
     }
 
     fn size_of(&self, segment: u32) -> Option<u64> {

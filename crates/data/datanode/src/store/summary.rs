@@ -108,8 +108,8 @@ impl Summary {
         found
     }
 
-    pub fn segments(&self) -> Vec<u32> {
-        self.0.keys().copied().collect()
+    pub fn count(&self) -> usize {
+        self.0.len()
     }
 
     /// A crash leaves the old file or the new. After a failure, nobody knows which, so call [`Self::remove`].

@@ -23,6 +23,7 @@ pub struct State {
     pub cut_power_at: Option<u64>,
     pub wreck: Option<TestDisk>,
     pub bytes_read: u64,
+    pub reads: u32,
     pub syncs: u32,
     /// The length of each stretch that was to be read ahead.
     pub read_ahead: Vec<u64>,
@@ -193,6 +194,7 @@ impl File for TestFile {
 
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         let mut state = self.0.state();
+        state.reads += 1;
         state.bytes_read += buffer.len() as u64;
         let found = state.files[self.1].now.get(offset as usize..offset as usize + buffer.len());
         buffer.copy_from_slice(found.ok_or(io::ErrorKind::UnexpectedEof)?);

@@ -7,6 +7,7 @@ mod disk;
 mod hoarding;
 mod leftovers;
 mod orders;
+mod restarts;
 mod store;
 mod support;
 mod tickets;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use pactfs_types::block_manager::{Location, Report, Vitals};
+use pactfs_types::block_manager::{HostOrRack, Location, Report, Vitals};
 use pactfs_types::datanode::{PART_BYTES, Sickness};
 use pactfs_types::{Incarnation, NodeName};
 use serde::{Deserialize, Serialize};
@@ -37,6 +37,14 @@ pub enum Presence {
     Down,
 }
 
+/// How far a maintenance has got.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Leave {
+    /// The blocks that it would leave are being checked.
+    Asked,
+    Granted,
+}
+
 /// A logical clock, which each survey advances in order to tell what came before it from what came after.
 pub type SurveyMark = u64;
 
@@ -64,6 +72,7 @@ impl Gauges {
             lateness: Duration::ZERO,
             is_read_only: false,
             has_unfinished_copies: false,
+            scrub_age: None,
         },
     };
 
@@ -93,6 +102,8 @@ pub struct Datanode {
     pub site: FailureDomain,
     pub presence: Presence,
     pub gauges: Gauges,
+    /// That of its machine or its rack.
+    pub leave: Option<Leave>,
     /// The rack that its last report named, if any.
     pub(super) claimed_rack: Option<String>,
     /// Since this mark it has written a report that left nothing untold. `None` until this process has, in this reign.
@@ -122,6 +133,15 @@ impl Datanode {
 
     pub fn is_read_only(&self) -> bool {
         self.gauges.vitals.is_read_only
+    }
+
+    /// Whether it may be switched off at any moment, so that it gets no copies, and none is given up for one of its own.
+    pub fn is_in_maintenance(&self) -> bool {
+        self.leave.is_some()
+    }
+
+    pub fn is_in(&self, place: &HostOrRack) -> bool {
+        place.includes(&self.row.location.host, &self.row.location.rack)
     }
 
     /// Whether its copies are to be made elsewhere, and read from it meanwhile.
@@ -181,9 +201,12 @@ impl Datanode {
         (self.probed_in < Some(mark)).then(|| format!("{} {why}", self.name))
     }
 
-    /// Whether it has been down for the whole grace, and is yet to be written off.
+    /// Whether it has been down for the whole grace without leave, and is yet to be written off.
     pub fn is_overdue(&self, config: &Config) -> bool {
-        !self.is_live() && !self.row.written_off && self.silent_for >= config.grace
+        !self.is_live()
+            && !self.row.written_off
+            && self.silent_for >= config.grace
+            && self.leave != Some(Leave::Granted)
     }
 
     /// Each part of a copy has a page of sums besides.
@@ -193,7 +216,11 @@ impl Datanode {
     }
 
     pub(super) fn takes_copies(&self, block_bytes: u32) -> bool {
-        self.is_in_service() && !self.hangs() && self.has_room(block_bytes) && self.disputed_rack().is_none()
+        self.is_in_service()
+            && !self.is_in_maintenance()
+            && !self.hangs()
+            && self.has_room(block_bytes)
+            && self.disputed_rack().is_none()
     }
 
     pub(super) fn inherit(name: NodeName, row: DatanodeRow) -> Self {
@@ -203,6 +230,7 @@ impl Datanode {
             presence: if row.written_off { Presence::Down } else { Presence::Presumed },
             row,
             gauges: Gauges::UNKNOWN,
+            leave: None,
             claimed_rack: None,
             told_all_in: None,
             probed_in: None,

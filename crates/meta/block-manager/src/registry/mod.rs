@@ -11,6 +11,7 @@
 //! is allowed more silence while most of them are late, so neither does one that is only slow.
 
 mod datanode;
+mod narrow;
 mod table;
 
 use std::collections::BTreeMap;
@@ -19,7 +20,8 @@ use std::sync::Arc;
 use pactfs_types::NodeName;
 use parking_lot::{Mutex, RwLock, RwLockReadGuard, RwLockWriteGuard};
 
-pub use self::datanode::{Datanode, DatanodeRow, Gauges, Presence, SurveyMark};
+pub use self::datanode::{Datanode, DatanodeRow, Gauges, Leave, Presence, SurveyMark};
+pub use self::narrow::NarrowBlocks;
 pub use self::table::{DatanodeTable, Takers};
 use crate::context::Context;
 

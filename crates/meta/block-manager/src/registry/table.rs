@@ -2,16 +2,18 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
+use std::sync::Arc;
 use std::time::Duration;
 
 use pactfs_namespace::{Draft, Key, ReadView, Table};
-use pactfs_types::NodeName;
-use pactfs_types::block_manager::Location;
+use pactfs_types::block_manager::{HostOrRack, Location};
 use pactfs_types::config::DEFAULT_RACK;
 use pactfs_types::coordinator::Refusal;
 use pactfs_types::datanode::DatanodeInfo;
+use pactfs_types::{Error, NodeName};
 
-use super::datanode::{Datanode, DatanodeRow, Gauges, Presence, SurveyMark};
+use super::datanode::{Datanode, DatanodeRow, Gauges, Leave, Presence, SurveyMark};
+use super::narrow::NarrowBlocks;
 use crate::config::Config;
 use crate::health::Medians;
 use crate::topology::{Breadth, Confinement, FailureDomain};
@@ -28,6 +30,14 @@ const RESERVE_BLOCKS_MIN: u64 = 2;
 
 fn row_key(name: NodeName) -> Key {
     Key::new(Table::Datanode).with(name)
+}
+
+fn whole_breadth(datanodes: &[Datanode]) -> Breadth {
+    Breadth::of_many(datanodes.iter().filter(|it| !it.row.draining).map(|it| it.site))
+}
+
+fn leave_of(leaves: &[(HostOrRack, Leave)], Location { host, rack, .. }: &Location) -> Option<Leave> {
+    leaves.iter().filter(|(place, _)| place.includes(host, rack)).map(|&(_, leave)| leave).max()
 }
 
 pub struct DatanodeTable {
@@ -53,12 +63,17 @@ pub struct DatanodeTable {
     mark: SurveyMark,
     /// The last in which somebody asked for probes.
     probe_mark: Option<SurveyMark>,
+    /// The machines and racks in maintenance.
+    leaves: Vec<(HostOrRack, Leave)>,
+    narrow_blocks: Arc<NarrowBlocks>,
 }
 
 impl DatanodeTable {
     pub fn load(view: ReadView, block_bytes: u32) -> Self {
         let rows = view.scan(Key::new(Table::Datanode).all());
-        let datanodes = rows.map(|(key, row)| Datanode::inherit(key.parts().take(), row)).collect();
+        let datanodes = Vec::from_iter(rows.map(|(key, row)| Datanode::inherit(key.parts().take(), row)));
+        let narrow_blocks =
+            NarrowBlocks::new(datanodes.iter().map(|it| (it.name, it.site)), whole_breadth(&datanodes).reach());
         let mut registry = Self {
             block_bytes,
             datanodes,
@@ -75,6 +90,8 @@ impl DatanodeTable {
             medians: Medians::default(),
             mark: 0,
             probe_mark: None,
+            leaves: Vec::new(),
+            narrow_blocks,
         };
         registry.reindex();
         registry
@@ -93,7 +110,7 @@ impl DatanodeTable {
         self.taker_hosts = distinct(|site| site.host);
         self.hosts = datanodes.iter().map(|datanode| datanode.site.host).collect::<BTreeSet<_>>().len();
         self.staying_breadth = Breadth::of_many(datanodes.iter().filter(|it| it.stays()).map(|it| it.site));
-        self.whole_breadth = Breadth::of_many(datanodes.iter().filter(|it| !it.row.draining).map(|it| it.site));
+        self.whole_breadth = whole_breadth(datanodes);
         self.changes += 1;
         if were_confined {
             self.note_confined();
@@ -136,7 +153,7 @@ impl DatanodeTable {
     fn update(&mut self, name: NodeName, change: impl FnOnce(&mut Datanode)) {
         let Some(&index) = self.by_name.get(&name) else { return };
         let datanode = &mut self.datanodes[index];
-        let standing = |it: &Datanode| (it.takes_copies(self.block_bytes), it.stays(), it.site);
+        let standing = |it: &Datanode| (it.takes_copies(self.block_bytes), it.stays(), it.row.draining, it.site);
         let before = standing(datanode);
         change(datanode);
         if before != standing(datanode) {
@@ -226,17 +243,40 @@ impl DatanodeTable {
     pub fn write_row(&mut self, draft: &mut Draft, name: NodeName, row: DatanodeRow) {
         draft.set(row_key(name), &row);
         self.set_row(name, row);
+        self.narrow_blocks.note_row(draft, name, self.get(name).map(|it| it.site), self.whole_breadth.reach());
+    }
+
+    pub fn narrow_blocks(&self) -> Arc<NarrowBlocks> {
+        self.narrow_blocks.clone()
+    }
+
+    pub fn set_leaves(&mut self, leaves: Vec<(HostOrRack, Leave)>) {
+        if leaves != self.leaves {
+            self.datanodes.iter_mut().for_each(|it| it.leave = leave_of(&leaves, &it.row.location));
+            self.leaves = leaves;
+            self.reindex();
+        }
+    }
+
+    /// In order. There is at least one.
+    pub fn names_in(&self, place: &HostOrRack) -> Result<Vec<NodeName>, Error> {
+        let names = Vec::from_iter(self.all().filter(|it| it.is_in(place)).map(|it| it.name));
+        if names.is_empty() {
+            return Err(Error::not_found(format!("there is no {place} with datanodes; `pactfs df` lists them")));
+        }
+        Ok(names)
     }
 
     fn set_row(&mut self, name: NodeName, row: DatanodeRow) {
+        let leave = leave_of(&self.leaves, &row.location);
         if self.by_name.contains_key(&name) {
             self.update(name, |datanode| {
                 datanode.told_all_in.take_if(|_| !row.inventoried);
                 datanode.probed_in.take_if(|_| !row.inventoried);
-                (datanode.site, datanode.row) = (Datanode::site(&row.location), row);
+                (datanode.site, datanode.row, datanode.leave) = (Datanode::site(&row.location), row, leave);
             });
         } else {
-            self.datanodes.push(Datanode::inherit(name, row));
+            self.datanodes.push(Datanode { leave, ..Datanode::inherit(name, row) });
             self.reindex();
         }
     }
@@ -245,6 +285,7 @@ impl DatanodeTable {
         draft.remove(row_key(name));
         self.datanodes.retain(|datanode| datanode.name != name);
         self.reindex();
+        self.narrow_blocks.note_row(draft, name, None, self.whole_breadth.reach());
     }
 
     pub fn edit_row(&mut self, draft: &mut Draft, name: NodeName, change: impl FnOnce(&mut DatanodeRow)) {
@@ -348,7 +389,7 @@ impl DatanodeTable {
         }
     }
 
-    pub fn describe(&self) -> Vec<DatanodeInfo> {
+    pub fn describe(&self, is_fetching: impl Fn(NodeName) -> bool) -> Vec<DatanodeInfo> {
         let describe = |datanode: &Datanode| {
             let Location { addr, host, rack } = datanode.row.location.clone();
             let Gauges { used_bytes, free_bytes, .. } = datanode.gauges;
@@ -363,6 +404,9 @@ impl DatanodeTable {
                 sickness: datanode.sickness(),
                 used_bytes,
                 free_bytes: if datanode.presence == Presence::Reporting { free_bytes } else { 0 },
+                in_maintenance: datanode.is_in_maintenance(),
+                fetching: is_fetching(datanode.name),
+                scrub_age_ms: datanode.gauges.vitals.scrub_age.map(|age| age.as_millis() as u64),
             }
         };
         self.all().map(describe).collect()

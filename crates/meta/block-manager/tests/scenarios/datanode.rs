@@ -34,6 +34,7 @@ pub struct Datanode {
     nonces: u32,
     pub news: News,
     pub vitals: Vitals,
+    pub unfinished: Vec<(BlockId, u32)>,
     pub is_full: bool,
     pub disk_bytes: u64,
 }
@@ -50,6 +51,7 @@ impl Datanode {
             nonces: 0,
             news: News::default(),
             vitals: Vitals::default(),
+            unfinished: Vec::new(),
             is_full: false,
             disk_bytes: DISK_BYTES,
         }
@@ -125,7 +127,7 @@ impl Datanode {
             free_bytes: if self.is_full { 0 } else { self.disk_bytes.saturating_sub(used_bytes) },
             load: 0,
             vitals: self.vitals,
-            news: News { stored, ..self.news.clone() },
+            news: News { stored, unfinished: self.unfinished.clone(), ..self.news.clone() },
         }
     }
 

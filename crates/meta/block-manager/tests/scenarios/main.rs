@@ -4,10 +4,12 @@ mod datanode;
 mod dead_ends;
 mod forgetting;
 mod log;
+mod maintenance;
 mod operators;
 mod rig;
 mod rot;
 mod spread;
+mod upkeep;
 
 use std::collections::BTreeSet;
 use std::time::Duration;

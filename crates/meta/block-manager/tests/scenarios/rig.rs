@@ -74,6 +74,16 @@ impl Rig {
         Arc::new(BlockManager::start(Host::current(), setup, log.clone(), config.clone()))
     }
 
+    /// With the newest format in force.
+    pub async fn finalized(words: &str, adjust: impl FnOnce(&mut Config)) -> Self {
+        let mut rig = Self::start(words).await;
+        rig.log.write(None, |draft| draft.raise_format(pactfs_types::Formats::KNOWN.newest));
+        adjust(&mut rig.config);
+        rig.fail_over();
+        rig.rounds(3).await;
+        rig
+    }
+
     pub fn fail_over(&mut self) {
         self.reign.0 += 1;
         self.block_manager = Self::block_manager(&self.log, self.reign, &self.config);

@@ -91,6 +91,10 @@ pub enum Table {
     Gatherings = 82,
     /// The block manager's: the one row about rollbacks of the namenodes, if there has been any. Since format 2.
     Rollback = 83,
+    /// The block manager's: the one row that lists the machines and racks in maintenance, if there are any. Since format 4.
+    Maintenance = 84,
+    /// The block manager's: the one row that says how widely every block is spread, while that is known. Since format 4.
+    AllSpread = 85,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]

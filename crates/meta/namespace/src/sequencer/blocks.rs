@@ -347,6 +347,13 @@ impl Draft {
             self.set(held_key(datanode, id), &nonce);
         }
         let [was_uneven, is_uneven] = [old, new].map(|block| block?.uneven_key(id));
+        if let Some(new) = new
+            && old.is_none_or(|old| old.copies != new.copies || old.is_coded() != new.is_coded())
+            && !(self.is_spread)(id, new)
+            && self.view().row(&Key::new(Table::AllSpread)).is_some()
+        {
+            self.remove(Key::new(Table::AllSpread));
+        }
         if was_uneven != is_uneven {
             // A block that gains one copy of several must not pass for one that has only just fallen short.
             let stays_short = [old, new].iter().all(|block| block.is_some_and(Block::is_short));

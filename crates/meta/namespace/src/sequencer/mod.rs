@@ -106,6 +106,7 @@ impl Sequencer {
             thresholds: Thresholds::USUAL,
             coded_bytes_min: 0,
             changed_named_pins: BTreeSet::new(),
+            is_spread: Box::new(|_, _| false),
         };
         Self { draft, sealed_counters: counters }
     }
@@ -163,6 +164,8 @@ impl Sequencer {
     }
 }
 
+type SpreadTest = Box<dyn Fn(pactfs_types::BlockId, &blocks::Block) -> bool + Send>;
+
 /// The open batch, over the newest rows. Writing a row again replaces what this batch wrote before.
 pub struct Draft {
     pub(crate) store: Store,
@@ -192,6 +195,8 @@ pub struct Draft {
     /// Smaller blocks stay in copies, whatever their files' policy.
     pub coded_bytes_min: u32,
     pub(crate) changed_named_pins: BTreeSet<String>,
+    /// It is asked whenever a block's copies change. Any "no" removes the row of [`Table::AllSpread`], in the same batch.
+    pub is_spread: SpreadTest,
 }
 
 impl Draft {

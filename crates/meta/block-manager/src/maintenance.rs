@@ -1,0 +1,299 @@
+//! Maintenance: a machine or a rack may be away until a deadline, and is not repaired around.
+//!
+//! Its datanodes take no copies and are not written off. So their copies stay in the rows, and on their return an inventory compares
+//! lists and reads no bytes, as after any restart. It is granted only after a walk over their copies has found each block with a
+//! *margin* elsewhere: two copies on different machines, or ten fragments. A block that later lacks that margin is repaired.
+//!
+//! What has been granted is in one row. A request that is still being checked is in memory, and lapses when nobody asks after it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use pactfs_host::Instant;
+use pactfs_namespace::{Block, Draft, Key, Table};
+use pactfs_types::block_manager::{HostOrRack, Maintenance, Response};
+use pactfs_types::config::COPIES_MIN;
+use pactfs_types::coordinator::Refusal;
+use pactfs_types::{BlockId, Error, Format, NodeName};
+use parking_lot::Mutex;
+
+use crate::bad_copies::BadCopies;
+use crate::context::Context;
+use crate::copier::Copier;
+use crate::pass::{PAGES_PER_REQUEST, PassCursor, TopUp};
+use crate::placement::outlasts_maintenance;
+use crate::registry::{Datanode, Leave, Registry};
+use crate::topology::Breadth;
+
+/// For longer than this, a machine should be drained.
+const LASTS_MAX: Duration = Duration::from_secs(7 * 24 * 3600);
+/// The [redundancy](Block::redundancy) of ten fragments.
+const CODED_REDUNDANCY_MIN: u8 = 3;
+/// How many heartbeats a request outlives the last asking after it. It waits as long for a copy that is on its way.
+const PATIENCE_HEARTBEATS: u32 = 20;
+
+/// Each maintenance as it was granted, and its end by the wall clock.
+type Row = Vec<(Maintenance, Duration)>;
+
+fn row_key() -> Key {
+    Key::new(Table::Maintenance)
+}
+
+/// A place in a walk over several datanodes' copies.
+type Cursor = Option<(NodeName, BlockId)>;
+
+/// A request whose blocks are being checked.
+#[derive(Clone, Default)]
+struct Application {
+    asked_at: Instant,
+    after: Cursor,
+    /// The datanodes whose copies the walk may have counted on.
+    counted_on: BTreeSet<NodeName>,
+    /// Since when it has waited for the next block.
+    stuck_since: Option<Instant>,
+}
+
+#[derive(Default)]
+struct State {
+    deadlines: BTreeMap<HostOrRack, Instant>,
+    applications: BTreeMap<HostOrRack, Application>,
+}
+
+pub struct Maintainer {
+    context: Arc<Context>,
+    registry: Arc<Registry>,
+    bad_copies: Arc<BadCopies>,
+    copier: Arc<Copier>,
+    /// Taken before the registry's lock.
+    state: Mutex<State>,
+}
+
+fn is_at_hand(datanode: &Datanode) -> bool {
+    datanode.is_accounted_for() && !datanode.is_in_maintenance()
+}
+
+impl Maintainer {
+    pub fn load(
+        context: &Arc<Context>,
+        registry: &Arc<Registry>,
+        bad_copies: &Arc<BadCopies>,
+        copier: &Arc<Copier>,
+    ) -> Arc<Self> {
+        let this = Self {
+            context: context.clone(),
+            registry: registry.clone(),
+            bad_copies: bad_copies.clone(),
+            copier: copier.clone(),
+            state: Mutex::default(),
+        };
+        // A clock that is behind can begin it anew, but no more.
+        let deadline = |(Maintenance { of, lasts }, ends): (_, Duration)| {
+            (of, context.host.now() + ends.saturating_sub(context.host.wall_clock()).min(lasts))
+        };
+        let row: Row = context.view().get(&row_key()).unwrap_or_default();
+        this.change(|state| state.deadlines = row.into_iter().map(deadline).collect());
+        Arc::new(this)
+    }
+
+    fn change<T>(&self, change: impl FnOnce(&mut State) -> T) -> T {
+        let mut state = self.state.lock();
+        let result = change(&mut state);
+        let granted = state.deadlines.keys().map(|of| (of.clone(), Leave::Granted));
+        let asked = state.applications.keys().map(|of| (of.clone(), Leave::Asked));
+        self.registry.write().set_leaves(granted.chain(asked).collect());
+        result
+    }
+
+    /// Grants it for so long, or ends it.
+    fn record(&self, draft: &mut Draft, of: &HostOrRack, lasts: Option<Duration>) {
+        let (host, before) = (&self.context.host, draft.view().get::<Row>(&row_key()));
+        let mut row = Vec::from_iter(before.iter().flatten().filter(|(granted, _)| granted.of != *of).cloned());
+        row.extend(lasts.map(|lasts| (Maintenance { of: of.clone(), lasts }, host.wall_clock() + lasts)));
+        if !row.is_empty() {
+            draft.set(row_key(), &row);
+        } else if before.is_some() {
+            draft.remove(row_key());
+        }
+        self.change(|state| {
+            state.applications.remove(of);
+            state.deadlines.remove(of);
+            state.deadlines.extend(lasts.map(|lasts| (of.clone(), host.now() + lasts)));
+        });
+    }
+
+    pub fn list(&self) -> Vec<Maintenance> {
+        let now = self.context.host.now();
+        self.state.lock().deadlines.iter().map(|(of, &end)| Maintenance { of: of.clone(), lasts: end - now }).collect()
+    }
+
+    pub async fn end(self: &Arc<Self>, of: HostOrRack) -> Result<(), Refusal> {
+        if !self.state.lock().deadlines.contains_key(&of) {
+            self.registry.read().names_in(&of)?;
+        }
+        tracing::info!(%of, "an administrator has ended a maintenance");
+        self.context.sequence(self, move |this, draft| this.record(draft, &of, None)).await
+    }
+
+    /// Checks some pages of blocks, and grants the maintenance after the last.
+    pub async fn start(self: &Arc<Self>, wish: Maintenance) -> Result<Response, Refusal> {
+        if self.context.view().format_in_force() < Some(Format(4)) {
+            return Err(Error::before_finalize("maintenance").into());
+        }
+        if wish.lasts.is_zero() || wish.lasts > LASTS_MAX {
+            return Err(Error::invalid("give a time of up to 7 days; for longer, drain the datanodes").into());
+        }
+        let (of, asked_at) = (wish.of.clone(), self.context.host.now());
+        let names = self.registry.read().names_in(&of)?;
+        // From here on they get no new copies, which the walk could miss.
+        let mut application = self.change(|state| {
+            let application = state.applications.entry(of.clone()).or_default();
+            application.asked_at = asked_at;
+            application.clone()
+        });
+        let (this, place) = (self.clone(), of.clone());
+        let checking = move || (this.check_pages(&place, &names, &mut application), application);
+        let (outcome, application) = self.context.host.blocking(checking).await;
+        if let Some(why) = outcome.inspect_err(|_| _ = self.change(|state| state.applications.remove(&of)))? {
+            let application = Application { asked_at: self.context.host.now(), ..application };
+            self.state.lock().applications.entry(of).and_modify(|kept| *kept = application);
+            return Ok(Response::Waiting(why));
+        }
+        let grant = move |this: &Self, draft: &mut Draft| {
+            let gone = application.counted_on.iter().find(|&&name| !this.registry.read().is(name, is_at_hand));
+            if let Some(name) = gone {
+                return Response::Waiting(format!("{name} has just gone away"));
+            }
+            tracing::info!(%of, lasts = ?wish.lasts, "an administrator has begun a maintenance");
+            this.record(draft, &of, Some(wish.lasts));
+            Response::Done
+        };
+        self.context.sequence(self, grant).await
+    }
+
+    /// Returns `None` at the end of the walk, or else what to wait for.
+    fn check_pages(
+        &self,
+        of: &HostOrRack,
+        names: &[NodeName],
+        application: &mut Application,
+    ) -> Result<Option<String>, Error> {
+        let registry = self.registry.read();
+        if let Some(doubt) =
+            registry.all().filter(|it| it.is_live() && !it.hangs() && !it.is_in_maintenance()).find_map(Datanode::doubt)
+        {
+            return Ok(Some(doubt));
+        }
+        let serving = registry.all().filter(|it| is_at_hand(it) && it.stays());
+        if Breadth::of_many(serving.map(|it| it.site)).hosts < COPIES_MIN.into() {
+            return Err(Error::invalid(format!("without {of}, no two machines would be left to hold copies")));
+        }
+        let at_hand = BTreeSet::from_iter(registry.all().filter(|it| is_at_hand(it)).map(|it| it.name));
+        drop(registry);
+        application.after.take_if(|_| !application.counted_on.is_subset(&at_hand));
+        application.counted_on = at_hand;
+
+        let rows = self.context.config.page * PAGES_PER_REQUEST;
+        let page = self.page_of_copies(names, application.after, rows);
+        for &(name, id) in &page {
+            if let Some(block) = self.context.view().block(id).filter(|block| !self.has_margin(id, block, is_at_hand)) {
+                let now = self.context.host.now();
+                let is_patient = now - *application.stuck_since.get_or_insert(now) < self.patience();
+                if block.is_short() && is_patient {
+                    self.copier.top_up(id, None);
+                    return Ok(Some(format!("block {id} is short of copies")));
+                }
+                return Err(self.refusal(of, id, &block));
+            }
+            (application.after, application.stuck_since) = (Some((name, id)), None);
+        }
+        Ok(page.get(rows - 1).map(|(name, _)| format!("the blocks on {name} are being checked")))
+    }
+
+    fn patience(&self) -> Duration {
+        self.context.config.heartbeat * PATIENCE_HEARTBEATS
+    }
+
+    fn refusal(&self, of: &HostOrRack, id: BlockId, block: &Block) -> Error {
+        let registry = self.registry.read();
+        let margin = if block.is_coded() { "ten fragments" } else { "two copies on different machines" };
+        let mut others = block.holders().filter_map(|name| registry.get(name)).filter(|it| !it.is_in(of));
+        let advice = match others.find(|it| !is_at_hand(it)) {
+            Some(other) if other.is_in_maintenance() => format!("end the maintenance of {} first", other.name),
+            Some(other) => format!("{} is away too, so bring that back or wait for its repair", other.name),
+            None if self.bad_copies.is_short(id, block, |_| true) => "run `pactfs admin wait-safe` first".to_owned(),
+            None => "give its file more copies, or drain those datanodes".to_owned(),
+        };
+        Error::invalid(format!("without {of}, block {id} would not have {margin}; {advice}"))
+    }
+
+    fn has_margin(&self, id: BlockId, block: &Block, counts: fn(&Datanode) -> bool) -> bool {
+        let registry = self.registry.read();
+        let intact = self.bad_copies.intact(id, &block.copies);
+        outlasts_maintenance(intact.iter().filter_map(|&name| registry.get(name)).filter(|it| counts(it)))
+            || block.is_coded()
+                && self.bad_copies.redundancy(id, block, |name| registry.is(name, counts)) >= CODED_REDUNDANCY_MIN
+    }
+
+    /// `names` are in order.
+    fn page_of_copies(&self, names: &[NodeName], after: Cursor, rows: usize) -> Vec<(NodeName, BlockId)> {
+        let copies_on = |&name: &NodeName| {
+            let after = after.filter(|&(last, _)| last == name).map(|(_, block)| block);
+            self.context.view().copies_on(name, after).map(move |copy| (name, copy.block))
+        };
+        names
+            .iter()
+            .filter(|&&name| after.is_none_or(|(last, _)| name >= last))
+            .flat_map(copies_on)
+            .take(rows)
+            .collect()
+    }
+
+    pub async fn run(self: Arc<Self>) {
+        let mut cursor = PassCursor::default();
+        loop {
+            self.context.tick().await;
+            self.end_overdue().await;
+            let is_excused = |it: &&Datanode| it.leave == Some(Leave::Granted);
+            let names = Vec::from_iter(self.registry.read().all().filter(is_excused).map(|it| it.name));
+            if !names.is_empty() && cursor.is_due() {
+                let this = self.clone();
+                cursor = self.context.host.blocking(move || this.restore_margins(&names, cursor)).await;
+            }
+        }
+    }
+
+    async fn end_overdue(self: &Arc<Self>) {
+        let now = self.context.host.now();
+        self.change(|state| state.applications.retain(|_, it| now - it.asked_at < self.patience()));
+        let overdue = |this: &Self| this.list().into_iter().filter(|it| it.lasts.is_zero());
+        if overdue(self).next().is_some() {
+            let end_all = move |this: &Self, draft: &mut Draft| {
+                for Maintenance { of, .. } in overdue(this) {
+                    tracing::warn!(%of, "a maintenance has run out");
+                    this.record(draft, &of, None);
+                }
+            };
+            _ = self.context.sequence(self, end_all).await;
+        }
+    }
+
+    /// A block can have all its copies and yet no margin, as when it was sent before the maintenance and committed after.
+    fn restore_margins(
+        &self,
+        names: &[NodeName],
+        mut cursor: PassCursor<(NodeName, BlockId)>,
+    ) -> PassCursor<(NodeName, BlockId)> {
+        let page = self.page_of_copies(names, cursor.after, self.context.config.page);
+        cursor.step(&page, self.context.config.page, |nth| {
+            let (_, id) = page[nth];
+            let is_safe = |block| self.has_margin(id, &block, |it| !it.is_in_maintenance() && !it.row.written_off);
+            if self.context.view().block(id).is_none_or(is_safe) {
+                TopUp::Ordered(0)
+            } else {
+                self.copier.top_up(id, None)
+            }
+        });
+        cursor
+    }
+}

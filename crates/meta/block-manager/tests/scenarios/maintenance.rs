@@ -1,0 +1,146 @@
+//! Planned absences of a machine or a rack.
+
+use std::time::Duration;
+
+use pactfs_types::ErrorKind;
+use pactfs_types::block_manager::{HostOrRack, Maintenance, Request, Response};
+use pactfs_types::coordinator::Refusal;
+
+use crate::assert_refused;
+use crate::rig::{Rig, name};
+
+const FOUR_RACKS: &str = "a@1/a a2@1/a b@2/b c@3/c d@4/d";
+const HOUR: Duration = Duration::from_secs(3600);
+
+/// Any datanode that is down without leave is written off at once.
+async fn impatient() -> Rig {
+    Rig::finalized(FOUR_RACKS, |config| config.grace = Duration::ZERO).await
+}
+
+fn rack(name: &str) -> HostOrRack {
+    HostOrRack::Rack(name.into())
+}
+
+async fn start(rig: &mut Rig, of: HostOrRack, lasts: Duration) -> Result<Response, Refusal> {
+    loop {
+        match rig.ask(Request::StartMaintenance(Maintenance { of: of.clone(), lasts })).await {
+            Ok(Response::Waiting(_)) => rig.rounds(1).await,
+            answer => return answer,
+        }
+    }
+}
+
+fn takes_copies(rig: &Rig, datanode: &str) -> bool {
+    rig.block_manager.place(8, None, &[]).unwrap().contains(&name(datanode))
+}
+
+#[tokio::test]
+async fn a_rack_that_is_away_costs_no_repair_across_a_failover_and_reads_nothing_on_its_return() {
+    let mut rig = impatient().await;
+    let blocks = rig.committed_blocks(150, "a b c").await;
+    start(&mut rig, rack("1"), HOUR).await.unwrap();
+    assert!(!takes_copies(&rig, "a2"));
+    rig.stop("a").await;
+    rig.rounds(50).await;
+    rig.fail_over();
+    rig.restart("a");
+    rig.until("it is back", |rig| rig.block_manager.census().unchecked == 0).await;
+    rig.stop("a").await;
+    rig.rounds(50).await;
+    assert!(blocks.iter().all(|&block| rig.is_whole(block, "a b c")));
+
+    rig.restart("a");
+    let mut compared = 0;
+    while compared < blocks.len() {
+        let check = rig.report("a").await.check;
+        assert!(check.iter().all(|check| !check.read));
+        compared += check.map_or(0, |check| check.listed.len());
+    }
+    rig.ask(Request::EndMaintenance(rack("1"))).await.unwrap();
+    assert!(takes_copies(&rig, "a") && rig.fetched.is_empty());
+}
+
+#[tokio::test]
+async fn it_is_refused_if_a_block_would_be_left_on_one_machine() {
+    let mut rig = Rig::finalized(FOUR_RACKS, |_| ()).await;
+    let block = rig.committed_block("a b c").await;
+    rig.stop("b").await;
+    assert_refused(start(&mut rig, rack("1"), HOUR).await, ErrorKind::Invalid, "b is away too");
+    assert!(takes_copies(&rig, "a"));
+
+    rig.restart("b");
+    start(&mut rig, HostOrRack::Host("b".into()), HOUR).await.unwrap();
+    assert_refused(start(&mut rig, rack("1"), HOUR).await, ErrorKind::Invalid, "end the maintenance of b");
+    rig.ask(Request::EndMaintenance(HostOrRack::Host("b".into()))).await.unwrap();
+
+    rig.committed_block("a a2 d").await;
+    assert_refused(start(&mut rig, rack("4"), HOUR).await, ErrorKind::Invalid, "two copies on different machines");
+    assert_refused(start(&mut rig, rack("9"), HOUR).await, ErrorKind::NotFound, "no rack 9");
+    assert_refused(start(&mut rig, rack("3"), 200 * HOUR).await, ErrorKind::Invalid, "up to 7 days");
+    assert!(rig.is_whole(block, "a b c"));
+}
+
+#[tokio::test]
+async fn it_is_refused_until_the_upgrade_is_finalized() {
+    assert_refused(start(&mut Rig::start(FOUR_RACKS).await, rack("1"), HOUR).await, ErrorKind::Invalid, "finalized");
+}
+
+#[tokio::test]
+async fn a_machine_that_outstays_its_deadline_is_written_off() {
+    let mut rig = impatient().await;
+    let block = rig.committed_block("a b c").await;
+    start(&mut rig, rack("3"), HOUR).await.unwrap();
+    rig.stop("c").await;
+    start(&mut rig, rack("3"), Duration::from_millis(1)).await.unwrap();
+    rig.until("it is repaired", |rig| rig.listed(block) == "a b d").await;
+    rig.fail_over();
+    assert!(matches!(rig.ask(Request::Maintenances).await, Ok(Response::Maintenances(all)) if all.is_empty()));
+}
+
+#[tokio::test]
+async fn a_block_that_comes_to_lack_its_margin_is_repaired_meanwhile() {
+    let mut rig = impatient().await;
+    let (old, late) = (rig.committed_block("a b c").await, rig.store_block("a a2 c"));
+    start(&mut rig, rack("3"), HOUR).await.unwrap();
+    assert!(rig.commit(late, "a a2 c"));
+    rig.stop("c").await;
+    rig.stop("b").await;
+    rig.until("both are on another machine", |rig| [old, late].iter().all(|&it| rig.listed(it).contains('d'))).await;
+}
+
+#[tokio::test]
+async fn no_copy_is_given_up_for_one_that_is_about_to_be_switched_off() {
+    let mut rig = impatient().await;
+    let block = rig.committed_block("a b c").await;
+    start(&mut rig, rack("1"), HOUR).await.unwrap();
+    rig.set_copies(block, 2);
+    rig.until("one has gone", |rig| rig.on_disks(block).len() == 3).await;
+    assert_eq!(rig.on_disks(block), "b c");
+}
+
+#[tokio::test]
+async fn a_disk_that_returns_empty_is_made_up_for_at_once() {
+    let mut rig = impatient().await;
+    let block = rig.committed_block("a b c").await;
+    start(&mut rig, rack("1"), HOUR).await.unwrap();
+    rig.stop("a").await;
+    rig.wipe("a");
+    rig.restart("a");
+    rig.until("it is repaired", |rig| rig.is_whole(block, "b c d")).await;
+}
+
+#[tokio::test]
+async fn a_machine_is_drained_whole_or_not_at_all() {
+    let mut rig = impatient().await;
+    let block = rig.committed_block("a b c").await;
+    let drain = |draining| Request::SetDraining { of: HostOrRack::Host("a".into()), draining };
+    rig.ask(Request::Drain(name("d"))).await.unwrap();
+    assert_refused(rig.ask(drain(true)).await, ErrorKind::Invalid, "without these 2 only 2");
+    assert!(takes_copies(&rig, "a") && takes_copies(&rig, "a2"));
+
+    rig.ask(Request::Undrain(name("d"))).await.unwrap();
+    rig.ask(drain(true)).await.unwrap();
+    rig.until("it has left the machine", |rig| rig.is_whole(block, "b c d")).await;
+    rig.ask(drain(false)).await.unwrap();
+    assert!(takes_copies(&rig, "a") && takes_copies(&rig, "a2"));
+}
