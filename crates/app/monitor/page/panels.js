@@ -17,10 +17,12 @@ const WAITS = {
   retry: "waits to retry",
 };
 const ADVICE_SHOWN = 8;
+const DATANODES_SHOWN = 300;
 
 export const fill = (id, children, otherwise) => byId(id).replaceChildren(...(children.length || !otherwise ? children : [otherwise]));
 export const row = (...cells) => element("tr", "", ...cells.map((cell) => element("td", "", cell)));
 export const faint = (text) => element("span", "faint", text);
+const byName = (a, b) => a.name.localeCompare(b.name, "en", { numeric: true });
 const node = (name, tone, state, ...more) => element("div", `node ${tone}`, element("b", "", name), element("span", "", state), ...more);
 
 export function bar(tone, part, whole) {
@@ -39,6 +41,32 @@ const isLosing = (job) => !job.ended_ms && job.conflicts_of_worst_task >= 3;
 function adviceOn(job) {
   const detail = job.last_conflict ? `Last, ${job.last_conflict}` : `${job.user} or an administrator can see on which path.`;
   return `A task of ${job.user}'s job ${job.name} has lost ${job.conflicts_of_worst_task} conflicts. ${detail}`;
+}
+
+// A row for each rack, or for each machine.
+function drawPlaces(id, datanodes, placeOf, describe) {
+  const summarize = ([name, disks]) => {
+    const sum = (of) => disks.reduce((total, it) => total + of(it), 0);
+    const states = [
+      ["red", sum((it) => !it.live && !it.in_maintenance), "dead"],
+      ["amber", sum((it) => !!it.sickness), "sick"],
+      ["blue", sum((it) => it.in_maintenance), "in maintenance"],
+      ["amber", sum((it) => it.draining), "draining"],
+      ["teal", sum((it) => it.fetching), "making copies"],
+      ["green", disks.length, "live"],
+    ];
+    const rank = states.findIndex(([, number]) => number), [tone, number, state] = states[rank];
+    const used = sum((it) => it.live * it.used_bytes), capacity = used + sum((it) => it.free_bytes);
+    const scrubDays = Math.max(...disks.map((it) => it.scrub_age_ms ?? -1)) / 86.4e6;
+    const cells = [
+      name, faint(describe(disks)), element("span", `chip ${tone}`, `${number} of ${disks.length} ${state}`),
+      bar(tone, used, capacity), `${size(used)} of ${size(capacity)}`, scrubDays < 0 ? "" : `scrub ${Math.floor(scrubDays)} d old`,
+    ];
+    return { name, rank: Math.min(rank, states.length - 2), cells };
+  };
+  const places = [...Map.groupBy(datanodes, placeOf)].map(summarize);
+  places.sort((a, b) => a.rank - b.rank || byName(a, b));
+  fill(id, places.slice(0, DATANODES_SHOWN).map(({ cells }) => row(...cells)), row(faint("none is known"), ""));
 }
 
 export function drawCluster({ status, roster, viewer, scheduler, workers, datanodes, jobs }) {
@@ -63,7 +91,8 @@ export function drawCluster({ status, roster, viewer, scheduler, workers, datano
 
   const datanode = (it) => {
     const [tone, state] =
-      !it.live ? ["red", "dead"]
+      it.in_maintenance ? ["blue", it.live ? "maintenance" : "away"]
+      : !it.live ? ["red", "dead"]
       : it.sickness ? ["amber", it.sickness.replace("_", " ")]
       : it.disputed_rack ? ["amber", "names another rack"]
       : it.draining ? ["amber", "draining"]
@@ -71,10 +100,17 @@ export function drawCluster({ status, roster, viewer, scheduler, workers, datano
     return node(it.name, tone, state, bar(tone, it.live ? it.used_bytes : 0, it.used_bytes + it.free_bytes));
   };
   // Of hundreds only the first few are in sight, so those in trouble come first.
-  const byName = (a, b) => a.name.localeCompare(b.name, "en", { numeric: true });
   const inOrder = (datanodes ?? []).toSorted((a, b) => a.live - b.live || !a.sickness - !b.sickness || b.draining - a.draining || byName(a, b));
   byId("datanode-count").textContent = datanodes ? `${inOrder.filter((it) => it.live).length} of ${inOrder.length} live` : "";
-  fill("datanodes", inOrder.map(datanode), faint(datanodes ? "none yet" : "unknown"));
+  fill("datanodes", inOrder.slice(0, DATANODES_SHOWN).map(datanode), faint(datanodes ? "none yet" : "unknown"));
+  drawPlaces("racks", inOrder, (it) => it.rack, (disks) => `${count(new Set(disks.map((it) => it.host)).size)} machines`);
+  drawPlaces("hosts", inOrder, (it) => it.host, (disks) => disks[0].rack);
+  const repair = [
+    [status?.blocks_one_loss_from_lost, "blocks are one loss from lost"],
+    [status?.under_replicated_blocks, "blocks are short"],
+    [inOrder.filter((it) => it.fetching).length, "disks are making copies"],
+  ];
+  byId("repair-note").textContent = repair.filter(([number]) => number).map(([number, what]) => `${count(number)} ${what}`).join(", ");
 
   const worker = (it) => {
     const [tone, state] = it.sickness ? ["amber", it.sickness.replace("_", " ")] : ["blue", `${it.busy_slots} of ${it.slots} busy`];

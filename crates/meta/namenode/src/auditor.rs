@@ -102,7 +102,9 @@ fn is_bookkeeping(access: &Access) -> bool {
 /// What an administrator's request would change, in the words of its command.
 pub(crate) fn describe_administration(request: &Request) -> Option<String> {
     use accounts::Request::{ChangeUser, RevokeNode};
-    use block_manager::Request::{Drain, EndMaintenance, Forget, Rebalance, SetDraining, SetRack, StartMaintenance, Undrain};
+    use block_manager::Request::{
+        Drain, EndMaintenance, Forget, Rebalance, SetDraining, SetRack, StartMaintenance, Undrain,
+    };
     let flag = |of: &block_manager::HostOrRack| match of {
         block_manager::HostOrRack::Host(host) => format!("--host {host}"),
         block_manager::HostOrRack::Rack(rack) => format!("--rack {rack}"),
@@ -117,7 +119,9 @@ pub(crate) fn describe_administration(request: &Request) -> Option<String> {
         Request::BlockManager(SetRack { host, rack }) => format!("admin set-rack {host} {rack}"),
         Request::BlockManager(SetDraining { of, draining: true }) => format!("admin drain {}", flag(of)),
         Request::BlockManager(SetDraining { of, draining: false }) => format!("admin undrain {}", flag(of)),
-        Request::BlockManager(StartMaintenance(it)) => format!("admin maintenance start {} --for {}s", flag(&it.of), it.lasts.as_secs()),
+        Request::BlockManager(StartMaintenance(it)) => {
+            format!("admin maintenance start {} --for {}s", flag(&it.of), it.lasts.as_secs())
+        }
         Request::BlockManager(EndMaintenance(of)) => format!("admin maintenance end {}", flag(of)),
         Request::BlockManager(Rebalance { .. }) => "admin rebalance".to_owned(),
         Request::Accounts(ChangeUser { name, change: AccountChange::Revoke, .. }) => format!("user revoke {name}"),

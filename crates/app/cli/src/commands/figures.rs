@@ -6,6 +6,7 @@ use pactfs_monitor::Metrics;
 use pactfs_namenode::Namenode;
 use pactfs_replica::Arbiter;
 use pactfs_scheduler::Scheduler;
+use pactfs_types::datanode::DatanodeInfo;
 use pactfs_worker::Worker;
 
 /// A running node. It serves for as long as it is kept.
@@ -34,6 +35,14 @@ impl Measured for Namenode {
         metrics.gauge("pactfs_open_transactions", "Open transactions.", status.open_transactions);
         metrics.gauge("pactfs_datanodes_live", "Datanodes that report.", status.datanodes_live);
         metrics.gauge("pactfs_datanodes_dead", "Datanodes that do not.", status.datanodes_dead);
+        let datanodes = self.datanodes();
+        let count = |holds: fn(&DatanodeInfo) -> bool| datanodes.iter().filter(|it| holds(it)).count() as u64;
+        metrics.gauge(
+            "pactfs_datanodes_away",
+            "Those of them in maintenance.",
+            count(|it| it.in_maintenance && !it.live),
+        );
+        metrics.gauge("pactfs_datanodes_fetching", "Those that are making copies.", count(|it| it.fetching));
         let label = |(name, sickness): &(_, _)| format!("datanode=\"{name}\",sickness={}", serde_json::json!(sickness));
         let sick = Vec::from_iter(status.datanodes_sick.iter().map(label));
         metrics.gauge("pactfs_datanodes_sick", "Live ones that are far slower than their peers.", sick.len() as u64);
@@ -49,6 +58,8 @@ impl Measured for Namenode {
         }
         metrics.gauge("pactfs_files", "Files.", space.files);
         metrics.gauge("pactfs_blocks", "Blocks.", space.blocks);
+        metrics.gauge("pactfs_used_bytes", "On the disks of live datanodes.", space.used_bytes);
+        metrics.gauge("pactfs_free_bytes", "Left on them.", space.free_bytes);
         metrics.gauge("pactfs_live_bytes", "In present files, each block counted once.", space.live_bytes);
         metrics.gauge("pactfs_pinned_bytes", "Kept only for snapshots and open transactions.", space.pinned_bytes);
         metrics.gauge("pactfs_awaiting_reclaim_bytes", "In copies about to be deleted.", space.awaiting_reclaim_bytes);
@@ -92,7 +103,8 @@ fn measure_disks(metrics: &mut Metrics, disks: &[(String, &Datanode)]) {
     metrics.gauges("pactfs_datanode_disk_queue", help, each(|it| it.store().usage().load.into()));
     let help = "Every copy has been written or scrubbed within this time.";
     metrics.gauges("pactfs_datanode_scrub_age_seconds", help, each(|it| it.scrub_age().as_secs()));
-    metrics.counters("pactfs_datanode_received_bytes_total",
+    metrics.counters(
+        "pactfs_datanode_received_bytes_total",
         "Of blocks, from clients.",
         each(|it| it.traffic_bytes().0),
     );

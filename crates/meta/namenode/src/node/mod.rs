@@ -157,6 +157,11 @@ impl Namenode {
         Some(self.node.coordinator()?.block_manager.space())
     }
 
+    /// Empty unless this is the coordinator.
+    pub fn datanodes(&self) -> Vec<pactfs_types::datanode::DatanodeInfo> {
+        self.node.coordinator().map(|coordinator| coordinator.block_manager.datanodes()).unwrap_or_default()
+    }
+
     /// Whether this is the coordinator, and a lack of room or of datanodes keeps new files out.
     pub fn refuses_files(&self) -> bool {
         self.node.coordinator().is_some_and(|coordinator| coordinator.why_files_are_refused().is_some())
