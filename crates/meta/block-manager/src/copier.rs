@@ -2,6 +2,7 @@
 //!
 //! Repair, spreading, evacuation and compaction each choose the blocks. All their fetches pass through here, and share its limits.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use pactfs_host::Instant;
@@ -73,6 +74,8 @@ pub struct Copier {
     registry: Arc<Registry>,
     bad_copies: Arc<BadCopies>,
     fetches: Mutex<Fetches>,
+    /// The certificates of the datanodes that share a process. Any other has one in its own name.
+    bearers: Mutex<BTreeMap<NodeName, Bearer>>,
 }
 
 impl Copier {
@@ -82,6 +85,7 @@ impl Copier {
             registry: registry.clone(),
             bad_copies: bad_copies.clone(),
             fetches: Mutex::default(),
+            bearers: Mutex::default(),
         })
     }
 
@@ -222,9 +226,24 @@ impl Copier {
         }
     }
 
+    pub fn note_process(&self, datanode: NodeName, process: &Identity) {
+        let mut bearers = self.bearers.lock();
+        if *datanode == *process.name {
+            bearers.remove(&datanode)
+        } else {
+            bearers.insert(datanode, Bearer::of(process))
+        };
+    }
+
+    /// Whom a ticket must name, for this datanode to use it.
+    pub fn bearer_of(&self, datanode: NodeName) -> Bearer {
+        let shared = self.bearers.lock().get(&datanode).copied();
+        shared.unwrap_or_else(|| Bearer::of(&Identity::new(Role::Datanode, &datanode)))
+    }
+
     /// Lets `target` read a block from any of `addrs`.
     pub fn source(&self, target: NodeName, block: BlockId, block_bytes: u32, addrs: Vec<String>) -> Source {
-        let bearer = Bearer::of(&Identity::new(Role::Datanode, &target));
+        let bearer = self.bearer_of(target);
         let validity = Validity { reign: self.context.reign, issued_ms: self.context.coordinator.now_ms() };
         let ranges = std::iter::once(0..block_bytes).collect();
         Source {

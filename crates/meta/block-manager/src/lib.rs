@@ -218,15 +218,27 @@ impl BlockManager {
         report: Report,
         has_hung_up: impl Fn() -> bool + Send + 'static,
     ) -> Result<Orders, Refusal> {
+        from.name
+            .parse()
+            .into_iter()
+            .filter(|_| from.role == Role::Datanode)
+            .for_each(|name| self.copier.note_process(name, from));
         self.reports.answer(from, report, has_hung_up).await
     }
 
-    /// The datanode for which `process` may report, by this proof.
-    pub fn disk_of(&self, process: &Identity, custody: &Signed<Custody>) -> Result<Identity, Refusal> {
+    /// The same for one of several disks of a `process`.
+    pub async fn report_of_disk(
+        &self,
+        process: &Identity,
+        custody: &Signed<Custody>,
+        report: Report,
+        has_hung_up: impl Fn() -> bool + Send + 'static,
+    ) -> Result<Orders, Refusal> {
         let proved = self.key.for_receipts_of(custody.claim.disk).verify(custody);
         let proved = proved.filter(|it| process.role == Role::Datanode && *it.process == *process.name);
         let disk = proved.ok_or_else(|| Error::denied("this key may not report for that disk"))?.disk;
-        Ok(Identity::new(Role::Datanode, &disk))
+        self.copier.note_process(disk, process);
+        self.reports.answer(&Identity::new(Role::Datanode, &disk), report, has_hung_up).await
     }
 
     pub async fn serve(&self, from: &Identity, request: Request) -> Result<Response, Refusal> {

@@ -4,6 +4,8 @@ use std::time::Duration;
 
 use pactfs_types::block_manager::{Request, Response};
 use pactfs_types::coordinator::Refusal;
+use pactfs_types::ticket::Custody;
+use pactfs_types::{ErrorKind, Identity, Role};
 
 use crate::FOUR;
 use crate::rig::{Rig, name};
@@ -239,4 +241,21 @@ async fn it_is_not_safe_while_an_open_transactions_block_lies_only_on_read_only_
     ["a", "b"].into_iter().for_each(|name| rig.datanode(name).vitals.is_read_only = true);
     rig.ask_until(WAIT_SAFE).await;
     assert_eq!(rig.on_disks(block), "a b c d");
+}
+
+#[tokio::test]
+async fn a_process_reports_only_for_the_disks_whose_keys_it_has() {
+    let (mut rig, key_of_a) = (Rig::start(FOUR).await, crate::rig::MASTER.for_receipts_of(name("a")));
+    for (from, disk, process, is_heard) in
+        [("a", "a.1", "a", true), ("a", "b.1", "a", false), ("a", "b", "a", false), ("b", "a.1", "a", false)]
+    {
+        let custody = key_of_a.for_added_disk(name(disk)).sign(Custody { disk: name(disk), process: name(process) });
+        let (from, report) = (Identity::new(Role::Datanode, from), rig.write_report("a"));
+        let answer = rig.block_manager.report_of_disk(&from, &custody, report, || false).await;
+        if is_heard {
+            _ = answer.unwrap()
+        } else {
+            crate::assert_refused(answer, ErrorKind::Denied, "may not report for that disk")
+        }
+    }
 }

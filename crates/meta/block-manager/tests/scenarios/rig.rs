@@ -19,7 +19,7 @@ use pactfs_types::{BlockId, CopyId, FilesystemId, FsPath, Identity, NodeName, Re
 use crate::datanode::{ALL_CHUNKS, BLOCK_BYTES, CHECKSUM, Datanode};
 use crate::log::Log;
 
-const MASTER: Key = Key([3; 32]);
+pub const MASTER: Key = Key([3; 32]);
 const FILESYSTEM: FilesystemId = FilesystemId(1);
 const LAYOUT: Layout = Layout { block_bytes: BLOCK_BYTES, copies: 3 };
 const TICK: Duration = Duration::from_millis(1);

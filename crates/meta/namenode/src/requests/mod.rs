@@ -117,9 +117,16 @@ impl Coordinator {
             }
             Request::Quotas => self.quotas(peer).await,
             Request::Datanodes => Ok(Response::Datanodes(self.block_manager.datanodes())),
-            Request::Report(report) => self.answer_report(peer, *report, call.connection).await,
+            Request::Report(report) => {
+                self.note_allegiance(peer, report.filesystem);
+                let has_hung_up = move || call.connection.is_closed();
+                Ok(Response::Orders(Box::new(self.block_manager.report(peer, *report, has_hung_up).await?)))
+            }
             Request::ReportOfDisk(custody, report) => {
-                self.answer_report(&self.block_manager.disk_of(peer, &custody)?, *report, call.connection).await
+                self.note_allegiance(peer, report.filesystem);
+                let orders =
+                    self.block_manager.report_of_disk(peer, &custody, *report, move || call.connection.is_closed());
+                Ok(Response::Orders(Box::new(orders.await?)))
             }
             Request::BlockManager(request) => self.block_manager.serve(peer, request).await.map(Response::BlockManager),
             Request::Finalize(format) => {

@@ -49,17 +49,7 @@ impl Coordinator {
         tickets.collect::<Result<_, _>>().map(Response::Tickets)
     }
 
-    pub(crate) async fn answer_report(
-        &self,
-        from: &Identity,
-        report: pactfs_types::block_manager::Report,
-        connection: pactfs_net::Caller,
-    ) -> Result<Response, Refusal> {
-        self.note_allegiance(from, report.filesystem);
-        Ok(Response::Orders(Box::new(self.block_manager.report(from, report, move || connection.is_closed()).await?)))
-    }
-
-    fn note_allegiance(&self, peer: &Identity, filesystem: Option<FilesystemId>) {
+    pub(crate) fn note_allegiance(&self, peer: &Identity, filesystem: Option<FilesystemId>) {
         let mut foreign = self.foreign_datanodes.lock();
         if peer.role == Role::Datanode && filesystem.is_some_and(|theirs| theirs != self.filesystem) {
             foreign.insert(peer.name.clone());
