@@ -44,8 +44,12 @@ struct Index {
 
 impl Index {
     fn is_narrow(&self, block: &Block) -> bool {
-        let mut sites = block.copies.iter().filter_map(|(name, _)| self.sites.get(name));
-        let Some(&first) = sites.next().filter(|_| self.reach > Distance::SameHost && !block.is_coded()) else {
+        !block.is_coded() && self.are_close(&block.copies)
+    }
+
+    fn are_close(&self, copies: &[(NodeName, u32)]) -> bool {
+        let mut sites = copies.iter().filter_map(|(name, _)| self.sites.get(name));
+        let Some(&first) = sites.next().filter(|_| self.reach > Distance::SameHost) else {
             return false;
         };
         sites.all(|&site| Distance::between(first, site) < self.reach)
@@ -82,9 +86,9 @@ impl NarrowBlocks {
         let mut index = self.0.lock();
         index.is_complete = recorded_reach(draft.view()) >= index.reach;
         drop(index);
-        draft.is_spread = Box::new(move |id, block| {
+        draft.is_spread = Box::new(move |id, copies| {
             let mut index = self.0.lock();
-            index.is_narrow(block).then(|| index.insert(id)).is_none()
+            index.are_close(copies).then(|| index.insert(id)).is_none()
         });
     }
 

@@ -347,9 +347,9 @@ impl Draft {
             self.set(held_key(datanode, id), &nonce);
         }
         let [was_uneven, is_uneven] = [old, new].map(|block| block?.uneven_key(id));
-        if let Some(new) = new
-            && old.is_none_or(|old| old.copies != new.copies || old.is_coded() != new.is_coded())
-            && !(self.is_spread)(id, new)
+        if let Some(new) = new.filter(|new| !new.is_coded())
+            && old.is_none_or(|old| old.copies != new.copies || old.is_coded())
+            && !(self.is_spread)(id, &new.copies)
             && self.view().row(&Key::new(Table::AllSpread)).is_some()
         {
             self.remove(Key::new(Table::AllSpread));

@@ -164,7 +164,7 @@ impl Sequencer {
     }
 }
 
-type SpreadTest = Box<dyn Fn(pactfs_types::BlockId, &blocks::Block) -> bool + Send>;
+type SpreadTest = Box<dyn Fn(pactfs_types::BlockId, &[(pactfs_types::NodeName, u32)]) -> bool + Send>;
 
 /// The open batch, over the newest rows. Writing a row again replaces what this batch wrote before.
 pub struct Draft {
@@ -195,7 +195,8 @@ pub struct Draft {
     /// Smaller blocks stay in copies, whatever their files' policy.
     pub coded_bytes_min: u32,
     pub(crate) changed_named_pins: BTreeSet<String>,
-    /// It is asked whenever a block's copies change. Any "no" removes the row of [`Table::AllSpread`], in the same batch.
+    /// It is shown the copies of a block that is not coded, whenever they change.
+    /// Any "no" removes the row of [`Table::AllSpread`], in the same batch.
     pub is_spread: SpreadTest,
 }
 
