@@ -9,15 +9,18 @@ pub type Environment = BTreeMap<OsString, OsString>;
 
 /// For a script that is given none, as a login would set it.
 const PATH: &str = "/usr/local/bin:/usr/bin:/bin";
+const LOGIN_VARIABLES: [&str; 4] = ["HOME", "USER", "LOGNAME", "SHELL"];
 
-/// Slurm's own variables always pass.
+/// Slurm's own variables always pass, and so do those that a login sets.
 pub fn exported(own: &Environment, export: &str) -> Result<Environment> {
     let items = split_outside_quotes(export);
     let has = |keyword| items.iter().any(|item| item.eq_ignore_ascii_case(keyword));
     ensure!(!has("NONE") || items.len() == 1, "--export=NONE cannot be given with variables; name only those");
     let takes_all = has("ALL");
     let mut passed = own.clone();
-    passed.retain(|name, _| takes_all || starts_with(name, "SLURM_") || items.iter().any(|item| name == item));
+    passed.retain(|name, _| {
+        takes_all || starts_with(name, "SLURM_") || items.iter().chain(&LOGIN_VARIABLES).any(|item| name == item)
+    });
     passed
         .extend(items.iter().filter_map(|item| item.split_once('=')).map(|(name, value)| (name.into(), value.into())));
     passed.entry("PATH".into()).or_insert_with(|| PATH.into());

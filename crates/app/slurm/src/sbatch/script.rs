@@ -49,7 +49,10 @@ pub fn directives(script: &[u8]) -> Result<Vec<Directive>> {
     let mut directives = Vec::new();
     for (text, line) in head(script) {
         let Some(flags) = text.strip_prefix(b"#SBATCH").or_else(|| text.strip_prefix(b"#PACTFS")) else { continue };
-        let words = shlex::bytes::split(flags).with_context(|| format!("line {line}: a quote is not closed"))?;
+        // A comment begins at the first # that is not quoted or escaped, even within a word.
+        let mut ends = (0..=flags.len()).filter(|&at| flags.get(at).is_none_or(|&byte| byte == b'#'));
+        let words = ends.find_map(|end| shlex::bytes::split(&flags[..end]));
+        let words = words.with_context(|| format!("line {line}: a quote is not closed"))?;
         if let Some(letter) = String::from_utf8_lossy(&words.concat()).chars().find(|it| LOOKALIKES.contains(it)) {
             let code = u32::from(letter);
             bail!("line {line} has the typographic character U+{code:04X}; type a plain space, hyphen or quote");
@@ -72,13 +75,13 @@ mod tests {
     use super::*;
 
     const SCRIPT: &str =
-        "#!/bin/sh\n#SBATCH -J 'a b' # it's why\n\n  # note\n##SBATCH -c 9\n#PACTFS\t--atomic\ntrue\n#SBATCH -c 2\n";
+        "#!/bin/sh\n#SBATCH -J 'a #b' # it's why\n\n  # note\n##SBATCH -c 9\n#PACTFS\t--atomic#x\ntrue\n#SBATCH -c 2\n";
 
     #[test]
     fn directives_end_at_the_first_command() {
         let found = directives(SCRIPT.as_bytes()).unwrap();
         assert_eq!(Vec::from_iter(found.iter().map(|it| it.line)), [2, 6]);
-        assert_eq!(Vec::from_iter(found.into_iter().flat_map(|it| it.words)), ["-J", "a b", "--atomic"]);
+        assert_eq!(Vec::from_iter(found.into_iter().flat_map(|it| it.words)), ["-J", "a #b", "--atomic"]);
     }
 
     #[test]
@@ -97,7 +100,7 @@ mod tests {
             (format!("\n{SCRIPT}").into_bytes(), "first line"),
             (SCRIPT.replace("--", "\u{2013}").into_bytes(), "line 6 has the typographic character U+2013"),
             (SCRIPT.replace("-J ", "-J\u{a0}").into_bytes(), "U+00A0"),
-            (SCRIPT.replace("'a b'", "\"a b").into_bytes(), "line 2: a quote"),
+            (SCRIPT.replace("'a #b'", "\"a b").into_bytes(), "line 2: a quote"),
             (b"\x7fELF\0".to_vec(), "--wrap"),
         ] {
             let refusal = normalise(&saved).and_then(|script| directives(&script)).unwrap_err().to_string();

@@ -19,6 +19,7 @@ mod open_files;
 mod posix;
 mod races;
 mod shared_transaction;
+mod slurm;
 mod tools;
 mod transaction;
 
