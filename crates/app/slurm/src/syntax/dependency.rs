@@ -3,10 +3,16 @@
 use anyhow::{Context, Result, ensure};
 use pactfs_job_api::scripts::{Condition, Dependencies, Dependency};
 
+const SINGLETON: &str = "singleton";
+
 pub fn parse(text: &str) -> Result<Dependencies> {
     let mut all = Dependencies { any: text.contains('?'), ..Dependencies::default() };
     ensure!(!(all.any && text.contains(',')), "join dependencies with either , or ?, and not both");
     for item in text.split([',', '?']).filter(|item| !matches!(*item, "" | "0")) {
+        if item.eq_ignore_ascii_case(SINGLETON) {
+            all.singleton = true;
+            continue;
+        }
         let is_bare = item.starts_with(|first: char| first.is_ascii_digit());
         let (name, ids) = if is_bare { ("afterany", item) } else { item.split_once(':').unwrap_or((item, "")) };
         let condition = Condition::ALL.into_iter().find(|known| known.name().eq_ignore_ascii_case(name));
@@ -22,7 +28,7 @@ pub fn parse(text: &str) -> Result<Dependencies> {
 
 pub fn show(all: &Dependencies) -> String {
     let items = all.list.iter().map(|Dependency { condition, on }| format!("{}:{on}", condition.name()));
-    Vec::from_iter(items).join(if all.any { "?" } else { "," })
+    Vec::from_iter(items.chain(all.singleton.then(|| SINGLETON.to_owned()))).join(if all.any { "?" } else { "," })
 }
 
 #[cfg(test)]

@@ -95,6 +95,8 @@ pub struct Dependencies {
     pub list: Vec<Dependency>,
     /// Whether one is enough, as with `?` between them.
     pub any: bool,
+    /// Whether it also waits for the end of its user's earlier scripts of the same name.
+    pub singleton: bool,
 }
 
 /// Since format 4.

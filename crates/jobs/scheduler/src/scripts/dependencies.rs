@@ -44,6 +44,15 @@ impl Awaited {
         }
     }
 
+    /// Not for `Any`.
+    pub fn and(self, more: Vec<Dependency>) -> Self {
+        match self {
+            Self::Nothing if !more.is_empty() => Self::All(more.into_iter().collect()),
+            Self::All(open) => Self::All(open.into_iter().chain(more).collect()),
+            other => other,
+        }
+    }
+
     pub fn undecided(&self) -> Vec<Dependency> {
         match self {
             Self::All(open) | Self::Any(open) => open.iter().copied().collect(),

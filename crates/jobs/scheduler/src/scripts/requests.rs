@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use pactfs_job_api::scripts::{
-    ARRAY_SIZE_MAX, Condition, SCRIPT_BYTES_MAX, ScriptAction, ScriptId, ScriptSpec, ScriptStatus,
+    ARRAY_SIZE_MAX, Condition, Dependency, SCRIPT_BYTES_MAX, ScriptAction, ScriptId, ScriptSpec, ScriptStatus,
 };
 use pactfs_job_api::{Counted, Resources};
 use pactfs_types::{Error, Identity, Result, Role, wire};
@@ -20,6 +20,7 @@ const TOTAL_WEIGHT_MAX: u64 = 1_000_000;
 /// A script counts once more for each of these.
 const SPEC_BYTES_PER_WEIGHT: u64 = 1 << 10;
 const BODY_BYTES_PER_WEIGHT: u64 = 64 << 10;
+const NAMESAKES_PER_WEIGHT: usize = 16;
 const SPEC_BYTES_MAX: u64 = 128 << 10;
 const LOOKS_MAX: u64 = 20_000;
 
@@ -37,6 +38,7 @@ pub(crate) struct Admission<'a> {
     next_id: ScriptId,
     /// What this batch adds.
     weights: FxHashMap<Identity, u64>,
+    submitted: Vec<Arc<ScriptSubmission>>,
     /// How many scripts this batch has made or looked at.
     looks: u64,
 }
@@ -50,6 +52,8 @@ impl CheckedSpec {
             format!("an array needs rising indexes below {ARRAY_SIZE_MAX}, and any limit after % must be 1 or more")
         } else if !(1..=Resources::CORES_MAX).contains(&spec.needs.cores) {
             format!("a script needs from 1 to {} cores", Resources::CORES_MAX)
+        } else if spec.dependencies.singleton && spec.dependencies.any {
+            "singleton cannot be joined to other dependencies by ?".to_owned()
         } else if !spec.folder.starts_with('/') {
             "a script's folder must be an absolute path".to_owned()
         } else if spec_bytes > SPEC_BYTES_MAX {
@@ -67,7 +71,13 @@ impl CheckedSpec {
 
 impl<'a> Admission<'a> {
     pub fn new(table: &'a ScriptTable) -> Self {
-        Self { table, next_id: ScriptId(table.last_id.0 + 1), weights: FxHashMap::default(), looks: 0 }
+        Self {
+            table,
+            next_id: ScriptId(table.last_id.0 + 1),
+            weights: FxHashMap::default(),
+            submitted: Vec::new(),
+            looks: 0,
+        }
     }
 
     /// Whether further requests should wait for the next batch, so that the board is not held for long.
@@ -83,7 +93,9 @@ impl<'a> Admission<'a> {
         nonce: u64,
         submitted_ms: u64,
     ) -> Result<ScriptEvent> {
-        let awaited = self.awaited(&spec)?;
+        let namesakes = if spec.dependencies.singleton { self.namesakes(submitter, &spec.name) } else { Vec::new() };
+        let weight = weight + (namesakes.len() / NAMESAKES_PER_WEIGHT / indexes.len().max(1)) as u64;
+        let awaited = self.awaited(&spec)?.and(namesakes);
         let submission = ScriptSubmission {
             id: self.next_id,
             submitter: submitter.clone(),
@@ -95,7 +107,17 @@ impl<'a> Admission<'a> {
         };
         self.make_room(submitter, weight * u64::from(submission.count()))?;
         (self.next_id, self.looks) = (submission.range().end, self.looks + u64::from(submission.count()));
-        Ok(ScriptEvent::Submitted { nonce, submission: Arc::new(submission), awaited })
+        let submission = Arc::new(submission);
+        self.submitted.push(submission.clone());
+        Ok(ScriptEvent::Submitted { nonce, submission, awaited })
+    }
+
+    /// What a singleton waits for. The last alone would not do, since that may be cancelled.
+    fn namesakes(&mut self, submitter: &Identity, name: &str) -> Vec<Dependency> {
+        self.looks += self.table.len() as u64;
+        let earlier = self.table.unended_submissions().chain(&self.submitted);
+        let namesakes = earlier.filter(|it| it.submitter.name == submitter.name && it.spec.name == name);
+        namesakes.map(|it| Dependency { condition: Condition::AfterAny, on: it.id.into() }).collect()
     }
 
     pub fn act(

@@ -104,6 +104,10 @@ impl ScriptTable {
         self.scripts.iter().filter(|(_, script)| !script.state.is_final()).map(|(&id, _)| id)
     }
 
+    pub(super) fn unended_submissions(&self) -> impl Iterator<Item = &Arc<ScriptSubmission>> {
+        self.submissions.values().filter(|it| it.ended < it.submission.count()).map(|it| &it.submission)
+    }
+
     pub fn status(&self, id: ScriptId) -> ScriptStatus {
         let (script, submission) = (self.script(id), self.submission(id));
         ScriptStatus {

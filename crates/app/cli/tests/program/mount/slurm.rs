@@ -104,6 +104,15 @@ fn exclusive_steps_take_turns_and_several_tasks_are_refused() {
 }
 
 #[test]
+fn a_singleton_waits_for_every_earlier_job_of_its_name() {
+    let Some(login) = Login::new() else { return };
+    login.sh("sbatch -H -J a --wrap :; for _ in 2 3; do sbatch -d singleton -J a --wrap :; done; scancel 2");
+    let waiting = login.sh("sbatch -QW -d singleton -J b --wrap :; squeue -h -o '%i %r'");
+    assert_eq!(waiting, "1 JobHeldUser\n3 Dependency\n");
+    login.sh("scancel 1; sbatch -W -d afterok:3 --wrap :");
+}
+
+#[test]
 fn the_commands_replace_only_themselves() {
     let cluster = Cluster::stopped(small());
     assert_eq!(cluster.sh("for _ in 1 2; do pactfs slurm-commands bin > /dev/null; done; ls -A bin | wc -l"), "7\n");

@@ -52,7 +52,7 @@ pub fn array(count: u32, running_max: Option<u32>) -> ScriptSpec {
 
 pub fn after(any: bool, list: &[(Condition, &str)]) -> ScriptSpec {
     let list = list.iter().map(|&(condition, on)| Dependency { condition, on: on.parse().unwrap() }).collect();
-    ScriptSpec { dependencies: Dependencies { list, any }, ..spec() }
+    ScriptSpec { dependencies: Dependencies { list, any, singleton: false }, ..spec() }
 }
 
 pub fn exit(code: u8) -> ScriptEnding {
