@@ -169,7 +169,8 @@ impl Supervision {
 
     /// Gives the next command its account's entry, and its view of the filesystem.
     fn furnish(&mut self, launch: &Launch) -> io::Result<()> {
-        if let Some((account, namespace)) = launch.account.as_ref().zip(self.namespace.as_ref()) {
+        if let Some((account, namespace)) = launch.account.as_ref().zip(self.namespace.as_mut()) {
+            namespace.make_locks_read_only(launch.batch.is_some())?;
             let files = self.account_files.take().map_or_else(|| AccountFiles::new(&namespace.private), Ok)?;
             self.account_files.insert(files).enter(account.id, &account.name, launch.folder.as_ref())?;
         }

@@ -15,6 +15,7 @@ use rustix::mount::{MountFlags, MountPropagationFlags, UnmountFlags, mount, moun
 use rustix::process::{getegid, geteuid};
 use serde::{Deserialize, Serialize};
 
+const LOCKS: &str = "/run/lock";
 const HARMLESS: MountFlags = MountFlags::NOSUID.union(MountFlags::NODEV);
 
 /// What a supervisor's namespace is made for. A command is given only to a supervisor with the plan that it asks for.
@@ -33,6 +34,7 @@ pub(super) struct Namespace {
     pub private: PathBuf,
     site: Option<PathBuf>,
     is_site_covered: bool,
+    are_locks_read_only: bool,
 }
 
 impl Namespace {
@@ -46,7 +48,7 @@ impl Namespace {
         let (private, site) = (PathBuf::from(plan.private), plan.site.map(PathBuf::from));
         mount("tmpfs", &private, "tmpfs", HARMLESS, c"mode=700")?;
         site.iter().try_for_each(|site| make_mount_point(site, &private))?;
-        Ok(Self { private, site, is_site_covered: false })
+        Ok(Self { private, site, is_site_covered: false, are_locks_read_only: false })
     }
 
     pub fn site(&self) -> io::Result<&Path> {
@@ -72,6 +74,21 @@ impl Namespace {
         // Opening it in this way sends no request.
         let top = rustix::fs::open(self.site()?, OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?;
         Ok(vec![device.into(), top])
+    }
+
+    /// A script's account is not its submitter's, so it cannot use a folder that the submitter has made among this machine's
+    /// locks. Toil's jobs would try, unless they find that they can write nothing there.
+    pub fn make_locks_read_only(&mut self, is_wanted: bool) -> io::Result<()> {
+        match (self.are_locks_read_only, is_wanted) {
+            (false, true) if Path::new(LOCKS).is_dir() => {
+                rustix::mount::mount_bind(LOCKS, LOCKS)?;
+                rustix::mount::mount_remount(LOCKS, HARMLESS | MountFlags::BIND | MountFlags::RDONLY, "")?;
+            }
+            (true, false) => unmount(LOCKS, UnmountFlags::DETACH)?,
+            _ => return Ok(()),
+        }
+        self.are_locks_read_only = is_wanted;
+        Ok(())
     }
 
     /// Takes away what the last command was shown.
