@@ -24,7 +24,7 @@ const CROWD_TIME: Duration = Duration::from_secs(2);
 const TURNS_MAX: u32 = 3;
 const MALFORMED: CallFailure = CallFailure::Lost(CallError::Malformed);
 
-type Answer = Result<(Response, Bytes), CallFailure>;
+type GetResult = Result<(Response, Bytes), CallFailure>;
 
 pub struct Crowds {
     cluster: Arc<ClusterLink>,
@@ -50,14 +50,14 @@ impl Crowds {
 
     /// Answers a `Get` of `asked` as if the crowd were one more datanode. After any failure that has no copy, so the holders'
     /// own answers decide what becomes of the read.
-    pub async fn read(self: Arc<Self>, holder: Arc<DatanodePeer>, block: BlockId, asked: BlockRange) -> Answer {
+    pub async fn read(self: Arc<Self>, holder: Arc<DatanodePeer>, block: BlockId, asked: BlockRange) -> GetResult {
         Ok(self
             .take_turns(holder, block, asked)
             .await
             .unwrap_or_else(|_| (one_range(Err(Refusal::NoCopy)), Bytes::new())))
     }
 
-    async fn take_turns(&self, holder: Arc<DatanodePeer>, block: BlockId, asked: BlockRange) -> Answer {
+    async fn take_turns(&self, holder: Arc<DatanodePeer>, block: BlockId, asked: BlockRange) -> GetResult {
         let ClusterLink { host, datanodes, .. } = &*self.cluster;
         let passer = asked.passer.and_then(|name| datanodes.peer(name)).ok_or(MALFORMED)?;
         for _ in 0..TURNS_MAX {
