@@ -11,6 +11,8 @@
 //! scripts/simulate 0 --seeds 10000 --scattered
 //! scripts/simulate 0 --seeds 10000 --cramped
 //! scripts/simulate 0 --seeds 10000 --streams
+//! scripts/simulate 0 --seeds 10000 --coding
+//! scripts/simulate 0 --seeds 10000 --fragments
 //! scripts/simulate 4711 --log debug
 //! ```
 //!
@@ -22,6 +24,7 @@
 //! | `jobs` | the jobs that they submit, and how their commands behave |
 //! | `readers` | with `--reads`: jobs that read what others change, and are resumed and submitted again |
 //! | `streams` | with `--streams`: long streams, which must survive a fault at any point of a block |
+//! | `coding` | with `--coding` and `--fragments`: erasure coding, under the usual faults and under its own |
 //! | `nemesis`, `wiretap` | faults, and aiming them |
 //! | `story`, `rollback`, `check` | what must hold, and by when |
 //!
@@ -32,6 +35,7 @@
 
 mod boot;
 mod check;
+mod coding;
 mod dice;
 mod history;
 mod jobs;
@@ -104,6 +108,21 @@ pub fn run_streams(seed: u64) -> RunReport {
     let world = World::adjusted(seed, |knobs| streams::adjust(knobs, &Dice::new(!seed)));
     tracing::debug!("{:?}", world.knobs);
     world.run(streams::tell(world.clone()))
+}
+
+/// As [`run`], in a larger cluster whose files are coded, and now and then decoded.
+pub fn run_coding(seed: u64) -> RunReport {
+    let world = World::adjusted(seed, |knobs| coding::add_datanodes(knobs, &Dice::new(!seed)));
+    tracing::debug!("{:?}", world.knobs);
+    world.host.detach(coding::change_policies(world.clone()));
+    world.run(story::tell(world.clone()))
+}
+
+/// Takes as many fragments as a block can lose, and strikes while blocks are converted and rebuilt.
+pub fn run_fragments(seed: u64) -> RunReport {
+    let world = World::adjusted(seed, |knobs| coding::adjust(knobs, &Dice::new(!seed)));
+    tracing::debug!("{:?}", world.knobs);
+    world.run(coding::tell(world.clone()))
 }
 
 /// Runs `seeds` on so many threads, and hands each run to `each` until it has had enough.

@@ -46,6 +46,14 @@ struct Arguments {
     /// Write long streams, which must survive a fault at any point of a block.
     #[arg(long, conflicts_with_all = ["jobs", "reads", "scattered", "cramped"])]
     streams: bool,
+    // These two cover erasure coding; that gain has no figure. Off, since they need four times the datanodes. Turn them on after
+    // a change to the block manager or the datanode. See journal/erasure-coding.md.
+    /// Have the usual workload's files coded.
+    #[arg(long, conflicts_with_all = ["jobs", "reads", "scattered", "cramped", "streams"])]
+    coding: bool,
+    /// Destroy, corrupt and drain fragments, while they are made and rebuilt.
+    #[arg(long, conflicts_with_all = ["jobs", "reads", "scattered", "cramped", "streams", "coding"])]
+    fragments: bool,
     /// One for each core, unless this says otherwise.
     #[arg(long)]
     threads: Option<usize>,
@@ -72,6 +80,8 @@ fn main() -> ExitCode {
         Arguments { scattered: true, .. } => pactfs_sim::run_scattered,
         Arguments { cramped: true, .. } => pactfs_sim::run_cramped,
         Arguments { streams: true, .. } => pactfs_sim::run_streams,
+        Arguments { coding: true, .. } => pactfs_sim::run_coding,
+        Arguments { fragments: true, .. } => pactfs_sim::run_fragments,
         _ => pactfs_sim::run,
     };
     pactfs_sim::run_all(run, arguments.first..arguments.first + arguments.seeds, threads, |run| {

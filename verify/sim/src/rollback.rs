@@ -167,7 +167,7 @@ pub(crate) async fn replace_coordinator(world: &Arc<World>) -> Verdict {
     until(world, "another takes over", has_changed).await
 }
 
-async fn ask(operator: &Client, request: Request) -> Verdict<Response> {
+pub(crate) async fn ask(operator: &Client, request: Request) -> Verdict<Response> {
     match operator.request(&coordinator::Request::BlockManager(request)).await.map_err(text)? {
         coordinator::Response::BlockManager(response) => Ok(response),
         other => Err(format!("{other:?}")),
@@ -183,7 +183,7 @@ pub(crate) async fn await_rollback(world: &World) -> Verdict<RollbackLoss> {
     until(world, "is it noticed", is_counted).await
 }
 
-async fn accept(world: &World, loss: RollbackLoss) -> Verdict {
+pub(crate) async fn accept(world: &World, loss: RollbackLoss) -> Verdict {
     let generation = loss.rollback.newest.generation;
     ask(&world.client(Role::Admin), Request::AcceptRollback { generation }).await.map(drop)
 }

@@ -2,7 +2,9 @@
 
 use std::ops::ControlFlow;
 
-use pactfs_sim::{EventCounts, run, run_all, run_cramped, run_jobs, run_reads, run_scattered, run_streams};
+use pactfs_sim::{
+    EventCounts, run, run_all, run_coding, run_cramped, run_fragments, run_jobs, run_reads, run_scattered, run_streams,
+};
 
 /// About a third of them go on to a spell of maintenance, which leaves 300 that are judged straight after their faults.
 const SEEDS: u64 = 450;
@@ -10,6 +12,8 @@ const JOB_SEEDS: u64 = 60;
 const READ_SEEDS: u64 = 60;
 const SCATTERED_SEEDS: u64 = 60;
 const CRAMPED_SEEDS: u64 = 60;
+const CODING_SEEDS: u64 = 80;
+const FRAGMENT_SEEDS: u64 = 120;
 const STREAM_SEEDS: u64 = 150;
 
 #[test]
@@ -72,6 +76,38 @@ fn a_stream_survives_a_fault_at_any_point_of_a_block() {
     ] {
         assert!(tally.contains_key(&format!("streams {what}")), "no streams {what}: {tally:#?}");
     }
+}
+
+fn check_coding(run: fn(u64) -> pactfs_sim::RunReport, seeds: u64, must_happen: &[&str]) {
+    let (mut tally, mut failures) = (EventCounts::new(), Vec::new());
+    let threads = std::thread::available_parallelism().map_or(1, usize::from).min(8);
+    run_all(run, 0..seeds, threads, |run| {
+        tally.extend(run.tally);
+        failures.extend(run.verdict.err().map(|why| format!("seed {}: {why}", run.seed)));
+        ControlFlow::Continue(())
+    });
+    assert!(failures.is_empty(), "{failures:#?}");
+    must_happen.iter().for_each(|what| assert!(tally.contains_key(*what), "no {what}: {tally:#?}"));
+}
+
+#[test]
+fn every_promise_holds_while_files_are_coded_and_decoded() {
+    check_coding(run_coding, CODING_SEEDS, &["moments of trouble with coded blocks"]);
+}
+
+#[test]
+fn a_coded_block_survives_four_losses_and_any_fault_while_its_fragments_are_made() {
+    let must_happen = [
+        "losses of 4 fragments",
+        "blocks with more than four fragments corrupt",
+        "moments with a fragment listed twice",
+        "drains during a conversion",
+        "drains during a rebuild",
+        "failovers during a conversion",
+        "failovers during a rebuild",
+        "restores from before set-coding 8+4",
+    ];
+    check_coding(run_fragments, FRAGMENT_SEEDS, &must_happen);
 }
 
 #[test]

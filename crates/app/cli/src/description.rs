@@ -19,6 +19,10 @@ pub struct Description {
     pub group: String,
     pub links: u32,
     pub copies: u8,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub coding: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub coding_after_s: Option<u32>,
     pub version: String,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub target: Option<String>,
@@ -27,8 +31,24 @@ pub struct Description {
 impl Description {
     pub fn new(name: Option<String>, stat: op::Stat) -> Self {
         let version = stat.version();
+        let coding_after_s = stat.coding.after_s();
+        let coding = coding_after_s.map(|_| stat.coding.to_string());
         let op::Stat { kind, size, mode, owner, group, copies, target, mtime_ns, links, .. } = stat;
-        Self { name, kind, size, mtime: mtime_ns as f64 / 1e9, mode, owner, group, links, copies, version, target }
+        Self {
+            name,
+            kind,
+            size,
+            mtime: mtime_ns as f64 / 1e9,
+            mode,
+            owner,
+            group,
+            links,
+            copies,
+            coding,
+            coding_after_s,
+            version,
+            target,
+        }
     }
 
     pub fn date(&self) -> String {

@@ -24,12 +24,14 @@
 //!
 //! None of these states is on disk: after a restart every copy counts as kept, and checks find those that are not.
 //! A datanode holds at most one copy of a block, and deletes one only when it is told to, even a corrupt one.
+//! A [fragment](crate::coding) counts as a copy in all of this.
 
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
 use crate::checksum::BlockSum;
+use crate::coding::{CodingNews, CodingOrder, Fragment, FragmentSource};
 use crate::history::{HistoryMark, RollbackLoss};
 use crate::ticket::{ReadTicket, Signed};
 use crate::{BlockId, CopyId, FilesystemId, Incarnation, NodeName, Position, Reign, TxnId};
@@ -165,6 +167,9 @@ pub struct News {
     /// All the others, each with the parts that its writer has been told are kept. That is 0 until this process has told it.
     #[serde(with = "crate::format::Since::<4>")]
     pub unfinished: Vec<(BlockId, u32)>,
+    /// Of each [`CodingOrder`] that it has in hand, or has just ended.
+    #[serde(with = "crate::format::Since::<4>")]
+    pub coding: Vec<CodingNews>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -172,6 +177,9 @@ pub struct StoredCopy {
     pub copy: CopyId,
     pub bytes: u32,
     pub checksum: BlockSum,
+    /// If it is only a fragment. Its size and checksum are then its own, and not the block's.
+    #[serde(with = "crate::format::Since::<4>")]
+    pub fragment: Option<Fragment>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -214,6 +222,9 @@ pub struct Orders {
     /// Those of [`News::left_behind`] whose transactions have ended.
     #[serde(with = "crate::format::Since::<3>")]
     pub abandon: Vec<BlockId>,
+    /// Each is given once. If a report is not heard, both sides give up all that are running.
+    #[serde(with = "crate::format::Since::<4>")]
+    pub coding: Vec<CodingOrder>,
 }
 
 impl Orders {
@@ -237,6 +248,7 @@ impl Orders {
             probe: None,
             is_leaving: false,
             abandon: Vec::new(),
+            coding: Vec::new(),
         }
     }
 }
@@ -273,6 +285,9 @@ pub struct Source {
     pub block_bytes: u32,
     /// Addresses of datanodes that hold it, to try in order. The fetching datanode may be among them.
     pub addrs: Vec<String>,
+    /// Where its fragments are, for what none of `addrs` can give.
+    #[serde(with = "crate::format::Since::<4>")]
+    pub fragments: Vec<FragmentSource>,
 }
 
 /// Any bytes of a source, not only whole chunks.
@@ -362,6 +377,8 @@ pub enum Request {
     SetDraining { of: HostOrRack, draining: bool },
     /// As `Fsck`, for the files at or below a path. Since format 4.
     FsckTree { id: u64, path: crate::FsPath },
+    /// Since format 4. A datanode that must decode asks where the other fragments are. Answered by `Fragments`.
+    Fragments(BlockId),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -384,6 +401,8 @@ pub enum Response {
     RollbackLoss(Option<Box<RollbackLoss>>),
     /// Since format 4.
     Maintenances(Vec<Maintenance>),
+    /// Since format 4.
+    Fragments(Vec<FragmentSource>),
 }
 
 /// How far a survey has got. Only the coordinator that wrote it reads it.

@@ -434,6 +434,11 @@ pub struct Status {
     /// Those of them with no intact copy on a live datanode, and those with one. Zero is withheld likewise.
     pub lost_blocks: Option<u64>,
     pub blocks_one_loss_from_lost: Option<u64>,
+    /// Blocks whose fragments have been proved, and blocks whose files want that, now or once they are old enough.
+    #[serde(with = "crate::format::Since::<4>")]
+    pub coded_blocks: Option<u64>,
+    #[serde(with = "crate::format::Since::<4>")]
+    pub blocks_awaiting_coding: Option<u64>,
     /// None unless `from` is serving as coordinator.
     pub commits: Option<Box<Commits>>,
 }

@@ -3,7 +3,9 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::block_manager::StoredCopy;
 use crate::checksum::{BlockSum, Chunk};
+use crate::coding::Fragment;
 use crate::format::Since;
 use crate::ticket::{Claim, ReadTicket, Receipt, Signed, WriteTicket};
 use crate::{BlockId, NodeName, wire};
@@ -58,6 +60,11 @@ pub enum Request {
     AskAddress,
     /// Since format 4. Sent only after some datanode has refused a read as `Crowded`.
     Crowd(CrowdRequest),
+    /// Since format 4. As `Put`, for a part of a fragment. Answered by `PartTaken`, or by `Fragment` with no chunks. This and
+    /// `GetFragment` are only for datanodes, which have the tickets' key and so need show no ticket.
+    PutFragment(PutFragment),
+    /// Since format 4. Answered by `Fragment`.
+    GetFragment(GetFragment),
 }
 
 /// Since format 4. How the machines that read one block at once take its ranges from one another. Each range is at most a part,
@@ -169,6 +176,39 @@ pub struct Put {
     pub chunks: Vec<Chunk>,
 }
 
+/// Since format 4.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PutFragment {
+    pub block: BlockId,
+    pub fragment: Fragment,
+    /// The fragment's own, if it is known.
+    pub checksum: Option<BlockSum>,
+    /// Within the fragment.
+    pub offset: u32,
+    pub chunks: Vec<Chunk>,
+}
+
+/// Since format 4.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetFragment {
+    pub block: BlockId,
+    pub fragment: Fragment,
+    /// Its label counts as one more row.
+    pub rows: std::ops::Range<u32>,
+    pub purpose: ReadPurpose,
+}
+
+/// Since format 4.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ReadPurpose {
+    /// Only these rows are wanted.
+    Range,
+    /// All will be, in order. So the first request has the disk read the fragment in one sweep.
+    Whole,
+    /// As `Whole`, but nothing that was cached before will do.
+    Proof,
+}
+
 /// Whole chunks of a block; see [`crate::checksum::whole_chunks`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct BlockRange {
@@ -224,6 +264,11 @@ pub enum Response {
     Turn {
         number: u64,
         from: Option<(NodeName, BlockSum)>,
+    },
+    /// Since format 4. The stored bytes of `chunks` are the body.
+    Fragment {
+        stored: StoredCopy,
+        chunks: Vec<Chunk>,
     },
 }
 

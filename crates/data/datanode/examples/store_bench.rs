@@ -103,7 +103,7 @@ impl Run {
         let (mut written, mut recent) = (0, VecDeque::new());
         for index in 0..shape.blocks_each {
             let block = BlockId { txn: TxnId { session: SessionId(writer), seq: 0 }, index };
-            let whole = WholeBlock { block, bytes: self.mix.block_bytes(&mut random), checksum: None };
+            let whole = WholeBlock { block, bytes: self.mix.block_bytes(&mut random), checksum: None, fragment: None };
             let (first, started) = (random.random_range(0..shape.stores), Instant::now());
             let copies = join_all((0..shape.copies).map(|n| self.put((first + n) % shape.stores, whole))).await;
             self.latencies[usize::from(whole.bytes >= PART_BYTES)].lock().record(micros(started)).unwrap();

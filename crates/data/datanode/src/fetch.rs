@@ -6,7 +6,6 @@
 //!
 //! Repair passes chunks on as they are stored. Compaction cuts across them, so it decompresses and compresses anew.
 
-use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::ops::Range;
 use std::sync::Arc;
@@ -14,21 +13,23 @@ use std::time::Duration;
 
 use bytes::{BufMut, Bytes, BytesMut};
 use futures::{StreamExt, stream};
+use pactfs_coding::Cell;
 use pactfs_compression::StoredChunks;
-use pactfs_host::{Host, Network};
-use pactfs_net::{Channel, backoff};
+use pactfs_host::Host;
+use pactfs_net::backoff;
 use pactfs_types::block_manager::{Fetch, Source};
 use pactfs_types::config::BLOCK_BYTES_MAX;
-use pactfs_types::datanode::{BlockRange, DatanodeProtocol, PART_BYTES, ReadPermit, Refusal, Request, Response};
+use pactfs_types::datanode::{BlockRange, PART_BYTES, ReadPermit, Refusal, Request, Response};
 use pactfs_types::ticket::{Signed, WriteTicket};
-use pactfs_types::{BlockId, CopyId, Role, checksum};
-use parking_lot::Mutex;
+use pactfs_types::{BlockId, CopyId, checksum};
 use tokio::sync::watch;
 
+use crate::coding::gather::Gathering;
+use crate::coding::transfer::FragmentTransfer;
+use crate::peers::Peers;
 use crate::store::{BlockPart, BlockStore, WholeBlock};
 
 const PIECES_IN_FLIGHT: usize = 4;
-const CHANNELS_MAX: usize = 64;
 
 /// How often the store is told that more parts are on their way.
 const REMINDER_GAP: Duration = Duration::from_secs(1);
@@ -41,10 +42,9 @@ type Failures = Vec<(String, Refusal)>;
 
 pub struct Fetcher {
     host: Host,
-    network: Arc<dyn Network>,
     store: Arc<BlockStore>,
-    timeout: Duration,
-    channels: Mutex<BTreeMap<String, Channel<DatanodeProtocol>>>,
+    peers: Arc<Peers>,
+    fragments: Arc<FragmentTransfer>,
 }
 
 /// At most a part's worth of one source.
@@ -56,8 +56,8 @@ struct FetchPiece {
 }
 
 impl Fetcher {
-    pub fn new(host: Host, network: Arc<dyn Network>, store: Arc<BlockStore>, timeout: Duration) -> Self {
-        Self { host, network, store, timeout, channels: Mutex::default() }
+    pub fn new(fragments: Arc<FragmentTransfer>) -> Self {
+        Self { host: fragments.host.clone(), store: fragments.store.clone(), peers: fragments.peers.clone(), fragments }
     }
 
     /// Returns the copy once it is whole and durable, or says why it was given up.
@@ -81,6 +81,9 @@ impl Fetcher {
     async fn make_copy(&self, order: &Order) -> Result<CopyId, String> {
         let fetch = order.borrow().clone();
         if let Some(held) = self.store.held(fetch.block) {
+            if held.stored.fragment.is_some() {
+                return Err("a fragment of the block is here, which leaves no place for a copy".to_owned());
+            }
             match self.store.verify(held.stored.copy).await {
                 Err(Refusal::Corrupt) if fetch.checksum.is_some() => {}
                 read => return read.map(|()| held.stored.copy).map_err(|refusal| refusal.to_string()),
@@ -121,7 +124,7 @@ impl Fetcher {
     /// wasted, and a busy disk could keep blocks short of copies for as long as it stayed busy.
     async fn put(&self, whole: WholeBlock, part: &StoredChunks) -> Result<Option<CopyId>, String> {
         let part = BlockPart::of(whole, part).map_err(|refusal| refusal.to_string())?.replacing_rot();
-        let (deadline, mut failed) = (self.host.now() + self.timeout, 0);
+        let (deadline, mut failed) = (self.host.now() + self.peers.timeout, 0);
         loop {
             match self.store.put(part.clone()).await {
                 Err(Refusal::Busy) if self.host.now() < deadline => failed += 1,
@@ -152,6 +155,18 @@ impl Fetcher {
 
     /// The whole chunks that hold `range`.
     async fn read_piece(&self, order: &Order, nth: usize, range: Range<u32>) -> Result<StoredChunks, String> {
+        let copied = self.read_from_copies(order, nth, range.clone()).await;
+        if copied.is_ok() || order.borrow().sources[nth].fragments.is_empty() {
+            return copied;
+        }
+        let Source { ticket, block_bytes, fragments, .. } = order.borrow().sources[nth].clone();
+        let (block, chunks) = (ticket.claim.block, checksum::whole_chunks(range, block_bytes));
+        let cells = Gathering::new(&self.fragments, block, block_bytes, &fragments).read(chunks.clone()).await;
+        let (table, body) = Cell::join(&cells.map_err(|why| format!("cannot decode block {block}: {why}"))?);
+        Ok(StoredChunks::verified(block, chunks, table, body).expect("each chunk has been verified"))
+    }
+
+    async fn read_from_copies(&self, order: &Order, nth: usize, range: Range<u32>) -> Result<StoredChunks, String> {
         let source = order.borrow().sources[nth].clone();
         let (block, chunks) = (source.ticket.claim.block, checksum::whole_chunks(range, source.block_bytes));
         let explain = |failures: Failures| match failures.last() {
@@ -198,13 +213,10 @@ impl Fetcher {
         let (offset, bytes) = (chunks.start, chunks.end - chunks.start);
         let request =
             Request::Get(vec![BlockRange { permit, offset, bytes, reads_on: bytes >= PART_BYTES, passer: None }]);
-        let channel = self.channel(addr);
-        let answer = channel.call_until(&request, Bytes::new(), channel.stands_still(self.timeout)).await;
-        let (response, body) = answer.map_err(|error| Refusal::Invalid(error.to_string()))?;
+        let (response, body) = self.peers.call(addr, &request, Bytes::new()).await?;
         let table = match response {
-            Ok(Response::Ranges { tables: mut results, .. }) if results.len() == 1 => results.remove(0)?,
-            Ok(_) => return Err(Refusal::Invalid("the answer was not the range asked for".to_owned())),
-            Err(refusal) => return Err(refusal),
+            Response::Ranges { tables: mut results, .. } if results.len() == 1 => results.remove(0)?,
+            _ => return Err(Refusal::Invalid("the answer was not the range asked for".to_owned())),
         };
         let verified = StoredChunks::verified(source.ticket.claim.block, chunks, table, body);
         verified.ok_or(Refusal::Corrupt)
@@ -212,20 +224,10 @@ impl Fetcher {
 
     /// The stored bytes of a part that its writer has given to the datanode at `addr`. They are not checked here.
     pub async fn part_of_upload(&self, addr: &str, ticket: Signed<WriteTicket>, number: u32) -> Option<Bytes> {
-        let (channel, request) = (self.channel(addr), Request::GetPart { ticket, number });
-        match channel.call_until(&request, Bytes::new(), channel.stands_still(self.timeout)).await {
-            Ok((Ok(Response::Part(_)), body)) => Some(body),
+        match self.peers.call(addr, &Request::GetPart { ticket, number }, Bytes::new()).await {
+            Ok((Response::Part(_), body)) => Some(body),
             _ => None,
         }
-    }
-
-    fn channel(&self, addr: &str) -> Channel<DatanodeProtocol> {
-        let mut channels = self.channels.lock();
-        if channels.len() >= CHANNELS_MAX && !channels.contains_key(addr) {
-            channels.clear();
-        }
-        let dial = || Channel::new(&self.host, &self.network, addr, Role::Datanode);
-        channels.entry(addr.to_owned()).or_insert_with(dial).clone()
     }
 }
 
@@ -250,5 +252,5 @@ fn plan(fetch: &Fetch) -> Option<(WholeBlock, Vec<FetchPiece>)> {
             bytes += length + zeros_after;
         }
     }
-    (bytes > 0).then_some((WholeBlock { block: fetch.block, bytes, checksum: fetch.checksum }, pieces))
+    (bytes > 0).then_some((WholeBlock { block: fetch.block, bytes, checksum: fetch.checksum, fragment: None }, pieces))
 }

@@ -7,7 +7,7 @@
 //! ```
 //!
 //! Beside these, `redaction` blanks the bytes that a reader may not see, `backlog` tells readers how busy it is,
-//! `crowds` and `passing` let the readers of one block take it from one another,
+//! `crowds` and `passing` let the readers of one block take it from one another, `coding` makes and decodes fragments,
 //! `vitals` measures the datanode's speed for its
 //! reports, `probe` finds out whether its disk is still there, `filesystem_id` ties the disk to one filesystem, and
 //! `witness` records how far that filesystem's history has got.
@@ -19,12 +19,14 @@
 
 mod backlog;
 mod checks;
+mod coding;
 mod config;
 mod crowds;
 mod fetch;
 mod filesystem_id;
 mod outbox;
 mod passing;
+mod peers;
 mod probe;
 mod redaction;
 mod reporter;
@@ -45,10 +47,13 @@ use pactfs_types::Incarnation;
 use pactfs_types::block_manager::Location;
 use pactfs_types::ticket::Custody;
 
+use crate::coding::degraded::DegradedReader;
+use crate::coding::transfer::FragmentTransfer;
 pub use crate::config::{Config, Tunables};
 use crate::crowds::Crowds;
 use crate::fetch::Fetcher;
 use crate::passing::PassingService;
+use crate::peers::Peers;
 use crate::reporter::Reporter;
 use crate::scrub::Scrubber;
 use crate::service::BlockService;
@@ -90,7 +95,9 @@ impl Datanode {
         let incarnation = Incarnation(host.random());
         let address = config.ticket_key.sign(pactfs_types::datanode::DatanodeAddress(config.addr.clone()));
         let custody = config.process.map(|process| config.receipt_key.sign(Custody { disk: name, process }));
-        let fetcher = Arc::new(Fetcher::new(host.clone(), network.clone(), store.clone(), tunables.fetch_timeout));
+        let peers = Arc::new(Peers::new(host.clone(), network.clone(), tunables.fetch_timeout));
+        let fragments = Arc::new(FragmentTransfer { host: host.clone(), name, store: store.clone(), peers });
+        let fetcher = Arc::new(Fetcher::new(fragments.clone()));
         let gate = Arc::new(TicketGate::new(name, config.ticket_key));
         tracing::info!(%name, %incarnation, used_bytes = store.usage().used_bytes, "datanode started");
         if store.is_read_only() {
@@ -113,6 +120,8 @@ impl Datanode {
             witness: witness.clone(),
             store: store.clone(),
             fetcher: fetcher.clone(),
+            fragments: fragments.clone(),
+            degraded: DegradedReader::new(fragments.clone(), CoordinatorLink::new(&host, &network, &config.roster)),
             address,
             parts_passed: tokio::sync::Semaphore::new(service::PARTS_PASSED_MAX),
             received_bytes: Default::default(),
@@ -131,6 +140,7 @@ impl Datanode {
             store: store.clone(),
             fetcher,
             custody,
+            fragments,
             location: Location { addr: config.addr, host: config.host, rack: config.rack },
             incarnation,
             filesystem,

@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use pactfs_types::block_manager::{Check, Checked, ITEMS_MAX, News, Orders, Probe, StoredCopy, Verdict};
+use pactfs_types::coding::CodingNews;
 use pactfs_types::{BlockId, CopyId};
 
 use crate::store::{BlockStore, Condition};
@@ -30,6 +31,8 @@ pub struct NewsOutbox {
     fetched: BTreeSet<CopyId>,
     unfetched: BTreeSet<BlockId>,
     checked: Option<Checked>,
+    /// How orders about fragments have ended.
+    pub coding: Vec<CodingNews>,
     pub probed: Option<Probe>,
 }
 
@@ -65,6 +68,7 @@ impl NewsOutbox {
             fetched: BTreeSet::new(),
             unfetched: BTreeSet::new(),
             checked: None,
+            coding: Vec::new(),
             probed: None,
         }
     }
@@ -103,12 +107,14 @@ impl NewsOutbox {
             has_more,
             left_behind: first_items(self.store.kept_uploads(false).iter().map(|(block, _)| block)),
             unfinished,
+            coding: self.coding.clone(),
         }
     }
 
     /// The report was out of sequence, perhaps because the coordinator is new.
     pub fn unheard(&mut self) {
         self.new.append(&mut self.waiting);
+        self.coding.clear();
         self.corrupt.extend(
             self.corrupt_reported.iter().filter(|copy| self.store.condition(**copy) == Some(Condition::Corrupt)),
         );
@@ -123,6 +129,7 @@ impl NewsOutbox {
         remove_all(&mut self.corrupt_reported, &news.deleted);
         remove_all(&mut self.fetched, &news.fetched);
         remove_all(&mut self.unfetched, &news.unfetched);
+        self.coding.retain(|ended| !news.coding.contains(ended));
         self.checked.take_if(|checked| news.checked == Some(*checked));
 
         for (stored, verdict) in news.stored.iter().zip(&orders.verdicts) {

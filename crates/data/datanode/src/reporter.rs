@@ -14,12 +14,15 @@ use pactfs_net::{CoordinatorLink, LinkError};
 use pactfs_types::block_manager::{
     Check, Checked, Fetch, ITEMS_MAX, Location, News, Orders, Probe, Report, ReportSequence, Verdict,
 };
+use pactfs_types::coding::{CodingNews, CodingOrder, CodingProgress};
 use pactfs_types::coordinator::{Request, Response};
 use pactfs_types::history::HistoryMark;
 use pactfs_types::ticket::{Custody, Signed};
 use pactfs_types::{BlockId, CopyId, FilesystemId, Incarnation};
 use tokio::sync::{mpsc, watch};
 
+use crate::coding::orders::carry_out;
+use crate::coding::transfer::FragmentTransfer;
 use crate::fetch::Fetcher;
 use crate::outbox::{Findings, NewsOutbox};
 use crate::scrub::Scrubber;
@@ -50,6 +53,7 @@ pub struct Reporter {
     pub fetcher: Arc<Fetcher>,
     /// For one of several disks of a process.
     pub custody: Option<Signed<Custody>>,
+    pub fragments: Arc<FragmentTransfer>,
     pub location: Location,
     pub incarnation: Incarnation,
     pub filesystem: Option<FilesystemId>,
@@ -59,6 +63,7 @@ pub struct Reporter {
 enum ReporterEvent {
     FetchEnded { block: BlockId, whole: Option<CopyId> },
     CheckEnded(Checked, Findings),
+    CodingEnded(CodingNews),
     ReadingEnded(Vec<CopyId>, Findings),
     ProbePassed(Probe),
 }
@@ -69,6 +74,7 @@ struct Reporting {
     sequence: Option<ReportSequence>,
     fetches: BTreeMap<BlockId, (watch::Sender<Fetch>, Task)>,
     check: Option<(u64, Task)>,
+    codings: BTreeMap<(u64, BlockId), Task>,
     reading: Option<Task>,
     probe: Option<Task>,
     events: mpsc::Sender<ReporterEvent>,
@@ -102,6 +108,7 @@ impl Reporter {
             sequence: None,
             fetches: BTreeMap::new(),
             check: None,
+            codings: BTreeMap::new(),
             reading: None,
             probe: None,
             events,
@@ -135,6 +142,8 @@ impl Reporting {
         // A fetch gives up by itself on a source that sends nothing, but not on our own disk.
         if vitals.busy_for < DISK_PATIENCE {
             news.fetching = self.fetches.keys().take(ITEMS_MAX).copied().collect();
+            let running = |&(id, block)| CodingNews { id, block, progress: CodingProgress::Running };
+            news.coding.extend(self.codings.keys().map(running));
         }
         let (overflowed, usage) = (news.has_more || news.deleted.len() == ITEMS_MAX, node.store.usage());
         let marks = node.witness.marks();
@@ -196,6 +205,7 @@ impl Reporting {
         self.sequence = Some(orders.sequence);
         self.node.gate.open(orders.sequence.reign, orders.now_ms, &orders.revoked, received);
         if !orders.heard {
+            self.codings.clear();
             return self.outbox.unheard();
         }
         if let Some(mark) = orders.mark {
@@ -220,6 +230,7 @@ impl Reporting {
             self.start_probe(probe, orders.filesystem);
         }
         orders.fetch.into_iter().for_each(|fetch| self.start_fetch(fetch));
+        orders.coding.into_iter().for_each(|order| self.start_coding(order));
     }
 
     /// Ties the disk to `filesystem`, unless that is done already.
@@ -288,8 +299,22 @@ impl Reporting {
         self.fetches.insert(block, (renew, self.node.work_host.spawn(fetching)));
     }
 
+    fn start_coding(&mut self, order: CodingOrder) {
+        let (id, block, fragments, events) = (order.id, order.block, self.node.fragments.clone(), self.events.clone());
+        let coding = async move {
+            let progress = carry_out(&fragments, &order).await;
+            _ = events.send(ReporterEvent::CodingEnded(CodingNews { id, block, progress })).await;
+        };
+        self.codings.insert((id, block), self.node.work_host.spawn(coding));
+    }
+
     fn note(&mut self, event: ReporterEvent) {
         match event {
+            ReporterEvent::CodingEnded(news) => {
+                if self.codings.remove(&(news.id, news.block)).is_some() {
+                    self.outbox.coding.push(news);
+                }
+            }
             ReporterEvent::FetchEnded { block, whole } => {
                 self.fetches.remove(&block);
                 self.outbox.fetch_ended(block, whole);

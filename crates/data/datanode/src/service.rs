@@ -10,13 +10,16 @@ use pactfs_net::{Call, Caller, Reply};
 use pactfs_types::block_manager::StoredCopy;
 use pactfs_types::checksum::Chunk;
 use pactfs_types::datanode::{
-    AnyPut, BlockRange, DatanodeAddress, DatanodeProtocol, GET_BYTES_MAX, Put, PutPart, Refusal, Request, Response,
+    AnyPut, BlockRange, DatanodeAddress, DatanodeProtocol, GET_BYTES_MAX, GetFragment, Put, PutFragment, PutPart,
+    Refusal, Request, Response,
 };
 use pactfs_types::ticket::{Bearer, Key, Receipt, Signed, WriteTicket};
 use pactfs_types::{BlockId, Identity, Incarnation, NodeName, Role};
 use tokio::sync::Semaphore;
 
 use crate::backlog::Backlog;
+use crate::coding::degraded::DegradedReader;
+use crate::coding::transfer::FragmentTransfer;
 use crate::fetch::Fetcher;
 use crate::passing::PassingService;
 use crate::redaction::{Admitted, redact};
@@ -39,6 +42,8 @@ pub struct BlockService {
     pub witness: Arc<Witness>,
     pub store: Arc<BlockStore>,
     pub fetcher: Arc<Fetcher>,
+    pub fragments: Arc<FragmentTransfer>,
+    pub degraded: DegradedReader,
     pub address: Signed<DatanodeAddress>,
     /// Begins at [`PARTS_PASSED_MAX`].
     pub parts_passed: Semaphore,
@@ -61,6 +66,11 @@ impl BlockService {
             Request::PutFrom { source, put } => {
                 Reply::new(Box::pin(self.put_from(bearer, &source, put, call.connection)).await)
             }
+            Request::PutFragment(put) => Reply::new(Box::pin(self.put_fragment(&call.peer, put, call.body)).await),
+            Request::GetFragment(get) => match self.get_fragment(&call.peer, get).await {
+                Ok((response, body)) => Reply::with_body(Ok(response), body),
+                Err(refusal) => Reply::new(Err(refusal)),
+            },
             Request::AskAddress => Reply::new(Ok(Response::Address(self.address.clone()))),
             Request::Keep { ticket, parts } => Reply::new(self.keep(bearer, &ticket, parts).await),
             Request::Crowd(request) => {
@@ -84,7 +94,7 @@ impl BlockService {
         self.received_bytes.fetch_add(body.len() as u64, Ordering::Relaxed);
         let (ticket, part, earns_receipt) = match put {
             AnyPut::Put(Put { ticket, block_bytes, block_sum, offset, chunks }) => {
-                let whole = WholeBlock { block, bytes: block_bytes, checksum: Some(block_sum) };
+                let whole = WholeBlock { block, bytes: block_bytes, checksum: Some(block_sum), fragment: None };
                 (ticket, BlockPart::new(whole, offset, chunks, body)?, true)
             }
             AnyPut::Part(PutPart { ticket, block_bytes_max, offset, chunks }) => {
@@ -135,6 +145,19 @@ impl BlockService {
         Ok((table, body))
     }
 
+    async fn put_fragment(&self, peer: &Identity, put: PutFragment, body: Bytes) -> Result<Response, Refusal> {
+        self.gate.admit_datanode(peer)?;
+        self.received_bytes.fetch_add(body.len() as u64, Ordering::Relaxed);
+        self.fragments.store_part(put, body).await
+    }
+
+    async fn get_fragment(&self, peer: &Identity, get: GetFragment) -> Result<(Response, Bytes), Refusal> {
+        self.gate.admit_datanode(peer)?;
+        let (stored, chunks, body) = self.store.read_fragment(get).await?;
+        self.sent_bytes.fetch_add(body.len() as u64, Ordering::Relaxed);
+        Ok((Response::Fragment { stored, chunks }, body))
+    }
+
     async fn sign_again(&self, bearer: Bearer, ticket: &Signed<WriteTicket>) -> Result<Response, Refusal> {
         let block = self.gate.admit_owner(ticket, bearer, self.host.now())?;
         self.witness.note_ticket(&ticket.claim).await;
@@ -165,7 +188,10 @@ impl BlockService {
             let Admitted { block, range, .. } = admitted.as_ref().map_err(Refusal::clone)?;
             Ok(WantedChunks { block: *block, range: range.clone(), reads_on })
         });
-        let (stored, used_disk) = self.store.read_for(wanted.collect(), caller).await;
+        let (mut stored, used_disk) = self.store.read_for(wanted.collect(), caller.clone()).await;
+        if stored.0.iter().any(Result::is_err) {
+            stored = Box::pin(self.degraded.complete(&asked, stored, &caller)).await;
+        }
         let (results, body) = match asked.iter().flatten().map(Admitted::chunks_to_redact).sum() {
             0 => stored,
             1..=REDACT_IN_PLACE_CHUNKS_MAX => redact(asked, stored),
@@ -179,7 +205,7 @@ impl BlockService {
         )
     }
 
-    fn receipt(&self, StoredCopy { copy, bytes, checksum }: StoredCopy) -> Response {
+    fn receipt(&self, StoredCopy { copy, bytes, checksum, .. }: StoredCopy) -> Response {
         let receipt = Receipt { copy, bytes, checksum, datanode: self.name, incarnation: self.incarnation };
         Response::Stored(self.receipt_key.sign(receipt))
     }

@@ -151,6 +151,14 @@ impl TicketGate {
         self.key.verify(ticket).filter(|ticket| ticket.bearer == bearer).ok_or(Refusal::BadTicket)
     }
 
+    /// A datanode has the tickets' key, so a ticket would prove nothing of it.
+    pub fn admit_datanode(&self, peer: &pactfs_types::Identity) -> Result<(), Refusal> {
+        if peer.role != pactfs_types::Role::Datanode {
+            return Err(Refusal::BadTicket);
+        }
+        if self.state.lock().open { Ok(()) } else { Err(Refusal::NotReady) }
+    }
+
     /// The address that a datanode has given as its own.
     pub fn address<'a>(&self, signed: &'a Signed<DatanodeAddress>) -> Result<&'a str, Refusal> {
         self.key.verify(signed).map(|address| &*address.0).ok_or(Refusal::BadTicket)

@@ -7,6 +7,7 @@ use pactfs_types::config::DEFAULT_RACK;
 use pactfs_types::coordinator::Refusal;
 use pactfs_types::{Error, Identity, NodeName, Role};
 
+use crate::coding::planner::CodingPlanner;
 use crate::context::Context;
 use crate::forgetting::Forgetter;
 use crate::fsck::Checker;
@@ -21,6 +22,7 @@ use crate::uncommitted::OpenBlocks;
 pub struct Admin {
     pub context: Arc<Context>,
     pub registry: Arc<Registry>,
+    pub planner: Arc<CodingPlanner>,
     pub open_blocks: Arc<OpenBlocks>,
     pub rollbacks: Arc<RollbackGuard>,
     pub checker: Arc<Checker>,
@@ -38,6 +40,11 @@ impl Admin {
                 Response::Space(self.space())
             }
             Request::Holders(block) => Response::Holders(self.open_blocks.holders(block)?),
+            // A stale answer only makes a read fail, so this waits for no confirmation.
+            Request::Fragments(block) if from.role == Role::Datanode => {
+                return Ok(Response::Fragments(self.planner.locate(block)));
+            }
+            Request::Fragments(_) => return Err(Error::denied("only a datanode may ask").into()),
             _ if from.role != Role::Admin => return Err(Error::denied("only an administrator may do this").into()),
             Request::RollbackLoss => Response::RollbackLoss(self.rollbacks.rollback_loss().map(Box::new)),
             Request::AcceptRollback { generation } => {

@@ -12,7 +12,7 @@
 
 use std::sync::Arc;
 
-use pactfs_namespace::{Block, ReadView};
+use pactfs_namespace::{Block, Counters, ReadView};
 use pactfs_types::config::COPIES_MIN;
 use pactfs_types::{BlockId, NodeName};
 use parking_lot::Mutex;
@@ -35,6 +35,8 @@ pub struct BlockCensus {
     pub unchecked: u32,
     /// Every copy that some block lists is corrupt.
     pub is_damaged: bool,
+    pub coded_blocks: u64,
+    pub blocks_awaiting_coding: u64,
 }
 
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -181,6 +183,7 @@ impl Census {
             is_counted && (lost + endangered > 0 || self.context.view().short_blocks(1..2, None).next().is_none());
         // They may be among the others.
         let short = short.max(corrupt).max(lost + endangered);
+        let Counters { coded_blocks, blocks_awaiting_coding, .. } = self.context.view().counters();
         BlockCensus {
             live,
             dead,
@@ -189,6 +192,8 @@ impl Census {
             blocks_one_loss_from_lost: (endangered > 0 || is_counted).then_some(endangered),
             unchecked,
             is_damaged,
+            coded_blocks,
+            blocks_awaiting_coding,
         }
     }
 

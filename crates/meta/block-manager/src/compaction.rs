@@ -13,6 +13,7 @@ use pactfs_types::block_manager::{Fetch, SourceRange};
 use pactfs_types::{BlockId, NodeName, Position};
 
 use crate::bad_copies::BadCopies;
+use crate::coding::planner::CodingPlanner;
 use crate::context::Context;
 use crate::copier::{Copier, addresses};
 use crate::placement::{PlacementRequest, breadth_floor, breadth_of};
@@ -35,6 +36,7 @@ pub struct Compactor {
     pub bad_copies: Arc<BadCopies>,
     pub transactions: Arc<Transactions>,
     pub copier: Arc<Copier>,
+    pub planner: Arc<CodingPlanner>,
     pub watches: Arc<Watches>,
     pub rollbacks: Arc<RollbackGuard>,
 }
@@ -124,7 +126,7 @@ impl Compactor {
         let breadth = breadth_of(&registry, &holders);
         let fragments = BTreeSet::from_iter(run.extents().map(|extent| extent.block));
         fragments.into_iter().filter_map(|id| view.block(id)).all(|block| {
-            let old = Vec::from_iter(block.copies.iter().map(|copy| copy.0));
+            let old = Vec::from_iter(block.holders());
             holders.len() >= old.len().min(wanted.into())
                 && breadth.lack(breadth_floor(&registry, &old, wanted)).is_none()
         })
@@ -159,8 +161,12 @@ impl Compactor {
             if source as usize == sources.len() {
                 let row = self.context.view().block(extent.block)?;
                 let intact = self.bad_copies.intact(extent.block, &row.copies);
-                let addrs = Some(addresses(&self.registry.read(), &intact, rng)).filter(|addrs| !addrs.is_empty())?;
-                sources.push(self.copier.source(target, extent.block, row.bytes, addrs));
+                let addrs = addresses(&self.registry.read(), &intact, rng);
+                let coded = self.planner.sources(&self.registry.read(), extent.block, row.fragments());
+                if addrs.is_empty() && coded.is_empty() {
+                    return None;
+                }
+                sources.push(self.copier.source(target, extent.block, row.bytes, addrs, coded));
             }
             ranges.push(SourceRange { source, offset: extent.block_offset, bytes: extent.bytes, zeros_after });
         }

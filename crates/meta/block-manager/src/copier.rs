@@ -6,9 +6,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use pactfs_host::Instant;
-use pactfs_namespace::Block;
+use pactfs_namespace::{Block, ListedFragment};
 use pactfs_types::block_manager::{Fetch, News, Source, SourceRange};
 use pactfs_types::checksum::BlockSum;
+use pactfs_types::coding::FragmentSource;
 use pactfs_types::ticket::{Bearer, ReadTicket, Validity};
 use pactfs_types::{BlockId, Identity, NodeName, Role};
 use parking_lot::Mutex;
@@ -17,36 +18,15 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use smallvec::SmallVec;
 
 use crate::bad_copies::BadCopies;
+use crate::coding::listing::can_do_without_fragments;
+use crate::coding::planner::CodingPlanner;
 use crate::context::Context;
 use crate::fetches::Fetches;
 use crate::pass::{PassCursor, TopUp};
 use crate::placement::{REPAIR_GROUP_HOSTS_MIN, breadth_goal, draw, has_its_share_free, outlasts_maintenance};
 use crate::registry::{Datanode, DatanodeTable, Registry};
+use crate::relief::Relief;
 use crate::topology::{Breadth, Distance, Sites};
-
-/// Takes a block's copy off a datanode that is too full.
-#[derive(Clone, Copy)]
-pub struct Relief {
-    pub of: NodeName,
-    pub to: ReliefTarget,
-}
-
-/// Which datanodes take such a copy.
-#[derive(Clone, Copy)]
-pub enum ReliefTarget {
-    LessFullThan(f64),
-    /// Those with twice their reserve free. That is more than making room leaves, so no copy is passed back.
-    Roomy,
-}
-
-impl ReliefTarget {
-    fn includes(self, registry: &DatanodeTable, datanode: &Datanode) -> bool {
-        match self {
-            Self::LessFullThan(fullness) => datanode.gauges.fullness() < fullness,
-            Self::Roomy => datanode.gauges.free_bytes / 2 >= registry.reserve_bytes(datanode),
-        }
-    }
-}
 
 /// A block that may be short of copies.
 #[derive(Clone)]
@@ -58,6 +38,9 @@ pub struct RepairNeed {
     /// The datanodes that have a copy, and those whose copy is not known to be corrupt.
     pub holders: SmallVec<[NodeName; 4]>,
     pub intact: SmallVec<[NodeName; 4]>,
+    pub fragments: Vec<ListedFragment>,
+    /// Whether enough of those are on live datanodes to decode.
+    pub can_be_decoded: bool,
 }
 
 /// The addresses of the live datanodes among `holders`, in random order but for the sick, who come last.
@@ -73,17 +56,24 @@ pub struct Copier {
     context: Arc<Context>,
     registry: Arc<Registry>,
     bad_copies: Arc<BadCopies>,
+    planner: Arc<CodingPlanner>,
     fetches: Mutex<Fetches>,
     /// The certificates of the datanodes that share a process. Any other has one in its own name.
     bearers: Mutex<BTreeMap<NodeName, Bearer>>,
 }
 
 impl Copier {
-    pub fn new(context: &Arc<Context>, registry: &Arc<Registry>, bad_copies: &Arc<BadCopies>) -> Arc<Self> {
+    pub fn new(
+        context: &Arc<Context>,
+        registry: &Arc<Registry>,
+        bad_copies: &Arc<BadCopies>,
+        planner: &Arc<CodingPlanner>,
+    ) -> Arc<Self> {
         Arc::new(Self {
             context: context.clone(),
             registry: registry.clone(),
             bad_copies: bad_copies.clone(),
+            planner: planner.clone(),
             fetches: Mutex::default(),
             bearers: Mutex::default(),
         })
@@ -91,14 +81,58 @@ impl Copier {
 
     /// Orders the fetches that give a block all its copies and their spread, not counting those on datanodes that are being emptied.
     pub fn top_up(&self, id: BlockId, relief: Option<Relief>) -> TopUp {
-        self.need_of_committed(id).map_or(TopUp::Ordered(0), |need| self.order_copies(need, relief))
+        let Some(block) = self.context.view().block(id) else { return TopUp::Ordered(0) };
+        if block.is_in_copies_alone() {
+            self.order_copies(self.need_of(id, &block), relief)
+        } else {
+            self.tend(id, &block, relief)
+        }
+    }
+
+    /// The same for a block that has fragments. Whichever form it rests on is made whole first, and then the one that it wants.
+    fn tend(&self, id: BlockId, block: &Block, relief: Option<Relief>) -> TopUp {
+        let need = self.need_of(id, block);
+        if (block.is_coded() || need.intact.is_empty())
+            && !self.is_being_fetched(id)
+            && !self.can_do_without_fragments(id, block)
+            && let Some(step) = self.planner.advance(id, relief)
+        {
+            return step;
+        }
+        if block.stays_coded() && block.copies.is_empty() {
+            return TopUp::Ordered(0);
+        }
+        let copying = self.order_copies(need.clone(), relief.filter(|relief| need.holders.contains(&relief.of)));
+        if copying != TopUp::Ordered(0) || self.is_being_fetched(id) || self.planner.jobs().is_running(id) {
+            return copying;
+        }
+        if self.planner.is_due(block)
+            && let Some(step) = self.planner.advance(id, None)
+        {
+            return step;
+        }
+        if self.can_do_without_fragments(id, block) {
+            self.order_reading(need);
+        }
+        TopUp::Ordered(0)
+    }
+
+    fn can_do_without_fragments(&self, id: BlockId, block: &Block) -> bool {
+        can_do_without_fragments(&self.registry.read(), &self.bad_copies, id, block)
     }
 
     /// Orders the fetch that will show a block to have one good copy, so that its corrupt ones can go. A datanode that
     /// seems to have one reads it. Or else one is made of what is left: on another datanode, or failing that on a holder.
     pub fn seek_good_copy(&self, id: BlockId) {
-        let Some(need) = self.need_of_committed(id) else { return };
-        let (registry, now) = (self.registry.read(), self.context.host.now());
+        match self.context.view().block(id) {
+            Some(block) if block.is_in_copies_alone() => self.order_reading(self.need_of(id, &block)),
+            Some(block) => _ = self.tend(id, &block, None),
+            None => {}
+        }
+    }
+
+    fn order_reading(&self, need: RepairNeed) {
+        let (id, registry, now) = (need.id, self.registry.read(), self.context.host.now());
         let trusted = |names: &[NodeName]| {
             Vec::from_iter(names.iter().copied().filter(|&name| registry.is(name, Datanode::is_trusted)))
         };
@@ -125,12 +159,15 @@ impl Copier {
         }
     }
 
-    fn need_of_committed(&self, id: BlockId) -> Option<RepairNeed> {
-        let Block { bytes, checksum, wanted, ref copies, .. } = self.context.view().block(id)?;
+    fn need_of(&self, id: BlockId, block: &Block) -> RepairNeed {
+        let &Block { bytes, checksum, wanted, ref copies, .. } = block;
         let mut holders: SmallVec<_> = copies.iter().map(|copy| copy.0).collect();
         let rotten = self.bad_copies.rotten_of(id).into_iter().map(|(_, name)| name);
-        holders.extend(rotten.filter(|&name| copies.iter().all(|copy| copy.0 != name)));
-        Some(RepairNeed { id, bytes, checksum, wanted, holders, intact: self.bad_copies.intact(id, copies) })
+        holders.extend(rotten.filter(|&name| block.holders().all(|holder| holder != name)));
+        let (intact, fragments) = (self.bad_copies.intact(id, copies), block.fragments().to_vec());
+        let is_live_fragment = |name, _| !holders.contains(&name) && self.registry.read().is(name, Datanode::is_live);
+        let can_be_decoded = block.redundancy(is_live_fragment) > 0;
+        RepairNeed { id, bytes, checksum, wanted, holders, intact, fragments, can_be_decoded }
     }
 
     pub fn order_copies(&self, block: RepairNeed, relief: Option<Relief>) -> TopUp {
@@ -139,7 +176,7 @@ impl Copier {
         let mut fetches = self.fetches.lock();
         let live = |names: &[NodeName]| names.iter().filter(|&&name| registry.is(name, Datanode::is_live)).count();
         // Two corrupt copies may make one good one.
-        if fetches.is_resting(id) || (live(intact) == 0 && live(&block.holders) < 2) {
+        if fetches.is_resting(id) || (live(intact) == 0 && live(&block.holders) < 2 && !block.can_be_decoded) {
             return TopUp::Ordered(0);
         }
         let relieving = relief.map(|relief| relief.of);
@@ -163,6 +200,7 @@ impl Copier {
                     && (spends_reserve || !registry.is_crowded(it))
                     && relief.is_none_or(|relief| relief.to.includes(&registry, it))
                     && !block.holders.contains(&it.name)
+                    && block.fragments.iter().all(|fragment| fragment.datanode != it.name)
                     && !fetches.targets(id).contains(&it.name)
             };
             // Once the block is spread as it must be, any other machine comes before a reserve.
@@ -221,7 +259,13 @@ impl Copier {
         Fetch {
             block: block.id,
             checksum: Some(block.checksum),
-            sources: vec![self.source(target, block.id, block.bytes, addrs)],
+            sources: vec![self.source(
+                target,
+                block.id,
+                block.bytes,
+                addrs,
+                self.planner.sources(registry, block.id, &block.fragments),
+            )],
             ranges: vec![SourceRange { source: 0, offset: 0, bytes: block.bytes, zeros_after: 0 }],
         }
     }
@@ -241,8 +285,15 @@ impl Copier {
         shared.unwrap_or_else(|| Bearer::of(&Identity::new(Role::Datanode, &datanode)))
     }
 
-    /// Lets `target` read a block from any of `addrs`.
-    pub fn source(&self, target: NodeName, block: BlockId, block_bytes: u32, addrs: Vec<String>) -> Source {
+    /// Lets `target` read a block from any of `addrs`, or else from its `fragments`.
+    pub fn source(
+        &self,
+        target: NodeName,
+        block: BlockId,
+        block_bytes: u32,
+        addrs: Vec<String>,
+        fragments: Vec<FragmentSource>,
+    ) -> Source {
         let bearer = self.bearer_of(target);
         let validity = Validity { reign: self.context.reign, issued_ms: self.context.coordinator.now_ms() };
         let ranges = std::iter::once(0..block_bytes).collect();
@@ -250,6 +301,7 @@ impl Copier {
             ticket: self.context.ticket_key.sign(ReadTicket { block, ranges, bearer, validity }),
             block_bytes,
             addrs,
+            fragments,
         }
     }
 
@@ -258,7 +310,9 @@ impl Copier {
         let (mut fetches, now) = (self.fetches.lock(), self.context.host.now());
         news.unfetched.iter().for_each(|&block| fetches.fail(block, name, now + self.context.config.fetch_retry));
         news.stored.iter().for_each(|it| _ = fetches.end(it.copy.block, name));
-        let renew = |it: &mut Source| *it = self.source(name, it.ticket.claim.block, it.block_bytes, it.addrs.clone());
+        let renew = |it: &mut Source| {
+            *it = self.source(name, it.ticket.claim.block, it.block_bytes, it.addrs.clone(), it.fragments.clone())
+        };
         news.fetching.iter().for_each(|&block| fetches.prolong(block, name, now, &self.context.config, renew));
     }
 
@@ -275,11 +329,13 @@ impl Copier {
 
     pub fn abandon_all_on(&self, target: NodeName) {
         self.fetches.lock().abandon_all_on(target);
+        self.planner.jobs().abandon_all_on(target);
     }
 
     pub fn expire(&self, now: Instant) {
         let registry = self.registry.read();
         self.fetches.lock().expire(&registry, now);
+        self.planner.jobs().expire(&registry, now);
     }
 
     pub fn has_room(&self, target: &Datanode) -> bool {
@@ -287,7 +343,8 @@ impl Copier {
     }
 
     pub fn is_busy(&self, target: NodeName) -> bool {
-        self.fetches.lock().is_busy(target)
+        let is_coding = self.planner.jobs().is_working(target);
+        is_coding || self.fetches.lock().is_busy(target)
     }
 
     pub fn is_being_fetched(&self, block: BlockId) -> bool {

@@ -15,10 +15,11 @@ use pactfs_types::{BlockId, CopyId, NodeName};
 use crate::bad_copies::BadCopies;
 use crate::census::Census;
 use crate::context::Context;
-use crate::copier::{Copier, Relief};
+use crate::copier::Copier;
 use crate::pass::{PassCursor, TopUp};
 use crate::rebalance::Rebalancer;
 use crate::registry::{Datanode, Presence, Registry};
+use crate::relief::Relief;
 use crate::verdicts::Reclaimer;
 
 #[derive(Clone, Copy)]

@@ -21,7 +21,7 @@ use crate::bad_copies::BadCopies;
 use crate::context::Context;
 use crate::inventory::{Inventories, ReadTotals};
 use crate::registry::{Datanode, Registry};
-use crate::spread::{confinement, could_be_wider};
+use crate::spread::{confinement_of, could_be_wider};
 
 /// A run that nobody has asked after for this long gives way to a new one.
 const ABANDONED_AFTER: Duration = Duration::from_secs(5);
@@ -205,7 +205,7 @@ impl Checker {
     fn count(&self, figures: &mut Fsck, id: BlockId, block: &Block, read: &BTreeSet<NodeName>) -> bool {
         let (registry, was_read) = (self.registry.read(), |name| read.contains(&name));
         figures.blocks += 1;
-        figures.unspread_blocks += u64::from(confinement(&registry, &block.copies).is_some());
+        figures.unspread_blocks += u64::from(confinement_of(&registry, block).is_some());
         let is_readable = self.bad_copies.redundancy(id, block, was_read) > 0;
         if !is_readable {
             note_missing(figures, id);

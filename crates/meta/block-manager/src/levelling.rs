@@ -11,10 +11,11 @@ use pactfs_types::config::COPIES_MIN;
 use pactfs_types::{BlockId, NodeName, Position};
 
 use crate::context::Context;
-use crate::copier::{Copier, Relief, ReliefTarget};
+use crate::copier::Copier;
 use crate::pass::{PassCursor, TopUp};
 use crate::rebalance::Rebalancer;
 use crate::registry::Registry;
+use crate::relief::{Relief, ReliefTarget};
 
 /// How far above the mean a disk may stay, in percent of its size.
 const WITHIN_PERCENT: u8 = 10;

@@ -27,20 +27,23 @@
 //! | `health`, `registry`, `placement` | which datanodes are sick; the datanodes; where copies go |
 //! | `bad_copies`, `receipts` | copies that are lost or corrupt; which copies a commit may count on |
 //! | `takeovers`, `transactions`, `rollback` | the ids that each reign leapt over; which transactions are open; noticing that the namenodes have been rolled back |
+//! | `relief`, `coding` | a wish to move a copy; making, proving and listing fragments |
 //! | `fetches`, `copier` | the copies that are being made, and the ordering of more |
 //! | `uncommitted`, `streams`, `watches` | the blocks of open transactions, so that those are repaired too; those still being written; who waits for their ends |
 //! | `verdicts` | what becomes of each copy that is reported, and so every deletion |
 //! | `inventory`, `census` | comparing disks with rows; the figures of `pactfs status` |
 //! | `news`, `reports` | the dialogue with each datanode |
-//! | `sweep`, `repair`, `spread`, `rebalance`, `levelling`, `maintenance`, `room`, `evacuation`, `compaction` | the background passes |
+//! | `sweep`, `repair`, `spread`, `rebalance`, `levelling`, `maintenance`, `room`, `evacuation`, `compaction`, `conversion` | the background passes |
 //! | `fsck`, `forgetting`, `survey`, `admin` | administrators' requests, such as whether a disk may be wiped, or taken |
 
 mod admin;
 mod bad_copies;
 mod census;
+mod coding;
 mod compaction;
 mod config;
 mod context;
+mod conversion;
 mod copier;
 mod evacuation;
 mod fetches;
@@ -56,6 +59,7 @@ mod placement;
 mod rebalance;
 mod receipts;
 mod registry;
+mod relief;
 mod repair;
 mod reports;
 mod rollback;
@@ -88,10 +92,13 @@ use crate::admin::Admin;
 use crate::bad_copies::BadCopies;
 pub use crate::census::BlockCensus;
 use crate::census::Census;
+use crate::coding::listing::FragmentLister;
+use crate::coding::planner::CodingPlanner;
 use crate::compaction::Compactor;
 pub use crate::config::Config;
 use crate::context::Context;
 pub use crate::context::{Coordinator, RowChange};
+use crate::conversion::Converter;
 use crate::copier::Copier;
 use crate::evacuation::Evacuator;
 use crate::forgetting::Forgetter;
@@ -148,9 +155,10 @@ pub struct BlockManager {
     watches: Arc<Watches>,
     rollbacks: Arc<RollbackGuard>,
     census: Arc<Census>,
+    converter: Arc<Converter>,
     reports: Arc<Reports>,
     admin: Arc<Admin>,
-    _passes: [Task; 10],
+    _passes: [Task; 11],
 }
 
 impl BlockManager {
@@ -165,7 +173,11 @@ impl BlockManager {
         let bad_copies = Arc::new(BadCopies::load(context.view()));
         let transactions = Transactions::new(&context);
         let rollbacks = RollbackGuard::new(&context, &registry);
-        let copier = Copier::new(&context, &registry, &bad_copies);
+        let planner = CodingPlanner::new(&context, &registry, &bad_copies);
+        let lister = part!(FragmentLister: registry, bad_copies, planner);
+        let copier = Copier::new(&context, &registry, &bad_copies, &planner);
+        let met_unplaceable = Arc::<std::sync::atomic::AtomicBool>::default();
+        let converter = part!(Converter: context, registry, planner, lister, copier, rollbacks, met_unplaceable);
         let inventories = Inventories::new(&context, &registry, &bad_copies);
         let census = Census::new(&context, &registry, &bad_copies);
         let open_blocks = OpenBlocks::new(&context, &registry, &bad_copies, &transactions, &copier);
@@ -174,13 +186,13 @@ impl BlockManager {
         let maintainer = Maintainer::load(&context, &registry, &bad_copies, &copier);
         let narrow = registry.read().narrow_blocks();
         let streams = Streams::new(&registry, &transactions, &open_blocks);
-        let reclaimer = part!(Reclaimer: context, registry, bad_copies, transactions, copier);
-        let news = part!(NewsHandler: context, registry, bad_copies, transactions, copier, reclaimer, inventories, open_blocks, streams, watches);
+        let reclaimer = part!(Reclaimer: context, registry, bad_copies, transactions, lister, copier);
+        let news = part!(NewsHandler: context, registry, bad_copies, transactions, planner, lister, copier, reclaimer, inventories, open_blocks, streams, watches);
         let reports = Reports::new(&context, &registry, &copier, &inventories, &watches, &rollbacks, &news);
         let checker = Checker::new(&context, &registry, &bad_copies, &inventories);
         let forgetter = Forgetter::new(&context, &registry, &bad_copies, &open_blocks, &reclaimer);
         let surveyor = part!(Surveyor: context, registry, bad_copies, copier, open_blocks, forgetter, narrow, streams);
-        let admin = part!(Admin: context, registry, open_blocks, rollbacks, checker, surveyor, forgetter, maintainer, rebalancer);
+        let admin = part!(Admin: context, registry, planner, open_blocks, rollbacks, checker, surveyor, forgetter, maintainer, rebalancer);
 
         let host = &context.host;
         let _passes = [
@@ -192,8 +204,12 @@ impl BlockManager {
             host.spawn(part!(Leveller: context, registry, copier, rebalancer).run()),
             host.spawn(part!(RoomMaker: context, registry, copier).run()),
             host.spawn(part!(Evacuator: context, registry, bad_copies, copier, reclaimer, rebalancer, census).run()),
-            host.spawn(part!(Compactor: context, registry, bad_copies, transactions, copier, watches, rollbacks).run()),
+            host.spawn(
+                part!(Compactor: planner, context, registry, bad_copies, transactions, copier, watches, rollbacks)
+                    .run(),
+            ),
             host.spawn(census.clone().run()),
+            host.spawn(converter.clone().run()),
         ];
         Self {
             context,
@@ -205,6 +221,7 @@ impl BlockManager {
             watches,
             rollbacks,
             census,
+            converter,
             reports,
             admin,
             _passes,
@@ -321,6 +338,11 @@ impl BlockManager {
         let registry = self.registry.read();
         let disputes = registry.all().filter_map(|datanode| Some(datanode.dispute()? + "."));
         disputes.chain(maintenances).chain(spread::advice(&registry)).collect()
+    }
+
+    /// The same for fragments.
+    pub fn advice_on_coding(&self) -> Vec<String> {
+        self.converter.advice()
     }
 
     /// How much each open transaction has stored, by the datanodes' reports.

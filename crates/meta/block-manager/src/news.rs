@@ -4,11 +4,14 @@ use std::sync::Arc;
 
 use pactfs_namespace::Draft;
 use pactfs_types::block_manager::{News, StoredCopy, Verdict};
+use pactfs_types::coding::{CodingNews, CodingProgress};
 use pactfs_types::coordinator::Refusal;
 use pactfs_types::ticket::Receipt;
 use pactfs_types::{CopyId, Incarnation, NodeName};
 
 use crate::bad_copies::BadCopies;
+use crate::coding::listing::FragmentLister;
+use crate::coding::planner::CodingPlanner;
 use crate::context::Context;
 use crate::copier::Copier;
 use crate::inventory::Inventories;
@@ -25,6 +28,8 @@ pub struct NewsHandler {
     pub bad_copies: Arc<BadCopies>,
     pub transactions: Arc<Transactions>,
     pub copier: Arc<Copier>,
+    pub planner: Arc<CodingPlanner>,
+    pub lister: Arc<FragmentLister>,
     pub reclaimer: Arc<Reclaimer>,
     pub inventories: Arc<Inventories>,
     pub open_blocks: Arc<OpenBlocks>,
@@ -56,9 +61,13 @@ impl NewsHandler {
         self.streams.note(name, &news.unfinished);
         self.inventories.note_corrupt(name, &news.corrupt);
         self.copier.note_news(name, &news);
-        let settles_rot = |copy: &CopyId| !self.bad_copies.rotten_of(copy.block).is_empty();
+        self.hear_of_coding(name, &news).await?;
+        let lets_others_go = |copy: &CopyId| {
+            !self.bad_copies.rotten_of(copy.block).is_empty()
+                || self.context.view().block(copy.block).is_some_and(|it| !it.is_in_copies_alone())
+        };
         let whole =
-            Vec::from_iter(news.fetched.iter().copied().filter(|it| settles_rot(it) && !news.corrupt.contains(it)));
+            Vec::from_iter(news.fetched.iter().copied().filter(|it| lets_others_go(it) && !news.corrupt.contains(it)));
         if !whole.is_empty() {
             self.context
                 .sequence(self, move |this, draft| {
@@ -72,10 +81,41 @@ impl NewsHandler {
         Ok(verdicts)
     }
 
+    /// An order ends only once the rows show what it did, or it would be given again.
+    async fn hear_of_coding(self: &Arc<Self>, name: NodeName, news: &News) -> Result<(), Refusal> {
+        let is_judgement =
+            |it: &&CodingNews| matches!(it.progress, CodingProgress::Proved(_) | CodingProgress::Disproved(_));
+        let current = Vec::from_iter(news.coding.iter().filter(|it| self.planner.jobs().is_current(name, it)));
+        let judgements = Vec::from_iter(current.iter().copied().filter(is_judgement).cloned());
+        if !judgements.is_empty() {
+            let record = move |lister: &FragmentLister, draft: &mut Draft| {
+                for CodingNews { block, progress, .. } in judgements {
+                    match progress {
+                        CodingProgress::Proved(fragments) => lister.note_proof(draft, block, &fragments),
+                        CodingProgress::Disproved(wrong) => lister.note_disproof(draft, block, wrong),
+                        _ => {}
+                    }
+                }
+            };
+            self.context.sequence(&self.lister, record).await?;
+        }
+        let (mut jobs, now) = (self.planner.jobs(), self.context.host.now());
+        for it in current {
+            // A target that was to replace a corrupt fragment has found it good after all.
+            if let CodingProgress::Made(made) = &it.progress {
+                let kept = made.iter().map(|made| (CopyId { block: it.block, nonce: made.nonce }, made.datanode));
+                kept.filter(|&kept| jobs.was_rotten(kept)).for_each(|kept| _ = self.bad_copies.clear_rot(kept));
+            }
+            jobs.note_progress(name, it, now, &self.context.config);
+        }
+        news.stored.iter().filter(|it| it.fragment.is_some()).for_each(|it| jobs.note_stored(it.copy.block, name));
+        Ok(())
+    }
+
     /// Notes copies that are told to wait for their transactions. A datanode's report is as good as its receipt.
     fn note_open(&self, datanode: NodeName, incarnation: Incarnation, open: Vec<StoredCopy>) {
         let (now, mark) = (self.context.host.now(), self.registry.read().mark());
-        for &StoredCopy { copy, bytes, checksum } in &open {
+        for &StoredCopy { copy, bytes, checksum, .. } in &open {
             let receipt = Receipt { copy, bytes, checksum, datanode, incarnation };
             if Transactions::is_gathering(copy.block.txn) {
                 self.transactions.note_gathered(receipt);

@@ -24,7 +24,7 @@ const STRIDES: [usize; 8] = [100_003, 230_003, 350_003, 470_021, 590_021, 710_00
 /// The load at which a datanode is half as likely to be chosen as an idle one.
 const LOAD_HALVING: f64 = 16.0;
 /// A new block stays within a group of this many to twice this many hosts, on average.
-const GROUP_HOSTS_MIN: usize = 24;
+pub const GROUP_HOSTS_MIN: usize = 24;
 /// A repair may use a wider one, since its speed is in proportion to the datanodes that fetch.
 pub const REPAIR_GROUP_HOSTS_MIN: usize = 4 * GROUP_HOSTS_MIN;
 /// By how much of its disk a datanode may be fuller than the mean, and still be preferred for its group.

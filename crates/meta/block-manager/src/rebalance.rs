@@ -10,9 +10,10 @@ use pactfs_types::{BlockId, Error, NodeName};
 use parking_lot::Mutex;
 
 use crate::context::Context;
-use crate::copier::{Copier, Relief, ReliefTarget};
+use crate::copier::Copier;
 use crate::pass::PassCursor;
 use crate::registry::{Datanode, DatanodeTable, Presence, Registry};
+use crate::relief::{Relief, ReliefTarget};
 
 /// How many heartbeats a rebalance outlives the last request for it.
 const REBALANCE_LEASE_HEARTBEATS: u32 = 20;

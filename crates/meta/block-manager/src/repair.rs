@@ -17,6 +17,9 @@ use crate::pass::{PassCursor, REST_TICKS, TopUp};
 use crate::uncommitted::OpenBlocks;
 use crate::verdicts::Reclaimer;
 
+/// Blocks of each redundancy have a round of their own, so that none waits behind millions that are safer.
+const LESSER_DANGERS: [std::ops::Range<u8>; 4] = [2..3, 3..4, 4..5, 5..u8::MAX];
+
 /// Tells which rows are older than a given time, from the position that the store had at each tick.
 #[derive(Default)]
 struct PositionHistory {
@@ -33,8 +36,8 @@ pub struct Repairer {
 
 impl Repairer {
     pub async fn run(self: Arc<Self>) {
-        let (mut endangered, mut short, mut surplus) =
-            (PassCursor::default(), PassCursor::default(), PassCursor::default());
+        let (mut endangered, mut surplus) = (PassCursor::default(), PassCursor::default());
+        let mut short = LESSER_DANGERS.map(|redundancy| (redundancy, PassCursor::default()));
         let (mut uncommitted, mut history) = (PassCursor::default(), PositionHistory::default());
         for tick in (0..REST_TICKS).cycle() {
             self.context.tick().await;
@@ -51,8 +54,12 @@ impl Repairer {
             // Blocks with one copy have a round of their own, which never rests and has first call on every datanode.
             // Those with none are passed over: only the return of a datanode can help them.
             self.top_up_short(&mut endangered, 1..COPIES_MIN, Position::NEWEST);
-            if short.is_due() && !endangered.is_held_up {
-                self.top_up_short(&mut short, COPIES_MIN..u8::MAX, history.settled);
+            let mut is_held_up = endangered.is_held_up;
+            for (redundancy, cursor) in &mut short {
+                if cursor.is_due() && !is_held_up {
+                    self.top_up_short(cursor, redundancy.clone(), history.settled);
+                }
+                is_held_up |= cursor.is_held_up;
             }
             if uncommitted.is_due() && !endangered.is_held_up {
                 self.open_blocks.repair_page(&mut uncommitted);
@@ -60,7 +67,11 @@ impl Repairer {
             if surplus.is_due() {
                 let blocks: Vec<_> =
                     self.context.view().surplus_blocks(surplus.after).take(self.context.config.page).collect();
-                surplus.step(&blocks, self.context.config.page, |_| TopUp::Ordered(0));
+                surplus.step(&blocks, self.context.config.page, |nth| {
+                    let is_changing_form =
+                        self.context.view().block(blocks[nth]).is_some_and(|it| !it.is_in_copies_alone());
+                    if is_changing_form { self.copier.top_up(blocks[nth], None) } else { TopUp::Ordered(0) }
+                });
                 self.reclaimer.trim_all(blocks).await;
             }
         }

@@ -140,7 +140,8 @@ impl Reports {
 
         let (is_idle, has_more) = (news.stored.is_empty() && news.deleted.is_empty(), news.has_more);
         let probed = news.probed.filter(|probe| probe.reign == self.context.reign);
-        dialogue.has_fetched = news.stored.iter().any(|it| self.copier.is_fetching(name, it.copy.block));
+        dialogue.has_fetched =
+            !news.coding.is_empty() || news.stored.iter().any(|it| self.copier.is_fetching(name, it.copy.block));
         let news = Arc::new(news);
         // As with marks, only a disk that belongs to this filesystem can tell of its history.
         let evidence = if filesystem.is_some() { &news.stored[..] } else { &[] };
@@ -180,7 +181,10 @@ impl Reports {
         let lists =
             [stored.len(), deleted.len(), missing.len(), corrupt.len(), fetched.len(), unfetched.len(), fetching.len()];
         let location_bytes = at.addr.len() + at.host.len() + at.rack.len();
-        if lists.iter().chain([&report.news.unfinished.len()]).any(|&items| items > ITEMS_MAX)
+        if lists
+            .iter()
+            .chain([&report.news.unfinished.len(), &report.news.coding.len()])
+            .any(|&items| items > ITEMS_MAX)
             || location_bytes > LOCATION_BYTES_MAX
         {
             return Err(Error::invalid("the report is too long"));
@@ -265,7 +269,8 @@ impl Reports {
         let (ended, revoked) =
             (self.watches.take_ended(name), self.watches.revoked_since(&mut dialogue.revocations_told));
         let (fetch, is_fetching) = self.copier.take_orders(name);
-        let is_repairing = is_fetching || dialogue.has_fetched;
+        let coding = self.news.planner.jobs().take_orders(name);
+        let is_repairing = is_fetching || !coding.is_empty() || dialogue.has_fetched;
         let more_to_come = is_repairing || delete.len() == ITEMS_MAX || ended.len() == ITEMS_MAX;
         let heartbeat_ms = (self.context.config.heartbeat.as_millis() as u32).max(1);
         let pause_ms = if more_to_come {
@@ -287,6 +292,7 @@ impl Reports {
             revoked,
             delete,
             fetch,
+            coding,
             check,
             probe,
             is_leaving: !self.registry.read().is(name, Datanode::stays),

@@ -8,10 +8,11 @@ use std::sync::Arc;
 use pactfs_types::NodeName;
 
 use crate::context::Context;
-use crate::copier::{Copier, Relief, ReliefTarget};
+use crate::copier::Copier;
 use crate::pass::PassCursor;
 use crate::rebalance::SETTLING_HEARTBEATS;
 use crate::registry::{Datanode, DatanodeTable, Registry};
+use crate::relief::{Relief, ReliefTarget};
 use crate::topology::{Breadth, Confinement};
 
 /// After a round in which no copy could move, it rests for so many times as long as that took.

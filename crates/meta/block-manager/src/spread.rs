@@ -8,6 +8,7 @@ use std::sync::Arc;
 use pactfs_namespace::{Block, Copies};
 use pactfs_types::BlockId;
 
+use crate::coding;
 use crate::context::Context;
 use crate::copier::Copier;
 use crate::pass::{PassCursor, TopUp};
@@ -27,6 +28,9 @@ fn staying_sites(registry: &DatanodeTable, copies: &Copies) -> Sites {
 
 /// Whether its copies share a machine or a rack, and some datanode outside that takes copies.
 pub fn could_be_wider(registry: &DatanodeTable, block: &Block) -> bool {
+    if block.stays_coded() {
+        return coding::placement::could_be_less_crowded(registry, block);
+    }
     let sites = staying_sites(registry, &block.copies);
     let (Some(&first), 1..) = (sites.first(), registry.takers().count()) else { return false };
     let reach = attainable(registry, (1, 1)).max(Distance::between(first, registry.takers().nth(0).site));
@@ -36,6 +40,15 @@ pub fn could_be_wider(registry: &DatanodeTable, block: &Block) -> bool {
 /// Whether the loss of one machine or rack would take all these copies, though the cluster has others.
 pub fn confinement(registry: &DatanodeTable, copies: &Copies) -> Option<Confinement> {
     Breadth::of(&staying_sites(registry, copies)).confinement(registry.staying_breadth())
+}
+
+/// The same for a committed block, in whichever form it is.
+pub fn confinement_of(registry: &DatanodeTable, block: &Block) -> Option<Confinement> {
+    if block.is_coded() {
+        coding::placement::confinement(registry, block)
+    } else {
+        confinement(registry, &block.copies)
+    }
 }
 
 pub fn advice(registry: &DatanodeTable) -> Option<String> {
@@ -106,7 +119,11 @@ impl Spreader {
     }
 
     fn needs_watching(&self, block: &Block) -> bool {
-        self.narrow.is_narrow(block) || could_be_wider(&self.registry.read(), block)
+        let is_narrow = match block.is_coded() {
+            true => confinement_of(&self.registry.read(), block).is_some(),
+            false => self.narrow.is_narrow(block),
+        };
+        is_narrow || could_be_wider(&self.registry.read(), block)
     }
 
     async fn keep_spreading(self: &Arc<Self>) {

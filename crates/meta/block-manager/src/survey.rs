@@ -24,13 +24,14 @@ use pactfs_types::coordinator::Refusal;
 use pactfs_types::{Error, NodeName};
 
 use crate::bad_copies::BadCopies;
+use crate::coding::listing::crowded_blocks;
 use crate::context::Context;
 use crate::copier::Copier;
 use crate::forgetting::Forgetter;
 use crate::pass::{PAGES_PER_REQUEST, TopUp};
 use crate::receipts;
 use crate::registry::{Datanode, DatanodeTable, NarrowBlocks, Registry, SurveyMark};
-use crate::spread::{confinement, could_be_wider};
+use crate::spread::{confinement, confinement_of, could_be_wider};
 use crate::streams::Streams;
 use crate::topology::Confinement;
 use crate::uncommitted::{OpenBlock, OpenBlocks};
@@ -115,6 +116,9 @@ impl Surveyor {
                 return Err(format!("the datanodes in service are {place}; start or forget the dead, such as {dead}"));
             }
             if let Some(((copies, id), _)) = view.short_blocks(0..COPIES_MIN, None).next() {
+                if view.block(id).is_some_and(|block| block.is_coded()) {
+                    return Err(self.describe_short(id, copies));
+                }
                 let left = if copies == 0 { "no copy; see `pactfs fsck`" } else { "only one copy" };
                 return Err(format!("block {id} has {left}"));
             }
@@ -198,10 +202,19 @@ impl Surveyor {
         let mut short = self.context.view().short_blocks(COPIES_MIN..u8::MAX, horizon.short_after);
         for _ in 0..self.context.config.page {
             let Some((key @ (copies, id), since)) = short.next() else { return Ok(()) };
-            require(since > horizon.position, || format!("block {id} has {copies} copies, and wants more"))?;
+            require(since > horizon.position, || self.describe_short(id, copies))?;
             horizon.short_after = Some(key);
         }
         Err("blocks that are short of copies are being checked".to_owned())
+    }
+
+    fn describe_short(&self, id: pactfs_types::BlockId, redundancy: u8) -> Hazard {
+        match self.context.view().block(id).filter(|block| block.is_coded()) {
+            None => format!("block {id} has {redundancy} copies, and wants more"),
+            Some(_) if redundancy == 0 => format!("block {id} has too few fragments to be read; see `pactfs fsck`"),
+            Some(block) if block.stays_coded() => format!("block {id} lacks some of its fragments"),
+            Some(_) => format!("block {id} is being decoded into copies"),
+        }
     }
 
     /// Checks some pages.
@@ -210,16 +223,20 @@ impl Surveyor {
             return Ok(());
         }
         let (was_complete, page) = (self.narrow.is_complete(), self.context.config.page * PAGES_PER_REQUEST);
-        let ids = self.narrow.page(horizon.spread_after, page);
+        let mut ids = self.narrow.page(horizon.spread_after, page);
+        ids.extend(crowded_blocks(self.context.view(), horizon.spread_after).take(page));
+        ids.sort_unstable();
+        ids.truncate(page);
         for (id, block) in ids.iter().filter_map(|&id| Some((id, self.context.view().block(id)?))) {
             let registry = self.registry.read();
-            let (confined, has_room) = (confinement(&registry, &block.copies), could_be_wider(&registry, &block));
+            let (confined, has_room) = (confinement_of(&registry, &block), could_be_wider(&registry, &block));
             drop(registry);
             if confined.is_some() || has_room {
                 self.copier.top_up(id, None);
                 let place = confined.unwrap_or(Confinement::Rack).words();
                 let why = if has_room { "is being spread" } else { "no other has room yet; see `pactfs status`" };
-                return Err(format!("block {id} is {place}, and {why}"));
+                let state = if block.is_coded() { "has too many fragments" } else { "is" };
+                return Err(format!("block {id} {state} {place}, and {why}"));
             }
         }
         horizon.spread_after = ids.last().copied().filter(|_| was_complete);

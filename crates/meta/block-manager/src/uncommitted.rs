@@ -190,7 +190,16 @@ impl OpenBlocks {
         let wanted = (sound as u8).saturating_add(1).clamp(COPIES_MIN, COPIES_MAX);
         let Receipt { bytes, checksum, .. } = block.copies[0];
         let intact: SmallVec<_> = holders.iter().map(|datanode| datanode.name).collect();
-        (!intact.is_empty()).then(|| RepairNeed { id, bytes, checksum, wanted, holders: intact.clone(), intact })
+        (!intact.is_empty()).then(|| RepairNeed {
+            fragments: Vec::new(),
+            can_be_decoded: false,
+            id,
+            bytes,
+            checksum,
+            wanted,
+            holders: intact.clone(),
+            intact,
+        })
     }
 
     /// The datanodes that have reported a copy since they last started.

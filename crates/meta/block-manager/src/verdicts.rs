@@ -1,4 +1,5 @@
-//! What becomes of each copy that a datanode reports. Every deletion that the block manager decides on is decided here.
+//! What becomes of each copy that a datanode reports. Every deletion that the block manager decides on is decided here,
+//! or for fragments in [`crate::coding::listing`].
 //!
 //! A wrong `Keep` or `Open` costs a little space for a little while, so those are read off the decided rows, outside
 //! the sequencer, and most copies get no further. Anything else is decided inside it, on rows that include the batches
@@ -14,6 +15,7 @@ use pactfs_types::block_manager::{StoredCopy, Verdict};
 use pactfs_types::{BlockId, CopyId, NodeName};
 
 use crate::bad_copies::BadCopies;
+use crate::coding::listing::FragmentLister;
 use crate::context::Context;
 use crate::copier::Copier;
 use crate::placement;
@@ -26,6 +28,7 @@ pub struct Reclaimer {
     pub bad_copies: Arc<BadCopies>,
     pub transactions: Arc<Transactions>,
     pub copier: Arc<Copier>,
+    pub lister: Arc<FragmentLister>,
 }
 
 impl Reclaimer {
@@ -47,6 +50,10 @@ impl Reclaimer {
         };
         if block.lists(datanode, copy.nonce) {
             return Verdict::Keep;
+        }
+        if let Some(fragment) = stored.fragment {
+            self.lister.judge(draft, &block, datanode, stored, fragment);
+            return if draft.view().is_doomed(datanode, copy) { Verdict::Delete } else { Verdict::Keep };
         }
         if (stored.bytes, stored.checksum) != (block.bytes, block.checksum) {
             tracing::warn!(%datanode, block = %copy.block, "a copy is not of the bytes that were committed");
@@ -122,14 +129,16 @@ impl Reclaimer {
         }
     }
 
-    /// The datanode has just found this copy good from end to end, so the block's corrupt ones can go.
+    /// The datanode has just found this copy good from end to end, so the block's corrupt ones can go, and fragments that it does not want.
     pub fn note_whole(&self, draft: &mut Draft, datanode: NodeName, copy: CopyId) {
-        let is_listed = draft.view().block(copy.block).is_some_and(|block| block.lists(datanode, copy.nonce));
+        let is_listed =
+            draft.view().block(copy.block).is_some_and(|block| block.copies.contains(&(datanode, copy.nonce)));
         if is_listed && self.registry.read().is(datanode, |it| it.is_trusted()) {
             // It may have failed once, for a passing reason.
             self.bad_copies.clear_rot((copy, datanode));
             let rotten = self.bad_copies.rotten_of(copy.block);
             rotten.into_iter().for_each(|(copy, datanode)| self.discard_corrupt(draft, datanode, copy));
+            self.lister.note_whole_copy(draft, copy.block);
         }
     }
 

@@ -132,6 +132,9 @@ impl Coordinator {
         status.datanodes_sick = self.block_manager.sick_datanodes();
         status.advice.extend(status.datanodes_sick.iter().map(|(name, sickness)| sickness.advice(*name)));
         status.advice.extend(self.block_manager.advice_on_placement());
+        status.advice.extend(self.block_manager.advice_on_coding());
+        (status.coded_blocks, status.blocks_awaiting_coding) =
+            (Some(census.coded_blocks), Some(census.blocks_awaiting_coding));
         status.under_replicated_blocks = census.under_replicated_blocks;
         (status.lost_blocks, status.blocks_one_loss_from_lost) = (census.lost_blocks, census.blocks_one_loss_from_lost);
         status.advice.extend(self.why_files_are_refused());

@@ -241,10 +241,26 @@ impl Image {
         let written = self.pages().filter(|(_, _, page)| page.bytes != ZEROS.bytes);
         let written: Vec<_> = written.map(|(file, number, _)| (file, number)).collect();
         let Some(&(file, number)) = written.get(dice.below(written.len())) else { return };
+        self.spoil(file, number, |bytes| {
+            let used: Vec<_> = (0..PAGE_BYTES).filter(|&at| bytes[at] != 0).collect();
+            bytes[dice.pick(&used)] ^= 1 << dice.below(8);
+        });
+    }
+
+    /// Flips a bit of these bytes, if some page has them. Their file is old, so the kernel has long since written it back.
+    pub fn rot_at(&mut self, needle: &[u8]) {
+        let within = |bytes: &[u8]| bytes.windows(needle.len()).position(|window| window == needle);
+        let found = self.pages().find_map(|(file, number, page)| Some((file, number, within(&page.bytes[..])?)));
+        if let Some((file, number, at)) = found {
+            self.inode(file).sync();
+            self.spoil(file, number, |bytes| bytes[at] ^= 1);
+        }
+    }
+
+    fn spoil(&mut self, file: u64, number: usize, change: impl FnOnce(&mut [u8])) {
         let inode = self.inode(file);
         let page = Arc::make_mut(inode.cached.pages[number].as_mut().expect("it was listed"));
-        let used: Vec<_> = (0..PAGE_BYTES).filter(|&at| page.bytes[at] != 0).collect();
-        page.bytes[dice.pick(&used)] ^= 1 << dice.below(8);
+        change(&mut page.bytes[..]);
         page.is_rotten = true;
         if !inode.dirty_pages.contains(&number) {
             inode.synced.pages[number] = inode.cached.page(number);

@@ -9,7 +9,7 @@ use pactfs_types::{Position, Role};
 use super::World;
 
 impl World {
-    /// Every block has just the copies that it wants, and the disks hold those and nothing else.
+    /// Every block has just the copies or fragments that it wants, and the disks hold those and nothing else.
     pub fn check_blocks_at_rest(&self) -> Result<(), String> {
         let rows = self.decided_rows();
         let view = ReadView::newest(&rows);
@@ -25,9 +25,14 @@ impl World {
         if let Some(old) = old.iter().find(|old| !pins.iter().any(|pin| (old.from..old.until).contains(pin))) {
             return Err(format!("none of {named_pins} snapshots can see {old:?}, and it is kept"));
         }
-        if let Some((id, block)) = view.blocks(None).find(|(_, block)| block.copies.len() != usize::from(block.wanted))
-        {
-            return Err(format!("block {id} wants {} copies, and has {:?}", block.wanted, block.copies));
+        for (id, block) in view.blocks(None) {
+            let (copies, fragments) = if block.stays_coded() { (0, 12) } else { (block.wanted.into(), 0) };
+            let mut numbers = Vec::from_iter(block.fragments().iter().map(|fragment| fragment.number));
+            numbers.sort_unstable();
+            if block.copies.len() != copies || !numbers.into_iter().eq(0..fragments) || block.coding_due_s() == Some(0)
+            {
+                return Err(format!("block {id} has not just what it wants: {block:?}"));
+            }
         }
         for machine in self.all(Role::Datanode) {
             let (name, blocks) = (machine.name, machine.blocks().ok_or("a datanode has not started")?);

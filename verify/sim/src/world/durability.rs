@@ -1,12 +1,14 @@
 //! The invariants of durability: when a commit is acknowledged, each of its new blocks is on two disks, and when a copy
 //! is deleted, nothing needs it.
 
+use std::collections::BTreeSet;
+
 use pactfs_datanode::store::Condition;
 use pactfs_namespace::ReadView;
 use pactfs_types::config::COPIES_MIN;
 use pactfs_types::{BlockId, CopyId, NodeName, Role};
 
-use super::{DATANODE_LOSSES, World};
+use super::{DATANODE_LOSSES, Machine, World};
 use crate::history::Recorder;
 use crate::model::ModelEdit;
 
@@ -59,9 +61,13 @@ impl World {
         }
     }
 
+    /// How many disks would have to go for the block to be lost. Eight different fragments are as good as one copy.
     pub fn good_copies(&self, block: BlockId) -> usize {
         let held = self.all(Role::Datanode).filter_map(|machine| machine.blocks()?.held(block));
-        held.filter(|held| held.condition == Condition::Good).count()
+        let good =
+            Vec::from_iter(held.filter(|held| held.condition == Condition::Good).map(|held| held.stored.fragment));
+        let numbers = BTreeSet::from_iter(good.iter().flatten().map(|fragment| fragment.number));
+        good.iter().filter(|fragment| fragment.is_none()).count() + numbers.len().saturating_sub(7)
     }
 
     pub fn check_deletion(&self, datanode: NodeName, copy: CopyId) -> Result<(), String> {
@@ -78,6 +84,13 @@ impl World {
         };
         if row.lists(datanode, copy.nonce) {
             return Err("the block's row lists it".into());
+        }
+        let piece_on = |machine: &Machine| machine.blocks()?.held(block);
+        let fragment = piece_on(self.machine(datanode)).and_then(|held| held.stored.fragment);
+        let mut good = self.all(Role::Datanode).filter_map(piece_on).filter(|held| held.condition == Condition::Good);
+        // Many fragments may be corrupt in different rows. Each gives way to a good one of its own number.
+        if fragment.is_some() && good.any(|held| held.stored.fragment == fragment) {
+            return Ok(());
         }
         let left = self.good_copies(block);
         // The block manager may be counting on a copy that is lost, and cannot know it yet.

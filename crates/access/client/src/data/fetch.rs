@@ -4,6 +4,8 @@
 //! If a span's copy is bad or missing, or its datanode stalls, we ask for the span from its next copy. The spans of a long
 //! read from disks keep to one copy for each [run](super::runs): the one whose datanode has the least backlog.
 //!
+//! A span of a coded block lies within one data fragment, and goes to its holder. If that fails, the holder of another decodes it.
+//!
 //! No byte is returned before its chunk's checksum has been verified. The writer made that checksum, unless our tickets
 //! cover only part of the chunk. In that case the datanode verifies the writer's, blanks the bytes that we may not see,
 //! and makes a new one. A chunk that passes its checksum and yet does not decompress is the same in every copy, so no
@@ -19,6 +21,7 @@ use bytes::Bytes;
 use futures::future::{join_all, pending};
 use pactfs_compression::StoredChunks;
 use pactfs_host::Instant;
+use pactfs_types::coding::{Fragment, PARITY_FRAGMENTS, cut_at_fragments};
 use pactfs_types::datanode::{BlockRange, GET_BYTES_MAX, ReadPermit, Refusal, Request, Response};
 use pactfs_types::{BlockId, NodeName, Result, checksum};
 
@@ -49,10 +52,23 @@ pub struct BlockSource {
     pub datanodes: Vec<NodeName>,
     /// Those of them that are probably down, or may have no copy.
     pub unlikely: Vec<NodeName>,
+    /// Those of them that have only a fragment, each after its number.
+    pub fragments: Vec<(u8, NodeName)>,
     pub permit: ReadPermit,
 }
 
 impl BlockSource {
+    /// Where the fragment that has this byte begins, or 0 if the block has none.
+    fn fragment_start(&self, offset: u32) -> u32 {
+        if self.fragments.is_empty() { 0 } else { Fragment::holding(offset, self.bytes).data_range().start }
+    }
+
+    /// The datanodes that would have to ask others for this byte.
+    fn decoders_of(&self, offset: u32) -> Vec<NodeName> {
+        let lacks_it = |&&(number, _): &&(u8, NodeName)| number != Fragment::holding(offset, self.bytes).number;
+        self.fragments.iter().filter(lacks_it).map(|&(_, datanode)| datanode).collect()
+    }
+
     /// As much of the permit as bears on `span`.
     fn permit_for(&self, span: &Range<u32>) -> ReadPermit {
         let ReadPermit::Reader(tickets) = &self.permit else { return self.permit.clone() };
@@ -153,6 +169,15 @@ async fn fetch_all(
             sources[&want.block].datanodes.iter().filter_map(|&name| cluster.datanodes.peer(name)).collect();
         let turn = cluster.host.random() as usize % untried.len().max(1);
         untried.rotate_left(turn);
+        let decoders = sources[&want.block].decoders_of(want.range.start);
+        if !decoders.is_empty() {
+            // Each may read eight fragments. Of so many, one is up if the block can be read at all.
+            let is_unlikely = |peer: &Arc<DatanodePeer>| sources[&want.block].unlikely.contains(&peer.name);
+            untried.sort_by_key(|peer| (decoders.contains(&peer.name), is_unlikely(peer)));
+            untried.truncate(
+                untried.partition_point(|peer| !decoders.contains(&peer.name)) + usize::from(PARITY_FRAGMENTS) + 1,
+            );
+        }
         let is_short = want.range.len() <= SHORT_READ_BYTES_MAX;
         let may_pass = !is_short && !untried.iter().any(|peer| peer.is_near);
         let passer = may_pass.then(|| cluster.datanodes.passer()).flatten();
@@ -168,6 +193,7 @@ async fn fetch_all(
             unlikely: sources[&want.block].unlikely.clone(),
             want,
             untried,
+            decoders,
             calls_running: 0,
             result: Err(BlockMiss::NoGoodCopy),
         }
@@ -191,7 +217,9 @@ async fn fetch_all(
 async fn learn_backlogs(spans: &[ChunkSpan]) {
     let mut asked = BTreeMap::new();
     for span in spans.iter().filter(|span| !span.is_crowded && span.in_run.is_some_and(|it| !it.is_ranked)) {
-        let usable = Vec::from_iter(span.untried.iter().filter(|peer| !span.is_last_resort(peer)));
+        let usable = Vec::from_iter(
+            span.untried.iter().filter(|peer| !span.is_last_resort(peer) && !span.decoders.contains(&peer.name)),
+        );
         if usable.len() > 1 && !usable.iter().any(|peer| peer.is_near) {
             asked.extend(usable.into_iter().map(|peer| (peer.name, peer)));
         }
@@ -233,12 +261,17 @@ fn cover(sources: &BTreeMap<BlockId, BlockSource>, wants: &[WantedRange]) -> Vec
     let mut pieces = Vec::with_capacity(wants.len());
     for &WantedRange { block, ref range } in wants {
         let chunks = checksum::whole_chunks(range.clone(), sources[&block].bytes);
-        pieces.extend(spans_of(chunks).map(|range| WantedRange { block, range }));
+        if sources[&block].fragments.is_empty() {
+            pieces.extend(spans_of(chunks).map(|range| WantedRange { block, range }));
+        } else {
+            let spans = cut_at_fragments(chunks, sources[&block].bytes).flat_map(|(_, part)| spans_of(part));
+            pieces.extend(spans.map(|range| WantedRange { block, range }));
+        }
     }
     pieces.sort_unstable_by_key(|piece| (piece.block, piece.range.start));
     pieces.dedup_by(|next, span| {
-        let same_cell =
-            next.block == span.block && next.range.start / SPAN_BYTES_MAX == span.range.start / SPAN_BYTES_MAX;
+        let cell = |offset| (offset / SPAN_BYTES_MAX, sources[&span.block].fragment_start(offset));
+        let same_cell = next.block == span.block && cell(next.range.start) == cell(span.range.start);
         let joins = same_cell && next.range.start <= span.range.end;
         if joins {
             span.range.end = span.range.end.max(next.range.end);
@@ -268,6 +301,8 @@ struct ChunkSpan {
     permit: ReadPermit,
     untried: Vec<Arc<DatanodePeer>>,
     unlikely: Vec<NodeName>,
+    /// Those that have a fragment without these chunks.
+    decoders: Vec<NodeName>,
     calls_running: u32,
     result: Result<StoredChunks, BlockMiss>,
 }
@@ -279,7 +314,8 @@ impl ChunkSpan {
 
     /// The holder that gives the turns for this span. All readers pick the same.
     fn tracker(&self) -> Option<Arc<DatanodePeer>> {
-        let mut holders = Vec::from_iter(self.untried.iter().filter(|peer| !self.unlikely.contains(&peer.name)));
+        let has_it = |name| !self.unlikely.contains(name) && !self.decoders.contains(name);
+        let mut holders = Vec::from_iter(self.untried.iter().filter(|peer| has_it(&peer.name)));
         holders.sort_unstable_by_key(|peer| peer.name);
         let first = ((self.want.range.start / SPAN_BYTES_MAX) as usize).checked_rem(holders.len())?;
         holders.rotate_left(first);
@@ -307,7 +343,9 @@ impl ChunkSpan {
                     + peer.calls_in_flight()
             }
         };
-        let cost = |peer: &Arc<DatanodePeer>| (self.is_last_resort(peer), !peer.is_near, load(peer));
+        let cost = |peer: &Arc<DatanodePeer>| {
+            (self.is_last_resort(peer), self.decoders.contains(&peer.name), !peer.is_near, load(peer))
+        };
         (0..self.untried.len()).min_by_key(|&at| cost(&self.untried[at]))
     }
 }

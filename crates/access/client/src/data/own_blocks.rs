@@ -478,7 +478,13 @@ impl OwnBlocks {
             self.plane.cluster.add_holders(self.id(index), &mut datanodes).await?;
         }
         let ticket = self.tickets.get(index, copies, self.plane.cluster.deadline()).await?;
-        Ok(BlockSource { bytes, datanodes, unlikely: Vec::new(), permit: ReadPermit::Writer(ticket) })
+        Ok(BlockSource {
+            bytes,
+            datanodes,
+            unlikely: Vec::new(),
+            fragments: Vec::new(),
+            permit: ReadPermit::Writer(ticket),
+        })
     }
 
     /// For when a datanode may have found our tickets too old.

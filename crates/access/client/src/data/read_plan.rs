@@ -121,7 +121,13 @@ impl ReadPlan {
                     let permit = ReadPermit::Reader(Vec::new());
                     let datanodes = [&block.datanodes[..], &block.unlisted].concat();
                     let unlikely = [&block.down[..], &block.unlisted].concat();
-                    new.insert(BlockSource { bytes: block.bytes, datanodes, unlikely, permit })
+                    new.insert(BlockSource {
+                        bytes: block.bytes,
+                        datanodes,
+                        unlikely,
+                        fragments: block.fragments.clone(),
+                        permit,
+                    })
                 }
             };
             // Each answer brings tickets for its own extents, also in a block that an earlier one has named.

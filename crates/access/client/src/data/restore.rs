@@ -57,6 +57,7 @@ pub async fn restore_block(
                     bytes,
                     datanodes: holders.clone(),
                     unlikely: Vec::new(),
+                    fragments: Vec::new(),
                     permit: ReadPermit::Writer(ticket),
                 };
                 let wants = Vec::from_iter(spans_of(0..bytes).map(|range| WantedRange { block: id, range }));

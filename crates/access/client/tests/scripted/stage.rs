@@ -231,6 +231,9 @@ async fn act_datanode(world: Arc<Mutex<World>>, place: usize, call: Call<Datanod
     let name = world.datanodes[place].name;
     let disk = &mut world.disks[place];
     match call.request {
+        datanode::Request::PutFragment(_) | datanode::Request::GetFragment(_) => {
+            panic!("only datanodes ask for fragments")
+        }
         datanode::Request::Put(put) if disk.mood == Mood::Late && disk.refused.insert(put.ticket.claim.block) => {
             Reply::new(Err(datanode::Refusal::OldTicket))
         }

@@ -87,6 +87,7 @@ async fn report(host: Host, link: CoordinatorLink, location: Location) {
             continue;
         }
         let fetched = |fetch: &Fetch| StoredCopy {
+            fragment: None,
             copy: CopyId { block: fetch.block, nonce: rand::random() },
             bytes: fetch.ranges.iter().map(|range| range.bytes).sum(),
             checksum: fetch.checksum.unwrap_or_default(),

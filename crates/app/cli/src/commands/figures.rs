@@ -53,6 +53,10 @@ impl Measured for Namenode {
         if let Some(blocks) = status.lost_blocks {
             metrics.gauge("pactfs_lost_blocks", "Blocks with no intact copy on a live datanode.", blocks);
         }
+        if let (Some(coded), Some(waiting)) = (status.coded_blocks, status.blocks_awaiting_coding) {
+            metrics.gauge("pactfs_coded_blocks", "Blocks that are kept in fragments.", coded);
+            metrics.gauge("pactfs_blocks_awaiting_coding", "Blocks that are to be.", waiting);
+        }
         if let Some(blocks) = status.blocks_one_loss_from_lost {
             metrics.gauge("pactfs_blocks_one_loss_from_lost", "Blocks with only one.", blocks);
         }

@@ -100,6 +100,8 @@ async fn status(context: &Context, client: &Client) -> Result<()> {
         "under_replicated_blocks": status.under_replicated_blocks,
         "lost_blocks": status.lost_blocks,
         "blocks_one_loss_from_lost": status.blocks_one_loss_from_lost,
+        "coded_blocks": status.coded_blocks,
+        "blocks_awaiting_coding": status.blocks_awaiting_coding,
         "workers": {"live": workers.len(), "slots": slots, "busy_slots": busy_slots, "sick": sick, "draining": draining},
         "jobs": jobs,
         "reign": status.reign,
@@ -119,6 +121,8 @@ async fn status(context: &Context, client: &Client) -> Result<()> {
             if_any(status.lost_blocks, "LOST"),
             if_any(status.blocks_one_loss_from_lost, "one loss from lost"),
             short.or(Some("not all counted yet".to_owned())),
+            if_any(status.coded_blocks, "coded"),
+            if_any(status.blocks_awaiting_coding, "awaiting coding"),
         ];
         let rows = [
             row!["writable", if status.writable { "yes" } else { "NO" }],
@@ -284,14 +288,24 @@ async fn blocks(context: &Context, files: &pactfs_client::Files, path: &FsPath) 
         let Some(Answer::Located(located)) = files.run(vec![locate]).await?.pop() else { bail!(UNEXPECTED) };
         for extent in &located.extents {
             let Some(block) = located.blocks.get(extent.block as usize) else { bail!(UNEXPECTED) };
-            rows.push(row![extent.file_offset, extent.bytes, block.id, list(&block.datanodes)]);
-            objects.push(json!({
+            let (mut fragments, mut copies) = (block.fragments.clone(), block.datanodes.clone());
+            fragments.sort_unstable();
+            copies.retain(|name| fragments.iter().all(|(_, holder)| holder != name));
+            let numbered = fragments.iter().map(|(number, datanode)| format!("{number}:{datanode}"));
+            let holders = Vec::from_iter(copies.iter().map(ToString::to_string).chain(numbered));
+            rows.push(row![extent.file_offset, extent.bytes, block.id, list(&holders)]);
+            let mut object = json!({
                 "offset": extent.file_offset,
                 "bytes": extent.bytes,
                 "block": block.id.to_string(),
                 "block_offset": extent.block_offset,
-                "datanodes": block.datanodes,
-            }));
+                "datanodes": copies,
+            });
+            if !fragments.is_empty() {
+                let describe = |(number, datanode): &_| json!({"number": number, "datanode": datanode});
+                object["fragments"] = fragments.iter().map(describe).collect();
+            }
+            objects.push(object);
         }
         if located.end_of_file {
             return context.report(&objects, || table(rows));

@@ -127,7 +127,12 @@ impl StatArgs {
         let stat = if self.follow { files.stat(&self.path).await? } else { files.lstat(&self.path).await? };
         let it = Description::new(Some(self.path.to_string()), stat);
         context.render(&it, || {
-            table([
+            let after = it
+                .coding_after_s
+                .map(|seconds| humantime::format_duration(std::time::Duration::from_secs(seconds.into())));
+            let coding =
+                it.coding.as_ref().zip(after).map(|(code, after)| row!["coding", format!("{code}, after {after}")]);
+            let rows = [
                 row!["path", it.name_and_target()],
                 row!["type", format!("{:?}", it.kind).to_lowercase()],
                 row!["size", format!("{} ({})", it.size, units::size(it.size))],
@@ -136,7 +141,8 @@ impl StatArgs {
                 row!["modified", it.date()],
                 row!["links", it.links],
                 row!["copies", it.copies],
-            ])
+            ];
+            table(rows.into_iter().chain(coding))
         })
     }
 }

@@ -6,6 +6,7 @@ mod audit;
 mod bench;
 mod by_courier;
 mod cluster;
+mod coding;
 mod dashboard;
 mod edit;
 mod figures;
@@ -84,6 +85,8 @@ pub enum Command {
     Import(transfer::ImportArgs),
     /// Copy a tree of any size to this machine, from one snapshot. Run again, it copies only what differs
     Export(transfer::ExportArgs),
+    /// Keep large files in erasure-coded fragments, at half the cost of three copies. What is made in a folder later takes its policy
+    SetCoding(coding::SetCodingArgs),
     /// Run a command as one transaction: exit 0 commits, and anything else aborts
     Run(run::RunArgs),
     /// Show the filesystem as a folder, until interrupted. Closing a file commits it
@@ -138,6 +141,7 @@ impl Command {
             Self::File(command) => command.run(context),
             Self::Import(import) => import.run(context),
             Self::Export(export) => export.run(context),
+            Self::SetCoding(coding) => context.with_client(One, async |client| coding.run(client).await),
             Self::Run(run) => run.run(context),
             Self::Mount(mount) => mount.run(context),
             Self::Batch(batch) => batch.run(context),

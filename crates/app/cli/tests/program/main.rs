@@ -7,6 +7,7 @@ mod benchmarks;
 mod block_life;
 mod caching;
 mod careless;
+mod coding;
 mod datanode_disks;
 mod documents;
 mod extremes;

@@ -85,11 +85,12 @@ impl GroupWriter<'_> {
 
     /// Begins an upload, unless the store has the block already.
     fn begin(&mut self, part: &BlockPart) -> Result<Option<StoredCopy>, Refusal> {
-        let (whole @ WholeBlock { block, bytes, checksum }, size) = (part.whole, CopySize::to_hold(part));
+        let (whole @ WholeBlock { block, bytes, checksum, fragment }, size) = (part.whole, CopySize::to_hold(part));
         let disk_free_bytes = self.volume.measure_free_bytes();
         let mut index = self.volume.index.lock();
         if let Some(held) = index.get(block) {
-            let same = held.stored.bytes == bytes && checksum.is_none_or(|checksum| checksum == held.stored.checksum);
+            let same = (held.stored.bytes, held.stored.fragment) == (bytes, fragment)
+                && checksum.is_none_or(|checksum| checksum == held.stored.checksum);
             match held.condition {
                 Condition::Doomed => return Err(Refusal::Busy),
                 _ if !same && !part.is_open_ended => return Err(other_content(block)),

@@ -6,6 +6,7 @@ use std::ops::{Bound, RangeInclusive};
 use pactfs_host::Instant;
 use pactfs_types::block_manager::StoredCopy;
 use pactfs_types::checksum::BlockSum;
+use pactfs_types::coding::Fragment;
 use pactfs_types::datanode::Refusal;
 use pactfs_types::ticket::Bearer;
 use pactfs_types::{BlockId, CopyId};
@@ -41,6 +42,7 @@ struct IndexEntry {
     nonce: u32,
     checksum: BlockSum,
     place: Allocation,
+    fragment: Option<Fragment>,
     condition: Condition,
     /// Whether this process has written its bytes, or read them all.
     is_seen: bool,
@@ -48,7 +50,12 @@ struct IndexEntry {
 
 impl IndexEntry {
     fn record(&self, block: BlockId) -> CopyRecord {
-        CopyRecord { copy: CopyId { block, nonce: self.nonce }, checksum: self.checksum, place: self.place }
+        CopyRecord {
+            copy: CopyId { block, nonce: self.nonce },
+            checksum: self.checksum,
+            place: self.place,
+            fragment: self.fragment,
+        }
     }
 
     fn held(&self, block: BlockId) -> HeldCopy {
@@ -152,11 +159,11 @@ impl CopyIndex {
         self.uploads.range_mut(blocks).for_each(|(_, upload)| upload.is_revoked = true);
     }
 
-    pub fn insert(&mut self, CopyRecord { copy, checksum, place }: CopyRecord) {
-        let entry = IndexEntry { nonce: copy.nonce, checksum, place, condition: Condition::Good, is_seen: false };
+    pub fn insert(&mut self, CopyRecord { copy, checksum, place, fragment }: CopyRecord) {
+        let entry =
+            IndexEntry { nonce: copy.nonce, checksum, place, fragment, condition: Condition::Good, is_seen: false };
         self.copies_bytes += place.size.footprint();
         self.uncompressed_bytes += u64::from(place.size.bytes);
-        // If recovery finds two, after a crash in a replacement, the first stays unused until the other is deleted.
         if let Some(twin) = self.copies.insert(copy.block, entry) {
             self.uncount(twin.place.size);
         }

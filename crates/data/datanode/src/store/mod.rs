@@ -35,7 +35,7 @@ use pactfs_host::{Disk, File, Host, Instant};
 use pactfs_net::Caller;
 use pactfs_types::block_manager::StoredCopy;
 use pactfs_types::checksum::{CHUNK_BYTES, Chunk};
-use pactfs_types::datanode::{PART_BYTES, PartSet, Refusal};
+use pactfs_types::datanode::{GET_BYTES_MAX, GetFragment, PART_BYTES, PartSet, ReadPurpose, Refusal};
 use pactfs_types::{BlockId, CopyId, Format, TxnId};
 use tokio::sync::{Notify, Semaphore, SetOnce};
 
@@ -174,7 +174,9 @@ impl BlockStore {
                 let index = store.volume.index.lock();
                 index.readable(block).or_else(|| Some(CopyRecord::unfinished(block, index.upload(block)?.place?)))
             };
-            let record = record.filter(|it| number < it.place.size.bytes / PART_BYTES).ok_or(Refusal::NoCopy)?;
+            let record = record
+                .filter(|it| it.fragment.is_none() && number < it.place.size.bytes / PART_BYTES)
+                .ok_or(Refusal::NoCopy)?;
             let (range, mut body) = (number * PART_BYTES..(number + 1) * PART_BYTES, Vec::new());
             let file = store.volume.segments.file(record.place.segment);
             let table = file.and_then(|file| record.read(&*file, range, ReadFrom::Disk, &mut body));
@@ -238,10 +240,35 @@ impl BlockStore {
         .await
     }
 
+    /// Reads some rows of a fragment as they are stored, whether data, parity or label.
+    pub async fn read_fragment(self: &Arc<Self>, get: GetFragment) -> Result<(StoredCopy, Vec<Chunk>, Bytes), Refusal> {
+        let GetFragment { block, fragment, rows, purpose } = get;
+        let record = self.volume.index.lock().readable(block).filter(|record| record.fragment == Some(fragment));
+        let record = record.ok_or(Refusal::NoCopy)?;
+        if rows.is_empty() || rows.end > fragment.rows() + 1 || rows.len() as u32 > GET_BYTES_MAX / CHUNK_BYTES {
+            return Err(Refusal::Invalid(format!("rows {rows:?} of {fragment:?} cannot be read in one request")));
+        }
+        self.wait_for_disk(move |store| {
+            let (range, mut body) = (rows.start * CHUNK_BYTES..rows.end * CHUNK_BYTES, Vec::new());
+            let table = store.volume.segments.file(record.place.segment).and_then(|file| {
+                if purpose == ReadPurpose::Proof && rows.start == 0 {
+                    let span = record.place.span();
+                    file.forget_cached(span.start, span.end - span.start);
+                }
+                if purpose != ReadPurpose::Range && rows.start == 0 {
+                    record.read_ahead(&*file, 0);
+                }
+                record.read(&*file, range, ReadFrom::Disk, &mut body)
+            });
+            Ok((record.stored(), table.map_err(|error| store.refuse_read(record.copy, &error))?, body.into()))
+        })
+        .await
+    }
+
     /// The copy of `block`, if the datanode may give its word for it.
     pub async fn vouch(self: &Arc<Self>, block: BlockId) -> Result<StoredCopy, Refusal> {
         self.prepare_to_vouch(block).await?;
-        self.held(block).ok_or(Refusal::NoCopy)?.vouch()
+        self.held(block).filter(|held| held.stored.fragment.is_none()).ok_or(Refusal::NoCopy)?.vouch()
     }
 
     /// Anything may have happened to a copy while no process was running. Its condition then tells.
@@ -456,24 +483,21 @@ impl BlockStore {
 
     /// Any trouble is left for [`Self::read_from_disk`] to name.
     fn read_cached(&self, WantedChunks { block, range, .. }: &WantedChunks, out: &mut Vec<u8>) -> Option<Vec<Chunk>> {
-        let record = self
-            .volume
-            .index
-            .lock()
-            .readable(*block)
-            .filter(|record| is_whole_chunks(range, record.place.size.bytes))?;
+        let record = self.volume.index.lock().readable(*block)?;
         record
-            .read(&*self.volume.segments.file_if_open(record.place.segment)?, range.clone(), ReadFrom::Cache, out)
+            .read(
+                &*self.volume.segments.file_if_open(record.place.segment)?,
+                record.find(range).ok()?,
+                ReadFrom::Cache,
+                out,
+            )
             .ok()
     }
 
     fn read_from_disk(&self, wanted: WantedChunks, out: &mut Vec<u8>) -> Result<Vec<Chunk>, Refusal> {
         let WantedChunks { block, range, reads_on } = wanted;
         let record = self.volume.index.lock().readable(block).ok_or(Refusal::NoCopy)?;
-        let bytes = record.place.size.bytes;
-        if !is_whole_chunks(&range, bytes) {
-            return Err(Refusal::Invalid(format!("{range:?} is not whole chunks of a block of {bytes} bytes")));
-        }
+        let range = record.find(&range)?;
         let read = self.volume.segments.file(record.place.segment).and_then(|file| {
             if reads_on {
                 record.read_ahead(&*file, range.start);
@@ -494,9 +518,4 @@ impl BlockStore {
         }
         refusal
     }
-}
-
-fn is_whole_chunks(range: &Range<u32>, block_bytes: u32) -> bool {
-    let ends_well = range.end == block_bytes || range.end < block_bytes && range.end.is_multiple_of(CHUNK_BYTES);
-    range.start <= range.end && range.start.is_multiple_of(CHUNK_BYTES) && ends_well
 }

@@ -4,7 +4,8 @@ use bytes::Bytes;
 use pactfs_compression::StoredChunks;
 use pactfs_net::Caller;
 use pactfs_types::BlockId;
-use pactfs_types::checksum::{BlockSum, Chunk, PartSum};
+use pactfs_types::checksum::{BlockSum, CHUNK_BYTES, Chunk, PartSum};
+use pactfs_types::coding::Fragment;
 use pactfs_types::config::BLOCK_BYTES_MAX;
 use pactfs_types::datanode::{PART_BYTES, Refusal};
 use pactfs_types::ticket::Bearer;
@@ -16,6 +17,8 @@ pub struct WholeBlock {
     pub bytes: u32,
     /// Unknown while compaction gathers a block, or a writer is still filling it.
     pub checksum: Option<BlockSum>,
+    /// If only this fragment of it is to be stored. `bytes` and `checksum` are then the fragment's own.
+    pub fragment: Option<Fragment>,
 }
 
 #[derive(Clone, Debug)]
@@ -33,17 +36,19 @@ pub struct BlockPart {
 
 impl BlockPart {
     pub fn new(whole: WholeBlock, offset: u32, table: Vec<Chunk>, body: Bytes) -> Result<Self, Refusal> {
-        let WholeBlock { block, bytes, checksum } = whole;
+        let WholeBlock { block, bytes, checksum, fragment } = whole;
         if !(1..=BLOCK_BYTES_MAX).contains(&bytes) {
             return Err(Refusal::Invalid(format!("a block has 1 to {BLOCK_BYTES_MAX} bytes, not {bytes}")));
         }
         if offset >= bytes || !offset.is_multiple_of(PART_BYTES) {
             return Err(Refusal::Invalid(format!("no part of a block of {bytes} bytes starts at {offset}")));
         }
-        let Some(chunks) = StoredChunks::verified(block, offset..offset + whole.part_bytes(offset), table, body) else {
+        let start = origin(fragment) + offset;
+        let Some(chunks) = StoredChunks::verified(block, start..start + whole.part_bytes(offset), table, body) else {
             return Err(Refusal::Invalid(format!("the part of block {block} does not match the sums sent with it")));
         };
-        if !chunks.fills_range() {
+        // Parity and labels are not compressed, whatever their length.
+        if fragment.is_none() && !chunks.fills_range() {
             return Err(Refusal::Invalid(format!("the part of block {block} has a chunk of the wrong length")));
         }
         let sum = chunks.part_sum();
@@ -64,7 +69,8 @@ impl BlockPart {
         if offset.saturating_add(PART_BYTES) >= bytes_max {
             return Err(Refusal::Invalid(format!("the last part of block {block} must bring the block's checksum")));
         }
-        let part = Self::new(WholeBlock { block, bytes: bytes_max, checksum: None }, offset, table, body)?;
+        let part =
+            Self::new(WholeBlock { block, bytes: bytes_max, checksum: None, fragment: None }, offset, table, body)?;
         Ok(Self { is_open_ended: true, ..part })
     }
 
@@ -99,7 +105,7 @@ impl BlockPart {
     }
 
     pub(super) fn offset(&self) -> u32 {
-        self.chunks.range().start
+        self.chunks.range().start - origin(self.whole.fragment)
     }
 
     pub(super) fn number(&self) -> u32 {
@@ -112,6 +118,11 @@ impl WholeBlock {
     pub fn part_bytes(&self, offset: u32) -> u32 {
         PART_BYTES.min(self.bytes - offset)
     }
+}
+
+/// The offset from which the checksums of a copy's chunks count their places.
+pub(super) fn origin(fragment: Option<Fragment>) -> u32 {
+    fragment.map_or(0, |fragment| fragment.first_place() * CHUNK_BYTES)
 }
 
 pub(super) fn wrong_checksum(block: BlockId) -> Refusal {

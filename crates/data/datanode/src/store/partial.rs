@@ -55,7 +55,7 @@ impl PartialCopy {
     }
 
     pub fn recovered(CopyRecord { copy, place, .. }: CopyRecord, file: Arc<dyn File>) -> Self {
-        let whole = WholeBlock { block: copy.block, bytes: place.size.bytes, checksum: None };
+        let whole = WholeBlock { block: copy.block, bytes: place.size.bytes, checksum: None, fragment: None };
         Self { is_unread: true, ..Self::new(whole, true, place, file) }
     }
 
@@ -146,6 +146,11 @@ impl PartialCopy {
     pub fn record(&self, nonce: u32) -> CopyRecord {
         let size = CopySize { bytes: self.whole.bytes, pages: self.pages_written };
         let copy = CopyId { block: self.whole.block, nonce };
-        CopyRecord { copy, checksum: self.checksum(), place: Allocation { size, ..self.place } }
+        CopyRecord {
+            copy,
+            checksum: self.checksum(),
+            place: Allocation { size, ..self.place },
+            fragment: self.whole.fragment,
+        }
     }
 }

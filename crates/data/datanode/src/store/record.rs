@@ -7,6 +7,8 @@
 //!
 //! A part's table has each chunk's stored length and sum. Parts are a fixed stride apart, so they can come in any
 //! order, and what compression saves is never written. A block of one part takes only the room that it fills.
+//!
+//! A fragment lies there as a block of its [nominal size](Fragment::nominal_bytes) would.
 
 use std::io;
 use std::ops::Range;
@@ -14,10 +16,11 @@ use std::ops::Range;
 use pactfs_host::File;
 use pactfs_types::block_manager::StoredCopy;
 use pactfs_types::checksum::{self, BlockSum, CHUNK_BYTES, Chunk, PartSum};
-use pactfs_types::datanode::{PART_BYTES, RUN_BYTES, SMALL_BLOCK_BYTES_MAX};
+use pactfs_types::coding::Fragment;
+use pactfs_types::datanode::{PART_BYTES, RUN_BYTES, Refusal, SMALL_BLOCK_BYTES_MAX};
 use pactfs_types::{BlockId, CopyId};
 
-use super::part::BlockPart;
+use super::part::{BlockPart, origin};
 
 /// Parts start on a page of their own. So writing one never rewrites another, and a hole frees all of its space.
 pub const PAGE_BYTES: u64 = 4096;
@@ -29,6 +32,7 @@ pub struct CopyRecord {
     pub copy: CopyId,
     pub checksum: BlockSum,
     pub place: Allocation,
+    pub fragment: Option<Fragment>,
 }
 
 /// The room for one block. No place is used twice.
@@ -108,11 +112,24 @@ pub enum ReadFrom {
 impl CopyRecord {
     /// Says where an unfinished copy's parts are. That has no nonce or checksum yet.
     pub fn unfinished(block: BlockId, place: Allocation) -> Self {
-        Self { copy: CopyId { block, nonce: 0 }, checksum: BlockSum::default(), place }
+        Self { copy: CopyId { block, nonce: 0 }, checksum: BlockSum::default(), place, fragment: None }
     }
 
     pub fn stored(&self) -> StoredCopy {
-        StoredCopy { copy: self.copy, bytes: self.place.size.bytes, checksum: self.checksum }
+        StoredCopy { copy: self.copy, bytes: self.place.size.bytes, checksum: self.checksum, fragment: self.fragment }
+    }
+
+    /// Where in this copy some whole chunks of the block are. A fragment has few of them, or none.
+    pub fn find(&self, range: &Range<u32>) -> Result<Range<u32>, Refusal> {
+        let bytes = self.fragment.map_or(self.place.size.bytes, |fragment| fragment.block_bytes);
+        let ends_well = range.end == bytes || range.end < bytes && range.end.is_multiple_of(CHUNK_BYTES);
+        if !(range.start <= range.end && range.start.is_multiple_of(CHUNK_BYTES) && ends_well) {
+            return Err(Refusal::Invalid(format!("{range:?} is not whole chunks of a block of {bytes} bytes")));
+        }
+        let Range { start, end } = self.fragment.map_or(0..bytes, Fragment::data_range);
+        (start <= range.start && range.end <= end)
+            .then(|| range.start - start..range.end - start)
+            .ok_or(Refusal::NoCopy)
     }
 
     /// Adds the stored bytes of whole chunks to `out`. Bytes that fail their sums are an error, and any error leaves
@@ -192,7 +209,8 @@ impl CopyRecord {
         let part_bytes = PART_BYTES.min(self.place.size.bytes - part_offset);
         let (skipped, start) = (table_bytes(part_bytes) + checksum::stored_bytes(&before), out.len());
         read_onto(part_start + skipped as u64, checksum::stored_bytes(&table), out)?;
-        if checksum::matches(self.copy.block, range, &table, &out[start..]) { Ok(table) } else { Err(mismatch()) }
+        let places = origin(self.fragment) + range.start..origin(self.fragment) + range.end;
+        if checksum::matches(self.copy.block, places, &table, &out[start..]) { Ok(table) } else { Err(mismatch()) }
     }
 }
 

@@ -14,10 +14,13 @@
 //!
 //! An unfinished copy that is to outlive a restart has a slot of version 4, which says only whose it is and where. That
 //! lies just before the slot that the copy will have, so that a crash while the copy is being finished leaves one of them.
+//!
+//! A fragment's slot has version 256 plus its number. Its checksum is its own, and `bytes` is its block's size.
 
 use std::io;
 
 use pactfs_types::checksum::BlockSum;
+use pactfs_types::coding::Fragment;
 use pactfs_types::{BlockId, CopyId, SessionId, TxnId};
 
 use super::record::{Allocation, CopyRecord, CopySize};
@@ -32,6 +35,8 @@ pub const MARK: u8 = 0xff;
 const VERSION: u16 = 3;
 /// Since format 3.
 const UNFINISHED_VERSION: u16 = 4;
+/// Since format 4.
+const FIRST_FRAGMENT_VERSION: u16 = 0x100;
 const CRC_AT: usize = 40;
 const CHECKSUM_AT: usize = 44;
 const MARK_AT: usize = SLOT_BYTES - 1;
@@ -52,7 +57,8 @@ pub fn mark_offset(place: &Allocation) -> u64 {
 
 /// An unmarked slot.
 pub fn encode(record: &CopyRecord) -> [u8; SLOT_BYTES] {
-    encode_as(VERSION, record.place.slot, record)
+    let version = record.fragment.map_or(VERSION, |fragment| FIRST_FRAGMENT_VERSION + u16::from(fragment.number));
+    encode_as(version, record.place.slot, record)
 }
 
 /// Where the slot lies that `place` has while its copy is unfinished.
@@ -65,12 +71,13 @@ pub fn encode_unfinished(record: &CopyRecord) -> [u8; SLOT_BYTES] {
 }
 
 fn encode_as(version: u16, number: u32, record: &CopyRecord) -> [u8; SLOT_BYTES] {
-    let &CopyRecord { copy: CopyId { block, nonce }, checksum, place } = record;
+    let &CopyRecord { copy: CopyId { block, nonce }, checksum, place, fragment } = record;
+    let bytes = fragment.map_or(place.size.bytes, |fragment| fragment.block_bytes);
     let mut slot = EMPTY;
     slot[..8].copy_from_slice(&block.txn.session.0.to_le_bytes());
     slot[8..16].copy_from_slice(&block.txn.seq.to_le_bytes());
     let version_and_pages = u32::from(version) | u32::from(place.size.pages) << 16;
-    let words = [block.index, nonce, crc32fast::hash(&checksum.0), place.size.bytes, place.page, version_and_pages];
+    let words = [block.index, nonce, crc32fast::hash(&checksum.0), bytes, place.page, version_and_pages];
     slot[16..CRC_AT].copy_from_slice(words.map(u32::to_le_bytes).as_flattened());
     slot[CHECKSUM_AT..MARK_AT].copy_from_slice(&checksum.0);
     let crc = crc(place.segment, number, &slot);
@@ -87,7 +94,9 @@ pub fn decode(segment: u32, number: u32, slot: &[u8; SLOT_BYTES]) -> io::Result<
     }
     let (version, pages) = (word(36) as u16, (word(36) >> 16) as u16);
     let is_unfinished = version == UNFINISHED_VERSION;
-    if version != VERSION && !is_unfinished {
+    let fragment_number = version.checked_sub(FIRST_FRAGMENT_VERSION).and_then(|number| number.try_into().ok());
+    let fragment = fragment_number.map(|number| Fragment { number, block_bytes: word(28) }).filter(|it| it.is_valid());
+    if version != VERSION && !is_unfinished && fragment.is_none() {
         let why = format!("segment {segment} has format {version}, not {VERSION}; run the pactfs that wrote it");
         return Err(io::Error::other(why));
     }
@@ -100,9 +109,9 @@ pub fn decode(segment: u32, number: u32, slot: &[u8; SLOT_BYTES]) -> io::Result<
         segment,
         slot: number + u32::from(is_unfinished),
         page: word(32),
-        size: CopySize { bytes: word(28), pages },
+        size: CopySize { bytes: fragment.map_or(word(28), Fragment::nominal_bytes), pages },
     };
-    let record = CopyRecord { copy: CopyId { block, nonce: word(20) }, checksum, place };
+    let record = CopyRecord { copy: CopyId { block, nonce: word(20) }, checksum, place, fragment };
     Ok(Some(SegmentSlot { record, marked: slot[MARK_AT] == MARK, is_unfinished }))
 }
 

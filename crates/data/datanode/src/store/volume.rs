@@ -35,10 +35,20 @@ impl Volume {
         tunables: &Tunables,
     ) -> io::Result<(Self, Vec<CopyRecord>)> {
         let mut index = CopyIndex::default();
-        let mut unfinished = Vec::new();
+        let (mut unfinished, mut replaced) = (Vec::new(), Vec::new());
         let segments = Segments::recover(disk.clone(), tunables.segment_copies_max, |found| {
+            replaced.extend(index.readable(found.record.copy.block).filter(|_| !found.is_unfinished));
             if found.is_unfinished { unfinished.push(found.record) } else { index.insert(found.record) }
         })?;
+        // A crash came between the writing of a copy and the deletion of the corrupt one that it replaces.
+        for old in replaced {
+            let new = index.readable(old.copy.block).filter(|new| new.checksum == old.checksum);
+            if new
+                .is_some_and(|new| segments.file(new.place.segment).and_then(|file| new.verify(&*file, || ())).is_ok())
+            {
+                index.doomed.push(old);
+            }
+        }
         let volume = Self {
             host,
             segments,

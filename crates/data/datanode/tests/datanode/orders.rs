@@ -36,6 +36,7 @@ async fn run_check(node: &Node, check: Check) -> News {
 
 fn source(block: &Block, fetcher: &Node, addrs: &[&str]) -> Source {
     Source {
+        fragments: Vec::new(),
         ticket: read_ticket(block, &Identity::new(Role::Datanode, &fetcher.name), NOW),
         block_bytes: block.data.len() as u32,
         addrs: addrs.iter().map(|addr| (*addr).to_owned()).collect(),

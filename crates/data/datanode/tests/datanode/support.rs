@@ -45,7 +45,12 @@ impl Block {
 
     pub fn whole(&self) -> WholeBlock {
         let sums = (0..self.data.len().div_ceil(MIB)).map(|number| self.stored(number).part_sum());
-        WholeBlock { block: self.id, bytes: self.data.len() as u32, checksum: Some(checksum::BlockSum::of(sums)) }
+        WholeBlock {
+            block: self.id,
+            bytes: self.data.len() as u32,
+            checksum: Some(checksum::BlockSum::of(sums)),
+            fragment: None,
+        }
     }
 
     pub fn part_data(&self, number: usize) -> Bytes {

@@ -178,6 +178,11 @@ impl Datanode {
         self.presence == Presence::Reporting && self.row.inventoried && !self.row.written_off && !self.hangs()
     }
 
+    /// Whether a piece of a block may be given up for the one that is here.
+    pub fn may_be_counted_on(&self) -> bool {
+        self.is_trusted() && !self.is_in_maintenance()
+    }
+
     /// Whether the block manager knows of every copy that it has gained or lost, as of its last report.
     pub fn is_accounted_for(&self) -> bool {
         self.is_trusted() && self.told_all_in.is_some()

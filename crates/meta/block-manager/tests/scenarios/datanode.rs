@@ -113,7 +113,8 @@ impl Datanode {
 
     pub fn report(&self) -> Report {
         let new = self.in_state(State::New).filter(|copy| !self.corrupt.contains_key(copy));
-        let stored = new.map(|copy| StoredCopy { copy, bytes: BLOCK_BYTES, checksum: CHECKSUM }).collect();
+        let stored =
+            new.map(|copy| StoredCopy { copy, bytes: BLOCK_BYTES, checksum: CHECKSUM, fragment: None }).collect();
         let used_bytes = self.copies.len() as u64 * u64::from(BLOCK_BYTES);
         Report {
             sequence: self.cue,

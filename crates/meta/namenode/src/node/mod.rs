@@ -302,6 +302,8 @@ impl NamenodeState {
             under_replicated_blocks: None,
             lost_blocks: None,
             blocks_one_loss_from_lost: None,
+            coded_blocks: None,
+            blocks_awaiting_coding: None,
             commits: None,
         };
         self.advise_on_revoked_peers(&mut status.advice);

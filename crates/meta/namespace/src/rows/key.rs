@@ -71,6 +71,8 @@ pub enum Table {
     FragmentSums = 40,
     /// (second from which it may be coded, block): blocks that await coding. Since format 4.
     Uncoded = 41,
+    /// The block manager's: coded blocks whose fragments may be too close together. Since format 4.
+    Crowded = 42,
 
     /// The one row that says which format is in force, if that is not the first. Since format 2.
     Format = 63,

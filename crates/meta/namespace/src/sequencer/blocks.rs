@@ -110,6 +110,10 @@ impl Block {
         self.coding.is_proved
     }
 
+    pub fn is_in_copies_alone(&self) -> bool {
+        !self.is_coded() && self.fragments().is_empty()
+    }
+
     /// Whether it is coded, and its files want that.
     pub fn stays_coded(&self) -> bool {
         self.is_coded() && self.coding.wish.is_some()

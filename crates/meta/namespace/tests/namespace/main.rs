@@ -3,6 +3,7 @@
 mod attributes;
 mod bad_input;
 mod block_life;
+mod coding;
 mod conflicts;
 mod costs;
 mod finding;

@@ -7,6 +7,7 @@
 use std::collections::BTreeMap;
 
 use pactfs_namespace::{Snapshot, Transaction};
+use pactfs_types::coding::Coding;
 use pactfs_types::op::{AttributeChange, Detail, IfExists, Kind, Op, Removal, Rights, WriteAt, XattrChange};
 use pactfs_types::quota::{Limit, QuotaSubject};
 use pactfs_types::{Format, FsPath, Position};
@@ -169,6 +170,10 @@ pub fn parse(text: &str) -> Vec<Action> {
         "touch-h" => set(AttributeChange { mtime_ns: Some(number(2) as i64), of_link: true, ..unset }),
         "touch" => set(AttributeChange { mtime_ns: Some(number(2) as i64), ..unset }),
         "copies" => set(AttributeChange { copies: Some(number(2) as u8), ..unset }),
+        "coding" => {
+            let coding = words[2].parse().map_or(Coding::None, |after_s| Coding::EightPlusFour { after_s });
+            set(AttributeChange { coding: Some(coding), ..unset })
+        }
         "note" if words.len() == 2 => Op::ReadNote { path: path(1) },
         "note" => Op::WriteNote { path: path(1), note: words[2].to_owned().into() },
         "snapshots" => Op::ListSnapshots,

@@ -1,0 +1,59 @@
+//! Erasure coding, as an operator meets it. The simulator has its faults.
+
+use std::num::NonZeroU32;
+
+use pactfs_cluster::ClusterShape;
+use pactfs_types::config::Layout;
+
+use crate::support::{Cluster, eventually, random_bytes, small};
+
+const BLOCK_BYTES: usize = 512 << 10;
+
+fn await_counts(cluster: &Cluster, coded: u64, waiting: u64) {
+    eventually("the blocks have changed their form", || {
+        let status = cluster.json("status");
+        status["coded_blocks"] == coded && status["blocks_awaiting_coding"] == waiting
+    });
+}
+
+#[test]
+fn a_tree_is_coded_read_without_four_datanodes_and_decoded_again() {
+    let layout = Layout { block_bytes: BLOCK_BYTES as u32, copies: 3 };
+    let cluster = Cluster::with(ClusterShape { datanodes: 16, racks: NonZeroU32::new(8), layout, ..small() });
+    let mut content = [random_bytes(BLOCK_BYTES), b"GATTACA".repeat(50_000)].concat();
+    cluster.put("/old/deep/f", &content);
+    cluster.sh("echo small | pactfs put - /old/note; pactfs set-coding 8+4 -r /old");
+    await_counts(&cluster, 0, 2);
+    assert!(cluster.sh("pactfs stat /old/deep/f").contains("8+4, after 1day"));
+    cluster.sh("pactfs set-coding 8+4 --after 0s -r /old; printf X | pactfs write --offset 9 /old/deep/f");
+    content[9] = b'X';
+    await_counts(&cluster, 2, 0);
+
+    let block = cluster.json("blocks /old/deep/f")[0].clone();
+    assert_eq!(block["datanodes"], serde_json::json!([]));
+    let holders = [0, 1, 2, 3].map(|number| block["fragments"][number]["datanode"].as_str().unwrap());
+    holders.iter().for_each(|name| cluster.kill(name).unwrap());
+    assert!(cluster.cat("/old/deep/f") == content);
+    holders.iter().for_each(|name| cluster.start(name).unwrap());
+
+    // Most of the second block is then waste, so it is compacted out of its fragments, into one that is too small to code.
+    content.truncate(BLOCK_BYTES + 100_000);
+    cluster.sh(&format!("pactfs truncate --size {} /old/deep/f", content.len()));
+    await_counts(&cluster, 1, 0);
+    cluster.sh("pactfs set-coding none -r /old");
+    await_counts(&cluster, 0, 0);
+    assert_eq!(cluster.json("blocks /old/deep/f")[0]["datanodes"].as_array().unwrap().len(), 3);
+    assert!(cluster.cat("/old/deep/f") == content);
+    cluster.sh("pactfs fsck");
+}
+
+#[test]
+fn a_small_cluster_keeps_copies_and_says_why() {
+    let cluster = Cluster::with(small());
+    cluster.sh("pactfs set-coding 8+4 --after 0s /");
+    cluster.put("/f", &random_bytes(64 << 10));
+    await_counts(&cluster, 0, 1);
+    let advice = cluster.json("status")["advice"].to_string();
+    assert!(advice.contains("stay in copies: twelve fragments need twelve machines"), "{advice}");
+    cluster.try_sh("pactfs run -- pactfs set-coding none /f").failed(1, "cannot be part of the transaction");
+}

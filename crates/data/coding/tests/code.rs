@@ -1,0 +1,141 @@
+//! The code against its definition: a scalar coder, fixed vectors, and every pattern of loss.
+
+use pactfs_coding::{BlockContent, Cell, Disproof, Label, Stripe, decode, prove};
+use pactfs_types::checksum::{BlockSum, CHUNK_BYTES, PartSum, chunk_lengths};
+use pactfs_types::coding::{Fragment, PerFragment, cut_at_fragments, rows_of};
+use pactfs_types::{BlockId, SessionId, TxnId};
+
+const BLOCK: BlockId = BlockId { txn: TxnId { session: SessionId(1), seq: 2 }, index: 3 };
+/// One chunk; empty data fragments; a short last one; all full; fragments of two parts.
+const SIZES: [u32; 5] = [100, 9 * CHUNK_BYTES - 7, 29 * CHUNK_BYTES + 1, 16 * CHUNK_BYTES, 270 * CHUNK_BYTES];
+
+struct Sample {
+    bytes: u32,
+    cells: Vec<Cell>,
+    fragments: PerFragment<Vec<Cell>>,
+}
+
+fn sum_of(cells: &[Cell]) -> BlockSum {
+    BlockSum::of(cells.chunks(32).map(Cell::join).map(|(table, body)| PartSum::of(&table, &body)))
+}
+
+/// Two chunks in three are short, as if compressed. No library makes the bytes, so they never change.
+fn sample(bytes: u32) -> Sample {
+    let cell = |(length, place): (u32, u32)| {
+        let length = if place % 3 == 0 { length } else { 1 + place * 7919 % length };
+        Cell::new(
+            BLOCK,
+            place,
+            (0..length).map(|at| ((at + place * 65_537).wrapping_mul(2_654_435_761) >> 24) as u8).collect(),
+        )
+    };
+    let cells = Vec::from_iter(chunk_lengths(0..bytes).zip(0..).map(cell));
+    let fragments = BlockContent::verified(BLOCK, bytes, sum_of(&cells), cells.clone()).unwrap().fragments();
+    Sample { bytes, cells, fragments }
+}
+
+impl Sample {
+    fn chunks(&self, number: usize) -> &[Cell] {
+        self.fragments[number].split_last().unwrap().1
+    }
+
+    fn label(&self, of: usize, taken_for: u8) -> Option<Label> {
+        let fragment = Fragment { number: taken_for, block_bytes: self.bytes };
+        Label::parse(BLOCK, fragment, &self.fragments[of].last().unwrap().bytes)
+    }
+
+    fn without(&self, lost: u16) -> Stripe {
+        std::array::from_fn(|number| (lost >> number & 1 == 0).then(|| self.chunks(number).to_vec()))
+    }
+
+    fn decode(&self, stripe: Stripe) -> Option<Vec<Cell>> {
+        let survivor = stripe.iter().position(Option::is_some).unwrap();
+        let label = self.label(survivor, survivor as u8).unwrap();
+        let stripe = decode(&label, &(0..rows_of(self.bytes)), stripe, (0..8).collect())?;
+        Some(stripe.into_iter().take(8).flatten().flatten().collect())
+    }
+}
+
+fn multiply(a: u8, b: u8) -> u8 {
+    let product = (0..8).filter(|bit| b >> bit & 1 == 1).fold(0, |sum, bit| sum ^ u16::from(a) << bit);
+    (0..7).rev().fold(product, |rest, bit| if rest >> (8 + bit) & 1 == 1 { rest ^ 0x11d << bit } else { rest }) as u8
+}
+
+#[test]
+fn parity_is_what_the_definition_says() {
+    for sample in SIZES[..4].iter().copied().map(sample) {
+        for parity in 8..12 {
+            for (row, cell) in sample.chunks(parity).iter().enumerate() {
+                let mut expected = Vec::new();
+                for (data, cell) in (0..8).filter_map(|data| Some((data, sample.chunks(data).get(row)?))) {
+                    let inverse = (1..=255).find(|&it| multiply(it, (parity ^ data) as u8) == 1).unwrap();
+                    expected.resize(expected.len().max(cell.bytes.len()), 0);
+                    expected.iter_mut().zip(&cell.bytes).for_each(|(sum, &byte)| *sum ^= multiply(byte, inverse));
+                }
+                assert!(cell.bytes == expected, "row {row} of fragment {parity} of {} bytes", sample.bytes);
+            }
+        }
+    }
+}
+
+/// Fragments with these sums are on disks. If this fails, the code is wrong, and not the vectors.
+#[test]
+fn fragments_never_change() {
+    let sums = SIZES.map(|bytes| sample(bytes).fragments.map(|cells| hex::encode(sum_of(&cells).0)).join("\n"));
+    assert_eq!(sums.join("\n\n") + "\n", include_str!("fragment-sums.txt"));
+}
+
+#[test]
+fn any_four_may_be_lost_and_no_five() {
+    for sample in SIZES[..3].iter().copied().map(sample) {
+        for lost in (0..1 << 12).filter(|lost: &u16| lost.count_ones() <= 5) {
+            let expected = (lost.count_ones() <= 4).then(|| sample.cells.clone());
+            assert!(sample.decode(sample.without(lost)) == expected, "without {lost:012b}");
+        }
+    }
+}
+
+#[test]
+fn a_fragment_under_another_number_decodes_to_nothing() {
+    let sample = sample(SIZES[3]);
+    let mut stripe = sample.without(0b1100_0000_0011);
+    stripe.swap(8, 9);
+    assert!(sample.decode(stripe).is_none());
+    assert_eq!(sample.label(8, 9), None);
+}
+
+#[test]
+fn a_proof_names_the_fragment_that_is_wrong_though_its_chunks_match_their_sums() {
+    for sample in SIZES.map(sample) {
+        let judge = |fragments: &_| prove(BLOCK, sample.bytes, sum_of(&sample.cells), fragments);
+        assert_eq!(judge(&sample.fragments), Ok(()));
+        let last_row = sample.chunks(7).len();
+        for (number, row, expected) in [
+            (0, 0, Disproof::NotTheBlock),
+            (10, 0, Disproof::WrongFragment(10)),
+            (7, last_row, Disproof::WrongFragment(7)),
+        ] {
+            let (mut fragments, first) =
+                (sample.fragments.clone(), Fragment { number, block_bytes: sample.bytes }.first_place());
+            let cell = &mut fragments[usize::from(number)][row];
+            *cell = Cell::new(BLOCK, first + row as u32, vec![0; cell.bytes.len()].into());
+            assert_eq!(judge(&fragments), Err(expected));
+        }
+    }
+}
+
+#[test]
+fn data_fragments_tile_the_block_and_a_label_fits_in_a_chunk() {
+    for bytes in SIZES.into_iter().chain([64 << 20]) {
+        let (sample, mut reached) = (sample(bytes), 0);
+        for (fragment, range) in cut_at_fragments(0..bytes, bytes) {
+            assert_eq!((range.start, Fragment::holding(range.end - 1, bytes)), (reached, fragment));
+            reached = range.end;
+        }
+        assert_eq!(reached, bytes);
+        for (number, cells) in (0..).zip(&sample.fragments) {
+            assert_eq!(cells.len() as u32 * CHUNK_BYTES, Fragment { number, block_bytes: bytes }.nominal_bytes());
+            assert!(cells.iter().all(|cell| (1..=CHUNK_BYTES).contains(&cell.chunk.stored_bytes)));
+        }
+    }
+}

@@ -1,0 +1,114 @@
+//! Degraded reads: the holder of any fragment serves any range of the block, by asking the other holders.
+//!
+//! Readers never decode, since a row has bytes that their tickets may not name. What is gathered here goes on to redaction
+//! just as if the store had read it.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use pactfs_coding::Cell;
+use pactfs_host::Instant;
+use pactfs_net::{Caller, CoordinatorLink};
+use pactfs_types::coding::FragmentSource;
+use pactfs_types::datanode::Refusal;
+use pactfs_types::{BlockId, block_manager, checksum, coordinator};
+use parking_lot::Mutex;
+use tokio::sync::Semaphore;
+
+use super::gather::Gathering;
+use super::transfer::FragmentTransfer;
+use crate::redaction::Admitted;
+use crate::store::Ranges;
+
+/// Each has up to 8 MiB on its way.
+const RUNNING_MAX: usize = 16;
+/// Any more are refused as busy.
+const WAITING_MAX: usize = 256;
+const SOURCES_LIFE: Duration = Duration::from_secs(2);
+const SOURCES_MAX: usize = 1024;
+
+type Sources = Arc<[FragmentSource]>;
+
+pub struct DegradedReader {
+    transfer: Arc<FragmentTransfer>,
+    link: CoordinatorLink,
+    running: Semaphore,
+    waiting: Semaphore,
+    /// What the coordinator has said of each block, and when.
+    sources: Mutex<BTreeMap<BlockId, (Instant, Sources)>>,
+}
+
+impl DegradedReader {
+    pub fn new(transfer: Arc<FragmentTransfer>, link: CoordinatorLink) -> Self {
+        let (running, waiting) = (Semaphore::new(RUNNING_MAX), Semaphore::new(WAITING_MAX));
+        Self { transfer, link, running, waiting, sources: Mutex::default() }
+    }
+
+    /// Fills in those of the ranges that the store could not read, and that are of blocks of which it has a fragment.
+    pub async fn complete(
+        &self,
+        asked: &[Result<Admitted, Refusal>],
+        (mut tables, mut stored): Ranges,
+        caller: &Caller,
+    ) -> Ranges {
+        let mut reads = Vec::new();
+        for (admitted, table) in asked.iter().zip(&tables) {
+            let is_lacking = matches!(table, Err(Refusal::NoCopy | Refusal::Corrupt));
+            reads.push(async move {
+                let Admitted { block, range, .. } = admitted.as_ref().ok().filter(|_| is_lacking)?;
+                let fragment = self.transfer.store.held(*block)?.stored.fragment?;
+                Some(self.read(*block, fragment.block_bytes, range.clone(), caller).await)
+            });
+        }
+        let mut bodies = Vec::new();
+        for (gathered, table) in join_all(reads).await.into_iter().zip(&mut tables) {
+            if let Some(gathered) = gathered {
+                bodies.extend(gathered.iter().flatten().map(|cell| cell.bytes.clone()));
+                *table = gathered.map(|cells| cells.iter().map(|cell| cell.chunk).collect());
+            } else if let Ok(table) = table {
+                bodies.push(stored.split_to(checksum::stored_bytes(table)));
+            }
+        }
+        (tables, bodies.concat().into())
+    }
+
+    async fn read(
+        &self,
+        block: BlockId,
+        block_bytes: u32,
+        range: Range<u32>,
+        caller: &Caller,
+    ) -> Result<Vec<Cell>, Refusal> {
+        let _waiting = self.waiting.try_acquire().map_err(|_| Refusal::Busy)?;
+        let _running = self.running.acquire().await;
+        if caller.has_gone() {
+            return Err(Refusal::Busy);
+        }
+        let now = self.transfer.host.now();
+        let known = self.sources.lock().get(&block).filter(|(since, _)| now - *since < SOURCES_LIFE).cloned();
+        if let Some((_, sources)) = known
+            && let Ok(cells) = Gathering::new(&self.transfer, block, block_bytes, &sources).read(range.clone()).await
+        {
+            return Ok(cells);
+        }
+        Gathering::new(&self.transfer, block, block_bytes, &self.locate(block).await?).read(range).await
+    }
+
+    async fn locate(&self, block: BlockId) -> Result<Sources, Refusal> {
+        let (request, now) = (block_manager::Request::Fragments(block), self.transfer.host.now());
+        let answer =
+            self.link.call(&coordinator::Request::BlockManager(request), now + self.transfer.peers.timeout).await;
+        let Ok((_, coordinator::Response::BlockManager(block_manager::Response::Fragments(found)))) = answer else {
+            return Err(Refusal::Busy);
+        };
+        let (found, mut sources) = (Sources::from(found), self.sources.lock());
+        if sources.len() >= SOURCES_MAX {
+            sources.clear();
+        }
+        sources.insert(block, (now, found.clone()));
+        Ok(found)
+    }
+}

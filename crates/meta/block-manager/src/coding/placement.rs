@@ -1,0 +1,108 @@
+//! Where fragments go: on twelve machines, at most two in a rack. A block then survives a rack and two more machines.
+//!
+//! A block is coded only if that can be had. A repair takes the least crowded place that there is, and the fragment moves on
+//! once there is a better one.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use pactfs_namespace::Block;
+use pactfs_types::coding::{FRAGMENTS, PARITY_FRAGMENTS};
+
+use crate::registry::{Datanode, DatanodeTable, Takers};
+use crate::topology::{Confinement, FailureDomain};
+
+const PER_RACK_MAX: usize = 2;
+
+/// By how much a fragment breaks the rule. Sharing a machine is worse than any excess in a rack.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Crowding {
+    on_machine: usize,
+    in_rack: usize,
+}
+
+impl Crowding {
+    pub const NONE: Self = Self { on_machine: 0, in_rack: 0 };
+
+    /// That of a fragment at `site`, given where the block's others are.
+    pub fn at(site: FailureDomain, others: &[FailureDomain]) -> Self {
+        let in_rack = || others.iter().filter(|other| other.rack == site.rack);
+        let on_machine = in_rack().filter(|other| other.host == site.host).count();
+        Self { on_machine, in_rack: (in_rack().count() + 1).saturating_sub(PER_RACK_MAX) }
+    }
+
+    /// Whether the block would still survive the loss of that rack, and of any two machines.
+    pub fn is_bearable(self) -> bool {
+        self.on_machine <= 1 && self.in_rack + PER_RACK_MAX <= PARITY_FRAGMENTS.into()
+    }
+}
+
+fn each(takers: Takers<'_>) -> impl Iterator<Item = &Datanode> {
+    (0..takers.count()).map(move |nth| takers.nth(nth))
+}
+
+/// The least that a fragment could have on any of the takers that `suits`.
+pub fn least_crowding(
+    registry: &DatanodeTable,
+    others: &[FailureDomain],
+    suits: impl Fn(&Datanode) -> bool,
+) -> Option<Crowding> {
+    let mut least = None;
+    for crowding in each(registry.takers()).filter(|it| suits(it)).map(|it| Crowding::at(it.site, others)) {
+        if *least.insert(least.map_or(crowding, |least: Crowding| least.min(crowding))) == Crowding::NONE {
+            break;
+        }
+    }
+    least
+}
+
+/// Why no block can be coded just now, if that is so.
+pub fn obstacle(registry: &DatanodeTable, copies: u8) -> Option<String> {
+    let mut machines = BTreeMap::<u64, BTreeSet<u64>>::new();
+    each(registry.takers()).for_each(|it| _ = machines.entry(it.site.rack).or_default().insert(it.site.host));
+    let places: usize = machines.values().map(|in_rack| in_rack.len().min(PER_RACK_MAX)).sum();
+    let ((racks, hosts), datanodes, needed) = (registry.breadth(), registry.takers().count(), FRAGMENTS + copies);
+    if places < FRAGMENTS.into() {
+        return Some(format!(
+            "twelve fragments need twelve machines, at most two in a rack, and those that are up and have room are \
+             {hosts} machines in {racks} racks"
+        ));
+    }
+    (datanodes < needed.into()).then(|| {
+        format!(
+            "a block's copies and its twelve fragments need {needed} datanodes, and {datanodes} are up and have room"
+        )
+    })
+}
+
+/// Each fragment that is crowded where it is, with the sites of the others.
+fn crowded(registry: &DatanodeTable, block: &Block) -> impl Iterator<Item = (Crowding, Vec<FailureDomain>)> {
+    let holders = block.fragments().iter().filter_map(|it| registry.get(it.datanode)).filter(|it| it.stays());
+    let sites = Vec::from_iter(holders.map(|datanode| datanode.site));
+    (0..sites.len()).filter_map(move |nth| {
+        let mut others = sites.clone();
+        let crowding = Crowding::at(others.swap_remove(nth), &others);
+        (crowding > Crowding::NONE).then_some((crowding, others))
+    })
+}
+
+pub fn is_crowded(registry: &DatanodeTable, block: &Block) -> bool {
+    crowded(registry, block).next().is_some()
+}
+
+/// Whether some datanode that takes copies would be a better place for one of its fragments.
+pub fn could_be_less_crowded(registry: &DatanodeTable, block: &Block) -> bool {
+    let is_free = |it: &Datanode| block.holders().all(|holder| holder != it.name);
+    crowded(registry, block)
+        .any(|(now, others)| least_crowding(registry, &others, is_free).is_some_and(|least| least < now))
+}
+
+/// Whether the loss of one machine or rack would leave too few fragments of a block that has all twelve.
+pub fn confinement(registry: &DatanodeTable, block: &Block) -> Option<Confinement> {
+    let site = |name| registry.get(name).map(|datanode| datanode.site);
+    let is_fatal = |shares: fn(FailureDomain, FailureDomain) -> bool| {
+        let is_lost_with = |lost| block.redundancy(|name, _| site(name).is_some_and(|it| !shares(it, lost))) == 0;
+        !block.is_short() && block.holders().filter_map(site).any(is_lost_with)
+    };
+    let is_in_one_rack = registry.staying_breadth().racks > 1 && is_fatal(|a, b| a.rack == b.rack);
+    is_fatal(|a, b| a == b).then_some(Confinement::Machine).or(is_in_one_rack.then_some(Confinement::Rack))
+}
