@@ -97,6 +97,9 @@ pub trait FrameSender: Send + Sync + 'static {
     fn is_slow(&self) -> bool {
         false
     }
+
+    /// Says whether nothing is awaited from the peer. A connection at rest need send nothing to look for a cut.
+    fn set_resting(&self, _is_resting: bool) {}
 }
 
 pub trait FrameReceiver: Send + 'static {

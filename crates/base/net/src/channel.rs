@@ -173,6 +173,7 @@ impl ChannelDialer {
                 None => pending.line.dialed.clone().await,
             };
             let (sender, format) = dialed.map_err(|_| CallError::Closed)?.map_err(CallError::Unreachable)?;
+            sender.set_resting(false);
             let head = encode(format);
             if head.len() + body.len() > FRAME_BYTES_MAX {
                 return Err(CallError::Malformed);
@@ -326,11 +327,13 @@ struct PendingCall {
 
 impl Drop for PendingCall {
     fn drop(&mut self) {
-        let is_unanswered = self.line.calls.lock().waiting.remove(&self.call).is_some();
-        if is_unanswered
-            && let Some(Ok(Ok((sender, _)))) = self.line.dialed.peek()
-            && sender.has_room()
-        {
+        let mut calls = self.line.calls.lock();
+        let is_unanswered = calls.waiting.remove(&self.call).is_some();
+        let Some(sender) = self.line.sender() else { return };
+        // Under the lock, so that it cannot undo a newer call's word.
+        sender.set_resting(calls.waiting.is_empty());
+        drop(calls);
+        if is_unanswered && sender.has_room() {
             sender.send(Frame::withdrawing(self.call));
         }
     }

@@ -6,7 +6,8 @@
 //!
 //! So we ask the kernel. The peer's machine acknowledges bytes and probes however busy or paused its process is, even
 //! when it has no room for more. Only the end that dialed watches, since only it can dial again. Its keepalive probes
-//! also reveal a cut that holds up nothing but the peer's answer.
+//! also reveal a cut that holds up nothing but the peer's answer. They stop while none is awaited, since in a large
+//! cluster each machine has a thousand such connections.
 
 use std::io;
 use std::os::fd::AsRawFd;
@@ -23,8 +24,17 @@ const PERIOD: Duration = Duration::from_secs(1);
 const SILENCE_MAX: Duration = Duration::from_secs(4);
 /// The latest try may still be on its way, and a peer that has had no room for long is probed only rarely.
 const UNANSWERED_TRIES_MIN: u8 = 2;
+/// A connection that was at rest has been silent for long, so a few lost packets would otherwise pass for a cut.
+const TROUBLED_LOOKS_MIN: u32 = 3;
+/// This only frees, in the end, the sockets of machines that vanished. Nothing waits for it.
+pub(crate) const RESTING_PROBE_GAP: Duration = Duration::from_secs(60);
 
-pub(crate) struct CutDetector(Interval);
+pub(crate) struct CutDetector {
+    looks: Interval,
+    is_resting: bool,
+    /// How many looks in a row have found something unanswered.
+    troubled_looks: u32,
+}
 
 impl CutDetector {
     pub fn new(stream: &TcpStream) -> io::Result<Self> {
@@ -32,23 +42,36 @@ impl CutDetector {
         sockopt::set_tcp_keepintvl(stream, PERIOD)?;
         let mut looks = interval(PERIOD);
         looks.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        Ok(Self(looks))
+        Ok(Self { looks, is_resting: false, troubled_looks: 0 })
     }
 
     /// Ready once `stream` is cut off.
-    pub fn poll(&mut self, stream: &TcpStream, cx: &mut Context<'_>) -> Poll<io::Error> {
+    pub fn poll(&mut self, stream: &TcpStream, is_resting: bool, cx: &mut Context<'_>) -> Poll<io::Error> {
         loop {
-            ready!(self.0.poll_tick(cx));
-            if is_cut(stream) {
+            ready!(self.looks.poll_tick(cx));
+            if let Err(error) = self.look(stream, is_resting) {
                 // Or the kernel would keep our unsent megabytes, and deliver them long after anybody wants them.
                 _ = sockopt::set_socket_linger(stream, Some(Duration::ZERO));
-                return Poll::Ready(io::Error::new(io::ErrorKind::TimedOut, "the network to it is cut"));
+                return Poll::Ready(error);
             }
         }
     }
+
+    fn look(&mut self, stream: &TcpStream, is_resting: bool) -> io::Result<()> {
+        if std::mem::replace(&mut self.is_resting, is_resting) != is_resting {
+            sockopt::set_tcp_keepidle(stream, if is_resting { RESTING_PROBE_GAP } else { PERIOD })?;
+        }
+        let (tries, silence) = unanswered_tries(stream);
+        self.troubled_looks = if tries > 0 { self.troubled_looks + 1 } else { 0 };
+        if tries >= UNANSWERED_TRIES_MIN && silence >= SILENCE_MAX && self.troubled_looks >= TROUBLED_LOOKS_MIN {
+            return Err(io::Error::new(io::ErrorKind::TimedOut, "the network to it is cut"));
+        }
+        Ok(())
+    }
 }
 
-fn is_cut(stream: &TcpStream) -> bool {
+/// With the time since anything was acknowledged.
+fn unanswered_tries(stream: &TcpStream) -> (u8, Duration) {
     let mut bytes = size_of::<libc::tcp_info>() as libc::socklen_t;
     // SAFETY: the struct holds only integers, and the kernel writes at most `bytes` of it. A failure leaves the zeros.
     let info = unsafe {
@@ -56,6 +79,5 @@ fn is_cut(stream: &TcpStream) -> bool {
         libc::getsockopt(stream.as_raw_fd(), libc::IPPROTO_TCP, libc::TCP_INFO, (&raw mut info).cast(), &raw mut bytes);
         info
     };
-    info.tcpi_retransmits.max(info.tcpi_probes) >= UNANSWERED_TRIES_MIN
-        && Duration::from_millis(info.tcpi_last_ack_recv.into()) >= SILENCE_MAX
+    (info.tcpi_retransmits.max(info.tcpi_probes), Duration::from_millis(info.tcpi_last_ack_recv.into()))
 }

@@ -55,7 +55,7 @@ pub(crate) fn connection(
     let peer = Arc::new(peer);
     let (reader, writer) = tokio::io::split(stream);
     let idle = share.hold(IDLE_BYTES);
-    let outbox = Arc::new(SendQueue { share, ..SendQueue::default() });
+    let outbox = Arc::new(SendQueue { share, awaited: awaited.clone(), ..SendQueue::default() });
     let sender = outbox.clone();
     *outbox.writer.work.lock() = Some(Box::pin(async move {
         _ = write_all(&sender, writer).await;
@@ -82,6 +82,7 @@ pub(crate) fn connection(
 #[derive(Default)]
 struct SendQueue {
     share: ResourceShare,
+    awaited: AwaitedBytes,
     queue: Mutex<QueuedFrames>,
     writer: Arc<Writer>,
     drained: Notify,
@@ -172,6 +173,10 @@ fn size_of(frame: &Frame) -> usize {
 }
 
 impl FrameSender for SendQueue {
+    fn set_resting(&self, is_resting: bool) {
+        self.awaited.set_resting(is_resting);
+    }
+
     fn send(&self, frame: Frame) {
         self.push(frame, true);
     }

@@ -12,16 +12,15 @@ use std::net::SocketAddr;
 use std::os::fd::AsRawFd;
 use std::pin::{Pin, pin};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::task::{Context, Poll, ready};
-use std::time::Duration;
 
 use bytes::{Buf, BytesMut};
 use rustix::net::sockopt;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 
-use crate::cut::CutDetector;
+use crate::cut::{CutDetector, RESTING_PROBE_GAP};
 
 const READ_BYTES: usize = 128 << 10;
 const UNSENT_BYTES_MAX: libc::c_int = 256 << 10;
@@ -35,15 +34,26 @@ thread_local! {
 
 /// How many more bytes a socket's reader needs before it can do anything, which its peer is bound to send.
 #[derive(Clone, Default)]
-pub(crate) struct AwaitedBytes(Arc<AtomicUsize>);
+pub(crate) struct AwaitedBytes(Arc<Awaited>);
+
+#[derive(Default)]
+struct Awaited {
+    bytes: AtomicUsize,
+    /// No call waits for an answer.
+    is_resting: AtomicBool,
+}
 
 impl AwaitedBytes {
     pub fn set(&self, bytes: usize) {
-        self.0.store(bytes, Ordering::Relaxed);
+        self.0.bytes.store(bytes, Ordering::Relaxed);
+    }
+
+    pub fn set_resting(&self, is_resting: bool) {
+        self.0.is_resting.store(is_resting, Ordering::Relaxed);
     }
 
     fn low_water_bytes(&self) -> usize {
-        let steps = self.0.load(Ordering::Relaxed) / LOW_WATER_STEP_BYTES;
+        let steps = self.0.bytes.load(Ordering::Relaxed) / LOW_WATER_STEP_BYTES;
         (steps.saturating_sub(1) * LOW_WATER_STEP_BYTES).clamp(1, LOW_WATER_BYTES_MAX)
     }
 }
@@ -66,9 +76,8 @@ impl Socket {
             let (value, bytes) = (&UNSENT_BYTES_MAX as *const libc::c_int, size_of::<libc::c_int>() as libc::socklen_t);
             libc::setsockopt(stream.as_raw_fd(), libc::IPPROTO_TCP, libc::TCP_NOTSENT_LOWAT, value.cast(), bytes);
         }
-        // Only to free, in the end, the sockets of machines that vanished. Nothing waits for this.
         sockopt::set_socket_keepalive(&stream, true)?;
-        sockopt::set_tcp_keepidle(&stream, Duration::from_secs(60))?;
+        sockopt::set_tcp_keepidle(&stream, RESTING_PROBE_GAP)?;
         Ok(Self {
             stream,
             unread: BytesMut::new(),
@@ -134,10 +143,11 @@ impl AsyncRead for Socket {
         let this = self.get_mut();
         if this.unread.is_empty() && this.poll_fill(cx)?.is_pending() {
             this.update_low_water()?;
+            let is_resting = this.awaited.0.is_resting.load(Ordering::Relaxed);
             return this
                 .cut_detector
                 .as_mut()
-                .map_or(Poll::Pending, |detector| detector.poll(&this.stream, cx).map(Err));
+                .map_or(Poll::Pending, |detector| detector.poll(&this.stream, is_resting, cx).map(Err));
         }
         let unread = &mut this.unread;
         let bytes = unread.len().min(out.remaining());

@@ -128,3 +128,32 @@ async fn a_peer_that_reads_nothing_keeps_its_connection() {
     });
     join_all(outwait).await;
 }
+
+#[tokio::test]
+async fn a_connection_at_rest_sends_no_probes_and_still_finds_a_cut_once_it_waits() {
+    if !enter_own_network() {
+        return;
+    }
+    let mut pair = Pair::new().await;
+    // `ss` gives the time to the next probe, which is in milliseconds if there is one each second.
+    let has_probe_due = || {
+        let sockets = Command::new("ss").args(["-Hto", "state", "established"]).output().unwrap().stdout;
+        let sockets = String::from_utf8(sockets).unwrap();
+        assert_eq!(sockets.lines().count(), 2, "{sockets}");
+        sockets.contains("ms,")
+    };
+    let rests = async {
+        while has_probe_due() {
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(14), rests).await.unwrap();
+
+    let channel = pair.channel.clone();
+    let cut_once_received = async {
+        pair.served.receiver.receive().await.unwrap();
+        tokio::time::sleep(Duration::from_millis(300)).await;
+        pair.cut("sport");
+    };
+    assert_eq!(tokio::join!(channel.call(&(), LONG / 2), cut_once_received).0, Err(CallError::Closed));
+}
