@@ -5,13 +5,20 @@ use pactfs_job_api::job::{JobId, TaskId};
 use pactfs_job_api::scripts::ScriptId;
 use pactfs_types::NodeName;
 
+use crate::policy::crew::CrewFit;
 use crate::policy::shares::Claimant;
 use crate::progress::queue::Next;
 use crate::scripts::lines::LineId;
 
 #[derive(Clone, Copy)]
 pub(super) enum Bid {
-    Start { job: JobId, task: TaskId, worker: NodeName, recruits: bool },
+    Start { job: JobId, task: TaskId, worker: NodeName, fit: CrewFit },
     StartScript { line: LineId, script: ScriptId, worker: NodeName },
     Reserve { claimant: Claimant, next: Option<Next>, worker: NodeName, needs: Resources },
+}
+
+impl Bid {
+    pub fn fit(&self) -> CrewFit {
+        if let Self::Start { fit, .. } = self { *fit } else { CrewFit::Member }
+    }
 }

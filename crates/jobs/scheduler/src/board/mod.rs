@@ -100,6 +100,8 @@ pub(crate) struct Board {
     worker_sizes: Vec<(Resources, Counted)>,
     top_priority: Option<i32>,
     congestion: Congestion,
+    /// Those of all workers, at the last tick.
+    cores_at_tick: u32,
     slowdown: Slowdown,
     /// Each is also in its worker's `attempts` and its task's `live` or `doubted`.
     live: FxHashMap<AttemptId, Live>,
@@ -132,6 +134,7 @@ impl Board {
             reconsider: false,
             may_hold_ahead: true,
             congestion: Congestion::default(),
+            cores_at_tick: 0,
             slowdown: Slowdown::default(),
             live: FxHashMap::default(),
             reprieved: VecDeque::new(),
@@ -154,6 +157,7 @@ impl Board {
         self.fleet.tick(self.now.instant);
         self.slowdown.tick();
         let committing = self.live.values().filter(|live| live.crowds_coordinator && !live.doubted).count();
+        self.cores_at_tick = self.fleet.total().cores;
         self.congestion.tick(committing, self.live.len() as f32 / self.fleet.workers.len().max(1) as f32);
         self.review_silent_workers();
         self.tick_scripts();

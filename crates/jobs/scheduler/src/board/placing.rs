@@ -13,7 +13,7 @@ use pactfs_types::NodeName;
 use super::Board;
 use super::bid::Bid;
 use super::eligibility::Eligibility;
-use crate::policy::crew;
+use crate::policy::crew::CrewFit;
 use crate::policy::shares::{Claimant, SlotClaim, Urgency};
 use crate::progress::JobProgress;
 use crate::progress::queue::Next;
@@ -103,14 +103,14 @@ impl Board {
             declined.extend(bid.is_none().then_some(claim.claimant));
             Some((claim, bid?))
         })?;
-        let recruits = |bid: &Bid| matches!(bid, Bid::Start { recruits: true, .. });
-        let goes_before_recruiter = |rival: &SlotClaim| match rival.user == neediest.user {
-            true => crew::goes_before_recruiter(rival.rank, neediest.rank),
-            false => crew::goes_before_recruiter(rival.user_rank, neediest.user_rank),
+        let fit = bid.fit();
+        let gives_way = |rival: &SlotClaim| match rival.user == neediest.user {
+            true => fit.gives_way(neediest.rank, rival.rank),
+            false => fit.gives_way(neediest.user_rank, rival.user_rank),
         };
         let peers = claims.take_while(|rival| rival.queue == neediest.queue);
-        let rivals = peers.take(if recruits(&bid) { LOOK_AHEAD_MAX } else { 0 }).filter(goes_before_recruiter);
-        rivals.filter_map(|rival| self.bid(rival.claimant)).find(|bid| !recruits(bid)).or(Some(bid))
+        let rivals = peers.take(if fit == CrewFit::Member { 0 } else { LOOK_AHEAD_MAX }).filter(gives_way);
+        rivals.filter_map(|rival| self.bid(rival.claimant)).find(|bid| bid.fit() < fit).or(Some(bid))
     }
 
     fn bid(&self, claimant: Claimant) -> Option<Bid> {
@@ -130,17 +130,20 @@ impl Board {
 
     fn bid_to_start(&self, job: &JobProgress, next: Next, eligibility: &Eligibility) -> Option<Bid> {
         let (needs, members) = (eligibility.needs, &job.crew.members);
+        let is_light = |name| next.stage() != Stage::Map || !self.is_laden(job, name);
         let eligible =
             || self.vacancies.admitting_with(needs, eligibility.counted).filter(|&name| eligibility.allows(name));
-        let (roomiest, in_crew, recruits) = if !job.keeps_to_crew() {
-            (eligible().next()?, false, false)
-        } else if let Some(member) = self.roomiest_member(job, eligibility) {
-            (member, true, false)
+        let (roomiest, fit) = if !job.keeps_to_crew() {
+            (eligible().next()?, CrewFit::Member)
+        } else if let Some(member) = self.roomiest_member(job, eligibility, is_light) {
+            (member, CrewFit::Member)
         } else if self.may_recruit(job, needs) {
-            (eligible().next()?, false, true)
+            let light = eligible().take(LOOK_AHEAD_MAX).find(|&name| is_light(name));
+            light.map(|name| (name, CrewFit::Recruit)).or_else(|| Some((eligible().next()?, CrewFit::Laden)))?
         } else {
             return None;
         };
+        let in_crew = job.keeps_to_crew() && fit == CrewFit::Member;
         let host = &self.fleet.workers[&roomiest].host;
         let task = job.pick(next, host)?;
         let mut worker = roomiest;
@@ -148,23 +151,34 @@ impl Board {
             let near = job.hosts(task).iter().flat_map(|host| self.fleet.on_host(host));
             let near = near.filter_map(|name| Some((self.vacancies.of(name).filter(|it| it.holds(needs))?, name)));
             let near = near.filter(|(_, name)| (!in_crew || members.contains(name)) && eligibility.allows(*name));
-            worker = near.max().map_or(roomiest, |(_, name)| name);
+            worker = near.filter(|&(_, name)| is_light(name)).max().map_or(roomiest, |(_, name)| name);
         }
-        Some(Bid::Start { job: job.job.id, task, worker, recruits })
+        Some(Bid::Start { job: job.job.id, task, worker, fit })
     }
 
     pub(super) fn may_recruit(&self, job: &JobProgress, needs: Resources) -> bool {
-        job.may_recruit(self.shares.held(job.job.id).cores / needs.cores, self.now.instant)
+        job.crew.is_heavy() || job.may_recruit(self.shares.held(job.job.id).cores / needs.cores, self.now.instant)
+    }
+
+    fn is_laden(&self, job: &JobProgress, name: NodeName) -> bool {
+        let share = || f64::from(self.fleet.workers[&name].capacity.cores) / f64::from(self.cores_at_tick);
+        job.keeps_to_crew() && job.crew.is_laden(name, share())
     }
 
     /// It searches the crew or the vacancies, whichever are fewer.
-    fn roomiest_member(&self, job: &JobProgress, eligibility: &Eligibility) -> Option<NodeName> {
+    fn roomiest_member(
+        &self,
+        job: &JobProgress,
+        eligibility: &Eligibility,
+        suits: impl Fn(NodeName) -> bool,
+    ) -> Option<NodeName> {
+        let allows = |name| suits(name) && eligibility.allows(name);
         let (needs, members) = (eligibility.needs, &job.crew.members);
         if self.vacancies.count() <= members.len() {
-            return self.vacancies.admitting(needs).find(|name| members.contains(name) && eligibility.allows(*name));
+            return self.vacancies.admitting(needs).find(|name| members.contains(name) && allows(*name));
         }
         let vacant = members.iter().filter_map(|&name| Some((self.vacancies.of(name)?, name)));
-        vacant.filter(|&(vacancy, name)| vacancy.admits(needs) && eligibility.allows(name)).max().map(|(_, name)| name)
+        vacant.filter(|&(vacancy, name)| vacancy.admits(needs) && allows(name)).max().map(|(_, name)| name)
     }
 
     pub(super) fn assign(

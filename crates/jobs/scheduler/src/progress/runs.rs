@@ -32,6 +32,7 @@ impl JobProgress {
     pub fn note_held_win(&mut self, task: TaskId, win: &Win, holder: NodeName, location: &HolderLocation) {
         if let Some(run) = win.run.as_ref().filter(|_| task.stage == Stage::Map) {
             self.runs.note_copy(task.index, win, holder, location);
+            self.crew.note_run(holder, win.output_bytes);
             self.note_number(task, run.recipe.attempt);
         }
         self.note_win(task, win);

@@ -74,3 +74,26 @@ fn a_crew_grows_to_its_jobs_fair_share() {
     let share = last.iter().filter(|attempt| attempt.job.1 == 1).count() as f64 / last.len() as f64;
     assert!(share > 0.44, "{share}");
 }
+
+#[test]
+fn quick_maps_among_slow_tasks_do_not_pile_their_runs_on_few_workers() {
+    const MAPS: u32 = 4000;
+    let mut scenario = Scenario::large();
+    (0..7).for_each(|job| scenario.submit(job, &format!("user{job}"), 100_000));
+    scenario.submit_shuffling(7, MAPS);
+    let (mut running, mut made_mib) = (Vec::new(), BTreeMap::<_, u32>::new());
+    for tick in 0..100 {
+        for attempt in scenario.pass(TICK.as_millis() as u32, true) {
+            let shuffles = attempt.job.1 == 7 && attempt.task.stage == Stage::Map;
+            *made_mib.entry(scenario.holders[&attempt.id]).or_default() += u32::from(shuffles);
+            running.push((if shuffles { tick } else { tick + 1 + attempt.task.index % 13 }, attempt));
+        }
+        for (_, attempt) in Vec::from_iter(running.extract_if(.., |(end, _)| *end == tick)) {
+            let run = lost_runs::held().run.filter(|_| attempt.job.1 == 7);
+            scenario.end(attempt, AttemptVerdict::Committed(Win { output_bytes: 1 << 20, run, ..Win::default() }));
+        }
+    }
+    assert_eq!(made_mib.values().sum::<u32>(), MAPS);
+    let most = made_mib.into_values().max().unwrap();
+    assert!(most <= 5 * MAPS / WORKERS as u32 / 2, "{most}");
+}
