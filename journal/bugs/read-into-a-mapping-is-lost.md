@@ -1,6 +1,11 @@
 # A `read` straight into a writable mapping can be lost
 
-[The new mount](../versioned-mount.md) drops no page, which leaves one case: an `O_DIRECT` read has pinned its pages when the kernel drops them, as it does after any change of size and when a lock reloads the file. The script shows that one. What follows is about the old mount.
+[The new mount](../versioned-mount.md) drops no page, which leaves one case: an `O_DIRECT` read has pinned its pages when the kernel drops them, as it does after any change of size and when a lock reloads the file. The script shows the first.
+
+The lock's half has the same cause, that no request tells the mount of a pin. A lock must show its last holder's bytes in a mapping, or SQLite and LMDB read old rows, and only a drop can do that. To refuse the lock wherever a page
+might be pinned would refuse every program that maps and locks. The read must also outlast another client's rewrite, and be made outside the lock, so its bytes could never have committed. What is lost is the error.
+
+What follows is about the old mount.
 
 **Showed.** An independent review had one program read a file of an everyday mount, 1 MiB at a time, into a mapping of another, with an `msync` after every fourth. Every call succeeded, and
 about 300 of 16,384 pages held zeros. `e9bd3a6` got that right, but it too loses the bytes if the mapped file is opened during such a read.

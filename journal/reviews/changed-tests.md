@@ -192,3 +192,4 @@ An independent reader, who wrote none of these changes, read every test, rig, mo
 
 `a_path_that_exists_in_every_commit_is_always_found` got `ESTALE` once in a whole run, and once in 24 copies side by side. It swapped two folders back to back, so a call could meet two swaps,
 which the mount's contract lets fail. The 40 swaps still race six threads, and no error is excused. But every call now ends, and one more refreshes the kernel's names, before the next swap.
+An independent review found it as strict. It noted that the guide was widened with it: one swap in the 100 ms before a call and one during it can also give `ESTALE`.

@@ -39,6 +39,9 @@ The recorders had builds of the `quick` profile, and ran up to six at a time. Th
 | `37e964d2` | the simulator | 400 from 14410000; `--jobs` 400 from 14420000; `--reads` 150 from 14430000, and 14230112 | | | held, **but for 14230112** (5) |
 | `952205f7` | `verify/faults/run --streams --only datanode` | 14501 | 1.7 min, 19 faults, 43 streams | | held |
 | `952205f7` | the simulator | 300 from 14510000; `--jobs` 200 from 14520000; `--streams` 200 from 14550000; `--reads` 14230112 | | | held |
+| 0.3.0 as released | `verify/faults/run --racks --streams --restarts`; this and the next two were not independent | 14401 | 17 min | | held |
+| 0.3.0 as released | `verify/upgrade` from 0.2.0's program | 1 | | | passed |
+| 0.3.0 as released | `outside --near` | 14402 | 4 min | | no promise broke, but **the run is incomplete**: its Python lacked `memfd_create` |
 
 1. **A read of one page fitted no version.** It took 47 µs, all within a `pwrite` of that page on the same mount. The reads before and after it were right.
    The judge lets such a read have the old and the new bytes, cut at two places at most. On ext4, 201 of 381 torn reads in a like race had more cuts than that, so this is probably the kernel's copying.
