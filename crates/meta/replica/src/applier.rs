@@ -54,8 +54,7 @@ pub async fn apply_decided(shared: Arc<ReplicaState>) {
         };
         if store.unflushed_bytes() > config.unflushed_bytes_max {
             shared.wake_flusher.notify_one();
-            let room = shared.until(|_| (store.unflushed_bytes() <= config.unflushed_bytes_max).then_some(()));
-            shared.timed(&spent.braked_us, room).await;
+            shared.timed(&spent.braked_us, await_room(&shared)).await;
         }
         let unflushed_before = store.unflushed_bytes();
         let bytes: usize = decided.iter().map(|(_, batch)| batch.len()).sum();
@@ -93,6 +92,14 @@ pub async fn apply_decided(shared: Arc<ReplicaState>) {
                 shared.timed(&spent.braked_us, shared.host.sleep(pause)).await;
             }
         }
+    }
+}
+
+async fn await_room(shared: &ReplicaState) {
+    let ReplicaState { host, config, store, .. } = shared;
+    let room = || shared.until(|_| (store.unflushed_bytes() <= config.unflushed_bytes_max).then_some(()));
+    while host.timeout(config.settings.vote_timeout, room()).await.is_err() {
+        shared.with(|core| core.node.note_hung_store("flush"));
     }
 }
 

@@ -34,6 +34,7 @@ pub struct Config {
     /// Beyond this nothing more is applied until a flush ends.
     pub unflushed_bytes_max: u64,
     /// With more decided batches than this waiting for the store, nothing more is written, and so voted for.
+    /// A coordinator must append nothing while more than this is unapplied, or it would stall its own vote.
     pub unapplied_bytes_max: usize,
 
     /// The most bytes of batches, or of a checkpoint, in one answer to a namenode that is catching up.

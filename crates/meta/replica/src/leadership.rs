@@ -48,7 +48,7 @@ impl Leadership {
     }
 
     /// Gives `batch` the next position and starts to commit it. It must encode to at most [`crate::BATCH_BYTES_MAX`].
-    /// The caller bounds how many are undecided.
+    /// The caller bounds how many are in flight: see [`crate::Config::unapplied_bytes_max`].
     pub fn append(&self, batch: Batch) -> Position {
         let batch = wire::encode(&batch);
         self.shared.with(|core| {

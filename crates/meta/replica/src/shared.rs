@@ -194,7 +194,7 @@ impl ReplicaState {
                 let age = |read| core.oldest_read.filter(|(was, _)| *was == read).map_or(tick, |(_, age)| age + tick);
                 core.oldest_read = self.store.oldest_read().map(|read| (read, age(read)));
                 if core.oldest_read.is_some_and(|(_, age)| age > stall.saturating_mul(HUNG_READ_STALLS)) {
-                    core.node.note_hung_read();
+                    core.node.note_hung_store("read");
                 }
             }
             core.node.step(event);

@@ -210,6 +210,19 @@ fn a_namenode_is_not_admitted_while_its_store_is_far_behind() {
     });
 }
 
+/// No vote is late, since it sends no more batches.
+#[test]
+fn a_coordinator_whose_flush_hangs_stands_down() {
+    let mut config = Config { unflushed_bytes_max: 16 << 10, ..Config::default() };
+    config.settings.vote_timeout = Duration::from_secs(3);
+    run_with(config, async |trial| {
+        let [leader, ..] = trial.cluster.whole().await;
+        let _stalled = trial.cluster.nodes[&leader].flush_turn.clone().lock_owned().await;
+        trial.write(100).await;
+        assert_ne!(trial.cluster.leader().await.0, leader);
+    });
+}
+
 #[test]
 fn a_cold_start_keeps_every_commit_although_the_first_in_line_is_empty() {
     run(async |trial| {

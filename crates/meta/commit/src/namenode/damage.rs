@@ -25,10 +25,10 @@ impl NamenodeMachine {
             && !others.clone().any(|(name, disk)| is_grave(disk.damage) && name < self.cx.me.name)
     }
 
-    /// A read of the store has hung. No batch is made meanwhile, so no vote is late, and nobody else can tell.
-    pub fn note_hung_read(&mut self) {
+    /// A read or a flush of the store has hung. No batch is made meanwhile, so no vote is late, and nobody else can tell.
+    pub fn note_hung_store(&mut self, operation: &str) {
         if self.detector.last_said_fit() >= MEMBERS_MIN {
-            self.stand_down("its disk does not answer a read");
+            self.stand_down(format_args!("its disk does not answer a {operation}"));
         }
     }
 }

@@ -7,6 +7,9 @@
 //! sequencing, writing and applying never overlap. But when a queue has formed, small batches would use up the permits
 //! and leave most of it waiting. So each batch takes an equal share of the queue: with 16 free permits, 100 waiting
 //! changes leave in batches of 32, which is the least, and 2,048 in batches of 128.
+//!
+//! A few large batches use up all the permits. A member whose store is too far behind stops voting, and is then taken for
+//! sick. So we never run further ahead of our own store than a member may be behind, and commits wait here instead.
 
 use crate::Config;
 
@@ -15,14 +18,21 @@ use crate::Config;
 pub(crate) struct BatchPolicy {
     changes: usize,
     bytes: usize,
+    /// Whether it leaves with less, if no more is queued.
+    pub is_eager: bool,
 }
 
 impl BatchPolicy {
     /// `waiting` counts the changes of the open batch and those that are queued behind it.
-    pub fn plan(config: &Config, waiting: usize, in_flight: usize) -> Self {
-        match config.batches_in_flight_max.saturating_sub(in_flight) {
-            0 => Self { changes: usize::MAX, bytes: usize::MAX },
-            permits => Self { changes: waiting.div_ceil(permits).max(config.batch_changes), bytes: config.batch_bytes },
+    pub fn plan(config: &Config, waiting: usize, in_flight: usize, in_flight_bytes: usize) -> Self {
+        let permits = config.batches_in_flight_max.saturating_sub(in_flight);
+        if permits == 0 || in_flight_bytes > config.replica.unapplied_bytes_max {
+            return Self { changes: usize::MAX, bytes: usize::MAX, is_eager: false };
+        }
+        Self {
+            changes: waiting.div_ceil(permits).max(config.batch_changes),
+            bytes: config.batch_bytes,
+            is_eager: in_flight < config.batches_in_flight_eager,
         }
     }
 
@@ -42,7 +52,8 @@ mod tests {
         let config = Config::new(Default::default(), Key([0; 32]), Default::default());
         let mut batches = Vec::new();
         loop {
-            let policy = BatchPolicy::plan(&config, waiting, batches.len());
+            let policy =
+                BatchPolicy::plan(&config, waiting, batches.len(), batches.iter().sum::<usize>() * change_bytes);
             let Some(changes) = (1..=waiting).find(|&changes| policy.is_due(changes, changes * change_bytes)) else {
                 return batches;
             };
@@ -64,5 +75,11 @@ mod tests {
     #[test]
     fn a_batch_that_few_changes_have_filled_takes_any_free_permit() {
         assert_eq!(one_round(2048, 256 << 10), [4; 16]);
+    }
+
+    #[test]
+    fn large_batches_use_up_the_permits_sooner() {
+        assert_eq!(one_round(300, 5 << 20), [1; 4]);
+        assert_eq!(one_round(300, 24 << 20), [1]);
     }
 }

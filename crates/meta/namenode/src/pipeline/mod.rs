@@ -88,6 +88,7 @@ impl Pipeline {
             releases: Vec::new(),
             held,
             in_flight: FuturesOrdered::new(),
+            in_flight_bytes: 0,
             appended: store.applied(),
             pins,
             named_pins,
@@ -156,6 +157,7 @@ struct Batcher {
     releases: Vec<Release>,
     held: Arc<HeldResults>,
     in_flight: FuturesOrdered<BoxFuture<'static, Result<Decided, Deposed>>>,
+    in_flight_bytes: usize,
     appended: Position,
     pins: Pins,
     /// As of the last sealed batch.
@@ -166,6 +168,7 @@ struct Batcher {
 
 struct Decided {
     position: Position,
+    bytes: usize,
     left_at: Instant,
     /// Named snapshots that this batch deletes or replaces. Readers could find them until now.
     _outlived: Vec<Pin>,
@@ -191,7 +194,8 @@ impl Batcher {
             while let Some(Some(decided)) = self.in_flight.next().now_or_never() {
                 self.settle(decided?);
             }
-            let policy = BatchPolicy::plan(&self.config, self.releases.len() + queue.len(), self.in_flight.len());
+            let waiting = self.releases.len() + queue.len();
+            let policy = BatchPolicy::plan(&self.config, waiting, self.in_flight.len(), self.in_flight_bytes);
             // Taking only what is queued already keeps a steady stream of changes from holding the batch open.
             for _ in 0..queue.len() {
                 if self.sequencer.open_bytes() >= self.config.batch_bytes || self.is_due(policy) {
@@ -200,7 +204,7 @@ impl Batcher {
                 let Ok(change) = queue.try_recv() else { break };
                 self.apply(change).await?;
             }
-            if self.in_flight.len() < self.config.batches_in_flight_eager || self.is_due(policy) {
+            if policy.is_eager || self.is_due(policy) {
                 self.seal();
             }
             self.count_lap(|figures| &mut figures.sequencing_us);
@@ -228,11 +232,10 @@ impl Batcher {
 
     async fn apply(&mut self, change: QueuedChange) -> Result<(), Deposed> {
         if change.alone {
-            self.seal();
             self.count_lap(|figures| &mut figures.sequencing_us);
-            while let Some(decided) = self.in_flight.next().await {
-                self.settle(decided?);
-            }
+            self.settle_down_to(self.config.replica.unapplied_bytes_max).await?;
+            self.seal();
+            self.settle_down_to(0).await?;
             self.count_lap(|figures| &mut figures.alone_us);
         }
         // No batch of ours can be appended any more.
@@ -250,7 +253,7 @@ impl Batcher {
             return;
         }
         let (releases, leadership) = (mem::take(&mut self.releases), self.leadership.clone());
-        let bytes = self.sequencer.open_bytes() as u64;
+        let bytes = self.sequencer.open_bytes().max(1);
         let changed = self.draft().take_changed_named_pins();
         let outlived = changed.into_iter().filter_map(|name| self.repin(name)).collect();
         let Some((position, batch)) = self.sequencer.seal() else {
@@ -268,13 +271,24 @@ impl Batcher {
         let (mut figures, left_at) = (self.figures.lock(), self.host.now());
         figures.batches += 1;
         figures.changes += changes;
-        figures.bytes += bytes;
+        figures.bytes += bytes as u64;
+        self.in_flight_bytes += bytes;
         self.in_flight.push_back(Box::pin(async move {
-            leadership.decided(position).await.map(|()| Decided { position, left_at, _outlived: outlived })
+            leadership.decided(position).await.map(|()| Decided { position, bytes, left_at, _outlived: outlived })
         }));
     }
 
+    /// Waits until at most so many bytes are in flight. Every batch counts for some.
+    async fn settle_down_to(&mut self, bytes: usize) -> Result<(), Deposed> {
+        while self.in_flight_bytes > bytes {
+            let decided = self.in_flight.next().await.expect("those bytes are in a batch")?;
+            self.settle(decided);
+        }
+        Ok(())
+    }
+
     fn settle(&mut self, decided: Decided) {
+        self.in_flight_bytes -= decided.bytes;
         self.sequencer.decided(decided.position);
         self.figures.lock().in_flight_us += (self.host.now() - decided.left_at).as_micros() as u64;
     }

@@ -1,5 +1,6 @@
 //! The coordinator's service under limits that are small enough to reach.
 
+mod backpressure;
 mod rights;
 mod room;
 
@@ -33,10 +34,14 @@ fn network(authority: &Authority, role: Role, name: &str) -> Arc<dyn Network> {
 
 impl Namenodes {
     fn start(adjust: impl Fn(&mut Config)) -> Self {
-        Self::start_on(|disk| Arc::new(disk), adjust)
+        Self::start_on(|disk| Arc::new(disk), Store::in_memory, adjust)
     }
 
-    fn start_on(wrap: impl Fn(LocalDisk) -> Arc<dyn Disk>, adjust: impl Fn(&mut Config)) -> Self {
+    fn start_on(
+        wrap: impl Fn(LocalDisk) -> Arc<dyn Disk>,
+        store: impl Fn() -> Store,
+        adjust: impl Fn(&mut Config),
+    ) -> Self {
         let (authority, folder, mut roster) =
             (Authority::generate().unwrap(), TempDir::new().unwrap(), Roster::default());
         let sockets = ["nn1", "nn2"].map(|name| {
@@ -67,7 +72,7 @@ impl Namenodes {
             adjust(&mut config);
             let disk = wrap(LocalDisk::claim(&folder.path().join(name), name).unwrap());
             let vital = VitalSide { host: Host::current(), listener: None };
-            Namenode::start(Host::current(), clients, vital, peers, disk, Store::in_memory(), config).unwrap()
+            Namenode::start(Host::current(), clients, vital, peers, disk, store(), config).unwrap()
         });
         Self { authority, roster, _running: running.into(), _folder: folder }
     }

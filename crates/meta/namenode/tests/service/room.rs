@@ -47,7 +47,8 @@ impl Disk for NearlyFull {
 #[tokio::test]
 async fn files_do_not_get_the_room_that_the_audit_log_will_need() {
     for (audit_bytes, growth_mib) in [(1 << 28, 256), (1 << 30, -512)] {
-        let namenodes = Namenodes::start_on(|disk| Arc::new(NearlyFull(disk)), |it| it.audit_bytes = audit_bytes);
+        let namenodes =
+            Namenodes::start_on(|disk| Arc::new(NearlyFull(disk)), Store::in_memory, |it| it.audit_bytes = audit_bytes);
         let room = namenodes.link(&Identity::new(Role::Namenode, "nn3"));
         let room = room.call_one("nn1".parse().unwrap(), &Request::Room, Duration::from_secs(120)).await;
         let Ok(Response::Room(Some(room))) = room else { panic!("{room:?}") };
