@@ -115,7 +115,7 @@ pub async fn read_unpinned(
             }
             Err((BlockMiss::NoGoodCopy, _)) => return Ok(None),
             Err((BlockMiss::Queued, _)) if tries > 0 && !kept.got_further() => return Ok(None),
-            Err((BlockMiss::Queued, _)) => (retries, tries) = (Retries::new(cluster), tries + 1),
+            Err((BlockMiss::Queued | BlockMiss::Outage, _)) => (retries, tries) = (Retries::new(cluster), tries + 1),
             Err((miss, range)) if retries.has_run_out() => return Err(out_of_reach(range, &miss)),
             // A pin would not help, and under overload a session for every reader would only add to it.
             Err(_) => tries += 1,

@@ -114,6 +114,9 @@ pub enum BlockMiss {
     NoGoodCopy,
     /// Some copy may be good, but could not be had, for the reason given.
     NotNow(String),
+    /// Every copy that may be good is on a datanode that the coordinator has lost too, and this client waits out outages.
+    /// Its work would fare no better elsewhere. The wait ends when one of them returns, or all are forgotten.
+    Outage,
     /// Its ticket grew old while other answers were crossing a slow link. That is no reason to give up.
     Queued,
 }
@@ -123,6 +126,7 @@ impl fmt::Display for BlockMiss {
         match self {
             Self::NoGoodCopy => f.write_str("every copy is corrupt or missing"),
             Self::NotNow(why) => f.write_str(why),
+            Self::Outage => f.write_str("its datanodes are down"),
             Self::Queued => Refusal::OldTicket.fmt(f),
         }
     }
@@ -481,12 +485,18 @@ impl BlockFetch<'_> {
                     Err(BlockMiss::NoGoodCopy)
                 }
                 Ok(Err(refusal)) => not_now(refusal),
+                Err(_) if self.cluster.options.outages.is_some() && span.unlikely.contains(&peer.name) => {
+                    Err(BlockMiss::Outage)
+                }
                 Err(why) => not_now(why),
             };
             span.calls_running -= 1;
             if matches!(
                 (&span.result, &result),
-                (_, Ok(_)) | (Err(_), Err(BlockMiss::Queued)) | (Err(BlockMiss::NoGoodCopy), _)
+                (_, Ok(_))
+                    | (Err(_), Err(BlockMiss::Queued))
+                    | (Err(BlockMiss::NoGoodCopy), _)
+                    | (Err(BlockMiss::Outage), Err(BlockMiss::NotNow(_)))
             ) {
                 span.result = result;
             }

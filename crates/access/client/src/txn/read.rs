@@ -55,7 +55,7 @@ pub async fn read_round(driver: &Arc<Driver>, ranges: &[FileRange]) -> Result<Ve
                 Err(RangeFailure::Missed(miss @ BlockMiss::NotNow(_))) if retries.has_run_out() => {
                     return Err(driver.met_reading(out_of_reach(&ranges[index], &miss)));
                 }
-                Err(RangeFailure::Missed(BlockMiss::Queued)) => {
+                Err(RangeFailure::Missed(BlockMiss::Queued | BlockMiss::Outage)) => {
                     retries = Retries::new(cluster);
                     pending.push(index);
                 }

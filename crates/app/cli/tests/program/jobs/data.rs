@@ -3,16 +3,8 @@
 use pactfs_job_api::AttemptOutcome;
 use pactfs_types::Role;
 
-use super::rig::{FAILPOINT, Rig, succeeded};
+use super::rig::{FAILPOINT, Killed, Rig, succeeded};
 use crate::support::{can_mount, eventually, random_bytes};
-
-struct Killed(std::process::Child);
-
-impl Drop for Killed {
-    fn drop(&mut self) {
-        _ = self.0.kill().and_then(|()| self.0.wait());
-    }
-}
 
 fn stage(command: &str) -> String {
     format!(
@@ -83,19 +75,26 @@ fn a_read_that_fails_is_neither_published_nor_held_against_the_task() {
     }
     let rig = Rig::new(1, 1);
     rig.put("/in", "whole\n");
-    let worker = &rig.nodes(Role::Worker)[0];
-    rig.kill(worker).unwrap();
-    let flags = format!("--config $(find cluster -name {worker}.toml) --listen {}", rig.node(worker).unwrap().addr);
-    let _worker = Killed(rig.spawn(&format!("exec pactfs worker --timeout 1s --data impatient {flags} &> log")));
+    let _worker = rig.impatient_worker("1s");
     rig.arm("begun");
     let command = "failpoint begun; cat $PACTFS_DATA/in 2> /dev/null | cat || true";
     let job = rig.spawn(&format!("pactfs job run {}", rig.spec("careless", "/in", &stage(command))));
     rig.reach("begun");
-    rig.nodes(Role::Datanode).iter().for_each(|datanode| rig.kill(datanode).unwrap());
+    // They go on reporting, so this is no outage, which the read would wait out.
+    let dead_end = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let cut_off = Vec::from_iter(rig.nodes(Role::Datanode).iter().map(|datanode| {
+        rig.kill(datanode).unwrap();
+        let (addr, dead_end) = (rig.node(datanode).unwrap().addr, dead_end.local_addr().unwrap());
+        let files = format!("--config cluster/nodes/{datanode}.toml --data cluster/{datanode}");
+        Killed(
+            rig.spawn(&format!("exec pactfs datanode {files} --listen {addr} --advertise {dead_end} &>> cut-off.log")),
+        )
+    }));
     rig.release("begun");
     eventually("an attempt has ended", || {
         rig.attempts("careless").iter().any(|it| it.outcome != AttemptOutcome::Running)
     });
+    drop(cut_off);
     rig.nodes(Role::Datanode).iter().for_each(|datanode| rig.restart(datanode));
     succeeded(job);
     assert_eq!(rig.output("careless"), "whole\n");

@@ -25,6 +25,7 @@ mod long_sessions;
 mod lost_runs;
 mod moves;
 mod names;
+mod outages;
 mod outputs;
 mod pins;
 mod processes;

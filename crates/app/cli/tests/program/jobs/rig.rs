@@ -22,6 +22,14 @@ pub struct Rig {
     pub local: PathBuf,
 }
 
+pub struct Killed(pub Child);
+
+impl Drop for Killed {
+    fn drop(&mut self) {
+        _ = self.0.kill().and_then(|()| self.0.wait());
+    }
+}
+
 impl Rig {
     /// If the tests run as root, tasks run under accounts of their own, as they do on a deployed cluster.
     pub fn new(workers: u32, slots: u32) -> Self {
@@ -59,6 +67,15 @@ impl Rig {
 
     pub fn restart(&self, node: &str) {
         succeeded(self.spawn(&format!("pactfs cluster start --dir cluster {node}")));
+    }
+
+    /// Replaces the first worker by one with this `--timeout`.
+    pub fn impatient_worker(&self, timeout: &str) -> Killed {
+        let worker = &self.nodes(Role::Worker)[0];
+        self.kill(worker).unwrap();
+        let flags =
+            format!("--config $(find cluster -name {worker}.toml) --listen {}", self.node(worker).unwrap().addr);
+        Killed(self.spawn(&format!("exec pactfs worker --timeout {timeout} --data impatient {flags} &> log")))
     }
 
     /// Runs a script that must exit with 1, and returns its stderr.

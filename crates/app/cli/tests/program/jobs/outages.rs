@@ -1,0 +1,45 @@
+//! For an attempt, an outage of the datanodes is a wait. A block that is lost is a failure.
+
+use std::time::Duration;
+
+use pactfs_types::Role;
+
+use super::rig::{FAILPOINT, Killed, Rig, check_says};
+use crate::support::random_bytes;
+
+/// Returns with the datanodes down, and a task that has been reading from them for twice its worker's timeout.
+fn outage_under_a_read() -> (Rig, Killed) {
+    let rig = Rig::new(1, 1);
+    rig.put("/in", "x\n");
+    rig.put("/reference", random_bytes(3_000_000));
+    let worker = rig.impatient_worker("5s");
+    let stage = format!(
+        "duplicates = false\nmax_attempts = 1\n\
+         map.command = '''set -o pipefail; {FAILPOINT}; failpoint begun; pactfs cat /reference | cksum'''"
+    );
+    rig.arm("begun");
+    rig.sh(&format!("pactfs job submit {}", rig.spec("reader", "/in", &stage)));
+    rig.reach("begun");
+    rig.nodes(Role::Datanode).iter().for_each(|datanode| rig.kill(datanode).unwrap());
+    rig.release("begun");
+    std::thread::sleep(Duration::from_secs(10));
+    (rig, worker)
+}
+
+#[test]
+fn an_outage_of_the_datanodes_runs_no_task_again() {
+    let (rig, _worker) = outage_under_a_read();
+    rig.nodes(Role::Datanode).iter().for_each(|datanode| rig.restart(datanode));
+    rig.sh("pactfs job wait reader");
+    assert_eq!((rig.status("reader").attempts, rig.output("reader")), (1, rig.sh("pactfs cat /reference | cksum")));
+}
+
+#[test]
+fn a_task_fails_with_the_cause_if_the_datanodes_come_back_without_its_block() {
+    let (rig, _worker) = outage_under_a_read();
+    for datanode in rig.nodes(Role::Datanode) {
+        rig.sh(&format!("rm -r cluster/{datanode}"));
+        rig.restart(&datanode);
+    }
+    check_says(&rig.refused("pactfs job wait reader"), &["/reference", "every copy is corrupt or missing"]);
+}
