@@ -29,6 +29,8 @@ const RUNS_AT_ONCE: usize = 16;
 const BUSY_SHARE: f64 = 0.1;
 /// In one of this many rounds it yields to nobody, and compacts even a file that is never left alone.
 const IMPATIENT_ROUNDS: u32 = 12;
+/// But such rounds take at most about this share of the time. Each may rewrite millions of extents that the last one did.
+const IMPATIENT_SHARE: f64 = 0.1;
 
 pub struct Compactor {
     pub context: Arc<Context>,
@@ -43,29 +45,38 @@ pub struct Compactor {
 
 impl Compactor {
     pub async fn run(self: Arc<Self>) {
-        for round in (1..=IMPATIENT_ROUNDS).cycle() {
+        let (host, gap, mut rounds_left) = (&self.context.host, self.context.config.compaction_gap, IMPATIENT_ROUNDS);
+        loop {
+            rounds_left -= 1;
+            let is_impatient = rounds_left == 0;
             let (before_the_gap, sequenced) =
                 (self.context.store.applied(), self.context.coordinator.sequencing_time());
-            self.context.host.sleep(self.context.config.compaction_gap).await;
-            let is_busy = self.context.coordinator.sequencing_time() - sequenced
-                > self.context.config.compaction_gap.mul_f64(BUSY_SHARE);
-            if is_busy && round != IMPATIENT_ROUNDS || self.rollbacks.rollback().is_some() {
-                continue;
+            host.sleep(gap).await;
+            let is_busy = self.context.coordinator.sequencing_time() - sequenced > gap.mul_f64(BUSY_SHARE);
+            let began = host.now();
+            if (is_impatient || !is_busy) && self.rollbacks.rollback().is_none() {
+                self.compact_queued(if is_impatient { Position::NEWEST } else { before_the_gap }, is_impatient).await;
             }
-            let quiet_since = if round == IMPATIENT_ROUNDS { Position::NEWEST } else { before_the_gap };
-            let mut after = None;
-            loop {
-                let mut files: Vec<_> =
-                    self.context.view().fragmented_files(after).take(self.context.config.page).collect();
-                after = files.get(self.context.config.page - 1).map(|last| last.file);
-                files.retain(|file| file.queued <= quiet_since);
-                let compact = |file| self.compact_file(file, round == IMPATIENT_ROUNDS);
-                stream::iter(files).for_each_concurrent(FILES_AT_ONCE, compact).await;
-                if after.is_none() {
-                    break;
-                }
-                self.context.tick().await;
+            if is_impatient {
+                let rounds_taken = (host.now() - began).div_duration_f64(gap);
+                rounds_left = IMPATIENT_ROUNDS.max((rounds_taken / IMPATIENT_SHARE) as u32);
             }
+        }
+    }
+
+    async fn compact_queued(self: &Arc<Self>, quiet_since: Position, is_impatient: bool) {
+        let mut after = None;
+        loop {
+            let mut files: Vec<_> =
+                self.context.view().fragmented_files(after).take(self.context.config.page).collect();
+            after = files.get(self.context.config.page - 1).map(|last| last.file);
+            files.retain(|file| file.queued <= quiet_since);
+            let compact = |file| self.compact_file(file, is_impatient);
+            stream::iter(files).for_each_concurrent(FILES_AT_ONCE, compact).await;
+            if after.is_none() {
+                break;
+            }
+            self.context.tick().await;
         }
     }
 

@@ -105,7 +105,9 @@ impl Draft {
         let edited = transaction.contents().filter(|&(file, _)| !transaction.made(file));
         let holes = edited.flat_map(|(file, content)| {
             let size = self.view().size(file);
-            content.patch_over(size).into_iter().flat_map(move |patch| patch.hides(size)).map(move |hole| (file, hole))
+            let holes = content.patch_over(size).map(|patch| patch.hides(size)).unwrap_or_default();
+            self.prefetch_extents(file, &holes);
+            holes.into_iter().map(move |hole| (file, hole))
         });
         let replaced = holes.flat_map(|(file, hole)| self.newest_extents(file, hole));
         transaction.loans().next().is_some()
@@ -181,6 +183,7 @@ impl Draft {
             Error::conflict(format!("a file grew too large for what transaction {id} appends; nothing was changed"))
         })?;
         let holes = patch.hides(old_size);
+        self.prefetch_extents(file, &holes);
         let mut replaced: Vec<StoredExtent> = Vec::new();
         let cuts_more = |cut, extents| self.newest_extents(file, cut..old_size).nth(extents).is_some();
         let most = self.thresholds.cut_extents_max;

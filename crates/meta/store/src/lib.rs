@@ -31,7 +31,7 @@ mod header;
 mod holders;
 mod layer;
 mod layout;
-mod parallel;
+pub mod parallel;
 mod span;
 mod store;
 mod version;

@@ -1,4 +1,4 @@
-//! Sharing a large flush among a few threads. A small one, and so any in the simulator, starts none.
+//! Sharing a large flush, or thousands of seeks, among a few threads. Less work, and so any in the simulator, starts none.
 
 use std::num::NonZero;
 use std::sync::LazyLock;
@@ -12,21 +12,18 @@ const ROWS_PER_THREAD_MIN: usize = 4096;
 static THREADS_MAX: LazyLock<usize> =
     LazyLock::new(|| (thread::available_parallelism().map_or(1, NonZero::get) / 2).clamp(2, 4));
 
-pub(crate) fn threads_for(rows: usize) -> usize {
+/// For as much work as flushing so many rows.
+pub fn threads_for(rows: usize) -> usize {
     (rows / ROWS_PER_THREAD_MIN).clamp(1, *THREADS_MAX)
 }
 
 /// Begins the jobs in their order, on this thread and others, and returns their results in any order.
-pub(crate) fn map<J, R: Send>(
-    threads: usize,
-    jobs: impl Iterator<Item = J> + Send,
-    work: impl Fn(J) -> R + Sync,
-) -> Vec<R> {
+pub fn map<J, R: Send>(threads: usize, jobs: impl Iterator<Item = J> + Send, work: impl Fn(J) -> R + Sync) -> Vec<R> {
     let jobs = Mutex::new(jobs);
     let take_jobs = || Vec::from_iter(std::iter::from_fn(|| jobs.lock().next()).map(&work));
     thread::scope(|scope| {
         // If the machine refuses a thread, the others do its share.
-        let start = |_| thread::Builder::new().name("flush".into()).spawn_scoped(scope, take_jobs).ok();
+        let start = |_| thread::Builder::new().name("store".into()).spawn_scoped(scope, take_jobs).ok();
         let helpers: Vec<_> = (1..threads).filter_map(start).collect();
         let mut results = take_jobs();
         for helper in helpers {

@@ -172,6 +172,18 @@ impl<'a> ReadView<'a> {
         }
         CompactionPlan { run: Some(run).filter(ExtentRun::is_worth_rewriting), next, has_young_holes }
     }
+
+    /// A run's extents, if they are as planned and the holes that it fills are still there. One scan finds them all. It gives
+    /// up if the other holes have gained more extents than a run may have.
+    fn unchanged_extents(self, run: &ExtentRun) -> Option<Vec<StoredExtent>> {
+        let span = run.rows.first()?.extent.offset..run.rows.last()?.extent.end();
+        let mut present = self.stored_extents(run.file, span).take(run.rows.len() + RUN_EXTENTS_MAX);
+        let find = |(planned, zeros_before): (&ExtentRow, u32)| {
+            let found = present.find(|it| zeros_before > 0 || it.row.extent.end() > planned.extent.offset);
+            found.filter(|stored| stored.row == *planned)
+        };
+        run.rows.iter().zip(iter::once(0).chain(run.zeros_after())).map(find).collect()
+    }
 }
 
 impl Draft {
@@ -193,11 +205,7 @@ impl Draft {
     /// `oldest_snapshot` of any that may still commit. A later one can cause a needless conflict, and nothing worse.
     pub fn compact(&mut self, run: &ExtentRun, txn: TxnId, block: &NewBlock, oldest_snapshot: Position) -> bool {
         let (file, id) = (run.file, BlockId { txn, index: block.index });
-        let unchanged = |planned: &ExtentRow| {
-            let mut found = self.view().stored_extents(file, planned.extent.offset..planned.extent.end());
-            found.next().filter(|stored| stored.row == *planned)
-        };
-        let Some(old) = run.rows.iter().map(unchanged).collect::<Option<Vec<_>>>() else { return false };
+        let Some(old) = self.view().unchanged_extents(run) else { return false };
         if block.bytes != run.bytes || block.copies.len() < COPIES_MIN.into() || self.view().block(id).is_some() {
             return false;
         }
@@ -205,11 +213,7 @@ impl Draft {
         let mut block_offset = 0;
         for (&StoredExtent { row, written }, zeros) in old.iter().zip(iter::once(0).chain(run.zeros_after())) {
             let offset = row.extent.offset - u64::from(zeros);
-            let is_as_planned = || {
-                written <= oldest_snapshot
-                    && self.view().stored_extents(file, offset..row.extent.offset).next().is_none()
-            };
-            if zeros > 0 && !is_as_planned() {
+            if zeros > 0 && written > oldest_snapshot {
                 return false;
             }
             let extent = FileExtent { offset, bytes: zeros + row.extent.bytes, block: id, block_offset };

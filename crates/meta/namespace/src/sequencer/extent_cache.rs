@@ -8,8 +8,8 @@
 //! each extent that it adds or removes. Extents never overlap, so one that holds an offset is the whole answer for that
 //! offset. Absence means nothing, which makes it safe to drop anything at any time.
 //!
-//! It also knows the last gap that a scan has crossed. That can take a seek in each of a file's [eras](crate::rows::eras), and a
-//! commit's next range may well lie there too.
+//! Until the next extent is added, it also knows the gaps that scans have crossed. A commit looks at each of its ranges twice,
+//! and its next range may well lie in the same gap.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Bound::{Excluded, Unbounded};
@@ -24,6 +24,7 @@ use crate::rows::extents::StoredExtent;
 const EXTENTS_MAX: usize = 1 << 21;
 /// A file takes as much memory as this many of its extents.
 const FILE_WEIGHT: usize = 8;
+const GAPS_MAX: usize = 1 << 18;
 
 #[derive(Default)]
 pub(crate) struct ExtentCache {
@@ -31,8 +32,8 @@ pub(crate) struct ExtentCache {
     files: FxHashMap<InodeId, BTreeMap<u64, StoredExtent>>,
     oldest_first: VecDeque<InodeId>,
     extents: usize,
-    /// No extent of this file meets this range.
-    gap: Option<(InodeId, Range<u64>)>,
+    /// The starts of ranges that no extent meets, by their files and ends.
+    gaps: BTreeMap<(InodeId, u64), u64>,
 }
 
 impl ExtentCache {
@@ -42,16 +43,21 @@ impl ExtentCache {
     }
 
     pub fn is_gap(&self, file: InodeId, range: &Range<u64>) -> bool {
-        self.gap.as_ref().is_some_and(|(other, gap)| *other == file && gap.start <= range.start && range.end <= gap.end)
+        let next = self.gaps.range((file, range.end)..).next();
+        next.is_some_and(|(&(other, _), &start)| other == file && start <= range.start)
     }
 
     pub fn found_gap(&mut self, file: InodeId, gap: Range<u64>) {
-        self.gap = Some((file, gap));
+        if self.gaps.len() == GAPS_MAX {
+            self.gaps.clear();
+        }
+        let start = self.gaps.entry((file, gap.end)).or_insert(gap.start);
+        *start = gap.start.min(*start);
     }
 
     /// A file has gained all that was staged for it.
     pub fn adopted(&mut self) {
-        self.gap = None;
+        self.gaps.clear();
     }
 
     /// A scan has found this among the newest extents.
@@ -65,7 +71,7 @@ impl ExtentCache {
 
     /// Most files are written once and never looked into, so this keeps only the extents of those that are here.
     pub fn added(&mut self, file: InodeId, stored: StoredExtent) {
-        self.gap = None;
+        self.gaps.clear();
         let Some(extents) = self.files.get_mut(&file) else { return };
         self.extents += usize::from(extents.insert(stored.row.extent.end(), stored).is_none());
         while self.extents + FILE_WEIGHT * self.files.len() > EXTENTS_MAX {

@@ -4,7 +4,7 @@
 
 use crate::sequencer::Draft;
 use crate::sequencer::blocks::References;
-use pactfs_store::Row;
+use pactfs_store::{Row, parallel};
 use pactfs_types::InodeId;
 use pactfs_types::coding::Coding;
 use std::iter;
@@ -17,11 +17,18 @@ use crate::rows::view::decode;
 
 /// The most extents cached from one scan. A longer scan reads or truncates a whole file, and is unlikely to be repeated.
 const CACHED_OF_SCAN_MAX: usize = 8;
+/// A seek counts as this many rows of a flush, for which nobody waits.
+const SEEK_ROWS: usize = 16;
+const SEEKS_PER_JOB: usize = 64;
 
 impl From<Row> for StoredExtent {
     fn from(row: Row) -> Self {
         Self { row: decode(&row.value), written: row.written }
     }
+}
+
+fn gap_before(next: Option<StoredExtent>, start: u64) -> Range<u64> {
+    start..next.map_or(u64::MAX, |it| it.row.extent.offset)
 }
 
 impl Draft {
@@ -39,7 +46,7 @@ impl Draft {
                 let scan = scan.get_or_insert_with(|| self.view().extents_reaching(file, range.clone()).enumerate());
                 let next = scan.next();
                 let Some((nth, found)) = next.filter(|(_, it)| it.row.extent.offset < range.end) else {
-                    cache.found_gap(file, range.start..next.map_or(u64::MAX, |(_, it)| it.row.extent.offset));
+                    cache.found_gap(file, gap_before(next.map(|(_, it)| it), range.start));
                     return None;
                 };
                 if nth < CACHED_OF_SCAN_MAX {
@@ -51,6 +58,26 @@ impl Draft {
             Some(stored)
         })
         .fuse()
+    }
+
+    /// Caches what a scan of each of `ranges` would meet first. A seek mostly waits for memory or for the disk, so if there
+    /// are hundreds, several threads share them.
+    pub(crate) fn prefetch_extents(&self, file: InodeId, ranges: &[Range<u64>]) {
+        if parallel::threads_for(ranges.len() * SEEK_ROWS) == 1 {
+            return;
+        }
+        let (view, mut cache) = (self.view(), self.extent_cache.borrow_mut());
+        let is_unknown = |range: &&Range<u64>| !cache.is_gap(file, range) && cache.holding(file, range.start).is_none();
+        let unknown = Vec::from_iter(ranges.iter().filter(is_unknown));
+        let seek = |&range: &&Range<u64>| (range.clone(), view.extents_reaching(file, range.clone()).next());
+        let (threads, jobs) = (parallel::threads_for(unknown.len() * SEEK_ROWS), unknown.chunks(SEEKS_PER_JOB));
+        let sought = parallel::map(threads, jobs, |ranges| Vec::from_iter(ranges.iter().map(seek)));
+        for (range, next) in sought.into_iter().flatten() {
+            match next.filter(|it| it.row.extent.offset < range.end) {
+                Some(found) => cache.found(file, found),
+                None => cache.found_gap(file, gap_before(next, range.start)),
+            }
+        }
     }
 
     /// Adds an extent where the file has none.

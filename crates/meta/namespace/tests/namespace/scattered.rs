@@ -178,3 +178,25 @@ fn all_of_a_commits_truncations_share_one_allowance() {
     assert_eq!(script.fs.view().blocks_in_use().count(), 10_001, "none has been gone through");
     assert_all_is_freed(&mut script);
 }
+
+/// So many are looked up on several threads, in the store and in the batches that it lacks.
+#[test]
+fn thousands_of_writes_find_the_extents_and_the_holes_that_they_meet() {
+    let mut script = with_pieces(3000);
+    let mut expected = "x...".repeat(3000).into_bytes();
+    for (stride, data) in [(7, "ab"), (6, "c"), (11, "defgh"), (5, "i")] {
+        let (mut txn, offsets) = (script.fs.begin("admin"), (1..11_900).step_by(stride));
+        let write = |offset: usize| {
+            expected[offset..][..data.len()].copy_from_slice(data.as_bytes());
+            Action::Write { path: "/f".parse().unwrap(), at: WriteAt::Offset(offset as u64), data: data.into() }
+        };
+        script.fs.run(&mut txn, &Vec::from_iter(offsets.map(write))).unwrap();
+        script.fs.commit(&txn).unwrap();
+        script.fs.seal();
+    }
+    script.fs.decide_all();
+    for (nth, part) in expected[..11_997].chunks(1000).enumerate() {
+        script.play(&format!("now read /f {} 1000 => {}", nth * 1000, str::from_utf8(part).unwrap()));
+    }
+    assert_all_is_freed(script.play("now rm /f"));
+}
