@@ -17,6 +17,8 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::Semaphore;
 
+use crate::elevator::Elevator;
+
 /// About 5 MiB of disk: enough for 6,000 commands, or a million transactions in one session.
 const RESERVE_ROWS_MAX: usize = 20_000;
 
@@ -26,9 +28,6 @@ const SLOW_ROWS_MAX: usize = 10_000;
 
 /// Each request that leaves the queue for a file's lease wakes all the others.
 const LEASE_REQUESTS_MAX: usize = 1024;
-
-/// How many scattered writes one user's commits may have on their way. Another user waits about 0.1 s for so many.
-pub(crate) const SCATTERED_WRITES_MAX: usize = 16_384;
 
 #[derive(Default)]
 pub(crate) struct Allowances(Mutex<FxHashMap<String, Allowance>>);
@@ -43,7 +42,7 @@ pub(crate) struct Allowance {
     /// A permit for each transaction that the user's renewals may have the sequencer look at.
     pub bookkeeping: Arc<Semaphore>,
     pub long_commits: Arc<Semaphore>,
-    pub scattered_writes: Arc<Semaphore>,
+    pub scattered_writes: Arc<Elevator>,
     pub lease_requests: Arc<Semaphore>,
     /// The user's rows in the reserve: the sum of the two below.
     rows: usize,
@@ -58,7 +57,7 @@ impl Allowance {
         Self {
             bookkeeping: Arc::new(Semaphore::new(listed_max)),
             long_commits: Arc::new(Semaphore::new(1)),
-            scattered_writes: Arc::new(Semaphore::new(SCATTERED_WRITES_MAX)),
+            scattered_writes: Arc::default(),
             lease_requests: Arc::new(Semaphore::new(LEASE_REQUESTS_MAX)),
             rows: 0,
             next_slow_row: Instant::default(),

@@ -4,11 +4,12 @@ use std::sync::Arc;
 
 use pactfs_namespace::Draft;
 use pactfs_types::coordinator::Refusal;
-use pactfs_types::{Identity, User};
+use pactfs_types::{Identity, InodeId, User};
 use tokio::sync::OwnedSemaphorePermit;
 
-use crate::allowance::{Allowance, SCATTERED_WRITES_MAX};
+use crate::allowance::Allowance;
 use crate::coordinator::Coordinator;
+use crate::elevator::Ride;
 use crate::sessions::Session;
 
 /// About what a session's row takes, or one of outcomes.
@@ -47,10 +48,8 @@ impl Coordinator {
     }
 
     /// Admission counts commits, and cannot know that one has thousands of writes.
-    pub(crate) async fn admit_scattered_writes(&self, user: &User, writes: usize) -> OwnedSemaphorePermit {
-        let (queue, permits) =
-            (self.with_allowance(&user.name, |it| it.scattered_writes.clone()), writes.min(SCATTERED_WRITES_MAX));
-        queue.acquire_many_owned(permits as u32).await.expect("never closed")
+    pub(crate) async fn admit_scattered_writes(&self, user: &User, file: Option<InodeId>, writes: usize) -> Ride {
+        self.with_allowance(&user.name, |it| it.scattered_writes.clone()).admit(file, writes).await
     }
 
     pub(crate) fn admit_lease_request(&self, user: &str) -> Result<OwnedSemaphorePermit, Refusal> {

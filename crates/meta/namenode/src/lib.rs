@@ -32,6 +32,7 @@ mod comparisons;
 mod config;
 mod coordinator;
 mod disk_reserve;
+mod elevator;
 mod file_leases;
 mod file_locks;
 mod memory;

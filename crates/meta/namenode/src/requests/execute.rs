@@ -227,11 +227,12 @@ impl Coordinator {
         mut permit: Option<Permit>,
     ) -> Result<Executed, Refusal> {
         let mut _share = None;
-        if let Some(writes @ HEAVY_WRITES_MIN..) =
-            pending.progress.transaction.as_ref().map(Transaction::scattered_writes)
+        if let Some(transaction) = &pending.progress.transaction
+            && let writes @ HEAVY_WRITES_MIN.. = transaction.scattered_writes()
         {
             drop(permit.take());
-            let admitted = self.admit_scattered_writes(&pending.open.session.user, writes);
+            let file = transaction.edited_files().next();
+            let admitted = self.admit_scattered_writes(&pending.open.session.user, file, writes);
             let Ok(share) = Box::pin(self.host.timeout(WAIT_MAX, admitted)).await else {
                 pending.progress.waiting_commit = Some(pending.steps);
                 return Ok(Executed::PutOff);
