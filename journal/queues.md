@@ -23,11 +23,12 @@ ordered as before. It is not stored, since losing it only makes shares equal aga
 
 A wide task's victims end one at a time. If each core were offered as it came free, the lower queue could take it back and be preempted again. So a worker is offered to nobody until its last victim has gone.
 
-## Two mistakes
+## Three mistakes
 
 - A worker whose slots turn over is sent tasks ahead, to wait there. With two workers, both of a higher queue's tasks went to one, and the other's free slot went to a lower queue,
   for hours. The scripted tests had passed, and a cluster of real processes showed it. Now nothing is sent ahead while there is work of more than one priority. Tiny tasks then pay a round trip
   each, which was not measured. A night in one priority is unchanged.
+- A job never reserved a worker on which it ran already. So wide tasks of a higher queue got one place on each worker, and narrow ones of a lower queue kept the rest.
 - A worker that enrolled again kept its count of cores, but not of GPUs or victims. It was found when scripts were added.
 
 ## GPUs
@@ -41,7 +42,10 @@ only counts, and the worker locks a file for each number, until the supervisor h
 
 | workers, jobs | µs for each task, before | after | ms for a tick, before | after |
 |---|---|---|---|---|
-| 8, 8 | 5.5, 6.3, 7.7 | 5.4, 5.6, 10.3 | 0.02, 0.02, 0.02 | 0.01, 0.02, 0.06 |
-| 500, 1 | 6.6, 7.3, 10.4 | 6.6, 8.0, 14.3 | 0.5, 0.6, 1.0 | 0.5, 0.6, 1.3 |
-| 500, 1,000 | 17, 19, 24 | 17, 23, 29 | 2.1, 2.5, 3.3 | 3.4, 4.7, 6.5 |
-| 500, 1,000 of up to 8 cores | 17, 19, 24 | 19, 20, 22 | 3.6, 4.3, 5.4 | 4.6, 5.4, 6.2 |
+| 8, 8 | 4.8, 5.2, 5.3 | 5.3, 5.5, 5.9 | 0.01, 0.01, 0.02 | 0.02, 0.02, 0.02 |
+| 500, 1 | 5.8, 6.0, 6.9 | 6.4, 7.0, 7.7 | 0.3, 0.4, 0.6 | 0.4, 0.5, 0.7 |
+| 500, 1,000 | 12, 13, 17 | 12, 13, 18 | 1.1, 1.4, 2.1 | 1.5, 1.6, 2.7 |
+| 500, 1,000 of up to 8 cores | 14, 15, 16 | 13, 16, 17 | 2.5, 2.6, 2.7 | 2.0, 3.3, 3.4 |
+
+That is about a microsecond a task, or 6 ms of a night. At first every tick worked out why each job waits, which doubled a tick with 1,000 jobs: 3.4, 4.7 and 6.5 ms
+against 2.1, 2.5 and 3.3 in that run. It is now done four times a second.

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
+use pactfs_types::format::Since;
 use pactfs_types::units::{parse_duration, parse_period, parse_size};
 use pactfs_types::{FsPath, check_name};
 use serde::Deserialize;
@@ -52,6 +53,7 @@ struct WrittenSpec {
     max_attempts: Option<Spanned<i64>>,
     timeout: Option<Spanned<String>>,
     duplicates: Option<bool>,
+    #[serde(default, with = "Since::<4>")]
     queue: Option<Spanned<String>>,
     #[serde(default)]
     env: BTreeMap<String, Spanned<toml::Value>>,
@@ -81,9 +83,9 @@ struct WrittenStage {
     own_data: bool,
     #[serde(default)]
     outputs: Vec<Spanned<String>>,
-    #[serde(default)]
+    #[serde(default, with = "Since::<4>")]
     logs: Vec<Spanned<String>>,
-    #[serde(default)]
+    #[serde(default, with = "Since::<4>")]
     resources: BTreeMap<String, Spanned<u32>>,
     cores: Option<Spanned<i64>>,
     memory: Option<Spanned<toml::Value>>,

@@ -52,6 +52,7 @@ mod waits;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
 
 use pactfs_host::Instant;
 use pactfs_job_api::job::{AttemptId, Job, JobId, JobName, TaskId, Term};
@@ -71,6 +72,9 @@ use crate::policy::congestion::Congestion;
 use crate::policy::shares::{Claimant, Shares};
 use crate::policy::stragglers::Slowdown;
 use crate::progress::{DeferredAction, JobPhase, JobProgress};
+
+/// Preempting, and saying why each job waits, look at everything, and so are not done on every tick.
+const REVIEW_GAP: Duration = Duration::from_millis(250);
 
 pub(crate) struct Board {
     term: Term,
@@ -95,7 +99,7 @@ pub(crate) struct Board {
     may_hold_ahead: bool,
     /// Since the live attempts were last searched for stragglers.
     ticks_since_review: usize,
-    next_preemption: Instant,
+    next_review: Instant,
     /// As of the last tick: the different capacities of the workers in service, and the highest priority that lacks only room.
     worker_sizes: Vec<(Resources, Counted)>,
     top_priority: Option<i32>,
@@ -119,7 +123,7 @@ impl Board {
             grace: Grace::default(),
             serial: 0,
             ticks_since_review: 0,
-            next_preemption: now.instant,
+            next_review: now.instant,
             worker_sizes: Vec::new(),
             top_priority: None,
             fleet: Fleet::new(timeouts),
@@ -172,7 +176,11 @@ impl Board {
         self.reconsider = true;
         self.update_indexes();
         self.review_waits();
-        self.preempt();
+        if self.now.instant >= self.next_review {
+            self.next_review = self.now.instant + REVIEW_GAP;
+            self.explain_waits();
+            self.preempt();
+        }
         self.fill_spare_slots();
         self.fill_room();
         if flowing {

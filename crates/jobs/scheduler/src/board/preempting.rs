@@ -6,7 +6,6 @@
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use pactfs_host::Instant;
 use pactfs_job_api::job::AttemptId;
@@ -19,8 +18,6 @@ use super::Board;
 use super::demand::Demand;
 use crate::fleet::EnrolledWorker;
 
-/// A review looks at all that runs, so it is not made on every tick.
-const REVIEW_GAP: Duration = Duration::from_millis(250);
 /// A review ends after this many looks at workers and at what they run. The demands that come later wait for the next.
 const LOOKS_MAX: usize = 100_000;
 
@@ -59,12 +56,10 @@ struct Plan<'a> {
 impl Board {
     /// Call it while there are no reservations, since those hide what their owners want.
     pub(super) fn preempt(&mut self) {
-        let is_due = self.now.instant >= self.next_preemption && !self.awaits_workers() && !self.congestion.is_jammed();
-        if is_due {
+        if !self.awaits_workers() && !self.congestion.is_jammed() {
             for (victim, queue) in self.choose_victims() {
                 self.evict(victim, queue);
             }
-            self.next_preemption = self.now.instant + REVIEW_GAP;
             self.update_indexes();
         }
     }

@@ -34,11 +34,20 @@ impl Board {
             let worker = &self.fleet.workers[&name];
             // Where the job runs already, the end of that attempt will make room, and others may use the rest meanwhile.
             let is_own = |attempt| self.live.get(attempt).is_some_and(|live| live.attempt.job == id && live.needs_slot);
+            let own = || worker.attempts.iter().filter(|&attempt| is_own(attempt));
+            // Unless that rest would hold another, which a lower priority could keep from it for ever.
+            let claims_the_rest = || {
+                let (all_needs, mut all_counted) = (own().fold(needs, |sum, _| sum + needs), counted.clone());
+                own().for_each(|_| all_counted += counted);
+                worker.capacity.holds(all_needs) && worker.counted.holds(&all_counted)
+            };
             self.reservations.on(name).is_none()
                 && worker.could_run(needs)
                 && worker.counted.holds(counted)
                 && eligibility.tolerates(name)
-                && !(is_like_its_peers && worker.attempts.iter().any(is_own))
+                && (!is_like_its_peers
+                    || own().next().is_none()
+                    || (self.shares.has_many_priorities() && claims_the_rest()))
         };
         Some(Bid::Reserve {
             claimant: id.into(),

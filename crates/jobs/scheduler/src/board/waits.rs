@@ -44,6 +44,9 @@ impl Board {
         self.worker_sizes = sizes.into_iter().map(|(capacity, counted)| (capacity, counted.clone())).collect();
         let first = self.shares.claims().find(|claim| self.hindrance(claim.claimant).is_none());
         self.top_priority = first.map(|claim| claim.priority);
+    }
+
+    pub(super) fn explain_waits(&mut self) {
         let waits = Vec::from_iter(self.jobs.keys().map(|&id| self.why_waits(id.into())));
         self.jobs.values_mut().zip(waits).for_each(|(job, wait)| job.wait = wait);
     }

@@ -77,6 +77,19 @@ fn a_task_does_not_wait_on_one_worker_while_another_gives_its_slot_to_a_lower_qu
 }
 
 #[test]
+fn narrow_tasks_of_a_lower_queue_keep_only_the_cores_that_wide_ones_cannot_use() {
+    let mut scenario = Scenario::with_queues(&[10]);
+    scenario.submit_to("low", 0, "ann", 100, "");
+    let narrow = scenario.poll();
+    scenario.submit_to("high", 1, "ann", 100, "map.cores = 4");
+    let end = |attempt| {
+        scenario.commit(attempt);
+        scenario.pass(100, true)
+    };
+    assert_eq!(counts(&Vec::from_iter(narrow.into_iter().flat_map(end))), [2, 2]);
+}
+
+#[test]
 fn a_full_queue_starts_no_task_or_duplicate_and_holds_up_no_other() {
     let mut scenario = Scenario::new(&[8]);
     scenario.set_queue("narrow", Queue { priority: 1, cores_max: Some(3), ..Queue::default() });
