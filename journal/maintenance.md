@@ -20,6 +20,12 @@ Its copies stay in the rows, so no block is short, nothing is repaired, and on i
 
 **We kept the rereading after a write-off.** Such a datanode was away for no known reason, and good copies may be given up for those that it brings back. It reads only the ones that are kept.
 
+## What the simulator found
+
+It asks for maintenances among its other faults, checks each grant against the disks, and then cuts those machines' power. It catches a margin of one copy at seed 3.
+
+One seed of the first 1,500 failed. A machine was written off while its request was being checked, so its copies left the rows, and the walk found nothing to object to. The walk now goes on through the blocks that are short.
+
 ## Budgets
 
 - **Rebalancing** sheds 8 MiB a second from each disk that is over 10% above the mean, which is 4% of a hard disk. It rests during repairs and maintenance, and while any datanode is unaccounted for.

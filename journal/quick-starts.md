@@ -20,3 +20,15 @@ A probe now reads the summary in place of the tables, since that is what a resta
 
 ## What it gains by itself
 
+A million copies of 100 bytes in 5,000 segments, three times each way in turn, on a busy machine. They were on tmpfs, so the times show only the processor's share. We had no hard disk.
+
+| | tables | summary |
+|---|---|---|
+| a start's reads | 5,004 | 5 |
+| its fsyncs of files, from the code | 5,000 | 1 |
+| its seconds | 0.66, 0.36, 0.44 | 1.30, 0.47, 0.42 |
+| a probe's reads | 15,004 | 5 |
+| its seconds | 0.60, 0.60, 0.68 | 1.32, 0.82, 0.53 |
+
+At 12 ms a seek and 200 MB/s, that is over 60 s against about 3: 0.3 s for the summary, up to 0.8 s for the 64 tables that it may lack, and up to 2 s for the segments' inodes, if they lie together.
+A crash within two minutes of deletions all over the disk still makes for a slow start.

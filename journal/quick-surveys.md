@@ -17,7 +17,7 @@ Until a block manager has given the sequencer its test, every change counts as n
 
 ## Blocks that are still being written
 
-A survey did not count unfinished copies, so replacing three disks within seconds could fail a writer. The simulator's story hid that: it slept after each `wait-safe`. That sleep is gone, which makes the story stricter.
+A survey did not count unfinished copies, so replacing three disks within seconds could fail a writer. The simulator's story hid that: it slept after each `wait-safe`. That sleep is gone, which makes the story stricter: with the old survey it loses a stream at seed 43.
 
 Datanodes now report each such copy, with the number of parts that they have vouched for. A survey fixes the most that any has when it first looks, and waits until two machines have that many, so it ends under load.
 A datanode that has restarted reports none until its writer has asked, and may have more than all the others, so the survey waits for that too.

@@ -23,6 +23,7 @@ export const fill = (id, children, otherwise) => byId(id).replaceChildren(...(ch
 export const row = (...cells) => element("tr", "", ...cells.map((cell) => element("td", "", cell)));
 export const faint = (text) => element("span", "faint", text);
 const byName = (a, b) => a.name.localeCompare(b.name, "en", { numeric: true });
+const machines = (number) => `${count(number)} machine${number === 1 ? "" : "s"}`;
 const node = (name, tone, state, ...more) => element("div", `node ${tone}`, element("b", "", name), element("span", "", state), ...more);
 
 export function bar(tone, part, whole) {
@@ -103,7 +104,7 @@ export function drawCluster({ status, roster, viewer, scheduler, workers, datano
   const inOrder = (datanodes ?? []).toSorted((a, b) => a.live - b.live || !a.sickness - !b.sickness || b.draining - a.draining || byName(a, b));
   byId("datanode-count").textContent = datanodes ? `${inOrder.filter((it) => it.live).length} of ${inOrder.length} live` : "";
   fill("datanodes", inOrder.slice(0, DATANODES_SHOWN).map(datanode), faint(datanodes ? "none yet" : "unknown"));
-  drawPlaces("racks", inOrder, (it) => it.rack, (disks) => `${count(new Set(disks.map((it) => it.host)).size)} machines`);
+  drawPlaces("racks", inOrder, (it) => it.rack, (disks) => machines(new Set(disks.map((it) => it.host)).size));
   drawPlaces("hosts", inOrder, (it) => it.host, (disks) => disks[0].rack);
   const repair = [
     [status?.blocks_one_loss_from_lost, "blocks are one loss from lost"],

@@ -43,11 +43,21 @@ fn row_key() -> Key {
 /// A place in a walk over several datanodes' copies.
 type Cursor = Option<(NodeName, BlockId)>;
 
+/// A block that a request checks.
+#[derive(Clone, Copy)]
+enum Step {
+    Held(NodeName, BlockId),
+    /// These come last, since the copies of a datanode that is written off leave the rows, and their blocks then fall short.
+    Short(u8, BlockId),
+}
+
 /// A request whose blocks are being checked.
 #[derive(Clone, Default)]
 struct Application {
     asked_at: Instant,
-    after: Cursor,
+    after: Option<Step>,
+    /// Its own datanodes that may hold more than the rows say.
+    unlisted: Vec<NodeName>,
     /// The datanodes whose copies the walk may have counted on.
     counted_on: BTreeSet<NodeName>,
     /// Since when it has waited for the next block.
@@ -189,13 +199,17 @@ impl Maintainer {
             return Err(Error::invalid(format!("without {of}, no two machines would be left to hold copies")));
         }
         let at_hand = BTreeSet::from_iter(registry.all().filter(|it| is_at_hand(it)).map(|it| it.name));
+        let may_hold_more = |it: &Datanode| it.row.written_off || !it.row.inventoried;
+        let unlisted = Vec::from_iter(names.iter().copied().filter(|&name| registry.is(name, may_hold_more)));
         drop(registry);
-        application.after.take_if(|_| !application.counted_on.is_subset(&at_hand));
-        application.counted_on = at_hand;
+        if !application.counted_on.is_subset(&at_hand) || application.unlisted != unlisted {
+            application.after = None;
+        }
+        (application.counted_on, application.unlisted) = (at_hand, unlisted);
 
         let rows = self.context.config.page * PAGES_PER_REQUEST;
-        let page = self.page_of_copies(names, application.after, rows);
-        for &(name, id) in &page {
+        let page = self.page_to_check(names, application.after, rows);
+        for step @ (Step::Held(_, id) | Step::Short(_, id)) in page.iter().copied() {
             if let Some(block) = self.context.view().block(id).filter(|block| !self.has_margin(id, block, is_at_hand)) {
                 let now = self.context.host.now();
                 let is_patient = now - *application.stuck_since.get_or_insert(now) < self.patience();
@@ -205,9 +219,24 @@ impl Maintainer {
                 }
                 return Err(self.refusal(of, id, &block));
             }
-            (application.after, application.stuck_since) = (Some((name, id)), None);
+            (application.after, application.stuck_since) = (Some(step), None);
         }
-        Ok(page.get(rows - 1).map(|(name, _)| format!("the blocks on {name} are being checked")))
+        Ok(page.get(rows - 1).map(|step| match step {
+            Step::Held(name, _) => format!("the blocks on {name} are being checked"),
+            Step::Short(..) => "blocks that are short of copies are being checked".to_owned(),
+        }))
+    }
+
+    /// Lost blocks are passed over, or they would prevent every maintenance.
+    fn page_to_check(&self, names: &[NodeName], after: Option<Step>, rows: usize) -> Vec<Step> {
+        let (held, short_after) = match after {
+            None => (self.page_of_copies(names, None, rows), None),
+            Some(Step::Held(name, id)) => (self.page_of_copies(names, Some((name, id)), rows), None),
+            Some(Step::Short(left, id)) => (Vec::new(), Some((left, id))),
+        };
+        let short = self.context.view().short_blocks(1..CODED_REDUNDANCY_MIN, short_after);
+        let short = short.map(|((left, id), _)| Step::Short(left, id));
+        held.into_iter().map(|(name, id)| Step::Held(name, id)).chain(short).take(rows).collect()
     }
 
     fn patience(&self) -> Duration {

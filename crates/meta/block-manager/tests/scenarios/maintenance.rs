@@ -81,6 +81,15 @@ async fn it_is_refused_if_a_block_would_be_left_on_one_machine() {
 }
 
 #[tokio::test]
+async fn it_is_refused_though_the_machines_copies_have_left_the_rows() {
+    let mut rig = Rig::finalized(FOUR_RACKS, |config| (config.grace, config.fetches_max) = (Duration::ZERO, 0)).await;
+    let block = rig.committed_block("b c").await;
+    rig.stop("c").await;
+    rig.until("it is written off", |rig| rig.listed(block) == "b").await;
+    assert_refused(start(&mut rig, rack("3"), HOUR).await, ErrorKind::Invalid, "run `pactfs admin wait-safe` first");
+}
+
+#[tokio::test]
 async fn it_is_refused_until_the_upgrade_is_finalized() {
     assert_refused(start(&mut Rig::start(FOUR_RACKS).await, rack("1"), HOUR).await, ErrorKind::Invalid, "finalized");
 }
