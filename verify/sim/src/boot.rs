@@ -9,7 +9,7 @@ use std::time::Duration;
 use pactfs_client::Client;
 use pactfs_datanode::Datanode;
 use pactfs_datanode::store::{BlockStore, Condition};
-use pactfs_job_api::JobClient;
+use pactfs_job_api::{JobClient, SchedulerTimeouts};
 use pactfs_namenode::{Namenode, PeerSide, VitalSide};
 use pactfs_replica::Arbiter;
 use pactfs_scheduler::{Scheduler, SchedulerConfig};
@@ -19,7 +19,7 @@ use pactfs_worker::{Worker, WorkerConfig};
 
 use crate::knobs::{BLOCK_SERVICE, COORDINATOR_SERVICE, PEER_SERVICE, SCHEDULER_SERVICE, SHUFFLE_SERVICE};
 use crate::machine::{Process, SimDisk};
-use crate::workload::{commands, job_users, transactions};
+use crate::workload::{batch_worker, commands, job_users, transactions};
 use crate::world::{USER, World};
 
 /// For as long as a job is remembered: longer than any jump of a clock, so that submitting it again always joins it.
@@ -97,9 +97,19 @@ impl World {
             Role::Scheduler => {
                 // The first submission would do it, for the whole process, and so only in the first seed that is run.
                 pactfs_net::formats::raise_in_force(pactfs_net::formats::known().newest);
-                let (roster, timeouts) = (knobs.roster.clone(), Default::default());
-                let config =
-                    SchedulerConfig { name, roster, history: JOB_HISTORY, resumable_for: JOB_HISTORY, timeouts };
+                let (roster, mut timeouts) = (knobs.roster.clone(), SchedulerTimeouts::default());
+                if knobs.has_batch_scripts {
+                    // Or no fault would last long enough to lose a run.
+                    timeouts.worker_grace = timeouts.worker_silence;
+                }
+                let config = SchedulerConfig {
+                    name,
+                    roster,
+                    history: JOB_HISTORY,
+                    resumable_for: JOB_HISTORY,
+                    checkpoint_gap: Duration::from_secs(3),
+                    timeouts,
+                };
                 Box::new(Scheduler::start(
                     host,
                     network.clone(),
@@ -108,6 +118,11 @@ impl World {
                     config,
                 )?)
             }
+            Role::Worker if knobs.has_batch_scripts => {
+                batch_worker::run(self.clone(), host, network.clone(), name).await;
+                return Ok(());
+            }
+            Role::User if knobs.has_batch_scripts => Box::new(()),
             Role::Worker => {
                 let (listener, script) = (listen(SHUFFLE_SERVICE)?, commands::script(self, &host));
                 let number = knobs.workers.iter().position(|(worker, _)| *worker == name).expect("it is a worker");

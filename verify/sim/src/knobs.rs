@@ -39,6 +39,7 @@ pub struct Knobs {
     pub workers: Vec<(NodeName, u32)>,
     /// If there are any, clients submit them and do nothing else.
     pub jobs: Vec<JobPlan>,
+    pub has_batch_scripts: bool,
 }
 
 fn names(prefix: &str, count: usize) -> impl Iterator<Item = NodeName> {
@@ -81,6 +82,7 @@ impl Knobs {
             namenode,
             workers: Vec::new(),
             jobs: Vec::new(),
+            has_batch_scripts: false,
         }
     }
 

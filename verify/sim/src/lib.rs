@@ -13,6 +13,7 @@
 //! scripts/simulate 0 --seeds 10000 --streams
 //! scripts/simulate 0 --seeds 10000 --coding
 //! scripts/simulate 0 --seeds 10000 --fragments
+//! scripts/simulate 0 --seeds 10000 --batch
 //! scripts/simulate 4711 --log debug
 //! ```
 //!
@@ -25,6 +26,7 @@
 //! | `readers` | with `--reads`: jobs that read what others change, and are resumed and submitted again |
 //! | `streams` | with `--streams`: long streams, which must survive a fault at any point of a block |
 //! | `coding` | with `--coding` and `--fragments`: erasure coding, under the usual faults and under its own |
+//! | `batch_record` | with `--batch`: which runs of batch scripts began, and what they wrote |
 //! | `nemesis`, `wiretap` | faults, and aiming them |
 //! | `story`, `rollback`, `check` | what must hold, and by when |
 //!
@@ -33,6 +35,7 @@
 
 #![forbid(unsafe_code)]
 
+mod batch_record;
 mod boot;
 mod check;
 mod coding;
@@ -101,6 +104,17 @@ pub fn run_reads(seed: u64) -> RunReport {
     });
     tracing::debug!("{:?}", world.knobs);
     world.run(story::tell_of_reads(world.clone()))
+}
+
+/// Judges that no run of a batch script starts twice, or writes once it is reported over.
+pub fn run_batch(seed: u64) -> RunReport {
+    let world = World::adjusted(seed, |knobs| {
+        knobs.add_jobs(&Dice::new(!seed));
+        knobs.workers.truncate(4);
+        (knobs.jobs, knobs.has_batch_scripts) = (Vec::new(), true);
+    });
+    tracing::debug!("{:?}", world.knobs);
+    world.run(story::tell_of_batch_scripts(world.clone()))
 }
 
 /// Strikes at any point of blocks that are sent while they fill.

@@ -54,6 +54,11 @@ struct Arguments {
     /// Destroy, corrupt and drain fragments, while they are made and rebuilt.
     #[arg(long, conflicts_with_all = ["jobs", "reads", "scattered", "cramped", "streams", "coding"])]
     fragments: bool,
+    // Covers the log of batch scripts and their fence; that gain has no figure. Off, so that the other seeds draw what they
+    // always drew. Turn it on after a change to either. See journal/batch-scripts.md.
+    /// Run batch scripts, on workers that are models.
+    #[arg(long, conflicts_with_all = ["jobs", "reads", "scattered", "cramped", "streams", "coding", "fragments"])]
+    batch: bool,
     /// One for each core, unless this says otherwise.
     #[arg(long)]
     threads: Option<usize>,
@@ -82,6 +87,7 @@ fn main() -> ExitCode {
         Arguments { streams: true, .. } => pactfs_sim::run_streams,
         Arguments { coding: true, .. } => pactfs_sim::run_coding,
         Arguments { fragments: true, .. } => pactfs_sim::run_fragments,
+        Arguments { batch: true, .. } => pactfs_sim::run_batch,
         _ => pactfs_sim::run,
     };
     pactfs_sim::run_all(run, arguments.first..arguments.first + arguments.seeds, threads, |run| {

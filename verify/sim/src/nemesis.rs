@@ -108,7 +108,7 @@ pub struct Nemesis {
 impl Nemesis {
     pub fn new(world: Arc<World>, operator: Client) -> Self {
         use Role::{Arbiter, Datanode, Namenode, Scheduler, User, Worker};
-        let (dice, has_jobs) = (&world.dice, !world.knobs.jobs.is_empty());
+        let (dice, has_jobs) = (&world.dice, !world.knobs.workers.is_empty());
         let kinds = FAULTS.iter().filter(|_| dice.percent(60)).chain([&(Fault::Kill, 1)]);
         let (roles, moments): (&[Role], &[&[Moment]]) = match dice.below(4) {
             0 | 1 if has_jobs => (&[Worker, Worker, Worker, Scheduler], &[JOBS]),

@@ -95,6 +95,16 @@ pub async fn tell_of_jobs(world: Arc<World>) -> StoryVerdict {
 }
 
 pub async fn tell_of_reads(world: Arc<World>) -> StoryVerdict {
+    let users = try_join_all((0..READERS).map(|number| readers::run(&world, format!("reader{number}"))));
+    tell_of_judges(world.clone(), users).await
+}
+
+pub async fn tell_of_batch_scripts(world: Arc<World>) -> StoryVerdict {
+    tell_of_judges(world.clone(), crate::workload::batch_users::run(&world)).await
+}
+
+/// For `users` who judge for themselves what they see.
+async fn tell_of_judges<T>(world: Arc<World>, users: impl Future<Output = StoryVerdict<T>>) -> StoryVerdict {
     world.machines.iter().for_each(|machine| world.start(machine.name));
     let story = Story { user: world.client(Role::User), operator: world.client(Role::Admin), world };
     let Story { world, operator, .. } = &story;
@@ -105,7 +115,6 @@ pub async fn tell_of_reads(world: Arc<World>) -> StoryVerdict {
         world.host.sleep(JOBS_TIME).await;
         Err(format!("waited {JOBS_TIME:?} in vain until every job is judged"))
     };
-    let users = try_join_all((0..READERS).map(|number| readers::run(world, format!("reader{number}"))));
     tokio::select! {
         biased;
         judged = users => judged.map(drop),

@@ -3,7 +3,8 @@
 use std::ops::ControlFlow;
 
 use pactfs_sim::{
-    EventCounts, run, run_all, run_coding, run_cramped, run_fragments, run_jobs, run_reads, run_scattered, run_streams,
+    EventCounts, run, run_all, run_batch, run_coding, run_cramped, run_fragments, run_jobs, run_reads, run_scattered,
+    run_streams,
 };
 
 /// About a third of them go on to a spell of maintenance, which leaves 300 that are judged straight after their faults.
@@ -129,6 +130,20 @@ fn jobs_run_exactly_once_under_every_kind_of_fault() {
     });
     assert!(failures.is_empty(), "{failures:#?}");
     for what in ["jobs: Published", "duplicates", "maps recomputed", "faults aimed at Fetch"] {
+        assert!(tally.get(what).is_some_and(|count| *count >= 5), "too few {what}: {tally:#?}");
+    }
+}
+
+#[test]
+fn no_run_of_a_batch_script_starts_twice_or_writes_late() {
+    let (mut tally, mut failures) = (EventCounts::new(), Vec::new());
+    run_all(run_batch, 0..JOB_SEEDS, std::thread::available_parallelism().map_or(1, usize::from).min(8), |run| {
+        run.tally.into_iter().for_each(|(what, count)| *tally.entry(what).or_default() += count);
+        failures.extend(run.verdict.err().map(|why| format!("seed {}: {why}", run.seed)));
+        ControlFlow::Continue(())
+    });
+    assert!(failures.is_empty(), "{failures:#?}");
+    for what in ["scripts: Completed", "scripts: NodeFail", "scripts run again", "runs fenced"] {
         assert!(tally.get(what).is_some_and(|count| *count >= 5), "too few {what}: {tally:#?}");
     }
 }

@@ -3,6 +3,7 @@
 import { drawChart, drawTimeline } from "./charts.js";
 import { drawNight } from "./night.js";
 import { describeAttempt, drawCluster, drawJobs, drawTables, showHealth } from "./panels.js";
+import { drawScripts } from "./scripts.js";
 import { byId, duration } from "./words.js";
 import { drawFailures, drawQueues, showLog } from "./work.js";
 
@@ -39,6 +40,7 @@ function draw() {
   drawTables(overview);
   drawQueues(overview);
   drawJobs(overview, chosen, choose);
+  drawScripts(overview);
   if (night) drawNight(night, overview.events, chosen, choose);
   drawChart(byId("rate"), shown, [
     { key: "commits_per_s", label: "committed", tone: "blue" },

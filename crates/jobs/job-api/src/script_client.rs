@@ -92,6 +92,14 @@ impl ScriptClient {
         }
     }
 
+    /// A few that run, that wait, that have just ended, and that have lately failed.
+    pub async fn sample(&self) -> Result<Vec<ScriptStatus>> {
+        match self.ask(ScriptRequest::Sample).await? {
+            ScriptResponse::Listed { scripts, .. } => Ok(scripts),
+            _ => Err(unexpected()),
+        }
+    }
+
     /// The queues and workers.
     pub async fn overview(&self) -> Result<SchedulerStatus> {
         match self.ask(ScriptRequest::Overview).await? {

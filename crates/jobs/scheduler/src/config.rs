@@ -10,9 +10,11 @@ pub struct SchedulerConfig {
     /// As in the roster.
     pub name: NodeName,
     pub roster: Roster,
-    /// How long a job that has ended keeps its name, its status and its logs.
+    /// How long a job that has ended keeps its name, its status and its logs, and a script its status.
     pub history: Duration,
     /// How long a failed job can be resumed.
     pub resumable_for: Duration,
+    /// The log of batch scripts gets a checkpoint at least this often, which removes ended scripts' environments and old history.
+    pub checkpoint_gap: Duration,
     pub timeouts: SchedulerTimeouts,
 }

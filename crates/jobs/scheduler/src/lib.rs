@@ -95,7 +95,7 @@ impl Scheduler {
                 match Active::begin(host, &client, config, term, &revocations).await {
                     Ok((active, _term_guard)) => {
                         *current.lock() = Some(active.clone());
-                        active.serve_term(&lease_client, config.history).await;
+                        active.serve_term(&lease_client, config).await;
                         *current.lock() = None;
                         tracing::warn!(term = term.0, "deposed; standing by");
                     }

@@ -1,5 +1,7 @@
 //! The random workloads: what clients do, and what their tasks' commands do.
 
+pub mod batch_users;
+pub mod batch_worker;
 pub mod commands;
 pub mod job_users;
 pub mod readers;

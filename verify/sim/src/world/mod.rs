@@ -16,6 +16,7 @@ use pactfs_store::Store;
 use pactfs_types::{Identity, NodeName, Role};
 use parking_lot::Mutex;
 
+use crate::batch_record::BatchRecord;
 use crate::check::snapshots::Snapshots;
 use crate::dice::Dice;
 use crate::history::History;
@@ -55,6 +56,7 @@ pub struct World {
     pub machines: Vec<Machine>,
     pub wiretap: Mutex<Wiretap>,
     pub history: History,
+    pub batch: Mutex<BatchRecord>,
     pub jobs: Mutex<JobRecord>,
     pub snapshots: Mutex<Snapshots>,
     /// Clients begin no transaction after this is set.
@@ -134,6 +136,7 @@ impl World {
                 host: director.host(),
                 wiretap: Mutex::default(),
                 history: History::default(),
+                batch: Mutex::default(),
                 jobs: Mutex::default(),
                 snapshots: Mutex::default(),
                 is_winding_down: false.into(),

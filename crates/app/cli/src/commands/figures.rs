@@ -129,6 +129,13 @@ impl Measured for Scheduler {
         metrics.flags("pactfs_scheduler_worker_sick", "Each of those, and what ails it.", sick);
         metrics.gauge("pactfs_scheduler_jobs", "Jobs that have not ended.", status.jobs.len() as u64);
         metrics.gauge("pactfs_scheduler_tasks_left", "Their tasks that have yet to commit.", tasks_left);
+        let pactfs_job_api::ScriptCounts { pending, running, completed, failed, cancelled, requeued } = status.scripts;
+        metrics.gauge("pactfs_scripts_pending", "Batch scripts that wait.", pending);
+        metrics.gauge("pactfs_scripts_running", "Those that run.", running);
+        metrics.counter("pactfs_scripts_completed_total", "Those that have exited with 0.", completed);
+        metrics.counter("pactfs_scripts_failed_total", "By their exit code, a limit or a lost worker.", failed);
+        metrics.counter("pactfs_scripts_cancelled_total", "Those that were cancelled.", cancelled);
+        metrics.counter("pactfs_scripts_requeued_total", "Runs after which their script waited again.", requeued);
     }
 }
 

@@ -483,6 +483,7 @@ impl NodeBase {
             roster: self.config.roster.clone(),
             history: flags.job_history,
             resumable_for: flags.resumable_for,
+            checkpoint_gap: Duration::from_secs(3600),
             timeouts: self.config.timeouts.check()?.scheduling,
         };
         tracing::info!(timeouts = ?config.timeouts);

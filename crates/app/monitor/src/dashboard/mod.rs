@@ -7,6 +7,7 @@
 mod history;
 mod logs;
 mod occupancy;
+mod scripts;
 mod usage;
 
 use std::cmp::Reverse;
@@ -18,6 +19,7 @@ use pactfs_client::{Client, Options};
 use pactfs_host::{Host, Instant, Network, Task};
 use pactfs_job_api::job::JobName;
 use pactfs_job_api::protocol::WhichJob;
+use pactfs_job_api::scripts::ScriptStatus;
 use pactfs_job_api::{AttemptOutcome, JobClient, JobStatus, SchedulerStatus};
 use pactfs_types::block_manager::{self, Space};
 use pactfs_types::config::Roster;
@@ -61,6 +63,7 @@ struct LiveDetails {
     /// Oldest first.
     transactions: Vec<OpenTransaction>,
     scheduling: Option<SchedulerStatus>,
+    scripts: Vec<ScriptStatus>,
 }
 
 /// An answer that all viewers share, and until when.
@@ -76,6 +79,7 @@ pub(crate) fn page_file(path: &str) -> Option<HttpResponse> {
         "/charts.js" => ("text/javascript", include_str!("../../page/charts.js")),
         "/night.js" => ("text/javascript", include_str!("../../page/night.js")),
         "/work.js" => ("text/javascript", include_str!("../../page/work.js")),
+        "/scripts.js" => ("text/javascript", include_str!("../../page/scripts.js")),
         "/words.js" => ("text/javascript", include_str!("../../page/words.js")),
         _ => return None,
     };
@@ -146,6 +150,8 @@ impl Dashboard {
             "queues": survey.scheduling.as_ref().map(|it| &it.queues),
             "jobs_running": running.len(),
             "jobs": jobs,
+            "script_counts": survey.scheduling.as_ref().map(|it| it.scripts),
+            "scripts": Vec::from_iter(survey.scripts.iter().map(|it| scripts::row(it, owns(viewer, &it.user)))),
         }))
     }
 
@@ -188,11 +194,12 @@ impl Dashboard {
     }
 
     async fn take_survey(&self) -> LiveDetails {
-        let (space, datanodes, transactions, scheduling) = tokio::join!(
+        let (space, datanodes, transactions, scheduling, scripts) = tokio::join!(
             self.client.request(&coordinator::Request::BlockManager(block_manager::Request::Space)),
             self.client.datanodes(),
             self.client.transactions(),
-            self.jobs.scheduler_status()
+            self.jobs.scheduler_status(),
+            async { self.jobs.scripts().sample().await.unwrap_or_default() }
         );
         let space = match space {
             Ok(coordinator::Response::BlockManager(block_manager::Response::Space(space))) => Some(space),
@@ -200,7 +207,7 @@ impl Dashboard {
         };
         let mut transactions = transactions.unwrap_or_default();
         transactions.sort_unstable_by_key(|open| Reverse(open.age_ms));
-        LiveDetails { space, datanodes: datanodes.ok(), transactions, scheduling: scheduling.ok() }
+        LiveDetails { space, datanodes: datanodes.ok(), transactions, scheduling: scheduling.ok(), scripts }
     }
 
     /// The latest first, and no more than any page shows.

@@ -19,6 +19,8 @@ pub enum ScriptRequest {
     Body(ScriptRef),
     /// Answered by `Overview`.
     Overview,
+    /// Answered by `Listed`: a few that run, that wait, that have just ended, and that have lately failed.
+    Sample,
 }
 
 /// Since format 4.

@@ -113,6 +113,12 @@ impl ScriptStatus {
         self.task.map_or(self.id.into(), |task| ScriptRef { id: task.array, index: Some(task.index) })
     }
 
+    /// As other users are shown it.
+    pub fn hide_secrets(&mut self) {
+        let ScriptSpec { folder, command, stdout, stderr, comment, .. } = Arc::make_mut(&mut self.spec);
+        [folder, command, stdout, stderr, comment, &mut self.message].into_iter().for_each(String::clear);
+    }
+
     /// Absolute, with Slurm's `%j`, `%x`, `%A`, `%a`, `%u`, `%N` and so on filled in.
     pub fn stdout_path(&self) -> String {
         self.path_from(match self.spec.stdout.as_str() {

@@ -159,15 +159,15 @@ impl Active {
     }
 
     /// Returns once another scheduler has the lease.
-    pub async fn serve_term(self: &Arc<Self>, lease_client: &Client, history: Duration) {
+    pub async fn serve_term(self: &Arc<Self>, lease_client: &Client, config: &SchedulerConfig) {
         tokio::select! {
             biased;
             () = self.hold_lease(lease_client) => {}
             () = self.tick() => {}
             () = self.save_timelines() => {}
-            () = self.prune_history(history) => {}
+            () = self.prune_history(config.history) => {}
             () = self.fail_revoked_jobs(&self.revocations) => {}
-            () = self.record_scripts(history) => {}
+            () = self.record_scripts(config) => {}
         }
     }
 

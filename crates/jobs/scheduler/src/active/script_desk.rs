@@ -61,8 +61,10 @@ impl ScriptDesk {
         Self { loaded, changes, trouble, bodies, history, names_in_history, history_readers }
     }
 
+    /// Its refusals leave the outcome unknown, since an earlier copy of the request may be in the log.
     pub fn check_no_trouble(&self) -> Result<()> {
-        self.trouble.lock().clone().map_or(Ok(()), Err)
+        let refusal = |why| Error::unknown(format!("the scheduler cannot use its log of scripts: {why}"));
+        self.trouble.lock().clone().map(refusal).map_or(Ok(()), Err)
     }
 
     pub fn add(&self, change: WaitingChange) -> Result<()> {
@@ -71,7 +73,7 @@ impl ScriptDesk {
         changes.retain(|waiting| !waiting.answer.is_closed());
         let bytes = |it: &WaitingChange| if let ScriptChange::Submit(_, body) = &it.change { body.len() } else { 0 };
         if changes.len() >= CHANGES_WAITING_MAX || changes.iter().map(bytes).sum::<usize>() > BODIES_WAITING_BYTES_MAX {
-            return Err(Error::unavailable("the scheduler has too many requests about scripts waiting"));
+            return Err(Error::unknown("the scheduler has too many requests about scripts waiting"));
         }
         changes.push_back(change);
         Ok(())

@@ -1,8 +1,6 @@
 //! Listing scripts in pages: first the table, and then the history, since they move from the one to the other.
 
-use std::sync::Arc;
-
-use pactfs_job_api::scripts::{ScriptId, ScriptPage, ScriptResponse, ScriptSpec, ScriptStatus};
+use pactfs_job_api::scripts::{ScriptId, ScriptPage, ScriptResponse, ScriptStatus};
 use pactfs_types::{Identity, Result};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -14,6 +12,7 @@ use crate::scripts::selection::Selection;
 
 /// Bounds both the time for which a page holds the board, and its size.
 const PAGE_WEIGHT_MAX: u64 = 8192;
+const SAMPLED_OF_EACH_KIND: usize = 25;
 
 impl Active {
     pub(super) async fn list_scripts(
@@ -23,7 +22,7 @@ impl Active {
         page: Option<ScriptPage>,
     ) -> Result<ScriptResponse> {
         let in_history = |from| self.next_segment(&which, from).map(|segment| ScriptPage::History(segment.number));
-        let (mut scripts, next) = match page.unwrap_or(ScriptPage::Recent(ScriptId(0))) {
+        let (scripts, next) = match page.unwrap_or(ScriptPage::Recent(ScriptId(0))) {
             ScriptPage::Recent(from) => {
                 let (scripts, next) = self.read(|board| recent_page(board, &which, from));
                 (scripts, next.map(ScriptPage::Recent).or_else(|| in_history(0)))
@@ -33,8 +32,14 @@ impl Active {
                 None => Default::default(),
             },
         };
-        scripts.iter_mut().filter(|script| !is_owner(caller, script)).for_each(hide_secrets);
-        Ok(ScriptResponse::Listed { scripts, next })
+        Ok(listed(caller, scripts, next))
+    }
+
+    pub(super) fn sample_scripts(&self, caller: &Identity) -> ScriptResponse {
+        let sample = |board: &Board| {
+            board.scripts.sample(SAMPLED_OF_EACH_KIND).into_iter().map(|id| board.script_status(id)).collect()
+        };
+        listed(caller, self.read(sample), None)
     }
 
     fn next_segment(&self, Selection { filter, .. }: &Selection, from: u64) -> Option<HistorySegment> {
@@ -80,9 +85,9 @@ fn recent_page(board: &Board, which: &Selection, from: ScriptId) -> (Vec<ScriptS
     (scripts, None)
 }
 
-fn hide_secrets(script: &mut ScriptStatus) {
-    let ScriptSpec { folder, command, stdout, stderr, comment, .. } = Arc::make_mut(&mut script.spec);
-    [folder, command, stdout, stderr, comment, &mut script.message].into_iter().for_each(String::clear);
+fn listed(caller: &Identity, mut scripts: Vec<ScriptStatus>, next: Option<ScriptPage>) -> ScriptResponse {
+    scripts.iter_mut().filter(|script| !is_owner(caller, script)).for_each(ScriptStatus::hide_secrets);
+    ScriptResponse::Listed { scripts, next }
 }
 
 fn hash(name: &str) -> u32 {

@@ -68,6 +68,7 @@ impl Active {
             ScriptRequest::Body(script) => {
                 ScriptResponse::Body(self.script_body(self.find_body(&caller, script)?).await?)
             }
+            ScriptRequest::Sample => self.sample_scripts(&caller),
             ScriptRequest::Overview => {
                 ScriptResponse::Overview(Box::new(self.overview_for(&caller.user().expect("it is a user's key"))))
             }
@@ -78,6 +79,8 @@ impl Active {
     fn caller(&self, peer: &Identity, run: Option<&Warrant>, request: &ScriptRequest) -> Result<Identity> {
         match (peer.role, run, peer.name.parse()) {
             (Role::User | Role::Admin, None, _) => Ok(peer.clone()),
+            // For the dashboard.
+            (Role::Scheduler, None, _) if matches!(request, ScriptRequest::Sample) => Ok(peer.clone()),
             (Role::Worker, Some(warrant), Ok(worker)) => {
                 let submission = self.read(|board| board.script_with(warrant, worker));
                 let submission =

@@ -13,6 +13,7 @@ use tokio::sync::{Mutex, OwnedMutexGuard, oneshot};
 use super::script_desk::{ScriptChange, WaitingChange};
 use super::{Active, now};
 use crate::board::Board;
+use crate::config::SchedulerConfig;
 use crate::ledger::script_checkpoints::ScriptCheckpoint;
 use crate::ledger::script_log::{DraftBatch, LogEnd};
 use crate::scripts::events::{BodyPlace, ScriptEvent};
@@ -25,14 +26,12 @@ const BODIES_PER_BATCH_BYTES: usize = 8 << 20;
 /// A checkpoint is made once the log has cost this much, and as much again as the table would.
 const CHECKPOINT_COST_BYTES: u64 = 16 << 20;
 const SCRIPT_COST_BYTES: u64 = 512;
-/// Or after this long, so that the environments of ended scripts go, and old history too.
-const CHECKPOINT_GAP_MAX: Duration = Duration::from_secs(3600);
 
 type Askers = Vec<(u64, oneshot::Sender<Result<u64>>)>;
 
 impl Active {
     /// Jobs do not wait for the log to be read.
-    pub(super) async fn record_scripts(self: &Arc<Self>, history: Duration) {
+    pub(super) async fn record_scripts(self: &Arc<Self>, config: &SchedulerConfig) {
         let (table, index, mut end) = loop {
             match self.ledger.load_scripts().await {
                 Ok(loaded) => break loaded,
@@ -46,14 +45,14 @@ impl Active {
         let wake = self.read(|board| board.scripts.wake.clone());
         let (checkpointing, mut checkpointed) = (Arc::new(Mutex::new(())), now(&self.host));
         loop {
-            let is_overdue = self.host.now() - checkpointed.instant >= history.clamp(TROUBLE_GAP, CHECKPOINT_GAP_MAX);
+            let is_overdue = self.host.now() - checkpointed.instant >= config.checkpoint_gap;
             if self.read(|board| wants_checkpoint(board, end, is_overdue))
                 && let Ok(only_one) = checkpointing.clone().try_lock_owned()
             {
                 end = LogEnd::start_of(end.segment + 1);
                 let before = std::mem::replace(&mut checkpointed, now(&self.host));
                 // By the earlier of two readings, so that a clock which leaps ahead for a moment prunes nothing.
-                self.begin_checkpoint(end.segment, before.wall_ms.min(checkpointed.wall_ms), history, only_one);
+                self.begin_checkpoint(end.segment, before.wall_ms.min(checkpointed.wall_ms), config.history, only_one);
             }
             let (draft, askers) = self.draft_batch(end);
             if !draft.events.is_empty() {

@@ -7,13 +7,15 @@ use std::time::Duration;
 use pactfs_host::Instant;
 use pactfs_job_api::Resources;
 use pactfs_job_api::protocol::Enrolment;
-use pactfs_job_api::scripts::{ScriptEnding, ScriptId, ScriptRunId};
+use pactfs_job_api::scripts::{ScriptEnding, ScriptId, ScriptRunId, ScriptState};
 use pactfs_types::NodeName;
 use tokio::sync::Notify;
 
 use crate::scripts::events::BodyPlace;
 use crate::scripts::lines::{LineId, Lines};
 use crate::scripts::table::ScriptTable;
+
+const ENDS_SEARCHED_MAX: usize = 10_000;
 
 #[derive(Default)]
 pub(crate) struct Scripts {
@@ -60,6 +62,20 @@ pub(crate) struct Delivery {
 }
 
 impl Scripts {
+    /// Up to `count` each that run, that wait, that have just ended, and that have lately failed.
+    pub fn sample(&self, count: usize) -> BTreeSet<ScriptId> {
+        let state = |id: &ScriptId| self.table.script(*id).state;
+        let pending = self.table.unended().filter(|id| state(id) == ScriptState::Pending);
+        let failed = self
+            .table
+            .latest_ended()
+            .take(ENDS_SEARCHED_MAX)
+            .filter(|id| !matches!(state(id), ScriptState::Completed | ScriptState::Cancelled));
+        let unended =
+            self.placed.keys().copied().take(count).chain(pending.take(count.min(self.table.counts.pending as usize)));
+        unended.chain(failed.take(count)).chain(self.table.latest_ended().take(count)).collect()
+    }
+
     pub(super) fn placed_on(&self, worker: NodeName) -> Vec<ScriptId> {
         self.by_worker.range((worker, ScriptId(0))..=(worker, ScriptId(u64::MAX))).map(|&(_, id)| id).collect()
     }

@@ -188,7 +188,7 @@ pub(crate) fn counted_of(spec: &ScriptSpec) -> Result<Counted> {
 }
 
 pub(crate) fn is_owner(caller: &Identity, script: &ScriptStatus) -> bool {
-    caller.role == Role::Admin || caller.name == script.user
+    matches!(caller.role, Role::Admin | Role::Scheduler) || caller.name == script.user
 }
 
 pub(crate) fn check_owner(caller: &Identity, script: &ScriptStatus) -> Result<()> {

@@ -108,6 +108,10 @@ impl ScriptTable {
         self.submissions.values().filter(|it| it.ended < it.submission.count()).map(|it| &it.submission)
     }
 
+    pub fn latest_ended(&self) -> impl Iterator<Item = ScriptId> {
+        self.ended.iter().rev().map(|&(_, id)| id)
+    }
+
     pub fn status(&self, id: ScriptId) -> ScriptStatus {
         let (script, submission) = (self.script(id), self.submission(id));
         ScriptStatus {
