@@ -59,6 +59,9 @@ impl SchedulerLink {
                     }
                 };
                 match self.channels[index].call_until(request, body.clone(), give_up).await {
+                    // The network may deliver it again once that scheduler is active. A job's name makes that harmless, but a
+                    // script that its user then submits again would run twice.
+                    Ok((Err(Refusal::Standby), _)) if matches!(request, Request::Script { .. }) => {}
                     Ok((Err(Refusal::Standby), _)) | Err(CallError::Unreachable(_)) => {
                         in_doubt.fetch_sub(1, Ordering::Relaxed);
                     }

@@ -75,7 +75,8 @@ impl Active {
                 {
                     end.bodies_bytes += std::mem::take(&mut draft.bodies).len() as u64;
                     draft.events.retain(|draft| !matches!(draft.event, ScriptEvent::Submitted { .. }));
-                    refusal = Some(error);
+                    // Another copy of the request may yet succeed.
+                    refusal = Some(Error::unknown(format!("cannot store the script: {error}")));
                 }
                 Err(error) => self.pause_after(error).await,
             }

@@ -20,7 +20,7 @@ impl Board {
         let status = self.scripts.table.status(id);
         let in_line = || match self.scripts.lines.line_of_ready(id).map(|line| (line, self.why_waits(line.into()))) {
             None => PendingReason::JobArrayTaskLimit,
-            Some((_, Wait::NoSuchWorker)) => PendingReason::ReqNodeNotAvail,
+            Some((line, _)) if !self.has_worker_for(line) => PendingReason::ReqNodeNotAvail,
             Some((_, Wait::QueueFull)) => PendingReason::QOSGrpCpuLimit,
             Some((line, Wait::Resources)) if self.head(line).is_some_and(|it| it.0 == id) => PendingReason::Resources,
             Some(_) => PendingReason::Priority,
@@ -30,6 +30,10 @@ impl Board {
             false => obstacle(&self.scripts.table, id, self.now.wall_ms).unwrap_or_else(in_line),
         };
         ScriptStatus { reason: (status.state == ScriptState::Pending).then(reason), ..status }
+    }
+
+    fn has_worker_for(&self, line: LineId) -> bool {
+        self.suits_line(line).is_some_and(|suits| self.fleet.working().any(|worker| suits(worker.name())))
     }
 
     /// A line's next script.

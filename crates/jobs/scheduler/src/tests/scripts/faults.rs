@@ -97,4 +97,5 @@ fn a_drain_waits_for_scripts_and_takes_no_more() {
     assert_eq!(site.step(|board| board.drain_progress(name)).unwrap().as_deref(), Some("its scripts to end"));
     site.end(1, exit(0));
     assert_eq!((site.step(|board| board.drain_progress(name)), site.states([2])), (Ok(None), [Pending]));
+    assert_eq!(site.status(2).reason, Some(PendingReason::ReqNodeNotAvail));
 }
