@@ -12,6 +12,7 @@ use crate::scripts::selection::Selection;
 
 /// Bounds both the time for which a page holds the board, and its size.
 const PAGE_WEIGHT_MAX: u64 = 8192;
+const NAMES_LOOKED_UP_MAX: usize = 16;
 const SAMPLED_OF_EACH_KIND: usize = 25;
 
 impl Active {
@@ -47,7 +48,9 @@ impl Active {
             (filter.history.then(|| self.desk.history.lock())?, self.desk.names_in_history.lock());
         *names = names.split_off(&history.first_number());
         let may_have_name = |segment: &HistorySegment| match names.get(&segment.number) {
-            Some((bytes, hashes)) if *bytes == segment.bytes && !filter.names.is_empty() => {
+            Some((bytes, hashes))
+                if *bytes == segment.bytes && (1..=NAMES_LOOKED_UP_MAX).contains(&filter.names.len()) =>
+            {
                 filter.names.iter().any(|name| hashes.binary_search(&hash(name)).is_ok())
             }
             _ => true,

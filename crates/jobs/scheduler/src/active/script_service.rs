@@ -25,8 +25,11 @@ use crate::clock::TICK;
 use crate::lease;
 use crate::ledger::persist;
 use crate::scripts::events::BodyPlace;
-use crate::scripts::requests::{CheckedSpec, check_owner, counted_of};
+use crate::scripts::requests::{CheckedSpec, check_owner};
 use crate::scripts::selection::Selection;
+use crate::scripts::shape::counted_of;
+
+const NAMED_AT_ONCE_MAX: usize = 250_000;
 
 impl Active {
     pub(super) async fn answer_script(
@@ -54,17 +57,20 @@ impl Active {
         request: ScriptRequest,
     ) -> Result<ScriptResponse> {
         let caller = self.caller(peer, run, &request)?;
-        let select = |filter| Selection::new(filter, &caller.name, now(&self.host).wall_ms);
+        let select = |filter: ScriptFilter| match filter.ids.len() + filter.names.len() {
+            ..=NAMED_AT_ONCE_MAX => Ok(Selection::new(filter, &caller.name, now(&self.host).wall_ms)),
+            _ => Err(Error::invalid(format!("one request may name {NAMED_AT_ONCE_MAX} jobs"))),
+        };
         Ok(match request {
             ScriptRequest::Submit { spec, body, nonce } => {
                 let id = self.commit_change(&caller, nonce, self.check_submission(&caller, *spec, &body)).await?;
                 ScriptResponse::Submitted(ScriptId(id))
             }
             ScriptRequest::Act { filter, action, nonce } => {
-                let change = async { Ok(ScriptChange::Act(select(filter), action)) };
+                let change = async { Ok(ScriptChange::Act(select(filter)?, action)) };
                 ScriptResponse::Acted(self.commit_change(&caller, nonce, change).await?)
             }
-            ScriptRequest::List { filter, page } => self.list_scripts(&caller, select(filter), page).await?,
+            ScriptRequest::List { filter, page } => self.list_scripts(&caller, select(filter)?, page).await?,
             ScriptRequest::Body(script) => {
                 ScriptResponse::Body(self.script_body(self.find_body(&caller, script)?).await?)
             }

@@ -34,7 +34,7 @@ impl Board {
                 let JobProgress { job, phase: JobPhase::Running(stage), .. } = &self.jobs[&id] else { return None };
                 Some((job.spec.needs(*stage), job.spec.counted(*stage)))
             }
-            Claimant::Scripts(line) => Some((self.head(line)?.1, &self.scripts.lines.all[&line].key.counted)),
+            Claimant::Scripts(line) => Some((self.head(line)?.1, &self.scripts.lines.all[&line].shape.counted)),
         }
     }
 

@@ -230,7 +230,7 @@ impl Board {
     pub fn shares_of_users(&self) -> BTreeMap<String, UserStatus> {
         let mut users = BTreeMap::<_, UserStatus>::new();
         let jobs = self.jobs.iter().map(|(&id, job)| (Claimant::Job(id), &job.job.user.name));
-        let lines = self.scripts.lines.all.iter().map(|(&id, line)| (Claimant::Scripts(id), &line.key.user));
+        let lines = self.scripts.lines.all.iter().map(|(&id, line)| (Claimant::Scripts(id), &line.user));
         for (id, name) in jobs.chain(lines) {
             let (user, held) = (users.entry(name.clone()).or_default(), self.shares.held(id));
             user.slots = user.slots.saturating_add(held.cores);

@@ -109,7 +109,7 @@ impl Board {
             priority: self.shares.priority(run.line),
             since: run.since,
             holds: run.needs,
-            counted: &self.scripts.lines.all[&run.line].key.counted,
+            counted: &self.scripts.lines.all[&run.line].shape.counted,
             is_preempted: run.is_preempted,
         }))
     }

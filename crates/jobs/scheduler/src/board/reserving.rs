@@ -62,7 +62,7 @@ impl Board {
             Claimant::Job(job) => {
                 self.jobs[&job].job.spec.counted(next.expect("a job reserves for a task").stage()).clone()
             }
-            Claimant::Scripts(line) => self.scripts.lines.all[&line].key.counted.clone(),
+            Claimant::Scripts(line) => self.scripts.lines.all[&line].shape.counted.clone(),
         };
         self.reservations.by_worker.insert(worker, (id, next, needs, counted));
         *self.reservations.by_claimant.entry(id).or_default() += 1;

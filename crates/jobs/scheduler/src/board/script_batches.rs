@@ -104,7 +104,7 @@ impl Board {
     /// Their warrants are void already. This stops their processes, and those that have yet to start.
     pub fn cancel_revoked_scripts(&mut self, is_revoked: impl Fn(&Identity) -> bool) {
         let table = &self.scripts.table;
-        for key in table.unended_weights.keys().filter(|key| is_revoked(key)) {
+        for key in table.backlogs.keys().filter(|key| is_revoked(key)) {
             self.scripts.doomed.extend(table.unended().filter(|&id| {
                 table.submission(id).submitter == *key && table.script(id).state != ScriptState::Completing
             }));

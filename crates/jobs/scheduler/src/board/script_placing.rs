@@ -47,13 +47,13 @@ impl Board {
 
     /// The workers on which a line's next script would take room, if they had any.
     pub(super) fn suits_line(&self, line: LineId) -> Option<impl Fn(NodeName) -> bool> {
-        let ((id, needs), key) = (self.head(line)?, &self.scripts.lines.all[&line].key);
+        let ((id, needs), shape) = (self.head(line)?, &self.scripts.lines.all[&line].shape);
         let is_able = move |worker: &EnrolledWorker| {
             worker.runs_scripts
                 && worker.could_run(needs)
-                && worker.counted.holds(&key.counted)
+                && worker.counted.holds(&shape.counted)
                 && worker.health.rest_from_scripts.is_over(self.now.instant)
-                && key.allows(worker.name())
+                && shape.allows(worker.name())
         };
         let script = self.scripts.table.script(id);
         let avoided = (script.lost_on.filter(|_| script.losses >= LOSSES_BEFORE_AVOIDING))
@@ -63,12 +63,14 @@ impl Board {
 
     pub(super) fn bid_of_line(&self, line: LineId) -> Option<Bid> {
         let (script, needs) = self.head(line).filter(|&(_, needs)| self.shares.is_within_cap(line, needs))?;
-        let (counted, suits) = (&self.scripts.lines.all[&line].key.counted, self.suits_line(line)?);
+        let (counted, suits) = (&self.scripts.lines.all[&line].shape.counted, self.suits_line(line)?);
         let has_room = |&name: &NodeName| self.vacancies.of(name).is_some_and(|it| it.holds(needs)) && suits(name);
         if let Some(worker) = self.vacancies.admitting_with(needs, counted).find(has_room) {
             return Some(Bid::StartScript { line, script, worker });
         }
-        if !Self::is_wide(needs, counted) || self.shares.claims().nth(1).is_none() {
+        // Quick tasks are sent ahead to wait for a worker's next slot, which would therefore never be seen free.
+        let is_overtaken = || self.vacancies.admitting_with(needs, counted).any(&suits);
+        if !(Self::is_wide(needs, counted) || is_overtaken()) || self.shares.claims().nth(1).is_none() {
             return None;
         }
         let worker =
@@ -90,8 +92,8 @@ impl Board {
 
     fn admit_line(&mut self, id: LineId) {
         if !self.shares.has(Claimant::Scripts(id)) {
-            let key = &self.scripts.lines.all[&id].key;
-            self.shares.admit(id, &key.user, &key.queue, self.now.instant);
+            let line = &self.scripts.lines.all[&id];
+            self.shares.admit(id, &line.user, &line.shape.queue, self.now.instant);
         }
     }
 
@@ -118,7 +120,7 @@ impl Board {
         if !std::mem::replace(&mut run.has_room, true) {
             let worker = self.fleet.workers.get_mut(&run.worker).expect("it has just been heard from");
             worker.held = worker.held + run.needs;
-            worker.held_counted += &self.scripts.lines.all[&run.line].key.counted;
+            worker.held_counted += &self.scripts.lines.all[&run.line].shape.counted;
             self.changed_workers.push(run.worker);
         }
     }
@@ -129,7 +131,7 @@ impl Board {
             let (name, was_preempted) = (run.worker, std::mem::take(&mut run.is_preempted));
             let worker = self.fleet.workers.get_mut(&name).expect("a worker outlasts what has room there");
             worker.held = worker.held - run.needs;
-            worker.held_counted -= &self.scripts.lines.all[&run.line].key.counted;
+            worker.held_counted -= &self.scripts.lines.all[&run.line].shape.counted;
             self.changed_workers.push(name);
             self.lift_reservation(name);
             if was_preempted {

@@ -53,6 +53,8 @@ pub(crate) struct ScriptSubmission {
     pub submitted_ms: u64,
     /// What each of its scripts counts towards the limits on the queue: 1, unless it is unusually large.
     pub weight: u64,
+    /// A hash of the [shape](super::shape::Shape) of its scripts.
+    pub shape: u64,
 }
 
 /// Where a script's body lies in the log. Since format 4.

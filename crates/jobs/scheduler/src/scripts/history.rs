@@ -94,8 +94,10 @@ impl HistoryIndex {
 }
 
 impl HistorySegment {
+    /// The filter's ids must be sorted.
     pub fn may_have(&self, filter: &ScriptFilter) -> bool {
-        (filter.ids.is_empty() || filter.ids.iter().any(|reference| self.ids.contains(&reference.id)))
+        let nearest = filter.ids.get(filter.ids.partition_point(|reference| reference.id < *self.ids.start()));
+        (filter.ids.is_empty() || nearest.is_some_and(|reference| self.ids.contains(&reference.id)))
             && filter.since_ms.is_none_or(|since_ms| since_ms <= *self.ended_ms.end())
             && filter.until_ms.is_none_or(|until_ms| self.first_submitted_ms <= until_ms)
     }

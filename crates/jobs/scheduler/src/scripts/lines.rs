@@ -7,14 +7,12 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use pactfs_host::Instant;
-use pactfs_job_api::Counted;
 use pactfs_job_api::scripts::{PendingReason, ScriptId, ScriptState};
-use pactfs_types::NodeName;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::dependencies::Awaited;
 use super::events::ScriptSubmission;
-use super::requests::counted_of;
+use super::shape::Shape;
 use super::table::ScriptTable;
 use crate::clock::Now;
 
@@ -24,20 +22,9 @@ const DELAY_STEP: Duration = Duration::from_secs(60);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) struct LineId(u64);
 
-/// What the scripts of a line have in common.
-#[derive(Clone, PartialEq, Eq, Hash)]
-pub(crate) struct LineKey {
-    pub user: String,
-    pub queue: String,
-    pub counted: Counted,
-    cores: u32,
-    memory_magnitude: Option<u32>,
-    excluded: Vec<NodeName>,
-    only_on: Vec<NodeName>,
-}
-
 pub(crate) struct Line {
-    pub key: LineKey,
+    pub user: String,
+    pub shape: Shape,
     pub ready: BTreeSet<ScriptId>,
 }
 
@@ -46,7 +33,7 @@ pub(crate) struct Lines {
     pub all: FxHashMap<LineId, Line>,
     /// Those that have been made or changed, for the board to take.
     pub changed: BTreeSet<LineId>,
-    by_key: FxHashMap<LineKey, LineId>,
+    by_key: FxHashMap<(String, Shape), LineId>,
     made: u64,
     line_of_ready: FxHashMap<ScriptId, LineId>,
     throttles: FxHashMap<ScriptId, Throttle>,
@@ -62,26 +49,12 @@ struct Throttle {
     waiting: BTreeSet<ScriptId>,
 }
 
-impl LineKey {
-    pub fn allows(&self, worker: NodeName) -> bool {
-        !self.excluded.contains(&worker) && (self.only_on.is_empty() || self.only_on.contains(&worker))
-    }
-}
-
 impl Lines {
     pub fn line_for(&mut self, ScriptSubmission { submitter, spec, .. }: &ScriptSubmission) -> LineId {
-        let key = LineKey {
-            user: submitter.name.clone(),
-            queue: spec.queue.clone(),
-            counted: counted_of(spec).unwrap_or_default(),
-            cores: spec.needs.cores,
-            memory_magnitude: spec.needs.memory_bytes.checked_ilog2(),
-            excluded: spec.excluded.clone(),
-            only_on: spec.only_on.clone(),
-        };
-        let id = *self.by_key.entry(key).or_insert_with_key(|key| {
+        let id = *self.by_key.entry((submitter.name.clone(), Shape::of(spec))).or_insert_with_key(|(user, shape)| {
             self.made += 1;
-            self.all.insert(LineId(self.made), Line { key: key.clone(), ready: BTreeSet::new() });
+            self.all
+                .insert(LineId(self.made), Line { user: user.clone(), shape: shape.clone(), ready: BTreeSet::new() });
             LineId(self.made)
         });
         self.changed.insert(id);
@@ -89,7 +62,7 @@ impl Lines {
     }
 
     pub fn remove(&mut self, id: LineId) {
-        self.all.remove(&id).inspect(|line| _ = self.by_key.remove(&line.key));
+        self.all.remove(&id).and_then(|line| self.by_key.remove(&(line.user, line.shape)));
     }
 
     pub fn line_of_ready(&self, id: ScriptId) -> Option<LineId> {

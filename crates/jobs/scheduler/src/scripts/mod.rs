@@ -8,6 +8,7 @@
 //! |---|---|
 //! | `events` | what the log holds |
 //! | `script` | one script's states, and when it is requeued |
+//! | `shape` | what a script asks of a worker |
 //! | `dependencies` | what a submission waits for |
 //! | `table`, with `answers` | all scripts that have not been archived, and checkpoints of them |
 //! | `history` | the scripts that have been archived |
@@ -23,4 +24,5 @@ pub(crate) mod lines;
 pub(crate) mod requests;
 pub(crate) mod script;
 pub(crate) mod selection;
+pub(crate) mod shape;
 pub(crate) mod table;

@@ -2,21 +2,24 @@
 
 use std::sync::Arc;
 
+use pactfs_job_api::Resources;
 use pactfs_job_api::scripts::{
     ARRAY_SIZE_MAX, Condition, Dependency, SCRIPT_BYTES_MAX, ScriptAction, ScriptId, ScriptSpec, ScriptStatus,
 };
-use pactfs_job_api::{Counted, Resources};
 use pactfs_types::{Error, Identity, Result, Role, wire};
 use rustc_hash::FxHashMap;
 
 use super::dependencies::Awaited;
 use super::events::{BodyPlace, ScriptEvent, ScriptSubmission};
 use super::selection::Selection;
+use super::shape::Shape;
 use super::table::ScriptTable;
 
 /// Limits on the scripts that have not ended, which bound the scheduler's memory and its log.
 const USER_WEIGHT_MAX: u64 = 250_000;
 const TOTAL_WEIGHT_MAX: u64 = 1_000_000;
+/// Each is a line, and placing takes time for each line.
+const USER_SHAPES_MAX: usize = 1000;
 /// A script counts once more for each of these.
 const SPEC_BYTES_PER_WEIGHT: u64 = 1 << 10;
 const BODY_BYTES_PER_WEIGHT: u64 = 64 << 10;
@@ -96,7 +99,9 @@ impl<'a> Admission<'a> {
         let namesakes = if spec.dependencies.singleton { self.namesakes(submitter, &spec.name) } else { Vec::new() };
         let weight = weight + (namesakes.len() / NAMESAKES_PER_WEIGHT / indexes.len().max(1)) as u64;
         let awaited = self.awaited(&spec)?.and(namesakes);
+        let shape = self.check_shape(submitter, &spec)?;
         let submission = ScriptSubmission {
+            shape,
             id: self.next_id,
             submitter: submitter.clone(),
             spec,
@@ -165,8 +170,20 @@ impl<'a> Admission<'a> {
         Ok(awaited)
     }
 
+    fn check_shape(&self, submitter: &Identity, spec: &ScriptSpec) -> Result<u64> {
+        let shape = Shape::of(spec).digest();
+        match self.table.backlogs.get(submitter).map(|backlog| &backlog.shapes) {
+            Some(shapes) if shapes.len() >= USER_SHAPES_MAX && !shapes.contains_key(&shape) => {
+                Err(Error::unavailable(format!(
+                    "a user's scripts may differ in queue, cores, GPUs or nodes in {USER_SHAPES_MAX} ways; wait for some to end"
+                )))
+            }
+            _ => Ok(shape),
+        }
+    }
+
     fn make_room(&mut self, submitter: &Identity, weight: u64) -> Result<()> {
-        let all = || self.table.unended_weights.iter().chain(&self.weights);
+        let all = || self.table.backlogs.iter().map(|(key, backlog)| (key, &backlog.weight)).chain(&self.weights);
         let own: u64 = all().filter(|(key, _)| key.name == submitter.name).map(|(_, weight)| weight).sum();
         let total: u64 = all().map(|(_, weight)| weight).sum();
         for (held, limit, whose) in [(own, USER_WEIGHT_MAX, "a user"), (total, TOTAL_WEIGHT_MAX, "the cluster")] {
@@ -179,12 +196,6 @@ impl<'a> Admission<'a> {
         *self.weights.entry(submitter.clone()).or_default() += weight;
         Ok(())
     }
-}
-
-pub(crate) fn counted_of(spec: &ScriptSpec) -> Result<Counted> {
-    let mut counted = Counted::default();
-    spec.counted.iter().try_for_each(|(name, &count)| counted.set(name, count)).map_err(Error::invalid)?;
-    Ok(counted)
 }
 
 pub(crate) fn is_owner(caller: &Identity, script: &ScriptStatus) -> bool {

@@ -30,11 +30,18 @@ pub(crate) struct ScriptTable {
     answers: Answers,
     /// Each undecided dependency, with a submission that has it.
     dependents: BTreeSet<(Dependency, ScriptId)>,
-    /// The weight of each key's scripts that have not ended.
-    pub unended_weights: FxHashMap<Identity, u64>,
+    pub backlogs: FxHashMap<Identity, Backlog>,
     /// With the time of each end.
     ended: BTreeSet<(u64, ScriptId)>,
     ended_weight: u64,
+}
+
+/// One key's scripts that have not ended.
+#[derive(Default)]
+pub(crate) struct Backlog {
+    pub weight: u64,
+    /// How many have each.
+    pub shapes: FxHashMap<u64, u32>,
 }
 
 /// It counts archived tasks too. Since format 4.
@@ -209,7 +216,11 @@ impl ScriptTable {
                 self.ended.insert((at_ms, id));
                 self.ended_weight += submission.weight;
             }
-            None => *self.unended_weights.entry(submission.submitter.clone()).or_default() += submission.weight,
+            None => {
+                let backlog = self.backlogs.entry(submission.submitter.clone()).or_default();
+                backlog.weight += submission.weight;
+                *backlog.shapes.entry(submission.shape).or_default() += 1;
+            }
         }
         self.scripts.insert(id, script);
     }
@@ -240,10 +251,12 @@ impl ScriptTable {
             script.ended_ms = Some(at_ms);
             self.ended.insert((at_ms, id));
             self.ended_weight += submission.weight;
-            let weight = self.unended_weights.get_mut(&submission.submitter).expect("it was counted");
-            *weight -= submission.weight;
-            if *weight == 0 {
-                self.unended_weights.remove(&submission.submitter);
+            let backlog = self.backlogs.get_mut(&submission.submitter).expect("it was counted");
+            backlog.weight -= submission.weight;
+            let others = backlog.shapes.remove(&submission.shape).expect("it was counted") - 1;
+            backlog.shapes.extend((others > 0).then_some((submission.shape, others)));
+            if backlog.weight == 0 {
+                self.backlogs.remove(&submission.submitter);
             }
         }
         let as_task = submission.task(id).map(|task| ScriptRef { id: task.array, index: Some(task.index) });

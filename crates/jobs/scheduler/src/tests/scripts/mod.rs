@@ -1,5 +1,6 @@
 //! Batch scripts, on a board whose log is in memory and whose workers are models.
 
+mod beside_jobs;
 mod faults;
 mod ordering;
 mod random;

@@ -123,3 +123,13 @@ fn a_user_can_neither_fill_the_scheduler_nor_cancel_anothers_script() {
     site.settle();
     assert_eq!(site.states([2, 3, 200_000, 200_001]), [Completing, Cancelled, Cancelled, Running]);
 }
+
+#[test]
+fn a_user_has_only_so_many_lines() {
+    let mut site = Site::new(&[1]);
+    let on = |nth: u32| ScriptSpec { only_on: vec![format!("w{nth}").parse().unwrap()], ..spec() };
+    (0..1000).chain([7]).for_each(|nth| _ = site.submit(on(nth)));
+    assert!(site.begin_submission("ada", on(1000)).unwrap_err().message.contains("in 1000 ways"));
+    site.end(1, exit(0));
+    site.submit(on(1000));
+}
