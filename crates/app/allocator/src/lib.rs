@@ -1,6 +1,7 @@
-//! The programs' allocator: mimalloc, except for large buffers.
+//! The programs' allocator: mimalloc behind a thread cache, except for large buffers.
 
 mod large;
+mod recent;
 
 use std::alloc::{GlobalAlloc, Layout};
 use std::convert::Infallible;
@@ -14,8 +15,8 @@ use rustix::mm::{Advice, madvise};
 
 pub use self::large::keep_spares;
 use self::large::{HUGE_PAGE_BYTES, Large};
+use self::recent::{Class, WORD_BYTES, mi_free};
 
-const WORD_BYTES: usize = size_of::<usize>();
 const HUGE_HEAP_BYTES: usize = 512 << 20;
 const RETURN_MEMORY_EVERY: Duration = Duration::from_secs(10);
 const HOLD_TIME_MAX: Duration = Duration::from_millis(10);
@@ -23,7 +24,6 @@ const HOLD_TIME_MAX: Duration = Duration::from_millis(10);
 unsafe extern "C" {
     safe fn mi_collect(force: bool);
     safe fn mi_malloc(size: usize) -> *mut u8;
-    fn mi_free(object: *mut u8);
 }
 
 /// TLS and zstd use the C library's heap, which would otherwise keep a reserve for each thread that there has been.
@@ -53,10 +53,12 @@ pub async fn return_unused_memory() -> Infallible {
                 taken.notify_all();
                 taken.wait_while_for(&mut left, |left| *left > 0, HOLD_TIME_MAX);
                 drop(left);
+                recent::empty();
                 mi_collect(true);
             })
         });
         join_all(collecting).await;
+        recent::empty();
         mi_collect(true);
         #[cfg(target_env = "gnu")]
         // SAFETY: it takes the heap's own lock, and touches nothing that is in use.
@@ -78,6 +80,11 @@ pub fn prefer_huge_pages() {
     }
 }
 
+/// Every object of a class must have room for the largest.
+fn padded(layout: Layout) -> usize {
+    Class::of(layout).map_or(layout.size(), |class| class.bytes)
+}
+
 pub struct Allocator;
 
 // SAFETY: a layout always leads to the same allocator, and the caller's promises are passed on.
@@ -85,6 +92,9 @@ pub struct Allocator;
 unsafe impl GlobalAlloc for Allocator {
     #[inline]
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        if let Some(class) = Class::of(layout) {
+            return class.take().unwrap_or_else(|| mi_malloc(class.bytes));
+        }
         match layout.align() {
             alignment if Large::suits(layout.size(), alignment) => Large.alloc(layout),
             // Every object has this much, and asking for it takes a slower path.
@@ -98,7 +108,7 @@ unsafe impl GlobalAlloc for Allocator {
         if Large::suits(layout.size(), layout.align()) {
             Large.alloc_zeroed(layout)
         } else {
-            MiMalloc.alloc_zeroed(layout)
+            MiMalloc.alloc_zeroed(Layout::from_size_align_unchecked(padded(layout), layout.align()))
         }
     }
 
@@ -106,7 +116,7 @@ unsafe impl GlobalAlloc for Allocator {
     unsafe fn dealloc(&self, object: *mut u8, layout: Layout) {
         if Large::suits(layout.size(), layout.align()) {
             Large.dealloc(object, layout)
-        } else {
+        } else if !Class::of(layout).is_some_and(|class| class.keep(object)) {
             MiMalloc.dealloc(object, layout)
         }
     }
@@ -115,7 +125,9 @@ unsafe impl GlobalAlloc for Allocator {
     unsafe fn realloc(&self, object: *mut u8, layout: Layout, size: usize) -> *mut u8 {
         match (Large::suits(layout.size(), layout.align()), Large::suits(size, layout.align())) {
             (true, true) => Large.realloc(object, layout, size),
-            (false, false) => MiMalloc.realloc(object, layout, size),
+            (false, false) => {
+                MiMalloc.realloc(object, layout, padded(Layout::from_size_align_unchecked(size, layout.align())))
+            }
             (true, false) | (false, true) => {
                 let moved = self.alloc(Layout::from_size_align_unchecked(size, layout.align()));
                 if !moved.is_null() {
