@@ -79,6 +79,29 @@ The thread may be worth 5% of creates, but the ranges overlap, so **none was kep
 A profile of the coordinator through half a night was as flat as before. Of its serving threads' time, 31% was in the kernel, 26% ran steps and 8% was the sequencer; its replica's threads, with 30% of all its time,
 spent 59% of theirs in the kernel. We saw nothing in it worth 1% of the night.
 
+### A third look
+
+By release 0.3.0 the rates had fallen to 72,000 creates, 58,000 renames and 270,000 stats. The allocator again led the profile, with 15% of the coordinator's serving threads and 17% of the callers. Then came the row cache, with 8%, and the layers' maps, with 4%.
+mimalloc uses a freed object again only when the rest of its page is gone, and on the thread that made it, so each allocation missed the processor's cache. A [thread cache](../crates/app/allocator/src/recent.rs) now stands in front of it.
+
+One build without link-time optimization, on a quiet machine, with the settings in turn. Thousands a second, in the worse layout:
+
+| | creates | renames | stats |
+|---|---|---|---|
+| the cache switched off | 60, 65, 62 | 46, 54, 51 | 186, 240, 232 |
+| **the thread cache: kept** | 64, 70, 68 | 54, 59, 60 | 247, 264, 262 |
+| that, and huge pages for the namenodes | 62, 75, 74 | 59, 60, 64 | 256, 250, 276 |
+| those, and batches that leave at 16 changes | 73, 71, 75 | 55, 57, 59 | 262, 268, 277 |
+| the cache, and eight threads | 73, 71, 77 | 61, 60, 61 | 230, 238, 250 |
+
+The host was busy in the first round. Switched off, the cache was still looked into, which flatters the gain a little. Huge pages [cost a night](task-cost.md) processor time and memory, and eight threads cost stats, so neither was kept.
+We then timed two real builds alternately, but the processors waited for their host for 140 to 340 s in each run, and it shows nothing. Without the cache and with it, creates were 65, 50, 51 and 48, 51, 63;
+renames 39, 34, 54 and 43, 40, 50; stats 147, 142, 160 and 142, 130, 203; and the troubled night 20.3, 23.5, 14.2 s and 15.3, 18.2, 15.2 s.
+After a small night an idle worker had 11.4 MiB of heap, against 9.9 in release 0.3.0, and a datanode about as much as before.
+**The aims of 105, 115 and 420 are all missed.**
+
+A rename within a folder writes a row for the file's home, which looks needless. It is not: a file's inode does not name its folder, so that row is how a mount finds a renamed file.
+
 ## Found on the way: 50 ms in every process
 
 A tenth of the replicas' time in that small night was AWS-LC seeding its generator by timing the processor, once in each process. So every command

@@ -59,14 +59,38 @@ We had not expected these to be the worst part. Admission counts commits, so it 
 
 In the third run half of the sequencer's time went on counting the extents that a commit would replace, which took its cache misses too, a third on the commit, and a seventh on compaction.
 The fourth moved that scan to another thread (ab1c2727). The machine was twice as loaded, so the run shows nothing, and we took it out.
-**Neither run of the full size ended in the eight minutes that we gave it, so its bytes are unchecked.** No request had failed, and the coordinator had used 5.6 GiB at most. The two smaller runs were checked, and right.
+Neither run of the full size ended in the eight minutes that we gave it.
 
-## Open: the coordinator's own vote stalls
+A later profile gave two thirds of the sequencer's time to seeks in the store: one for each write, made twice, since a write into a hole left nothing in the cache. So we made these changes, with 6,000 transactions each time:
+
+| change | all commit in, s | another user's longest commit, s |
+|---|---|---|
+| Holes are cached, and four threads share the seeks. Compaction checks a run in one scan, and its impatient rounds get a tenth of the time. We did not time these apart. | stopped after 435, near its end | |
+| Those, and the commits that wait go [file by file](../crates/meta/namenode/src/elevator.rs). This build also has the [thread cache](metadata-rates.md#a-third-look). | **302** | 6.0 |
+| the same, with the machine to itself | **185** | 1.7 |
+
+After the first the sequencer was busy for a third of the time, and the store was braked for nine tenths. A flush took 13 s for 600,000 rows, since they lay all over 40 files and most had a page to themselves.
+File by file, it is braked only in the last quarter. Both finished runs were checked, and right, with the coordinator within 5.1 GiB.
+What is left is the sequencer, and that last quarter, in which other users' commits wait for seconds too.
+
+## The coordinator's own vote stalled
 
 With a budget of 8 GiB, the 300 tasks did not end in any of three runs of 84 to 228 s. Once the first had begun to commit, the coordinator's own vote lagged by half a second, and it was deposed, every 30 to 70 s.
 All 300 then replayed at once, since a new coordinator knows neither their sizes nor their ages, and that took most of the time until the next. In one run some attempts gave up meanwhile. The machine's load was 70 to 80.
 
-We guessed that the allocator was giving gigabytes back to the kernel on a replica's thread. With `MIMALLOC_PURGE_DELAY=-1` the vote still stalled. The cause is not known.
+We guessed that the allocator was giving gigabytes back to the kernel on a replica's thread. With `MIMALLOC_PURGE_DELAY=-1` the vote still stalled.
+
+The coordinator's own figures gave the cause, in a run of 100 tasks on four cores. Each commit was a batch of 6 MiB, which took as long to apply as to sequence. For four seconds on end its own vote was awaited all the time, though its log was idle for three quarters of it,
+and the others' were awaited for half at most. A namenode stops voting while over 16 MiB wait for its store, and the pipeline counted only batches: 16 of these are 100 MiB. The coordinator's store is the slowest, since it is also read.
+That run stopped short of a deposal, as did one of 300 tasks at a load of 30.
+
+| option | verdict |
+|---|---|
+| Let a coordinator vote whatever its backlog | The other members would be evicted instead, and everybody would wait behind 100 MiB. Not built. |
+| **No batch leaves while over 16 MiB are in flight** | A batch is in flight until our own store has it, so our vote cannot wait for that store. |
+
+The 300 tasks then ended in 212 s, beside `verify/writers` and several builds. A coordinator whose flush hangs now delays no vote, so it stands down by itself after 30 s. With small commits it had never delayed one, and would have hung for good.
+
 A replay's first request could say how much its transaction held, so that the oldest are rebuilt first, and whole. That is not built.
 
 ## Tests that changed

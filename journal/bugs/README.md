@@ -82,7 +82,7 @@ One file for each bug that was found in `e9bd3a6` or in its fixes. Each ends wit
 | [damaged-namenode-is-admitted](damaged-namenode-is-admitted.md) | A namenode that knew its store to be damaged was admitted to a view that did not need it |
 | [damaged-sort-spill-is-published](damaged-sort-spill-is-published.md) | A byte that changed on a worker's scratch disk was published |
 | [damaged-store-without-log-is-deleted](damaged-store-without-log-is-deleted.md) | A store that had been set aside was deleted unasked, if its log was lost too |
-| [datanode-outage-reruns-task](datanode-outage-reruns-task.md) | An outage of the datanodes throws away a task that reads by a command (open) |
+| [datanode-outage-reruns-task](datanode-outage-reruns-task.md) | An outage of the datanodes throws away a task that reads by a command |
 | [dead-datanode-keeps-machine-in-old-rack](dead-datanode-keeps-machine-in-old-rack.md) | A dead datanode's old rack was taken for its machine's |
 | [declare-lost-beside-a-blank-namenode](declare-lost-beside-a-blank-namenode.md) | `declare-lost` was offered and taken though another namenode had started on an empty folder |
 | [deep-tree-is-missed-by-job](deep-tree-is-missed-by-job.md) | A job was called up to date though the depths of a tree that it had listed had changed |
