@@ -31,3 +31,5 @@ Each is one run of `pactfs bench night --cluster keys/client.toml --spread`, wit
 | Does each of 500 nodes do 70% of its work, where no tunnel limits the coordinator's packets? | `--scale 15.6` |
 | Do the guards hold for 6,000 long tasks while the coordinator and a rack are lost? | `--troubled --hold 'sleep 31' --start-at SECOND` |
 | How long do 1,000 workers take to dial a new coordinator and replay, with cores of their own? | the same, with `--scale 4` and 24 slots |
+| Do resting connections and spread runs shorten the night on 494 machines? | `--scale 15.44` |
+| Can 494 machines read one cold reference of 64 MiB blocks, in every map of a night? | `--hold 'pactfs cat /ref ...'` |
