@@ -40,6 +40,7 @@ mod rig;
 mod rights;
 mod scheduling;
 mod script_log;
+mod script_runs;
 mod sealing;
 mod site_path;
 mod skipping;
