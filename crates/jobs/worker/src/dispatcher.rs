@@ -132,7 +132,8 @@ impl OrderDispatcher {
             }
             Order::Script(ScriptOrder::Run(run)) => match &mut self.scripts {
                 Some(scripts) => scripts.start(run),
-                None => tracing::error!("told to run a script, though this worker runs none"),
+                // It enrols as if it ran scripts for as long as an earlier executor has some.
+                None => self.context.held_scripts.turn_down(run.id(), "found a worker that cannot mount"),
             },
             Order::Stop(_) | Order::Show { .. } | Order::Script(_) => self.context.apply_to_attempts(order),
             Order::Forget(job) => {

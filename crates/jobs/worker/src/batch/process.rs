@@ -127,7 +127,7 @@ impl PreparedRun {
     fn environment(&self) -> Vec<(OsString, OsString)> {
         let (work_directory, user) = (&self.processes.work_directory, &self.run.status.user);
         let home = self.home.folder.path.as_os_str();
-        let defaults = [("HOME", home), ("TMPDIR", home), ("USER", user.as_ref()), ("LOGNAME", user.as_ref())];
+        let defaults = [("HOME", home), ("USER", user.as_ref()), ("LOGNAME", user.as_ref())];
         let mut all = Vec::from(defaults.map(|(name, value)| (OsString::from(name), value.to_owned())));
         for entry in &self.run.body.environment {
             let mut parts = entry.splitn(2, |&byte| byte == b'=').map(OsStr::from_bytes);

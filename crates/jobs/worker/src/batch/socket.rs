@@ -1,15 +1,18 @@
 //! The worker's end of a run's socket. Its callers are other people's programs, so nothing that they send is trusted.
 
+use std::ffi::OsStr;
 use std::io;
+use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::chown;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use pactfs_client::{Client, JoinConnection, Sharing, ShortPath, Transaction, WaryListener};
 use pactfs_host::{Host, Task};
 use pactfs_job_api::ScriptClient;
-use pactfs_job_api::scripts::SCRIPT_BYTES_MAX;
+use pactfs_job_api::scripts::{SCRIPT_BYTES_MAX, ScriptRequest};
 use pactfs_types::{Error, Result, TxnId, wire};
 use tokio::net::UnixListener;
 use tokio::sync::Semaphore;
@@ -96,7 +99,13 @@ impl Caller {
 
     async fn answer(&mut self, request: RunRequest) -> Result<RunResponse> {
         match request {
-            RunRequest::Scheduler(request) => self.rights.scheduler.call(*request).await.map(RunResponse::Scheduler),
+            RunRequest::Scheduler(mut request) => {
+                if let ScriptRequest::Submit { body, .. } = &mut *request {
+                    let ours = self.rights.processes.work_directory.folder();
+                    body.environment = body.environment.iter().filter_map(|entry| without(ours, entry)).collect();
+                }
+                self.rights.scheduler.call(*request).await.map(RunResponse::Scheduler)
+            }
             RunRequest::Begin => self.begin().await.map(RunResponse::Begun),
             RunRequest::Commit => {
                 let (txn, sharing) = self.open.take().ok_or_else(|| Error::invalid("no transaction has begun"))?;
@@ -122,4 +131,16 @@ impl Caller {
         (self.last_tried, self.open) = (Some(txn.id()), Some((txn, sharing)));
         Ok(name)
     }
+}
+
+/// An entry of a run's environment, without the paths below `folder` that we put there. A script that it submits may run on
+/// another machine, or outlast it.
+fn without(folder: &Path, entry: &Bytes) -> Option<Bytes> {
+    let Some(start) = ["HOME=", "PATH=", "TMPDIR="].map(str::as_bytes).into_iter().find(|it| entry.starts_with(it))
+    else {
+        return Some(entry.clone());
+    };
+    let paths = entry[start.len()..].split(|&byte| byte == b':');
+    let kept = Vec::from_iter(paths.filter(|path| !Path::new(OsStr::from_bytes(path)).starts_with(folder)));
+    (!kept.is_empty()).then(|| [start, &kept.join(&b':')].concat().into())
 }

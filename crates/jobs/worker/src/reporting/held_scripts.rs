@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use pactfs_host::Task;
-use pactfs_job_api::scripts::{ScriptEnding, ScriptOrder, ScriptRunId, ScriptUpdate};
+use pactfs_job_api::scripts::{ScriptEnding, ScriptOrder, ScriptRunId, ScriptUpdate, ScriptVerdict};
 use parking_lot::Mutex;
 use tokio::sync::mpsc::{self, UnboundedReceiver, UnboundedSender};
 use tokio::sync::{Notify, OwnedSemaphorePermit};
@@ -49,6 +49,14 @@ impl HeldScripts {
     pub fn adopt(&self, ScriptUpdate { run, ending }: ScriptUpdate, cores: u32, slots: Option<OwnedSemaphorePermit>) {
         let executor = Executor::Predecessor { slots: slots.filter(|_| ending.is_none()) };
         self.table.lock().held.insert(run, HeldScript { cores, ending, executor });
+    }
+
+    /// Holds a run that will never start, as lost.
+    pub fn turn_down(&self, run: ScriptRunId, why: &str) {
+        if !self.table.lock().held.contains_key(&run) {
+            self.adopt(ScriptUpdate { run, ending: None }, 0, None);
+            self.report(run, ScriptEnding { verdict: ScriptVerdict::Lost(why.to_owned()), ..ScriptEnding::default() });
+        }
     }
 
     pub fn forget_adopted(&self) {

@@ -2,8 +2,10 @@
 //! follow.
 
 use std::ffi::OsString;
+use std::fs::Metadata;
 use std::io::{self, Read, Write};
 use std::os::fd::OwnedFd;
+use std::os::unix::fs::MetadataExt;
 use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::Command;
@@ -82,12 +84,24 @@ pub fn restore_withheld(command: &mut Command) {
 }
 
 impl Launch {
+    /// A script's comes from the machine where it was submitted, and from another account.
+    fn has_usable_tmpdir(&self) -> bool {
+        let is_open = |it: &Metadata| {
+            self.account.as_ref().is_none_or(|account| it.uid() == account.id || it.mode() & 0o3 == 0o3)
+        };
+        let given = self.environment.iter().rfind(|(name, _)| name == "TMPDIR");
+        given.and_then(|(_, folder)| std::fs::metadata(folder).ok()).is_some_and(|it| it.is_dir() && is_open(&it))
+    }
+
     pub fn spawn(&self, streams: &[OwnedFd; 3], cgroup: Option<&Cgroup>) -> io::Result<Pid> {
         let mut command = Command::new(&self.program);
         command.args(&self.arguments);
         let environment = self.environment.iter().map(|(name, value)| (name, value));
         let runs_in = self.batch.as_ref().map_or(&*self.folder, |batch| batch.folder.as_ref());
         command.env_clear().envs(environment).env("PWD", runs_in).current_dir(&self.folder);
+        if self.batch.is_some() && !self.has_usable_tmpdir() {
+            command.env("TMPDIR", &self.folder);
+        }
         let [stdin, stdout, stderr] = streams;
         // In a group of its own, a script's `kill 0` spares the supervisor.
         command.stdin(stdin.try_clone()?).stdout(stdout.try_clone()?).stderr(stderr.try_clone()?).process_group(0);
