@@ -10,10 +10,13 @@ use crate::support::eventually;
 const AS_ADA: &str = "export PATH=$PWD/bin:$PATH PACTFS_CLUSTER=$PWD/ada.toml";
 
 fn rig(slots: u32) -> Option<Rig> {
-    let rig = can_mount_as_root().then(|| Rig::new(1, slots))?;
+    can_mount_as_root().then(|| with_ada(Rig::new(1, slots)))
+}
+
+fn with_ada(rig: Rig) -> Rig {
     rig.add_user("ada", "lab");
     rig.sh("pactfs mkdir /ada; pactfs chown ada /ada; pactfs slurm-commands bin");
-    Some(rig)
+    rig
 }
 
 /// It runs in ada's folder. Returns its id.
@@ -212,4 +215,54 @@ fn an_atomic_script_takes_effect_once_if_its_worker_dies_around_its_commit() {
         check_ends(&rig, &id, &["JobState=COMPLETED"]);
         assert_eq!(read(&rig, failpoint), "once\n");
     }
+}
+
+#[test]
+fn a_process_that_has_kept_a_way_into_a_namespace_is_refused_by_the_next_users_mount() {
+    let Some(rig) = rig(2) else { return };
+    rig.add_user("bob", "other");
+    rig.sh("echo x | pactfs put - /secret; pactfs chown bob /secret; pactfs chmod 600 /secret");
+    ["first", "kept", "bobs"].iter().for_each(|name| rig.arm(name));
+    let first = submit(&rig, "", "echo $$ > $LOCAL/pid; failpoint first");
+    rig.reach("first");
+    let keeper =
+        submit(&rig, "-o out", "exec 3< /proc/$(cat $LOCAL/pid)/root; failpoint kept; cat /dev/fd/3/pactfs/secret");
+    rig.reach("kept");
+    rig.release("first");
+    check_ends(&rig, &first, &["JobState=COMPLETED"]);
+    let bobs = format!("LOCAL={}; {FAILPOINT}; cat secret && failpoint bobs", rig.local.display());
+    rig.sh(&format!("PACTFS_CLUSTER=bob.toml bin/sbatch -D /pactfs -o /dev/null --wrap '{bobs}'"));
+    rig.reach("bobs");
+    rig.release("kept");
+    check_ends(&rig, &keeper, &["JobState=FAILED"]);
+    check_says(&read(&rig, "out"), &["secret: Permission denied"]);
+}
+
+#[test]
+fn a_scripts_open_and_mapped_files_last_through_the_loss_of_every_namenode() {
+    let Some(rig) = rig(1) else { return };
+    let mapping = "import mmap, os, sys; f = open('mapped', 'r+b'); m = mmap.mmap(f.fileno(), 3); m[:1] = b'a'; \
+                   sys.stdin.read(); m[1:] = b'bc'; os._exit(0)";
+    rig.arm("begun");
+    let commands = format!(
+        "set -e; echo ... > mapped; echo before; failpoint begun | /usr/bin/python3 -c \"{mapping}\"; echo after"
+    );
+    let id = submit(&rig, "--no-requeue -o out", &commands);
+    rig.reach("begun");
+    let namenodes = rig.nodes(pactfs_types::Role::Namenode);
+    namenodes.iter().for_each(|name| rig.kill(name).unwrap());
+    rig.release("begun");
+    namenodes.iter().for_each(|name| rig.restart(name));
+    check_ends(&rig, &id, &["JobState=COMPLETED"]);
+    assert_eq!([read(&rig, "mapped"), read(&rig, "out")], ["abc\n", "before\nafter\n"]);
+}
+
+#[test]
+fn a_worker_that_may_not_mount_runs_scripts_in_a_user_namespace() {
+    let Some(rig) = can_mount_as_root().then(|| with_ada(Rig::without_accounts(1, 1))) else { return };
+    rig.kill("worker1").unwrap();
+    rig.sh("setpriv --bounding-set -sys_admin pactfs cluster start --dir cluster worker1");
+    let commands = "set -e; grep -q ' 1$' /proc/self/uid_map; exec 3> f; echo open >&3; pactfs cat /ada/f";
+    check_ends(&rig, &submit(&rig, "--atomic -o out", commands), &["JobState=COMPLETED"]);
+    assert_eq!(read(&rig, "out"), "open\n");
 }

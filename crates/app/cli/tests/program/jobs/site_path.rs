@@ -61,6 +61,11 @@ fn a_site_path_that_the_machine_lacks_is_shown_to_tasks_and_not_made() {
     let seen = rig.run("with", "/ref/a", &stage("data = true", &command));
     assert_eq!(seen, format!("bases\nbases\nbases\n{site}/ref/a\nnested\n"));
     assert_eq!(rig.run("without", "/ref/a", &stage("", &format!("test -e {site} || echo none"))), "none\n");
+    for (name, link) in [("relative", format!("-r {site}/ref/a")), ("unpublished", format!("{site}$PACTFS_OUT/a"))] {
+        let spec =
+            rig.spec(name, "/ref/a", &stage("data = true\noutputs = ['*']", &format!("touch a; ln -s {link} b")));
+        check_says(&rig.refused(&format!("pactfs job run {spec}")), &["lead nowhere"]);
+    }
     assert!(!Path::new(&site).parent().unwrap().exists());
 }
 
@@ -128,4 +133,24 @@ fn each_submitters_account_has_their_name_and_a_home() {
         assert_eq!(rig.output(user), seen);
     }
     assert_eq!(rig.try_sh("getent passwd ann").code, Some(2));
+}
+
+#[test]
+fn a_running_task_gets_its_name_back_when_the_machines_accounts_have_changed() {
+    if !can_mount_as_root() {
+        return;
+    }
+    let rig = Rig::new(1, 1);
+    rig.put("/in", "x\n");
+    rig.kill("worker1").unwrap();
+    rig.sh("mkdir etc; cp /etc/{passwd,group} etc
+        unshare -m sh -ec 'mount --bind etc /etc; pactfs cluster start --dir cluster worker1'");
+    rig.arm("begun");
+    let command = "failpoint begun; until id -un > /dev/null; do sleep 0.1; done; id -u added";
+    let job = rig.spawn(&format!("timeout 120 pactfs job run {}", rig.spec("job", "/in", &stage("", command))));
+    rig.reach("begun");
+    rig.sh("sed -i '$a added:x:4242:4242::/:/bin/sh' etc/passwd");
+    rig.release("begun");
+    succeeded(job);
+    assert_eq!(rig.output("job"), "4242\n");
 }
