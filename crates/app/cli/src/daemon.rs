@@ -28,7 +28,8 @@ pub fn own_threads(name: &str, threads: usize) -> Result<Handle> {
 }
 
 pub fn start_logging(filter: &str, json: bool) -> Result<()> {
-    let filter = EnvFilter::try_new(filter).context("--log is not a filter")?;
+    // That library warns of each `isatty` on a batch script's files.
+    let filter = EnvFilter::try_new(format!("fuser=error,{filter}")).context("--log is not a filter")?;
     let logs =
         tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr).log_internal_errors(false);
     if json {

@@ -126,9 +126,7 @@ impl PreparedRun {
     /// Of two entries with one name, the later counts.
     fn environment(&self) -> Vec<(OsString, OsString)> {
         let (work_directory, user) = (&self.processes.work_directory, &self.run.status.user);
-        let home = self.home.folder.path.as_os_str();
-        let defaults = [("HOME", home), ("USER", user.as_ref()), ("LOGNAME", user.as_ref())];
-        let mut all = Vec::from(defaults.map(|(name, value)| (OsString::from(name), value.to_owned())));
+        let mut all: Vec<(OsString, OsString)> = ["USER", "LOGNAME"].map(|name| (name.into(), user.into())).into();
         for entry in &self.run.body.environment {
             let mut parts = entry.splitn(2, |&byte| byte == b'=').map(OsStr::from_bytes);
             if let Some((name, value)) = parts.next().zip(parts.next())

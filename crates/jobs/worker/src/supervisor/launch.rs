@@ -84,12 +84,12 @@ pub fn restore_withheld(command: &mut Command) {
 }
 
 impl Launch {
-    /// A script's comes from the machine where it was submitted, and from another account.
-    fn has_usable_tmpdir(&self) -> bool {
+    /// Whether a variable names a folder on which its account has these bits of a mode.
+    fn may_use(&self, variable: &str, bits: u32) -> bool {
         let is_open = |it: &Metadata| {
-            self.account.as_ref().is_none_or(|account| it.uid() == account.id || it.mode() & 0o3 == 0o3)
+            self.account.as_ref().is_none_or(|account| it.uid() == account.id || it.mode() & bits == bits)
         };
-        let given = self.environment.iter().rfind(|(name, _)| name == "TMPDIR");
+        let given = self.environment.iter().rfind(|(name, _)| name == variable);
         given.and_then(|(_, folder)| std::fs::metadata(folder).ok()).is_some_and(|it| it.is_dir() && is_open(&it))
     }
 
@@ -99,8 +99,11 @@ impl Launch {
         let environment = self.environment.iter().map(|(name, value)| (name, value));
         let runs_in = self.batch.as_ref().map_or(&*self.folder, |batch| batch.folder.as_ref());
         command.env_clear().envs(environment).env("PWD", runs_in).current_dir(&self.folder);
-        if self.batch.is_some() && !self.has_usable_tmpdir() {
-            command.env("TMPDIR", &self.folder);
+        // A script's come from another machine and another account. A home that can only be read may hold its programs.
+        for (variable, bits) in [("HOME", libc::S_IXOTH), ("TMPDIR", libc::S_IXOTH | libc::S_IWOTH)] {
+            if self.batch.is_some() && !self.may_use(variable, bits) {
+                command.env(variable, &self.folder);
+            }
         }
         let [stdin, stdout, stderr] = streams;
         // In a group of its own, a script's `kill 0` spares the supervisor.

@@ -8,6 +8,7 @@
 use std::mem::{replace, take};
 
 use pactfs_types::op::{JOBS_FOLDER, Kind, SYSTEM_FOLDER};
+use pactfs_types::site::link_destination;
 use pactfs_types::{Error, FsPath, InodeId, PATH_BYTES_MAX, Result};
 use rustc_hash::FxHashSet;
 
@@ -47,7 +48,9 @@ impl Transaction {
         for (key, link) in given.iter().filter(|(_, entry)| entry.kind == Kind::Symlink) {
             let target = self.view().get::<Inode>(&Inode::key(link.inode)).and_then(|it| it.target).unwrap_or_default();
             self.spend((folders_bytes + transient.len() * target.len()) / PATH_BYTES_PER_ROW)?;
-            if transient.iter().any(|folder| is_spelt_within(&target, folder))
+            let site = target.starts_with('/').then(|| self.site()).flatten();
+            let spellings = [&target, link_destination(site.as_ref(), &target)];
+            if transient.iter().any(|folder| spellings.iter().any(|path| is_spelt_within(path, folder)))
                 && let Some(jobs) = self.jobs_folder()
                 && self.lies_in(key, jobs, &mut elsewhere)?
             {

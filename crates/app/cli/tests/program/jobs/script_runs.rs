@@ -74,14 +74,10 @@ fn a_script_and_its_commands_have_its_submitters_rights_and_no_credentials() {
 #[test]
 fn a_script_inherits_no_folder_that_it_could_not_use() {
     let Some(rig) = rig(1) else { return };
-    let check = "touch $HOME/a $TMPDIR/b && echo $HOME $TMPDIR $PATH";
+    let check = "test -w $HOME -a -w $TMPDIR && echo $HOME $TMPDIR $PATH";
     let commands = format!("{check}; sbatch --export=ALL --parsable -o inner --wrap '{check}' > id");
-    for tmpdir in ["/missing", "/etc"] {
-        check_ends(
-            &rig,
-            &submit(&rig, &format!("-o outer --export=TMPDIR={tmpdir}"), &commands),
-            &["JobState=COMPLETED"],
-        );
+    for given in ["HOME=/missing,TMPDIR=/missing", "HOME=/var/lib/pactfs-accounts,TMPDIR=/usr"] {
+        check_ends(&rig, &submit(&rig, &format!("-o outer --export={given}"), &commands), &["JobState=COMPLETED"]);
         check_ends(&rig, read(&rig, "id").trim(), &["JobState=COMPLETED"]);
         let (outer, inner) = (read(&rig, "outer"), read(&rig, "inner"));
         let [outer, inner] = [&outer, &inner].map(|seen| Vec::from_iter(seen.split(' ')));
