@@ -136,6 +136,7 @@ pub struct Custody {
     pub process: NodeName,
 }
 
+/// Since format 4.
 impl Claim for Custody {
     const KIND: &'static str = "custody";
 }
