@@ -87,6 +87,7 @@ The entries on backups, packed rows, catching up by file and direct writes descr
 | [resuming](resuming.md) | How does a failed job keep its work, and go on without a task committing twice? |
 | [job-inputs](job-inputs.md) | How are links in an input treated, and how is a scheduler kept from running out of memory? |
 | [ending-a-command](ending-a-command.md) | When has a task's command ended, and why did our tests miss what real pipelines do? |
+| [batch-scripts](batch-scripts.md) | How are a million scripts a day stored, started once and fenced? |
 | [long-tasks](long-tasks.md) | How do tasks of hours last through restarts and outages, at no cost to short ones, and what must a job pin? |
 | [scripts-on-workers](scripts-on-workers.md) | How does a command get the site path and a named account, and who serves a batch script's mount? |
 | [outputs-and-limits](outputs-and-limits.md) | How are a task's files collected safely, and its memory bounded without a cgroup? |

@@ -52,13 +52,7 @@ fn the_largest_blocks_stream_in_bounded_memory() {
 fn full_datanodes_refuse_a_write_lose_nothing_and_take_writes_again_after_a_removal() {
     let cluster =
         Cluster::with(ClusterShape { datanodes: 2, layout: Layout { copies: 2, ..small().layout }, ..small() });
-    let datanodes = ["dn1", "dn2"].map(|name| {
-        cluster.kill(name).unwrap();
-        let config = Blueprint::node_file(cluster.dir(), name.parse().unwrap());
-        let mut command =
-            cluster.command(["datanode", "--capacity", "4MiB", "--listen", "127.0.0.1:0", "--data", name]);
-        Foreground(command.arg("--config").arg(config).stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap())
-    });
+    let datanodes = shrink_two_datanodes(&cluster);
     let kept = random_bytes(3 << 20);
     cluster.put("/kept", &kept);
     cluster.try_sh("head -c 3M /dev/urandom > more; pactfs put more /more").failed(1, "room");
@@ -69,7 +63,18 @@ fn full_datanodes_refuse_a_write_lose_nothing_and_take_writes_again_after_a_remo
     drop(datanodes);
 }
 
-struct Foreground(std::process::Child);
+/// Starts each again, empty, with room for 4 MiB.
+pub fn shrink_two_datanodes(cluster: &Cluster) -> [Foreground; 2] {
+    ["dn1", "dn2"].map(|name| {
+        cluster.kill(name).unwrap();
+        let config = Blueprint::node_file(cluster.dir(), name.parse().unwrap());
+        let mut command =
+            cluster.command(["datanode", "--capacity", "4MiB", "--listen", "127.0.0.1:0", "--data", name]);
+        Foreground(command.arg("--config").arg(config).stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap())
+    })
+}
+
+pub struct Foreground(std::process::Child);
 
 impl Drop for Foreground {
     fn drop(&mut self) {

@@ -179,6 +179,9 @@ fn check_fit(board: &Board, spec: &ScriptSpec, counted: &Counted) -> Result<()> 
     };
     match board.awaits_workers() || board.fleet.capacities.iter().any(fits) {
         true => Ok(()),
+        false if let Some(name) = spec.only_on.iter().find(|name| !board.fleet.capacities.contains_key(*name)) => {
+            Err(Error::invalid(format!("Invalid node name specified: the scheduler knows no worker called {name}")))
+        }
         false => Err(Error::invalid(format!(
             "Requested node configuration is not available: no worker that it may use has {}",
             spec.needs.describe_with(counted)

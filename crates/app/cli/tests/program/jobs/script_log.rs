@@ -15,7 +15,8 @@ use pactfs_net::TlsNetwork;
 use pactfs_types::{ErrorKind, Identity, Role};
 
 use super::rig::{Rig, check_says};
-use crate::support::eventually;
+use crate::limits::shrink_two_datanodes;
+use crate::support::{eventually, random_bytes};
 
 const LONG: Duration = Duration::from_secs(120);
 
@@ -274,4 +275,27 @@ async fn a_checkpoint_that_is_cut_short_loses_neither_history_nor_a_waiting_scri
     assert_eq!(ada.submit(held, body("")).await, Ok(ScriptId(900_002)));
     ada.act(&only(waiting), ScriptAction::Release).await.unwrap();
     assert_eq!(PlayedWorker::new(&rig).take_run().await.body, body("kept"));
+}
+
+#[tokio::test]
+async fn full_datanodes_refuse_a_submission_and_hold_up_nothing_else() {
+    let mut shape = Rig::settings(0, 1);
+    (shape.datanodes, shape.layout.copies) = (2, 2);
+    let rig = Rig::with(shape);
+    let _datanodes = shrink_two_datanodes(&rig);
+    let (ada, mut worker) = (scripts_of(&rig, "ada"), PlayedWorker::new(&rig));
+    let id = ada.submit(ScriptSpec::default(), body("before")).await.unwrap();
+    rig.put("/filler", random_bytes(3 << 20));
+    let large = ScriptBody { script: random_bytes(3 << 20).into(), ..ScriptBody::default() };
+    check_says(&ada.submit(ScriptSpec::default(), large).await.unwrap_err().message, &["cannot store", "room"]);
+    worker.take_run().await;
+    assert_eq!(ada.act(&only(id), ScriptAction::Cancel).await, Ok(1));
+    worker.finish(ScriptVerdict::Stopped).await;
+
+    rig.sh("pactfs rm /filler");
+    eventually("there was room", || rig.try_sh("head -c 1M /dev/urandom | pactfs put - /small").code == Some(0));
+    let later = ada.submit(ScriptSpec { hold: true, ..ScriptSpec::default() }, body("after")).await.unwrap();
+    rig.kill(&rig.holder_of("scheduler")).unwrap();
+    ada.act(&only(later), ScriptAction::Release).await.unwrap();
+    assert_eq!((later, &worker.take_run().await.body), (ScriptId(2), &body("after")));
 }

@@ -22,6 +22,17 @@ fn a_start_that_committed_unheard_is_delivered_by_the_next_scheduler() {
 }
 
 #[test]
+fn a_repeated_submission_is_recognized_even_once_its_script_is_archived() {
+    let mut site = Site::new(&[1]);
+    let nonce = site.begin_submission("ada", spec()).unwrap();
+    site.settle();
+    site.end(1, exit(0));
+    site.now.wall_ms += MIN_JOB_AGE.as_millis() as u64 + 1;
+    site.make_checkpoint();
+    assert_eq!((site.replayed().len(), site.replayed().answer(nonce)), (0, Some(1)));
+}
+
+#[test]
 fn a_hot_restart_keeps_runs_and_a_reboot_loses_them() {
     let mut site = Site::new(&[2]);
     let ids = [site.submit(spec()), site.submit(once())];
