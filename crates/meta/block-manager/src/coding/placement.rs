@@ -74,9 +74,13 @@ pub fn obstacle(registry: &DatanodeTable, copies: u8) -> Option<String> {
     })
 }
 
-/// Each fragment that is crowded where it is, with the sites of the others.
-fn crowded(registry: &DatanodeTable, block: &Block) -> impl Iterator<Item = (Crowding, Vec<FailureDomain>)> {
-    let holders = block.fragments().iter().filter_map(|it| registry.get(it.datanode)).filter(|it| it.stays());
+/// Of the fragments on datanodes that `counts`, each that is crowded where it is, with the sites of the others.
+fn crowded(
+    registry: &DatanodeTable,
+    block: &Block,
+    counts: fn(&Datanode) -> bool,
+) -> impl Iterator<Item = (Crowding, Vec<FailureDomain>)> {
+    let holders = block.fragments().iter().filter_map(|it| registry.get(it.datanode)).filter(|it| counts(it));
     let sites = Vec::from_iter(holders.map(|datanode| datanode.site));
     (0..sites.len()).filter_map(move |nth| {
         let mut others = sites.clone();
@@ -85,14 +89,15 @@ fn crowded(registry: &DatanodeTable, block: &Block) -> impl Iterator<Item = (Cro
     })
 }
 
+/// Fragments that are to be moved count too, since a drain may be called off.
 pub fn is_crowded(registry: &DatanodeTable, block: &Block) -> bool {
-    crowded(registry, block).next().is_some()
+    crowded(registry, block, |_| true).next().is_some()
 }
 
 /// Whether some datanode that takes copies would be a better place for one of its fragments.
 pub fn could_be_less_crowded(registry: &DatanodeTable, block: &Block) -> bool {
     let is_free = |it: &Datanode| block.holders().all(|holder| holder != it.name);
-    crowded(registry, block)
+    crowded(registry, block, Datanode::stays)
         .any(|(now, others)| least_crowding(registry, &others, is_free).is_some_and(|least| least < now))
 }
 
