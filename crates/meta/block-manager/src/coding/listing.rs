@@ -49,8 +49,10 @@ impl FragmentLister {
             tracing::warn!(%datanode, block = %id, number, "a fragment is not the one that was proved");
         }
         let rivals = || block.fragments().iter().filter(|it| it.number == number && it.datanode != datanode);
-        // One that turns up unasked has not been read, so it takes no other's place.
-        let is_asked_for = self.planner.jobs().awaits(id, number, datanode);
+        // One that turns up unasked has not been read, so it takes no other's place. Nor does one whose datanode
+        // has since begun to leave, for its operator may already have been told that it is empty.
+        let will_stay = self.registry.read().is(datanode, |it| it.stays() && it.may_be_counted_on());
+        let is_asked_for = will_stay && self.planner.jobs().awaits(id, number, datanode);
         if !is_genuine || !is_asked_for && rivals().any(|it| self.is_sound(id, it)) {
             draft.doom_copy(datanode, copy, stored.bytes);
         }
