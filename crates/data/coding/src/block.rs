@@ -25,18 +25,22 @@ impl BlockContent {
 
     /// Each ends in its label.
     pub fn fragments(&self) -> PerFragment<Vec<Cell>> {
-        let (label, rows) = (&self.label, rows_of(self.label.block_bytes));
-        let mut runs = self.cells.chunks(rows as usize);
-        let mut fragments: PerFragment<_> = std::array::from_fn(|_| runs.next().unwrap_or_default().to_vec());
-        for row in 0..rows {
-            let parity = encode_row(std::array::from_fn(|number| fragments[number].get(row as usize)));
-            for (number, bytes) in (DATA_FRAGMENTS..).zip(parity) {
-                let place = label.fragment(number).first_place() + row;
-                fragments[usize::from(number)].push(Cell::new(label.block, place, bytes.into()));
-            }
+        let mut fragments = PerFragment::<Vec<Cell>>::default();
+        for row in 0..rows_of(self.label.block_bytes) {
+            fragments.iter_mut().zip(self.row(row)).for_each(|(cells, cell)| cells.extend(cell));
         }
-        (0..).zip(&mut fragments).for_each(|(number, cells)| cells.push(label.cell(number)));
+        (0..).zip(&mut fragments).for_each(|(number, cells)| cells.push(self.label.cell(number)));
         fragments
+    }
+
+    fn row(&self, row: u32) -> PerFragment<Option<Cell>> {
+        let place = |number: usize| self.label.fragment(number as u8).first_place() + row;
+        let data = std::array::from_fn(|number| self.cells.get(place(number) as usize));
+        let mut parity = encode_row(data).into_iter();
+        std::array::from_fn(|number| match data.get(number) {
+            Some(cell) => cell.cloned(),
+            None => parity.next().map(|bytes| Cell::new(self.label.block, place(number), bytes.into())),
+        })
     }
 }
 
@@ -56,18 +60,29 @@ pub fn prove(
     checksum: BlockSum,
     fragments: &PerFragment<Vec<Cell>>,
 ) -> Result<(), Disproof> {
-    let unlabelled = fragments.each_ref().map(|cells| cells[..cells.len().saturating_sub(1)].to_vec());
-    let data = unlabelled[..DATA_FRAGMENTS.into()].concat();
-    let content = BlockContent::verified(block, block_bytes, checksum, data).ok_or(Disproof::NotTheBlock)?;
-    let expected = content.fragments();
-    if let Some(wrong) = (0..FRAGMENTS).find(|&it| expected[usize::from(it)] != fragments[usize::from(it)]) {
-        return Err(Disproof::WrongFragment(wrong));
-    }
-    drop(expected);
-    // An encoder that is wrong is wrong here too. Each half of the data is decoded from the other half and all the parity.
-    for half in [0..PARITY_FRAGMENTS, PARITY_FRAGMENTS..DATA_FRAGMENTS].map(FragmentSet::from_iter) {
-        let rest: Stripe = std::array::from_fn(|it| (!half.contains(it as u8)).then(|| unlabelled[it].clone()));
-        decode(&content.label, &(0..rows_of(block_bytes)), rest, half).ok_or(Disproof::DoesNotDecode)?;
+    let data = fragments[..DATA_FRAGMENTS.into()].iter().flat_map(|cells| &cells[..cells.len().saturating_sub(1)]);
+    let content = BlockContent::verified(block, block_bytes, checksum, data.cloned().collect());
+    let content = content.ok_or(Disproof::NotTheBlock)?;
+    let label = &content.label;
+    let require = |is_right: &dyn Fn(u8, &[Cell]) -> bool| {
+        let wrong = (0..FRAGMENTS).find(|&number| !is_right(number, &fragments[usize::from(number)]));
+        wrong.map_or(Ok(()), |number| Err(Disproof::WrongFragment(number)))
+    };
+    require(&|number, cells| cells.get(label.fragment(number).rows() as usize..) == Some(&[label.cell(number)]))?;
+    // A row at a time, so that the same few buffers serve for the whole block.
+    for row in 0..rows_of(block_bytes) {
+        let expected = content.row(row);
+        require(&|number, cells| expected[usize::from(number)].as_ref() == chunk_in(cells, row))?;
+        // An encoder that is wrong is wrong here too. Each half of the data is decoded from the other half and all the parity.
+        for half in [0..PARITY_FRAGMENTS, PARITY_FRAGMENTS..DATA_FRAGMENTS].map(FragmentSet::from_iter) {
+            let kept = |number: usize| Vec::from_iter(chunk_in(&fragments[number], row).cloned());
+            let rest: Stripe = std::array::from_fn(|number| (!half.contains(number as u8)).then(|| kept(number)));
+            decode(label, &(row..row + 1), rest, half).ok_or(Disproof::DoesNotDecode)?;
+        }
     }
     Ok(())
+}
+
+fn chunk_in(labelled: &[Cell], row: u32) -> Option<&Cell> {
+    labelled.split_last()?.1.get(row as usize)
 }

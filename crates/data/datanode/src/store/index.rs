@@ -5,7 +5,7 @@ use std::ops::{Bound, RangeInclusive};
 
 use pactfs_host::Instant;
 use pactfs_types::block_manager::StoredCopy;
-use pactfs_types::checksum::BlockSum;
+use pactfs_types::checksum::{BlockSum, CHUNK_BYTES};
 use pactfs_types::coding::Fragment;
 use pactfs_types::datanode::Refusal;
 use pactfs_types::ticket::Bearer;
@@ -56,6 +56,10 @@ impl IndexEntry {
             place: self.place,
             fragment: self.fragment,
         }
+    }
+
+    fn uncompressed_bytes(&self) -> u64 {
+        self.fragment.map_or(self.place.size.bytes, |fragment| fragment.rows() * CHUNK_BYTES).into()
     }
 
     fn held(&self, block: BlockId) -> HeldCopy {
@@ -163,9 +167,9 @@ impl CopyIndex {
         let entry =
             IndexEntry { nonce: copy.nonce, checksum, place, fragment, condition: Condition::Good, is_seen: false };
         self.copies_bytes += place.size.footprint();
-        self.uncompressed_bytes += u64::from(place.size.bytes);
+        self.uncompressed_bytes += entry.uncompressed_bytes();
         if let Some(twin) = self.copies.insert(copy.block, entry) {
-            self.uncount(twin.place.size);
+            self.uncount(twin);
         }
     }
 
@@ -206,14 +210,13 @@ impl CopyIndex {
     pub fn remove(&mut self, record: &CopyRecord) {
         // Unless it has been replaced.
         if self.copies.get(&record.copy.block).is_some_and(|entry| entry.place == record.place) {
-            self.copies.remove(&record.copy.block);
-            self.uncount(record.place.size);
+            self.copies.remove(&record.copy.block).into_iter().for_each(|entry| self.uncount(entry));
         }
     }
 
-    fn uncount(&mut self, size: CopySize) {
-        self.copies_bytes -= size.footprint();
-        self.uncompressed_bytes -= u64::from(size.bytes);
+    fn uncount(&mut self, entry: IndexEntry) {
+        self.copies_bytes -= entry.place.size.footprint();
+        self.uncompressed_bytes -= entry.uncompressed_bytes();
     }
 
     fn undoomed(&mut self, copy: CopyId) -> Option<&mut IndexEntry> {
