@@ -40,6 +40,7 @@ The entries on backups, packed rows, catching up by file and direct writes descr
 | [sick-datanodes](sick-datanodes.md) | Who can tell a slow datanode from a popular one, and why did a write wait 23 s? |
 | [faster-writes](faster-writes.md) | How few fsyncs does a copy need, how does a lone writer fill its link, and can the digest be cheaper? |
 | [streamed-blocks](streamed-blocks.md) | How can a block of 64 MiB leave its writer's memory before it is full, and still survive faults? |
+| [erasure-coding](erasure-coding.md) | How do fragments lie on a disk, and when may a block's last copy be deleted? |
 | [sending-copies](sending-copies.md) | Does the client send every copy, or do datanodes pass them along? |
 | [compression](compression.md) | Which codec, and where? |
 | [block-references](block-references.md) | When can nothing reach a block? |

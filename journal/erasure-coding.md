@@ -1,0 +1,72 @@
+# Erasure coding
+
+Three copies make 3 PB cost 9. Reed-Solomon 8+4 within one block, after its commit, halves that and survives four losses instead of two. Coding while writing would make commits
+wait for twelve disks, stripes across blocks would tie one block's life to its neighbours', and small cells would make each read seek on eight disks. None of those was built.
+This page has the decisions that building it took. [The manual](../docs/operating/erasure-coding.md) says how it behaves.
+
+## On the disk
+
+A fragment is stored as a copy is, with the same parts, lanes, slots, recovery and scrubbing. Only two things differ. Its slot's version gives its number. And its chunks' checksums count
+their places from where the fragment begins, with parity beyond the block's end. So a data fragment has the writer's very checksums, a healthy read costs the datanode nothing extra, and
+a fragment that is taken for another fails its first checksum.
+
+The plan was to code each chunk's table entry along with its bytes. A chunk of parity would then have 32 KiB and 8 bytes, which no part can hold. Instead each fragment ends in a *label*,
+one more chunk, with the block's whole table: 16 KiB for a block of 64 MiB. A decoded chunk is then checked against a checksum that did not itself come out of the decoder.
+
+The plan also put all twelve fragments' sums in each header. A fragment's sum could not then cover its header. We chose to have it covered, and keep the twelve sums only in a row.
+They follow from any eight fragments and the block's checksum, which the label has.
+
+## In the rows
+
+The plan had twelve signed receipts in the coordinator's memory, and deleted any fragment that no conversion expected if its block had enough copies. That loses data. Restore the namenodes from before a conversion:
+the rows list three copies that are long gone, and each fragment that is reported before those are found missing is doomed. `fragments_doomed_after_a_restore` plants that rule, and seed 7 fails.
+
+So every fragment that is reported is listed, at first as unproved, and one rule covers all cases: **something goes only when what replaces it has just been written or read.** Conversion, restoring,
+a copy that turns up late, a duplicate number and decoding back are then all steps of one loop over the row. There are no receipts, and a failover loses only the orders that were running.
+It costs twelve small writes of the block's row for each conversion. The one exception is a fragment that turns up unasked while a sound one of its number is listed. It is deleted, as such a copy is.
+
+A block has no time of creation, so `--after` counts from when it first wanted coding. `cp` keeps the original's policy, for otherwise copying a coded tree into a plain folder would decode all of it.
+
+Adding a field to `Inode` nearly broke every old tombstone, since those have inodes in their *middle*. They are now always decoded as format 1. It would also have made each plain inode,
+extent and block decode twice, newest format first, so a row's missing tail now reads as its default in one try.
+
+## Who moves the bytes
+
+Repair of copies is pulled. Pulling would have each holder of parity read the whole block: five times its size on the network, against 1.5. So one datanode reads once, encodes, and pushes.
+It holds the block and its parity in memory.
+
+A holder that is asked for a range which it lacks asks the coordinator where the others are. The reader could have passed those names on and saved that call. But this way the request is an ordinary `Get`,
+so a client of release 0.3.0 reads coded files, and no user chooses what a datanode dials.
+
+## The library
+
+ISA-L needs an assembler that `cargo build` cannot set up. `reed-solomon-erasure` was last released in 2022, and `reed-solomon-simd` computes another code. `rusty_erasure` is
+pure Rust with no dependencies of others', but it is young, and raises our oldest Rust from 1.90 to 1.95. One file knows of it. The tests hold it to a scalar coder, and to sixty fragment sums that a separate program made from the
+definition alone. Every conversion also decodes before it deletes.
+
+## What the simulator found
+
+`--coding` runs the usual workload and faults on coded files. `--fragments` goes to the limit of four losses. Of the first failures of `--fragments`, two were the system's:
+
+- A fragment was rebuilt in the rack of one that was being drained, and then the drain was called off. The block kept three in a rack, and was in no index. Holders that are leaving now count.
+- A power cut just after a corrupt piece was replaced where it lay left the old one taking space until the next restart. Copies had that too. Recovery now ends the replacement.
+
+Three were the new story's, and were mended before it was first committed:
+
+- It destroyed four disks under files whose short ends were rightly in copies. Its files now have no such blocks.
+- The check of each deletion counted only wholly good fragments, so with eight corrupt it objected when one gave way to its rebuilt twin. It now accepts a good fragment of the same number.
+- It corrupted four fragments of a row, and then cut the power of a fifth holder whose fragment was corrupt in another row. The mark in that slot had never been written back, so recovery took the fragment for a torn write, and that
+  made five. The story's corruption now strikes files that have been written back. A real disk has that window too, for the half minute after a fragment is written.
+
+| planted bug | first seed that fails | how |
+|---|---|---|
+| `fragments_zeroed_beside_a_drain` (HDFS-14768) | 18 | a file cannot be read |
+| `fragments_zeroed_in_a_double_rebuild` (HDFS-15186) | 4 | a file cannot be read |
+| `fragments_dirty_buffer` (HDFS-15240) | 4 | a file reads wrong |
+| `fragments_counted_by_entry` | 12 | a block passes for safer than it is |
+| `fragments_unproved` | 3 | a file cannot be read |
+| `fragments_doomed_after_a_restore` | 7 | a needed fragment is deleted |
+| `fragments_corrupt_go_first` | 5 | a needed fragment is deleted |
+| `fragments_dropped_by_a_drain` | 6 | a needed fragment is deleted |
+
+The three from HDFS imitate their effects, and each also removes the check that would stop it here. Six seeds ran at once, so a lower one may fail too.
