@@ -194,6 +194,9 @@ impl Flags {
         if lists.is_empty() {
             lists.push(std::env::var("SACCT_FORMAT").unwrap_or(USUAL.into()));
         }
+        if lists.iter().any(|list| list.eq_ignore_ascii_case("ALL")) {
+            return Ok(FIELDS.to_vec());
+        }
         lists.iter().flat_map(|list| list.split([',', ' '])).filter(|item| !item.is_empty()).map(field).collect()
     }
 

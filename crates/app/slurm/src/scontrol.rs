@@ -3,7 +3,7 @@
 use anyhow::{Context, Result, bail, ensure};
 use clap::{ArgAction, Parser};
 use pactfs_job_api::queues::{DEFAULT_QUEUE, QueueStatus};
-use pactfs_job_api::scripts::{ARRAY_SIZE_MAX, KILL_WAIT, MIN_JOB_AGE, ScriptAction, ScriptFilter};
+use pactfs_job_api::scripts::{ARRAY_SIZE_MAX, KILL_WAIT, MIN_JOB_AGE, ScriptAction, ScriptFilter, ScriptStatus};
 use pactfs_job_api::{SchedulerStatus, WorkerStatus};
 
 use crate::flags::{CLUSTER_NAME, QOS, SLURM_RELEASE, this_cluster, version};
@@ -143,9 +143,9 @@ fn job(job: &Job) -> Record {
         ("WorkDir", spec.folder.clone()),
         ("SystemComment", job.message.clone()),
         ("Comment", spec.comment.clone()),
-        ("StdErr", job.stderr_path()),
+        ("StdErr", job.log(ScriptStatus::stderr_path)),
         ("StdIn", "/dev/null".into()),
-        ("StdOut", job.stdout_path()),
+        ("StdOut", job.log(ScriptStatus::stdout_path)),
     ];
     record.extend(
         texts.iter().filter(|(_, text)| !text.is_empty()).map(|(key, text)| format!("{key}={}", free_text(text))),

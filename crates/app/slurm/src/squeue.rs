@@ -2,7 +2,7 @@
 
 use anyhow::{Result, ensure};
 use clap::Parser;
-use pactfs_job_api::scripts::{ScriptFilter, ScriptState};
+use pactfs_job_api::scripts::{ScriptFilter, ScriptState, ScriptStatus};
 
 use crate::flags::{CLUSTER_NAME, QOS, this_cluster};
 use crate::login::Login;
@@ -54,8 +54,8 @@ const FIELDS: &[Field<Job>] = &[
     Field('k', "Comment", "COMMENT", |job| or_null(&job.spec.comment)),
     Field('o', "Command", "COMMAND", |job| or_null(&job.spec.command)),
     Field('Z', "WorkDir", "WORK_DIR", |job| job.spec.folder.clone()),
-    Field('\0', "StdOut", "STDOUT", |job| job.stdout_path()),
-    Field('\0', "StdErr", "STDERR", |job| job.stderr_path()),
+    Field('\0', "StdOut", "STDOUT", |job| job.log(ScriptStatus::stdout_path)),
+    Field('\0', "StdErr", "STDERR", |job| job.log(ScriptStatus::stderr_path)),
     Field('\0', "RestartCnt", "RESTART_COUNT", |job| job.restarts.to_string()),
     Field('\0', "tres-alloc tres", "TRES_ALLOC", Job::tres),
     Field('\0', "Cluster", "CLUSTER", |_| CLUSTER_NAME.into()),

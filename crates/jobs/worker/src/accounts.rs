@@ -13,7 +13,7 @@ use std::collections::BTreeMap;
 use std::fs::{DirBuilder, File};
 use std::io::Write;
 use std::ops::Range;
-use std::os::unix::fs::{DirBuilderExt, FileExt};
+use std::os::unix::fs::{DirBuilderExt, FileExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
@@ -24,6 +24,8 @@ use crate::config::WorkerConfig;
 use crate::leftovers;
 
 pub(super) const TABLE: &str = "/var/lib/pactfs-accounts";
+/// A bit in the mode of an account's file, whose content earlier releases compare.
+const WORKS_IN_TMP: u32 = 0o1000;
 
 pub(super) struct Accounts {
     host: Host,
@@ -58,7 +60,7 @@ impl Accounts {
         let entry = File::open(entry_path(id))?;
         // The operator may have freed it, after a worker was killed that nobody has tidied after.
         if entry.try_lock().is_ok() {
-            leftovers::remove(id);
+            leftovers::remove(id, has_work_in_tmp(&entry));
         }
         entry.lock_shared()?;
         Ok(Tenancy { host: self.host.clone(), id, entry })
@@ -123,6 +125,22 @@ fn announce(cluster: &str, hides_processes: bool) -> io::Result<File> {
     file.lock_shared().map(|()| file)
 }
 
+impl Tenancy {
+    /// A script's folder and logs hold its results. If one lies in `/tmp`, the account's files there are never again taken for
+    /// leftovers.
+    pub fn spare(&self, local: &Path) -> io::Result<()> {
+        if !local.starts_with(leftovers::TMP) || has_work_in_tmp(&self.entry) {
+            return Ok(());
+        }
+        self.entry
+            .set_permissions(fs::Permissions::from_mode(self.entry.metadata()?.permissions().mode() | WORKS_IN_TMP))
+    }
+}
+
+fn has_work_in_tmp(entry: &File) -> bool {
+    entry.metadata().is_ok_and(|it| it.permissions().mode() & WORKS_IN_TMP != 0)
+}
+
 impl Drop for Tenancy {
     fn drop(&mut self) {
         // Closing it would not do, since a supervisor that is just being started has it open too.
@@ -147,7 +165,7 @@ fn tidy_unused(host: &Host, ids: Range<u32>) {
     drop(host.blocking(move || {
         for id in leftovers::owners().into_iter().filter(|id| ids.contains(id)) {
             if let Some(entry) = File::open(entry_path(id)).ok().filter(|entry| entry.try_lock().is_ok()) {
-                leftovers::remove(id);
+                leftovers::remove(id, has_work_in_tmp(&entry));
                 _ = entry.unlock();
             }
         }

@@ -11,7 +11,8 @@ use rustix::fs::{AtFlags, CWD, StatxFlags};
 use crate::trees;
 
 /// Anyone may make a name in these, and only its owner may then move it.
-const FOLDERS: [&str; 4] = ["/dev/shm", "/dev/mqueue", "/run/lock", "/tmp"];
+const FOLDERS: [&str; 4] = [TMP, "/dev/shm", "/dev/mqueue", "/run/lock"];
+pub(super) const TMP: &str = "/tmp";
 
 enum Leftover {
     Name(PathBuf),
@@ -25,8 +26,9 @@ pub(super) fn owners() -> BTreeSet<u32> {
     all().map(|(owner, _)| owner).collect()
 }
 
-pub(super) fn remove(account: u32) {
-    for (_, leftover) in all().filter(|(owner, _)| *owner == account) {
+pub(super) fn remove(account: u32, spares_tmp: bool) {
+    let is_spared = |it: &Leftover| spares_tmp && matches!(it, Leftover::Name(path) if path.starts_with(TMP));
+    for (_, leftover) in all().filter(|(owner, it)| *owner == account && !is_spared(it)) {
         if let Err(error) = leftover.remove(account) {
             tracing::warn!(account, %error, "cannot remove something that a task has left");
         }

@@ -72,6 +72,9 @@ impl Login for Caller {
     }
 
     fn check_outside_transaction(&self, what: &str) -> Result<()> {
+        if std::env::var_os(pactfs_client::SCRIPT_VARIABLE).is_some() && crate::context::joined_socket().is_some() {
+            anyhow::bail!("an atomic script, or a command under `pactfs run`, may submit no jobs");
+        }
         Ok(refuse_under_transaction(what)?)
     }
 

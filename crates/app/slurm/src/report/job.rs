@@ -79,6 +79,11 @@ impl Job {
         name.to_owned()
     }
 
+    /// Nothing for another user's, whose folder is hidden.
+    pub fn log(&self, path: fn(&ScriptStatus) -> String) -> String {
+        if self.spec.folder.is_empty() { String::new() } else { path(self) }
+    }
+
     pub fn exit_code(&self) -> String {
         format!("{}:{}", self.exit.code, self.exit.signal)
     }

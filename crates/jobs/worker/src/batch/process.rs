@@ -69,6 +69,11 @@ impl PreparedRun {
             .blocking(move || io::Result::Ok((folder.attempt_folder(id, false)?, folder.script_folder(id, &content)?)));
         let (folders, site) = tokio::join!(making, client.site());
         let ((home, (control, script)), site) = (folders?, site?.unwrap_or_default());
+        for path in [run.status.spec.folder.clone(), run.status.stdout_path(), run.status.stderr_path()] {
+            if let (Some(tenancy), None) = (&home.tenancy, site.within(&path)) {
+                tenancy.spare(path.as_ref())?;
+            }
+        }
         let devices = Arc::new(take_devices(context, &run.status.spec).await?);
         let rights = RunRights {
             scheduler,

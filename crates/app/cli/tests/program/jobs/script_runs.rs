@@ -72,6 +72,16 @@ fn a_script_and_its_commands_have_its_submitters_rights_and_no_credentials() {
 }
 
 #[test]
+fn the_results_of_a_script_that_works_in_tmp_are_not_taken_for_leftovers() {
+    let Some(rig) = rig(1) else { return };
+    let name = format!("pactfs-test-{}", rand::random::<u64>());
+    let id = submit(&rig, "-D /tmp -o /dev/null", &format!("touch {name} /dev/shm/{name}"));
+    check_ends(&rig, &id, &["JobState=COMPLETED"]);
+    eventually("its leftovers were removed", || !Path::new("/dev/shm").join(&name).exists());
+    fs::remove_file(Path::new("/tmp").join(&name)).expect("its result is still there");
+}
+
+#[test]
 fn a_script_inherits_no_folder_that_it_could_not_use() {
     let Some(rig) = rig(1) else { return };
     let check = "test -w $HOME -a -w $TMPDIR && echo $HOME $TMPDIR $PATH";
