@@ -6,7 +6,7 @@ A trial of real pipelines found three things that a worker lacked.
 - Its account had no entry in `/etc/passwd`, and Apptainer refuses to start without one.
 - A batch script needs an everyday mount whose writes stop when its run is given up. At 600 scripts a second on 16 slots, each has under 27 ms.
 
-All numbers here are from a machine of 32 cores with a load of 20 to 70 from other work. Trust the counts more than the times.
+All numbers here are from a machine of 32 cores with a load of 20 to 90 from other work. Trust the counts more than the times.
 
 ## One namespace for each supervisor
 
@@ -38,7 +38,9 @@ a mount when the file under it is replaced, so a `useradd` takes the name from e
 We expected a small cost, and the count fell. The entry takes four calls. But bash looks its account up as it starts, and for an unknown one the C library goes on to
 the next source in `nsswitch.conf`: `bash -c true` makes 202 calls without an entry, and 101 with one.
 
-The site path adds about 15 calls and 0.1 to 0.5 ms of CPU. With `data` the rate was lower in all three pairs, by 9 to 23%, while the load was rising. That has not been timed on a quiet machine.
+The site path adds about 15 calls and 0.1 to 0.5 ms of CPU. With `data` the rate was lower in all three pairs, by 9 to 23%, while the load was rising.
+So we alternated jobs with and without `data` on one cluster. Four of each averaged 742 and 1,086 tasks a second, but sixteen shorter ones of each had medians of 737 and 702. The unmount waits for
+the kernel's RCU, which takes longer on a busy machine. This has not been timed on a quiet one.
 
 ## Who serves a script's mount
 
