@@ -128,6 +128,7 @@ The entries on backups, packed rows, catching up by file and direct writes descr
 | [starved-clients](starved-clients.md) | Why did small crowds fail, and when should a client that has no processor time give up? |
 | [thousand-nodes](thousand-nodes.md) | What grows with 1,000 nodes and 24,000 tasks, and what can only separate machines tell? |
 | [five-hundred-nodes](five-hundred-nodes.md) | What does the night do on 500 storage nodes now, and what holds it back? |
+| [five-hundred-machines](five-hundred-machines.md) | What happens when those nodes each have a machine of their own? |
 | [crowd](crowd.md) | Can a night run on a thousand nodes of one machine, and what do they keep when idle? |
 | [security](security.md) | What can a hostile peer do? |
 | [revocation](revocation.md) | How is one key shut out of a thousand nodes, and what may a worker do, at almost no cost to a task? |
