@@ -4,6 +4,7 @@
 //! our own machine, our *passer*, for the next reader. If anything goes wrong, the range is fetched in the ordinary way.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -20,6 +21,8 @@ use crate::link::peer::{CallFailure, DatanodePeer};
 
 /// We go on taking turns for this long after the last sign of a crowd.
 const CROWD_TIME: Duration = Duration::from_secs(2);
+/// Half a span. The more pieces a stream has asked for, the likelier that somebody is free to send one.
+const PIECE_BYTES: u32 = PART_BYTES / 2;
 /// For one range, if passers fail.
 const TURNS_MAX: u32 = 3;
 const MALFORMED: CallFailure = CallFailure::Lost(CallError::Malformed);
@@ -48,6 +51,17 @@ impl Crowds {
         self.met_at.lock().get(&block.txn).is_some_and(|&at| self.cluster.host.now() - at < CROWD_TIME)
     }
 
+    /// A span, cut into the pieces that are passed on if a crowd is expected at it.
+    pub fn pieces_of(
+        &self,
+        block: BlockId,
+        Range { start, end }: Range<u32>,
+    ) -> impl Iterator<Item = Range<u32>> + use<> {
+        let middle =
+            Some((start + 1).next_multiple_of(PIECE_BYTES)).filter(|&it| it < end && self.is_expected_at(block));
+        std::iter::once(start..middle.unwrap_or(end)).chain(middle.map(|middle| middle..end))
+    }
+
     /// Answers a `Get` of `asked` as if the crowd were one more datanode. After any failure that has no copy, so the holders'
     /// own answers decide what becomes of the read.
     pub async fn read(self: Arc<Self>, holder: Arc<DatanodePeer>, block: BlockId, asked: BlockRange) -> GetResult {
@@ -68,7 +82,7 @@ impl Crowds {
             let turn = Turn { host: host.clone(), holder: holder.clone(), block, number, end: TurnEnd::NotKept };
             let (response, body) = match from {
                 None => {
-                    let plain = BlockRange { passer: None, reads_on: asked.bytes == PART_BYTES, ..asked.clone() };
+                    let plain = BlockRange { passer: None, reads_on: asked.bytes >= PIECE_BYTES, ..asked.clone() };
                     holder.call_unless_stalled(&Request::Get(vec![plain]), Bytes::new()).await?
                 }
                 Some((from, sum)) => {

@@ -168,7 +168,10 @@ async fn fetch_all(
     let names: Vec<NodeName> = sources.values().flat_map(|source| source.datanodes.iter().copied()).collect();
     cluster.datanodes.learn(&names, cluster.deadline()).await?;
     let now = cluster.host.now();
-    let spans = cover(sources, wants).into_iter().map(|want| {
+    let cut = |WantedRange { block, range }| {
+        plane.crowds.pieces_of(block, range).map(move |range| WantedRange { block, range })
+    };
+    let spans = cover(sources, wants).into_iter().flat_map(cut).map(|want| {
         let mut untried: Vec<_> =
             sources[&want.block].datanodes.iter().filter_map(|&name| cluster.datanodes.peer(name)).collect();
         let turn = cluster.host.random() as usize % untried.len().max(1);

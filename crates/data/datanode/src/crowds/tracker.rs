@@ -61,7 +61,7 @@ pub struct Tracker {
 struct Member {
     passer: NodeName,
     heard_at: Instant,
-    /// The end of the last range that it got.
+    /// The end of the furthest range that it has got.
     reached: u32,
     /// Oldest first.
     waiting: VecDeque<TurnRequest>,
@@ -115,7 +115,9 @@ impl Tracker {
         match end {
             TurnEnd::Deposited => {
                 self.owners[chunks_of(&range)].iter_mut().for_each(|owners| *owners |= 1 << to);
-                self.members.entry(to).and_modify(|member| (member.reached, member.heard_at) = (range.end, now));
+                self.members
+                    .entry(to)
+                    .and_modify(|member| (member.reached, member.heard_at) = (member.reached.max(range.end), now));
                 // One reader that was paused must not make every later turn last long.
                 let took = if has_lapsed { self.lapse_time() } else { now - began };
                 self.turn_time = Some((self.turn_time.unwrap_or(took) * 7 + took) / 8);
@@ -190,18 +192,20 @@ impl Tracker {
         }
     }
 
-    /// The first of a member's requests that can be served now, and by whom.
+    /// Which of a member's requests to serve now, and from whom. The rarest range comes first, so that the member will have
+    /// something that others lack. But one that most have is holding its stream back.
     fn find_match(&self, to: Seat, links: &Links, is_holder_spare: bool) -> Option<(usize, Option<Seat>)> {
-        self.members[&to].waiting.iter().enumerate().find_map(|(place, TurnRequest { range, .. })| {
+        let rank = |(place, TurnRequest { range, .. }): (usize, &TurnRequest)| {
             let owners = self.owners_of(range);
-            if let free @ 1.. = owners & !links.full_senders {
-                // The least advanced, since those ahead have more that others want.
-                let seats = self.members.iter().filter(|&(seat, _)| free & 1 << seat != 0);
-                return Some((place, seats.min_by_key(|(_, member)| member.reached).map(|(&seat, _)| seat)));
-            }
-            let is_new = owners == 0 && !links.leaving_holder.contains(&range.start);
-            (links.can_holder_send() && (is_new || is_holder_spare)).then_some((place, None))
-        })
+            let copies = owners.count_ones() as usize + links.under_way.get(&range.start).unwrap_or(&0);
+            let (free, is_common) = (owners & !links.full_senders, 3 * copies > 2 * self.members.len());
+            let can_be_sent = free != 0 || (links.can_holder_send() && (copies == 0 || is_holder_spare));
+            can_be_sent.then_some((if is_common { 0 } else { copies }, place, free))
+        };
+        let (_, place, free) = self.members[&to].waiting.iter().enumerate().filter_map(rank).min()?;
+        // The least advanced, since those ahead have more that others want.
+        let senders = self.members.iter().filter(|&(seat, _)| free & 1 << seat != 0);
+        Some((place, senders.min_by_key(|(_, member)| member.reached).map(|(&seat, _)| seat)))
     }
 }
 
@@ -211,18 +215,27 @@ struct Links {
     sending: [usize; Seats::BITS as usize],
     receiving: [usize; Seats::BITS as usize],
     full_senders: Seats,
-    /// The offsets of the ranges that the holder is sending.
-    leaving_holder: Vec<u32>,
+    holder_sending: usize,
+    /// How often the range at each offset is being sent.
+    under_way: BTreeMap<u32, usize>,
 }
 
 impl Links {
     fn new(at_once: usize) -> Self {
-        Self { at_once, sending: [0; _], receiving: [0; _], full_senders: 0, leaving_holder: Vec::new() }
+        Self {
+            at_once,
+            sending: [0; _],
+            receiving: [0; _],
+            full_senders: 0,
+            holder_sending: 0,
+            under_way: BTreeMap::new(),
+        }
     }
 
     fn count(&mut self, turn: &Turn) {
         self.receiving[turn.to as usize] += 1;
-        let Some(from) = turn.from else { return self.leaving_holder.push(turn.range.start) };
+        *self.under_way.entry(turn.range.start).or_default() += 1;
+        let Some(from) = turn.from else { return self.holder_sending += 1 };
         self.sending[from as usize] += 1;
         self.full_senders |= Seats::from(self.sending[from as usize] >= self.at_once) << from;
     }
@@ -233,7 +246,7 @@ impl Links {
 
     /// Everything comes through its link, so one slow reader must not leave that idle.
     fn can_holder_send(&self) -> bool {
-        self.leaving_holder.len() < 2 * self.at_once
+        self.holder_sending < 2 * self.at_once
     }
 }
 
