@@ -37,3 +37,24 @@ tmpfs refuses a read that must not wait, so there every request also crosses to 
 
 The roofline's remote read took 0.58 to 1.04 on the same busy machine, and 0.74 to 1.11 with rustls. A reader still gathers each MiB in memory that has left the cache, and checks it on another thread.
 A lane that takes 256 KiB from the socket to the pipe on one thread would mend that. It is not built.
+
+## Eight settings tried
+
+Each was a switch in one build. These are three runs of `cost-per-gb put cat` on tmpfs and an idle AMD EPYC, over TLS, in core-seconds a GB. That machine takes about twice the CPU of the one above. **None was kept.**
+
+| | `put` | `cat` |
+|---|---|---|
+| as it is | 12.0, 11.6, 11.8 | 2.76, 2.63, 2.90 |
+| huge pages for the heap, which add 50 MiB | 11.7, 11.8, 11.7 | 2.69, 2.80, 2.69 |
+| a command has 2 threads, not 8 | 10.8, 11.9, 10.9 | **2.51, 2.49, 2.41** |
+| noise is hashed without a change of thread | 11.8, 11.8, 11.3 | 2.78, 2.85, 2.75 |
+| `cubic` in place of `bbr` | 11.3, 11.6, 11.3 | 2.61, 2.65, 2.88 |
+| 2 MiB may be unsent in the kernel, not 256 KiB | 11.6, 11.0, 12.7 | 2.69, 2.65, 2.96 |
+| 1 MiB is encrypted for each write, not 256 KiB | 12.3, 12.0, 13.0 | 3.03, 2.79, 2.96 |
+| 6 MiB are read ahead, not 16, which costs a third of the rate | 11.5, 12.3, 12.3 | 2.70, 2.77, 2.76 |
+| writes use the Unix socket as reads do | **9.6, 9.5, 9.0** | 1.71, 1.73, 1.77 |
+
+Two threads would help only commands, and we did not time a lone stream with them. The last row spares all three copies the cipher, so a real worker would gain a third of that, or 7%.
+
+A profile of `put` shows why no setting helps much. At the datanodes the page cache and ext4 take about 30%, BLAKE3 11%, our copies 10%, wake-ups 9% and the cipher 6%. At the writer wake-ups take 15%, copies 11%, the cipher 8% and BLAKE3 5%.
+Each of the four hashes is needed, since a datanode must not trust the writer's. So 1.5 times the roofline still needs the lane, direct writes and another digest together.

@@ -34,6 +34,7 @@ With all reading, that brought the busiest link from 1.4 and 1.7 times its share
 A late read is no longer asked of a second copy while reads from other datanodes are about as slow, and bytes still arrive at half of the best recent rate.
 A datanode that has sent nothing for a second is never excused, nor is any while the others answer within 200 ms or have nothing left to send.
 So on a link that stays full, a paused datanode can now hold a read for 1 s, not 0.3.
+Since 0.4.0 a reader on a slow link probes on a second connection too, and excuses no datanode that answers neither probe. A lone reader at 200 Mbit/s still had 95% of its link.
 
 | share of the link, and what it carried over what it need | before, quiet | after, cached | after, cold |
 |---|---|---|---|
@@ -75,3 +76,4 @@ In the last, a holder that sees many readers of one run answers with a signed re
 That asks the holder who came before it, pulls the run from there into a bounded cache, and gives the reader only its ticket's ranges. The cache is keyed by the checksum, and only datanodes name addresses, so no user can plant bytes or direct a call.
 
 What it still needs is a way round a paused datanode in mid-chain. That must be as quick as today's 0.3 s, and yet not take a long chain for a stall, or everybody returns to the holders.
+[A later entry](crowds.md) builds a swarm in its place.

@@ -59,3 +59,26 @@ These are from `verify/yardsticks/cost-per-gb` on ext4, on a busy machine. The p
 all datanodes but two. No transaction may fail, and the file must be in the fewest blocks. It catches a `Keep` without its fsync at seed 107, and a writer that replaces no copy at seed 5.
 
 Its first 4,000 seeds had three failures. In each the coordinator lost power, and a session with a lease of 2.0 to 2.1 s expired before its client had found the next one. The other stories allow that. This one now uses the shortest lease that can be configured, 10 s.
+
+## Waiting for holders, and paused ones
+
+**A task now waits for its block's holders,** if the coordinator has lost them too. Waiting for ever would hang a task whose three disks are gone, and the grace before a repair is shorter than a reboot.
+So it waits for as long as it has run, and for 15 minutes at least. A commit does the same for a finished block. After the first timeout it tries only when a holder returns, or every 30 s, since each try sends a stretch to strangers.
+A holder that runs on but is cut off still drops the copy after 15 minutes. The simulator kills all holders at a random message, for one to five minutes.
+
+We had blamed a paused datanode's cost on the newcomer. Reading the code gave two other causes. Each stretch waited for the paused copy until that was found out, and a part that it had claimed was waited for twice, for 100 ms each.
+A stretch now waits only for a datanode that has answered since it began, and a claimed part for two usual sends, or 25 ms. The two were not measured apart.
+
+`verify/yardsticks/lone-streams --runs 4` on tmpfs, with 256 MiB over TLS, alternately on an idle machine. Each figure is a run's median, in seconds.
+
+| | 0.2.0 | now |
+|---|---|---|
+| `put` | 0.54, 0.54, 0.56 | 0.51, 0.57, 0.47 |
+| with a datanode paused; the worst of twelve | 0.73, 0.83, 0.69; 1.05 | 0.82, 0.77, 0.68; **1.12** |
+| `cat` | 0.20, 0.21, 0.23 | 0.20, 0.24, 0.20 |
+| with a datanode paused; the worst of twelve | 0.52, 0.57, 0.55; 0.63 | 0.54, 0.54, 0.52; 0.56 |
+| writing through a mount | 0.74, 0.81, 0.78 | 0.63, 0.72, 0.60 |
+| reading through a mount | 0.29, 0.33, 0.31 | 0.30, 0.34, 0.28 |
+| one `put` of 512 MiB to ext4, GB/s | 0.58, 0.56, 0.65 | 0.57, 0.52, 0.59 |
+
+So lone streams are no slower than in 0.2.0, beyond the spread. The earlier signs of that were from an overloaded machine. A pause adds 0.26 s to the median `put`, against 0.19, which is within the spread of either.
