@@ -71,8 +71,9 @@ pub enum Request {
 /// and its tickets must name every byte.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum CrowdRequest {
-    /// To a holder of the block. Answered by `Turn`, once somebody is free to send the range.
-    AwaitTurn(BlockRange),
+    /// To a holder of the block. Answered by `Turn`, once somebody is free to send the range. After some seconds it is refused as
+    /// `Crowded`, and is to be sent again.
+    AwaitTurn { asked: BlockRange, shuns_passers: bool },
     /// To the passer that a turn names. Answered by `Part`, if it has bytes with that sum.
     Take { asked: BlockRange, sum: BlockSum },
     /// To the reader's own passer, which keeps the body in memory for some seconds. Answered by `PartTaken`.

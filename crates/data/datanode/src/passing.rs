@@ -41,12 +41,12 @@ impl PassingService {
         caller: Caller,
     ) -> Result<(Response, Bytes), Refusal> {
         let response = match request {
-            CrowdRequest::AwaitTurn(asked) => {
+            CrowdRequest::AwaitTurn { asked, shuns_passers } => {
                 let (block, range) = self.admit(&asked, bearer)?;
                 let passer = asked.passer.ok_or_else(|| Refusal::Invalid("a turn needs a passer".to_owned()))?;
                 self.store.held(block).ok_or(Refusal::NoCopy)?;
                 let Grant { number, from } =
-                    self.crowds.await_turn((block, range.clone()), passer, bearer, caller).await?;
+                    self.crowds.await_turn((block, range.clone()), passer, shuns_passers, bearer, caller).await?;
                 let from = match from {
                     Some(from) => Some((from, self.sum_of(block, range).await?)),
                     None => None,

@@ -18,7 +18,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::{join_all, pending};
+use futures::channel::oneshot;
+use futures::future::join_all;
 use pactfs_compression::StoredChunks;
 use pactfs_host::Instant;
 use pactfs_types::coding::{Fragment, PARITY_FRAGMENTS, cut_at_fragments};
@@ -301,9 +302,9 @@ struct BlockFetch<'a> {
 struct ChunkSpan {
     want: WantedRange,
     in_run: Option<InRun>,
-    /// Set until it has been tried in a [crowd](super::crowds).
+    /// Set until a [crowd](super::crowds) has been found not to have it.
     passer: Option<NodeName>,
-    /// Whether that try is next.
+    /// Whether a crowd is to be tried next.
     is_crowded: bool,
     permit: ReadPermit,
     untried: Vec<Arc<DatanodePeer>>,
@@ -366,6 +367,7 @@ struct GetCall {
     asked_at: Instant,
     /// Whether its spans have already been asked for elsewhere.
     stalled: bool,
+    is_in_crowd: bool,
 }
 
 impl BlockFetch<'_> {
@@ -376,9 +378,11 @@ impl BlockFetch<'_> {
             let had_stalled = std::mem::replace(&mut self.gets[get].stalled, true);
             if let CallProgress::Ended(answer) = progress {
                 self.take_answer(get, answer);
+            } else if let GetCall { is_in_crowd: true, peer, spans, .. } = &self.gets[get] {
+                self.spans[spans[0]].untried.retain(|other| other.name != peer.name);
             }
             let mut spans = self.gets[get].spans.clone();
-            spans.retain(|&index| !had_stalled || self.spans[index].is_crowded);
+            spans.retain(|&index| !had_stalled || self.gets[get].is_in_crowd || self.spans[index].is_crowded);
             self.ask_for(spans);
         }
     }
@@ -397,7 +401,15 @@ impl BlockFetch<'_> {
             if span.is_crowded {
                 if let Some(peer) = span.tracker() {
                     let (bytes, asked_at) = (span.want.range.len(), self.cluster.host.now());
-                    self.gets.push(GetCall { peer, spans: vec![index], bytes, tickets: 0, asked_at, stalled: false });
+                    self.gets.push(GetCall {
+                        peer,
+                        spans: vec![index],
+                        bytes,
+                        tickets: 0,
+                        asked_at,
+                        stalled: false,
+                        is_in_crowd: true,
+                    });
                     span.calls_running += 1;
                     continue;
                 }
@@ -416,7 +428,15 @@ impl BlockFetch<'_> {
             if !self.gets.get(*get).is_some_and(has_room) {
                 *get = self.gets.len();
                 let asked_at = self.cluster.host.now();
-                self.gets.push(GetCall { peer, spans: Vec::new(), bytes: 0, tickets: 0, asked_at, stalled: false });
+                self.gets.push(GetCall {
+                    peer,
+                    spans: Vec::new(),
+                    bytes: 0,
+                    tickets: 0,
+                    asked_at,
+                    stalled: false,
+                    is_in_crowd: false,
+                });
             }
             self.gets[*get].spans.push(index);
             self.gets[*get].bytes += bytes;
@@ -438,8 +458,10 @@ impl BlockFetch<'_> {
             });
             let (mut ranges, peer) = (Vec::from_iter(ranges), get.peer.clone());
             if let span @ ChunkSpan { is_crowded: true, .. } = &mut self.spans[get.spans[0]] {
-                (span.is_crowded, span.passer) = (false, None);
-                self.calls.start(key, self.crowds.clone().read(peer, span.want.block, ranges.remove(0)), pending());
+                span.is_crowded = false;
+                let (stall, stalled) = oneshot::channel();
+                let read = self.crowds.clone().read(peer, span.want.block, ranges.remove(0), stall);
+                self.calls.start(key, read, async { _ = stalled.await });
                 continue;
             }
             let request = Request::Get(ranges);
@@ -455,7 +477,7 @@ impl BlockFetch<'_> {
     }
 
     fn take_answer(&mut self, get: usize, answer: Result<(Response, Bytes), CallFailure>) {
-        let GetCall { peer, spans, asked_at, .. } = &self.gets[get];
+        let GetCall { peer, spans, asked_at, is_in_crowd, .. } = &self.gets[get];
         // A call lasts this long only while bytes are crossing.
         let has_queued = self.cluster.host.now() - *asked_at > self.cluster.options.datanode_timeout;
         let not_now = |why: &dyn fmt::Display| Err(BlockMiss::NotNow(format!("datanode {}: {why}", peer.name)));
@@ -483,6 +505,8 @@ impl BlockFetch<'_> {
                 Ok(Err(Refusal::Crowded)) => {
                     self.crowds.note_crowd(*block);
                     span.is_crowded = true;
+                    // A decoder gives no turns, and is asked only when the one holder that does has failed.
+                    span.passer.take_if(|_| span.decoders.contains(&peer.name));
                     span.untried.push(peer.clone());
                     // That says nothing of the copy, which will be tried again.
                     Err(BlockMiss::NoGoodCopy)
@@ -494,6 +518,10 @@ impl BlockFetch<'_> {
                 Err(why) => not_now(why),
             };
             span.calls_running -= 1;
+            span.passer.take_if(|_| *is_in_crowd && ranges.is_ok());
+            if *is_in_crowd && span.untried.iter().all(|other| other.name != peer.name) {
+                span.untried.push(peer.clone());
+            }
             if matches!(
                 (&span.result, &result),
                 (_, Ok(_))

@@ -194,15 +194,6 @@ impl DatanodePeer {
         self.call_on(&self.channels[lane as usize], lane, request, body).await
     }
 
-    /// For a read that is given up, and not hedged, if it stalls.
-    pub async fn call_unless_stalled(&self, request: &Request, body: Bytes) -> Result<(Response, Bytes), CallFailure> {
-        tokio::select! {
-            biased;
-            answer = self.call(DataLane::Read, request, body) => answer,
-            () = self.falls_silent(DataLane::Read) => Err(CallFailure::Lost(CallError::TimedOut)),
-        }
-    }
-
     /// For a short request whose answer may rightly be long in coming.
     pub async fn ask_while_alive(&self, request: &Request) -> Result<Response, CallFailure> {
         let (reads, until) = (&self.channels[DataLane::Read as usize], self.host.now() + self.options.datanode_timeout);

@@ -14,7 +14,7 @@ use pactfs_types::checksum::{BlockSum, CHUNK_BYTES, Chunk, PartSum};
 use parking_lot::Mutex;
 
 /// Longer than a tracker remembers who has what.
-const AGE_MAX: Duration = Duration::from_secs(10);
+const AGE_MAX: Duration = Duration::from_secs(30);
 
 pub struct PassCache {
     bytes_max: usize,

@@ -32,9 +32,9 @@ use self::tracker::{Tracker, TurnRequest};
 /// Requests count as coming together within this time, and what nobody needs is dropped as often.
 const TIDY_EVERY: Duration = Duration::from_secs(1);
 /// How often a reader that waits looks for turns that have lapsed.
-const LAPSE_CHECK_GAP: Duration = Duration::from_millis(100);
-/// Half a ticket's life.
-const WAIT_MAX: Duration = Duration::from_secs(5);
+const LAPSE_CHECK_GAP: Duration = Duration::from_millis(200);
+/// Less than a reader waits for an answer.
+const WAIT_MAX: Duration = Duration::from_secs(3);
 const SIGHTINGS_MAX: usize = 1 << 16;
 /// Each takes up to 200 KiB.
 const TRACKERS_MAX: usize = 256;
@@ -93,6 +93,7 @@ impl Crowds {
         &self,
         (block, range): (BlockId, Range<u32>),
         passer: NodeName,
+        shuns_passers: bool,
         bearer: Bearer,
         caller: Caller,
     ) -> Result<Grant, Refusal> {
@@ -100,7 +101,7 @@ impl Crowds {
         {
             let state = &mut *self.state.lock();
             state.last_turn += 1;
-            let request = TurnRequest { number: state.last_turn, range, bearer, caller, answer };
+            let request = TurnRequest { number: state.last_turn, range, shuns_passers, bearer, caller, answer };
             state.tracker_for(block, passer).ok_or(Refusal::Busy)?.ask(passer, request, began);
         }
         while self.host.now() - began < WAIT_MAX {
@@ -109,7 +110,7 @@ impl Crowds {
             }
             self.with_trackers(block, |tracker, now| tracker.end_lapsed_turns(now));
         }
-        Err(Refusal::Busy)
+        Err(Refusal::Crowded)
     }
 
     pub fn end_turn(&self, block: BlockId, number: u64, bearer: Bearer, end: TurnEnd) {

@@ -7,6 +7,7 @@
 //! Nobody is sent to a machine that is still waiting for the range. So a slow one gets fewer turns, and no chain forms behind it.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -24,7 +25,11 @@ const TURNS_AT_ONCE_MAX: usize = 16;
 /// A turn stops counting after this many usual ones, and after the least time.
 const LAPSE_TURNS: u32 = 4;
 const LAPSE_TIME_MIN: Duration = Duration::from_millis(100);
-const IDLE_TIME_MAX: Duration = Duration::from_secs(5);
+const IDLE_TIME_MAX: Duration = Duration::from_secs(15);
+/// Among more machines than this, each takes only from its *neighbours*, or nearly every range would need a new connection.
+const ALL_MEET_MACHINES_MAX: usize = 64;
+/// One machine in so many is a neighbour.
+const NEIGHBOUR_ODDS: u8 = 8;
 /// For each machine.
 const WAITING_MAX: usize = 256;
 
@@ -36,6 +41,7 @@ pub struct TurnRequest {
     /// These rise with time.
     pub number: u64,
     pub range: Range<u32>,
+    pub shuns_passers: bool,
     pub bearer: Bearer,
     pub caller: Caller,
     pub answer: oneshot::Sender<Grant>,
@@ -56,11 +62,15 @@ pub struct Tracker {
     turns: BTreeMap<u64, Turn>,
     /// A moving mean.
     turn_time: Option<Duration>,
+    lapses_sought_at: Instant,
 }
 
 struct Member {
     passer: NodeName,
     heard_at: Instant,
+    neighbours: Seats,
+    /// Whether the last turn to take from it ended with nothing.
+    has_disappointed: bool,
     /// The end of the furthest range that it has got.
     reached: u32,
     /// Oldest first.
@@ -80,6 +90,12 @@ fn chunks_of(range: &Range<u32>) -> Range<usize> {
     (range.start / CHUNK_BYTES) as usize..range.end.div_ceil(CHUNK_BYTES) as usize
 }
 
+/// Every tracker gives the same answer, so a machine keeps its neighbours from block to block.
+fn are_neighbours(one: NodeName, other: NodeName) -> bool {
+    let pair = BuildHasherDefault::<DefaultHasher>::new().hash_one((&*one.min(other), &*one.max(other)));
+    pair.is_multiple_of(NEIGHBOUR_ODDS.into())
+}
+
 impl Tracker {
     pub fn machines(&self) -> usize {
         self.members.len()
@@ -95,11 +111,9 @@ impl Tracker {
 
     /// It must know `passer`, or have room.
     pub fn ask(&mut self, passer: NodeName, request: TurnRequest, now: Instant) {
-        let free = || (0..Seats::BITS).find(|seat| !self.members.contains_key(seat));
-        let seat = self.seat_of(passer).or_else(free).expect("it has room");
+        let seat = self.seat_of(passer).unwrap_or_else(|| self.admit(passer, now));
         self.owners.resize(self.owners.len().max(chunks_of(&request.range).end), 0);
-        let member =
-            self.members.entry(seat).or_insert(Member { passer, heard_at: now, reached: 0, waiting: [].into() });
+        let member = self.members.get_mut(&seat).expect("it has a seat");
         member.heard_at = now;
         if member.waiting.len() < WAITING_MAX {
             member.waiting.push_back(request);
@@ -112,6 +126,9 @@ impl Tracker {
             return;
         }
         let Turn { from, to, range, began, has_lapsed, .. } = self.turns.remove(&number).expect("it was just found");
+        if let Some(source) = from.and_then(|seat| self.members.get_mut(&seat)) {
+            source.has_disappointed = end != TurnEnd::Deposited;
+        }
         match end {
             TurnEnd::Deposited => {
                 self.owners[chunks_of(&range)].iter_mut().for_each(|owners| *owners |= 1 << to);
@@ -129,6 +146,10 @@ impl Tracker {
     }
 
     pub fn end_lapsed_turns(&mut self, now: Instant) {
+        if now - self.lapses_sought_at < TURN_TIME_GOAL {
+            return;
+        }
+        self.lapses_sought_at = now;
         let (lapse_time, mut has_any) = (self.lapse_time(), false);
         for turn in self.turns.values_mut().filter(|turn| !turn.has_lapsed && now - turn.began > lapse_time) {
             (turn.has_lapsed, has_any) = (true, true);
@@ -147,6 +168,20 @@ impl Tracker {
         }
         self.turns.retain(|_, turn| now - turn.began <= IDLE_TIME_MAX);
         self.grant_turns(now);
+    }
+
+    fn admit(&mut self, passer: NodeName, heard_at: Instant) -> Seat {
+        let seat = (0..Seats::BITS).find(|seat| !self.members.contains_key(seat)).expect("it has room");
+        let mut neighbours = 0;
+        for (&other, member) in &mut self.members {
+            let bit = Seats::from(are_neighbours(passer, member.passer));
+            member.neighbours = member.neighbours & !(1 << seat) | bit << seat;
+            neighbours |= bit << other;
+        }
+        let waiting = VecDeque::new();
+        self.members
+            .insert(seat, Member { passer, heard_at, neighbours, has_disappointed: false, reached: 0, waiting });
+        seat
     }
 
     fn seat_of(&self, passer: NodeName) -> Option<Seat> {
@@ -180,7 +215,7 @@ impl Tracker {
                 {
                     let member = self.members.get_mut(&to).expect("it was just listed");
                     let request = member.waiting.remove(place).expect("it was just found");
-                    let TurnRequest { number, range, bearer, caller, answer } = request;
+                    let TurnRequest { number, range, bearer, caller, answer, .. } = request;
                     let grant = Grant { number, from: from.map(|seat| self.members[&seat].passer) };
                     if !caller.has_gone() && answer.send(grant).is_ok() {
                         let turn = Turn { from, to, range, bearer, began: now, has_lapsed: false };
@@ -195,17 +230,24 @@ impl Tracker {
     /// Which of a member's requests to serve now, and from whom. The rarest range comes first, so that the member will have
     /// something that others lack. But one that most have is holding its stream back.
     fn find_match(&self, to: Seat, links: &Links, is_holder_spare: bool) -> Option<(usize, Option<Seat>)> {
-        let rank = |(place, TurnRequest { range, .. }): (usize, &TurnRequest)| {
+        let sources =
+            if self.members.len() > ALL_MEET_MACHINES_MAX { self.members[&to].neighbours } else { Seats::MAX };
+        let free_sources = sources & !links.full_senders;
+        let rank = |(place, TurnRequest { range, shuns_passers, .. }): (usize, &TurnRequest)| {
             let owners = self.owners_of(range);
             let copies = owners.count_ones() as usize + links.under_way.get(&range.start).unwrap_or(&0);
-            let (free, is_common) = (owners & !links.full_senders, 3 * copies > 2 * self.members.len());
+            let free = if *shuns_passers { 0 } else { owners & free_sources };
+            let is_common = 3 * copies > 2 * self.members.len();
             let can_be_sent = free != 0 || (links.can_holder_send() && (copies == 0 || is_holder_spare));
             can_be_sent.then_some((if is_common { 0 } else { copies }, place, free))
         };
         let (_, place, free) = self.members[&to].waiting.iter().enumerate().filter_map(rank).min()?;
         // The least advanced, since those ahead have more that others want.
         let senders = self.members.iter().filter(|&(seat, _)| free & 1 << seat != 0);
-        Some((place, senders.min_by_key(|(_, member)| member.reached).map(|(&seat, _)| seat)))
+        Some((
+            place,
+            senders.min_by_key(|(_, member)| (member.has_disappointed, member.reached)).map(|(&seat, _)| seat),
+        ))
     }
 }
 
@@ -274,8 +316,14 @@ mod tests {
         fn ask(&mut self, reader: usize, part: u32) -> oneshot::Receiver<Grant> {
             let ((answer, granted), range) = (oneshot::channel(), part * PART_BYTES..(part + 1) * PART_BYTES);
             self.asked += 1;
-            let request =
-                TurnRequest { number: self.asked, range, bearer: bearer("ann"), caller: Caller::default(), answer };
+            let request = TurnRequest {
+                number: self.asked,
+                range,
+                shuns_passers: false,
+                bearer: bearer("ann"),
+                caller: Caller::default(),
+                answer,
+            };
             self.tracker.ask(format!("dn{reader}").parse().unwrap(), request, self.now);
             granted
         }

@@ -31,7 +31,12 @@ async fn after_one_reader(block: &Block, left: &Block) -> (Node, Node, BlockSum)
     let cluster = Cluster::new();
     let (holder, passer) = (cluster.ready_node("dn1").await, cluster.ready_node("dn2").await);
     holder.put(block).await.unwrap();
-    let turn = async |passer| ask(&holder, CrowdRequest::AwaitTurn(range(block, MIB, MIB, passer))).await.unwrap().0;
+    let turn = async |passer| {
+        ask(&holder, CrowdRequest::AwaitTurn { asked: range(block, MIB, MIB, passer), shuns_passers: false })
+            .await
+            .unwrap()
+            .0
+    };
     let Response::Turn { number, from: None } = turn("dn2").await else { panic!("only the holder has it") };
     deposit(&passer, left).await;
     ask(&holder, CrowdRequest::EndTurn { block: block.id, number, end: TurnEnd::Deposited }).await.unwrap();
@@ -50,7 +55,8 @@ async fn a_range_is_passed_on_and_its_sum_told_only_if_a_ticket_names_all_of_it(
     assert!(take(MIB, MIB).await.unwrap() == block.stored(0).body());
     assert_eq!(take(MIB, MIB - 1).await.err(), Some(Refusal::BadTicket));
     assert_eq!(take(MIB - 1, MIB - 1).await.err(), Some(Refusal::NoCopy));
-    let turn = ask(&holder, CrowdRequest::AwaitTurn(range(&block, MIB, MIB - 1, "dn4"))).await;
+    let turn =
+        ask(&holder, CrowdRequest::AwaitTurn { asked: range(&block, MIB, MIB - 1, "dn4"), shuns_passers: false }).await;
     assert_eq!(turn.err(), Some(Refusal::BadTicket));
 }
 
