@@ -34,7 +34,16 @@ The two steps after the second row are each within the noise. We kept them on th
 
 These gained nothing, at 35 to 39%: one tracker for a whole block, two turns at once, one turn at a time from the holder, a holder that sends only what nobody has, and a random choice of sender.
 
-MORE
+What was kept gave **61%** with 256 MiB in 64 MiB blocks. With an eighth of 24 datanodes paused, 32 MiB took 4.9 s, against 8.9 s in 0.3.0 and 3.6 s with none paused.
+
+## It collapsed on 494 real machines
+
+The second row's build ran on machines of one core, whose first packet to a new peer could take seconds. After 105 s only 58 had read a file of 256 MiB, and hardly any passer was sending. Reading the code gave these causes.
+
+- A reader gave a passer up after 0.3 s, even while connecting, and the tracker then forgot all that this passer had. Now the call goes on, and another turn hedges it.
+- After three such failures, or 5 s without a turn, the reader asked a holder plainly. That filled the holders' links, and so drove out the rest. Now it stays in the queue, if need be for the holder itself.
+- Nearly every piece needed a new connection. In a crowd of over 64, a machine now takes only from a fixed eighth of the others.
+
 ## What separates us from the limit
 
 - **The start.** A task reads ahead by a quarter of what it has read, so it has few pieces to trade until 64 MiB have passed.
