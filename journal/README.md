@@ -114,6 +114,7 @@ The entries on backups, packed rows, catching up by file and direct writes descr
 | [python-without-guesses](python-without-guesses.md) | What can Python promise about `close` and transactions, without patching or guessing? |
 | [snakemake](snakemake.md) | How does an unmodified Snakefile get atomic outputs, when its jobs list the folders that others write in? |
 | [site-path](site-path.md) | How does an absolute link mean the same file to commands, mounts and tasks, without changing an old cluster's links? |
+| [slurm-commands](slurm-commands.md) | How closely do `sbatch` and the rest follow Slurm, and how fast are they beside it? |
 | [spark](spark.md) | How is a Spark job's commit made one transaction, and how does it compare with HDFS? |
 | [explaining-a-night](explaining-a-night.md) | How do timelines outlive their scheduler, and where do a whole night's figures come from? |
 | [simulator](simulator.md) | What do seeded faults find in the production code, and what do they miss? |
