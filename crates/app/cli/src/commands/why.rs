@@ -37,7 +37,8 @@ fn describe(it: &Origin) -> String {
         (it.tasks_skipped > 0, format!("the job skipped {} of its maps", it.tasks_skipped)),
         (
             it.inputs_hidden > 0,
-            "there is input that you may not read, so that and the command are not shown".to_owned(),
+            "there is input that you may not read, or that has been replaced, so that and the command are not shown"
+                .to_owned(),
         ),
     ];
     rows.extend(notes.into_iter().filter(|(holds, _)| *holds).map(|(_, note)| row!["note", note]));

@@ -6,7 +6,7 @@
 use pactfs_job_api::Stage;
 use pactfs_job_api::job::{Job, TaskId};
 use pactfs_job_api::record::encode;
-use pactfs_types::{FsPath, Result, TxnId};
+use pactfs_types::{FsPath, InodeId, Position, Result, TxnId};
 use serde::{Deserialize, Serialize};
 
 use super::Ledger;
@@ -21,20 +21,34 @@ pub(crate) struct Origins {
     commands: [Option<String>; 3],
     /// As in the spec.
     input: Vec<FsPath>,
-    /// Each input file, with the words for each of its maps' parts.
-    maps: Vec<(FsPath, Vec<String>)>,
+    pub pinned_at: Position,
+    files: Vec<MappedFile>,
     transactions: Vec<(TxnId, TaskId)>,
+}
+
+/// One file of the input. Since format 4.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct MappedFile {
+    pub path: FsPath,
+    pub inode: InodeId,
+    /// The words for each of its maps' parts.
+    parts: Vec<String>,
 }
 
 impl Ledger {
     /// Of a job that has not been retired.
     pub async fn read_origins(&self, job: &Job, maps: &[MapTask]) -> Result<Origins> {
-        let parts = |maps: &[MapTask]| (maps[0].path.clone(), maps.iter().map(MapTask::describe_part).collect());
+        let file = |maps: &[MapTask]| MappedFile {
+            path: maps[0].path.clone(),
+            inode: maps[0].inode,
+            parts: maps.iter().map(MapTask::describe_part).collect(),
+        };
         Ok(Origins {
             transactions: read_transactions(&self.client, job, maps.len() as u32).await?,
             commands: Stage::ALL.map(|stage| job.spec.program(stage).map(|program| program.command.clone())),
             input: job.spec.input.clone(),
-            maps: maps.chunk_by(|a, b| a.path == b.path).map(parts).collect(),
+            pinned_at: job.pinned_at.unwrap_or_default(),
+            files: maps.chunk_by(|a, b| a.path == b.path).map(file).collect(),
         })
     }
 
@@ -59,13 +73,19 @@ impl Origins {
 
     /// A map's input, or else the job's. Each path comes with the words that go before it.
     pub fn inputs(&self, task: Option<TaskId>) -> Vec<(&str, &FsPath)> {
-        match task {
-            Some(TaskId { stage: Stage::Map, index }) => {
-                let mut all =
-                    self.maps.iter().flat_map(|(path, parts)| parts.iter().map(move |part| (&part[..], path)));
-                Vec::from_iter(all.nth(index as usize))
-            }
-            _ => self.input.iter().map(|path| ("", path)).collect(),
+        match self.part_for(task) {
+            Some((part, file)) => vec![(part, &file.path)],
+            None => self.input.iter().map(|path| ("", path)).collect(),
         }
+    }
+
+    /// The files that those inputs stood for.
+    pub fn files(&self, task: Option<TaskId>) -> &[MappedFile] {
+        self.part_for(task).map_or(&self.files, |(_, file)| std::slice::from_ref(file))
+    }
+
+    fn part_for(&self, task: Option<TaskId>) -> Option<(&str, &MappedFile)> {
+        let mut all = self.files.iter().flat_map(|file| file.parts.iter().map(move |part| (&part[..], file)));
+        all.nth(task.filter(|task| task.stage == Stage::Map)?.index as usize)
     }
 }

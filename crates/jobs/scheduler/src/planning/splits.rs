@@ -13,7 +13,7 @@ use pactfs_job_api::protocol::Input;
 use pactfs_job_api::spec::{InputFormat, Spec};
 use pactfs_records::{HEAD_BYTES, Split, plan_splits, plan_splits_of_first_release};
 use pactfs_types::op::{Answer, Op};
-use pactfs_types::{Error, FsPath, Result};
+use pactfs_types::{Error, FsPath, InodeId, Result};
 use rustc_hash::FxHashMap;
 
 use super::budget::{TaskReservation, weight};
@@ -27,6 +27,7 @@ const LIST_BYTES_MAX: usize = 32 << 20;
 
 pub(crate) struct MapTask {
     pub path: FsPath,
+    pub inode: InodeId,
     pub part: InputPart,
     /// The stored size of its input, or zero if that says nothing of its work.
     pub bytes: u64,
@@ -43,8 +44,8 @@ pub(crate) enum InputPart {
 }
 
 impl MapTask {
-    fn new(path: &FsPath, part: InputPart, bytes: u64) -> Self {
-        Self { path: path.clone(), part, bytes, hosts: Vec::new() }
+    fn new(path: &FsPath, inode: InodeId, part: InputPart, bytes: u64) -> Self {
+        Self { path: path.clone(), inode, part, bytes, hosts: Vec::new() }
     }
 
     pub fn input(&self) -> Input {
@@ -142,7 +143,10 @@ impl SplitPlanner<'_> {
         let tasks = match (self.spec.format, self.spec.format.records()) {
             (InputFormat::EachLine, _) => self.cut_into_lines(found).await,
             (_, Some(format)) => self.cut_into_splits(found, format).await,
-            (_, None) => Ok(found.iter().map(|(path, file)| MapTask::new(path, InputPart::Name, file.size)).collect()),
+            (_, None) => Ok(found
+                .iter()
+                .map(|(path, file)| MapTask::new(path, file.inode, InputPart::Name, file.size))
+                .collect()),
         }?;
         if self.spec.reduce.is_none() && tasks.len() > 100_000 {
             self.note_difference("its parts' numbers need six digits")?;
@@ -178,7 +182,10 @@ impl SplitPlanner<'_> {
                 }
                 // The first was reserved with its file.
                 self.room.grow((splits.len() - 1).saturating_mul(weight(path.as_str().len())))?;
-                tasks.extend(splits.map(|split| MapTask::new(path, InputPart::Split(split), split.end - split.start)));
+                tasks.extend(
+                    splits
+                        .map(|split| MapTask::new(path, file.inode, InputPart::Split(split), split.end - split.start)),
+                );
             }
         }
         Ok(tasks)
@@ -186,7 +193,7 @@ impl SplitPlanner<'_> {
 
     async fn cut_into_lines(&mut self, found: &InputFiles) -> Result<Vec<MapTask>> {
         let (mut tasks, mut bytes_left) = (Vec::new(), LIST_BYTES_MAX);
-        for path in found.keys() {
+        for (path, file) in found {
             let stored = self.files.read_range(path, 0, bytes_left as u64 + 1).await?;
             let stored_bytes = stored.len();
             let text = self.host.blocking(move || unpack(&stored, bytes_left)).await;
@@ -202,7 +209,7 @@ impl SplitPlanner<'_> {
                     return Err(Error::invalid(format!("line {number} of {path} {flaw}")));
                 }
                 self.room.grow(weight(path.as_str().len() + line.len()) - std::mem::take(&mut reserved))?;
-                tasks.push(MapTask::new(path, InputPart::Line(Bytes::copy_from_slice(line)), 0));
+                tasks.push(MapTask::new(path, file.inode, InputPart::Line(Bytes::copy_from_slice(line)), 0));
             }
         }
         if tasks.is_empty() {

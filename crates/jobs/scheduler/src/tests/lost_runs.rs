@@ -236,7 +236,7 @@ fn a_duplicate_that_failed_is_not_held_against_a_task_whose_win_is_revoked() {
     scenario.commit(first);
     let JobProgress { job, unsaved, .. } = &scenario.board.jobs[&JOB];
     let (job, timeline) = (Job { shuffle: Shuffle::Filesystem, ..Job::clone(job) }, unsaved.clone());
-    let map = MapTask { path: "/in".parse().unwrap(), part: InputPart::Name, bytes: 0, hosts: vec![] };
+    let map = MapTask { path: "/in".parse().unwrap(), hosts: vec![], ..map_task(0, 0) };
     scenario.step(|board| board.readmit(Arc::new(job)));
     scenario.step(|board| board.change_job(JOB, |job| job.install_plan(vec![map], vec![], None, timeline)));
 

@@ -213,7 +213,13 @@ impl Scenario {
 /// Map `n` has its input on `w{n % 2}`.
 fn map_task(n: u32, bytes: u64) -> MapTask {
     let hosts = vec![format!("w{}", n % 2).into()];
-    MapTask { path: format!("/in/{n}").parse().unwrap(), part: InputPart::Name, bytes, hosts }
+    MapTask {
+        path: format!("/in/{n}").parse().unwrap(),
+        inode: pactfs_types::InodeId::ROOT,
+        part: InputPart::Name,
+        bytes,
+        hosts,
+    }
 }
 
 /// Workers have a gibibyte for each slot.

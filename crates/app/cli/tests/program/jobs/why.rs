@@ -28,6 +28,8 @@ fn a_file_leads_to_its_task_while_the_job_runs_and_after_it_has_been_moved() {
     assert_eq!(why("/second"), (Some(1), true, true));
     assert_eq!(why("/old"), (Some(1), false, false));
     check_says(&rig.refused("pactfs why /in"), &["no job is known to have made /in"]);
+    rig.run("again", "/in", "map.command = 'pactfs put - /first'");
+    check_says(&rig.sh("pactfs why /first"), &["again", "the last to write"]);
 }
 
 #[test]
@@ -49,4 +51,27 @@ fn others_are_told_only_what_they_may_read() {
     }
     rig.sh("pactfs chmod 600 /out/j/part-00000");
     check_says(&rig.refused(&why("j")), &["bob", "/out/j/part-00000"]);
+}
+
+#[test]
+fn a_readable_file_or_folder_at_an_inputs_path_discloses_nothing() {
+    let rig = Rig::new(1, 1);
+    rig.put("/lists/in", "patient\n");
+    rig.sh("pactfs user add bob --out bob.toml; pactfs chmod 600 /lists/in; echo x | pactfs put - /older");
+    rig.run("j", "/lists", "format = 'each-line'\nmap.command = 'echo hush'");
+    rig.run("sum", "/lists", "map.command = 'cat'\nreduce.command = 'echo hush'");
+    for change in [
+        "true",
+        "echo XXXXXXX | pactfs write --offset 0 /lists/in; pactfs chmod 644 /lists/in",
+        "pactfs rm /lists/in; pactfs mv /older /lists/in",
+    ] {
+        rig.sh(&format!("set -e; {change}"));
+        for job in ["j", "sum"] {
+            let answer = rig.sh(&format!("pactfs --cluster bob.toml why /out/{job}/part-00000"));
+            assert!(
+                answer.contains("not shown") && !answer.contains("patient") && !answer.contains("hush"),
+                "{change}: {answer}"
+            );
+        }
+    }
 }
