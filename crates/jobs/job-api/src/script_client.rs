@@ -27,6 +27,9 @@ pub struct ScriptClient {
 }
 
 impl ScriptClient {
+    /// How long Slurm's commands wait for a scheduler, within a script or not. An engine gives up a whole workflow when one fails.
+    pub const TIMEOUT: Duration = Duration::from_secs(60);
+
     /// It rides out a change of scheduler for up to `timeout`. A worker gives the warrant of a `run`, and acts as its submitter.
     pub fn new(host: &Host, link: Arc<SchedulerLink>, timeout: Duration, run: Option<Warrant>) -> Self {
         Self::over(host, move |request| {

@@ -33,7 +33,7 @@ impl Devices {
     /// Gives nothing if too few come free in a moment.
     pub async fn take(self: &Arc<Self>, host: &Host, wanted: &Counted) -> io::Result<Option<HeldDevices>> {
         if wanted.is_empty() {
-            return Ok(Some(HeldDevices::default()));
+            return Ok(Some(self.lacking_all_but(wanted)));
         }
         let deadline = host.now() + WAIT_MAX;
         loop {
@@ -48,7 +48,7 @@ impl Devices {
     /// It blocks.
     fn try_take(&self, wanted: &Counted) -> io::Result<Option<HeldDevices>> {
         DirBuilder::new().recursive(true).mode(0o700).create(&self.folder)?;
-        let mut held = HeldDevices::default();
+        let mut held = self.lacking_all_but(wanted);
         for (kind, count) in wanted.iter() {
             let (mut candidates, mut numbers) = (0..self.offered.of(kind), Vec::new());
             while numbers.len() < count as usize {
@@ -61,14 +61,25 @@ impl Devices {
                 }
                 held.locks.push(lock);
             }
-            held.variables.push((format!("PACTFS_{}", kind.to_uppercase()), numbers.join(",")));
-            held.variables.extend((kind == "gpu").then(|| ("CUDA_VISIBLE_DEVICES".to_owned(), numbers.join(","))));
+            held.name(kind, &numbers.join(","));
         }
         Ok(Some(held))
+    }
+
+    /// The other kinds get empty variables. An inherited one would name another task's numbers, and without any, CUDA uses them all.
+    fn lacking_all_but(&self, wanted: &Counted) -> HeldDevices {
+        let mut held = HeldDevices::default();
+        self.offered.iter().filter(|(kind, _)| wanted.of(kind) == 0).for_each(|(kind, _)| held.name(kind, ""));
+        held
     }
 }
 
 impl HeldDevices {
+    fn name(&mut self, kind: &str, numbers: &str) {
+        self.variables.push((format!("PACTFS_{}", kind.to_uppercase()), numbers.to_owned()));
+        self.variables.extend((kind == "gpu").then(|| ("CUDA_VISIBLE_DEVICES".to_owned(), numbers.to_owned())));
+    }
+
     /// Such as `PACTFS_GPU` and `0,2`.
     pub fn variables(&self) -> &[(String, String)] {
         &self.variables

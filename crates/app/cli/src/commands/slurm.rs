@@ -2,7 +2,6 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
 
 use anyhow::{Context as _, Result, ensure};
 use clap::Args;
@@ -14,9 +13,6 @@ use pactfs_worker::RunLink;
 
 use crate::context::{Context, refuse_under_transaction};
 use crate::{failure, output};
-
-/// Longer than our own commands', since an engine gives up a whole workflow when one of these fails.
-const TIMEOUT: Duration = Duration::from_secs(60);
 
 #[derive(Args)]
 #[command(after_help = "Example:\n  pactfs slurm-commands ~/bin && sbatch --wrap hostname")]
@@ -68,7 +64,8 @@ impl Login for Caller {
         }
         let cluster = std::env::var_os(CLUSTER_VARIABLE).map(PathBuf::from);
         ensure!(cluster.is_some(), "no cluster was named; set {CLUSTER_VARIABLE} to your client.toml");
-        Ok(Context { cluster, timeout: TIMEOUT, json: false }.jobs(TIMEOUT)?.scripts())
+        let timeout = ScriptClient::TIMEOUT;
+        Ok(Context { cluster, timeout, json: false }.jobs(timeout)?.scripts())
     }
 
     fn check_outside_transaction(&self, what: &str) -> Result<()> {

@@ -2,7 +2,8 @@
 //! even if this worker never reports it. So it takes effect once.
 //!
 //! Its logs must stay if it fails, and be readable meanwhile. So its stdout and stderr are pipes, and for each file a *scribe*
-//! copies one of them: a `cat` under the same account, whose supervisor has an everyday mount.
+//! copies one of them: a `cat` under the same account, whose supervisor has an everyday mount. A script that looks at its own log,
+//! as `ls -l` does, conflicts with its scribe. So in the next run the scribes hold the logs back until the transaction has ended.
 
 use std::io::{self, PipeReader};
 use std::os::fd::OwnedFd;
@@ -24,6 +25,9 @@ use crate::supervisor::Exit;
 use crate::supervisor::launch::{Launch, mount_variables};
 use crate::supervisor::messages::Interruption;
 
+const COPY: &str = "exec cat";
+const COPY_AT_END: &str = r#"kept=$(mktemp) && exec 3> "$kept" 4< "$kept" && rm "$kept" && cat >&3 && exec cat <&4"#;
+
 pub(super) async fn run(
     run: &PreparedRun,
     ordered: UnboundedReceiver<Interruption>,
@@ -31,29 +35,45 @@ pub(super) async fn run(
 ) -> AttemptResult<()> {
     let mut paths = vec![run.run.status.stdout_path(), run.run.status.stderr_path()];
     paths.dedup();
+    let holds_logs = paths.iter().any(|path| is_conflict_on(&run.run.status.message, path));
     let opened = Vec::from_iter(paths.iter().map(|_| SetOnce::new()));
     let (mut scribes, mut pipes) = (Vec::new(), Vec::new());
     for (path, opened) in paths.into_iter().zip(&opened) {
         let (reading, writing) = io::pipe()?;
-        scribes.push(copy_log(run, reading, path, opened));
+        scribes.push(copy_log(run, if holds_logs { COPY_AT_END } else { COPY }, reading, path, opened));
         pipes.push(OwnedFd::from(writing));
     }
-    let streams = [nothing()?, pipes[0].try_clone()?, pipes.pop().expect("there is one")];
-    drop(pipes);
+    let streams = [nothing()?, pipes[0].try_clone()?, pipes[pipes.len() - 1].try_clone()?];
     let working = async {
         // The logs are made before the snapshot is taken, or a script that lists its folder would conflict with them.
         for opened in &opened {
             opened.wait().await;
         }
         // Its error must not cut the scribes short.
-        Ok(work(run, streams, ordered, ending).await)
+        let worked = match work(run, streams, ordered, ending).await {
+            Ok(Some(txn)) if holds_logs => commit(run, txn).await.map(|()| None),
+            worked => worked,
+        };
+        drop(pipes);
+        Ok(worked)
     };
     let (worked, _) = tokio::try_join!(working, try_join_all(scribes))?;
     if let Some(txn) = worked? {
-        failpoint("script-committing").await;
-        txn.commit_with(vec![Op::Create { path: run.run.won_path(), if_exists: IfExists::Refuse, mode: None }]).await?;
-        failpoint("script-committed").await;
+        commit(run, txn).await?;
     }
+    Ok(())
+}
+
+/// `message` says how the last run ended. Only the log's name is compared, since the way to it may have links.
+fn is_conflict_on(message: &str, log: &str) -> bool {
+    let name = log.rsplit('/').next().unwrap_or(log);
+    message.split_once("lost a conflict on ").is_some_and(|(_, conflict)| conflict.contains(&format!("/{name}: ")))
+}
+
+async fn commit(run: &PreparedRun, txn: Transaction) -> AttemptResult<()> {
+    failpoint("script-committing").await;
+    txn.commit_with(vec![Op::Create { path: run.run.won_path(), if_exists: IfExists::Refuse, mode: None }]).await?;
+    failpoint("script-committed").await;
     Ok(())
 }
 
@@ -94,10 +114,16 @@ async fn work(
 }
 
 /// Sets `opened` when the file exists. Returns once the pipe has closed, and all that came through it has committed.
-async fn copy_log(run: &PreparedRun, pipe: PipeReader, path: String, opened: &SetOnce<()>) -> AttemptResult<()> {
+async fn copy_log(
+    run: &PreparedRun,
+    command: &str,
+    pipe: PipeReader,
+    path: String,
+    opened: &SetOnce<()>,
+) -> AttemptResult<()> {
     let (supervisor, mount) = run.mount(Scope::Everyday(run.client.clone())).await?;
     let launch = Launch {
-        arguments: vec!["-c".into(), "exec cat".into()],
+        arguments: vec!["-c".into(), command.into()],
         environment: run.processes.work_directory.environment.clone(),
         batch: run.launch(Some([path.clone(), "/dev/null".to_owned()])).batch,
         ..run.processes.work_directory.launch(&run.home, 0)

@@ -118,6 +118,7 @@ impl PreparedRun {
             umask: body.umask,
             logs,
             empties_logs: !spec.append,
+            is_atomic: spec.atomic,
         };
         Launch {
             program: self.script.clone().into(),
@@ -147,7 +148,7 @@ impl PreparedRun {
         self.run.variables().into_iter().for_each(|(name, value)| set(name, value.into()));
         for (name, numbers) in self.devices.variables() {
             set(name, numbers.into());
-            if name == "PACTFS_GPU" {
+            if name == "PACTFS_GPU" && !numbers.is_empty() {
                 set("SLURM_JOB_GPUS", numbers.into());
             }
         }

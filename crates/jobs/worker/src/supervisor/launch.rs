@@ -4,10 +4,10 @@
 use std::ffi::OsString;
 use std::fs::Metadata;
 use std::io::{self, Read, Write};
-use std::os::fd::OwnedFd;
+use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::fs::MetadataExt;
 use std::os::unix::process::CommandExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use rustix::fs::{Mode, OFlags};
@@ -51,6 +51,8 @@ pub(crate) struct BatchStart {
     /// Files that take the place of the stdout and the stderr that it is given.
     pub logs: Option<[String; 2]>,
     pub empties_logs: bool,
+    /// Whether its exit with 0 commits a transaction. It has then ended only when its descendants have, as a task has.
+    pub is_atomic: bool,
 }
 
 /// The account that a command runs under, in place of the worker's own.
@@ -125,6 +127,14 @@ impl Launch {
 }
 
 impl BatchStart {
+    /// The site path as `/proc` names it, since the way there may have links.
+    pub(super) fn mount_point(&self) -> PathBuf {
+        // Opening it in this way sends the mount no request.
+        let top = rustix::fs::open(&self.site, OFlags::PATH | OFlags::CLOEXEC, Mode::empty()).ok();
+        let named = top.and_then(|top| std::fs::read_link(format!("/proc/self/fd/{}", top.as_raw_fd())).ok());
+        named.unwrap_or_else(|| self.site.clone().into())
+    }
+
     fn spawn(self, mut command: Command) -> io::Result<Pid> {
         // `spawn` passes on only the number of an error.
         let (complaints, mut complaining) = io::pipe()?;

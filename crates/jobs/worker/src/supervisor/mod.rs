@@ -162,8 +162,10 @@ impl Supervision {
         self.furnish(launch).map_err(|error| io::Error::other(format!("cannot prepare its mounts: {error}")))?;
         let cgroup =
             launch.cgroups.as_ref().map(|parent| Cgroup::create(parent.as_ref(), &launch.limits)).transpose()?;
+        let mounts =
+            Vec::from_iter(launch.batch.iter().filter(|batch| batch.is_atomic).map(|batch| batch.mount_point()));
         let descendants =
-            Descendants::adopt(streams.each_ref(), Vec::new())?.keeping(launch.folder.as_ref(), &launch.outputs);
+            Descendants::adopt(streams.each_ref(), mounts)?.keeping(launch.folder.as_ref(), &launch.outputs);
         Ok((launch.spawn(&streams, cgroup.as_ref())?, descendants, cgroup))
     }
 
@@ -273,8 +275,13 @@ impl WatchedCommand<'_> {
         Some(self.descendants.try_finish()?.map_or_else(|why| Exit::Excess(Excess::Other(why)), |()| Exit::Code(0)))
     }
 
-    /// As in Slurm, a script ends with its own process. But after TERM the traps of its children get their time too.
+    /// As in Slurm, a script ends with its own process, unless that would commit half of what it was writing. After TERM the traps
+    /// of its children get their time too.
     fn end_of_script(&mut self, status: Option<ExitStatus>) -> Option<Exit> {
+        let is_atomic = self.launch.batch.as_ref().is_some_and(|batch| batch.is_atomic);
+        if is_atomic && self.kill_at.is_none() && status?.success() {
+            return self.end_of_task(status);
+        }
         let now = Instant::now();
         self.kill_at = self.kill_at.or(status.map(|_| now + STRAGGLING_TIME_MAX));
         let has_ended = (status.is_some() && self.descendants.have_gone()) || now >= self.kill_at?;

@@ -93,4 +93,6 @@ fn no_gpu_is_given_twice_through_a_workers_restart_and_a_change_of_scheduler() {
         rig.sh(&format!("rm -f local/{name}.reached; pactfs job wait {name}"));
         assert_eq!((&*rig.output(name), rig.status(name).attempts), (numbers, 1));
     }
+    rig.run("none", "/in", "map.command = 'echo ${PACTFS_GPU-unset},${CUDA_VISIBLE_DEVICES-unset}'");
+    assert_eq!(rig.output("none"), ",\n");
 }

@@ -210,6 +210,29 @@ fn an_atomic_script_leaves_only_its_logs_unless_it_exits_0() {
 }
 
 #[test]
+fn an_atomic_script_commits_nothing_that_a_descendant_has_half_written() {
+    let Some(rig) = rig(2) else { return };
+    let slow = submit(&rig, "--atomic", "echo second | tee >(exec > whole; echo first; sleep 3; cat)");
+    let daemon = "setsid sh -c 'echo half; exec sleep 1000' > half & until test -s half; do sleep 0.1; done";
+    check_ends(&rig, &submit(&rig, "--atomic", daemon), &["JobState=FAILED", "still held /ada/half"]);
+    check_ends(&rig, &slow, &["JobState=COMPLETED"]);
+    rig.arm("left");
+    let endless = submit(&rig, "--atomic", "(echo half > half; sleep 2; failpoint left) &");
+    rig.reach("left");
+    rig.sh(&format!("{AS_ADA}; scancel {endless}"));
+    check_ends(&rig, &endless, &["JobState=CANCELLED"]);
+    assert_eq!((&*read(&rig, "whole"), rig.exists("/ada/half")), ("first\nsecond\n", false));
+}
+
+#[test]
+fn an_atomic_script_conflicts_with_its_own_log_only_once() {
+    let Some(rig) = rig(1) else { return };
+    let id = submit(&rig, "--atomic -o out -e err", "ls -l > /dev/null; echo said; echo why >&2; echo once >> result");
+    check_ends(&rig, &id, &["JobState=COMPLETED", "Restarts=1 "]);
+    assert_eq!(["out", "err", "result"].map(|name| read(&rig, name)), ["said\n", "why\n", "once\n"]);
+}
+
+#[test]
 fn an_atomic_script_takes_effect_once_if_its_worker_dies_around_its_commit() {
     let Some(rig) = rig(1) else { return };
     for failpoint in ["script-committing", "script-committed"] {
