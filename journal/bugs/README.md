@@ -20,6 +20,8 @@ One file for each bug that was found in `e9bd3a6` or in its fixes. Each ends wit
 | [answered-put-still-queued](answered-put-still-queued.md) | A datanode said that a put which it had answered was still queued |
 | [append-tells-wrong-position](append-tells-wrong-position.md) | After an append, the descriptor's position can be wrong (open) |
 | [asyncio-task-joins-anothers-transaction](asyncio-task-joins-anothers-transaction.md) | One asyncio task's write by URL was lost when another task's transaction aborted |
+| [atomic-script-commits-half-a-file](atomic-script-commits-half-a-file.md) | An atomic script committed half a file |
+| [atomic-script-conflicts-with-its-log](atomic-script-conflicts-with-its-log.md) | An atomic script that ran `ls -l` could never commit |
 | [bare-snapshot-in-transaction](bare-snapshot-in-transaction.md) | The Rust library could make a snapshot inside a transaction |
 | [batch-ignores-misspelt-field](batch-ignores-misspelt-field.md) | A `batch` request with a misspelt `txn` committed by itself |
 | [batch-rounds-long-numbers](batch-rounds-long-numbers.md) | `batch` rounded an `id` or a label that was a long number |
@@ -371,6 +373,7 @@ One file for each bug that was found in `e9bd3a6` or in its fixes. Each ends wit
 | [removed-folder-hides-anothers-change](removed-folder-hides-anothers-change.md) | A job that had seen two states of a folder was called up to date, if it then removed that folder |
 | [removed-link-closes-file-in-snapshot](removed-link-closes-file-in-snapshot.md) | Removing a second link closed an open file in a snapshot |
 | [removed-link-shares-another-jobs-part](removed-link-shares-another-jobs-part.md) | A task could keep a second name for another job's part |
+| [removed-log-fails-script](removed-log-fails-script.md) | Removing a running script's log fails it |
 | [removed-system-folder-mixes-up-jobs](removed-system-folder-mixes-up-jobs.md) | After an administrator removed `/.pactfs`, a job published another's output |
 | [removed-working-folder-conflicts-with-root](removed-working-folder-conflicts-with-root.md) | A `stat` of a removed working folder conflicted with any new name in `/` |
 | [removing-another-link-fails-writer](removing-another-link-fails-writer.md) | A writer lost its writes when another client removed a different link of its file |
@@ -433,6 +436,7 @@ One file for each bug that was found in `e9bd3a6` or in its fixes. Each ends wit
 | [scattered-file-cannot-be-truncated](scattered-file-cannot-be-truncated.md) | A file of very many scattered pieces could not be emptied in one step |
 | [scattered-rot-erases-filesystem](scattered-rot-erases-filesystem.md) | Rot that nobody looked for gathered on all three namenodes, which then erased themselves |
 | [scheduler-multiplies-huge-requests](scheduler-multiplies-huge-requests.md) | The scheduler made ten times a request's size of it |
+| [script-inherits-a-gpu](script-inherits-a-gpu.md) | A script inherited the number of another's GPU |
 | [scrub-misses-or-forgets-damage](scrub-misses-or-forgets-damage.md) | `fsck` passed a store that the next start would set aside, and a scrub could forget what another had found |
 | [scrubber-never-returns-to-old-blocks](scrubber-never-returns-to-old-blocks.md) | The scrubber never came back to old blocks while new ones were written |
 | [second-cut-file-is-not-recovered](second-cut-file-is-not-recovered.md) | The way back to a cut commit worked only once |
@@ -535,6 +539,8 @@ One file for each bug that was found in `e9bd3a6` or in its fixes. Each ends wit
 | [tight-namenode-fills-its-disk-as-it-starts](tight-namenode-fills-its-disk-as-it-starts.md) | A namenode with little room could fill its disk as it started, and stay out |
 | [command-aborts-as-it-exits](command-aborts-as-it-exits.md) | A command that had succeeded could die of SIGABRT as it exited |
 | [waiting-requests-fill-the-coordinator](waiting-requests-fill-the-coordinator.md) | Requests that waited took ten times the memory that they were charged for |
+| [why-discloses-replaced-input](why-discloses-replaced-input.md) | `why` disclosed a line of a private input |
+| [why-names-overwritten-job](why-names-overwritten-job.md) | `why` named a job whose bytes another job had replaced |
 | [wide-tree-fills-the-scheduler](wide-tree-fills-the-scheduler.md) | Checking a tree kept the whole path of every folder that was still to be listed |
 | [wiped-promise-passes-wait-safe](wiped-promise-passes-wait-safe.md) | `wait-safe` passed though a running namenode's promise had been wiped |
 | [worker-with-many-runs-never-enrols](worker-with-many-runs-never-enrols.md) | A worker that held very many runs could never enrol again |
