@@ -44,6 +44,8 @@ The second row's build ran on machines of one core, whose first packet to a new 
 - After three such failures, or 5 s without a turn, the reader asked a holder plainly. That filled the holders' links, and so drove out the rest. Now it stays in the queue, if need be for the holder itself.
 - Nearly every piece needed a new connection. In a crowd of over 64, a machine now takes only from a fixed eighth of the others.
 
+All figures above are from before that mend. After it, under a load of 150 to 190, the 256 MiB gave 35%, and 84 hosts at 50 Mbit/s had 17% with 28 MiB. There the busiest link carried 3.5 times what it need, so the swarm held.
+
 ## What separates us from the limit
 
 - **The start.** A task reads ahead by a quarter of what it has read, so it has few pieces to trade until 64 MiB have passed.
