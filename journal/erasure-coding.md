@@ -70,3 +70,25 @@ Three were the new story's, and were mended before it was first committed:
 | `fragments_dropped_by_a_drain` | 6 | a needed fragment is deleted |
 
 The three from HDFS imitate their effects, and each also removes the check that would stop it here. Six seeds ran at once, so a lower one may fail too.
+
+## What it costs
+
+`verify/yardsticks/coding` ran 24 datanodes on one idle virtual machine of 32 cores, built with `--profile quick`. Blocks had 64 MiB of noise, eight readers ran at once, and all reads came from the page cache.
+These are three runs, of 6.4, 2.1 and 2.1 GB.
+
+| | core-seconds a GB | GB/s |
+|---|---|---|
+| converting | 13.9, 13.9, 13.7 | 0.28, 0.24, 0.25 |
+| reading copies | 3.0, 3.1, 3.2 | 7.8, 7.1, 6.9 |
+| reading fragments | 3.0, 3.2, 3.1 | 7.0, 5.5, 5.8 |
+| the same, with 1 of 24 datanodes down | 4.0, 3.9, 4.4 | 5.5, 5.1, 4.5 |
+| with 4 of 24 down | 7.6, 8.3, 7.5 | 3.4, 2.8, 3.2 |
+
+Three earlier runs, which a time limit cut short, converted for 14.9, 8.8 and 20.5. The last had a busy host. Coded data took 1.510 raw bytes for each byte, and 1.547 in blocks of 1 MiB.
+
+**Converting misses its aim of 3 core-seconds by a factor of four or five.** It moves 2.9 times the block between datanodes, since the proof reads all twelve fragments again, and on this machine one plain read already costs 3.
+It also writes 1.5 times the block, and deletes three copies. In a profile of a debug build the coder had 6% of the samples and BLAKE3 3%. The largest share, 27%, was in one of the kernel's spin locks, which we took to be the page
+allocator's. So the proof now works a row at a time, which halves its fresh memory. No gain from that was shown. Not tried: encoding a stripe at a time into buffers that are kept.
+
+A healthy read costs the same processor time as one of copies, but was 10% to 22% slower, against an aim of 10%. We did not find out why. With one datanode down reads keep two thirds of their speed. With a sixth of the cluster down they keep
+about 43%, against an aim of half. Each lost range is decoded by itself from eight others, and passes through one more datanode. Hard disks, real links and HDFS's own coding have not been measured.
