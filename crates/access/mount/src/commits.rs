@@ -134,7 +134,7 @@ impl Tree {
                 }
                 _ if self.is_transaction => return Err(self.lose_to(node, error.into())),
                 ErrorKind::Expired if holder.is_some() && holder.expect("it is there").has_expired().await => {
-                    self.lose_locks(node, &layer.author.tenant);
+                    self.lose_locks(node, layer.author.tenant.number);
                     return Err(self.lose_to(node, FuseError::IO));
                 }
                 ErrorKind::Conflict | ErrorKind::Expired if resends < RESENDS_MAX => resends += 1,

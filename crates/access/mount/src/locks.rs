@@ -18,7 +18,8 @@ use crate::fault::{FuseError, Result};
 use crate::lock_table::Owner;
 use crate::nodes::Node;
 use crate::open_file::OpenFile;
-use crate::tenants::{Grip, Tenant};
+use crate::opener::Stance;
+use crate::tenants::Grip;
 use crate::tree::{Tree, describe};
 
 pub const WHOLE_FILE: Range<u64> = 0..u64::MAX;
@@ -154,7 +155,7 @@ impl Tree {
                         locks.holders.lock().remove(&tenant.number);
                         return Ok(Some(false));
                     }
-                    self.lose_locks(node, tenant);
+                    self.lose_locks(node, tenant.number);
                     return Err(FuseError(Errno::ENOLCK));
                 }
                 Err(error) => {
@@ -193,8 +194,10 @@ impl Tree {
     }
 
     async fn release_range(self: &Arc<Self>, asked: &Locking<'_>, kept: &[Lock]) -> Result<()> {
-        let Some(was_exclusive) = asked.held() else { return Ok(()) };
         let (node, locks) = (&asked.file.node, &asked.file.node.shared.locks);
+        let check_no_loss = || if asked.file.access.write { node.state.lock().check_no_loss() } else { Ok(()) };
+        // Its owner may believe that it holds a lock which was lost, with all that was written under it.
+        let Some(was_exclusive) = asked.held() else { return check_no_loss() };
         let mut committed = Ok(());
         if !self.is_transaction && (was_exclusive || node.state.lock().is_dirty()) {
             committed = self.commit_under_lock(asked).await;
@@ -202,11 +205,8 @@ impl Tree {
             if committed.is_err() {
                 self.lose_dirty(node);
             }
-            let state = &mut *node.state.lock();
-            state.busy_until = std::time::Instant::now();
-            if asked.file.access.write {
-                committed = committed.and(state.check_no_loss());
-            }
+            node.state.lock().busy_until = std::time::Instant::now();
+            committed = committed.and(check_no_loss());
         }
         let _changing = locks.changing.lock().await;
         locks.table.lock().reduce(asked.owner(), asked.range.clone(), kept);
@@ -236,7 +236,7 @@ impl Tree {
             Ok(_) => {}
             Err(error) if error.kind == ErrorKind::Unavailable => return false,
             Err(_) if is_last => _ = locks.holders.lock().remove(&tenant.number),
-            Err(error) if error.kind == ErrorKind::Expired => self.lose_locks(node, tenant),
+            Err(error) if error.kind == ErrorKind::Expired => self.lose_locks(node, tenant.number),
             // There would be too many ranges. More stays locked than is asked, until the next change.
             Err(error) => tracing::warn!("cannot unlock a part of {}: {error}", describe(node)),
         }
@@ -259,22 +259,38 @@ impl Tree {
         });
     }
 
-    /// The session that held a tenant's locks has ended, so others may have had them. Its open files can be written no more.
-    pub fn lose_locks(&self, node: &Node, tenant: &Tenant) {
+    /// Finds the tenants whose locks on the file have ended unnoticed. It fails if `file`'s own is among them.
+    pub async fn notice_lost_locks(&self, file: &OpenFile) -> Result<()> {
+        let holders = file.node.shared.locks.holders.lock().clone();
+        for (tenant, holder) in holders {
+            if holder.has_expired().await {
+                self.lose_locks(&file.node, tenant);
+                if tenant == file.grip.tenant.number {
+                    return Err(FuseError(Errno::ENOLCK));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// The session that held a tenant's locks has ended, so others may have had them. Its open files can be written no more,
+    /// and keep their versions until they ask for a lock again, since their programs read on as if nothing could change.
+    pub fn lose_locks(&self, node: &Node, tenant: usize) {
         tracing::warn!("the locks on {} were lost with the mount's session", describe(node));
         for version in self.versions_of(node) {
             let is_affected = {
-                let state = version.state.lock();
-                state.is_dirty()
-                    || state.files.iter().any(|it| it.access.write && it.grip.tenant.number == tenant.number)
+                let state = &mut *version.state.lock();
+                let own = state.files.iter_mut().filter(|it| it.grip.tenant.number == tenant);
+                own.filter(|it| it.stance == Stance::Locking).for_each(|it| it.stance = Stance::Holding);
+                state.is_dirty() || state.files.iter().any(|it| it.access.write && it.grip.tenant.number == tenant)
             };
             if is_affected {
                 self.lose(&version, FuseError::IO);
             }
         }
         let locks = &node.shared.locks;
-        locks.table.lock().remove_tenant(tenant.number);
-        locks.holders.lock().remove(&tenant.number);
+        locks.table.lock().remove_tenant(tenant);
+        locks.holders.lock().remove(&tenant);
         locks.freed.notify_waiters();
     }
 }

@@ -93,6 +93,7 @@ impl Tree {
                 Err(error) => return Err(error.into()),
             }
         }
+        self.notice_lost_locks(file).await?;
         let (is_lost, has_writers) = {
             let state = node.state.lock();
             (state.loss.is_some(), state.has_writers())

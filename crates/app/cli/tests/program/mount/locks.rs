@@ -166,6 +166,51 @@ fn a_program_that_has_lost_its_lock_can_change_no_name_until_it_has_unlocked() {
 }
 
 #[test]
+fn an_unlock_fails_if_its_writes_were_lost_even_when_another_has_noticed_first() {
+    let program = r#"
+        import signal
+        fcntl.flock(writer := os.open("here/f", os.O_RDWR), fcntl.LOCK_EX)
+        other = os.open("here/f", os.O_RDONLY)
+        os.write(writer, b"1")
+        os.kill(int(sys.argv[1]), signal.SIGSTOP)
+        try:
+            fcntl.flock(open("there/f"), fcntl.LOCK_EX)
+        finally:
+            os.kill(int(sys.argv[1]), signal.SIGCONT)
+        attempt(fcntl.lockf, other, fcntl.LOCK_SH | fcntl.LOCK_NB)
+        print(attempt(fcntl.flock, writer, fcntl.LOCK_UN), open("there/f").read())"#;
+    let Some(said) = said_by(program) else { return };
+    assert_eq!(said, "EIO 0\n");
+}
+
+#[test]
+fn a_reader_that_has_lost_its_lock_keeps_its_version_until_it_locks_again() {
+    let program = r#"
+        import signal
+        readers = {}
+        for name, lock in ("f", fcntl.flock), ("g", fcntl.lockf):
+            open(f"there/{name}", "w").write("old")
+            lock(reader := os.open(f"here/{name}", os.O_RDONLY), fcntl.LOCK_SH)
+            os.read(reader, 3)
+            readers[reader] = lock
+        other = os.open("here/f", os.O_RDONLY)
+        os.kill(int(sys.argv[1]), signal.SIGSTOP)
+        try:
+            for name, lock in zip("fg", readers.values()):
+                with open(f"there/{name}", "r+") as theirs:
+                    lock(theirs, fcntl.LOCK_EX)
+                    theirs.write("new")
+        finally:
+            os.kill(int(sys.argv[1]), signal.SIGCONT)
+        print(*[attempt(fcntl.flock, other, fcntl.LOCK_SH | fcntl.LOCK_NB) for _ in range(2)])
+        print(attempt(open, "here/g"), open("here/g").read())
+        for reader, lock in readers.items():
+            print(os.pread(reader, 3, 0), lock(reader, fcntl.LOCK_SH), os.pread(reader, 3, 0))"#;
+    let Some(said) = said_by(program) else { return };
+    assert_eq!(said, format!("ENOLCK EAGAIN\nENOLCK new\n{}", "b'old' None b'new'\n".repeat(2)));
+}
+
+#[test]
 fn a_reader_that_takes_no_lock_keeps_its_version_and_the_lock_waits() {
     let program = r#"
         import concurrent.futures
