@@ -241,6 +241,7 @@ One file for each bug that was found in `e9bd3a6` or in its fixes. Each ends wit
 | [look-at-live-stream-breaks-tuples](look-at-live-stream-breaks-tuples.md) | A `close` during a collection could still make any thread's `tuple(...)` fail |
 | [lookup-answered-from-earlier-call](lookup-answered-from-earlier-call.md) | A name in a moved folder was looked up as an earlier call had seen it |
 | [lost-block-raises-no-alert](lost-block-raises-no-alert.md) | A block whose copies were all corrupt showed in no status or metric |
+| [lost-lock-goes-unnoticed](lost-lock-goes-unnoticed.md) | A program whose lock was lost read two versions, or unlocked as if its writes had committed |
 | [lost-name-slows-growth](lost-name-slows-growth.md) | An open file whose name another mount had removed was followed only once a second |
 | [lost-or-crowded-lease-stops-jobs-for-good](lost-or-crowded-lease-stops-jobs-for-good.md) | An administrator's slip could stop all jobs for good |
 | [lost-page-write-reads-as-zeros](lost-page-write-reads-as-zeros.md) | A page whose write the disk had lost passed its checksum, and files read as zeros |
@@ -279,6 +280,7 @@ One file for each bug that was found in `e9bd3a6` or in its fixes. Each ends wit
 | [new-job-after-joined-submit-uses-old-reference](new-job-after-joined-submit-uses-old-reference.md) | A new job after a joined `submit` used an old reference |
 | [new-parent-of-output-hides-new-files](new-parent-of-output-hides-new-files.md) | A job was up to date though a fresh run would read new files in a folder that it had made |
 | [new-scratch-disk-hands-on-accounts](new-scratch-disk-hands-on-accounts.md) | A new scratch disk handed one user's account to the next |
+| [new-site-path-leaves-jobs-up-to-date](new-site-path-leaves-jobs-up-to-date.md) | A job stayed up to date though a new site path had cut the links that it read through |
 | [node-add-gives-one-name-twice](node-add-gives-one-name-twice.md) | Several `node add` at once gave out one name |
 | [o-sync-write-lost](o-sync-write-lost.md) | `O_SYNC` committed nothing |
 | [old-datanode-folder-is-touched](old-datanode-folder-is-touched.md) | An old data folder was accepted, or was changed before it was refused |

@@ -116,7 +116,7 @@ impl Thing {
     }
 }
 
-fn hash(value: &impl Serialize) -> Digest {
+pub(super) fn hash(value: &impl Serialize) -> Digest {
     Wrapping(digest(value))
 }
 

@@ -8,10 +8,11 @@ use std::collections::{BTreeMap, HashSet};
 
 use pactfs_client::{Aspect, Look};
 use pactfs_types::op::{Answer, Op, Stat};
+use pactfs_types::site::SITE_SETTING;
 use pactfs_types::used_rows::{NameRow, Occupant};
 use pactfs_types::{FsPath, InodeId, Position, Result};
 
-use super::digests::{Ask, NOTHING, Thing, each, find, way_to};
+use super::digests::{Ask, NOTHING, Thing, each, find, hash, way_to};
 use super::rows::{Folder, JobRows, Slot};
 use super::settled::{Settled, is_accepted};
 
@@ -75,8 +76,21 @@ impl JobRows {
         record.expected.extend(self.carried.iter().cloned());
         if record.expected.is_empty() {
             record.passed.clear();
+        } else if self.has_met_link() {
+            // The site path decides where absolute links lead. A cluster may have none.
+            let path: FsPath = SITE_SETTING.parse()?;
+            if let Some(Ok(Answer::Note(site))) = each(now, vec![Op::ReadNote { path: path.clone() }]).await?.pop()
+                && !site.is_empty()
+            {
+                record.expected.insert((Look::At(path, Aspect::Note), hash(&site)));
+            }
         }
         Ok(Settled { output, ..record })
+    }
+
+    fn has_met_link(&self) -> bool {
+        let mut slots = self.folders.values().flat_map(|folder| folder.names.values());
+        slots.any(|slot| matches!(slot.occupant, Occupant::Link(_)))
     }
 
     /// Gives `output` with no link on the way. Listings are to leave out the names that lead to it, so this looks those up.

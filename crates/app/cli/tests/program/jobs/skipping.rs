@@ -56,3 +56,17 @@ fn maps_that_never_ran_are_not_skipped() {
     check_says(&rig.refused(&format!("pactfs job run {spec}")), &["setup"]);
     check_says(&rig.refused("pactfs job resume early --skip-failed"), &["skips only failed maps"]);
 }
+
+#[test]
+fn failed_maps_can_still_be_skipped_after_a_refusal() {
+    let rig = Rig::new(1, 2);
+    rig.put("/in", "a\nbad\n");
+    rig.put("/ref", "old");
+    let spec = rig.spec("late", "/in", &format!("{MAPS}\nsetup.command = 'pactfs cat /ref'"));
+    check_says(&rig.refused(&format!("pactfs job run {spec}")), &["1 of 2 map tasks failed"]);
+    rig.put("/ref", "new");
+    check_says(&rig.refused("pactfs job resume late --skip-failed"), &["/ref has changed"]);
+    assert_eq!((rig.status("late").tasks_done, rig.status("late").tasks_failed), (2, 1));
+    rig.sh("pactfs job resume late --skip-failed --accept /ref");
+    assert_eq!(rig.output("late"), "1\t/in\tbad\na\n");
+}

@@ -312,3 +312,19 @@ fn replacing_an_output_does_not_hide_what_others_did_to_it_after_a_task_had_read
         }
     }
 }
+
+#[test]
+fn a_new_site_path_outdates_only_the_jobs_that_met_a_link() {
+    let rig = Rig::new(1, 2);
+    rig.put("/in", "a\n");
+    rig.sh("pactfs ln -s /pactfs/in /link");
+    let run = |name: &str| {
+        format!("pactfs job run {}", rig.spec(name, "/in", &format!("map.command = 'cat; pactfs cat /{name}'")))
+    };
+    for _ in 0..2 {
+        rig.sh(&format!("{} && {}", run("in"), run("link")));
+    }
+    rig.sh("pactfs admin set-site-path /mnt");
+    check_says(&rig.sh(&run("in")), &["nothing ran"]);
+    check_says(&rig.refused(&run("link")), &["/.pactfs/site has changed"]);
+}

@@ -1,0 +1,12 @@
+# A job stayed up to date though a new site path had cut the links that it read through
+
+**Showed.** After `admin set-site-path /mnt`, a link to `/pactfs/ref` led nowhere, and `job run` said that nothing had to run.
+
+**Cause.** The record of reads had the link and the file, but not the setting that joined them.
+
+**Fix.** If a task has met any link, the record has the site path as it is when the job ends. It uses the existing look at a note, so no format changes.
+A change while the job runs, and a cluster's first site path, still do not count.
+
+**Test.** `jobs/staleness.rs`: `a_new_site_path_outdates_only_the_jobs_that_met_a_link`.
+
+**Found by.** [An independent tester](../reviews/locks-rollbacks-reads.md).
