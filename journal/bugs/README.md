@@ -340,6 +340,7 @@ One file for each bug that was found in `e9bd3a6` or in its fixes. Each ends wit
 | [queued-work-outlives-failed-transaction](queued-work-outlives-failed-transaction.md) | Work on a queue can commit after its transaction has failed |
 | [rack-returns-and-its-copies-are-deleted](rack-returns-and-its-copies-are-deleted.md) | A machine came back after 42 s, and its copies were deleted |
 | [read-into-a-mapping-is-lost](read-into-a-mapping-is-lost.md) | A `read` straight into a writable mapping can be lost |
+| [resumed-data-hides-change-to-replacement](resumed-data-hides-change-to-replacement.md) | A resumed job's `data` hides some changes to what the job put in another thing's place |
 | [read-into-write-only-mapping-fails](read-into-write-only-mapping-fails.md) | A `read` into a mapping that may only be written failed with `EFAULT` |
 | [read-of-changing-file-never-ends](read-of-changing-file-never-ends.md) | A read of a file that kept changing could go on for ever |
 | [read-only-mapping-misses-command](read-only-mapping-misses-command.md) | Under `run --mount`, a read-only mapping misses a command's changes |
