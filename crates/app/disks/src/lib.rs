@@ -188,7 +188,11 @@ impl Supervisor {
             None => folders::check_is_new(path).and_then(|()| self.new_name())?,
         };
         let receipt_key = self.config.receipt_key(name).with_context(|| {
-            format!("it belongs to {name}; run `pactfs node gather`, and restart {} with its new file", template.name)
+            format!(
+                "it belongs to {name}; run `pactfs node gather` if {} is to replace that node for good, \
+                 and otherwise put the disk back in its own machine",
+                template.name
+            )
         })?;
         let listener = self.port.listen(&name).with_context(|| format!("{name} is served from another folder"))?;
         let owner = DataFolder::owner(name, &self.config.cluster);

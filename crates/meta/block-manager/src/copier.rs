@@ -181,7 +181,8 @@ impl Copier {
         }
         let relieving = relief.map(|relief| relief.of);
         let holders = intact.iter().chain(fetches.targets(id)).filter_map(|&name| registry.get(name));
-        let can_wait = outlasts_maintenance(holders.clone());
+        // No copy is given up for one in maintenance, so a datanode that is being emptied needs all the others to be elsewhere.
+        let can_wait = outlasts_maintenance(holders.clone()) && !holders.clone().any(Datanode::is_being_emptied);
         let stays = |it: &&Datanode| it.stays() && Some(it.name) != relieving && (can_wait || !it.is_in_maintenance());
         let mut sites: Sites = holders.filter(stays).map(|datanode| datanode.site).collect();
         // A repair takes whatever distance it can get. A rebalance must not leave the block worse spread.

@@ -183,7 +183,7 @@ impl BlockManager {
         let open_blocks = OpenBlocks::new(&context, &registry, &bad_copies, &transactions, &copier);
         let watches = Watches::new(&transactions, &open_blocks);
         let rebalancer = Rebalancer::new(&context, &registry, &copier);
-        let maintainer = Maintainer::load(&context, &registry, &bad_copies, &copier);
+        let maintainer = Maintainer::load(&context, &registry, &bad_copies, &copier, &open_blocks);
         let narrow = registry.read().narrow_blocks();
         let streams = Streams::new(&registry, &transactions, &open_blocks);
         let reclaimer = part!(Reclaimer: context, registry, bad_copies, transactions, lister, copier);
@@ -199,7 +199,7 @@ impl BlockManager {
             host.spawn(registry.clone().detect_failures()),
             host.spawn(part!(Sweeper: context, bad_copies, transactions, copier, reclaimer, watches).run()),
             host.spawn(part!(Repairer: context, copier, open_blocks, reclaimer).run()),
-            host.spawn(part!(Spreader: context, registry, copier, narrow).run()),
+            host.spawn(part!(Spreader: context, registry, copier, narrow, lister).run()),
             host.spawn(maintainer.run()),
             host.spawn(part!(Leveller: context, registry, copier, rebalancer).run()),
             host.spawn(part!(RoomMaker: context, registry, copier).run()),

@@ -3,6 +3,7 @@
 //! Its datanodes take no copies and are not written off. So their copies stay in the rows, and on their return an inventory compares
 //! lists and reads no bytes, as after any restart. It is granted only after a walk over their copies has found each block with a
 //! *margin* elsewhere: two copies on different machines, or ten fragments. A block that later lacks that margin is repaired.
+//! The blocks of open transactions are given one first, and writers move those that they are filling, since a task may have worked on them for hours.
 //!
 //! What has been granted is in one row. A request that is still being checked is in memory, and lapses when nobody asks after it.
 
@@ -25,6 +26,7 @@ use crate::pass::{PAGES_PER_REQUEST, PassCursor, TopUp};
 use crate::placement::outlasts_maintenance;
 use crate::registry::{Datanode, Leave, Registry};
 use crate::topology::Breadth;
+use crate::uncommitted::OpenBlocks;
 
 /// For longer than this, a machine should be drained.
 const LASTS_MAX: Duration = Duration::from_secs(7 * 24 * 3600);
@@ -46,9 +48,18 @@ type Cursor = Option<(NodeName, BlockId)>;
 /// A block that a request checks.
 #[derive(Clone, Copy)]
 enum Step {
+    /// These come first, so that one which is committed meanwhile is met among the others.
+    Open(BlockId),
     Held(NodeName, BlockId),
     /// These come last, since the copies of a datanode that is written off leave the rows, and their blocks then fall short.
     Short(u8, BlockId),
+}
+
+impl Step {
+    fn block(self) -> BlockId {
+        let (Self::Open(id) | Self::Held(_, id) | Self::Short(_, id)) = self;
+        id
+    }
 }
 
 /// A request whose blocks are being checked.
@@ -75,6 +86,7 @@ pub struct Maintainer {
     registry: Arc<Registry>,
     bad_copies: Arc<BadCopies>,
     copier: Arc<Copier>,
+    open_blocks: Arc<OpenBlocks>,
     /// Taken before the registry's lock.
     state: Mutex<State>,
 }
@@ -89,12 +101,14 @@ impl Maintainer {
         registry: &Arc<Registry>,
         bad_copies: &Arc<BadCopies>,
         copier: &Arc<Copier>,
+        open_blocks: &Arc<OpenBlocks>,
     ) -> Arc<Self> {
         let this = Self {
             context: context.clone(),
             registry: registry.clone(),
             bad_copies: bad_copies.clone(),
             copier: copier.clone(),
+            open_blocks: open_blocks.clone(),
             state: Mutex::default(),
         };
         // A clock that is behind can begin it anew, but no more.
@@ -138,8 +152,14 @@ impl Maintainer {
     }
 
     pub async fn end(self: &Arc<Self>, of: HostOrRack) -> Result<(), Refusal> {
-        if !self.state.lock().deadlines.contains_key(&of) {
-            self.registry.read().names_in(&of)?;
+        let granted = self.list();
+        if granted.iter().all(|it| it.of != of) {
+            let registry = self.registry.read();
+            let names = registry.names_in(&of)?;
+            let overlaps = |other: &&Maintenance| names.iter().any(|&name| registry.is(name, |it| it.is_in(&other.of)));
+            if let Some(Maintenance { of: other, .. }) = granted.iter().find(overlaps) {
+                return Err(Error::invalid(format!("the maintenance is of {other}, not of {of}; end that")).into());
+            }
         }
         tracing::info!(%of, "an administrator has ended a maintenance");
         self.context.sequence(self, move |this, draft| this.record(draft, &of, None)).await
@@ -198,6 +218,12 @@ impl Maintainer {
         if Breadth::of_many(serving.map(|it| it.site)).hosts < COPIES_MIN.into() {
             return Err(Error::invalid(format!("without {of}, no two machines would be left to hold copies")));
         }
+        let is_streamed_to = |it: &Datanode| it.is_trusted() && it.gauges.vitals.has_unfinished_copies;
+        if let Some(name) = names.iter().find(|&&name| registry.is(name, is_streamed_to)) {
+            return Ok(Some(format!(
+                "{name} has part of a block that is still being written; its writer is moving that"
+            )));
+        }
         let at_hand = BTreeSet::from_iter(registry.all().filter(|it| is_at_hand(it)).map(|it| it.name));
         let may_hold_more = |it: &Datanode| it.row.written_off || !it.row.inventoried;
         let unlisted = Vec::from_iter(names.iter().copied().filter(|&name| registry.is(name, may_hold_more)));
@@ -209,19 +235,32 @@ impl Maintainer {
 
         let rows = self.context.config.page * PAGES_PER_REQUEST;
         let page = self.page_to_check(names, application.after, rows);
-        for step @ (Step::Held(_, id) | Step::Short(_, id)) in page.iter().copied() {
-            if let Some(block) = self.context.view().block(id).filter(|block| !self.has_margin(id, block, is_at_hand)) {
+        let open = page.iter().filter_map(|step| if let Step::Open(id) = step { Some(*id) } else { None });
+        let being_copied = BTreeSet::from_iter(open.filter(|&id| self.open_blocks.seek_margin(id, is_at_hand)));
+        let without_margin = |id| self.context.view().block(id).filter(|block| !self.has_margin(id, block, is_at_hand));
+        for (nth, &step) in page.iter().enumerate() {
+            let id = step.block();
+            if being_copied.contains(&id) {
+                return Ok(Some(format!("open transaction {} has blocks that need another copy first", id.txn)));
+            }
+            if let Some(block) = without_margin(id) {
                 let now = self.context.host.now();
                 let is_patient = now - *application.stuck_since.get_or_insert(now) < self.patience();
-                if block.is_short() && is_patient {
-                    self.copier.top_up(id, None);
-                    return Ok(Some(format!("block {id} is short of copies")));
+                if self.is_worth_copying(of, &block) && is_patient {
+                    let is_due = |&id: &BlockId| without_margin(id).is_some_and(|it| self.is_worth_copying(of, &it));
+                    for id in page[nth..].iter().map(|step| step.block()).filter(is_due) {
+                        if self.copier.top_up(id, None) == TopUp::Busy {
+                            break;
+                        }
+                    }
+                    return Ok(Some(format!("block {id} needs another copy first")));
                 }
                 return Err(self.refusal(of, id, &block));
             }
             (application.after, application.stuck_since) = (Some(step), None);
         }
         Ok(page.get(rows - 1).map(|step| match step {
+            Step::Open(_) => "the blocks of open transactions are being checked".to_owned(),
             Step::Held(name, _) => format!("the blocks on {name} are being checked"),
             Step::Short(..) => "blocks that are short of copies are being checked".to_owned(),
         }))
@@ -229,14 +268,28 @@ impl Maintainer {
 
     /// Lost blocks are passed over, or they would prevent every maintenance.
     fn page_to_check(&self, names: &[NodeName], after: Option<Step>, rows: usize) -> Vec<Step> {
-        let (held, short_after) = match after {
-            None => (self.page_of_copies(names, None, rows), None),
-            Some(Step::Held(name, id)) => (self.page_of_copies(names, Some((name, id)), rows), None),
-            Some(Step::Short(left, id)) => (Vec::new(), Some((left, id))),
+        let (open, held) =
+            (|after| self.open_blocks.page(after, rows), |after| self.page_of_copies(names, after, rows));
+        let (open, held, short_after) = match after {
+            None => (open(None), held(None), None),
+            Some(Step::Open(id)) => (open(Some(id)), held(None), None),
+            Some(Step::Held(name, id)) => (Vec::new(), held(Some((name, id))), None),
+            Some(Step::Short(left, id)) => (Vec::new(), Vec::new(), Some((left, id))),
         };
         let short = self.context.view().short_blocks(1..CODED_REDUNDANCY_MIN, short_after);
         let short = short.map(|((left, id), _)| Step::Short(left, id));
-        held.into_iter().map(|(name, id)| Step::Held(name, id)).chain(short).take(rows).collect()
+        let held = held.into_iter().map(|(name, id)| Step::Held(name, id));
+        open.into_iter().map(|(id, _)| Step::Open(id)).chain(held).chain(short).take(rows).collect()
+    }
+
+    /// Whether a block lacks its margin only by chance: it is short, or has two copies in `of` that could be apart, as when
+    /// its writer used a spare. With only two racks, half of all blocks have two in one.
+    fn is_worth_copying(&self, of: &HostOrRack, block: &Block) -> bool {
+        let registry = self.registry.read();
+        let holders = block.copies.iter().filter_map(|&(name, _)| registry.get(name));
+        let (inside, outside): (Vec<_>, Vec<_>) = holders.partition(|it| it.is_in(of));
+        let could_be_apart = matches!(of, HostOrRack::Host(_)) || registry.breadth().0 > 1;
+        block.is_short() || inside.len() > 1 && could_be_apart && outside.into_iter().all(is_at_hand)
     }
 
     fn patience(&self) -> Duration {

@@ -295,7 +295,7 @@ impl Reports {
             coding,
             check,
             probe,
-            is_leaving: !self.registry.read().is(name, Datanode::stays),
+            is_leaving: !self.registry.read().is(name, |it| it.stays() && !it.is_in_maintenance()),
             ..self.no_orders(dialogue)
         }
     }

@@ -1,7 +1,8 @@
 //! Finding blocks that are on one machine, or in one rack, when they need not be.
 //!
 //! A commit settles for the datanodes that take copies just then, and so does a repair. Such blocks enter an
-//! [index](NarrowBlocks), and a pass goes round that. It walks all blocks only when the index is incomplete.
+//! [index](NarrowBlocks), and a pass goes round that. It walks all blocks only when the index is incomplete, as after a machine has
+//! changed its rack. That can crowd a coded block too, so the walk enters those among the [`coding::listing::crowded_blocks`].
 
 use std::sync::Arc;
 
@@ -9,6 +10,7 @@ use pactfs_namespace::{Block, Copies};
 use pactfs_types::BlockId;
 
 use crate::coding;
+use crate::coding::listing::FragmentLister;
 use crate::context::Context;
 use crate::copier::Copier;
 use crate::pass::{PassCursor, TopUp};
@@ -69,6 +71,7 @@ pub struct Spreader {
     pub registry: Arc<Registry>,
     pub copier: Arc<Copier>,
     pub narrow: Arc<NarrowBlocks>,
+    pub lister: Arc<FragmentLister>,
 }
 
 impl Spreader {
@@ -108,22 +111,31 @@ impl Spreader {
                     .iter()
                     .filter(|(_, block)| this.needs_watching(block))
                     .for_each(|&(id, _)| this.narrow.insert(id));
-                blocks.get(rows - 1).map(|&(id, _)| id)
+                let is_crowded = |it: &Block| it.is_coded() && coding::placement::is_crowded(&this.registry.read(), it);
+                let crowded = Vec::from_iter(blocks.iter().filter(|(_, block)| is_crowded(block)).map(|&(id, _)| id));
+                (crowded, blocks.get(rows - 1).map(|&(id, _)| id))
             };
-            after = self.context.host.blocking(step).await;
-            if after.is_none() {
-                return self.narrow.note_walked(lapses);
+            let (crowded, last) = self.context.host.blocking(step).await;
+            if self.record_crowded(crowded).await {
+                after = last;
+                if after.is_none() {
+                    return self.narrow.note_walked(lapses);
+                }
             }
             self.context.host.sleep(self.context.config.tick / 4).await;
         }
     }
 
+    /// Returns whether decided rows now have them.
+    async fn record_crowded(&self, ids: Vec<BlockId>) -> bool {
+        let is_empty = ids.is_empty();
+        let record =
+            |lister: &FragmentLister, draft: &mut _| ids.into_iter().for_each(|id| lister.note_crowding(draft, id));
+        is_empty || self.context.sequence(&self.lister, record).await.is_ok()
+    }
+
     fn needs_watching(&self, block: &Block) -> bool {
-        let is_narrow = match block.is_coded() {
-            true => confinement_of(&self.registry.read(), block).is_some(),
-            false => self.narrow.is_narrow(block),
-        };
-        is_narrow || could_be_wider(&self.registry.read(), block)
+        !block.is_coded() && (self.narrow.is_narrow(block) || could_be_wider(&self.registry.read(), block))
     }
 
     async fn keep_spreading(self: &Arc<Self>) {

@@ -22,6 +22,7 @@ use crate::bad_copies::BadCopies;
 use crate::context::Context;
 use crate::copier::{Copier, RepairNeed};
 use crate::pass::{PassCursor, TopUp};
+use crate::placement::outlasts_maintenance;
 use crate::receipts;
 use crate::registry::{Datanode, DatanodeTable, Registry, SurveyMark};
 use crate::transactions::Transactions;
@@ -143,11 +144,30 @@ impl OpenBlocks {
         });
     }
 
-    /// Orders another copy if the block is at risk. Returns `None` if it is not: a commit could count on its copies, or
-    /// it has none left, or its transaction has ended.
+    /// Orders another copy if the block is at risk. Returns `None` if it is not: a commit could count on its copies and they outlast any
+    /// maintenance, or it has none left, or its transaction has ended.
     pub fn protect(&self, id: BlockId, block: &OpenBlock) -> Option<TopUp> {
         let need = self.need_of(id, block).filter(|_| !self.transactions.has_ended(id.txn))?;
         Some(self.copier.order_copies(need, None))
+    }
+
+    /// Whether a maintenance would take a copy that the block cannot spare, counting on the others that are `at_hand`.
+    /// If so, it orders another.
+    pub fn seek_margin(&self, id: BlockId, at_hand: fn(&Datanode) -> bool) -> bool {
+        let Some(block) = self.table.lock().blocks.get(&id).cloned() else { return false };
+        let registry = self.registry.read();
+        let stands = |copy: &Receipt| {
+            let is_void = self.bad_copies.is_void((copy.copy, copy.datanode));
+            registry.get(copy.datanode).filter(|it| at_hand(it) && it.row.incarnation == copy.incarnation && !is_void)
+        };
+        let lacks_margin = block.copies.iter().any(|copy| registry.is(copy.datanode, Datanode::is_in_maintenance))
+            && !outlasts_maintenance(block.copies.iter().filter_map(stands));
+        drop(registry);
+        let is_at_risk = lacks_margin && !self.transactions.has_ended(id.txn);
+        if is_at_risk {
+            self.protect(id, &block);
+        }
+        is_at_risk
     }
 
     /// Tells of an open transaction with a block that `name`, which is written off, may have, and no other surely has.
@@ -174,9 +194,6 @@ impl OpenBlocks {
 
     fn need_of(&self, id: BlockId, block: &OpenBlock) -> Option<RepairNeed> {
         let registry = self.registry.read();
-        if receipts::judge(&registry, &self.bad_copies, block.staying(&registry)).is_some() {
-            return None;
-        }
         // A copy from before a restart may be there still, until the datanode has told of all that it has.
         let holders = block.copies.iter().filter_map(|copy| {
             let datanode = registry.get(copy.datanode)?;
@@ -185,7 +202,13 @@ impl OpenBlocks {
             (!is_gone && !is_void && !datanode.row.written_off).then_some(datanode)
         });
         let holders: SmallVec<[&Datanode; 4]> = holders.collect();
-        let sound = holders.iter().filter(|it| it.is_accounted_for() && it.is_in_service()).count();
+        let has_margin =
+            !holders.iter().any(|it| it.is_in_maintenance()) || outlasts_maintenance(holders.iter().copied());
+        if has_margin && receipts::judge(&registry, &self.bad_copies, block.staying(&registry)).is_some() {
+            return None;
+        }
+        let sound =
+            holders.iter().filter(|it| it.is_accounted_for() && it.is_in_service() && !it.is_in_maintenance()).count();
         // Two sound copies that do not count are too close together.
         let wanted = (sound as u8).saturating_add(1).clamp(COPIES_MIN, COPIES_MAX);
         let Receipt { bytes, checksum, .. } = block.copies[0];

@@ -182,14 +182,25 @@ impl AdminCommand {
     }
 }
 
-/// Returns the datanodes that it waited for.
+/// Returns the datanodes that it waited for. Any that joins meanwhile is drained too, since copies may have moved onto it.
 async fn await_drained(client: &Client, is_meant: impl Fn(&DatanodeInfo) -> bool) -> Result<Vec<NodeName>> {
     let waiting = async {
-        let names = Vec::from_iter(client.datanodes().await?.into_iter().filter(is_meant).map(|it| it.name));
-        for &name in &names {
-            see_through(client, block_manager::Request::Survey { only: Some(name), so_far: None }, &mut None).await?;
+        let mut drained = Vec::new();
+        loop {
+            let mut left = client.datanodes().await?;
+            left.retain(|it| is_meant(it) && !drained.contains(&it.name));
+            if left.is_empty() {
+                return anyhow::Ok(drained);
+            }
+            for newcomer in left.iter().filter(|it| !it.draining) {
+                ask_block_manager(client, block_manager::Request::Drain(newcomer.name)).await?;
+            }
+            for DatanodeInfo { name, .. } in left {
+                see_through(client, block_manager::Request::Survey { only: Some(name), so_far: None }, &mut None)
+                    .await?;
+                drained.push(name);
+            }
         }
-        anyhow::Ok(names)
     };
     let begun =
         |error| Error::unknown(format!("the drain has begun, and goes on; ask again to wait for it ({error:#})"));

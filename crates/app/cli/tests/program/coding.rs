@@ -48,6 +48,26 @@ fn a_tree_is_coded_read_without_four_datanodes_and_decoded_again() {
 }
 
 #[test]
+fn fragments_that_a_change_of_rack_has_crowded_are_spread_once_there_is_a_place() {
+    let cluster = Cluster::with(ClusterShape { datanodes: 15, racks: NonZeroU32::new(15), ..small() });
+    cluster.sh("pactfs set-coding 8+4 --after 0s /");
+    cluster.put("/f", &random_bytes(64 << 10));
+    await_counts(&cluster, 1, 0);
+    let holders = || {
+        let fragments = cluster.json("blocks /f")[0]["fragments"].take();
+        Vec::from_iter(fragments.as_array().unwrap().iter().map(|it| it["datanode"].as_str().unwrap().to_owned()))
+    };
+    let before = holders();
+    let (moved, free) = (&before[..3], (1..=15).map(|n| format!("dn{n}")).filter(|name| !before.contains(name)));
+    free.clone().for_each(|name| _ = cluster.sh(&format!("pactfs admin drain {name}")));
+    moved.iter().for_each(|name| _ = cluster.sh(&format!("pactfs admin set-rack {name} new")));
+    eventually("status tells of it", || cluster.json("status")["advice"].to_string().contains("three in a rack"));
+
+    free.for_each(|name| _ = cluster.sh(&format!("pactfs admin undrain {name}")));
+    eventually("one has left the rack", || holders().iter().filter(|name| moved.contains(name)).count() == 2);
+}
+
+#[test]
 fn a_small_cluster_keeps_copies_and_says_why() {
     let cluster = Cluster::with(small());
     cluster.sh("pactfs set-coding 8+4 --after 0s /");

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
+use std::num::NonZeroU32;
 use std::process::Child;
 
 use pactfs_cluster::ClusterShape;
@@ -107,6 +108,24 @@ fn an_empty_mount_point_is_not_taken_for_a_new_disk() {
     cluster.sh("rmdir disks/dn2; mv unmounted disks/elsewhere");
     await_disks(&cluster, 3, 0);
     assert_eq!(cluster.json("fsck")["under_replicated_blocks"], 0);
+}
+
+#[test]
+fn a_rack_is_drained_of_a_machine_that_joins_it_meanwhile_too() {
+    let cluster = Cluster::with(ClusterShape { datanodes: 5, racks: NonZeroU32::new(5), ..small() });
+    cluster.put("/data", &random_bytes(1000));
+    // With a copy on every datanode, the drain has to wait.
+    cluster.sh("pactfs set-copies 5 /data");
+    let holders = || cluster.json("blocks /data")[0]["datanodes"].as_array().unwrap().clone();
+    eventually("it has five copies", || holders().len() == 5);
+    let said = std::thread::scope(|scope| {
+        let drain = scope.spawn(|| cluster.json("admin drain --rack rack1"));
+        eventually("the drain has begun", || cluster.json("df")["datanodes"][0]["draining"] == true);
+        cluster.sh("pactfs admin set-rack dn2 rack1; pactfs set-copies 3 /data");
+        drain.join().unwrap()
+    });
+    assert_eq!(said["datanodes"], serde_json::json!(["dn1", "dn2"]));
+    assert!(holders().iter().all(|name| name != "dn1" && name != "dn2"));
 }
 
 /// Its namenodes are run by `program`.

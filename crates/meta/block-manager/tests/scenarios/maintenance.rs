@@ -128,6 +128,62 @@ async fn no_copy_is_given_up_for_one_that_is_about_to_be_switched_off() {
 }
 
 #[tokio::test]
+async fn an_open_transactions_block_gets_its_margin_before_a_maintenance_is_granted() {
+    let mut rig = Rig::finalized(FOUR_RACKS, |_| ()).await;
+    let block = rig.store_block("b c");
+    rig.rounds(1).await;
+    start(&mut rig, rack("2"), HOUR).await.unwrap();
+    start(&mut rig, rack("3"), HOUR).await.unwrap();
+    assert!(["a b c d", "a2 b c d"].contains(&&*rig.on_disks(block)), "{}", rig.on_disks(block));
+}
+
+#[tokio::test]
+async fn it_waits_until_writers_have_moved_the_blocks_that_they_are_filling() {
+    let mut rig = impatient().await;
+    rig.datanode("b").vitals.has_unfinished_copies = true;
+    assert!(!rig.report("b").await.is_leaving);
+    let answer = rig.ask(Request::StartMaintenance(Maintenance { of: rack("2"), lasts: HOUR })).await;
+    assert!(matches!(&answer, Ok(Response::Waiting(why)) if why.contains("its writer is moving")), "{answer:?}");
+    rig.datanode("b").vitals.has_unfinished_copies = false;
+    start(&mut rig, rack("2"), HOUR).await.unwrap();
+    assert!(rig.report("b").await.is_leaving);
+}
+
+#[tokio::test]
+async fn a_block_with_two_copies_in_the_rack_gets_another_unless_there_are_only_two_racks() {
+    // A request waits for a copy for some heartbeats.
+    let mut rig = Rig::finalized(FOUR_RACKS, |config| config.heartbeat = HOUR).await;
+    let block = rig.committed_block("a a2 b").await;
+    start(&mut rig, rack("1"), HOUR).await.unwrap();
+    assert!(["b c", "b d"].iter().any(|outside| rig.listed(block).contains(outside)), "{}", rig.listed(block));
+    rig.until("it has left the rack", |rig| rig.is_whole(block, "b c d")).await;
+
+    let mut rig = Rig::finalized("a@1/a b@1/b c@2/c d@2/d", |_| ()).await;
+    rig.committed_block("a b c").await;
+    assert_refused(start(&mut rig, rack("1"), HOUR).await, ErrorKind::Invalid, "two copies on different machines");
+}
+
+#[tokio::test]
+async fn a_drain_elsewhere_does_not_wait_for_it_to_end() {
+    let mut rig = Rig::finalized("a@1/a b@2/b c@3/c d@4/d e@5/e", |_| ()).await;
+    let block = rig.committed_block("a b c").await;
+    start(&mut rig, rack("1"), HOUR).await.unwrap();
+    rig.stop("a").await;
+    rig.ask(Request::Drain(name("b"))).await.unwrap();
+    rig.ask_until(Request::Survey { only: Some(name("b")), so_far: None }).await;
+    assert_eq!(rig.listed(block), "c d e");
+}
+
+#[tokio::test]
+async fn one_machine_is_not_said_to_have_left_its_racks_maintenance() {
+    let mut rig = impatient().await;
+    start(&mut rig, rack("1"), HOUR).await.unwrap();
+    let end = |host: &str| rig.ask(Request::EndMaintenance(HostOrRack::Host(host.into())));
+    assert_refused(end("a").await, ErrorKind::Invalid, "the maintenance is of rack 1");
+    end("b").await.unwrap();
+}
+
+#[tokio::test]
 async fn a_disk_that_returns_empty_is_made_up_for_at_once() {
     let mut rig = impatient().await;
     let block = rig.committed_block("a b c").await;

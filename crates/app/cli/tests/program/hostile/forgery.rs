@@ -107,6 +107,41 @@ async fn a_read_ticket_serves_only_its_bearer_and_its_block() {
 }
 
 #[tokio::test]
+async fn a_decoded_range_shows_nothing_that_was_overwritten_or_cut_off() {
+    const CHUNK: u32 = checksum::CHUNK_BYTES;
+    let target = Target::with(ClusterShape { datanodes: 15, racks: std::num::NonZeroU32::new(15), ..small() });
+    let eve = target.peer(Role::User, "eve");
+    let mut shown = Vec::from_iter(b"SECRET ".iter().copied().cycle().take(2 * CHUNK as usize));
+    target.cluster.put("/f", &shown);
+    target.cluster.sh("pactfs set-coding 8+4 --after 0s /f");
+    eventually("only fragments are left", || target.cluster.json("blocks /f")[0]["datanodes"] == serde_json::json!([]));
+    target.cluster.sh("pactfs snapshot create kept; pactfs truncate --size 50000 /f");
+    target.cluster.sh("printf xxxxx | pactfs write --offset 10 /f");
+    shown[10..15].fill(0);
+    shown[50_000..].fill(0);
+
+    let steps = vec![vec![Op::Locate { path: path("/f"), offset: 0, length: 1 << 20 }]];
+    let answer = eve.ask(Request::Query { as_user: None, at: None, steps }).await;
+    let Ok(Response::Results(mut results)) = answer else { panic!("{answer:?}") };
+    let Answer::Located(located) = results.remove(0).unwrap().remove(0) else { panic!("it is not located") };
+    let block = &located.blocks[0];
+    let (with_data, others): (Vec<_>, Vec<_>) = block.fragments.iter().copied().partition(|&(number, _)| number < 2);
+    with_data.iter().for_each(|(_, name)| target.cluster.kill(name).unwrap());
+    assert_eq!(others.len(), 10);
+    for (_, name) in others {
+        let permit = ReadPermit::Reader(block.tickets.clone());
+        let range = |offset, bytes| BlockRange { permit: permit.clone(), offset, bytes, reads_on: false, passer: None };
+        // Parity and labels are summed as if they lay beyond the block's end.
+        let ranges = [range(0, 2 * CHUNK)].into_iter().chain((2..32).map(|place| range(place * CHUNK, CHUNK)));
+        let channel = target.channel::<DatanodeProtocol>(&eve.network, &name);
+        let answer = channel.call_with_body(&datanode::Request::Get(ranges.collect()), Bytes::new(), LONG).await;
+        let Ok((Ok(datanode::Response::Ranges { tables, .. }), body)) = answer else { panic!("{answer:?}") };
+        assert!(body == shown, "{name}: {:?}", tables[0]);
+        assert_eq!(tables[1..], vec![Err(datanode::Refusal::BadTicket); 30]);
+    }
+}
+
+#[tokio::test]
 async fn a_read_ticket_shows_nothing_that_was_overwritten_or_cut_off() {
     const CHUNK: usize = checksum::CHUNK_BYTES as usize;
     let target = Target::new();
