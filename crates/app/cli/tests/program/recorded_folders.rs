@@ -19,6 +19,8 @@ const CLUSTER: &str = "PACTFS_JOB_HISTORY=36500d PACTFS_RESUMABLE_FOR=36500d pac
 /// Scripts, each with what it printed on the recorded cluster, with the program that wrote that.
 #[derive(Deserialize)]
 struct Answers {
+    /// There are three, if it does not say.
+    datanodes: Option<u32>,
     /// Shell functions that the scripts use.
     functions: String,
     /// These change nothing.
@@ -45,8 +47,10 @@ fn formats() -> BTreeSet<u16> {
 impl Recorded {
     /// The recorded files are kept as they are, keys included, but for their ports, which others may be using.
     fn unpack(format: u16) -> Self {
-        let cluster = Cluster::stopped(ClusterShape { datanodes: 3, schedulers: 1, workers: 1, ..small() });
         let record = records().join(format.to_string());
+        let answers: Answers = serde_json::from_slice(&fs::read(record.join("answers.json")).unwrap()).unwrap();
+        let datanodes = answers.datanodes.unwrap_or(3);
+        let cluster = Cluster::stopped(ClusterShape { datanodes, schedulers: 1, workers: 1, ..small() });
         cluster.sh(&format!("tar --extract --no-same-owner --file '{}/folders.tar.xz'", record.display()));
         let addrs = |blueprint: &Blueprint| {
             Vec::from_iter(blueprint.nodes().iter().flat_map(|node| node.addr.iter().chain(&node.peer_addr).cloned()))
@@ -60,14 +64,13 @@ impl Recorded {
             let words = text.split('"').map(|word| place(word).map_or(word, |at| &new[at]));
             fs::write(file, Vec::from_iter(words).join("\"")).unwrap();
         }
-        let answers = serde_json::from_slice(&fs::read(record.join("answers.json")).unwrap()).unwrap();
         Self { format, cluster, answers }
     }
 
     /// All but the worker, so that the running jobs change nothing yet.
     fn start(format: u16) -> Self {
         let recorded = Self::unpack(format);
-        let nodes = "arb1 arb2 nn1 nn2 nn3 dn1 dn2 dn3 sched1";
+        let nodes = "arb1 arb2 nn1 nn2 nn3 $(cd cluster; echo dn*) sched1";
         recorded.cluster.sh(&format!("for node in {nodes}; do {CLUSTER} start --dir cluster $node; done"));
         recorded.check(&recorded.answers.questions);
         assert_eq!(recorded.cluster.json("admin upgrade status")["format"], format);
