@@ -45,6 +45,7 @@ The second row's build ran on machines of one core, whose first packet to a new 
 - Nearly every piece needed a new connection. In a crowd of over 64, a machine now takes only from a fixed eighth of the others.
 
 All figures above are from before that mend. After it, under a load of 150 to 190, the 256 MiB gave 35%, and 84 hosts at 50 Mbit/s had 17% with 28 MiB. There the busiest link carried 3.5 times what it need, so the swarm held.
+Run side by side on 24 hosts, with 256 MiB, the builds before and after the mend gave 71% and 69%.
 
 ## What separates us from the limit
 
