@@ -22,16 +22,18 @@ pub(crate) struct ScriptCheckpoint {
 
 impl Ledger {
     pub async fn load_scripts(&self) -> Result<(ScriptTable, HistoryIndex, LogEnd)> {
-        let files = self.client.consistent().await?;
-        let (segment, (mut table, history)) = match numbers_in(&files, "checkpoints").await?.pop() {
+        let txn = self.client.begin().await?;
+        let (segment, (mut table, history)) = match numbers_in(&txn, "checkpoints").await?.pop() {
             None => Default::default(),
             Some(segment) => {
-                let record = files.read(&numbered("checkpoints", segment)).await?;
+                let record = txn.read(&numbered("checkpoints", segment)).await?;
                 let restore = |ScriptCheckpoint { table, history }| (ScriptTable::restore(table), history);
                 (segment, self.host.blocking(move || decode(&record).map(restore)).await?)
             }
         };
-        let end = replay(&files, &mut table, segment).await?;
+        let end = replay(&txn, &mut table, segment).await?;
+        // One that is only dropped stays open until the next renewal.
+        _ = txn.abort().await;
         Ok((table, history, end))
     }
 
