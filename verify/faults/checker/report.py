@@ -4,6 +4,7 @@ import collections
 import gc
 
 from checker import health
+from checker.care import check_coding, check_crowds, check_maintenance
 from checker.harsh import check_harsh
 from checker.history import History, check_answers, check_outcomes
 from checker.jobs import check_jobs
@@ -13,6 +14,7 @@ from checker.order import check_transactions
 from checker.pipelines import check_cores, check_pipelines
 from checker.restarts import check_restarts
 from checker.rights import check_merges, check_rights
+from checker.scripts import check_scripts
 from checker.streams import check_streams
 from record import read_events
 
@@ -39,6 +41,11 @@ PROMISES = {
     "revoked": "a revoked key does nothing more (with --operations)",
     "upgrade": "an upgrade is finalized only when every node has it (with --operations)",
     "streams": "a writer that is filling a block outlasts the faults of datanodes (with --streams)",
+    "scripts": "a batch script is never lost, runs again only if requeued, and ends as it is said to (with --scripts)",
+    "fenced": "nothing of a run commits once it shows as ended or requeued (with --scripts)",
+    "atomic": "an atomic script commits exactly once, or not at all (with --scripts)",
+    "coding": "a coded file outlasts any four machines (with --disks)",
+    "maintenance": "a maintenance leaves each block its margin, and costs no repair (with --disks)",
     "reclaim": "orphans leave the disks",
     "repair": "lost and corrupt copies are made again",
     "replicas": "name-replicas agree",
@@ -63,6 +70,10 @@ CHECKS = [
     check_revocations,
     check_upgrade,
     check_streams,
+    check_scripts,
+    check_coding,
+    check_crowds,
+    check_maintenance,
     health.check_progress,
     health.check_storage,
     health.check_deaths,
@@ -151,6 +162,11 @@ def _print_totals(history):
     print(f"jobs of revoked users: {tally(event['job'] for event in events['revocation'])}")
     print(f"tries of revoked keys: {tally('revoked' if 'revoked' in it['said'] else 'other' for it in events['revoked_key'])}")
     print("streams: " + tally(f"{it['way']} {'failed' if it['code'] != 0 else 'stored'}" for it in events["stream"]))
+    scripts = {look["path"]: look for look in events["script_look"]}.values()
+    print(f"scripts: {tally(it['state'] + ' after a requeue' * bool(it['restarts']) for it in scripts)}")
+    print(f"reads of coded files: {tally(it['error'] or 'answered' for it in events['coded_read'] if it['coded'])}")
+    print(f"reads in crowds: {tally('answered' if it['code'] == 0 else 'failed' for it in events['crowd_read'])}")
+    print(f"maintenances: {tally('refused' if it['code'] else 'granted' for it in events['maintenance'])}")
     print(f"excused stops: {tally(death['excuse'] for death in history.events['death'] if death['excuse'])}")
     for event in history.events["not_run"]:
         print(f"faults that this machine could not do: {', '.join(event['kinds']) or 'none'}")

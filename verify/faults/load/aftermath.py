@@ -35,5 +35,8 @@ def wind_down(load):
     # Replaced outputs would stay for a day. Whatever else jobs have kept must go by itself.
     for user in GROUPS:
         load.program.run("rm", "-r", f"/.pactfs/removed/{user}/replaced")
+    if load.scripts:
+        # Their texts would stay for an hour.
+        load.program.run("rm", "-r", "/.pactfs/jobs/scripts/private/bodies")
     load.close()
     load.recorder.add("end")

@@ -6,9 +6,12 @@ import random
 import threading
 import time
 import traceback
+from collections.abc import Callable
+from typing import Any
 
 from content import GROUPS, MAIN_USER
 from load.analysts import Analysts
+from load.archive import Archive
 from load.clients import Client, PythonClient
 from load.flood import flood
 from load.generation import Generation
@@ -19,6 +22,7 @@ from load.lull import Lull
 from load.mounts import HARSH_RACES, HOLDING_RACES, PAGE_AND_LOCK_RACES, RACES, VERSION_RACES, Mount, race
 from load.operations import Operations
 from load.patching import Patching
+from load.scripts import Scripts
 from load.streams import Streams
 from load.table import OWNERS
 from load.transaction import Alone, AtSnapshot, Labelled, Mounted, OnMount, UnderRun
@@ -73,10 +77,11 @@ class Load:
         self._lock = threading.Lock()
         self._first, self._current, self._retired = None, None, []
         self._patching, self.operations = Patching(self), None
+        self.archive, self.scripts = Archive(self), None
         self._ledgers = Ledgers(f"{self.root}/ledgers")
         self._generation_numbers, self._race_numbers = itertools.count(), itertools.count()
 
-    def start(self, harsh=False, operations=False, streams=False):
+    def start(self, harsh=False, operations=False, streams=False, scripts=False, archive=False):
         self.recorder.add("load", mounts=len(self.mounts), clients=[client.name for client in self.clients])
         self._first = self._current = self._new_generation()
         self._build_ledgers()
@@ -130,6 +135,19 @@ class Load:
             self.recorder.add("streams_begun")
             for work in Streams(self).workloads():
                 self._repeat(work, mostly_sleeps=True)
+        if scripts:
+            self.recorder.add("scripts_begun")
+            self.scripts = Scripts(self)
+            for work in self.scripts.workloads():
+                self._repeat(work)
+        if archive:
+            self.recorder.add("archive_begun")
+            for work in self.archive.workloads():
+                self._repeat(work)
+
+    def once(self, work: Callable, *args: Any) -> None:
+        """Does it beside the workloads. `finish` waits for it."""
+        self._spawn(work.__name__, lambda: work(*args))
 
     def rush(self, seconds):
         """Drops the pauses between transactions, so that a fault finds many commits in flight."""
@@ -183,6 +201,9 @@ class Load:
         if self.operations and self.operations.finalized.is_set():
             with contextlib.suppress(GivenUp):  # The record then lacks its `usage`, which fails the run.
                 self.operations.recount()
+        if self.scripts:
+            self.once(self.scripts.retire, now())
+            self._threads[-1].join()
         timer.cancel()
 
     def close(self):
@@ -193,19 +214,25 @@ class Load:
             client.kill()  # type: ignore[attr-defined]
 
     def _repeat(self, work, *args, mostly_sleeps=False):
-        def loop(draw):
+        draw = random.Random(self._draw.random())
+
+        def loop() -> None:
+            while not self._stopping.is_set():
+                with self.lull.piece_of_work(awaited=not mostly_sleeps):
+                    work(draw, *args)
+
+        self._spawn(work.__name__, loop)
+
+    def _spawn(self, name: str, work: Callable[[], None]) -> None:
+        def guarded() -> None:
             try:
-                while not self._stopping.is_set():
-                    with self.lull.piece_of_work(awaited=not mostly_sleeps):
-                        work(draw, *args)
+                work()
             except GivenUp:
-                self.recorder.add(
-                    "stuck", what=f"{work.__name__.strip('_')} had not ended {WIND_DOWN_S} s after the last fault"
-                )
+                self.recorder.add("stuck", what=f"{name.strip('_')} had not ended {WIND_DOWN_S} s after the last fault")
             except Exception:
                 self.recorder.add("harness_error", trace=traceback.format_exc())
 
-        self._threads.append(threading.Thread(target=loop, args=[random.Random(self._draw.random())], daemon=True))
+        self._threads.append(threading.Thread(target=guarded, daemon=True))
         self._threads[-1].start()
 
     # Workloads. Each call does one piece of work.

@@ -33,6 +33,10 @@ CLIENTS = ["client1", "client2", "client3"]
 MOUNTS = ["mount1", "mount2"]
 DISK_BYTES = {"namenode": 2 << 30, "datanode": 2 << 30, "worker": 256 << 20}
 RACKS = {"dn1": "a", "dn2": "a", "dn3": "b", "dn4": "b", "dn5": "c"}
+# A wide cluster is large enough for coding. One machine in each rack has two disks, and its process serves both.
+WIDE_RACKS = {f"dn{n + 1}": f"r{n // 2 + 1}" for n in range(16)}
+WIDE_BAYS = dict.fromkeys(list(WIDE_RACKS)[::2], 2)
+WIDE_REPAIR_GRACE_S = 8
 SLOTS = 4
 # A machine's workers share one table of accounts, so runs side by side would use a fixed range up.
 # This takes nothing from the seed.
@@ -68,6 +72,8 @@ class Node:
     def start(self):
         with self._lock, open(self.log_path, "ab") as log:
             if not self._process:
+                if self.disk:
+                    self.disk.fill_bays()
                 command = ["setpriv", "--pdeathsig", "KILL", *OLD_RELEASE * self.is_old, *self._command]
                 options: dict = dict(stdin=subprocess.DEVNULL, stdout=log, stderr=log, start_new_session=True)
                 options["env"] = {**os.environ, "PACTFS_OPEN_TOP_FOLDER": "true"}  # Its users make folders there.
@@ -111,6 +117,11 @@ class Node:
         with self._lock:
             return bool(self._process) and self._process.poll() is None
 
+    def has_lost(self, disk_name: str) -> bool:
+        """For a node with several disks. While it is stopped they may only be unmounted."""
+        with self._lock:
+            return self.is_running() and not any(disk_name.encode() in label for label in self.disk.labels().values())
+
     def revive(self):
         """Starts it again if it has died by itself, so that the run can go on."""
         with self._lock:
@@ -138,11 +149,21 @@ class Cluster:
     """Make this before any thread starts. `features` says which faults this machine can do."""
 
     def __init__(
-        self, binary, recorder, isolate, python, racks, harsh=False, block_size="64KiB", disk_bytes=DISK_BYTES, old=False
+        self,
+        binary,
+        recorder,
+        isolate,
+        python,
+        racks,
+        harsh=False,
+        block_size="64KiB",
+        disk_bytes=DISK_BYTES,
+        old=False,
+        wide=False,
     ):
         """If `old`, every node begins as the older release, and two clients stay so."""
         self._disk_bytes, self._old_clients = disk_bytes, OLD_CLIENTS * old
-        self.features, self._recorder, self._racks = set(), recorder, RACKS if racks else {}
+        self.features, self._recorder, self._racks = set(), recorder, WIDE_RACKS if wide else RACKS if racks else {}
         self._scratch = Path(tempfile.mkdtemp(prefix="pactfs-faults-"))
         self._closed = threading.Event()
         self._isolated = isolate and self._isolate()
@@ -154,6 +175,7 @@ class Cluster:
         self.keys_of_mounting_stage = f'memory = "{MEMORY_GIB["mounting"]}GiB"' if is_split else ""
         self.network = Bridged(self._scratch) if "network" in self.features else Loopback()
         names = {role: [f"{stem}{n + 1}" for n in range(count)] for role, (stem, count) in ROLES.items()}
+        names |= {"datanode": list(WIDE_RACKS)} if wide else {}
         clients = [*CLIENTS, "python"] if python else CLIENTS
         self.hosts = [*(name for group in names.values() for name in group), *clients, *MOUNTS]
         for host in self.hosts:
@@ -169,6 +191,8 @@ class Cluster:
         ]
         counts = ["--datanodes", len(names["datanode"]), "--workers", len(names["worker"])]
         shell(*OLD_RELEASE * old, binary, "init", "--dir", keys, "--block-size", block_size, *addresses, *counts)
+        for path in (keys / "nodes").iterdir() if wide else []:
+            path.write_text(path.read_text().replace("[timeouts]", f'[timeouts]\nrepair_grace = "{WIDE_REPAIR_GRACE_S}s"'))
         self.program = Program(binary, keys / "client.toml")
         self.client_programs = {name: Program(binary, keys / "client.toml", self._prefix(name)) for name in clients}
         if "throttle" in self.features:
@@ -180,6 +204,8 @@ class Cluster:
         self.nodes = []
         for role, name in ((role, name) for role in names for name in names[role]):
             disk = self._make_disk(name, role)
+            if wide and name in WIDE_BAYS:
+                disk.bays = WIDE_BAYS[name]
             command = [
                 *self._prefix(name),
                 *self._ailing_prefix(name, role, disk),
@@ -196,6 +222,8 @@ class Cluster:
         for node in self.nodes:
             node.start()
         threading.Thread(target=self._watch, daemon=True).start()
+        if any(node.disk.bays for node in self.with_role("datanode")):
+            threading.Thread(target=self._forget_lost_disks, daemon=True).start()
         census = [self._scratch, SLOTS, self._recorder, self._closed]
         threading.Thread(target=keep_census, args=census, daemon=True).start()
 
@@ -227,6 +255,9 @@ class Cluster:
     def with_role(self, role):
         return [node for node in self.nodes if node.role == role]
 
+    def workers_without_mounts(self) -> list[Node]:
+        return [node for node in self.with_role("worker") if self._root_workers and node.name not in self._root_workers]
+
     def status(self):
         return self.program.report("status", "--timeout", "2s", timeout=5) or {}
 
@@ -236,7 +267,7 @@ class Cluster:
             and status["arbiter"]
             and status["scheduler"]
             and len(status["members"]) == ROLES["namenode"][1]
-            and status["datanodes"]["live"] == ROLES["datanode"][1]
+            and status["datanodes"]["live"] == sum(node.disk.bays or 1 for node in self.with_role("datanode"))
         )
 
     def shift_clock(self, host, seconds):
@@ -318,7 +349,7 @@ class Cluster:
         port = {"namenode": 7000, "arbiter": 7002, "datanode": 7003, "scheduler": 7004, "worker": 7005}[role]
         address = f"{self.network.address(name)}:{port}"
         flags = ["--listen", address, "--advertise", address, "--threads", 2]
-        flags += ["--data", disk.data] if disk else []
+        flags += ["--disks-in" if disk.bays else "--data", disk.data] if disk else []
         flags += ["--rack", self._racks[name]] if name in self._racks else []
         return flags + {"datanode": ["--host", name], "worker": self._worker_flags(name)}.get(role, [])
 
@@ -342,6 +373,15 @@ class Cluster:
 
     def _clock_file(self, host):
         return self._scratch / f"{host}.clock"
+
+    def _forget_lost_disks(self) -> None:
+        """The runbook's last step for one disk of several, whose successor has another name."""
+        nodes = {node.name: node for node in self.with_role("datanode") if node.disk.bays}
+        while not self._closed.wait(2):
+            for disk in (self.program.report("df", timeout=5) or {}).get("datanodes", []):
+                with contextlib.suppress(FileNotFoundError):
+                    if not disk["live"] and disk["host"] in nodes and nodes[disk["host"]].has_lost(disk["name"]):
+                        self.program.run("admin", "forget", disk["name"], timeout=10)
 
     def _watch(self):
         while not self._closed.is_set():

@@ -15,10 +15,23 @@ EXT4_IOC_SHUTDOWN, WITHOUT_FLUSHING = 0x8004587D, 2
 
 
 class Folder:
+    bays = 0  # If its node has several disks, how many. Each is a folder in `data`.
+
     def __init__(self, root):
         self.root, self.data = root, root / "data"
         self._backup = root.with_suffix(".backup")
         self.data.mkdir(parents=True)
+
+    def fill_bays(self) -> None:
+        """Puts a new disk wherever one is missing."""
+        for _ in range(self.bays and self.bays - len(os.listdir(self.data))):
+            (folder := self.data / str(time.monotonic_ns())).mkdir()
+            (folder / "new-disk").touch()
+            shell("sync", folder / "new-disk", folder, self.data)
+
+    def labels(self) -> dict:
+        """What names the disks in its bays."""
+        return {path: path.read_bytes() for path in self.data.glob("*/owner")}
 
     def has_backup(self):
         return self._backup.exists()

@@ -202,13 +202,15 @@ def corrupt_bytes(scene, role):
     node = scene.claim_storage(role)
     node.excuse = "corrupt bytes"
     with dead(node) if scene.draw.random() < 0.5 else contextlib.nullcontext():
+        labels = node.disk.labels()
         node.disk.corrupt(scene.draw, flips=scene.draw.choice([3, 30, 300]))
+        is_unlabelled = node.disk.bays and node.disk.labels() != labels
     scene.hold(2, 5)
     if node.role == "datanode":
         with dead(node):  # Damage that it reads only at a start must show now, while it has its excuse.
             pass
         scene.hold(1, 2)
-    if node.role == "namenode" or not node.is_running():
+    if node.role == "namenode" or not node.is_running() or is_unlabelled:
         with dead(node):
             node.disk.empty()
     node.excuse = None

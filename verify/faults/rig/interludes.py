@@ -70,7 +70,7 @@ def replace_disks(scene, _role):
     datanodes, namenodes = (scene.cluster.with_role(role) for role in ["datanode", "namenode"])
     scene.spend_storage(datanodes[0])
     scene.spend_storage(namenodes[0])
-    drained = datanodes if scene.draw.random() < 0.3 else []
+    drained = [node for node in datanodes if not node.disk.bays] if scene.draw.random() < 0.3 else []
     with fragile_file(scene):
         for node in [*scene.draw.sample(datanodes, len(datanodes)), *scene.draw.sample(namenodes, len(namenodes))]:
             if not administer(scene, "wait-safe") or node in drained and not administer(scene, "drain", node.name):

@@ -12,11 +12,13 @@ from concurrent.futures import ThreadPoolExecutor
 
 from load.aftermath import REPAIR_S, await_repair
 from record import now
-from rig.faults import CATALOGUE, LONG_PAUSE_S, long_pause
+from rig.care import CARE_FAULTS, CARE_INTERLUDES
+from rig.faults import CATALOGUE, LONG_PAUSE_S, Fault, long_pause
 from rig.harsh import HARSH_FAULTS, HARSH_INTERLUDES
 from rig.interludes import INTERLUDES
 from rig.restarts import RESTART_FAULTS, RESTARTS
 from rig.sickness import SICK_WORKERS
+from rig.stranding import STRANDINGS
 
 PROGRESS_WAIT_S = 120
 WHOLE_WAIT_S = 5
@@ -62,10 +64,10 @@ class Scene:
         self.victims.append(node.name)
         return node
 
-    def claim(self, role):
+    def claim(self, role, unless=()):
         """Picks a node that no other fault will start, stop or damage meanwhile."""
         with self._stage.lock:
-            return self._take([self.pick(role, unless=self._stage.claimed)])[0]
+            return self._take([self.pick(role, unless={*self._stage.claimed, *unless})])[0]
 
     def claim_all(self):
         with self._stage.lock:
@@ -104,28 +106,30 @@ class Scene:
 
 
 class Nemesis:
-    def __init__(self, cluster, load, recorder, seed, only, is_long, harsh, restarts=False):
+    def __init__(self, cluster, load, recorder, seed, only, is_long, harsh, restarts=False, scripts=False, disks=False):
         """Only a run that `is_long` has long pauses, and sick machines and interludes that `only` does not name."""
         self._cluster, self._load, self._recorder = cluster, load, recorder
         self._draw = random.Random(seed)
         wanted = [
             f
-            for f in CATALOGUE + HARSH_FAULTS * harsh + RESTART_FAULTS * restarts
+            for f in CATALOGUE + HARSH_FAULTS * harsh + RESTART_FAULTS * restarts + CARE_FAULTS * disks
             if (not only or any(word in f.kind for word in only)) and (is_long or f.do is not long_pause)
         ]
         wanted = [f for f in wanted if is_long or only or not f.name.startswith("sick:")]
         self._faults = [fault for fault in wanted if fault.is_possible(cluster.features)]
         possible = {fault.name for fault in self._faults}
         missing = {f.kind if f.name in possible else f.name for f in wanted if f not in self._faults}
+        added = STRANDINGS * scripts + CARE_INTERLUDES * disks
         interludes, closing = (
             [it for it in scenes if (any(word in it.kind for word in only) if only else is_long)]
-            for scenes in [INTERLUDES + HARSH_INTERLUDES * harsh, SICK_WORKERS + RESTARTS]
+            for scenes in [INTERLUDES + HARSH_INTERLUDES * harsh + added, SICK_WORKERS + RESTARTS]
         )
         self._closing_scenes = [it for it in closing if it.is_possible(cluster.features)]
         self._interludes = [it for it in interludes if it.is_possible(cluster.features)]
         self._between_s = BETWEEN_HARSH_INTERLUDES_S if harsh else BETWEEN_INTERLUDES_S
         self._interlude_draw, self._next_interlude = random.Random(f"interludes {seed}"), now() + self._between_s
         self._interlude_draw.shuffle(self._interludes)
+        self._interludes.sort(key=lambda it: it not in added)  # So that a short run has those that it asked for.
         missing |= {it.name for it in interludes + closing if not it.is_possible(cluster.features)}
         missing |= set() if "accounts" in cluster.features else {"tasks under accounts"}
         recorder.add("not_run", kinds=sorted(missing))
@@ -160,6 +164,13 @@ class Nemesis:
         self.count += len(kinds)
         self._recorder.add("episode", start=start, kinds=kinds, masked=alone and whole and first.masked)
         return self._await_progress() and self._await_recovery(stage.damaged_roles)
+
+    def run_opening_scenes(self, scenes: list[Fault]) -> None:
+        """They need no load."""
+        for scene in scenes:
+            self._play(scene, 0, stage := Stage(self._cluster.status()), self._interlude_draw.random())
+            self._await_recovery(stage.damaged_roles)
+        self._next_interlude = now() + self._between_s
 
     def run_closing_scenes(self):
         """They come last, so that a seed's order of faults and interludes does not depend on them."""
