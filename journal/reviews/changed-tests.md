@@ -193,3 +193,24 @@ An independent reader, who wrote none of these changes, read every test, rig, mo
 `a_path_that_exists_in_every_commit_is_always_found` got `ESTALE` once in a whole run, and once in 24 copies side by side. It swapped two folders back to back, so a call could meet two swaps,
 which the mount's contract lets fail. The 40 swaps still race six threads, and no error is excused. But every call now ends, and one more refreshes the kernel's names, before the next swap.
 An independent review found it as strict. It noted that the guide was widened with it: one swap in the 100 ms before a call and one during it can also give `ESTALE`.
+
+## From 0.3.0 to `7cbc1e1f`
+
+An independent reader, who wrote none of them, read every test, rig, model and planted bug that lost or changed a line since `2839c0df`. **None that 0.3.0 had is weaker.** One younger planted bug was dropped. All is by reading.
+Tests that were both added and changed before `7ce8e77d` were not compared with their first forms.
+
+| what changed | verdict |
+|---|---|
+| `jobs/data.rs`: `a_read_that_fails_is_neither_published_nor_held_against_the_task` | As strict. It killed every datanode, which a task now waits out. They now report but cannot be reached, so the read still fails. The timeout and every assertion are the same. |
+| `documents.rs` leaves out the guide to batch scripts | As strict. The guide is new, and `mount/slurm.rs` runs its examples. |
+| `hostile/nonsense.rs` | As strict for the old requests. The three new ones get no good ticket, so it shows only that they are answered. |
+| The simulator's faults have `Maintenance` | As strict, but **every seed now draws other faults**, so those that once failed no longer repeat their stories. Each older fault is dealt a little less often. |
+| The simulator's datanodes begin in the newest format, and summarize at once | As strict for format 4. It tries no datanode that has yet to hear of the upgrade, and fewer starts with no summary. |
+| The simulator's `--streams` replaces the next disk as soon as `wait-safe` returns | Stricter. It used to sleep, so that writers could mend their copies. |
+| The simulator's checks of blocks at rest, of good copies and of deletions | The same for copies. A fragment may be deleted whenever its row does not list it and a good one of its number exists. |
+| `checker/operations.py` expects format 4 | As strict. Its own test still said 3, and failed until it was changed too. |
+| `bugs/open/datanode-outage-reruns-task` is gone | The bug is fixed, and has ordinary tests. |
+| Planted bug 26, `free_while_superseded`, `last_copy_written_off`, `safe_before_inventory` and `waiting_forgotten` | The same mistakes, in moved code. They were not run for this. |
+| The mutant `batch_nonces_forgotten` is gone | **It marks a gap.** The simulator did not find it, so it does not show that a submission which is sent again across a checkpoint is recognized. |
+| `recorded_folders.rs` and `scripts/record-format` | As strict. The older records still start their three datanodes. |
+| All others | New fields and arguments set to the old behaviour, and shared helpers. |

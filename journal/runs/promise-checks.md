@@ -4,6 +4,54 @@ These are the runs behind [the list of promises](../../docs/internals/promise-li
 All were on one machine of 32 cores that was busy with builds and tests. *Load* is its load average over a minute, lowest and highest.
 Unless a note says so, no breach below was one that starvation explains.
 
+## As the features of 0.4.0 landed
+
+The recorders had builds of the `quick` profile, and ran up to four at a time. Unless a row says otherwise, the simulator had a `dev` build with the planted bugs switched off.
+Its faults now include maintenance, so the seeds that once failed draw other stories than they did.
+
+| commit | check | seed | length | load | result |
+|---|---|---|---|---|---|
+| `a0651662` | `verify/faults/run --operations` | 15101 | 6 min, 42 faults | 74–139 | held |
+| `a0651662` | `verify/faults/run --racks --streams --restarts` | 15102 | 6.5 min, 53 faults, 177 streams | 74–139 | held |
+| `a0651662` | `verify/upgrade` from 0.3.0's program | 1 | | | passed |
+| `a0651662` | `outside --near` | 12502 | 306 s, 117 faults, 75,837 operations | 83–140 | no promise broke, but **the run is incomplete**: its Python lacked fsspec |
+| `a0651662` | `verify/faults/run --scripts --disks`, with three kinds of fault | 15103 | 1 min, 9 faults, 95 scripts | 88–139 | held |
+| `06b94fda` | the simulator | 400 from 15110000; `--jobs` 200 from 15120000; `--reads` 60 from 15130000; `--cramped` 100 from 15140000; `--streams` 200 from 15150000; `--scattered` 100 from 15160000; `--batch` 200 from 15170000; `--coding` 100 from 15180000; `--fragments` 100 from 15190000; those that once failed | | | held |
+| `63d28d10` | `verify/faults/run --scripts --disks` | 15201 | 6 min, 53 faults, 582 scripts | 33–89 | **Broke `scripts`** three times, by a fault of the recorder (1). **Incomplete**, since its maintenance was refused (2) |
+| `63d28d10` | `verify/faults/run --scripts --restarts`, with faults of workers, schedulers and all nodes | 15204 | 3 min, 41 faults, 296 scripts | 55–89 | held |
+| `63d28d10` | `verify/faults/run --scripts --disks`, with the recorder mended | 15201 | 5 min, 41 faults, 604 scripts | 36–121 | held. The maintenance under load was refused again (2) |
+| `63d28d10` | `verify/faults/run --disks --block-size 1MiB --python`, mostly faults of datanodes | 15301 | 4.4 min, 30 faults | 36–121 | held |
+| `63d28d10` | `outside --near`, with the Python package of `06b94fda` | 12502 | 483 s, 175 faults, 132,480 operations | 36–122 | held |
+| `63d28d10` | `verify/faults/run --scripts --disks --block-size 4MiB`, mostly faults of datanodes | 15401 | 5 min, 18 faults, 295 scripts, 420 reads in crowds | 65–278 | held |
+| `63d28d10` | `verify/faults/run --harsh --racks --scripts` | 15402 | 3.5 min, 15 faults, 522 scripts | 40–278 | **Broke `reclaim`** (3) |
+| `63d28d10` | `verify/faults/run --scripts`, mostly faults of coordinators, schedulers and workers | 15403 | 5.5 min, 53 faults, 326 scripts | 65–278 | held |
+| `2c446e2f` | the simulator | twice as many of each kind, from 15410000 to 15490000; those that once failed | | | held |
+
+1. **Three scripts failed as if they had been sent `TERM`**, while their worker was stopped for nine tenths of the time. Python 3.11's `sigtimedwait` returns rubbish, and not `None`, if it is paused past its time.
+   It did so with no pactfs too. The script now asks `sigpending`.
+2. **A maintenance was refused in a whole cluster in which no user's file had two copies.** Nothing was at risk. The record does not say what the block belonged to, and reading found two causes.
+   A spare datanode may share a rack with a copy, so one such block forbade that rack's maintenance for good. `start` now copies those. And jobs save their maps' output in two copies, which still prevents it, as the runbook now says.
+   So the first maintenance is now asked for just before the load begins. The later ones are still asked for and judged.
+3. **Disks held up to 6.7 MB**, where 2 MiB are allowed, and `df` counted 1.2 MB. No block awaited reclaim, but 284 small ones were live: the schedulers keep scripts' texts for an hour, and the run had not removed those.
+   Each such block can keep a segment's table of 64 KiB, which would explain the rest. The record does not prove that. The run now removes the texts with all other files, and the limit is the same.
+
+### What was added, and the bugs that it finds
+
+`--scripts` and `--disks`. The bugs were planted together in `dev` builds, each behind a switch. The patches make the same mistakes, but have not been run by `verify/faults/plant`.
+
+| planted bug | seed | found as |
+|---|---|---|
+| `31-runs-are-not-fenced` | 15202 | `fenced`, with a worker cut from the schedulers. Pausing one did not show it |
+| `32-script-ends-before-its-writes` | 15202, 15302 | **Missed at first**, since closing a file at exit committed its mapping too. The script now closes it before the store. Then `scripts`, 32 times |
+| `33-won-record-is-ignored` | 15202 | `atomic` |
+| `34-readers-use-one-parity` | 15203 | `coding` |
+| a coordinator that dooms no fragment of a removed block | 15203 | **Missed**: the disks emptied all the same, after 29 s. It was replaced by the next |
+| `35-fragments-are-never-freed` | 15302 | `reclaim` |
+| `36-maintenance-is-repaired-around` | 15203, 15404 | `maintenance` |
+| the simulator's `maintenance_leaves_one_copy` | 15203 | `maintenance` |
+| `37-one-disk-stops-them-all` | 15205 | `alive` |
+| a reader that exits 0 when it takes a range from another machine | 15404 | `bytes`, in 12 of 60 reads. This shows only that crowds form, and has no patch |
+
 ## As the features of 0.3.0 landed
 
 The recorders had builds of the `quick` profile, and ran up to six at a time. The simulator had the `sim` profile.
