@@ -97,6 +97,10 @@ impl Accounts {
         for id in self.ids.clone() {
             let mut entry = File::options().append(true).create(true).open(entry_path(id))?;
             if entry.metadata()?.len() == 0 {
+                // An operator may have emptied it. Its next user must not inherit what the last one has in `/tmp`.
+                entry.set_permissions(fs::Permissions::from_mode(
+                    entry.metadata()?.permissions().mode() & !WORKS_IN_TMP,
+                ))?;
                 return entry.write_all(self.owner(user).as_bytes()).map(|()| id);
             }
         }

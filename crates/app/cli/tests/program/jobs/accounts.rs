@@ -178,6 +178,16 @@ fn no_account_passes_on_for_having_no_worker_process_or_key_nor_while_it_has_one
 /// The worker that is out of accounts is running already, so it has not tidied after the one that is killed.
 #[test]
 fn a_freed_account_brings_nothing_that_a_killed_worker_would_have_removed() {
+    check_brings_nothing("rm $entry");
+}
+
+#[test]
+fn a_freed_account_brings_nothing_that_was_spared_in_tmp() {
+    check_brings_nothing("chmod +t $entry; rm $entry");
+    check_brings_nothing("chmod +t $entry; : > $entry");
+}
+
+fn check_brings_nothing(freeing: &str) {
     let Some(id) = unused_accounts().map(|accounts| accounts.start) else { return };
     let [mut old, mut new] = [(); 2].map(|()| Machine::new(id..id + 1));
     new.start("worker1", "data");
@@ -190,7 +200,7 @@ fn a_freed_account_brings_nothing_that_a_killed_worker_would_have_removed() {
     assert_eq!(count_left(), 5);
     old.stop();
     eventually("its task has gone", || rustix::process::getpriority_user(rustix::process::Uid::from_raw(id)).is_err());
-    new.rig.sh(&format!("rm /var/lib/pactfs-accounts/{id}; pactfs --cluster bob.toml job wait pry"));
+    new.rig.sh(&format!("entry=/var/lib/pactfs-accounts/{id}; {freeing}; pactfs --cluster bob.toml job wait pry"));
     assert_eq!(new.rig.output("pry"), format!("{id}\n"));
 }
 
