@@ -29,3 +29,12 @@ transaction. FUSE cannot tell following a link from `readlink`, so such a mount 
 
 - `readlink` on such a mount does not give the stored text, so `rsync` from it to another disk copies the rewritten target. Use the mount at the site path, or `export`.
 - A job's record does not include the site path. If that is changed, a job whose tasks followed such links may still count as up to date.
+
+## Links that climb out
+
+On a login mount the kernel takes `/pactfs/../x` to the machine's `/x`. The resolver kept `..` at the top, so commands and `data` gave the filesystem's `/x`. They cannot agree, since a command sees no machine's files.
+So from such a link on, the resolver refuses `..` at the top. `data`, and a mount that lies elsewhere, show the target behind a name that never exists. They go by its text, and miss a climb that passes through a second link.
+
+`a_site_path_that_the_machine_lacks_is_shown_to_tasks_and_not_made` asserted the old rule, and now asserts that the link leads nowhere. `a_link_that_climbs_above_the_site_path_never_leads_to_another_file` is new.
+
+A relative link with too many `..` still stays at the top for commands and leaves a mount, as in earlier releases.

@@ -9,10 +9,12 @@ use std::time::{Duration, Instant};
 
 use pactfs_client::Files;
 use pactfs_types::Result;
-use pactfs_types::site::Site;
+use pactfs_types::site::{SITE_SETTING, Site, climbs_out};
 use parking_lot::Mutex;
 
 const MARK: &str = "/./.";
+/// Nothing has this name. It goes before a target that climbs above the site path, and would find our own folder's neighbours.
+pub const NOWHERE: &str = SITE_SETTING;
 const SITE_AGE_MAX: Duration = Duration::from_secs(1);
 
 pub struct SiteLinks {
@@ -32,6 +34,7 @@ impl SiteLinks {
         }
         let site = self.site(files).await?.filter(|site| Path::new(site.path.as_str()) != self.mounted_on);
         Ok(match (self.mounted_on.to_str(), site.and_then(|site| site.within(&stored))) {
+            (Some(top), Some(rest)) if climbs_out(rest) => format!("{top}{MARK}{NOWHERE}{rest}"),
             (Some(top), Some(rest)) => format!("{top}{MARK}{rest}"),
             _ => stored,
         })
@@ -40,6 +43,7 @@ impl SiteLinks {
     pub async fn stored(&self, files: &Files, given: String) -> Result<String> {
         let rest = self.mounted_on.to_str().and_then(|top| given.strip_prefix(top)?.strip_prefix(MARK));
         let Some(rest) = rest.filter(|rest| rest.starts_with('/')) else { return Ok(given) };
+        let rest = rest.strip_prefix(NOWHERE).filter(|rest| climbs_out(rest)).unwrap_or(rest);
         Ok(self.site(files).await?.map(|site| format!("{site}{rest}")).unwrap_or(given))
     }
 

@@ -45,6 +45,16 @@ pub fn link_destination<'a>(site: Option<&Site>, target: &'a str) -> &'a str {
     site.and_then(|site| site.within(target)).unwrap_or(target)
 }
 
+/// Whether `..` takes a path that starts at the top above it, if it meets no link.
+pub fn climbs_out(path: &str) -> bool {
+    let step = |depth: usize, name| match name {
+        "" | "." => Some(depth),
+        ".." => depth.checked_sub(1),
+        _ => Some(depth + 1),
+    };
+    path.split('/').try_fold(0, step).is_none()
+}
+
 impl Default for Site {
     fn default() -> Self {
         DEFAULT_SITE.parse().expect("the default is valid")

@@ -5,7 +5,9 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use pactfs_types::FsPath;
-use pactfs_types::site::Site;
+use pactfs_types::site::{Site, climbs_out};
+
+use crate::site_links::NOWHERE;
 
 #[derive(Clone)]
 pub struct LinkRules {
@@ -20,6 +22,7 @@ impl LinkRules {
     /// The target of `link` as the kernel must be told it, in the view whose folder is `top`.
     pub(super) fn shown_target(&self, top: &Path, link: &FsPath, target: &str) -> Vec<u8> {
         match self.site.as_ref().and_then(|site| Some((site, site.within(target)?))) {
+            Some((_, within)) if climbs_out(within) => target_within(top, link, &format!("{NOWHERE}{within}")),
             Some((site, within)) if self.is_at_site => target_within(site.path.as_str().as_ref(), link, within),
             Some((_, within)) => target_within(top, link, within),
             None if leads_to_machine(&self.machine_folders, target.as_ref()) => target.into(),

@@ -51,3 +51,21 @@ fn such_a_link_does_not_lead_out_of_a_mounted_transaction_and_its_copy_is_the_sa
     assert_eq!(seen, "new\n");
     assert_eq!(cluster.json("stat /copy")["target"], "/pactfs/file");
 }
+
+#[test]
+fn a_link_that_climbs_above_the_site_path_never_leads_to_another_file() {
+    let cluster = Cluster::new();
+    cluster.put("/d/file", b"inside\n");
+    cluster.sh(
+        "pactfs ln -s /pactfs/../d/file /out; pactfs ln -s /pactfs/d/../d/file /in; pactfs ln -s /pactfs/d/../.. /up",
+    );
+    assert_eq!(cluster.cat("/in"), b"inside\n");
+    for command in ["cat /out", "cat /up/d/file", "mkdir /up/new"] {
+        cluster.try_sh(&format!("pactfs {command}")).failed(1, "climbs above the site path");
+    }
+    if can_mount() {
+        let commands = "cd $PACTFS_MOUNT; cat in; test ! -e out; test ! -e up; cp -P up copy";
+        assert_eq!(cluster.sh(&format!("pactfs run --mount -- sh -ec '{commands}'")), "inside\n");
+        assert_eq!(cluster.json("stat /copy")["target"], "/pactfs/d/../..");
+    }
+}

@@ -171,6 +171,8 @@ impl Transaction {
         // The names still to follow, the next one last.
         let mut names: SmallVec<[Cow<'p, str>; 8]> = path.names().rev().map(Cow::Borrowed).collect();
         names.truncate(names.len() - names_followed);
+        // Above the site path lie a machine's own files, so `..` then cannot stay at the top.
+        let mut is_under_site = false;
         while let Some(name) = names.pop() {
             self.spend(1)?;
             names_followed += 1;
@@ -188,6 +190,9 @@ impl Transaction {
             self.parents.searched(place.folder_id());
             if name == ".." {
                 let depth = place.ancestors.len() - 1;
+                if depth == 0 && is_under_site {
+                    return Err(Error::not_found(format!("a link on {path} climbs above the site path")));
+                }
                 self.climb(&mut place, depth.max(1))?;
                 continue;
             }
@@ -208,6 +213,9 @@ impl Transaction {
                     place.detour.get_or_insert_with(|| path.names().map(Cow::Borrowed).collect());
                     let target = self.read_link(inode, &mut place)?;
                     let site = target.starts_with('/').then(|| self.site()).flatten();
+                    if let Some(site) = &site {
+                        is_under_site = site.within(&target).is_some();
+                    }
                     let target = link_destination(site.as_ref(), &target);
                     place.must_be_folder |= last && (target.ends_with('/') || target.ends_with("/."));
                     let parts = target.rsplit('/').filter(|part| !matches!(*part, "" | "."));

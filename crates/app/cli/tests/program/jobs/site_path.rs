@@ -57,9 +57,11 @@ fn a_site_path_that_the_machine_lacks_is_shown_to_tasks_and_not_made() {
     let rig = Rig::with(ClusterShape { site: site.parse().unwrap(), task_accounts, ..Rig::settings(1, 1) });
     rig.put("/ref/a", "bases\n");
     rig.sh(&format!("pactfs ln -s {site}/ref/a /link; pactfs ln -s {site}/../ref/a /climbing"));
-    let command = format!("cd {site}; cat link climbing $PACTFS_DATA/link; realpath link; unshare -Urm echo nested");
+    let command = format!(
+        "cd {site}; cat link $PACTFS_DATA/link; cat climbing || echo nowhere; realpath link; unshare -Urm echo nested"
+    );
     let seen = rig.run("with", "/ref/a", &stage("data = true", &command));
-    assert_eq!(seen, format!("bases\nbases\nbases\n{site}/ref/a\nnested\n"));
+    assert_eq!(seen, format!("bases\nbases\nnowhere\n{site}/ref/a\nnested\n"));
     assert_eq!(rig.run("without", "/ref/a", &stage("", &format!("test -e {site} || echo none"))), "none\n");
     for (name, link) in [("relative", format!("-r {site}/ref/a")), ("unpublished", format!("{site}$PACTFS_OUT/a"))] {
         let spec =
