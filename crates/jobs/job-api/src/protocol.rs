@@ -438,8 +438,13 @@ pub struct LogTail {
     pub attempt: AttemptId,
     pub stderr: String,
     pub stderr_lines: u64,
-    /// If its command has exited, the names of the descendants that have not.
+    /// If its command has exited, the names of the descendants that have not. Or else [`Self::DATANODES`].
     pub waiting_for: Option<String>,
+}
+
+impl LogTail {
+    /// One of the job's reads on this worker waits for them.
+    pub const DATANODES: &str = "datanodes that are down";
 }
 
 /// A position in one scheduler's feed of a job's logs.

@@ -74,7 +74,8 @@ pub struct JobStatus {
     pub error: Option<String>,
     /// What the job, or those of its tasks that could start, wait for.
     pub queued_for: Option<String>,
-    /// Processes that keep an attempt from ending, though its command has exited. Only `status` tells of them.
+    /// Datanodes that are down, or processes that keep an attempt from ending, though its command has exited.
+    /// Only `status` tells of them.
     pub waiting_for: Option<String>,
     /// It says if a published job has probably not done what was meant. Once a job has ended it says where the files that its tasks,
     /// or those of earlier jobs of its name, removed are kept. It also names the files that were left out of the input.

@@ -68,6 +68,11 @@ impl Client {
         Self::of(self.login.with_warrant(warrant))
     }
 
+    /// Whether a read under this client's warrant waits for a block whose datanodes are all down.
+    pub fn waits_for_datanodes(&self) -> bool {
+        self.login.warrant().is_some_and(|warrant| self.login.plane.stranded.has_any_of(warrant))
+    }
+
     /// The name and groups with which this client acts now.
     pub async fn whoami(&self) -> Result<User> {
         match self.request(&Request::Accounts(accounts::Request::WhoAmI(self.login.delegation.clone()))).await? {

@@ -88,7 +88,7 @@ pub async fn read_unpinned(
         return Ok(None);
     }
     let cluster = &autocommit.login.cluster;
-    let (mut retries, mut tries, mut kept) = (Retries::new(cluster), 0, Kept::default());
+    let (mut retries, mut tries, mut kept, mut stranded) = (Retries::new(cluster), 0, Kept::default(), None);
     loop {
         let located =
             autocommit.query(ranges.iter().map(|range| locate_step(cut_to(range, bytes_max))).collect()).await?;
@@ -115,7 +115,12 @@ pub async fn read_unpinned(
             }
             Err((BlockMiss::NoGoodCopy, _)) => return Ok(None),
             Err((BlockMiss::Queued, _)) if tries > 0 && !kept.got_further() => return Ok(None),
-            Err((BlockMiss::Queued | BlockMiss::Outage, _)) => (retries, tries) = (Retries::new(cluster), tries + 1),
+            Err((miss @ (BlockMiss::Queued | BlockMiss::Outage), _)) => {
+                if let (BlockMiss::Outage, Some(warrant)) = (miss, autocommit.login.warrant()) {
+                    stranded.get_or_insert_with(|| autocommit.login.plane.stranded.enter(warrant));
+                }
+                (retries, tries) = (Retries::new(cluster), tries + 1);
+            }
             Err((miss, range)) if retries.has_run_out() => return Err(out_of_reach(range, &miss)),
             // A pin would not help, and under overload a session for every reader would only add to it.
             Err(_) => tries += 1,

@@ -4,7 +4,7 @@
 //! |---|---|
 //! | writing | `pending_step`, `own_blocks`, `codec`, `tickets`, `upload` (paced by `congestion`), `sending`, `exchange`, `absence`, `restore` |
 //! | writing a long stream | `own_blocks`, `gathering`, `streaming`, and then `upload` for each stretch, with `unfinished` |
-//! | reading | `cache`, `locations`, `side_reads`, `read_plan`, `fetch` (steered by `runs`), `crowds`, `codec` |
+//! | reading | `cache`, `locations`, `side_reads`, `read_plan`, `fetch` (steered by `runs`), `crowds`, `codec`, `stranded` |
 //!
 //! `plane` holds what all of a client's transactions share, `budgets` bounds their memory, and `range` has the types in
 //! which reads are asked for and answered.
@@ -28,6 +28,7 @@ pub mod restore;
 pub mod runs;
 pub mod sending;
 pub mod side_reads;
+pub mod stranded;
 pub mod streaming;
 pub mod tickets;
 pub mod unfinished;

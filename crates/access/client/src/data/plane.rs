@@ -10,6 +10,7 @@ use super::crowds::Crowds;
 use super::gathering::StreamBudget;
 use super::runs::Runs;
 use super::side_reads::SideReader;
+use super::stranded::StrandedReads;
 use crate::link::cluster::ClusterLink;
 
 /// One client's connections, and all that its transactions share to move bytes, whoever their users are.
@@ -25,6 +26,7 @@ pub struct DataPlane {
     pub runs: Runs,
     pub crowds: Arc<Crowds>,
     pub side_reader: SideReader,
+    pub stranded: StrandedReads,
 }
 
 impl DataPlane {
@@ -38,6 +40,7 @@ impl DataPlane {
             codec: Codec::new(host.clone(), options.compress),
             cache: Cache::new(host.clone(), options.cache_bytes_max),
             runs: Runs::default(),
+            stranded: StrandedReads::default(),
             crowds: Crowds::new(cluster.clone()),
             side_reader: SideReader::new(host.clone(), coordinator.clone(), options.side_read_timeout),
             cluster,

@@ -28,7 +28,7 @@ pub async fn read_round(driver: &Arc<Driver>, ranges: &[FileRange]) -> Result<Ve
     let mut results: Vec<Result<Portion>> = ranges.iter().map(|_| Ok(Portion::default())).collect();
     let mut pending: Vec<usize> = (0..ranges.len()).collect();
     let (mut retries, mut budget, mut tries) = (Retries::new(cluster), ROUND_BYTES_MAX, 0);
-    let (mut kept, mut vain_locations) = (Kept::default(), 0);
+    let (mut kept, mut vain_locations, mut stranded) = (Kept::default(), 0, None);
     loop {
         let located = driver.locate(pending.iter().map(|&index| cut_to(&ranges[index], budget)).collect()).await?;
         let mut plan = if tries > 0 { ReadPlan::for_retry(budget) } else { ReadPlan::new(budget) };
@@ -40,6 +40,11 @@ pub async fn read_round(driver: &Arc<Driver>, ranges: &[FileRange]) -> Result<Ve
         tries += 1;
         vain_locations +=
             u32::from(read.iter().any(|read| matches!(read, Err(RangeFailure::Missed(BlockMiss::NoGoodCopy)))));
+        if let Some(warrant) = &driver.warrant
+            && read.iter().any(|read| matches!(read, Err(RangeFailure::Missed(BlockMiss::Outage))))
+        {
+            stranded.get_or_insert_with(|| driver.plane.stranded.enter(warrant));
+        }
         for (index, read) in std::mem::take(&mut pending).into_iter().zip(read) {
             let path = &ranges[index].path;
             match read {

@@ -32,12 +32,15 @@ impl Board {
         }
     }
 
-    /// The processes that keep the job's attempts from ending, though their commands have exited.
+    /// The datanodes that its attempts wait for, or the processes that keep them from ending though their commands have exited.
     pub fn waiting_for(&self, job: JobId) -> Option<String> {
         let of_job = self.live.values().filter(|live| live.attempt.job == job);
         let waits = Vec::from_iter(
             of_job.filter_map(|live| Some((live.attempt.task, live.worker, live.waiting_for.as_ref()?))),
         );
+        if let Some((_, worker, datanodes)) = waits.iter().filter(|(.., what)| *what == LogTail::DATANODES).min() {
+            return Some(format!("{datanodes}, and have a block that a task on {worker} reads; see `pactfs status`"));
+        }
         let (task, worker, processes) = waits.iter().min()?;
         let others =
             if waits.len() > 1 { format!("; {} more attempts wait likewise", waits.len() - 1) } else { String::new() };

@@ -208,7 +208,11 @@ impl RunningAttempt {
 
     async fn run_task(&self, number: u32) -> AttemptResult<CommandResults> {
         match &self.context.runner {
-            Runner::Processes(processes) => self.run_processes(processes, number).await,
+            Runner::Processes(processes) => tokio::select! {
+                biased;
+                ran = self.run_processes(processes, number) => ran,
+                never = self.report_outages() => match never {},
+            },
             Runner::Script(script) => self.run_script(script, number).await,
         }
     }

@@ -2,12 +2,13 @@
 //!
 //! The input is prefetched before the attempt takes a slot, so a command never holds one to wait for its first bytes.
 
+use std::convert::Infallible;
 use std::ffi::OsString;
 use std::io::PipeReader;
 use std::os::unix::ffi::OsStringExt;
 use std::path::Path;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use futures::future::BoxFuture;
 use futures::{FutureExt, TryFutureExt};
@@ -33,6 +34,8 @@ use crate::supervisor::launch::{Launch, withhold};
 use crate::supervisor::limits::Excess;
 use crate::supervisor::{CommandSample, Exit};
 use crate::work_directory::AttemptFolder;
+
+const OUTAGE_LOOK_GAP: Duration = Duration::from_secs(1);
 
 /// What an attempt's commands run in.
 struct Setting<'a> {
@@ -144,6 +147,13 @@ impl RunningAttempt {
             write_behind,
             data_folder,
         })
+    }
+
+    pub(super) async fn report_outages(&self) -> Infallible {
+        loop {
+            self.context.host.sleep(OUTAGE_LOOK_GAP).await;
+            self.context.log_tails.note_outage(self.assignment.attempt.id, self.job.client.waits_for_datanodes());
+        }
     }
 
     async fn prepare_folder(&self, processes: &Arc<Processes>) -> AttemptResult<AttemptFolder> {

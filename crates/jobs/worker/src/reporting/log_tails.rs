@@ -28,15 +28,29 @@ struct Shown {
     job: JobId,
     stderr: Arc<StderrTail>,
     waiting_for: Option<String>,
+    waits_for_datanodes: bool,
     lines_sent: u64,
     is_due: bool,
+}
+
+impl Shown {
+    fn wait(&self) -> Option<String> {
+        self.waits_for_datanodes.then(|| LogTail::DATANODES.to_owned()).or_else(|| self.waiting_for.clone())
+    }
 }
 
 impl LogTails {
     /// Returns where the attempt is to keep its stderr.
     pub fn open(&self, attempt: &Attempt) -> Arc<StderrTail> {
         let stderr = Arc::<StderrTail>::default();
-        let shown = Shown { job: attempt.job, stderr: stderr.clone(), waiting_for: None, lines_sent: 0, is_due: false };
+        let shown = Shown {
+            job: attempt.job,
+            stderr: stderr.clone(),
+            waiting_for: None,
+            waits_for_datanodes: false,
+            lines_sent: 0,
+            is_due: false,
+        };
         self.table.lock().insert(attempt.id, shown);
         stderr
     }
@@ -52,6 +66,13 @@ impl LogTails {
         }
     }
 
+    pub fn note_outage(&self, attempt: AttemptId, waits: bool) {
+        if let Some(shown) = self.table.lock().get_mut(&attempt).filter(|shown| shown.waits_for_datanodes != waits) {
+            (shown.waits_for_datanodes, shown.is_due) = (waits, true);
+            self.is_due.notify_one();
+        }
+    }
+
     /// Has the job's attempts' stderr sent: that which has grown, or `all` of it.
     pub fn show(&self, job: JobId, all: bool) {
         for shown in self.table.lock().values_mut().filter(|shown| shown.job == job) {
@@ -63,7 +84,7 @@ impl LogTails {
     /// Returns when the scheduler no longer takes them.
     pub async fn send(&self, link: &SchedulerLink, enrolment: Enrolment) {
         // It may be a new scheduler.
-        self.table.lock().values_mut().for_each(|shown| shown.is_due = shown.waiting_for.is_some());
+        self.table.lock().values_mut().for_each(|shown| shown.is_due = shown.wait().is_some());
         while link.call_same(&Request::LogTails { enrolment, log_tails: self.due().await }).await.is_some() {}
     }
 
@@ -88,7 +109,7 @@ impl LogTails {
         let due = table.iter_mut().filter(|(_, shown)| shown.is_due).map(|(&attempt, shown)| {
             let (stderr, stderr_lines) = shown.stderr.text();
             (shown.is_due, shown.lines_sent) = (false, stderr_lines);
-            LogTail { attempt, stderr, stderr_lines, waiting_for: shown.waiting_for.clone() }
+            LogTail { attempt, stderr, stderr_lines, waiting_for: shown.wait() }
         });
         let passed_on = std::iter::from_fn(|| Some(self.passed_on.lock().pop_first()?.1));
         due.chain(passed_on).take(TAILS_PER_REQUEST).collect()

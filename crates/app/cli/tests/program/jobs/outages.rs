@@ -5,7 +5,7 @@ use std::time::Duration;
 use pactfs_types::Role;
 
 use super::rig::{FAILPOINT, Killed, Rig, check_says};
-use crate::support::random_bytes;
+use crate::support::{eventually, random_bytes};
 
 /// Returns with the datanodes down, and a task that has been reading from them for twice its worker's timeout.
 fn outage_under_a_read() -> (Rig, Killed) {
@@ -29,6 +29,7 @@ fn outage_under_a_read() -> (Rig, Killed) {
 #[test]
 fn an_outage_of_the_datanodes_runs_no_task_again() {
     let (rig, _worker) = outage_under_a_read();
+    eventually("its status says why", || rig.sh("pactfs job status reader").contains("datanodes that are down"));
     rig.nodes(Role::Datanode).iter().for_each(|datanode| rig.restart(datanode));
     rig.sh("pactfs job wait reader");
     assert_eq!((rig.status("reader").attempts, rig.output("reader")), (1, rig.sh("pactfs cat /reference | cksum")));
