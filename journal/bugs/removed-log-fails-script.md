@@ -1,9 +1,13 @@
-# Removing a running script's log fails it
+# Removing a running script's log failed it
 
-**Shows.** After `rm slurm-*.out`, a script that prints more and exits 0 is `FAILED`, with "Stale file handle". An atomic one loses all its work.
+**Showed.** After `rm slurm-*.out`, a script that printed more and exited 0 was `FAILED`, with "Stale file handle". An atomic one lost all its work.
 
 **Cause.** Any lost write fails a run, and a write to a file that another client has removed is lost.
 
-**Open.** The mount reports a removed file as it does one that another client has overwritten. A fix must tell those apart, and excuse only the logs, since a lost result must still fail the run.
+**Fix.** The mount treats a log that anybody has removed as it does a file that it has removed itself: writes succeed, and commit nothing. `/dev/stderr` can still be opened. A lost write to any other file still fails the run.
+
+Excusing the loss only at the end would have left `echo` failing under `set -e`. The mount knows a log by the flags that the worker opens it with. Its path may lead through links, and asking for its inode would race with the removal.
+
+**Tests.** `removing_or_moving_a_running_scripts_log_costs_at_most_that_log` and `removing_another_file_that_a_script_appends_to_fails_it`.
 
 **Found by.** [An independent tester](../reviews/batch-scripts.md) of batch scripts.

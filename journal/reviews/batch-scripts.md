@@ -9,13 +9,13 @@ The tester wrote none of these. The probes ran on `a0651662` and `63d28d10`, on 
 - [A script inherited a GPU's number](../bugs/script-inherits-a-gpu.md).
 - A script that was submitted from `/tmp` completed, and its results were removed some 10 s later, with its account's other files. That is mended.
 - Within a script, `sbatch` waited 30 s for a scheduler, where the reference says a minute. That is mended.
-- [Removing a running script's log fails it](../bugs/removed-log-fails-script.md). That is open.
+- [Removing a running script's log failed it](../bugs/removed-log-fails-script.md).
+- A link that climbed above the site path with `..` led to different files for a command and for a mount. That is [mended](../site-path.md#links-that-climb-out).
 
 ## Left as they are
 
 - An ordinary script is `COMPLETED` though its background children were killed in the middle of their output. Slurm has that rule too.
-- A link that climbs above the site path with `..` leads to different files for a command and for a mount.
-- A script that is wider than its queue's cap, or that excludes every worker, is accepted and stays pending.
+- A script that is wider than its queue's cap, or that excludes every worker, is accepted and stays pending. `squeue` says why.
 - A queued script fails if `admin set-site-path` has moved its folder.
 
 ## Held

@@ -92,7 +92,12 @@ impl Tree {
     async fn commit_layer(self: &Arc<Self>, node: &Node, layer: &Layer) -> Result<()> {
         yield_before_copying(layer.written_bytes).await;
         let (is_private, doubt) = {
-            let state = node.state.lock();
+            let state = &mut *node.state.lock();
+            if state.is_log && state.is_private && state.base.is_none() {
+                // Nobody can ever read it.
+                state.sealed.pop_front();
+                return Ok(());
+            }
             (state.is_private, state.doubt)
         };
         if is_private {
@@ -128,6 +133,7 @@ impl Tree {
                         return Ok(());
                     }
                 }
+                ErrorKind::NotFound if node.state.lock().give_up_log() => return Ok(()),
                 ErrorKind::Exists | ErrorKind::NotFound => {
                     tracing::warn!("another client has changed or removed {}", describe(node));
                     return Err(self.lose_to(node, FuseError::STALE));

@@ -443,6 +443,7 @@ impl KernelRequests {
         self.tree.threads.end_path(request.thread);
         let file =
             self.answer(request, self.create_or_open(request, &self.link_at(parent, name)?, mode.bits(), flags).await)?;
+        self.tree.note_if_log(&file.node, flags);
         Ok((self.entry(&file.node), file.handle))
     }
 
@@ -495,6 +496,7 @@ impl KernelRequests {
         if file.access.write {
             tree.threads.note_opened(thread, file.handle);
         }
+        tree.note_if_log(&file.node, flags);
         Ok((file.handle, OPENED))
     }
 

@@ -12,7 +12,7 @@
 //! | `tree`, `nodes`, `state` | what the mount holds, and the numbers by which the kernel knows it |
 //! | `names`, `changes`, `recall`, `listing_cache`, `site_links` | names, attributes, and what is remembered of them |
 //! | `opening`, `open_file`, `opener`, `reading`, `read_ahead`, `spill` | open files, and what they read |
-//! | `writing`, `layer`, `commits`, `copying`, `upkeep` | what has yet to commit, and committing it |
+//! | `writing`, `layer`, `commits`, `copying`, `upkeep`, `logs` | what has yet to commit, and committing it |
 //! | `leases`, `tenure`, `locks`, `lock_table`, `fences` | keeping other clients out |
 //! | `door`, `following`, `reloading`, `holding` | system calls on our own mount, and moving a node on to a newer version |
 //! | `data` | a second, read-only filesystem, which a worker serves to its tasks |
@@ -40,6 +40,7 @@ mod listing_cache;
 mod listings;
 mod lock_table;
 mod locks;
+mod logs;
 mod names;
 mod nodes;
 mod open_file;
@@ -67,6 +68,7 @@ use pactfs_client::{Client, Files};
 pub use crate::data::{DataMount, DataView, LinkRules, Viewer};
 pub use crate::hosted::HostedMount;
 pub use crate::isolation::{bind_mount, isolate_mounts};
+pub use crate::logs::LOG_FLAGS;
 pub use crate::session::Mount;
 
 /// What a mount shows.

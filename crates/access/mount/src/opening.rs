@@ -91,13 +91,20 @@ impl Tree {
         loop {
             let pins = access.read && node.state.lock().reader().is_none();
             let _turn = if pins { Some(node.shared.turn.lock().await) } else { None };
-            let (grip, found) = self.open_version(tenant, node, access, pins, retry.as_ref()).await?;
+            let opened = self.open_version(tenant, node, access, pins, retry.as_ref()).await;
             let mut state = node.state.lock();
-            if pins && state.base.as_ref().is_some_and(|base| base.stat.file_version() == found.stat.file_version()) {
+            let (grip, pinned) = match opened {
+                Err(FuseError::STALE) if !access.read => {
+                    (state.reopen_removed_log(tenant).ok_or(FuseError::STALE)?, None)
+                }
+                opened => opened.map(|(grip, found)| (grip, pins.then(|| Arc::new(found))))?,
+            };
+            let version = |base: &Option<Arc<Base>>| base.as_ref().map(|base| base.stat.file_version());
+            if pins && version(&state.base) == version(&pinned) {
                 // The same bytes, by a handle that may read them.
-                state.base = Some(Arc::new(found));
-            } else if pins && state.is_version_of(&found.stat) {
-                (state.base, state.spill) = (Some(Arc::new(found)), None);
+                state.base = pinned;
+            } else if pinned.as_ref().is_some_and(|pinned| state.is_version_of(&pinned.stat)) {
+                (state.base, state.spill) = (pinned, None);
             } else if pins && state.reader().is_none() {
                 state.is_retired |= !state.has_layers();
                 return Err(FuseError::STALE);

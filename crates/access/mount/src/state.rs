@@ -76,8 +76,10 @@ pub struct State {
     pub is_retired: bool,
     /// Whether the node is no version of the file at all, as when others have appended between our appends.
     pub is_diverged: bool,
-    /// Whether this mount has removed the file's last name. Its writes then stay here.
+    /// Whether this mount has removed the file's last name, or anybody a log's. Its writes then stay here.
     pub is_private: bool,
+    /// Whether it has been opened as a batch script's log.
+    pub is_log: bool,
     /// Whether it was found to be the newest version under the lease that we hold.
     pub is_secured: bool,
     /// While the door moves it on: the size that it is to have.
@@ -131,6 +133,7 @@ impl State {
             is_retired: false,
             is_diverged: false,
             is_private: false,
+            is_log: false,
             is_secured: false,
             shifting_to: None,
             resizings: 0,

@@ -170,7 +170,8 @@ impl BatchStart {
         entered.map_err(|error| format!("cannot enter {} on its worker: {error}", self.folder))?;
         let Some([stdout_path, stderr_path]) = &self.logs else { return Ok(()) };
         let emptying = if self.empties_logs { OFlags::TRUNC } else { OFlags::empty() };
-        let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::APPEND | OFlags::NOCTTY | OFlags::CLOEXEC | emptying;
+        let as_log = OFlags::from_bits_retain(pactfs_mount::LOG_FLAGS as u32);
+        let flags = as_log | OFlags::CREATE | OFlags::NOCTTY | OFlags::CLOEXEC | emptying;
         let open = |path: &String| {
             // A FIFO that nobody reads would hold up the supervisor, which waits for our `exec`.
             let opened = rustix::fs::open(path, flags | OFlags::NONBLOCK, Mode::from_bits_truncate(0o666));

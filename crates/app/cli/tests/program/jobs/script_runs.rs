@@ -54,6 +54,47 @@ fn logs_show_while_a_script_runs_and_all_it_wrote_is_there_when_it_has_failed() 
 }
 
 #[test]
+fn removing_or_moving_a_running_scripts_log_costs_at_most_that_log() {
+    let Some(rig) = rig(1) else { return };
+    // The first call to meet the removal is a commit in one, and an open in the other.
+    let endings = ["head -c 200M /dev/zero >&2; echo last >> /dev/stderr", "echo first > /dev/stderr; seq 9 >&2"];
+    for (n, (flags, ending)) in ["", "--atomic"].iter().flat_map(|it| endings.map(|ending| (it, ending))).enumerate() {
+        let begun = format!("begun{n}");
+        rig.arm(&begun);
+        let commands = format!("set -e; echo one; failpoint {begun}; {ending}; echo two; echo whole > result{n}");
+        let id = submit(&rig, &format!("{flags} -o out -e err"), &commands);
+        rig.reach(&begun);
+        rig.sh(&format!("pactfs rm /ada/err; pactfs mv /ada/out /ada/moved{n}"));
+        rig.release(&begun);
+        check_ends(&rig, &id, &["JobState=COMPLETED", "Restarts=0 "]);
+        assert_eq!(["result", "moved"].map(|name| read(&rig, &format!("{name}{n}"))), ["whole\n", "one\ntwo\n"]);
+        assert!(!rig.exists("/ada/err"));
+    }
+}
+
+#[test]
+fn removing_another_file_that_a_script_appends_to_fails_it() {
+    let Some(rig) = rig(1) else { return };
+    rig.arm("begun");
+    let id = submit(&rig, "", "exec 3>> result; failpoint begun; echo lost >&3; exit 0");
+    rig.reach("begun");
+    rig.sh("pactfs rm /ada/result");
+    rig.release("begun");
+    check_ends(&rig, &id, &["JobState=FAILED", "Stale file handle"]);
+}
+
+#[test]
+fn a_script_that_is_wider_than_its_queues_cap_says_so_and_holds_up_no_other() {
+    let Some(rig) = rig(2) else { return };
+    rig.sh("pactfs queue set small --cores-max 1");
+    let wide = submit(&rig, "-p small -c 2", "true");
+    check_ends(&rig, &submit(&rig, "-p small", "true"), &["JobState=COMPLETED"]);
+    assert_eq!(rig.sh(&format!("{AS_ADA}; squeue -h -o '%T %R'")), "PENDING (QOSGrpCpuLimit)\n");
+    rig.sh("pactfs queue set small --cores-max 2");
+    check_ends(&rig, &wide, &["JobState=COMPLETED"]);
+}
+
+#[test]
 fn a_script_and_its_commands_have_its_submitters_rights_and_no_credentials() {
     let Some(rig) = rig(2) else { return };
     rig.sh("echo x | pactfs put - /secret; pactfs chmod 600 /secret");
