@@ -28,7 +28,7 @@ transaction. FUSE cannot tell following a link from `readlink`, so such a mount 
 ## Left open
 
 - `readlink` on such a mount does not give the stored text, so `rsync` from it to another disk copies the rewritten target. Use the mount at the site path, or `export`.
-- A job's record does not include the site path. If that is changed, a job whose tasks followed such links may still count as up to date.
+- A job that met a link is stale once the site path changes, but only if the cluster had one when the job ended. Setting the first outdates no job. It changes only links that were dangling, unless `--force` is given.
 
 ## Links that climb out
 
