@@ -369,7 +369,9 @@ impl Maintainer {
         let page = self.page_of_copies(names, cursor.after, self.context.config.page);
         cursor.step(&page, self.context.config.page, |nth| {
             let (_, id) = page[nth];
-            let is_safe = |block| self.has_margin(id, &block, |it| !it.is_in_maintenance() && !it.row.written_off);
+            // A request that is still being checked may be refused, and should then have cost no repair.
+            let counts = |it: &Datanode| it.leave != Some(Leave::Granted) && !it.row.written_off;
+            let is_safe = |block| self.has_margin(id, &block, counts);
             if self.context.view().block(id).is_none_or(is_safe) {
                 TopUp::Ordered(0)
             } else {
