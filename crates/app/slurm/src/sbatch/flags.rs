@@ -104,7 +104,7 @@ pub struct Flags {
     #[arg(short = 'x', long, value_name = "NAMES")]
     pub exclude: Option<String>,
 
-    /// The time limit: MINUTES, HH:MM:SS or DAYS-HH[:MM[:SS]]
+    /// The time limit: MINUTES, HH:MM:SS or DAYS-HH:MM:SS
     #[arg(short, long, value_parser = duration::parse_limit)]
     pub time: Option<TimeLimit>,
     /// Warn before the limit, as in B:USR2@30. With B: the script gets it, and otherwise what srun has started
