@@ -169,6 +169,7 @@ The entries on backups, packed rows, catching up by file and direct writes descr
 | [streams-and-restarts](reviews/streams-and-restarts.md) | Do kills, outages, drains or restarts lose a streamed block, or throw away a long task? |
 | [batch-scripts, tested](reviews/batch-scripts.md) | Can plain use or faults lose a batch script, run it twice, spoil its output or disclose it? |
 | [locks-rollbacks-reads](reviews/locks-rollbacks-reads.md) | Do resumed jobs, locks, rolled-back namenodes or the new ways of reading give a wrong answer? |
+| [crowds](reviews/crowds.md) | Can readers that pass a block to one another get wrong bytes, or bytes that their tickets do not name? |
 | [disks](reviews/disks.md) | Can following the runbooks lose coded or copied data, and is any command wrong about safety? |
 | [testers](reviews/testers.md) | What could independent testers still break, what held, and which leads are left? |
 | [promise-verdicts](reviews/promise-verdicts.md) | Which promises were broken in earlier versions, and which were reworded? |

@@ -85,12 +85,17 @@ impl PassingService {
     }
 
     async fn sum_of(&self, block: BlockId, range: Range<u32>) -> Result<BlockSum, Refusal> {
-        if let Some(sum) = self.crowds.known_sum(block, &range) {
+        let held = || self.store.held(block).map(|held| held.stored.copy).ok_or(Refusal::NoCopy);
+        let copy = held()?;
+        if let Some(sum) = self.crowds.known_sum(copy, &range) {
             return Ok(sum);
         }
         let (mut tables, body) = self.store.read(vec![Ok((block, range.clone()))]).await;
         let sum = range_sum(&tables.remove(0)?, body);
-        self.crowds.note_sum(block, &range, sum);
+        if held()? != copy {
+            return Err(Refusal::NoCopy);
+        }
+        self.crowds.note_sum(copy, &range, sum);
         Ok(sum)
     }
 }

@@ -22,7 +22,7 @@ use pactfs_net::Caller;
 use pactfs_types::checksum::BlockSum;
 use pactfs_types::datanode::{Refusal, TurnEnd};
 use pactfs_types::ticket::Bearer;
-use pactfs_types::{BlockId, NodeName};
+use pactfs_types::{BlockId, CopyId, NodeName};
 use parking_lot::Mutex;
 
 pub use self::cache::{PassCache, range_sum};
@@ -36,7 +36,7 @@ const LAPSE_CHECK_GAP: Duration = Duration::from_millis(200);
 /// Less than a reader waits for an answer.
 const WAIT_MAX: Duration = Duration::from_secs(3);
 const SIGHTINGS_MAX: usize = 1 << 16;
-/// Each takes up to 200 KiB.
+/// Each takes under 1 MiB, beside the requests that wait in it.
 const TRACKERS_MAX: usize = 256;
 const SUMS_MAX: usize = 1024;
 
@@ -59,7 +59,8 @@ struct State {
 struct Crowd {
     /// A large crowd is split, so that matching takes a bounded time.
     trackers: Vec<Tracker>,
-    sums: BTreeMap<(u32, u32), BlockSum>,
+    /// Each with the copy that it is of. A writer can store other bytes under its block's id, which a true copy may then replace.
+    sums: BTreeMap<(u32, u32), (CopyId, BlockSum)>,
 }
 
 impl Crowds {
@@ -117,16 +118,17 @@ impl Crowds {
         self.with_trackers(block, |tracker, now| tracker.end_turn(number, bearer, end, now));
     }
 
-    pub fn known_sum(&self, block: BlockId, range: &Range<u32>) -> Option<BlockSum> {
-        self.state.lock().crowds.get(&block)?.sums.get(&(range.start, range.end)).copied()
+    pub fn known_sum(&self, copy: CopyId, range: &Range<u32>) -> Option<BlockSum> {
+        let (summed, sum) = *self.state.lock().crowds.get(&copy.block)?.sums.get(&(range.start, range.end))?;
+        (summed == copy).then_some(sum)
     }
 
-    pub fn note_sum(&self, block: BlockId, range: &Range<u32>, sum: BlockSum) {
-        if let Some(Crowd { sums, .. }) = self.state.lock().crowds.get_mut(&block) {
+    pub fn note_sum(&self, copy: CopyId, range: &Range<u32>, sum: BlockSum) {
+        if let Some(Crowd { sums, .. }) = self.state.lock().crowds.get_mut(&copy.block) {
             if sums.len() >= SUMS_MAX {
                 sums.pop_first();
             }
-            sums.insert((range.start, range.end), sum);
+            sums.insert((range.start, range.end), (copy, sum));
         }
     }
 

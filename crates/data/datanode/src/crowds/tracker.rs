@@ -32,6 +32,8 @@ const ALL_MEET_MACHINES_MAX: usize = 64;
 const NEIGHBOUR_ODDS: u8 = 8;
 /// For each machine.
 const WAITING_MAX: usize = 256;
+/// Twice as many as can count. Beyond it the oldest is forgotten, since readers need not end their turns.
+const TURNS_MAX: usize = 2 * TURNS_AT_ONCE_MAX * Seats::BITS as usize;
 
 /// One bit for each seat.
 type Seats = u128;
@@ -167,6 +169,10 @@ impl Tracker {
             self.disown(seat);
         }
         self.turns.retain(|_, turn| now - turn.began <= IDLE_TIME_MAX);
+        for Member { waiting, .. } in self.members.values_mut() {
+            waiting.retain(|request| !request.answer.is_canceled());
+            waiting.shrink_to_fit();
+        }
         self.grant_turns(now);
     }
 
@@ -220,6 +226,9 @@ impl Tracker {
                     if !caller.has_gone() && answer.send(grant).is_ok() {
                         let turn = Turn { from, to, range, bearer, began: now, has_lapsed: false };
                         links.count(&turn);
+                        if self.turns.len() >= TURNS_MAX {
+                            self.turns.pop_first();
+                        }
                         self.turns.insert(number, turn);
                     }
                 }

@@ -6,7 +6,7 @@ use pactfs_types::datanode::{BlockRange, CrowdRequest, ReadPermit, Refusal, Requ
 use pactfs_types::ticket::ReadTicket;
 
 use crate::cluster::{Cluster, MASTER_KEY, NOW, Node, alice, read_ticket};
-use crate::support::{Block, MIB};
+use crate::support::{Block, MIB, eventually};
 
 /// The first `bytes` of a block, with a ticket for the first `readable`.
 fn range(block: &Block, bytes: usize, readable: usize, passer: &str) -> BlockRange {
@@ -40,8 +40,9 @@ async fn after_one_reader(block: &Block, left: &Block) -> (Node, Node, BlockSum)
     let Response::Turn { number, from: None } = turn("dn2").await else { panic!("only the holder has it") };
     deposit(&passer, left).await;
     ask(&holder, CrowdRequest::EndTurn { block: block.id, number, end: TurnEnd::Deposited }).await.unwrap();
-    let Response::Turn { from: Some((from, sum)), .. } = turn("dn3").await else { panic!("the passer is free") };
+    let Response::Turn { number, from: Some((from, sum)) } = turn("dn3").await else { panic!("the passer is free") };
     assert_eq!(from, passer.name);
+    ask(&holder, CrowdRequest::EndTurn { block: block.id, number, end: TurnEnd::NotKept }).await.unwrap();
     (holder, passer, sum)
 }
 
@@ -67,4 +68,20 @@ async fn other_bytes_than_the_holders_are_never_passed_on_although_their_checksu
     let taken = ask(&passer, CrowdRequest::Take { asked: range(&block, MIB, MIB, "dn3"), sum }).await;
     assert_eq!(taken.err(), Some(Refusal::NoCopy));
     assert_eq!(passer.get(&block).await, Err(Refusal::NoCopy));
+}
+
+#[tokio::test]
+async fn nor_are_the_bytes_of_a_copy_that_the_holder_had_earlier_under_the_same_id() {
+    let block = Block::new(1, MIB);
+    let impostor = block.impostor(MIB);
+    let (holder, passer, _) = after_one_reader(&impostor, &impostor).await;
+    let store = holder.datanode.store();
+    let copy = store.held(block.id).unwrap().stored.copy;
+    store.doom(copy);
+    eventually("the copy is gone", || store.condition(copy).is_none()).await;
+    holder.put(&block).await.unwrap();
+    let asked = range(&block, MIB, MIB, "dn4");
+    let turn = ask(&holder, CrowdRequest::AwaitTurn { asked: asked.clone(), shuns_passers: false }).await.unwrap().0;
+    let Response::Turn { from: Some((_, sum)), .. } = turn else { panic!("the passer is free") };
+    assert_eq!(ask(&passer, CrowdRequest::Take { asked, sum }).await.err(), Some(Refusal::NoCopy));
 }
