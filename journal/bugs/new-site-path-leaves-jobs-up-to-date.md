@@ -5,8 +5,8 @@
 **Cause.** The record of reads had the link and the file, but not the setting that joined them.
 
 **Fix.** If a task has met any link, the record has the site path as it is when the job ends. It uses the existing look at a note, so no format changes.
-A change while the job runs, and a cluster's first site path, still do not count.
+If the job's snapshot has another, the job is stale at once. A change that is undone before the job ends does not count, nor does a cluster's first site path if it is set afterwards.
 
-**Test.** `jobs/staleness.rs`: `a_new_site_path_outdates_only_the_jobs_that_met_a_link`.
+**Test.** `jobs/staleness.rs`: `a_new_site_path_outdates_only_the_jobs_that_met_a_link` and `a_site_path_that_is_set_while_a_job_runs_outdates_it_too`.
 
 **Found by.** [An independent tester](../reviews/locks-rollbacks-reads.md).

@@ -15,7 +15,7 @@ An independent tester ran the real programs of 63d28d10, on local clusters.
 ## Left
 
 - A resumed job's `data` shows an old file, and does not fail, if the job replaced it and others then only set the new one's mode. So it does through a link that the job replaced, if others then
-  changed what that path leads to now. Both are what the tree would be without the job, but the manual says that the task fails. That is open, as `resumed-data-hides-change-to-replacement`.
+  changed what that path leads to now. Both are what the tree would be without the job, but the manual says that the task fails. That [has since been fixed](../bugs/resumed-data-hides-change-to-replacement.md).
 - The model compared by path, where the rule goes by name, so its other differences had to be judged by hand.
 - With `mount = true`, a command that ignores a failed read is published. Only `data` promises otherwise.
 - Rights on the Unix socket and among passers were judged from the code alone.

@@ -2,8 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use pactfs_client::Look;
+use pactfs_client::{Aspect, Look};
 use pactfs_types::op::Kind;
+use pactfs_types::site::SITE_SETTING;
 use pactfs_types::{FsPath, Result};
 use serde::{Deserialize, Serialize};
 
@@ -52,6 +53,17 @@ impl Settled {
             },
         };
         Ok(Some(format!("{what} has changed, which a finished task {verb} through `data` or its transaction")))
+    }
+
+    /// Counts a site path that was set while the job ran as a change between two tasks. `pinned` shows the job's snapshot.
+    pub async fn note_new_site(&mut self, pinned: &impl Ask) -> Result<()> {
+        let is_site = |look: &Look| matches!(look, Look::At(path, Aspect::Note) if path.as_str() == SITE_SETTING);
+        if let Some((look, at_end)) = self.expected.iter().find(|(look, _)| is_site(look))
+            && answers(pinned, &[look], None).await? != [*at_end]
+        {
+            self.meddled.get_or_insert_with(|| look.clone());
+        }
+        Ok(())
     }
 
     /// Takes out all that is at or below `top`, and gives what of it was looked at.

@@ -70,7 +70,9 @@ impl Active {
         let (finished, mut rows) = self.rows_of(job, maps).await?;
         let output = is_publishing.then_some(&job.spec.output);
         let ending = Ending { output, pinned_at: job.pinned_at.unwrap_or_default(), accepted: &[] };
-        let reads = rows.settle(&self.submitter(&job.submitter()).consistent().await?, ending).await?;
+        let submitter = self.submitter(&job.submitter());
+        let mut reads = rows.settle(&submitter.consistent().await?, ending).await?;
+        reads.note_new_site(&submitter.at(&job.pin)).await?;
         if is_publishing {
             return self.ledger.store(job, &job.name().reads(), &reads).await;
         }

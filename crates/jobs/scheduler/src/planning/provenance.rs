@@ -160,7 +160,7 @@ impl Manifest {
     ) -> Result<Difference> {
         let read = self.files_where(wins, |file, finished| finished > 0 && !accepted.contains(&file.path));
         let changed = first_changed(files, &read, self.pinned_at).await?;
-        Ok(changed.map(|path| format!("{path} has changed, and is the input of a finished task")))
+        Ok(changed.map(|path| format!("{path} has changed, and is the input of a task that has finished or been skipped, and will not run again")))
     }
 
     /// The same for files of which only some splits have finished. Their change cannot be accepted, since the splits of two

@@ -134,8 +134,9 @@ impl TrackedSnapshot {
         } else if let Some((round, true)) = written {
             self.check_name(Folder { round, ..folder }, &above, name).await?;
         }
-        if let (true, Occupant::File(..), Ok(old)) = (round < self.present(), occupant, &found) {
-            self.check_file(round, folder.inode, path, &old.stat).await?;
+        if let (true, Ok(old)) = (round < self.present(), &found) {
+            self.check_inode(round, folder.inode, path, &old.stat).await?;
+            self.check_replacement(round, path, &old.stat).await?;
         }
         self.note(round, path, ReadRow::Name(NameRow { folder: folder.inode, name: name.to_owned(), occupant }));
         if let Occupant::Folder(inode) = occupant {

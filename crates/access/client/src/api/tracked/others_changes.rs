@@ -1,8 +1,8 @@
 //! Hiding a resumed job's own changes must not hide anybody else's.
 //!
 //! So whatever is shown from an earlier snapshot is first compared with the present one, wherever the job has moved it or keeps
-//! it. So is the folder that has its folder's path now, since that is where a user would mend it. Any difference that is not the
-//! job's own fails the lookup: no snapshot has the one change without the other.
+//! it. So is the folder that has its folder's path now, since that is where a user would mend it. Any difference that is not
+//! known to be the job's own fails the lookup: no snapshot has the one change without the other.
 
 use std::collections::BTreeSet;
 use std::num::Wrapping;
@@ -76,8 +76,8 @@ impl TrackedSnapshot {
         Ok(())
     }
 
-    /// For a file that is read at the snapshot of `round`, where `folder` has it under `path`.
-    pub(super) async fn check_file(&self, round: usize, folder: InodeId, path: &FsPath, old: &Stat) -> Result<()> {
+    /// For what is read at the snapshot of `round`, where `folder` has it under `path`.
+    pub(super) async fn check_inode(&self, round: usize, folder: InodeId, path: &FsPath, old: &Stat) -> Result<()> {
         let (Some(above), Some(name)) = (path.parent(), path.name()) else { return Ok(()) };
         let mut now = self.stat_in(self.present(), folder, &above, name).await?.filter(|now| now.inode == old.inode);
         if now.is_none()
@@ -85,12 +85,35 @@ impl TrackedSnapshot {
         {
             now = if_there(self.files.at(&self.pin).lstat(&place).await)?;
         }
-        let now = now.ok_or_else(|| changed_by_both(path))?;
+        // A file that the job removes is kept, but an empty folder is not.
+        let Some(now) = now else { return if old.kind == Kind::File { Err(changed_by_both(path)) } else { Ok(()) } };
         let is_own = self.earlier.iter().any(|round| round.inodes.get(&now.inode) == Some(&InodeChange::Permissions));
-        if !is_own && (now.mode, &now.owner, &now.group) != (old.mode, &old.owner, &old.group) {
+        if !is_own && permissions(&now) != permissions(old) {
             return Err(changed_by_both(path));
         }
         self.check_bytes(round, path, &now)
+    }
+
+    /// For a `path` that is shown as `old`, and may lead to something else now. A difference counts whoever has made it.
+    ///
+    /// No record has the permissions with which the job left a replacement. And the kernel follows an old link by itself, so we
+    /// never learn which names a task wants in the folder that has that path now.
+    pub(super) async fn check_replacement(&self, round: usize, path: &FsPath, old: &Stat) -> Result<()> {
+        let now = if_there(self.files.at(&self.pin).stat(path).await)?;
+        let Some(now) = now.filter(|now| now.inode != old.inode) else { return Ok(()) };
+        let then = if_there(self.files.at(self.pin_of(round)).stat(path).await)?;
+        let what = match then {
+            Some(then) if then.inode == now.inode => return Ok(()),
+            _ if old.kind == Kind::Symlink && now.kind == Kind::Dir => "another folder",
+            Some(then) if then.kind == now.kind && permissions(&then) != permissions(&now) => {
+                "something with another mode, owner or group"
+            }
+            _ => return Ok(()),
+        };
+        Err(Error::invalid(format!(
+            "the job itself changed {path:.200}, or a folder above it, before it was resumed, and that path now leads to {what}; \
+             `data` cannot tell whether somebody else has changed that, so submit the job with --again"
+        )))
     }
 
     /// Showing `path` as it was before `round` must not undo what others have written to the file that `now` describes.
@@ -131,6 +154,10 @@ impl TrackedSnapshot {
         }
         Ok(None)
     }
+}
+
+fn permissions(stat: &Stat) -> (u16, &str, &str) {
+    (stat.mode, &stat.owner, &stat.group)
 }
 
 fn if_there<T>(result: Result<T>) -> Result<Option<T>> {

@@ -145,6 +145,43 @@ fn nor_what_they_did_to_it_in_its_new_place_or_in_the_folder_that_took_its_place
 }
 
 #[test]
+fn nor_what_they_may_have_done_to_a_replacement() {
+    if !can_mount() {
+        return;
+    }
+    let rig = Rig::without_accounts(1, 1);
+    let (replacing, clearing) = ("pactfs mv $D/v2/ref $D/v1/ref", "pactfs rm -r $D/v1; pactfs mkdir $D/v1");
+    let link = |target| format!("pactfs rm $D/current; pactfs ln -s {target} $D/current");
+    let mend = "echo mended | pactfs put - $D/current/ref";
+    for (name, setup, other, named) in [
+        ("file-mode", replacing, "pactfs chmod 755 $D/v1/ref", Some("v1/ref,")),
+        ("folder-mode", clearing, "pactfs chmod 700 $D/v1", Some("v1,")),
+        ("moved-mode", "pactfs mv $D/v1 $D/away", "pactfs chmod 700 $D/away", Some("v1,")),
+        ("relinked", &link("v2"), mend, Some("current,")),
+        ("unlinked", "pactfs rm $D/current; pactfs mv $D/v2 $D/current", mend, Some("current,")),
+        ("alone", replacing, ":", None),
+        ("linked-again", &link("v1"), ":", None),
+    ] {
+        ["v1/ref", "v2/ref", "in"].iter().for_each(|file| rig.put(&format!("/{name}/{file}"), file));
+        rig.sh(&format!("pactfs ln -s v1 /{name}/current"));
+        let stages = format!(
+            "{KEEP_GOING}\nenv.D = '/{name}'\nsetup.command = '{setup}'\nmap.data = true\n\
+             map.command = '[ -e $LOCAL/{name} ] && cat $PACTFS_DATA$D/current/ref'"
+        );
+        rig.refused(&format!("pactfs job run {}", rig.spec(name, &format!("/{name}/in"), &stages)));
+        rig.sh(&format!("D=/{name}; {other} && touch local/{name}"));
+        let resume = format!("pactfs job resume {name}");
+        if let Some(named) = named {
+            check_says(&rig.refused(&resume), &[&format!("the job itself changed /{name}/{named}"), "--again"]);
+            assert!(!rig.exists(&format!("/out/{name}")));
+        } else {
+            rig.sh(&resume);
+            assert_eq!(rig.output(name), "v1/ref", "{name}");
+        }
+    }
+}
+
+#[test]
 fn accepting_a_name_excuses_nothing_that_tasks_reached_through_it() {
     if !can_mount() {
         return;

@@ -328,3 +328,25 @@ fn a_new_site_path_outdates_only_the_jobs_that_met_a_link() {
     check_says(&rig.sh(&run("in")), &["nothing ran"]);
     check_says(&rig.refused(&run("link")), &["/.pactfs/site has changed"]);
 }
+
+#[test]
+fn a_site_path_that_is_set_while_a_job_runs_outdates_it_too() {
+    let rig = Rig::without_accounts(1, 1);
+    rig.put("/in", "a\n");
+    rig.sh("pactfs ln -s /pactfs/in /link");
+    for (name, change) in [("kept", ":"), ("set", "pactfs admin set-site-path /mnt")] {
+        let stages = format!(
+            "map.command = 'pactfs cat /link'\nreduce.command = 'cat; \
+             touch $LOCAL/{name}.1; until [ -e $LOCAL/{name}.2 ]; do sleep 0.05; done'"
+        );
+        let spec = rig.spec(name, "/in", &stages);
+        rig.sh(&format!(
+            "pactfs job submit {spec}; until [ -e local/{name}.1 ]; do sleep 0.05; done; {change}; touch local/{name}.2
+             pactfs job wait {name}"
+        ));
+        match name {
+            "kept" => check_says(&rig.sh(&format!("pactfs job run {spec}")), &["nothing ran"]),
+            _ => check_says(&rig.refused(&format!("pactfs job run {spec}")), &["/.pactfs/site has changed"]),
+        }
+    }
+}
