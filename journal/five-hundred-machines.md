@@ -67,4 +67,9 @@ Attempts were interrupted only by the loss of their workers: 342 and 317. No blo
 
 Each task reads one new file of 256 MiB, in 64 MiB blocks, with `pactfs cat`. On B one task took 1.7 s, and 48 took 5.9 s. **Of 494, only 58 had ended after 105 s.**
 Five holders were sending 40 to 120 MB/s, and hardly any reader was passing ranges on. Readers that had waited 5 s for a turn went to the holders instead, which made every turn slower.
-So the night with a shared reference was not run.
+
+After [a mend](crowds.md#it-collapsed-on-494-real-machines), on a third cluster, one task took 1.9 s, 48 took 9.2 s, and **494 took 80 s**. All had the right bytes. That is 1.7 GB/s in all, and 2% of what the links could carry.
+A sampled reader was nine tenths idle, and its traffic came in bursts. We suspect that one holder cannot hand out turns fast enough, but did not watch one. The mend may also have slowed the 48.
+
+A night of 1,206 tasks in 64 MiB blocks, each of whose maps also read and checked one reference of 64 MiB, took 25 s there. Commit p99 was 20 ms, the longest stall 0.21 s, analysts' p99 35 ms, and small jobs' 0.31 s.
+We did not try 1,000 machines, since we could not have them, and 500 miss the goal.
