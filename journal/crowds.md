@@ -45,16 +45,16 @@ The second row's build ran on machines of one core, whose first packet to a new 
 - Nearly every piece needed a new connection. In a crowd of over 64, a machine now takes only from a fixed eighth of the others.
 
 All figures above are from before that mend. After it, under a load of 150 to 190, the 256 MiB gave 35%, and 84 hosts at 50 Mbit/s had 17% with 28 MiB. There the busiest link carried 3.5 times what it need, so the swarm held.
-Run side by side on 24 hosts, with 256 MiB, the builds before and after the mend gave 71% and 69%.
+Run side by side on 24 hosts, with 256 MiB, the builds before and after the mend gave 71% and 69%. [On 494 machines again](five-hundred-machines.md#one-reference-for-every-machine), all ended, but took 80 s.
 
 ## What separates us from the limit
 
 - **The start.** A task reads ahead by a quarter of what it has read, so it has few pieces to trade until 64 MiB have passed.
-- **The trackers, at the customer's size.** 500 links of 10 Gbit/s would need over a million turns a second, from three datanodes while the readers keep in step. We have not measured a tracker's rate, nor any link above 200 Mbit/s, nor more than 48 machines.
+- **The trackers, at the customer's size.** 500 links of 10 Gbit/s would need over a million turns a second, from three datanodes while the readers keep in step. We have not measured a tracker's rate.
   A crowd of more than 128 is split, and the holders feed each part.
 - **CPU.** By reasoning, a range that is passed on costs one more local hop and one hash, which is about as much again as a plain read.
 
 ## Tests
 
 A datanode's tests ask for ranges that a ticket names only in part, and plant other bytes with good CRCs. `scripts/simulate 0 --streams` has every machine read one file during faults, with a crowd of one machine. It has five machines at most.
-The fault check has no such load, and the design has had no independent review.
+The fault check has such a load too, and the design has had [an independent review](reviews/crowds.md).
