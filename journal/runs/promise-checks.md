@@ -26,6 +26,8 @@ Its faults now include maintenance, so the seeds that once failed draw other sto
 | `63d28d10` | `verify/faults/run --harsh --racks --scripts` | 15402 | 3.5 min, 15 faults, 522 scripts | 40–278 | **Broke `reclaim`** (3) |
 | `63d28d10` | `verify/faults/run --scripts`, mostly faults of coordinators, schedulers and workers | 15403 | 5.5 min, 53 faults, 326 scripts | 65–278 | held |
 | `2c446e2f` | the simulator | twice as many of each kind, from 15410000 to 15490000; those that once failed | | | held |
+| `326a5e12` | `verify/upgrade` from 0.3.0's program | 1 | | | passed |
+| `326a5e12` | `verify/faults/run --harsh --racks --scripts`, with a first mend of the recorder | 15402 | 4 min, 17 faults, 542 scripts | | **Broke `reclaim`** (3) |
 
 1. **Three scripts failed as if they had been sent `TERM`**, while their worker was stopped for nine tenths of the time. Python 3.11's `sigtimedwait` returns rubbish, and not `None`, if it is paused past its time.
    It did so with no pactfs too. The script now asks `sigpending`.
@@ -33,7 +35,8 @@ Its faults now include maintenance, so the seeds that once failed draw other sto
    A spare datanode may share a rack with a copy, so one such block forbade that rack's maintenance for good. `start` now copies those. And jobs save their maps' output in two copies, which still prevents it, as the runbook now says.
    So the first maintenance is now asked for just before the load begins. The later ones are still asked for and judged.
 3. **Disks held up to 6.7 MB**, where 2 MiB are allowed, and `df` counted 1.2 MB. No block awaited reclaim, but 284 small ones were live: the schedulers keep scripts' texts for an hour, and the run had not removed those.
-   Each such block can keep a segment's table of 64 KiB, which would explain the rest. The record does not prove that. The run now removes the texts with all other files, and the limit is the same.
+   Each keeps a segment and its table: in the second such run the fullest disk had 80 files, of about 80 KiB each. The first mend tried to remove the texts, which is refused.
+   The run now truncates them, as the runbook allows. The limit is the same.
 
 ### What was added, and the bugs that it finds
 
