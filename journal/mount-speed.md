@@ -4,7 +4,7 @@
 
 The everyday mount was slower than GlusterFS with three copies at small reads, random access, trees of small files and SQLite. The aim was twice its speed on each,
 while every `open`, `stat` and listing still sees each acknowledged commit, `close` still commits, and no promise rests on a clock.
-[`compare-mounts`](../verify/peers/README.md#the-mount-beside-glusterfs) runs both and checks their answers. Most of this page is about the mount that [the versioned one](versioned-mount.md) replaced. [Today's figures](#the-versioned-mount) are last.
+[`compare-mounts`](../verify/peers/README.md#the-mount-beside-glusterfs) runs both and checks their answers. Most of this page is about the mount that [the versioned one](versioned-mount.md) replaced. [That one's figures](#the-versioned-mount) are last, and [those of 0.4.0](runs/quiet-machine.md#the-mount-beside-glusterfs) are apart.
 
 The machine was saturated by other work nearly throughout, so we worked from counts. These are at a fifth of the full size, before (90bbd2f) and after:
 

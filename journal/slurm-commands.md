@@ -29,7 +29,7 @@ An independent test found that a script submitted from `/tmp` completed, and the
 ## Beside Slurm
 
 `verify/batch-scripts/rate PROGRAM --slurm` alternates the two, on 16 slots, with 1,000 scripts from 8 submitters. Slurm had the fastest settings that we know, and neither accounts nor authentication.
-**No run was on a quiet machine.** The 32 cores had a load of 34 to 57 in the first three rows, with a build of `quick` from just before `f31f541`, and of 67 to 99 in the others, with one of `63d28d1`.
+**None of these runs was on a quiet machine**, where [three later ones](runs/quiet-machine.md#batch-scripts-beside-slurm) met both aims. The 32 cores had a load of 34 to 57 in the first three rows, with a build of `quick` from just before `f31f541`, and of 67 to 99 in the others, with one of `63d28d1`.
 
 | scripts a second: pactfs | Slurm | median start, ms: pactfs | Slurm |
 |---|---|---|---|
