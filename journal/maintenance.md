@@ -32,3 +32,8 @@ One seed of the first 1,500 failed. A machine was written off while its request 
 - **`fsck`** rests for three times as long as each read took, but only if somebody else used that disk meanwhile. A fixed rate would have needed a setting for each kind of disk, and would have slowed an idle cluster for nothing.
   We did not measure what it then costs a night. Its walk over the rows is not throttled, and takes one of the coordinator's threads.
 - **Scrubbing** saves its place each minute. It used to begin at a random copy, which covered the disk only on average and gave no age to alert on.
+
+## A refused request cost repair
+
+Two tests failed now and then under load, since copies had moved. While a second maintenance was only being asked for, the first one's repair counted both places as away, and copied the blocks that they shared.
+It now counts only what has been granted. Our first mend changed the caller, and missed that the function it called made the same test again. `a_second_that_is_only_being_asked_for_costs_no_repair` fails without the second.

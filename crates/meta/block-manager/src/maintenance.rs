@@ -23,7 +23,6 @@ use crate::bad_copies::BadCopies;
 use crate::context::Context;
 use crate::copier::Copier;
 use crate::pass::{PAGES_PER_REQUEST, PassCursor, TopUp};
-use crate::placement::outlasts_maintenance;
 use crate::registry::{Datanode, Leave, Registry};
 use crate::topology::Breadth;
 use crate::uncommitted::OpenBlocks;
@@ -312,7 +311,9 @@ impl Maintainer {
     fn has_margin(&self, id: BlockId, block: &Block, counts: fn(&Datanode) -> bool) -> bool {
         let registry = self.registry.read();
         let intact = self.bad_copies.intact(id, &block.copies);
-        outlasts_maintenance(intact.iter().filter_map(|&name| registry.get(name)).filter(|it| counts(it)))
+        let holders =
+            intact.iter().filter_map(|&name| registry.get(name)).filter(|it| counts(it) && !it.row.written_off);
+        Breadth::of_many(holders.map(|it| it.site)).hosts >= COPIES_MIN.into()
             || block.is_coded()
                 && self.bad_copies.redundancy(id, block, |name| registry.is(name, counts)) >= CODED_REDUNDANCY_MIN
     }

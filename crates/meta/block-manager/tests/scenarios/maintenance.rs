@@ -81,6 +81,21 @@ async fn it_is_refused_if_a_block_would_be_left_on_one_machine() {
 }
 
 #[tokio::test]
+async fn a_second_that_is_only_being_asked_for_costs_no_repair() {
+    let mut rig = Rig::finalized(FOUR_RACKS, |_| ()).await;
+    let block = rig.committed_block("a b c").await;
+    start(&mut rig, rack("2"), HOUR).await.unwrap();
+    for _ in 0..3 {
+        // A new coordinator keeps the request waiting until it has heard the datanodes.
+        rig.fail_over();
+        let answer = rig.ask(Request::StartMaintenance(Maintenance { of: rack("1"), lasts: HOUR })).await;
+        assert!(matches!(answer, Ok(Response::Waiting(_))), "{answer:?}");
+        rig.rounds(40).await;
+    }
+    assert!(rig.is_whole(block, "a b c"));
+}
+
+#[tokio::test]
 async fn it_is_refused_though_the_machines_copies_have_left_the_rows() {
     let mut rig = Rig::finalized(FOUR_RACKS, |config| (config.grace, config.fetches_max) = (Duration::ZERO, 0)).await;
     let block = rig.committed_block("b c").await;
