@@ -28,15 +28,26 @@ Its faults now include maintenance, so the seeds that once failed draw other sto
 | `2c446e2f` | the simulator | twice as many of each kind, from 15410000 to 15490000; those that once failed | | | held |
 | `326a5e12` | `verify/upgrade` from 0.3.0's program | 1 | | | passed |
 | `326a5e12` | `verify/faults/run --harsh --racks --scripts`, with a first mend of the recorder | 15402 | 4 min, 17 faults, 542 scripts | | **Broke `reclaim`** (3) |
+| `326a5e12` | the same, with the second mend | 15402 | 3.4 min, 15 faults, 544 scripts | | **Broke `reclaim`** (3) |
+| `326a5e12` | `verify/faults/run --operations` | 15504 | 5 min, 26 faults | | held |
+| `326a5e12` | `verify/faults/run --scripts --disks --block-size 256KiB --python`, with the package of `06b94fda` | 15501 | 24.4 min, 100 faults, 1,970 scripts, 2,490 reads in crowds | 80–281 | held. Both maintenances that were asked for under load were refused (2) |
+| `326a5e12` | `verify/faults/run --racks --streams --restarts --scripts` | 15502 | 25 min, 146 faults, 549 streams, 1,905 scripts | 80–281 | held |
+| `326a5e12` | `outside --near`, with the Python package of `b28ca7c2` | 15503 | 1,504 s, 435 faults, 363,007 operations | 80–281 | held |
+| `2984695e` | the simulator, with no planted bugs | as many as on `2c446e2f`, from 15510000 to 15590000; those that once failed | | | held |
+| `2984695e` | `verify/faults/run --scripts --disks --block-size 4MiB` | 15601 | 2.5 min, 44 faults | 28–75 | held |
+| `2984695e` | `verify/faults/run --racks --scripts --restarts` | 15602 | 3 min, 32 faults | 28–75 | held |
+| `2984695e` | `outside --near`, with the same package | 15603 | 203 s, 89 faults, 44,181 operations | 28–75 | held |
+
+Runs 15501, 15502 and the second of 15402 waited 25 s longer before `reclaim`'s 90 s began, to measure the disks for (3).
 
 1. **Three scripts failed as if they had been sent `TERM`**, while their worker was stopped for nine tenths of the time. Python 3.11's `sigtimedwait` returns rubbish, and not `None`, if it is paused past its time.
    It did so with no pactfs too. The script now asks `sigpending`.
 2. **A maintenance was refused in a whole cluster in which no user's file had two copies.** Nothing was at risk. The record does not say what the block belonged to, and reading found two causes.
    A spare datanode may share a rack with a copy, so one such block forbade that rack's maintenance for good. `start` now copies those. And jobs save their maps' output in two copies, which still prevents it, as the runbook now says.
    So the first maintenance is now asked for just before the load begins. The later ones are still asked for and judged.
-3. **Disks held up to 6.7 MB**, where 2 MiB are allowed, and `df` counted 1.2 MB. No block awaited reclaim, but 284 small ones were live: the schedulers keep scripts' texts for an hour, and the run had not removed those.
-   Each keeps a segment and its table: in the second such run the fullest disk had 80 files, of about 80 KiB each. The first mend tried to remove the texts, which is refused.
-   The run now truncates them, as the runbook allows. The limit is the same.
+3. **Disks held up to 6.7 MB**, where 2 MiB are allowed, and `df` counted 1.2 MB. **This is not resolved.** No block awaited reclaim, but about 285 small ones were live, and each keeps a segment and its table:
+   the fullest disk had 80 files, of about 80 KiB each. A first guess blamed scripts' texts, which are kept for an hour. The first mend tried to remove those, which is refused, and the second truncates them.
+   They were most of the bytes, but 246 blocks stayed, with 122 KB in all. So the guess was wrong. Only `--harsh` has shown it. They may be logs or records that its jobs keep in `/.pactfs`; the record does not say.
 
 ### What was added, and the bugs that it finds
 
