@@ -25,12 +25,20 @@ The second client stays, as `outside_reserve`. It is what refuses a submission w
 
 What is given up: a job that ends while the namenodes are full used to keep its last 8 KiB of stderr, for as long as the credit lasted. It now keeps 2 KiB, in its error.
 
+## A few lines stay in the note
+
+The fault check's `--harsh` broke `reclaim` at seed 15402, with up to 6.7 MB on a disk. We copied the disks and read what was left. Of 328 blocks, 316 were pages of as many jobs, each with one line of about 198 bytes.
+They were rightly alive, for 30 days. But each took 8 KiB of three disks, and kept a whole segment's table of 64 KiB. The fullest disk also had a summary of 1.3 MB, nearly all struck out.
+
+So up to 256 bytes of stderr now stay in the note, which is about what a block's rows would take there. And a datanode removes a summary once fifteen sixteenths of it are struck out. A segment with one small copy still keeps its table.
+
 ## Tests that were replaced
 
 | test | asserted | asserts |
 |---|---|---|
 | `a_job_that_fails_and_is_resumed_cannot_use_up_the_reserve` | 6,000 to 12,000 bytes of logs in the reserve | none, and exactly 2,048 in the error |
 | `many_jobs_that_were_submitted_in_time_cannot_use_up_the_reserve` | 1 byte to 2 MiB of logs, and as much in errors | none, and 2 KiB in each error |
+| `stderr_is_in_a_file_and_a_job_ends_without_it_when_the_datanodes_are_down` | that, of 6 bytes | that, of 300 bytes; and that 6 can be read with no datanode |
 | `namenode_jobs`, both | half of the jobs start on credit; all publish once there is room | each is seen to be refused, and none starts; all publish once there is room. A third test has a job wait at its manifest |
 
 An independent check found the first form of the last replacement weaker, since it did not wait for the refusals.

@@ -45,9 +45,11 @@ Runs 15501, 15502 and the second of 15402 waited 25 s longer before `reclaim`'s 
 2. **A maintenance was refused in a whole cluster in which no user's file had two copies.** Nothing was at risk. The record does not say what the block belonged to, and reading found two causes.
    A spare datanode may share a rack with a copy, so one such block forbade that rack's maintenance for good. `start` now copies those. And jobs save their maps' output in two copies, which still prevents it, as the runbook now says.
    So the first maintenance is now asked for just before the load begins. The later ones are still asked for and judged.
-3. **Disks held up to 6.7 MB**, where 2 MiB are allowed, and `df` counted 1.2 MB. **This is not resolved.** No block awaited reclaim, but about 285 small ones were live, and each keeps a segment and its table:
+3. **Disks held up to 6.7 MB**, where 2 MiB are allowed, and `df` counted 1.2 MB. No block awaited reclaim, but about 285 small ones were live, and each keeps a segment and its table:
    the fullest disk had 80 files, of about 80 KiB each. A first guess blamed scripts' texts, which are kept for an hour. The first mend tried to remove those, which is refused, and the second truncates them.
    They were most of the bytes, but 246 blocks stayed, with 122 KB in all. So the guess was wrong. Only `--harsh` has shown it. They may be logs or records that its jobs keep in `/.pactfs`; the record does not say.
+   They were [jobs' logs of one line](../logs-in-files.md#a-few-lines-stay-in-the-note). With that mended, its author ran the same command once, and every promise held.
+   So did `--scripts --disks --only maintenance --minutes 4 --seed 15201`, in which all ten maintenances were granted.
 
 ### What was added, and the bugs that it finds
 

@@ -9,6 +9,7 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::ops::Range;
 
 use pactfs_host::{Disk, replace_file};
 
@@ -20,6 +21,8 @@ const FILE: &str = "summary";
 const STRUCK_OUT: [u8; 4] = [0; 4];
 const HEAD_BYTES: usize = 16;
 const COPY_BYTES: usize = 4 + SLOT_BYTES;
+/// The file is removed once all but one part in so many is struck out.
+const WASTE_FACTOR_MAX: u64 = 16;
 
 pub struct Entry {
     pub segment_bytes: u64,
@@ -75,9 +78,12 @@ pub struct Found {
     pub is_damaged: bool,
 }
 
-/// Where in the file each segment's entry is.
 #[derive(Default)]
-pub struct Summary(BTreeMap<u32, u64>);
+pub struct Summary {
+    /// Where in the file each segment's entry is.
+    places: BTreeMap<u32, Range<u64>>,
+    file_bytes: u64,
+}
 
 impl Summary {
     pub fn read(disk: &dyn Disk) -> Found {
@@ -94,10 +100,12 @@ impl Summary {
             Err(error) => return Found { is_damaged: error.kind() != io::ErrorKind::NotFound, ..Found::default() },
         };
         let (mut found, mut unread) = (Found::default(), &content[..]);
+        let offset_of = |tail: &[u8]| (content.len() - tail.len()) as u64;
+        found.summary.file_bytes = content.len() as u64;
         while let Some((sum, body, rest)) = Entry::split(unread) {
             match (sum == crc(body)).then(|| Entry::decode(body)).flatten() {
                 Some(entry) => {
-                    found.summary.0.insert(entry.segment(), (content.len() - unread.len()) as u64);
+                    found.summary.places.insert(entry.segment(), offset_of(unread)..offset_of(rest));
                     found.entries.insert(entry.segment(), entry);
                 }
                 None => found.is_damaged |= sum != STRUCK_OUT,
@@ -109,19 +117,20 @@ impl Summary {
     }
 
     pub fn count(&self) -> usize {
-        self.0.len()
+        self.places.len()
     }
 
     /// A crash leaves the old file or the new. After a failure, nobody knows which, so call [`Self::remove`].
     pub fn replace(&mut self, disk: &dyn Disk, entries: impl Iterator<Item = Entry>) -> io::Result<()> {
         let mut content = Vec::new();
-        self.0.clear();
+        self.places.clear();
         for entry in entries {
-            self.0.insert(entry.segment(), content.len() as u64);
-            let body = entry.encode();
+            let (offset, body) = (content.len() as u64, entry.encode());
             content.extend(crc(&body));
             content.extend(body);
+            self.places.insert(entry.segment(), offset..content.len() as u64);
         }
+        self.file_bytes = content.len() as u64;
         replace_file(disk, FILE, &content)
     }
 
@@ -130,16 +139,17 @@ impl Summary {
             disk.remove(name)
                 .or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) })?;
         }
-        disk.sync_folder("").map(|()| self.0.clear())
+        disk.sync_folder("").map(|()| self.places.clear())
     }
 
     pub fn strike_out(&mut self, disk: &dyn Disk, segment: u32) -> io::Result<()> {
-        let Some(&offset) = self.0.get(&segment) else { return Ok(()) };
+        let Some(&Range { start: offset, .. }) = self.places.get(&segment) else { return Ok(()) };
         match disk.open(FILE) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return self.remove(disk),
             file => file.and_then(|file| file.write_at(offset, &STRUCK_OUT).and_then(|()| file.sync()))?,
         }
-        self.0.remove(&segment);
-        Ok(())
+        self.places.remove(&segment);
+        let useful_bytes: u64 = self.places.values().map(|place| place.end - place.start).sum();
+        if useful_bytes * WASTE_FACTOR_MAX < self.file_bytes { self.remove(disk) } else { Ok(()) }
     }
 }

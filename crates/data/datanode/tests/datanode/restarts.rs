@@ -68,6 +68,20 @@ async fn no_power_cut_makes_the_summary_lose_a_copy_or_bring_one_back() {
 }
 
 #[tokio::test]
+async fn a_summary_that_is_nearly_all_struck_out_is_removed() {
+    let (disk, saved) = summarized(80).await;
+    let never_again = Tunables { unsummarized_max: usize::MAX, ..tunables() };
+    let store = TestStore::open_with(Host::current(), disk.clone(), None, never_again);
+    for (doomed, is_kept) in [(&saved[40..], true), (&saved[2..40], false)] {
+        for (_, copy) in doomed {
+            store.delete(*copy).await;
+        }
+        assert_eq!(disk.open("summary").is_ok(), is_kept);
+    }
+    assert_eq!(open(&disk.state().after_kill()).copies(None).count(), 2);
+}
+
+#[tokio::test]
 async fn rot_anywhere_in_the_summary_costs_no_copy() {
     let (whole, saved) = summarized(6).await;
     for offset in 0..whole.content("summary").len() {

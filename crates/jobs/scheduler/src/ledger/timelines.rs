@@ -1,8 +1,8 @@
 //! A job's log. Its *timeline* has a line for each attempt, and is saved in pages.
 //!
 //! A page is an ordinary file. Its bytes are the attempts' stderr, one after the other, and its note has the rest of their
-//! lines, which a new scheduler needs. So users' text takes no room on the namenodes, and no decision waits for a datanode.
-//! A page with no stderr is only a note, on an empty folder. So is every page from before format 3, stderr and all.
+//! lines, which a new scheduler needs. So users' text takes little room on the namenodes, and no decision waits for a datanode.
+//! A page with hardly any stderr is only a note, on an empty folder. So is every page from before format 3, stderr and all.
 //!
 //! Logs never use the namenodes' reserve, and never keep a job from ending. What cannot be saved waits in memory, until
 //! there is too much of it or its job ends.
@@ -22,6 +22,8 @@ use super::{Ledger, note_of, persist, stat};
 
 /// Since format 3. A page may be a file, whose note is its lines and then the length of each one's stderr.
 const WITH_FILES: Format = Format(3);
+/// So much text stays in the note. A block for it would take as much room in rows, and pages of three disks besides.
+const NOTED_STDERR_BYTES_MAX: usize = 256;
 const PAGES_AT_ONCE: u32 = 16;
 /// How many lines are saved in one commit. With the longest stderr in their notes, they fill half of it.
 const LINES_AT_ONCE: usize = 400;
@@ -76,7 +78,8 @@ impl Ledger {
 
     /// The inner error means that the datanodes took too long.
     async fn write_unless_slow(&self, job: &Job, lines: &[Line]) -> Result<Result<()>> {
-        let as_files = formats::in_force() >= WITH_FILES && has_stderr(lines);
+        let stderr_bytes: usize = lines.iter().map(|(_, report)| report.stderr.len()).sum();
+        let as_files = formats::in_force() >= WITH_FILES && stderr_bytes > NOTED_STDERR_BYTES_MAX;
         let error = match self.host.timeout(DATANODE_WAIT_MAX, self.write_pages(job, lines, as_files)).await {
             Ok(Ok(())) => return Ok(Ok(())),
             Ok(Err(error)) => error,

@@ -12,13 +12,14 @@ use crate::support::eventually;
 fn stderr_is_in_a_file_and_a_job_ends_without_it_when_the_datanodes_are_down() {
     let rig = Rig::new(1, 1);
     rig.put("/in", "x\n");
-    rig.run("loud", "/in", "map.command = 'echo hello >&2'");
+    rig.run("loud", "/in", "map.command = 'for n in $(seq 50); do echo hello; done >&2'");
     rig.await_tidiness();
     let pages = "/.pactfs/jobs/named/$(pactfs ls /.pactfs/jobs/named)/timeline";
-    assert_eq!(rig.sh(&format!("pactfs cat {pages}/$(pactfs ls {pages})")), "hello\n");
-    assert_eq!(rig.attempts("loud")[0].stderr, "hello\n");
+    assert_eq!(rig.sh(&format!("pactfs cat {pages}/$(pactfs ls {pages})")), "hello\n".repeat(50));
+    assert_eq!(rig.attempts("loud")[0].stderr, "hello\n".repeat(50));
+    rig.run("terse", "/in", "map.command = 'echo hello >&2'");
 
-    let command = "cat; touch $LOCAL/runs; until [ -e $LOCAL/go ]; do sleep 0.02; done; echo oops >&2; false";
+    let command = "cat; touch $LOCAL/runs; until [ -e $LOCAL/go ]; do sleep 0.02; done; for n in $(seq 60); do echo oops; done >&2; false";
     let spec = rig.spec(
         "late",
         "/in",
@@ -30,6 +31,8 @@ fn stderr_is_in_a_file_and_a_job_ends_without_it_when_the_datanodes_are_down() {
     check_says(&rig.refused("touch local/go; pactfs job wait late"), &["oops"]);
     check_says(&rig.attempts("late")[0].stderr, &["could not store"]);
     check_says(&rig.attempts("loud")[0].stderr, &["cannot be read"]);
+    // So little is in the page's note.
+    assert_eq!(rig.attempts("terse")[0].stderr, "hello\n");
 }
 
 #[test]
