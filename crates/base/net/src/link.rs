@@ -232,7 +232,10 @@ impl CoordinatorLink {
             failed += 1;
         }
         let trouble = trouble.or_else(|| self.0.known.lock().trouble.clone());
-        let trouble = trouble.unwrap_or_else(|| "no namenode is the coordinator".to_owned());
+        let trouble = trouble.unwrap_or_else(|| match self.0.known.lock().coordinator {
+            Some(_) => "the time ran out".to_owned(),
+            None => "no namenode is the coordinator".to_owned(),
+        });
         let why = format!("{}; `pactfs status` says what is missing", trouble.trim_end_matches('.'));
         Err(if possibly_sent { LinkError::GaveUp(why) } else { LinkError::NotSent(why) })
     }
