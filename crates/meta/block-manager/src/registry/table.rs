@@ -1,6 +1,6 @@
 //! The table of all datanodes, with the indexes that placement needs.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
@@ -44,6 +44,8 @@ pub struct DatanodeTable {
     block_bytes: u32,
     datanodes: Vec<Datanode>,
     by_name: BTreeMap<NodeName, usize>,
+    by_rack: Vec<usize>,
+    by_host: Vec<usize>,
     /// The datanodes that take new copies, in order of host. It is rebuilt when that set changes, which is rare.
     takers: Vec<usize>,
     taker_racks: usize,
@@ -78,6 +80,8 @@ impl DatanodeTable {
             block_bytes,
             datanodes,
             by_name: BTreeMap::new(),
+            by_rack: vec![],
+            by_host: vec![],
             takers: vec![],
             taker_racks: 0,
             taker_hosts: 0,
@@ -97,20 +101,34 @@ impl DatanodeTable {
         registry
     }
 
+    /// After a datanode has come, gone or moved.
     fn reindex(&mut self) {
-        let were_confined = self.confinement_of_takers().is_some();
         let datanodes = &self.datanodes;
         self.by_name = datanodes.iter().enumerate().map(|(index, datanode)| (datanode.name, index)).collect();
-        self.takers = (0..datanodes.len()).filter(|&index| datanodes[index].takes_copies(self.block_bytes)).collect();
-        let mut distinct = |key: fn(FailureDomain) -> u64| {
-            self.takers.sort_by_key(|&index| key(datanodes[index].site));
-            self.takers.chunk_by(|&a, &b| key(datanodes[a].site) == key(datanodes[b].site)).count()
+        self.by_rack = (0..datanodes.len()).collect();
+        self.by_rack.sort_by_key(|&index| datanodes[index].site.rack);
+        self.by_host.clone_from(&self.by_rack);
+        self.by_host.sort_by_key(|&index| datanodes[index].site.host);
+        self.hosts = self.breadth_where(|_| true).hosts;
+        self.recount();
+    }
+
+    fn breadth_where(&self, counts: impl Fn(&Datanode) -> bool) -> Breadth {
+        let distinct = |order: &[usize], key: fn(FailureDomain) -> u64| {
+            let (counted, mut last) = (order.iter().map(|&index| &self.datanodes[index]).filter(|it| counts(it)), None);
+            counted.map(|it| key(it.site)).filter(|&id| last.replace(id) != Some(id)).count()
         };
-        self.taker_racks = distinct(|site| site.rack);
-        self.taker_hosts = distinct(|site| site.host);
-        self.hosts = datanodes.iter().map(|datanode| datanode.site.host).collect::<BTreeSet<_>>().len();
-        self.staying_breadth = Breadth::of_many(datanodes.iter().filter(|it| it.stays()).map(|it| it.site));
-        self.whole_breadth = whole_breadth(datanodes);
+        Breadth { racks: distinct(&self.by_rack, |site| site.rack), hosts: distinct(&self.by_host, |site| site.host) }
+    }
+
+    /// After any other change. It sorts nothing, since commits wait while it runs for each disk of a rack that fails.
+    fn recount(&mut self) {
+        let (were_confined, block_bytes) = (self.confinement_of_takers().is_some(), self.block_bytes);
+        let takes_copies = |datanode: &Datanode| datanode.takes_copies(block_bytes);
+        self.takers = self.by_host.iter().copied().filter(|&index| takes_copies(&self.datanodes[index])).collect();
+        Breadth { racks: self.taker_racks, hosts: self.taker_hosts } = self.breadth_where(takes_copies);
+        self.staying_breadth = self.breadth_where(Datanode::stays);
+        self.whole_breadth = self.breadth_where(|it| !it.row.draining);
         self.changes += 1;
         if were_confined {
             self.note_confined();
@@ -153,11 +171,13 @@ impl DatanodeTable {
     fn update(&mut self, name: NodeName, change: impl FnOnce(&mut Datanode)) {
         let Some(&index) = self.by_name.get(&name) else { return };
         let datanode = &mut self.datanodes[index];
-        let standing = |it: &Datanode| (it.takes_copies(self.block_bytes), it.stays(), it.row.draining, it.site);
-        let before = standing(datanode);
+        let standing = |it: &Datanode| (it.takes_copies(self.block_bytes), it.stays(), it.row.draining);
+        let (before, site) = (standing(datanode), datanode.site);
         change(datanode);
-        if before != standing(datanode) {
+        if site != datanode.site {
             self.reindex();
+        } else if before != standing(datanode) {
+            self.recount();
         }
     }
 
@@ -254,7 +274,7 @@ impl DatanodeTable {
         if leaves != self.leaves {
             self.datanodes.iter_mut().for_each(|it| it.leave = leave_of(&leaves, &it.row.location));
             self.leaves = leaves;
-            self.reindex();
+            self.recount();
         }
     }
 
@@ -385,7 +405,7 @@ impl DatanodeTable {
             has_news = true;
         }
         if has_news {
-            self.reindex();
+            self.recount();
         }
     }
 
