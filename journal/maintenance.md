@@ -12,11 +12,13 @@ Its copies stay in the rows, so no block is short, nothing is repaired, and on i
 
 | choice | why |
 |---|---|
-| Refuse, rather than first make more copies as HDFS does. | The command's cost is then a walk, and never hours of copying. The price is that one file with two copies prevents it. |
+| First make the copies that are missing, as HDFS does. | We began by refusing, so that the command would cost only a walk. But jobs save their maps' output in two copies, and the fault check's four requests under load were all refused. It still refuses when another holder is away, since that may soon be back. |
 | Walk the datanodes' copies. | Counters cannot say which blocks share two absent machines. At 80,000 rows a second, a machine with 3.6 million copies takes 45 s, and a rack of 31 takes 23 minutes. Those are calculated. |
 | Stop placing there *before* the walk. | Or the walk could miss blocks. An upload that has its ticket can still commit later, so a slow pass goes round the absent copies, and repairs any block without its margin. |
 | Store the deadline by the wall clock, with the length. | A new coordinator takes the lesser of the two, and then uses its monotonic clock. A clock that is behind can therefore only begin it anew. |
 | Repair a disk that dies elsewhere as usual. | Its blocks may still have two copies, but nobody has promised that the third will return. |
+
+That withdrew one assertion of `it_is_refused_if_a_block_would_be_left_on_one_machine`. Its block is now among `blocks_that_would_be_left_on_one_machine_are_copied_first`.
 
 **We kept the rereading after a write-off.** Such a datanode was away for no known reason, and good copies may be given up for those that it brings back. It reads only the ones that are kept.
 
@@ -30,8 +32,21 @@ One seed of the first 1,500 failed. A machine was written off while its request 
 
 - **Rebalancing** sheds 8 MiB a second from each disk that is over 10% above the mean, which is 4% of a hard disk. It rests during repairs and maintenance, and while any datanode is unaccounted for.
 - **`fsck`** rests for three times as long as each read took, but only if somebody else used that disk meanwhile. A fixed rate would have needed a setting for each kind of disk, and would have slowed an idle cluster for nothing.
-  We did not measure what it then costs a night. Its walk over the rows is not throttled, and takes one of the coordinator's threads.
+  We did not measure what it then costs a night. Its walk over the rows rests for as long as each page took.
 - **Scrubbing** saves its place each minute. It used to begin at a random copy, which covered the disk only on average and gave no age to alert on.
+
+## What still goes through many copies
+
+`forget` read every block's row. It now reads three indexes: the copies on datanodes that are in doubt, the corrupt ones, and the blocks with fewer than two. These remain:
+
+| walk | when | bound |
+|---|---|---|
+| scrubbing, and the comparison of a disk with the rows | always, since that is their purpose | 8 MiB a second; 1,024 rows in 30 s for each disk |
+| the copies of datanodes that are down or in maintenance | while they are | 10,000 rows a second for each of two passes |
+| every block's spread | after a change of racks, or a failover while some block is in one rack | 160,000 rows a second |
+| a datanode's index in memory, to write its summary or to answer a probe | after 64 segments have changed, at most every 2 minutes; once for each `wait-safe` or `forget` | none; it reads the tables only of segments that have changed |
+
+Repair walks only the lost datanode's copies. Each small one still costs its source a seek.
 
 ## A refused request cost repair
 

@@ -32,6 +32,8 @@ None gave a wrong byte, and in none did the cluster delete a piece that a block 
 - `set-coding` and `set-copies` reach the blocks by deferred work. Just after `set-coding`, `status` showed none awaiting. By the code, `wait-safe` does not wait for that work.
 - `wait-safe` counts on datanodes that are in maintenance and still up.
 
+The last three have since been mended.
+
 ## Not tried
 
 Real disks and mounts, power cuts, partitions, full disks, and jobs and mounts on coded files.

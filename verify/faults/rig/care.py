@@ -125,7 +125,7 @@ def _scene(name: str, do: Any) -> Fault:
 
 
 def opening_scenes(start_load: Callable[[], None]) -> list[Fault]:
-    """The load starts once a maintenance is granted. Later it may not be, since jobs keep maps' output in two copies."""
+    """The load starts once a maintenance is granted."""
     return [_scene("wipe four machines", _wipe_four_machines), _scene("maintenance", partial(_maintain, once_asked=start_load))]
 
 

@@ -3,7 +3,7 @@
 //! The rows do not show all that it holds: a written-off datanode's copies are dropped from them as soon as another
 //! datanode has the block, and that other may have been lost since. So are those of a disk that is not mounted. So unless
 //! all its copies were moved off it, it is forgotten only when *every* block has an intact copy on a disk that has just
-//! been probed.
+//! been probed. Indexes find all that might not: those on datanodes that are in doubt, those with corrupt copies, and the shortest.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -11,13 +11,14 @@ use std::sync::Arc;
 use pactfs_host::Instant;
 use pactfs_namespace::{Block, Draft};
 use pactfs_types::block_manager::{JUST_WRITTEN_OFF, Response};
+use pactfs_types::config::COPIES_MIN;
 use pactfs_types::coordinator::Refusal;
 use pactfs_types::{BlockId, Error, NodeName};
 use parking_lot::Mutex;
 
 use crate::bad_copies::BadCopies;
 use crate::context::Context;
-use crate::pass::PAGES_PER_REQUEST;
+use crate::pass::{PAGES_PER_REQUEST, page_of_copies};
 use crate::registry::{Datanode, Presence, Registry, SurveyMark};
 use crate::uncommitted::OpenBlocks;
 use crate::verdicts::Reclaimer;
@@ -25,12 +26,24 @@ use crate::verdicts::Reclaimer;
 /// What was found for an operator who has not asked for this many heartbeats is out of date.
 const ABANDONED_HEARTBEATS: u32 = 200;
 
-/// How far the look at every block has come.
+/// A block to check. One that loses a copy meanwhile can only pass to a later stage.
+#[derive(Clone, Copy)]
+enum Step {
+    Held(NodeName, BlockId),
+    Rotten(BlockId),
+    Short(u8, BlockId),
+}
+
+fn doubt_about(datanode: &Datanode, probed_since: Option<SurveyMark>) -> Option<String> {
+    datanode.doubt().or_else(|| datanode.doubt_about_disk(probed_since?))
+}
+
+/// How far the check of the blocks has come.
 #[derive(Clone, Copy)]
 struct Forgetting {
     /// When the probes began, if it waits for any.
     began: Option<SurveyMark>,
-    after: Option<BlockId>,
+    after: Option<Step>,
     asked_at: Instant,
 }
 
@@ -69,7 +82,7 @@ impl Forgetter {
         let has_copies = self.context.view().copies_on(name, None).next().is_some();
         let is_next = |it: &Datanode| it.presence == Presence::Down && !it.row.written_off;
         let must_look = !force && self.registry.read().is(name, |it| is_next(it) && (has_copies || may_hold_more(it)));
-        if must_look && let Some(doubt) = self.look_at_every_block(name, false)? {
+        if must_look && let Some(doubt) = self.check_blocks_in_doubt(name, false)? {
             return Ok(Response::Waiting(doubt));
         }
         if let Some(doubt) =
@@ -81,7 +94,7 @@ impl Forgetter {
             return Ok(Response::Waiting(doubt));
         }
         let must_look = !force && self.registry.read().is(name, may_hold_more);
-        if must_look && let Some(doubt) = self.look_at_every_block(name, true)? {
+        if must_look && let Some(doubt) = self.check_blocks_in_doubt(name, true)? {
             return Ok(Response::Waiting(doubt));
         }
         let remove = move |this: &Self, draft: &mut Draft| {
@@ -130,24 +143,52 @@ impl Forgetter {
     }
 
     /// Takes the next step. Returns `None` once no block needs `name`, or else what to wait for.
-    pub fn look_at_every_block(&self, name: NodeName, probes: bool) -> Result<Option<String>, Error> {
+    pub fn check_blocks_in_doubt(&self, name: NodeName, probes: bool) -> Result<Option<String>, Error> {
         let now = self.context.host.now();
         let is_fresh = |it: &Forgetting| now - it.asked_at < self.context.config.heartbeat * ABANDONED_HEARTBEATS;
         let so_far = self.forgettings.lock().remove(&name).filter(|it| is_fresh(it) && it.began.is_some() == probes);
         let (began, mut after) = so_far
             .map_or_else(|| (probes.then(|| self.registry.write().order_probes()), None), |it| (it.began, it.after));
-        let mut blocks = self.context.view().blocks(after);
-        let mut doubt = None;
-        for _ in 0..self.context.config.page * PAGES_PER_REQUEST {
-            let Some((id, block)) = blocks.next() else { return Ok(None) };
-            doubt = self.doubt_about_others(name, id, &block, began)?;
+        let registry = self.registry.read();
+        let is_doubted = |it: &&Datanode| it.name == name || doubt_about(it, began).is_some();
+        let doubted = Vec::from_iter(registry.all().filter(is_doubted).map(|it| it.name));
+        // One that is bringing copies back could add some behind the walk.
+        let may_resume = !registry.all().any(|it| it.is_live() && !it.hangs() && !it.row.inventoried);
+        drop(registry);
+        after.take_if(|_| !may_resume);
+
+        let rows = self.context.config.page * PAGES_PER_REQUEST;
+        let (page, mut doubt) = (self.page_in_doubt(&doubted, after, rows), None);
+        for &step in &page {
+            let (Step::Held(_, id) | Step::Rotten(id) | Step::Short(_, id)) = step;
+            if let Some(block) = self.context.view().block(id) {
+                doubt = self.doubt_about_others(name, id, &block, began)?;
+            }
             if doubt.is_some() {
                 break;
             }
-            after = Some(id);
+            after = Some(step).filter(|_| may_resume);
+        }
+        if doubt.is_none() && page.len() < rows {
+            return Ok(None);
         }
         self.forgettings.lock().insert(name, Forgetting { began, after, asked_at: now });
-        Ok(doubt.or_else(|| Some("every block is being checked for another copy".to_owned())))
+        Ok(doubt.or_else(|| Some("blocks are being checked for another copy".to_owned())))
+    }
+
+    fn page_in_doubt(&self, doubted: &[NodeName], after: Option<Step>, rows: usize) -> Vec<Step> {
+        let view = self.context.view();
+        let (held, rotten) =
+            (|after| page_of_copies(view, doubted, after, rows), |after| self.bad_copies.rotten_blocks(after, rows));
+        let (held, rotten, short_after) = match after {
+            None => (held(None), rotten(None), None),
+            Some(Step::Held(name, id)) => (held(Some((name, id))), rotten(None), None),
+            Some(Step::Rotten(id)) => (Vec::new(), rotten(Some(id)), None),
+            Some(Step::Short(left, id)) => (Vec::new(), Vec::new(), Some((left, id))),
+        };
+        let short = view.short_blocks(0..COPIES_MIN, short_after).map(|((left, id), _)| Step::Short(left, id));
+        let held = held.into_iter().map(|(name, id)| Step::Held(name, id));
+        held.chain(rotten.into_iter().map(Step::Rotten)).chain(short).take(rows).collect()
     }
 
     /// `None` if another datanode surely has the block, or else what must be learnt first. Fails if waiting cannot help.
@@ -159,7 +200,7 @@ impl Forgetter {
         probed_since: Option<SurveyMark>,
     ) -> Result<Option<String>, Error> {
         let registry = self.registry.read();
-        let doubt = |it: &Datanode| it.doubt().or_else(|| it.doubt_about_disk(probed_since?));
+        let doubt = |it: &Datanode| doubt_about(it, probed_since);
         if self.bad_copies.redundancy(id, block, |other| other != name && registry.is(other, |it| doubt(it).is_none()))
             > 0
         {

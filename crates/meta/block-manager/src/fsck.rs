@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::channel::oneshot;
-use pactfs_host::{Instant, Task};
+use pactfs_host::{Host, Instant, Task};
 use pactfs_namespace::{Block, PathSearch, ReadView, TreeWalk};
 use pactfs_types::block_manager::{Fsck, POLL_WAIT};
 use pactfs_types::coordinator::Refusal;
@@ -31,6 +31,8 @@ const STOPPED_AFTER: Duration = Duration::from_secs(60);
 const TREE_PAGES: usize = 128;
 /// A disk that takes so long over one read is given up. While nobody writes, it has no peers to be compared with.
 const READ_TIME_MAX: Duration = Duration::from_secs(20);
+/// A step that took longer than this was most likely paused.
+const REST_MAX: Duration = Duration::from_secs(1);
 const MISSING_NAMED_MAX: usize = 100;
 const DAMAGED_FILES_MAX: usize = 200_000;
 /// Their paths must fit in one answer.
@@ -144,6 +146,10 @@ impl Checker {
         }
     }
 
+    async fn read_rows<T: Send + 'static>(&self, read: impl FnOnce() -> T + Send + 'static) -> T {
+        work_and_rest(&self.context.host, read).await
+    }
+
     /// Returns the number of files.
     async fn check_all(self: &Arc<Self>, progress: &watch::Sender<Fsck>) -> u64 {
         let read = self.await_reading(progress, |name| self.inventories.start_reading(name)).await;
@@ -163,10 +169,10 @@ impl Checker {
         let mut damaged = BTreeSet::new();
         while !tree.is_done() {
             let this = self.clone();
-            let (files, rest) = self.context.host.blocking(move || (this.choose_wave(&mut tree), tree)).await;
+            let (files, rest) = self.read_rows(move || (this.choose_wave(&mut tree), tree)).await;
             let read = self.await_reading(progress, |_| ()).await;
             let (this, figures) = (self.clone(), progress.clone());
-            let found = self.context.host.blocking(move || this.count_wave(files, &read, &figures)).await;
+            let found = self.read_rows(move || this.count_wave(files, &read, &figures)).await;
             damaged.extend(found.into_iter().take(DAMAGED_FILES_MAX + 1 - damaged.len()));
             tree = rest;
         }
@@ -220,8 +226,7 @@ impl Checker {
         let (page, mut after) = (self.context.config.page, None);
         loop {
             let this = self.clone();
-            let blocks: Vec<_> =
-                self.context.host.blocking(move || this.context.view().blocks(after).take(page).collect()).await;
+            let blocks: Vec<_> = self.read_rows(move || this.context.view().blocks(after).take(page).collect()).await;
             progress
                 .send_modify(|figures| blocks.iter().for_each(|(id, block)| _ = self.count(figures, *id, block, read)));
             let Some(&(last, _)) = blocks.get(page - 1) else { return };
@@ -267,7 +272,7 @@ impl Checker {
                 view.check_extents(after, page, is_missing)
             };
             let check_again = check.clone();
-            let mut audit = self.context.host.blocking(move || check(&this, this.context.view())).await;
+            let mut audit = self.read_rows(move || check(&this, this.context.view())).await;
             if !audit.dangling.is_empty() {
                 // The rows were changing as they were read. In the sequencer they hold still.
                 let Ok(sure) = self.context.sequence(self, move |this, draft| check_again(this, draft.view())).await
@@ -300,7 +305,7 @@ impl Checker {
                 search.step(this.context.view(), this.context.config.page);
                 search
             };
-            search = self.context.host.blocking(step).await;
+            search = self.read_rows(step).await;
         }
         list_damaged(search.paths(), progress);
     }
@@ -336,6 +341,14 @@ impl Checker {
     }
 }
 
+/// Rests for as long as the work took. So a walk has the namenode's disk for half the time at most, and slows when that is busy.
+async fn work_and_rest<T: Send + 'static>(host: &Host, work: impl FnOnce() -> T + Send + 'static) -> T {
+    let began = host.now();
+    let result = host.blocking(work).await;
+    host.sleep((host.now() - began).min(REST_MAX)).await;
+    result
+}
+
 fn note_missing(figures: &mut Fsck, block: BlockId) {
     figures.missing_blocks += 1;
     if figures.missing.len() < MISSING_NAMED_MAX {
@@ -357,4 +370,19 @@ fn list_damaged(found: impl Iterator<Item = String>, progress: &watch::Sender<Fs
         figures.has_more_damaged_files |= bytes > DAMAGED_PATH_BYTES_MAX;
         figures.damaged_files = paths;
     });
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Load can only lengthen the time, so this lower bound is sure.
+    #[tokio::test]
+    async fn a_walk_rests_for_as_long_as_each_step_took() {
+        const STEP: Duration = Duration::from_millis(20);
+        let host = Host::current();
+        let began = host.now();
+        work_and_rest(&host, || std::thread::sleep(STEP)).await;
+        assert!(host.now() - began >= 2 * STEP);
+    }
 }

@@ -191,7 +191,8 @@ impl BlockManager {
         let reports = Reports::new(&context, &registry, &copier, &inventories, &watches, &rollbacks, &news);
         let checker = Checker::new(&context, &registry, &bad_copies, &inventories);
         let forgetter = Forgetter::new(&context, &registry, &bad_copies, &open_blocks, &reclaimer);
-        let surveyor = part!(Surveyor: context, registry, bad_copies, copier, open_blocks, forgetter, narrow, streams);
+        let awaited_work = Arc::new(parking_lot::Mutex::new(0..0));
+        let surveyor = part!(Surveyor: context, registry, bad_copies, copier, open_blocks, forgetter, narrow, streams, awaited_work);
         let admin = part!(Admin: context, registry, planner, open_blocks, rollbacks, checker, surveyor, forgetter, maintainer, rebalancer);
 
         let host = &context.host;

@@ -2,8 +2,8 @@
 //!
 //! Its datanodes take no copies and are not written off. So their copies stay in the rows, and on their return an inventory compares
 //! lists and reads no bytes, as after any restart. It is granted only after a walk over their copies has found each block with a
-//! *margin* elsewhere: two copies on different machines, or ten fragments. A block that later lacks that margin is repaired.
-//! The blocks of open transactions are given one first, and writers move those that they are filling, since a task may have worked on them for hours.
+//! *margin* elsewhere: two copies on different machines, or ten fragments. A block that has too few copies for that gets another first, and one that
+//! later lacks its margin is repaired. The blocks of open transactions are given one too, and writers move those that they are filling, since a task may have worked on them for hours.
 //!
 //! What has been granted is in one row. A request that is still being checked is in memory, and lapses when nobody asks after it.
 
@@ -22,7 +22,7 @@ use parking_lot::Mutex;
 use crate::bad_copies::BadCopies;
 use crate::context::Context;
 use crate::copier::Copier;
-use crate::pass::{PAGES_PER_REQUEST, PassCursor, TopUp};
+use crate::pass::{PAGES_PER_REQUEST, PassCursor, TopUp, page_of_copies};
 use crate::registry::{Datanode, Leave, Registry};
 use crate::topology::Breadth;
 use crate::uncommitted::OpenBlocks;
@@ -31,7 +31,7 @@ use crate::uncommitted::OpenBlocks;
 const LASTS_MAX: Duration = Duration::from_secs(7 * 24 * 3600);
 /// The [redundancy](Block::redundancy) of ten fragments.
 const CODED_REDUNDANCY_MIN: u8 = 3;
-/// How many heartbeats a request outlives the last asking after it. It waits as long for a copy that is on its way.
+/// How many heartbeats a request outlives the last asking after it. It waits as long for a copy to be begun.
 const PATIENCE_HEARTBEATS: u32 = 20;
 
 /// Each maintenance as it was granted, and its end by the wall clock.
@@ -40,9 +40,6 @@ type Row = Vec<(Maintenance, Duration)>;
 fn row_key() -> Key {
     Key::new(Table::Maintenance)
 }
-
-/// A place in a walk over several datanodes' copies.
-type Cursor = Option<(NodeName, BlockId)>;
 
 /// A block that a request checks.
 #[derive(Clone, Copy)]
@@ -243,16 +240,15 @@ impl Maintainer {
                 return Ok(Some(format!("open transaction {} has blocks that need another copy first", id.txn)));
             }
             if let Some(block) = without_margin(id) {
-                let now = self.context.host.now();
-                let is_patient = now - *application.stuck_since.get_or_insert(now) < self.patience();
-                if self.is_worth_copying(of, &block) && is_patient {
+                if self.is_worth_copying(of, &block) {
                     let is_due = |&id: &BlockId| without_margin(id).is_some_and(|it| self.is_worth_copying(of, &it));
-                    for id in page[nth..].iter().map(|step| step.block()).filter(is_due) {
-                        if self.copier.top_up(id, None) == TopUp::Busy {
-                            break;
-                        }
+                    if self.order_margins(page[nth..].iter().map(|step| step.block()).filter(is_due)) {
+                        application.stuck_since = None;
                     }
-                    return Ok(Some(format!("block {id} needs another copy first")));
+                    let now = self.context.host.now();
+                    if now - *application.stuck_since.get_or_insert(now) < self.patience() {
+                        return Ok(Some(format!("block {id} needs another copy first")));
+                    }
                 }
                 return Err(self.refusal(of, id, &block));
             }
@@ -267,8 +263,10 @@ impl Maintainer {
 
     /// Lost blocks are passed over, or they would prevent every maintenance.
     fn page_to_check(&self, names: &[NodeName], after: Option<Step>, rows: usize) -> Vec<Step> {
-        let (open, held) =
-            (|after| self.open_blocks.page(after, rows), |after| self.page_of_copies(names, after, rows));
+        let (open, held) = (
+            |after| self.open_blocks.page(after, rows),
+            |after| page_of_copies(self.context.view(), names, after, rows),
+        );
         let (open, held, short_after) = match after {
             None => (open(None), held(None), None),
             Some(Step::Open(id)) => (open(Some(id)), held(None), None),
@@ -281,14 +279,23 @@ impl Maintainer {
         open.into_iter().map(|(id, _)| Step::Open(id)).chain(held).chain(short).take(rows).collect()
     }
 
-    /// Whether a block lacks its margin only by chance: it is short, or has two copies in `of` that could be apart, as when
-    /// its writer used a spare. With only two racks, half of all blocks have two in one.
+    /// Whether a block is to be given its margin. It is not if another of its holders is away, which may soon be back. Nor if it
+    /// has two copies in one of only two racks, as half of all blocks then have.
     fn is_worth_copying(&self, of: &HostOrRack, block: &Block) -> bool {
         let registry = self.registry.read();
-        let holders = block.copies.iter().filter_map(|&(name, _)| registry.get(name));
+        let holders = block.holders().filter_map(|name| registry.get(name));
         let (inside, outside): (Vec<_>, Vec<_>) = holders.partition(|it| it.is_in(of));
-        let could_be_apart = matches!(of, HostOrRack::Host(_)) || registry.breadth().0 > 1;
-        block.is_short() || inside.len() > 1 && could_be_apart && outside.into_iter().all(is_at_hand)
+        let could_be_apart = inside.len() < 2 || matches!(of, HostOrRack::Host(_)) || registry.breadth().0 > 1;
+        block.is_short() || could_be_apart && outside.into_iter().all(is_at_hand)
+    }
+
+    /// Orders copies of these blocks until the datanodes are busy. Returns whether the first is being copied, or waits its turn.
+    fn order_margins(&self, blocks: impl Iterator<Item = BlockId>) -> bool {
+        let mut blocks = blocks.peekable();
+        let first = blocks.peek().copied();
+        let held_up = blocks.find(|&id| self.copier.top_up(id, None) == TopUp::Busy);
+        first.is_some_and(|id| self.copier.is_being_fetched(id))
+            || held_up == first && self.registry.read().all().any(|it| self.copier.is_busy(it.name))
     }
 
     fn patience(&self) -> Duration {
@@ -303,7 +310,7 @@ impl Maintainer {
             Some(other) if other.is_in_maintenance() => format!("end the maintenance of {} first", other.name),
             Some(other) => format!("{} is away too, so bring that back or wait for its repair", other.name),
             None if self.bad_copies.is_short(id, block, |_| true) => "run `pactfs admin wait-safe` first".to_owned(),
-            None => "give its file more copies, or drain those datanodes".to_owned(),
+            None => "no other machine or rack can take a copy; see `pactfs df`".to_owned(),
         };
         Error::invalid(format!("without {of}, block {id} would not have {margin}; {advice}"))
     }
@@ -316,20 +323,6 @@ impl Maintainer {
         Breadth::of_many(holders.map(|it| it.site)).hosts >= COPIES_MIN.into()
             || block.is_coded()
                 && self.bad_copies.redundancy(id, block, |name| registry.is(name, counts)) >= CODED_REDUNDANCY_MIN
-    }
-
-    /// `names` are in order.
-    fn page_of_copies(&self, names: &[NodeName], after: Cursor, rows: usize) -> Vec<(NodeName, BlockId)> {
-        let copies_on = |&name: &NodeName| {
-            let after = after.filter(|&(last, _)| last == name).map(|(_, block)| block);
-            self.context.view().copies_on(name, after).map(move |copy| (name, copy.block))
-        };
-        names
-            .iter()
-            .filter(|&&name| after.is_none_or(|(last, _)| name >= last))
-            .flat_map(copies_on)
-            .take(rows)
-            .collect()
     }
 
     pub async fn run(self: Arc<Self>) {
@@ -367,7 +360,7 @@ impl Maintainer {
         names: &[NodeName],
         mut cursor: PassCursor<(NodeName, BlockId)>,
     ) -> PassCursor<(NodeName, BlockId)> {
-        let page = self.page_of_copies(names, cursor.after, self.context.config.page);
+        let page = page_of_copies(self.context.view(), names, cursor.after, self.context.config.page);
         cursor.step(&page, self.context.config.page, |nth| {
             let (_, id) = page[nth];
             // A request that is still being checked may be refused, and should then have cost no repair.

@@ -2,7 +2,10 @@
 
 use std::ops::Bound;
 
-/// How many pages of rows a request reads, where it must look at every block.
+use pactfs_namespace::ReadView;
+use pactfs_types::{BlockId, NodeName};
+
+/// How many pages of rows a request reads, where it must look at many blocks.
 pub const PAGES_PER_REQUEST: usize = 16;
 /// A step ends when this many of its blocks have found every suitable datanode busy.
 const BUSY_BLOCKS_MAX: usize = 16;
@@ -53,6 +56,20 @@ impl<T: Copy> PassCursor<T> {
         }
         round_ended
     }
+}
+
+/// The next page of a walk over the copies of several datanodes, whose `names` are in order.
+pub fn page_of_copies(
+    view: ReadView,
+    names: &[NodeName],
+    after: Option<(NodeName, BlockId)>,
+    rows: usize,
+) -> Vec<(NodeName, BlockId)> {
+    let copies_on = |&name: &NodeName| {
+        let after = after.filter(|&(last, _)| last == name).map(|(_, block)| block);
+        view.copies_on(name, after).map(move |copy| (name, copy.block))
+    };
+    names.iter().filter(|&&name| after.is_none_or(|(last, _)| name >= last)).flat_map(copies_on).take(rows).collect()
 }
 
 /// The next page of a sorted collection, which starts over after its last.

@@ -4,7 +4,8 @@
 //! under load they never reach zero, since third copies are always on their way. So a survey goes in four stages.
 //!
 //! 1. Each datanode probes its disk and tells all that it knows, after the survey began, or else is written off and
-//!    leaves the rows. Every earlier loss now shows. No block may be left with a single copy.
+//!    leaves the rows. Every earlier loss now shows. No block may be left with a single copy, and no datanode in maintenance.
+//!    Each earlier change of a file's copies or coding reaches its blocks.
 //! 2. Each block that is being streamed gets what it has so far onto two machines. Then each whole block of an open transaction
 //!    that is known by then gets two copies that a commit could count on.
 //! 3. Each committed block that is short by then gets all its copies.
@@ -15,13 +16,15 @@
 //!
 //! The caller carries the survey's state from one request to the next. A new coordinator starts it over.
 
+use std::ops::Range;
 use std::sync::Arc;
 
-use pactfs_namespace::ReadView;
+use pactfs_namespace::{Draft, ReadView};
 use pactfs_types::block_manager::{Horizon, Response, Survey};
 use pactfs_types::config::COPIES_MIN;
 use pactfs_types::coordinator::Refusal;
 use pactfs_types::{Error, NodeName};
+use parking_lot::Mutex;
 
 use crate::bad_copies::BadCopies;
 use crate::coding::listing::crowded_blocks;
@@ -30,7 +33,7 @@ use crate::copier::Copier;
 use crate::forgetting::Forgetter;
 use crate::pass::{PAGES_PER_REQUEST, TopUp};
 use crate::receipts;
-use crate::registry::{Datanode, DatanodeTable, NarrowBlocks, Registry, SurveyMark};
+use crate::registry::{Datanode, DatanodeTable, Leave, NarrowBlocks, Registry, SurveyMark};
 use crate::spread::{confinement, confinement_of, could_be_wider};
 use crate::streams::Streams;
 use crate::topology::Confinement;
@@ -50,6 +53,8 @@ pub struct Surveyor {
     pub forgetter: Arc<Forgetter>,
     pub narrow: Arc<NarrowBlocks>,
     pub streams: Arc<Streams>,
+    /// The items of deferred work from before the latest survey that may yet ask blocks for more copies.
+    pub awaited_work: Arc<Mutex<Range<u64>>>,
 }
 
 impl Surveyor {
@@ -58,15 +63,20 @@ impl Surveyor {
         if let Some(name) = only.filter(|&name| self.registry.read().is(name, |datanode| !datanode.row.draining)) {
             return Err(Error::invalid(format!("the drain of {name} was called off")).into());
         }
-        let mut survey = so_far.filter(|survey| survey.reign == self.context.reign).unwrap_or_else(|| Survey {
+        let so_far = so_far.filter(|survey| survey.reign == self.context.reign);
+        let is_new = so_far.is_none();
+        let mut survey = so_far.unwrap_or_else(|| Survey {
             reign: self.context.reign,
             began: self.registry.write().order_probes(),
             horizon: None,
         });
         // In the sequencer the registry and the rows agree, and the answer is known to be the true coordinator's.
-        let began = survey.began;
-        let datanodes =
-            self.context.sequence(self, move |this, draft| this.survey_datanodes(draft.view(), only, began)).await?;
+        let (began, awaits_work) = (survey.began, only.is_none() && survey.horizon.is_none());
+        let first_stage = move |this: &Self, draft: &mut Draft| {
+            let work = if awaits_work { this.survey_deferred_work(draft, is_new) } else { Ok(()) };
+            this.survey_datanodes(draft.view(), only, began).and(work)
+        };
+        let datanodes = self.context.sequence(self, first_stage).await?;
         let horizon = survey.horizon.take();
         let outcome = datanodes.and_then(|()| {
             // First, so that a block which is finished meanwhile comes before the horizon.
@@ -88,9 +98,23 @@ impl Surveyor {
         Horizon { mark, position, uncommitted_after: None, short_after: None, spread_after: None }
     }
 
+    fn survey_deferred_work(&self, draft: &Draft, is_new: bool) -> Result<(), Hazard> {
+        let mut items = self.awaited_work.lock();
+        if is_new {
+            items.end = draft.deferred_work_queued();
+        }
+        draft.skip_to_recopy(&mut items, self.context.config.page);
+        require(items.is_empty(), || "changes of files' copies or coding have yet to reach their blocks".to_owned())
+    }
+
     fn survey_datanodes(&self, view: ReadView, only: Option<NodeName>, began: SurveyMark) -> Result<(), Hazard> {
         let registry = self.registry.read();
         registry.all().find_map(Datanode::dispute).filter(|_| only.is_none()).map_or(Ok(()), Err)?;
+        if let Some(Datanode { name, .. }) =
+            registry.all().find(|it| only.is_none() && it.leave == Some(Leave::Granted))
+        {
+            return Err(format!("{name} is in maintenance, and may be switched off at any moment; end that first"));
+        }
         let surveyed = registry.all().filter(|datanode| only.is_none_or(|name| name == datanode.name));
         for datanode @ &Datanode { name, .. } in surveyed {
             let has_copies = || view.copies_on(name, None).next().is_some();
@@ -138,7 +162,7 @@ impl Surveyor {
         let needed = |_| {
             format!("{name} is dead, and may hold the last copy of some blocks; start it or the other dead datanodes")
         };
-        self.forgetter.look_at_every_block(name, true).map_err(needed)?.map_or(Ok(()), Err)
+        self.forgetter.check_blocks_in_doubt(name, true).map_err(needed)?.map_or(Ok(()), Err)
     }
 
     /// Why a datanode that is being emptied still has copies.

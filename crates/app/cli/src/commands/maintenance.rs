@@ -38,7 +38,7 @@ impl HostOrRackFlags {
 pub enum MaintenanceCommand {
     /// Wait until a machine or a rack may be switched off, without its copies being made again. Run it again for more time
     ///
-    /// It is refused if, with all that is away already, a block would be left without two copies on different machines, or ten fragments.
+    /// Each block must keep two copies on different machines, or ten fragments. It first makes the copies that this takes, and is refused if other holders are away.
     #[command(group = HostOrRackFlags::group(), after_help = "Example:\n  pactfs admin maintenance start --host store3 --for 2h && ssh store3 reboot")]
     Start {
         #[command(flatten)]

@@ -73,11 +73,53 @@ async fn it_is_refused_if_a_block_would_be_left_on_one_machine() {
     assert_refused(start(&mut rig, rack("1"), HOUR).await, ErrorKind::Invalid, "end the maintenance of b");
     rig.ask(Request::EndMaintenance(HostOrRack::Host("b".into()))).await.unwrap();
 
-    rig.committed_block("a a2 d").await;
-    assert_refused(start(&mut rig, rack("4"), HOUR).await, ErrorKind::Invalid, "two copies on different machines");
     assert_refused(start(&mut rig, rack("9"), HOUR).await, ErrorKind::NotFound, "no rack 9");
     assert_refused(start(&mut rig, rack("3"), 200 * HOUR).await, ErrorKind::Invalid, "up to 7 days");
     assert!(rig.is_whole(block, "a b c"));
+}
+
+#[tokio::test]
+async fn blocks_that_would_be_left_on_one_machine_are_copied_first() {
+    // A request waits for some heartbeats for a copy to be begun.
+    let mut rig = Rig::finalized(FOUR_RACKS, |config| config.heartbeat = HOUR).await;
+    let mut blocks = rig.committed_blocks(40, "b d").await;
+    blocks.iter().for_each(|&block| rig.set_copies(block, 2));
+    blocks.push(rig.committed_block("a a2 d").await);
+    start(&mut rig, rack("4"), HOUR).await.unwrap();
+    for block in blocks {
+        let holders = rig.on_disks(block);
+        assert!(["a", "b", "c"].iter().filter(|&host| holders.contains(host)).count() >= 2, "{holders}");
+    }
+}
+
+/// What a survey still waits for after many rounds.
+async fn lasting_hazard(rig: &mut Rig) -> String {
+    let (mut survey, mut last) = (None, String::new());
+    for _ in 0..20 {
+        match rig.ask(Request::Survey { only: None, so_far: survey }).await.unwrap() {
+            Response::Surveying { hazard, so_far } => (last, survey) = (hazard, so_far),
+            answer => panic!("{answer:?}"),
+        }
+        rig.rounds(1).await;
+    }
+    last
+}
+
+#[tokio::test]
+async fn nothing_is_safe_during_a_maintenance_or_before_a_change_of_copies_has_reached_the_blocks() {
+    let mut rig = Rig::finalized(FOUR_RACKS, |_| ()).await;
+    let block = rig.committed_block("a b c").await;
+    start(&mut rig, rack("3"), HOUR).await.unwrap();
+    assert!(lasting_hazard(&mut rig).await.contains("c is in maintenance"));
+    rig.ask(Request::EndMaintenance(rack("3"))).await.unwrap();
+
+    rig.commit_copies(block, 4);
+    assert!(lasting_hazard(&mut rig).await.contains("have yet to reach their blocks"));
+    rig.do_deferred_work(1);
+    assert!(lasting_hazard(&mut rig).await.contains("have yet to reach their blocks"));
+    rig.do_deferred_work(usize::MAX);
+    rig.ask_until(Request::Survey { only: None, so_far: None }).await;
+    assert_eq!(rig.on_disks(block), "a b c d");
 }
 
 #[tokio::test]

@@ -202,13 +202,22 @@ impl Rig {
     }
 
     pub fn set_copies(&mut self, block: BlockId, copies: u8) {
+        self.commit_copies(block, copies);
+        self.do_deferred_work(usize::MAX);
+    }
+
+    pub fn do_deferred_work(&mut self, budget: usize) {
+        self.log.write(None, |draft| draft.do_deferred_work(budget));
+    }
+
+    /// The change reaches the block only by deferred work.
+    pub fn commit_copies(&mut self, block: BlockId, copies: u8) {
         let txn = self.store_block("").txn;
         let (store, user) = (self.log.store.clone(), Identity::new(Role::Admin, "admin").user().unwrap());
         let mut transaction = Transaction::new(txn, Arc::new(user), Snapshot::new(store.clone(), store.applied()), 0);
         let change = AttributeChange { copies: Some(copies), ..AttributeChange::default() };
         transaction.run(&[Op::SetAttributes { path: format!("/{block}").parse().unwrap(), change }]).unwrap();
         self.log.write(Some(txn), |draft| draft.commit(&transaction, &[])).unwrap();
-        self.log.write(None, |draft| draft.do_deferred_work(usize::MAX));
     }
 
     pub fn abort(&mut self, block: BlockId) {

@@ -8,6 +8,8 @@
 //! number of copies keeps the versions that validation looks at. Snapshots that still see a removed tree keep its old
 //! versions.
 
+use std::ops::Range;
+
 use pactfs_types::InodeId;
 use pactfs_types::op::Kind;
 use serde::{Deserialize, Serialize};
@@ -67,6 +69,18 @@ impl Draft {
         self.counters.has_deferred_work()
     }
 
+    /// The number that the next item will get.
+    pub fn deferred_work_queued(&self) -> u64 {
+        self.counters.work_queued
+    }
+
+    /// Drops from the front of `items` those that are done, and up to `limit` more that change no file's copies or coding.
+    pub fn skip_to_recopy(&self, items: &mut Range<u64>, limit: usize) {
+        items.start = items.start.max(self.counters.work_done);
+        let is_other = |&number: &u64| !matches!(self.view().get(&work_key(number)), Some(DeferredWork::Recopy { .. }));
+        items.start += items.clone().take(limit).take_while(is_other).count() as u64;
+    }
+
     /// Takes removed trees and files apart, and carries changes of copies to blocks. It deals with about `budget`
     /// inodes, names, extents and KiB of notes and extended attributes.
     pub fn do_deferred_work(&mut self, mut budget: usize) {
@@ -85,8 +99,16 @@ impl Draft {
                 DeferredWork::ForgetTombstones { after } => self.forget_tombstones(after, budget),
                 DeferredWork::CountUsage => self.count_usage(budget),
             };
-            // What is left goes to the back, so that one huge tree does not hold up everyone else's space.
-            rest.into_iter().for_each(|rest| self.defer(&rest));
+            match rest {
+                // It keeps its number, by which `wait-safe` waits for it.
+                Some(rest @ DeferredWork::Recopy { .. }) => {
+                    self.counters.work_done -= 1;
+                    self.set(work_key(self.counters.work_done), &rest);
+                }
+                // To the back, so that one huge tree does not hold up everyone else's space.
+                Some(rest) => self.defer(&rest),
+                None => {}
+            }
             budget = budget.saturating_sub(spent + 1);
         }
     }
