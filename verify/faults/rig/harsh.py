@@ -3,7 +3,9 @@
 Each is of a kind that once lost data or stopped the cluster. The operator in them does only what the runbooks allow.
 """
 
+import base64
 import contextlib
+import hashlib
 import os
 import random
 import shutil
@@ -88,12 +90,12 @@ def _passes_fsck(scene):
 
 
 @contextlib.contextmanager
-def _cold_folders(scene, count, filler="x"):
+def _cold_folders(scene, count, mark="Xenopus"):
     """Folders that the load never touches, so that their pages stay put. Yields a path in the middle of each."""
     load, root = scene.load, f"{scene.load.root}/cold-{scene.draw.getrandbits(32)}"
     paths = [f"{root}/{n}/{COLD_NAMES // 2:04}-keepsake-{scene.draw.getrandbits(64):x}" for n in range(count)]
     with tempfile.TemporaryDirectory() as seed:
-        _make_names(seed, filler)
+        _make_names(seed, mark)
         stored = [load.program.run("put", "-r", seed, os.path.dirname(path))[0] for path in paths]
     if any(stored):
         load.recorder.add("stuck", what=f"{root} could not be stored in a whole cluster")
@@ -106,9 +108,15 @@ def _cold_folders(scene, count, filler="x"):
     load.remove(root)
 
 
-def _make_names(folder, filler):
+def _cold_name(number, mark):
+    """Of 204 bytes, which a store cannot compress."""
+    noise = base64.urlsafe_b64encode(hashlib.shake_128(str(number).encode()).digest(150)).decode()
+    return f"{number:04}{mark}{noise}"[:204]
+
+
+def _make_names(folder, mark):
     for n in range(COLD_NAMES):
-        Path(folder, f"{n:04}{filler * 200}").touch()
+        Path(folder, _cold_name(n, mark)).touch()
 
 
 def _outgrow_logs(scene, folder):
@@ -212,7 +220,8 @@ def rot_each_namenode(scene, _role):
         time.sleep(NOTICE_S)
         for node, path in zip(namenodes, paths):
             with supervised([node], "corrupt bytes", renews=True):
-                for file, at in list(_places(node.disk.data / "store", os.path.basename(path).encode())):
+                # Either end of a name may be stored as a reference to its neighbour.
+                for file, at in list(_places(node.disk.data / "store", os.path.basename(path)[7:-2].encode())):
                     with open(file, "r+b", buffering=0) as rotten:
                         os.pwrite(rotten.fileno(), bytes([os.pread(rotten.fileno(), 1, at)[0] ^ 1]), at)
                 scene.victims.append(node.name)
@@ -237,10 +246,10 @@ def stale_pages(scene, _role):
         time.sleep(NOTICE_S)
     time.sleep(NOTICE_S)  # Until their pages are free to be used again.
     before = rows.read_bytes()
-    with _cold_folders(scene, 8, filler="y") as paths:
+    with _cold_folders(scene, 8, mark="Yersinia") as paths:
         time.sleep(NOTICE_S)
         with dead(node):
-            scene.victims.append(f"{_restore_leaves(rows, before, b'y' * 200)} pages")
+            scene.victims.append(f"{_restore_leaves(rows, before, b'rsini')} pages")
             node.excuse = "corrupt bytes"
         with supervised([node], "corrupt bytes", renews=True):
             _make_coordinator(scene, node)
@@ -291,7 +300,7 @@ def let_user_fill_namenodes(scene, _role):
     load, user, name = scene.load, scene.load.users["cy"], f"filled-{scene.draw.getrandbits(32)}"
     root, namenodes = f"{load.root}/users/{name}", scene.cluster.with_role("namenode")
     with tempfile.TemporaryDirectory() as seed:
-        _make_names(seed, "x")
+        _make_names(seed, "Xenopus")
         user.say("put", "-r", seed, f"{root}/0")
     user.say("snapshot", "create", name)
     for node in namenodes:
@@ -301,7 +310,7 @@ def let_user_fill_namenodes(scene, _role):
         made += 1
     scene.victims.append(f"refused after {made} folders")
     scene.hold(2, 4)
-    user.say("rm", *(f"{root}/0/{n:04}{'x' * 200}" for n in range(COLD_NAMES)))
+    user.say("rm", *(f"{root}/0/{_cold_name(n, 'Xenopus')}" for n in range(COLD_NAMES)))
     for words in [("snapshot", "delete", name), ("rm", "-r", root)]:
         if (answer := user.say(*words))["code"] != 0:
             load.recorder.add("stuck", what=f"{words} on namenodes that a user had filled gave {answer}")

@@ -8,8 +8,9 @@ use std::time::Duration;
 
 use pactfs_commit::{Mark, Standing, Tail};
 use pactfs_host::{Connection, Frame};
-use pactfs_store::{Digest, Page, PageCursor};
-use pactfs_types::{NodeName, Position, wire};
+use pactfs_store::{Digest, PackPage, Page, PageCursor};
+use pactfs_types::batch::RowKey;
+use pactfs_types::{Format, NodeName, Position, wire};
 use serde::{Deserialize, Serialize};
 
 use crate::findings::Condition;
@@ -36,6 +37,8 @@ pub enum Request {
     FreezeToReplace(Mark),
     /// Whether the answerer has decided this batch. Answered by `Kinship`.
     Kinship(Mark),
+    /// Fetches the packs after this key of what was frozen. `Unable` means that it must be fetched by `Page`. Since format 4.
+    Packs(RowKey),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -50,6 +53,8 @@ pub enum Response {
     /// The caller has decided batches that the answerer has not, and never will.
     Apart,
     Kinship(Kinship),
+    /// Since format 4.
+    Packs(PackPage),
 }
 
 pub struct PeerCaller {
@@ -62,6 +67,10 @@ pub struct PeerCaller {
 impl PeerCaller {
     pub async fn dial(shared: &Arc<ReplicaState>, peer: NodeName) -> Option<Self> {
         Some(Self { shared: shared.clone(), peer, connection: shared.peers.dial(peer).await?, call: 0 })
+    }
+
+    pub fn knows_packs(&self) -> bool {
+        self.connection.format >= Format(4)
     }
 
     /// Repeats `request` until it is answered. Gives up after `limit`, or sooner if the peer's heartbeats stop, or if

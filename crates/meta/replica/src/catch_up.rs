@@ -12,12 +12,14 @@
 //! A checkpoint destroys our store, so its source must first find our last batch in its own [`lineage`].
 
 use std::io;
+use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::time::Duration;
 
 use pactfs_commit::{Mark, Standing};
-use pactfs_store::{Import, Page, PageCursor, Store};
+use pactfs_store::{Import, PackPage, Page, PageCursor, Store};
 use pactfs_types::Position;
+use pactfs_types::batch::RowKey;
 use tokio::sync::mpsc;
 
 use crate::call::{PeerCaller, Request, Response};
@@ -26,7 +28,7 @@ use crate::log::is_full;
 use crate::shared::ReplicaState;
 use crate::{aside, lineage};
 
-/// Enough to keep the source busy through one of the import's writes. Its store grows for as long as the fetch lasts.
+/// Enough to keep the source busy through one of the import's writes. It needs more room the longer the fetch lasts.
 const PAGES_AHEAD: usize = 16;
 /// About the most disk that a byte of a batch takes: in the log, in half-empty pages, and as the version that it replaces.
 const DISK_BYTES_PER_BYTE: u64 = 4;
@@ -163,6 +165,7 @@ async fn take_checkpoint(shared: &Arc<ReplicaState>, caller: &mut PeerCaller, ou
     let free_bytes = shared.blocking(|shared| shared.log.free_bytes().unwrap_or(0)).await;
     let replaced = match download(shared, caller, mark).await {
         Ok(import) => {
+            tracing::info!(position = %mark.position, "the checkpoint has arrived");
             shared.with(|core| core.node.begin_import(ours)).then_some(())?;
             replace_store(shared, mark, |_| import.finish()).await
         }
@@ -225,12 +228,57 @@ async fn await_room(shared: &Arc<ReplicaState>, ours: &Standing, tried_bytes: u6
 
 /// Receives a checkpoint beside the store. A crash leaves the store as it was.
 async fn download(shared: &Arc<ReplicaState>, caller: &mut PeerCaller, mark: Mark) -> io::Result<Import> {
+    if caller.knows_packs() {
+        let first = caller.call(&Request::Packs(RowKey::default()), shared.config.fetch_timeout).await;
+        // That the source has packs shows that format 4 is in force.
+        if let Response::Packs(first) = first.ok_or_else(source_stopped)? {
+            return download_packs(shared, caller, mark, first).await;
+        }
+    }
+    download_rows(shared, caller, mark).await
+}
+
+fn source_stopped() -> io::Error {
+    io::Error::other("its source has stopped sending")
+}
+
+/// Fetches, checks and stores at the same time.
+async fn download_packs(
+    shared: &Arc<ReplicaState>,
+    caller: &mut PeerCaller,
+    mark: Mark,
+    mut page: PackPage,
+) -> io::Result<Import> {
+    let limit = shared.config.fetch_timeout;
+    let mut import = shared.blocking(move |shared| shared.store.import_packs(mark.position)).await?;
+    let (fetched, mut pages) = mpsc::channel(PAGES_AHEAD);
+    let fetching = async move {
+        loop {
+            let next = page.next();
+            fetched.send(shared.host.blocking(move || page.check())).await.ok()?;
+            let Response::Packs(answer) = caller.call(&Request::Packs(next?), limit).await? else { return None::<()> };
+            page = answer;
+        }
+    };
+    let storing = async move {
+        loop {
+            let page = pages.recv().await.ok_or_else(source_stopped)?.await?;
+            match shared.host.blocking(move || import.take(page)).await? {
+                ControlFlow::Continue(unfinished) => import = unfinished,
+                ControlFlow::Break(whole) => return Ok(whole),
+            }
+        }
+    };
+    futures::future::join(fetching, storing).await.1
+}
+
+async fn download_rows(shared: &Arc<ReplicaState>, caller: &mut PeerCaller, mark: Mark) -> io::Result<Import> {
     let limit = shared.config.fetch_timeout;
     let mut import = shared.blocking(move |shared| shared.store.import(mark.position)).await?;
     let (fetched, mut pages) = mpsc::channel(PAGES_AHEAD);
     let storing = async move {
         while import.wanted().is_some() {
-            let page = pages.recv().await.ok_or_else(|| io::Error::other("its source has stopped sending"))?;
+            let page = pages.recv().await.ok_or_else(source_stopped)?;
             import = shared.host.blocking(move || import.add(&page).map(|()| import)).await?;
         }
         Ok(import)

@@ -44,6 +44,8 @@ pub struct Config {
     pub compare_hold: Duration,
     /// Between two readings of the whole store and log, which look for rot.
     pub scrub_pause: Duration,
+    /// Says whether format 4 is in force, so that the store may be packed. `None` for an engine that has no packs.
+    pub may_pack: Option<fn() -> bool>,
 }
 
 impl Default for Config {
@@ -67,6 +69,7 @@ impl Default for Config {
             fetch_timeout: Duration::from_secs(30),
             compare_hold: Duration::from_secs(1),
             scrub_pause: Duration::from_secs(6 * 3600),
+            may_pack: None,
         }
     }
 }

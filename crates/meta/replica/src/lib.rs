@@ -19,6 +19,7 @@ mod findings;
 mod leadership;
 mod lineage;
 mod log;
+mod packer;
 mod peers;
 mod scrub;
 mod shared;
@@ -90,6 +91,7 @@ impl Replica {
         tasks.push(host.spawn(catch_up::keep_up(shared.clone())));
         tasks.push(host.spawn(scrub::scrub_forever(shared.clone())));
         tasks.push(host.spawn(scrub::look_forever(shared.clone())));
+        tasks.extend(shared.config.may_pack.map(|may_pack| host.spawn(packer::pack_store(shared.clone(), may_pack))));
         if shared.config.ballast_bytes_max > 0 {
             tasks.push(host.spawn(ballast::keep_ballast(shared.clone(), disk)));
         }

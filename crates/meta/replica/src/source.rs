@@ -3,9 +3,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::{BoxFuture, Shared};
 use pactfs_commit::{Damage, Epoch, Event, Mark, Standing, Tail};
 use pactfs_host::Frame;
-use pactfs_store::Checkpoint;
+use pactfs_store::{Checkpoint, PackPage};
+use pactfs_types::batch::RowKey;
 use pactfs_types::{NodeName, Position, wire};
 
 use crate::call::{Request, Response};
@@ -17,17 +21,22 @@ use crate::shared::ReplicaState;
 
 const STALL_TIME: Duration = Duration::from_secs(3);
 
+/// An encoded response, and what the next request should ask for.
+type PacksAnswer = (Bytes, Option<RowKey>);
+
 #[derive(Default)]
 pub struct Inbound {
     /// A repeated request gets the same answer: freezing twice would give two checkpoints.
     last_answer: Option<Frame>,
     frozen: Option<Arc<Checkpoint>>,
+    /// The answer to the request for packs that should come next. It is made while the last one is on its way.
+    ahead: Option<(RowKey, Shared<BoxFuture<'static, PacksAnswer>>)>,
     /// Keeps what the caller will want next, or a long download would end with the log after it already trimmed.
     hold: Option<Hold>,
 }
 
 impl Inbound {
-    /// While a checkpoint is held the store uses no page again, and its file never shrinks. So one whose receiver has
+    /// While a checkpoint is held, the pages that the store overwrites take room twice. So one whose receiver has
     /// stalled is given up if the receiver is silent, or the disk is short of room.
     pub async fn outstays(&self, shared: &Arc<ReplicaState>, peer: NodeName) {
         if self.frozen.is_none() {
@@ -46,6 +55,7 @@ impl Inbound {
         if let Some(last) = self.last_answer.as_ref().filter(|last| last.call >= frame.call) {
             return (last.call == frame.call).then(|| last.clone());
         }
+        let ahead = self.ahead.take();
         let work: Box<dyn FnOnce(&ReplicaState) -> Response + Send> =
             match (wire::decode(&frame.head).ok()?, &self.frozen) {
                 (Request::Fetch { standing: theirs, backlog_bytes_max }, _) => {
@@ -70,6 +80,12 @@ impl Inbound {
                     let frozen = frozen.clone();
                     Box::new(move |shared| Response::Page(frozen.page(&cursor, shared.config.fetch_bytes)))
                 }
+                (Request::Packs(after), Some(frozen)) => {
+                    let ahead = ahead.filter(|(expected, _)| *expected == after);
+                    let (head, next) = ahead.map_or_else(|| packs(shared, frozen, after), |(_, answer)| answer).await;
+                    self.ahead = next.map(|next| (next.clone(), packs(shared, frozen, next)));
+                    return self.remember(&frame, head);
+                }
                 (Request::Digest, Some(frozen)) => {
                     let frozen = frozen.clone();
                     Box::new(move |_| Response::Digest(frozen.digest()))
@@ -82,10 +98,14 @@ impl Inbound {
                     let condition = scrub::look(shared).await;
                     Box::new(move |_| Response::Condition(condition))
                 }
-                (Request::Page(_) | Request::Digest, None) => Box::new(|_| Response::Unable),
+                (Request::Page(_) | Request::Packs(_) | Request::Digest, None) => Box::new(|_| Response::Unable),
             };
         let head = shared.blocking(|shared| wire::encode(&work(shared))).await;
-        self.last_answer = Some(Frame { call: frame.call, head, ..Frame::default() });
+        self.remember(&frame, head)
+    }
+
+    fn remember(&mut self, request: &Frame, head: Bytes) -> Option<Frame> {
+        self.last_answer = Some(Frame { call: request.call, head, ..Frame::default() });
         self.last_answer.clone()
     }
 
@@ -142,6 +162,26 @@ fn fetch(shared: &ReplicaState, theirs: &Standing, backlog_bytes_max: Option<u64
         }
         LogLookup::Unknown { .. } => Response::Batches(Tail { after: theirs.decided, entries: Vec::new() }),
     }
+}
+
+/// Begins at once.
+fn packs(
+    shared: &Arc<ReplicaState>,
+    frozen: &Arc<Checkpoint>,
+    after: RowKey,
+) -> Shared<BoxFuture<'static, PacksAnswer>> {
+    let (host, shared, frozen) = (&shared.host, shared.clone(), frozen.clone());
+    let answering = host.blocking(move || {
+        if after.is_empty() && shared.store.is_packed() {
+            // After an error the caller takes rows instead, and the next flush meets it again.
+            _ = shared.store.flush_checkpoints();
+            shared.progress.notify_waiters();
+        }
+        let page = frozen.packs(after, shared.config.fetch_bytes);
+        let next = page.as_ref().and_then(PackPage::next);
+        (wire::encode(&page.map_or(Response::Unable, Response::Packs)), next)
+    });
+    answering.boxed().shared()
 }
 
 /// A checkpoint of the store, and the mark of its position. `None` if it could not be taken exactly `at`.

@@ -4,7 +4,7 @@ mod harness;
 
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use harness::{ARBITERS, Cluster, NAMENODES, batch, commit};
@@ -117,6 +117,31 @@ fn a_coordinator_that_wakes_can_neither_commit_nor_confirm_a_read() {
         let late = old.append(batch("late", 1));
         drop(paused);
         assert_eq!(tokio::join!(old.confirm(), old.decided(late)), (Err(Deposed), Err(Deposed)));
+    });
+}
+
+#[test]
+fn stores_are_packed_only_once_they_may_be_and_then_a_checkpoint_comes_in_packs() {
+    static MAY_PACK: AtomicBool = AtomicBool::new(false);
+    let config =
+        Config { absence_bytes_max: 0, may_pack: Some(|| MAY_PACK.load(Ordering::Relaxed)), ..Config::default() };
+    run_with(config, async |trial| {
+        let is_packed = |trial: &Trial, name: &str| trial.cluster.nodes[name].namenode.as_ref().unwrap().1.is_packed();
+        assert!(!NAMENODES.iter().any(|name| is_packed(trial, name)));
+        MAY_PACK.store(true, Ordering::Relaxed);
+        let is_trimmed =
+            |trial: &Trial, name| !trial.cluster.folder_of(name).join("disk/log/000000000001.segment").exists();
+        while !NAMENODES.iter().all(|name| is_packed(trial, name) && is_trimmed(trial, name)) {
+            trial.write(5).await;
+        }
+        // So any packs that it has can only have been sent to it.
+        MAY_PACK.store(false, Ordering::Relaxed);
+        trial.cluster.whole().await;
+        trial.cluster.kill("nn1");
+        fs::remove_dir_all(trial.cluster.folder_of("nn1")).unwrap();
+        trial.write(40).await;
+        trial.cluster.start_node("nn1");
+        until(|| is_packed(trial, "nn1")).await;
     });
 }
 

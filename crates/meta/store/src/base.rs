@@ -6,14 +6,13 @@
 use std::io;
 use std::sync::Arc;
 
-use bytes::Bytes;
 use pactfs_types::Position;
 use quick_cache::sync::{Cache, DefaultLifecycle};
 use quick_cache::{OptionsBuilder, Weighter};
 use rustc_hash::FxBuildHasher;
 
 use crate::changes::RowChanges;
-use crate::engine::{self, EngineSnapshot, EngineWrite};
+use crate::engine::{self, EngineSnapshot, EngineWrite, FencedPack};
 use crate::layer::Layer;
 use crate::span::KeyRange;
 use crate::version::{Key, RowVersion};
@@ -65,6 +64,11 @@ impl Base {
 
     pub fn reusable_bytes(&self) -> u64 {
         self.snapshot.reusable_bytes()
+    }
+
+    /// `None` unless all is in packs.
+    pub fn packs(&self, after: &[u8], bytes: usize) -> Option<Vec<FencedPack>> {
+        self.snapshot.is_packed().then(|| self.or_stop(self.snapshot.packs(after, bytes)))
     }
 
     pub fn position(&self) -> Position {
@@ -184,7 +188,7 @@ impl Base {
         self.or_stop(self.snapshot.get(stored)).map(|value| self.or_stop(layout::decode_version(&value)))
     }
 
-    fn versions(&self, span: KeyRange) -> impl Iterator<Item = (Bytes, RowVersion)> + use<'_> {
+    fn versions(&self, span: KeyRange) -> impl Iterator<Item = (Key, RowVersion)> + use<'_> {
         (!span.is_empty()).then(|| self.snapshot.scan(span)).into_iter().flatten().map(|entry| {
             let (stored, value) = self.or_stop(entry);
             (stored, self.or_stop(layout::decode_version(&value)))

@@ -3,14 +3,18 @@
 //! A checkpoint lists current versions by key, and then superseded ones by `(until, key)`. That list depends only on
 //! the batches applied, and not on the engine or on when it was flushed. Pages are asked for by cursor, so a lost or
 //! repeated request does no harm.
+//!
+//! A store that is in packs can send those instead, as they are stored, which spares both ends the work for each row.
 
 use std::io;
-use std::ops::Bound;
+use std::ops::{Bound, ControlFlow};
+use std::sync::Arc;
 
+use arc_swap::ArcSwap;
 use pactfs_types::Position;
 use serde::{Deserialize, Serialize};
 
-use crate::engine::{Engine, EngineWrite};
+use crate::engine::{Engine, EngineWrite, FencedPack, are_well_formed};
 use crate::layout;
 use crate::span::KeyRange;
 use crate::store::Store;
@@ -21,13 +25,15 @@ use crate::view::LayerStack;
 const VERSION_OVERHEAD_BYTES: usize = 32;
 /// An import gathers this much before it writes, so that small pages do not each cost a sync.
 const IMPORT_WRITE_BYTES: usize = 32 << 20;
+/// A digest looks for a newer view this often.
+const DIGEST_PAGE_BYTES: usize = 1 << 20;
 
 /// Equal on stores that have applied the same batches.
 pub type Digest = [u8; 32];
 
 /// A store's contents at one position. Its reads block.
 pub struct Checkpoint {
-    view: LayerStack,
+    view: Arc<ArcSwap<LayerStack>>,
 }
 
 /// A place in a checkpoint. The default is its start.
@@ -83,33 +89,69 @@ impl Page {
     }
 }
 
+/// Part of a checkpoint, as it is stored. The last part is empty. Since format 4.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PackPage {
+    position: Position,
+    after: Key,
+    packs: Vec<FencedPack>,
+}
+
+impl PackPage {
+    /// What the next page comes after, unless this is the last. The first comes after the empty key.
+    pub fn next(&self) -> Option<Key> {
+        self.packs.last().map(|pack| pack.fence.clone())
+    }
+
+    /// Reads every entry, which takes about as long as storing them. A malformed page is refused with `InvalidInput`.
+    pub fn check(self) -> io::Result<CheckedPacks> {
+        if are_well_formed(&self.after, &self.packs) { Ok(CheckedPacks(self)) } else { Err(not_next(self.position)) }
+    }
+}
+
+/// A page that has passed [`PackPage::check`].
+pub struct CheckedPacks(PackPage);
+
+fn not_next(position: Position) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidInput, format!("not the next page of the checkpoint at {position}"))
+}
+
 impl Store {
-    /// Freezes the contents at [`Store::applied`], at once and without I/O. The checkpoint holds on to memory and disk
-    /// that later flushes would free, so drop it when done.
+    /// Freezes the contents at [`Store::applied`], at once and without I/O. Each page of the database that is
+    /// overwritten while the checkpoint lasts takes room once more, so drop it when done.
     pub fn checkpoint(&self) -> Checkpoint {
-        Checkpoint::new(self.freeze())
+        Checkpoint { view: self.checkpoint_view() }
     }
 
     /// Begins to receive a checkpoint of `position`, beside the present contents. Blocks.
     pub fn import(&self, position: Position) -> io::Result<Import> {
         Ok(Import::new(self.clone(), self.successor()?, position))
     }
+
+    /// As [`Store::import`], for a checkpoint that comes in packs.
+    pub fn import_packs(&self, position: Position) -> io::Result<PackImport> {
+        let wanted = Some(Key::default());
+        Ok(PackImport { import: self.import(position)?, wanted, pending: Vec::new(), pending_bytes: 0 })
+    }
 }
 
 impl Checkpoint {
-    pub(crate) fn new(view: LayerStack) -> Self {
-        Self { view }
+    pub fn position(&self) -> Position {
+        self.view.load().position()
     }
 
-    pub fn position(&self) -> Position {
-        self.view.position()
+    /// About `bytes` of the packs that follow `after`. `None` unless all rows were in packs when the store was
+    /// [flushed this far](Store::flush_checkpoints).
+    pub fn packs(&self, after: Key, bytes: usize) -> Option<PackPage> {
+        let view = Some(self.view.load_full()).filter(|view| view.layers.is_empty())?;
+        Some(PackPage { position: view.position(), packs: view.base.packs(&after, bytes)?, after })
     }
 
     /// The page that begins at `start`. It ends with the version that takes it to `bytes`, so it is never empty too soon.
     pub fn page(&self, start: &PageCursor, bytes: usize) -> Page {
         let mut page = Page { position: self.position(), start: start.clone(), versions: Vec::new(), is_last: true };
-        let mut filled = 0;
-        for (key, version) in self.versions(start) {
+        let (view, mut filled) = (self.view.load_full(), 0);
+        for (key, version) in versions(&view, start) {
             filled += size(&key, &version);
             page.versions.push((key, version));
             if filled >= bytes {
@@ -124,30 +166,35 @@ impl Checkpoint {
     pub fn digest(&self) -> Digest {
         let mut hasher = blake3::Hasher::new();
         let mut pending = self.position().0.to_be_bytes().to_vec();
-        for version in self.versions(&PageCursor::default()) {
-            pending = postcard::to_extend(&version, pending).expect("writing to a vector cannot fail");
-            // BLAKE3 is several times faster on long inputs.
-            if pending.len() >= 64 << 10 {
-                hasher.update(&pending);
-                pending.clear();
+        let mut next = Some(PageCursor::default());
+        while let Some(start) = next {
+            let page = self.page(&start, DIGEST_PAGE_BYTES);
+            for version in &page.versions {
+                pending = postcard::to_extend(version, pending).expect("writing to a vector cannot fail");
             }
+            // BLAKE3 is several times faster on long inputs.
+            hasher.update(&pending);
+            pending.clear();
+            next = page.next();
         }
-        hasher.update(&pending).finalize().into()
+        hasher.finalize().into()
     }
+}
 
-    fn versions<'a>(&'a self, PageCursor(place): &'a PageCursor) -> impl Iterator<Item = (Key, RowVersion)> + 'a {
-        let (current_start, superseded_after) = match place {
-            CursorAt::Start => (Some(Bound::Unbounded), None),
-            CursorAt::Current(key) => (Some(Bound::Excluded(key)), None),
-            CursorAt::Superseded(until, key) => (None, Some((*until, &key[..]))),
-        };
-        let scan =
-            |start| self.view.scan(KeyRange::new::<Key>((start, Bound::Unbounded)), Position::NEWEST, usize::MAX);
-        let superseded = self.view.superseded(superseded_after, Position::NEWEST);
-        let superseded = superseded
-            .map(|old| (old.key, RowVersion { from: old.from, end: VersionEnd::Until(old.until), value: old.value }));
-        current_start.map(scan).into_iter().flatten().chain(superseded)
-    }
+fn versions<'a>(
+    view: &'a LayerStack,
+    PageCursor(place): &'a PageCursor,
+) -> impl Iterator<Item = (Key, RowVersion)> + 'a {
+    let (current_start, superseded_after) = match place {
+        CursorAt::Start => (Some(Bound::Unbounded), None),
+        CursorAt::Current(key) => (Some(Bound::Excluded(key)), None),
+        CursorAt::Superseded(until, key) => (None, Some((*until, &key[..]))),
+    };
+    let scan = |start| view.scan(KeyRange::new::<Key>((start, Bound::Unbounded)), Position::NEWEST, usize::MAX);
+    let superseded = view.superseded(superseded_after, Position::NEWEST);
+    let superseded = superseded
+        .map(|old| (old.key, RowVersion { from: old.from, end: VersionEnd::Until(old.until), value: old.value }));
+    current_start.map(scan).into_iter().flatten().chain(superseded)
 }
 
 fn size(key: &[u8], version: &RowVersion) -> usize {
@@ -177,10 +224,7 @@ impl Import {
     /// Blocks. A page that is malformed or not the one wanted is refused with `InvalidInput`. No error changes anything.
     pub fn add(&mut self, page: &Page) -> io::Result<()> {
         if page.position != self.position || self.wanted() != Some(&page.start) || !page.is_well_formed() {
-            return Err(io::Error::new(
-                io::ErrorKind::InvalidInput,
-                format!("not the next page of the checkpoint at {}", self.position),
-            ));
+            return Err(not_next(self.position));
         }
         if self.pending_bytes >= IMPORT_WRITE_BYTES {
             self.write_pending()?;
@@ -214,5 +258,35 @@ impl Import {
         self.pending.clear();
         self.pending_bytes = 0;
         Ok(())
+    }
+}
+
+/// Packs on their way into an [`Import`].
+pub struct PackImport {
+    import: Import,
+    /// What the next page must come after.
+    wanted: Option<Key>,
+    pending: Vec<FencedPack>,
+    pending_bytes: usize,
+}
+
+impl PackImport {
+    /// After the last page this gives an import that lacks only [`Import::finish`]. Blocks. A page that is not the next
+    /// is refused with `InvalidInput`.
+    pub fn take(mut self, CheckedPacks(page): CheckedPacks) -> io::Result<ControlFlow<Import, Self>> {
+        if page.position != self.import.position || self.wanted.as_ref() != Some(&page.after) {
+            return Err(not_next(self.import.position));
+        }
+        self.wanted = page.next();
+        self.pending_bytes += page.packs.iter().map(|pack| pack.bundles.len()).sum::<usize>();
+        self.pending.extend(page.packs);
+        if self.pending_bytes >= IMPORT_WRITE_BYTES || self.wanted.is_none() {
+            self.import.engine.append_packs(&std::mem::take(&mut self.pending))?;
+            self.pending_bytes = 0;
+        }
+        Ok(match self.wanted {
+            Some(_) => ControlFlow::Continue(self),
+            None => ControlFlow::Break(Import { wanted: None, ..self.import }),
+        })
     }
 }

@@ -37,7 +37,7 @@ mod store;
 mod version;
 mod view;
 
-pub use checkpoint::{Checkpoint, Digest, Import, Page, PageCursor};
+pub use checkpoint::{CheckedPacks, Checkpoint, Digest, Import, PackImport, PackPage, Page, PageCursor};
 pub use header::{FORMAT, Origin};
 pub use store::{Relic, Store};
 pub use version::{KEY_BYTES_MAX, Row, Superseded};

@@ -3,7 +3,7 @@
 use std::io;
 use std::ops::RangeBounds;
 use std::path::Path;
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use arc_swap::ArcSwap;
@@ -45,6 +45,8 @@ struct Shared {
     writer: Mutex<()>,
     /// Held across a flush. Taken before `writer`.
     engine: Mutex<Box<dyn Engine>>,
+    /// The views of the checkpoints that are yet to be detached. Taken after `engine`, and before `writer`.
+    attached: Mutex<Vec<Weak<ArcSwap<LayerStack>>>>,
     was_damaged: bool,
     origin: Mutex<Origin>,
 }
@@ -70,7 +72,8 @@ impl Store {
     pub fn over(Opened { engine, was_damaged }: Opened) -> io::Result<Self> {
         let (base, origin) = Base::open(engine.snapshot())?;
         let (view, origin) = (ArcSwap::from_pointee(unchanged(base)), Mutex::new(origin));
-        let shared = Shared { view, writer: Mutex::new(()), engine: Mutex::new(engine), was_damaged, origin };
+        let (writer, attached) = Default::default();
+        let shared = Shared { view, writer, engine: Mutex::new(engine), attached, was_damaged, origin };
         Ok(Self(Arc::new(shared), Arc::default()))
     }
 
@@ -228,6 +231,7 @@ impl Store {
         // Not in the loop's head, where the view would be held to the end, and `retire_stack` would wait for ourselves.
         let layers = self.0.view.load().layers.len();
         for _ in 1..layers {
+            self.detach_flushed(engine);
             let (base, layer) = {
                 let view = self.0.view.load();
                 (view.base.clone(), view.layers[0].clone())
@@ -238,6 +242,63 @@ impl Store {
             self.retire_stack(|view| LayerStack { base, layers: view.layers[1..].to_vec() });
         }
         Ok(())
+    }
+
+    /// Whether every row is in the layout of format 4.
+    pub fn is_packed(&self) -> bool {
+        self.0.view.load().base.snapshot().is_packed()
+    }
+
+    /// Converts up to about `bytes` of rows to that layout, or none while a checkpoint is held. From the first call on,
+    /// earlier releases refuse the store. Blocks. After an error, such as a full disk, the call can be repeated.
+    pub fn pack(&self, bytes: usize) -> io::Result<()> {
+        let mut engine = self.0.engine.lock();
+        // A flush that failed may have left the engine ahead of the base.
+        self.flush_frozen(&mut **engine)?;
+        self.detach_flushed(&mut **engine);
+        engine.pack(bytes)?;
+        let base = Arc::new(Base::new(engine.snapshot(), self.flushed()));
+        self.retire_stack(|view| LayerStack { base, layers: view.layers.clone() });
+        Ok(())
+    }
+
+    /// Flushes as far as the checkpoints reach, after which they can give [packs](crate::Checkpoint::packs). Blocks.
+    pub fn flush_checkpoints(&self) -> io::Result<()> {
+        let mut engine = self.0.engine.lock();
+        self.flush_frozen(&mut **engine)?;
+        self.detach_flushed(&mut **engine);
+        Ok(())
+    }
+
+    /// The contents so far. A flush may put another view of the same contents in the cell.
+    pub(crate) fn checkpoint_view(&self) -> Arc<ArcSwap<LayerStack>> {
+        let mut attached = self.0.attached.lock();
+        let view = Arc::new(ArcSwap::from_pointee(self.freeze()));
+        attached.retain(|view| view.strong_count() > 0);
+        attached.push(Arc::downgrade(&view));
+        view
+    }
+
+    /// A checkpoint ends a layer, so the engine passes through exactly its position. There we move it onto a frozen copy,
+    /// where it holds no layers, and keeps no page of the database from being used again.
+    fn detach_flushed(&self, engine: &mut dyn Engine) {
+        let live = self.0.view.load().base.clone();
+        let is_due = |view: &mut Weak<ArcSwap<LayerStack>>| {
+            view.upgrade().is_some_and(|view| view.load().position() == live.position())
+        };
+        let due: Vec<_> = self.0.attached.lock().extract_if(.., is_due).filter_map(|view| view.upgrade()).collect();
+        if due.is_empty() {
+            return;
+        }
+        let frozen = engine.freeze().and_then(|frozen| frozen.map(Base::open).transpose());
+        let base =
+            match frozen.inspect_err(|error| tracing::warn!(%error, "cannot freeze the database for a checkpoint")) {
+                // A flush that failed may have left the file ahead.
+                Ok(Some((frozen, _))) if frozen.position() == live.position() => Arc::new(frozen),
+                _ => live,
+            };
+        let detached = Arc::new(LayerStack { base, layers: Vec::new() });
+        due.iter().for_each(|view| view.store(detached.clone()));
     }
 
     /// Sends later batches to a new layer, and returns a view of those so far that will never change.
@@ -278,6 +339,8 @@ impl Store {
         successor.succeed()?;
         *engine = successor;
         self.retire_stack(|_| unchanged(base));
+        // In the new engine their positions may hold something else.
+        self.0.attached.lock().clear();
         Ok(())
     }
 }

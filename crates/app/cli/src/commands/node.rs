@@ -379,6 +379,7 @@ impl NodeBase {
     fn replica_config(&self) -> Result<pactfs_replica::Config> {
         let (mut config, timeouts) = (pactfs_replica::Config::default(), self.config.timeouts.check()?);
         config.roster.clone_from(&self.config.roster);
+        config.may_pack = Some(|| pactfs_net::formats::in_force() >= pactfs_types::Format(4));
         config.settings.silence = config.settings.silence.max(timeouts.namenode_silence);
         (config.settings.calm_silence, config.settings.stall) =
             (Some(timeouts.namenode_silence), timeouts.namenode_stall);

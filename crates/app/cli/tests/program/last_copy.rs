@@ -3,9 +3,14 @@
 use std::fs;
 use std::os::unix::fs::FileExt;
 
+use pactfs_store::Store;
+use pactfs_types::Position;
+
 use crate::support::{Cluster, eventually};
 
 const NAMENODES: [&str; 3] = ["nn1", "nn2", "nn3"];
+/// What a store's file is sure to show of "genome-of-a-patient". Compression may take either end into a match.
+pub const GENOME_TRACE: &str = "ome-of-a-pati";
 
 pub fn with_genome() -> Cluster {
     let cluster = Cluster::new();
@@ -34,7 +39,7 @@ pub fn await_advice(cluster: &Cluster, words: &str) {
 pub fn rot(cluster: &Cluster, file: &str) -> bool {
     let path = cluster.dir().join(file);
     let (content, file) = (fs::read(&path).unwrap(), fs::File::options().write(true).open(&path).unwrap());
-    let places = content.windows(19).enumerate().filter(|(_, window)| window == b"genome-of-a-patient");
+    let places = content.windows(GENOME_TRACE.len()).enumerate().filter(|(_, it)| *it == GENOME_TRACE.as_bytes());
     places.map(|(at, _)| file.write_all_at(b"f", at as u64).unwrap()).count() > 0
 }
 
@@ -44,9 +49,20 @@ pub fn follower(cluster: &Cluster, nth: usize) -> &'static str {
     NAMENODES.into_iter().filter(|name| coordinator != *name).nth(nth).unwrap()
 }
 
+/// Whether a copy of that namenode's store opens, and has a file or a folder called `name`.
+pub fn has_flushed(cluster: &Cluster, namenode: &str, name: &str) -> bool {
+    let copy = tempfile::tempdir_in(cluster.scratch()).unwrap();
+    let has_name = || {
+        fs::copy(cluster.dir().join(namenode).join("store/rows"), copy.path().join("rows")).ok()?;
+        let entries = Store::open(copy.path()).ok()?.scan([1]..[2], Position::NEWEST, usize::MAX);
+        entries.into_iter().find(|(key, _)| key.ends_with(name.as_bytes()))
+    };
+    // A copy that a flush overtook is damaged.
+    std::panic::catch_unwind(std::panic::AssertUnwindSafe(has_name)).is_ok_and(|found| found.is_some())
+}
+
 pub fn await_flush(cluster: &Cluster) {
-    let is_flushed = |name| cluster.try_sh(&format!("grep -q genome-of-a-patient cluster/{name}/store/rows")).code;
-    eventually("every store is flushed", || NAMENODES.iter().all(|name| is_flushed(name) == Some(0)));
+    eventually("every store is flushed", || NAMENODES.iter().all(|it| has_flushed(cluster, it, "genome-of-a-patient")));
 }
 
 #[test]
@@ -237,5 +253,5 @@ fn a_namenode_refuses_the_store_of_one_filesystem_beside_the_log_of_another() {
     cluster.sh("rm -r cluster/nn1/log");
     cluster.start("nn1").unwrap();
     await_advice(&cluster, "hold different filesystems");
-    cluster.sh("grep -q genome-of-a-patient cluster/nn1/store/rows");
+    assert!(has_flushed(&cluster, "nn1", "genome-of-a-patient"));
 }

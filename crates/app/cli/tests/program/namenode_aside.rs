@@ -1,6 +1,6 @@
 //! What a namenode has set aside goes only once the others are known to hold all of it.
 
-use crate::last_copy::{await_advice, await_flush, genome, with_genome};
+use crate::last_copy::{GENOME_TRACE, await_advice, await_flush, genome, with_genome};
 use crate::namenode_history::{commit_and_flush, overtaken};
 use crate::support::{Cluster, eventually};
 
@@ -29,7 +29,7 @@ fn a_damaged_store_that_has_lost_its_log_is_kept_if_the_others_lack_its_commits(
         assert!(keeps(&cluster, "store/*aside*"), "{harm}");
         // By now it has a log again, which says nothing of that store.
         assert!(keeps(&cluster, "store/*aside*"), "{harm}, and a restart");
-        cluster.sh("grep -q the-newer-commit cluster/nn1/store/*aside*");
+        cluster.sh("grep -q newer cluster/nn1/store/*aside*");
     }
 }
 
@@ -39,7 +39,7 @@ fn a_log_that_has_lost_its_end_does_not_speak_for_a_store_that_cannot_be_read() 
     cluster.sh(&format!("rm -r cluster/nn1; cp -r newer cluster/nn1; cd cluster/nn1; {RUIN_HEADER}"));
     cluster.sh("rm $(ls cluster/nn1/log/*.segment | tail -n +2)");
     assert!(keeps(&cluster, "store/*aside*"));
-    cluster.sh("grep -q the-newer-commit cluster/nn1/store/*aside*");
+    cluster.sh("grep -q newer cluster/nn1/store/*aside*");
 }
 
 #[test]
@@ -64,7 +64,7 @@ fn a_damaged_store_of_another_filesystem_is_kept_though_it_has_lost_its_log() {
     cluster.sh(&format!("rm -r cluster/nn1; mv real/nn1 cluster; cd cluster/nn1; {CONDEMN}; rm -r log"));
     cluster.start("nn1").unwrap();
     await_advice(&cluster, "hold different filesystems");
-    cluster.sh("grep -q genome-of-a-patient cluster/nn1/store/*aside*");
+    cluster.sh(&format!("grep -q {GENOME_TRACE} cluster/nn1/store/*aside*"));
 }
 
 #[test]
@@ -74,6 +74,6 @@ fn a_log_that_was_kept_outlasts_the_next_that_is_set_aside() {
     assert!(keeps(&cluster, "log/*.aside"));
     cluster.sh("rm cluster/nn1/store/rows");
     assert!(keeps(&cluster, "log/*.aside"));
-    cluster.sh("grep -q the-newer-commit cluster/nn1/log/*.aside");
+    cluster.sh("grep -q newer cluster/nn1/log/*.aside");
     assert_eq!(genome(&cluster), "precious\n");
 }

@@ -3,7 +3,7 @@
 use pactfs_types::FsPath;
 use pactfs_types::op::{Op, USER_NOTE_BYTES_MAX};
 
-use crate::last_copy::{await_advice, await_flush, rot, start_all_but};
+use crate::last_copy::{GENOME_TRACE, await_advice, await_flush, has_flushed, rot, start_all_but};
 use crate::namenode_disks::{SmallDisks, add_notes, connect};
 use crate::namenode_room::{add_junk, leave_free};
 use crate::support::{Cluster, eventually, small};
@@ -16,8 +16,7 @@ fn flushes(cluster: &Cluster, name: &str) {
     for _ in 0..2 {
         let folder = format!("folder-{}", rand::random::<u64>());
         cluster.sh(&format!("pactfs mkdir /{folder}"));
-        let is_flushed = format!("grep -q {folder} cluster/{name}/store/rows");
-        eventually("it flushes", || cluster.try_sh(&is_flushed).code == Some(0));
+        eventually("it flushes", || has_flushed(cluster, name, &folder));
     }
 }
 
@@ -108,7 +107,7 @@ async fn after_a_restart_with_its_store_given_up() {
     add_junk(cluster, JUNK_MIB).await;
     leave_free(cluster, "nn1", 6);
     cluster.start("nn1").unwrap();
-    let is_given_up = "! grep -q genome-of-a-patient cluster/nn1/store/rows";
+    let is_given_up = &format!("! grep -q {GENOME_TRACE} cluster/nn1/store/rows");
     eventually("it has given up its store", || cluster.try_sh(is_given_up).code == Some(0));
     cluster.kill("nn1").unwrap();
     cluster.sh("rm cluster/nn1/filler; rm -f cluster/nn1/store/rows.next-*");

@@ -1,17 +1,13 @@
 //! Namenodes never take one history, or none at all, for another.
 
-use crate::last_copy::{await_advice, genome, start_all_but, with_genome};
+use crate::last_copy::{GENOME_TRACE, await_advice, genome, has_flushed, start_all_but, with_genome};
 use crate::namenode_disks::SmallDisks;
 use crate::rollbacks::up_and_accept;
 use crate::support::{Cluster, eventually, small};
 
-fn holds(cluster: &Cluster, name: &str, words: &str) -> bool {
-    cluster.try_sh(&format!("grep -q {words} cluster/{name}/store/rows")).code == Some(0)
-}
-
 pub fn commit_and_flush(cluster: &Cluster, words: &str) {
     cluster.sh(&format!("pactfs mkdir /{words}; pactfs admin wait-safe"));
-    eventually("every store is flushed", || ["nn1", "nn2", "nn3"].iter().all(|name| holds(cluster, name, words)));
+    eventually("every store is flushed", || ["nn1", "nn2", "nn3"].iter().all(|name| has_flushed(cluster, name, words)));
 }
 
 /// A running cluster that was restored from backups, and has gone far past `newer`, the folder that nn1 had. nn1 is
@@ -44,8 +40,9 @@ pub fn overtaken() -> Cluster {
 fn a_namenode_keeps_commits_that_older_backups_have_run_far_past() {
     let cluster = overtaken();
     // Whole; without its log; and with rot. If that is in a live page the store is set aside, and `rows` is begun afresh.
-    let rot =
-        "printf X | dd of=store/rows bs=1 conv=notrunc seek=$(grep -abo genome-of store/rows | tail -1 | cut -d: -f1)";
+    let rot = &format!(
+        "printf X | dd of=store/rows bs=1 conv=notrunc seek=$(grep -abo {GENOME_TRACE} store/rows | tail -1 | cut -d: -f1)"
+    );
     for harm in ["true", "rm -r log", rot] {
         cluster.sh(&format!("rm -r cluster/nn1; cp -r newer cluster/nn1; cd cluster/nn1; {harm}; : > ../logs/nn1.log"));
         cluster.start("nn1").unwrap();
@@ -54,7 +51,7 @@ fn a_namenode_keeps_commits_that_older_backups_have_run_far_past() {
         assert_eq!(cluster.sh("grep -c 'fetching a checkpoint' cluster/logs/nn1.log || true"), "0\n", "{harm}");
         await_advice(&cluster, "nn1 had commits that the others lack");
         cluster.kill("nn1").unwrap();
-        cluster.sh("grep -rq the-newer-commit cluster/nn1/store");
+        cluster.sh("grep -rq newer cluster/nn1/store");
     }
 
     cluster.down().unwrap();

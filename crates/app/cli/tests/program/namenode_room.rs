@@ -6,7 +6,7 @@ use pactfs_cluster::ClusterShape;
 use pactfs_types::op::{AttributeChange, Op, Removal, USER_NOTE_BYTES_MAX};
 use pactfs_types::{ErrorKind, FsPath};
 
-use crate::last_copy::{await_advice, await_flush, follower, rot};
+use crate::last_copy::{await_advice, await_flush, follower, has_flushed, rot};
 use crate::namenode_disks::{SmallDisks, add_notes, connect};
 use crate::support::{Cluster, eventually, small};
 
@@ -78,8 +78,7 @@ async fn a_namenode_with_no_room_for_two_stores_gives_up_its_own_while_the_other
     cluster.sh("timeout 120 pactfs admin wait-safe; pactfs fsck");
     // It could have rejoined with everything in memory, and no room to flush it.
     cluster.sh("pactfs mkdir /made-after-it-rejoined");
-    let flushed = format!("grep -q made-after-it-rejoined cluster/{name}/store/rows");
-    eventually("it flushes", || cluster.try_sh(&flushed).code == Some(0));
+    eventually("it flushes", || has_flushed(cluster, name, "made-after-it-rejoined"));
     cluster.sh("timeout 120 pactfs admin wait-safe");
     assert_ne!(cluster.sh(&format!("df --output=avail cluster/{name} | tail -1")).trim(), "0");
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use pactfs_host::Disk;
 use pactfs_store::Store;
-use pactfs_store::engine::{BtreeEngine, Engine, EngineSnapshot, EngineWrite, Opened};
+use pactfs_store::engine::{BtreeEngine, Engine, EngineSnapshot, EngineWrite, FencedPack, Opened};
 use tokio::sync::Mutex;
 
 struct Stallable {
@@ -27,6 +27,19 @@ impl Engine for Stallable {
     fn write(&mut self, edits: &[EngineWrite]) -> io::Result<()> {
         drop(self.flush_turn.blocking_lock());
         self.inner.write(edits)
+    }
+
+    fn freeze(&mut self) -> io::Result<Option<Arc<dyn EngineSnapshot>>> {
+        self.inner.freeze()
+    }
+
+    fn pack(&mut self, bytes: usize) -> io::Result<()> {
+        self.inner.pack(bytes)
+    }
+
+    fn append_packs(&mut self, packs: &[FencedPack]) -> io::Result<()> {
+        drop(self.flush_turn.blocking_lock());
+        self.inner.append_packs(packs)
     }
 
     fn successor(&mut self) -> io::Result<Box<dyn Engine>> {

@@ -7,15 +7,17 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use bytes::Bytes;
 use pactfs_host::Disk;
-use redb::{Database, ReadableDatabase};
+use redb::{Database, ReadableDatabase, WriteTransaction};
 
 use super::checked_file::CheckedFile;
 use super::patient_file::PatientFile;
 use super::trees::{self, Trees};
-use super::{Engine, EngineEntries, EngineSnapshot, EngineWrite, KeyRange, Opened, Scrub, damage, is_damage};
+use super::{
+    Engine, EngineEntries, EngineSnapshot, EngineWrite, FencedPack, KeyRange, Opened, Scrub, damage, is_damage,
+};
 use crate::header;
+use crate::version::Value;
 
 const FILE: &str = "rows";
 const TEMPORARY_PREFIX: &str = "rows.next-";
@@ -24,6 +26,8 @@ const ASIDE_PREFIX: &str = "rows.aside-";
 const KEPT_SUFFIX: &str = ".kept";
 /// Meant for branch pages and hot leaves. The kernel caches the rest, and gives that memory back when it is needed.
 const CACHE_BYTES: usize = 512 << 20;
+/// A frozen copy is read once, in order.
+const FROZEN_CACHE_BYTES: usize = 8 << 20;
 
 pub struct BtreeEngine {
     disk: Arc<dyn Disk>,
@@ -60,13 +64,14 @@ impl BtreeEngine {
         };
         names_with(&*disk, TEMPORARY_PREFIX)?.iter().try_for_each(|abandoned| disk.remove(abandoned))?;
         let was_damaged = !names_with(&*disk, ASIDE_PREFIX)?.is_empty();
-        let afresh = || Self::create(disk, Arc::default()).and_then(|mut engine| engine.succeed().map(|()| engine));
+        let afresh =
+            || Self::create(disk, Arc::default(), false).and_then(|mut engine| engine.succeed().map(|()| engine));
         Ok(Opened { engine: Box::new(reopened.map_or_else(afresh, Ok)?), was_damaged })
     }
 
     fn reopen(disk: Arc<dyn Disk>) -> io::Result<Self> {
         let file = PatientFile::held(CheckedFile::open(disk.open(FILE)?)?);
-        let latest = BtreeSnapshot::take(open_database(&file)?, file, disk.clone())?;
+        let latest = BtreeSnapshot::take(open_database(&file, CACHE_BYTES)?, file, disk.clone())?;
         latest.get(header::HEADER_KEY)?.map(|header| header::decode_header(&header)).transpose()?;
         // If the disk is full, what redb has written goes on waiting.
         _ = latest.file.settle();
@@ -74,13 +79,24 @@ impl BtreeEngine {
         Ok(Self { disk, latest, successor_name: None, successors_made: Arc::default() })
     }
 
-    fn create(disk: Arc<dyn Disk>, successors_made: Arc<AtomicU64>) -> io::Result<Self> {
-        let name = format!("{TEMPORARY_PREFIX}{}", successors_made.fetch_add(1, Ordering::Relaxed));
+    fn create(disk: Arc<dyn Disk>, successors_made: Arc<AtomicU64>, is_packing: bool) -> io::Result<Self> {
+        let name = temporary_name(&successors_made);
         let file = PatientFile::new(CheckedFile::over_empty(disk.create(&name)?));
-        let database = open_database(&file)?;
-        commit(&database, &[]).map_err(from_redb)?;
+        let database = open_database(&file, CACHE_BYTES)?;
+        commit(&database, |it| if is_packing { trees::pack(it, 0) } else { trees::write(it, &[]) })
+            .map_err(from_redb)?;
         let latest = BtreeSnapshot::take(database, file, disk.clone())?;
         Ok(Self { disk, latest, successor_name: Some(name), successors_made })
+    }
+
+    fn change(&mut self, change: impl FnOnce(&WriteTransaction) -> Result<(), redb::Error>) -> io::Result<()> {
+        let BtreeSnapshot { database, file, .. } = &*self.latest;
+        file.settle().map_err(from_backend)?;
+        // The disk's refusals never reach redb, so this is a failed read, after which redb serves nothing more.
+        self.latest.or_stop(commit(database, change).map_err(from_redb));
+        file.settle().map_err(from_backend)?;
+        self.latest = self.latest.or_stop(BtreeSnapshot::take(database.clone(), file.clone(), self.disk.clone()));
+        Ok(())
     }
 }
 
@@ -90,17 +106,37 @@ impl Engine for BtreeEngine {
     }
 
     fn write(&mut self, edits: &[EngineWrite]) -> io::Result<()> {
-        let BtreeSnapshot { database, file, .. } = &*self.latest;
-        file.settle().map_err(from_backend)?;
-        // The disk's refusals never reach redb, so this is a failed read, after which redb serves nothing more.
-        self.latest.or_stop(commit(database, edits).map_err(from_redb));
-        file.settle().map_err(from_backend)?;
-        self.latest = self.latest.or_stop(BtreeSnapshot::take(database.clone(), file.clone(), self.disk.clone()));
-        Ok(())
+        self.change(|transaction| trees::write(transaction, edits))
+    }
+
+    fn pack(&mut self, bytes: usize) -> io::Result<()> {
+        // A frozen copy would have to keep every page that this uses again.
+        if !self.latest.file.checked().frozen_copies().is_empty() {
+            return Ok(());
+        }
+        self.change(|transaction| trees::pack(transaction, bytes))
+    }
+
+    fn append_packs(&mut self, packs: &[FencedPack]) -> io::Result<()> {
+        self.change(|transaction| trees::append_packs(transaction, packs))
+    }
+
+    fn freeze(&mut self) -> io::Result<Option<Arc<dyn EngineSnapshot>>> {
+        let live = self.latest.file.checked();
+        // Our cache may have the only sound copy of a page.
+        if live.is_suspect() {
+            return Ok(None);
+        }
+        let name = temporary_name(&self.successors_made);
+        let side = self.disk.create(&name)?;
+        self.disk.remove(&name)?;
+        // It is never settled.
+        let file = PatientFile::held(live.freeze(side)?);
+        Ok(Some(BtreeSnapshot::take(open_database(&file, FROZEN_CACHE_BYTES)?, file, self.disk.clone())?))
     }
 
     fn successor(&mut self) -> io::Result<Box<dyn Engine>> {
-        Ok(Box::new(Self::create(self.disk.clone(), self.successors_made.clone())?))
+        Ok(Box::new(Self::create(self.disk.clone(), self.successors_made.clone(), self.latest.trees.is_packing)?))
     }
 
     fn succeed(&mut self) -> io::Result<()> {
@@ -117,7 +153,8 @@ impl Engine for BtreeEngine {
         let peek = |name: &String| {
             // It is never settled.
             let file = PatientFile::held(CheckedFile::open_condemned(self.disk.open(name)?)?);
-            Ok(BtreeSnapshot::take(open_database(&file)?, file, self.disk.clone())? as Arc<dyn EngineSnapshot>)
+            Ok(BtreeSnapshot::take(open_database(&file, CACHE_BYTES)?, file, self.disk.clone())?
+                as Arc<dyn EngineSnapshot>)
         };
         Ok(unsettled_names(&*self.disk)?.iter().map(peek).collect())
     }
@@ -156,13 +193,28 @@ impl BtreeSnapshot {
     }
 }
 
+impl Drop for BtreeSnapshot {
+    /// redb commits as it closes, and would wait for the disk on whichever thread lets go of a frozen copy.
+    fn drop(&mut self) {
+        self.file.checked().close_if_frozen();
+    }
+}
+
 impl EngineSnapshot for BtreeSnapshot {
-    fn get(&self, key: &[u8]) -> io::Result<Option<Bytes>> {
+    fn get(&self, key: &[u8]) -> io::Result<Option<Value>> {
         self.trees.get(key).map_err(from_redb)
     }
 
     fn scan(&self, span: KeyRange) -> EngineEntries<'_> {
         Box::new(self.trees.scan(span).map(|entry| entry.map_err(from_redb)))
+    }
+
+    fn is_packed(&self) -> bool {
+        self.trees.is_packed()
+    }
+
+    fn packs(&self, after: &[u8], bytes: usize) -> io::Result<Vec<FencedPack>> {
+        self.trees.packs(after, bytes).map_err(from_redb)
     }
 
     fn reusable_bytes(&self) -> u64 {
@@ -186,6 +238,11 @@ impl EngineSnapshot for BtreeSnapshot {
     }
 }
 
+/// The next start removes a file of such a name.
+fn temporary_name(made: &AtomicU64) -> String {
+    format!("{TEMPORARY_PREFIX}{}", made.fetch_add(1, Ordering::Relaxed))
+}
+
 fn names_with(disk: &dyn Disk, prefix: &str) -> io::Result<Vec<String>> {
     Ok(disk.list("")?.into_iter().filter(|name| name.starts_with(prefix)).collect())
 }
@@ -194,16 +251,19 @@ fn unsettled_names(disk: &dyn Disk) -> io::Result<Vec<String>> {
     Ok(names_with(disk, ASIDE_PREFIX)?.into_iter().filter(|name| !name.ends_with(KEPT_SUFFIX)).collect())
 }
 
-fn open_database(file: &PatientFile) -> io::Result<Arc<Database>> {
-    Ok(Arc::new(Database::builder().set_cache_size(CACHE_BYTES).create_with_backend(file.clone()).map_err(from_redb)?))
+fn open_database(file: &PatientFile, cache_bytes: usize) -> io::Result<Arc<Database>> {
+    Ok(Arc::new(Database::builder().set_cache_size(cache_bytes).create_with_backend(file.clone()).map_err(from_redb)?))
 }
 
-fn commit(database: &Database, edits: &[EngineWrite]) -> Result<(), redb::Error> {
+fn commit(
+    database: &Database,
+    change: impl FnOnce(&WriteTransaction) -> Result<(), redb::Error>,
+) -> Result<(), redb::Error> {
     let mut transaction = database.begin_write()?;
     // Saves the allocator's state, or a restart after a crash would walk the whole file. It also syncs the pages
     // before the header that points to them, which our checksums depend on.
     transaction.set_quick_repair(true);
-    trees::write(&transaction, edits)?;
+    change(&transaction)?;
     Ok(transaction.commit()?)
 }
 

@@ -15,13 +15,16 @@
 
 use std::collections::BTreeSet;
 use std::io;
-use std::sync::Arc;
+use std::ops::Range;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Weak};
 
 use pactfs_host::{Disk, File, is_named};
 use parking_lot::Mutex;
 use redb::{BackendError, StorageBackend};
 
 use super::expected::{Expectations, Expected, check_file_format, pages_claimed};
+use super::frozen_file::FrozenFile;
 use super::page::{PAGE, PAGES_PER_STRIPE, SUM_BYTES, Sum};
 use super::{Scrub, damage, is_damage};
 
@@ -44,17 +47,23 @@ pub(super) struct CheckedFile {
     /// header says that there are, or `u64::MAX` once the file has been seen to have fewer.
     changing: Mutex<u64>,
     /// How many reads have begun, and the numbers of those that have not ended.
-    reads: Mutex<(u64, BTreeSet<u64>)>,
+    reads: Arc<Mutex<(u64, BTreeSet<u64>)>>,
     /// The numbers of the pages written since the last sync.
     unsynced: Mutex<Vec<u64>>,
     /// It has been set aside, so it is not marked again.
     is_condemned: bool,
+    /// A scrub has failed, and none has reached its end since.
+    is_suspect: AtomicBool,
+    /// What is read in place of `file`, if this is a frozen copy. Such a copy is never written.
+    frozen: Option<Arc<FrozenFile>>,
+    /// The frozen copies of this file.
+    copies: Mutex<Vec<Weak<FrozenFile>>>,
 }
 
 impl CheckedFile {
     pub fn over_empty(file: Arc<dyn File>) -> Self {
-        let (expected, changing, reads, unsynced) = Default::default();
-        Self { file, expected, changing, reads, unsynced, is_condemned: false }
+        let (expected, changing, reads, unsynced, is_suspect, copies) = Default::default();
+        Self { file, expected, changing, reads, unsynced, is_condemned: false, is_suspect, frozen: None, copies }
     }
 
     pub fn open(file: Arc<dyn File>) -> io::Result<Self> {
@@ -65,7 +74,44 @@ impl CheckedFile {
 
     /// For reading whatever pages are still sound.
     pub fn open_condemned(file: Arc<dyn File>) -> io::Result<Self> {
-        let file = Self { is_condemned: true, ..Self::over_empty(file) };
+        Self::start(Self { is_condemned: true, ..Self::over_empty(file) })
+    }
+
+    /// The file as it is now, between two commits, whatever is written later. The copy's pages are checked from its own
+    /// header down, and damage to them condemns this file.
+    pub fn freeze(&self, side: Arc<dyn File>) -> io::Result<Self> {
+        let frozen = Arc::new(FrozenFile::new(self.file.clone(), side)?);
+        self.copies.lock().push(Arc::downgrade(&frozen));
+        let copy = Self { frozen: Some(frozen), reads: self.reads.clone(), ..Self::over_empty(self.file.clone()) };
+        copy.expected.lock().newly_named = Some(Vec::new());
+        Self::start(copy)
+    }
+
+    /// If this is a frozen copy, its later reads fail at once.
+    pub fn close_if_frozen(&self) {
+        self.frozen.iter().for_each(|frozen| frozen.close());
+    }
+
+    pub fn is_suspect(&self) -> bool {
+        self.is_suspect.load(Ordering::Relaxed)
+    }
+
+    pub fn frozen_copies(&self) -> Vec<Arc<FrozenFile>> {
+        let mut copies = self.copies.lock();
+        copies.retain(|copy| copy.strong_count() > 0);
+        copies.iter().filter_map(Weak::upgrade).collect()
+    }
+
+    fn keep_for_copies(&self, bytes: Range<u64>) -> io::Result<()> {
+        self.frozen_copies().iter().try_for_each(|copy| copy.keep(bytes.clone()))
+    }
+
+    fn write_at(&self, offset: u64, data: &[u8]) -> io::Result<()> {
+        self.keep_for_copies(offset..offset + data.len() as u64)?;
+        self.file.write_at(offset, data)
+    }
+
+    fn start(file: Self) -> io::Result<Self> {
         let source: Source = &|offset, out| file.read_at(offset, out);
         // redb would take a file without a header for a new database.
         let (header, sum) = header_from(source)?;
@@ -111,7 +157,7 @@ impl CheckedFile {
 
     /// Its size, less the pages of checksums.
     fn bytes(&self) -> io::Result<u64> {
-        let size = self.file.size()?;
+        let size = self.frozen.as_ref().map_or_else(|| self.file.size(), |frozen| Ok(frozen.size))?;
         Ok(size.saturating_sub(size.div_ceil(RUN_BYTES) * PAGE))
     }
 
@@ -125,6 +171,14 @@ impl CheckedFile {
     /// Reads one run from the disk itself, and checks each page in it that may be in use. It holds no snapshot, so it
     /// keeps no page from being used again.
     pub fn scrub(&self, scrub: Scrub) -> io::Result<Option<Scrub>> {
+        let next = self.scrub_run(scrub);
+        if !matches!(next, Ok(Some(_))) {
+            self.is_suspect.store(next.is_err(), Ordering::Relaxed);
+        }
+        next
+    }
+
+    fn scrub_run(&self, scrub: Scrub) -> io::Result<Option<Scrub>> {
         // A page may lie before its parent, so after the first sweep we go round again for those that were passed.
         let is_due = |expected: &Expected| match expected {
             Expected::Named(_) => true,
@@ -169,7 +223,17 @@ impl CheckedFile {
             verify(number, page, &stored).map(|()| stored)
         };
         let sums = (first..).zip(out.chunks_mut(PAGE as usize)).map(read_page).collect::<io::Result<Vec<_>>>()?;
-        self.expected.lock().check(first, out, &sums)
+        let mut children = {
+            let mut expected = self.expected.lock();
+            expected.check(first, out, &sums)?;
+            expected.newly_named.as_mut().map(std::mem::take).unwrap_or_default()
+        };
+        // A frozen copy is read from end to end, so the disk can fetch all of a branch's children at once.
+        children.sort_unstable();
+        for adjoining in children.chunk_by(|a, b| page_offset(*a) + PAGE == page_offset(*b)) {
+            self.file.read_ahead(page_offset(adjoining[0]), adjoining.len() as u64 * PAGE);
+        }
+        Ok(())
     }
 
     fn read_header(&self, out: &mut [u8], source: Source) -> io::Result<()> {
@@ -183,7 +247,7 @@ impl CheckedFile {
         sector[..header.len()].copy_from_slice(header);
         let sum = sum(0, &sector[..HEADER_BYTES_MAX]);
         sector[HEADER_BYTES_MAX..].copy_from_slice(&sum);
-        self.file.write_at(page_offset(0), &sector)?;
+        self.write_at(page_offset(0), &sector)?;
         self.expected.lock().note_written(0, sum);
         Ok(())
     }
@@ -191,7 +255,11 @@ impl CheckedFile {
     /// A file cut short has lost data. Any other error may pass, and says nothing of what the disk holds.
     fn read_at(&self, offset: u64, out: &mut [u8]) -> io::Result<()> {
         let is_short = |error: &io::Error| error.kind() == io::ErrorKind::UnexpectedEof;
-        self.file.read_at(offset, out).map_err(|error| if is_short(&error) { damage(error) } else { error })
+        let read = match &self.frozen {
+            Some(frozen) => frozen.read_at(offset, out),
+            None => self.file.read_at(offset, out),
+        };
+        read.map_err(|error| if is_short(&error) { damage(error) } else { error })
     }
 }
 
@@ -218,7 +286,9 @@ impl StorageBackend for CheckedFile {
         let (mut changing, before) = (self.changing.lock(), self.len()?);
         self.is_cut_short(&mut changing);
         (len / PAGE..before / PAGE).for_each(|number| self.expected.lock().forget(number));
-        Ok(self.file.set_size(len + len.div_ceil(PAGES_PER_STRIPE * PAGE) * PAGE)?)
+        let size = len + len.div_ceil(PAGES_PER_STRIPE * PAGE) * PAGE;
+        self.keep_for_copies(size..u64::MAX)?;
+        Ok(self.file.set_size(size)?)
     }
 
     fn read(&self, offset: u64, out: &mut [u8]) -> Result<(), BackendError> {
@@ -246,8 +316,8 @@ impl StorageBackend for CheckedFile {
         for (number, page) in (first..).zip(data.chunks(PAGE as usize)) {
             let sum = sum(number, page);
             self.expected.lock().forget(number);
-            self.file.write_at(sum_offset(number), &sum)?;
-            self.file.write_at(page_offset(number), page)?;
+            self.write_at(sum_offset(number), &sum)?;
+            self.write_at(page_offset(number), page)?;
             self.expected.lock().note_written(number, sum);
             self.unsynced.lock().push(number);
         }

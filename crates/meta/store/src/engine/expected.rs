@@ -26,6 +26,8 @@ pub(super) struct Expectations {
     runs: BTreeMap<u64, Box<[Expected]>>,
     region_header_pages: u64,
     region_data_pages: u64,
+    /// If `Some`, it gathers the first page of each node that is named.
+    pub newly_named: Option<Vec<u64>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -166,6 +168,7 @@ impl Expectations {
         // A scrub also reads parents that are free by now, whose children we may have written over.
         if (first..first + node.pages()).all(|number| self.get(number) == Expected::Unknown) {
             self.set(first, Expected::Named(node));
+            self.newly_named.iter_mut().for_each(|named| named.push(first));
             (first + 1..first + node.pages()).for_each(|number| self.set(number, Expected::Within));
         }
         Some(())

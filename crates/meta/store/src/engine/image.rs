@@ -11,6 +11,7 @@ use bytes::Bytes;
 use pactfs_host::{Disk, replace_file};
 
 use super::{Engine, EngineEntries, EngineSnapshot, EngineWrite, KeyRange, Opened};
+use crate::version::{Key, Value};
 
 const FILE: &str = "store.image";
 
@@ -89,12 +90,15 @@ impl Engine for ImageEngine {
 }
 
 impl EngineSnapshot for Map {
-    fn get(&self, key: &[u8]) -> io::Result<Option<Bytes>> {
-        Ok(Map::get(self, key).cloned())
+    fn get(&self, key: &[u8]) -> io::Result<Option<Value>> {
+        Ok(Map::get(self, key).map(|value| Value::from_slice(value)))
     }
 
     fn scan(&self, span: KeyRange) -> EngineEntries<'_> {
-        span.orient(self.range::<[u8], _>(span.bounds()).map(|(key, value)| Ok((key.clone(), value.clone()))))
+        span.orient(
+            self.range::<[u8], _>(span.bounds())
+                .map(|(key, value)| Ok((Key::from_slice(key), Value::from_slice(value)))),
+        )
     }
 
     /// The whole image is checked as it is opened, so there is no rot left to find later.

@@ -3,11 +3,15 @@
 //! An engine checks what it reads from its disk, and reports rot as an error rather than as a wrong or absent value.
 
 mod btree;
+mod bundle;
 mod checked_file;
 mod expected;
+mod frozen_file;
 mod image;
+mod packs;
 mod page;
 mod patient_file;
+mod plain;
 mod trees;
 
 use std::io;
@@ -17,6 +21,8 @@ pub use btree::BtreeEngine;
 use bytes::Bytes;
 pub use image::ImageEngine;
 use pactfs_types::batch::{RowKey, RowValue};
+use serde::{Deserialize, Serialize};
+pub(crate) use trees::are_well_formed;
 
 pub(crate) use crate::damage::{damage, is_damage};
 pub use crate::span::KeyRange;
@@ -30,6 +36,18 @@ pub trait Engine: Send + 'static {
     fn successor(&mut self) -> io::Result<Box<dyn Engine>>;
     /// Atomically makes this successor the map that a restart opens. Snapshots of the old one stay readable.
     fn succeed(&mut self) -> io::Result<()>;
+    /// The map as a restart would find it, for a reader that stays long. `None` if a snapshot does as well.
+    fn freeze(&mut self) -> io::Result<Option<Arc<dyn EngineSnapshot>>> {
+        Ok(None)
+    }
+    /// Moves about so many bytes of keys and values into packs, as atomically as `write`. The map stays the same.
+    fn pack(&mut self, _bytes: usize) -> io::Result<()> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
+    /// Adds well-formed packs to a successor that holds nothing but the packs before them.
+    fn append_packs(&mut self, _packs: &[FencedPack]) -> io::Result<()> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
     /// The damaged maps that were set aside and are not kept for good. Reading them changes nothing.
     fn peek_damaged(&self) -> io::Result<Vec<io::Result<Arc<dyn EngineSnapshot>>>> {
         Ok(Vec::new())
@@ -45,7 +63,7 @@ pub trait Engine: Send + 'static {
 }
 
 pub trait EngineSnapshot: Send + Sync + 'static {
-    fn get(&self, key: &[u8]) -> io::Result<Option<Bytes>>;
+    fn get(&self, key: &[u8]) -> io::Result<Option<RowValue>>;
     /// The span is not empty.
     fn scan(&self, span: KeyRange) -> EngineEntries<'_>;
     /// Sees to it, as far as the disk allows, that the next open sets this map aside.
@@ -62,13 +80,30 @@ pub trait EngineSnapshot: Send + Sync + 'static {
     fn is_in_place(&self) -> bool {
         true
     }
+    /// Whether all but the header is in packs.
+    fn is_packed(&self) -> bool {
+        false
+    }
+    /// The packs after this fence, up to the one that takes them to `bytes`.
+    fn packs(&self, _after: &[u8], _bytes: usize) -> io::Result<Vec<FencedPack>> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
     /// About how much can be added before the map takes more of the disk.
     fn reusable_bytes(&self) -> u64 {
         0
     }
 }
 
-pub type EngineEntries<'a> = Box<dyn Iterator<Item = io::Result<(Bytes, Bytes)>> + 'a>;
+pub type EngineEntry = (RowKey, RowValue);
+pub type EngineEntries<'a> = Box<dyn Iterator<Item = io::Result<EngineEntry>> + 'a>;
+
+/// About a page of compressed entries, as they are stored. Since format 4.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FencedPack {
+    /// No key in this pack is greater, and every key in the next is.
+    pub(crate) fence: RowKey,
+    pub(crate) bundles: Bytes,
+}
 
 /// How far a reading of the whole disk has got. The default is its start.
 #[derive(Clone, Copy, Debug, Default)]

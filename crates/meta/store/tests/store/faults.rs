@@ -9,7 +9,7 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
 use crate::disk::FaultyDisk;
-use crate::{BTREE, IMAGE, Open, apply, copy, put};
+use crate::{BTREE, IMAGE, Open, PACKED, apply, copy, put};
 
 /// Enough rows for a tree of several levels, and one that spans pages.
 fn fill(store: &Store, value: &str) -> Digest {
@@ -33,7 +33,7 @@ fn digest_after_restart(open: Open, disk: &FaultyDisk) -> Digest {
 
 /// `change` returns the digest that it should leave.
 fn check_is_atomic(change: impl Fn(&FaultyDisk, &Store) -> Digest) {
-    for open in [BTREE, IMAGE] {
+    for open in [BTREE, PACKED, IMAGE] {
         let (disk, store, old) = flushed_store(open);
         let mut new = old;
         for wreck in disk.wrecks_during(|| new = change(&disk, &store)) {
@@ -72,7 +72,7 @@ fn a_crash_during_a_wipe_leaves_the_old_rows_or_none() {
 
 #[test]
 fn a_crash_during_the_first_open_leaves_an_empty_store() {
-    for open in [BTREE, IMAGE] {
+    for open in [BTREE, PACKED, IMAGE] {
         let disk = FaultyDisk::default();
         for wreck in disk.wrecks_during(|| drop(open(disk.shared()))) {
             assert_eq!(digest_after_restart(open, &wreck), Store::in_memory().checkpoint().digest());
@@ -119,7 +119,7 @@ fn a_large_flush_reaches_the_disk_a_little_at_a_time() {
 
 #[test]
 fn a_store_opens_and_answers_on_a_full_disk() {
-    for open in [BTREE, IMAGE] {
+    for open in [BTREE, PACKED, IMAGE] {
         let (disk, _store, old) = flushed_store(open);
         let wreck = disk.wreck();
         wreck.fill_after(Some(0));
@@ -159,7 +159,7 @@ fn check_damage_is_never_served(open: Open, disk: &FaultyDisk, digest: Digest) -
 
 #[test]
 fn a_flipped_bit_is_never_served_and_the_next_start_is_empty() {
-    for (open, file) in [(BTREE, "rows"), (IMAGE, "store.image")] {
+    for (open, file) in [(BTREE, "rows"), (PACKED, "rows"), (IMAGE, "store.image")] {
         let (disk, _store, digest) = flushed_store(open);
         let mut rng = SmallRng::seed_from_u64(0);
         let mut noticed = 0;
@@ -179,7 +179,7 @@ fn a_flipped_bit_is_never_served_and_the_next_start_is_empty() {
 
 #[test]
 fn a_file_cut_short_or_zeroed_is_damage() {
-    for (open, file) in [(BTREE, "rows"), (IMAGE, "store.image")] {
+    for (open, file) in [(BTREE, "rows"), (PACKED, "rows"), (IMAGE, "store.image")] {
         let (disk, _store, digest) = flushed_store(open);
         for edit in [
             |content: &mut Vec<u8>| content.clear(),

@@ -7,7 +7,7 @@ use pactfs_store::engine::{BtreeEngine, EngineWrite, Scrub};
 use pactfs_store::{Digest, Store};
 
 use crate::disk::FaultyDisk;
-use crate::{BTREE, apply, put, set};
+use crate::{BTREE, Open, apply, put, set};
 
 const PAGE: usize = 4096;
 
@@ -17,11 +17,11 @@ fn fill(store: &Store, value: &str) -> Digest {
     store.checkpoint().digest()
 }
 
-fn digest(store: &Store) -> Option<Digest> {
+pub fn digest(store: &Store) -> Option<Digest> {
     catch_unwind(AssertUnwindSafe(|| store.checkpoint().digest())).ok()
 }
 
-fn scrub(store: &Store) -> io::Result<()> {
+pub fn scrub(store: &Store) -> io::Result<()> {
     let mut next = Some(Scrub::default());
     while let Some(scrub) = next {
         next = store.scrub(scrub)?;
@@ -92,8 +92,13 @@ fn a_database_that_a_newer_redb_wrote_is_refused_and_not_set_aside() {
 
 #[test]
 fn a_page_whose_write_was_lost_with_its_checksum_is_never_served() {
+    check_lost_writes(BTREE, fill);
+}
+
+/// `fill` writes the same rows each time, flushes them and returns the digest.
+pub fn check_lost_writes(open: Open, fill: fn(&Store, &str) -> Digest) {
     let disk = FaultyDisk::default();
-    let store = BTREE(disk.shared()).unwrap();
+    let store = open(disk.shared()).unwrap();
     (0..4).for_each(|round| _ = fill(&store, &format!("old {round}")));
     let old = disk.content("rows");
     let written = fill(&store, "new 4");

@@ -5,21 +5,25 @@ mod disk;
 mod faults;
 mod last_copy;
 mod model;
+mod packs;
 mod random;
 mod versions;
 
 use std::io;
+use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use pactfs_host::Disk;
 use pactfs_store::Store;
 use pactfs_store::engine::BtreeEngine;
 use pactfs_types::Position;
-use pactfs_types::batch::{Batch, Mutation};
+use pactfs_types::batch::{Batch, Mutation, RowKey};
 
 type Open = fn(Arc<dyn Disk>) -> io::Result<Store>;
 
 const BTREE: Open = |disk| Store::over(BtreeEngine::open(disk)?);
+/// Begins to pack unless the disk is full, as a namenode in format 4 does.
+const PACKED: Open = |disk| BTREE(disk).inspect(|store| _ = (!store.is_packed()).then(|| store.pack(0)));
 const IMAGE: Open = Store::on_disk_model;
 
 fn put(key: &str, value: &str) -> Mutation {
@@ -42,7 +46,21 @@ fn apply(store: &Store, mutations: impl IntoIterator<Item = Mutation>) {
     store.apply(store.applied().next(), &Batch { mutations: mutations.into_iter().collect() });
 }
 
+/// By packs if the checkpoint has them, and otherwise by rows.
 fn copy(from: &pactfs_store::Checkpoint, to: &Store, page_bytes: usize) -> io::Result<()> {
+    let Some(mut page) = from.packs(RowKey::default(), page_bytes) else { return copy_rows(from, to, page_bytes) };
+    let mut import = to.import_packs(from.position())?;
+    loop {
+        let next = page.next();
+        match import.take(page.check()?)? {
+            ControlFlow::Continue(unfinished) => import = unfinished,
+            ControlFlow::Break(whole) => return whole.finish(),
+        }
+        page = from.packs(next.unwrap(), page_bytes).unwrap();
+    }
+}
+
+fn copy_rows(from: &pactfs_store::Checkpoint, to: &Store, page_bytes: usize) -> io::Result<()> {
     let mut import = to.import(from.position())?;
     while let Some(start) = import.wanted() {
         import.add(&from.page(start, page_bytes))?;

@@ -1,5 +1,6 @@
 //! Random batches against the model, with flushes, crashes, full disks and checkpoints at random moments.
 
+use std::io::ErrorKind;
 use std::ops::{Bound, RangeBounds};
 
 use pactfs_store::{Checkpoint, Digest, Store};
@@ -14,7 +15,7 @@ use rand::{Rng, SeedableRng};
 
 use crate::disk::FaultyDisk;
 use crate::model::Model;
-use crate::{BTREE, IMAGE, Open, copy};
+use crate::{BTREE, IMAGE, Open, PACKED, copy};
 
 /// Keys that are prefixes of each other, and full of the bytes that escaping treats specially.
 const PUT_KEYS: [&[u8]; 8] = [b"", b"\0", b"\0\0", b"\0\xff", b"a", b"a\0", b"a\0\x01", b"\xff\xff"];
@@ -28,6 +29,11 @@ enum Step {
     FlushOntoFullDisk {
         writes_left: usize,
     },
+    Pack {
+        bytes: usize,
+        writes_left: Option<usize>,
+    },
+    FlushCheckpoints,
     Crash,
     Checkpoint,
     ImportCheckpoint {
@@ -69,6 +75,8 @@ fn steps(put_keys: &[&'static [u8]], set_keys: &[&'static [u8]]) -> impl Strateg
         16 => vec(mutation, 0..12).prop_map(Step::Apply),
         3 => Just(Step::Flush),
         1 => (0..12usize).prop_map(|writes_left| Step::FlushOntoFullDisk { writes_left }),
+        2 => (0..60usize, proptest::option::of(0..20usize)).prop_map(|(bytes, writes_left)| Step::Pack { bytes, writes_left }),
+        1 => Just(Step::FlushCheckpoints),
         1 => Just(Step::Crash),
         3 => Just(Step::Checkpoint),
         1 => (0..200usize).prop_map(|page_bytes| Step::ImportCheckpoint { page_bytes }),
@@ -115,6 +123,13 @@ impl Run {
                 assert_eq!(self.store.flush().is_ok(), self.store.unflushed_bytes() == 0);
                 self.disk.fill_after(None);
             }
+            Step::Pack { bytes, writes_left } => {
+                self.disk.fill_after(writes_left);
+                let refusal = self.store.pack(bytes).err().map(|error| error.kind());
+                assert!(matches!(refusal, None | Some(ErrorKind::StorageFull | ErrorKind::Unsupported)), "{refusal:?}");
+                self.disk.fill_after(None);
+            }
+            Step::FlushCheckpoints => self.store.flush_checkpoints().unwrap(),
             Step::Crash => {
                 let flushed = self.store.flushed();
                 self.disk = self.disk.wreck();
@@ -177,11 +192,19 @@ fn check(open: Open, steps: Vec<Step>, is_mixed: bool) {
         run.check_everything(is_mixed);
     }
     assert_eq!(run.store.checkpoint().digest(), digest_without_flushing(&run.batches));
+    if let Some((checkpoint, batches)) = &run.checkpoint {
+        assert_eq!(checkpoint.digest(), digest_without_flushing(batches));
+    }
 }
 
 /// Large flushes use threads, and take short cuts through runs of new keys.
 #[test]
 fn large_flushes_of_runs_and_of_scattered_rows_behave_like_the_model() {
+    // Plain, packed, and on the way from one to the other.
+    [None, Some(usize::MAX), Some(150_000)].into_iter().for_each(check_large_flushes);
+}
+
+fn check_large_flushes(pack_bytes: Option<usize>) {
     let (mut run, mut rng) = (Run::new(BTREE), SmallRng::seed_from_u64(0));
     for _ in 0..6 {
         let mut mutations = Vec::new();
@@ -197,6 +220,9 @@ fn large_flushes_of_runs_and_of_scattered_rows_behave_like_the_model() {
         }
         run.step(Step::Apply(mutations), false);
         run.step(Step::Flush, false);
+        if let Some(bytes) = pack_bytes {
+            run.store.pack(bytes).unwrap();
+        }
     }
     run.step(Step::Crash, false);
     run.check_everything(false);
@@ -211,6 +237,11 @@ proptest! {
     #[test]
     fn the_btree_engine_behaves_like_the_model(steps in steps(&PUT_KEYS, &SET_KEYS)) {
         check(BTREE, steps, false);
+    }
+
+    #[test]
+    fn packs_behave_like_the_model(steps in steps(&PUT_KEYS, &SET_KEYS)) {
+        check(PACKED, steps, false);
     }
 
     #[test]
