@@ -20,11 +20,13 @@ const LOADERS: usize = 16;
 const FILES_PER_COMMIT: usize = 100;
 const RENEW_EVERY: Duration = Duration::from_secs(2);
 
-/// Where the numbered files are, and what they hold: a block and a half on average.
+/// Where the numbered files are, and what they hold.
 pub struct NumberedFiles {
     pub root: FsPath,
     pub folder_files: usize,
     pub block_bytes: u32,
+    /// Otherwise every second file has two.
+    pub has_one_block: bool,
     pub notary: Notary,
 }
 
@@ -47,7 +49,7 @@ impl NumberedFiles {
     /// The size of each block. The last is partly filled.
     fn blocks_of(&self, file: usize) -> impl Iterator<Item = u32> {
         let last = self.block_bytes / 2 + scramble(file) % (self.block_bytes / 2);
-        std::iter::repeat_n(self.block_bytes, file % 2).chain([last])
+        std::iter::repeat_n(self.block_bytes, if self.has_one_block { 0 } else { file % 2 }).chain([last])
     }
 
     pub async fn fill(self: &Arc<Self>, testbed: &Testbed, files: Range<usize>) -> Result<()> {

@@ -35,6 +35,9 @@ pub(crate) struct NamespaceArgs {
     /// How many files each folder has
     #[arg(long, value_name = "N", default_value = "1000")]
     folder_files: std::num::NonZeroU32,
+    /// Gives each file one block, and not one and a half on average
+    #[arg(long)]
+    one_block: bool,
     /// How long each rate is measured for
     #[arg(long, value_name = "SECONDS", default_value_t = 5)]
     rate_time: u64,
@@ -61,7 +64,7 @@ pub(crate) async fn run(testbed: &Testbed, options: NamespaceArgs) -> Result<Ben
     let (folder_files, block_bytes) = (options.folder_files.get() as usize, admin.layout().await?.block_bytes);
     let root = options.resume.clone().unwrap_or_else(|| testbed.root.clone());
     eprintln!("the files are in {root}");
-    let tree = Arc::new(NumberedFiles { root, folder_files, block_bytes, notary });
+    let tree = Arc::new(NumberedFiles { root, folder_files, block_bytes, has_one_block: options.one_block, notary });
     let clients = (0..CLIENTS).map(|_| testbed.admin()).collect::<Result<Vec<_>>>()?;
     let canary = Canary::new(testbed.admin()?, testbed.path("canary"));
     admin.mkdir_all(&testbed.root).await?;
@@ -86,10 +89,15 @@ pub(crate) async fn run(testbed: &Testbed, options: NamespaceArgs) -> Result<Ben
             for round in 2..=options.stat_rounds {
                 eprintln!("{:.0} stats a second in round {round}", rate_of(TrafficKind::Stat).await?);
             }
+            let even_stat_per_s = rate_of(TrafficKind::EvenStat).await?;
+            let filled_bytes = testbed.local().ok().map(recoveries::store_bytes).transpose()?;
             let commit_per_s = rate_of(TrafficKind::Create).await?;
+            let rename_per_s = rate_of(TrafficKind::Rename).await?;
             eprintln!("{stat_per_s:.0} stats and {commit_per_s:.0} commits a second");
             let report = BenchReport::new("stat_per_s", stat_per_s)
                 .with("commit_per_s", commit_per_s)
+                .with("even_stat_per_s", even_stat_per_s)
+                .with("rename_per_s", rename_per_s)
                 .with("files", files)
                 .with("fill_per_s", fill_per_s)
                 .with("fill_longest_stall_s", stall)
@@ -99,12 +107,14 @@ pub(crate) async fn run(testbed: &Testbed, options: NamespaceArgs) -> Result<Ben
                 if let Ok(cluster) = testbed.local() {
                     let recoveries = Recoveries { cluster, admin: &admin, canary: &canary, traffic: &traffic };
                     report = report.with("disk_bytes_per_file", recoveries.disk_bytes()? / files as u64);
+                    report = report.with("filled_store_bytes_per_file", filled_bytes.unwrap_or(0) / files as u64);
                     // At first the callers only create.
                     tokio::time::sleep(2 * rate_time).await;
                     report = report.with("load_per_s", traffic.rate(rate_time).await?);
                     report = recoveries.run(Duration::from_secs(options.pause), report).await?;
                     report = report.with("disk_bytes_per_file_after", recoveries.disk_bytes()? / files as u64);
                 }
+                eprintln!("{}", report.to_json());
                 let held_until = Instant::now() + Duration::from_secs(options.hold);
                 while Instant::now() < held_until {
                     eprintln!("{:.0} commits a second", traffic.rate(rate_time).await?);

@@ -12,6 +12,7 @@ use pactfs_cluster::{Blueprint, NodeConfig, Secrets};
 use pactfs_host::{Host, Network, Task};
 use pactfs_net::{CoordinatorLink, TlsNetwork};
 use pactfs_types::block_manager::{Checked, Fetch, Location, News, Report, StoredCopy};
+use pactfs_types::checksum::BlockSum;
 use pactfs_types::coordinator::{Request, Response};
 use pactfs_types::ticket::{Key, Receipt, Signed};
 use pactfs_types::{BlockId, CopyId, Identity, Incarnation, NodeName, Role};
@@ -50,7 +51,7 @@ pub fn start(keys: &Path, config: &ClientConfig) -> Result<(Notary, Vec<Task>)> 
 impl Notary {
     /// From phantoms drawn at random, in different racks.
     pub fn receipts(&self, block: BlockId, bytes: u32) -> impl Iterator<Item = Signed<Receipt>> {
-        let (first_rack, checksum) = (rand::random_range(0..RACKS), Default::default());
+        let (first_rack, checksum) = (rand::random_range(0..RACKS), BlockSum(rand::random()));
         (first_rack..first_rack + COPIES).map(move |rack| {
             let (datanode, key) = &self.0[rand::random_range(0..PHANTOMS / RACKS) * RACKS + rack % RACKS];
             let copy = CopyId { block, nonce: rand::random() };

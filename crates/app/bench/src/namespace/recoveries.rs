@@ -104,6 +104,13 @@ impl Recoveries<'_> {
     }
 }
 
+/// The most disk space that any namenode's store takes.
+pub fn store_bytes(cluster: &LocalCluster) -> Result<u64> {
+    let mut stores =
+        cluster.blueprint().nodes_of(Role::Namenode).map(|node| cluster.dir().join(&*node.name).join("store"));
+    stores.try_fold(0, |most, store| Ok(most.max(disk_bytes(&store)?)))
+}
+
 fn disk_bytes(path: &Path) -> Result<u64> {
     use std::os::unix::fs::MetadataExt;
     match std::fs::read_dir(path) {

@@ -23,6 +23,10 @@ const CHURNED_FILES: usize = 512;
 pub enum TrafficKind {
     Stat,
     Create,
+    /// Of files that are drawn evenly, which defeats the caches.
+    EvenStat,
+    /// Moves each caller's own file from folder to folder.
+    Rename,
     /// Creates files and removes the oldest, so that the namespace keeps its size however long this goes on.
     Churn,
 }
@@ -73,6 +77,14 @@ impl Traffic {
             match work {
                 TrafficKind::Stat => self.stat(&client, file).await?,
                 TrafficKind::Create => _ = self.create_beside(&client, file).await?,
+                TrafficKind::EvenStat => self.stat(&client, rand::random_range(0..self.files)).await?,
+                TrafficKind::Rename => match churned.pop_front() {
+                    None => churned.push_back(self.create_beside(&client, file).await?),
+                    Some(own) => {
+                        churned.push_back(self.path_beside(file)?);
+                        client.rename(&own, &churned[0]).await?;
+                    }
+                },
                 TrafficKind::Churn if churned.len() < CHURNED_FILES => {
                     churned.push_back(self.create_beside(&client, file).await?);
                 }
@@ -89,9 +101,13 @@ impl Traffic {
         Ok(())
     }
 
-    /// Makes a file whose name is next to that of `file`.
+    /// A new name, next to that of `file`.
+    fn path_beside(&self, file: usize) -> Result<FsPath> {
+        Ok(format!("{}.{:x}", self.tree.file(file)?, rand::random::<u64>()).parse()?)
+    }
+
     async fn create_beside(&self, client: &Client, file: usize) -> Result<FsPath> {
-        let path = format!("{}.{:x}", self.tree.file(file)?, rand::random::<u64>()).parse()?;
+        let path = self.path_beside(file)?;
         client.create(&path).await?;
         Ok(path)
     }
