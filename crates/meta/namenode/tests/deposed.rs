@@ -7,13 +7,13 @@ use std::sync::{Arc, OnceLock};
 use std::thread::sleep;
 use std::time::Duration;
 
-use bytes::Bytes;
 use pactfs_host::{Host, LocalDisk};
 use pactfs_namenode::{Config, Namenode, PeerSide, VitalSide};
 use pactfs_namespace::{ReadView, Table};
 use pactfs_net::{Authority, TlsNetwork};
 use pactfs_store::Store;
 use pactfs_store::engine::{Engine, EngineEntries, EngineSnapshot, EngineWrite, ImageEngine, KeyRange, Opened};
+use pactfs_types::batch::RowValue;
 use pactfs_types::config::{Layout, NamenodeAddress, Roster};
 use pactfs_types::ticket::Key;
 use pactfs_types::{FsPath, Identity, Role};
@@ -66,7 +66,7 @@ impl Engine for Hanging<Box<dyn Engine>> {
 }
 
 impl EngineSnapshot for Hanging<Arc<dyn EngineSnapshot>> {
-    fn get(&self, key: &[u8]) -> io::Result<Option<Bytes>> {
+    fn get(&self, key: &[u8]) -> io::Result<Option<RowValue>> {
         self.inner.get(key)
     }
 
