@@ -23,3 +23,33 @@ It costs a connection for each disk, as before, and clients of 0.3.0 cannot dial
 
 The first frame had the call number that the framing keeps for itself, and was swallowed. And repair's tickets named the disk, though its certificate names the process, so an added disk could fetch nothing.
 The tests with real processes found both. The simulator runs one disk to a process, and would have found neither.
+
+## Six thousand disks
+
+`verify/yardsticks/many-disks` ran 500 processes of 12 disks in 16 racks, built with `--profile quick`, twice, on one shared machine of 32 cores. They held 1 GiB in blocks of 1 MiB, on tmpfs.
+So this shows what the number of disks costs, and nothing of their size. Every read was right.
+
+| step | seconds, at a load of 100 to 280 | at 13 to 27 | the coordinator's cores |
+|---|---|---|---|
+| start 6,000 disks, 50 hosts at a time | 10.8 | 18.4 | 1.6, 1.6 |
+| idle | | | 1.0, 1.3 |
+| write, through the driver's pipes | 15.0 | 22.4 | 1.0, 1.4 |
+| read, likewise | 4.1 | 5.6 | 1.3, 1.6 |
+| `status`; `df`; `wait-safe` | 0.07; 0.04; 0.9 | 0.05; 0.04; 0.8 | |
+| code half of it | 3.4 | 3.2 | 1.4, 1.7 |
+| failover, until a write; until every disk has reported | 0.9; 1.2 | 1.6; 1.6 | 2.0, 1.9 |
+| `maintenance start` for a host | 0.2 | 0.3 | |
+| its return after 35 s, with no block moved | 10.6 | 0.4 | |
+| kill and restart a rack, until nothing is short; the longest small write meanwhile | 48.8; 2.2 | 2.4; 0.3 | 1.0, 2.0 |
+| lose a host, until `wait-safe`, with 30 s of grace | 47.2 | 33.8 | 1.0, 1.4 |
+| `forget` | 0.9 | 0.9 | |
+
+The coordinator had at most 475 MB after any step. One `put` of 64 MiB from a shell took 0.4 s, so the driver probably limits the writes.
+In the busy run most reports went unanswered for about 10 s, while the coordinator logged that it was short of processors. That, and the two slow returns, are not explained further.
+
+The idle cost is 12,000 reports a second. An idle host took a hundredth of a core, 7 MB and 18 threads. One report for each host would cut the former, and was not built.
+
+Three earlier tries did not finish. One had no arbiter, for which `wait-safe` rightly waited. Two were stopped at 14,000 threads: once as all hosts opened their disks together, and once
+under a load of over 400, when 2,200 disks were taken to be down and a write timed out. The threads for disks come and go with the work, and have no bound for each disk.
+
+Reading found that the table of datanodes was sorted again whenever one went down or came back, under a lock that commits need. It is now only counted again. We did not measure that by itself.
