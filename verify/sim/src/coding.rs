@@ -154,7 +154,35 @@ impl Story {
         let (_, block) =
             dice.pick(&Vec::from_iter(blocks(&world).iter().filter(|(_, block)| block.is_coded()))).clone();
         block.fragments().iter().filter(|it| it.number < 4).for_each(|it| world.machine(it.datanode).kill());
-        self.read_all().await
+        self.read_all().await?;
+        if dice.percent(30) {
+            block.fragments().iter().filter(|it| it.number < 4).for_each(|it| world.start(it.datanode));
+            self.settle().await?;
+            self.decode_with_few_datanodes().await?;
+        }
+        Ok(())
+    }
+
+    /// Only the holders of the first file's fragments take copies, and up to two others.
+    async fn decode_with_few_datanodes(&self) -> Verdict {
+        let (holders, file) = (self.holders(), path("/0"));
+        let others = self.world.all(Role::Datanode).filter(|it| holders.iter().all(|holder| holder.name != it.name));
+        let drained = Vec::from_iter(others.skip(self.world.dice.below(3)).map(|it| it.name));
+        for &name in &drained {
+            self.until("a drain begins", || ask(&self.operator, Request::Drain(name))).await?;
+        }
+        self.retry(|| set_coding(&self.operator, file.clone(), Coding::None)).await?;
+        let during = "decoding with few datanodes";
+        try_join(try_join(self.meddle(during), self.meddle(during)), self.read_all()).await?;
+        let is_decoded = || async {
+            let (_, block) = blocks(&self.world).remove(0);
+            if block.is_in_copies_alone() { Ok(()) } else { Err(format!("{block:?}")) }
+        };
+        self.until("the block is in copies", is_decoded).await?;
+        for &name in &drained {
+            self.until("a drain is called off", || ask(&self.operator, Request::Undrain(name))).await?;
+        }
+        self.settle().await
     }
 
     /// Sometimes the namenodes then go back to before it began, and must take up what they find on the disks.

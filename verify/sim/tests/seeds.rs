@@ -106,6 +106,7 @@ fn a_coded_block_survives_four_losses_and_any_fault_while_its_fragments_are_made
         "drains during a rebuild",
         "failovers during a conversion",
         "failovers during a rebuild",
+        "failovers during decoding with few datanodes",
         "restores from before set-coding 8+4",
     ];
     check_coding(run_fragments, FRAGMENT_SEEDS, &must_happen);

@@ -1,13 +1,16 @@
-//! The background passes of erasure coding: beginning to convert the blocks that are due, and spreading crowded fragments.
+//! The background passes of erasure coding: beginning to convert the blocks that are due, spreading crowded fragments,
+//! and making way for the copies of blocks that are being decoded.
 //!
-//! Each goes round an index, and neither while the cluster has no better places to offer. A block that has been begun has
+//! The first two go round an index, but not while the cluster has no better places to offer. A block that has been begun has
 //! fragments in its row, and repair sees it through.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use pactfs_types::BlockId;
+use parking_lot::Mutex;
 
+use crate::coding::decoding::Impasse;
 use crate::coding::listing::{FragmentLister, crowded_blocks};
 use crate::coding::placement::{could_be_less_crowded, obstacle};
 use crate::coding::planner::CodingPlanner;
@@ -29,11 +32,13 @@ pub struct Converter {
     pub rollbacks: Arc<RollbackGuard>,
     /// The last round met a block whose own copies leave too few places.
     pub met_unplaceable: Arc<AtomicBool>,
+    /// The last block that was found unable to finish changing its form.
+    pub stuck: Arc<Mutex<Option<BlockId>>>,
 }
 
 impl Converter {
     pub async fn run(self: Arc<Self>) {
-        futures::join!(self.keep_converting(), self.keep_spreading());
+        futures::join!(self.keep_converting(), self.keep_spreading(), self.keep_making_way());
     }
 
     /// Why blocks are not being coded, or are less safe than they should be.
@@ -53,7 +58,33 @@ impl Converter {
                            and two more machines. They are spread once twelve machines in six racks are up and have room.";
             advice.push(crowded.to_owned());
         }
+        let stuck = *self.stuck.lock();
+        if let Some(Impasse::AwaitDatanodes) = stuck.and_then(|id| self.lister.impasse(view, id)) {
+            let stuck = "Some blocks cannot finish changing between fragments and copies. Each datanode that could take their \
+                         next piece holds one already, and they can spare none. Start or add datanodes.";
+            advice.push(stuck.to_owned());
+        }
         advice
+    }
+
+    async fn keep_making_way(&self) {
+        loop {
+            self.context.host.sleep(self.context.config.tick * REST_TICKS).await;
+            let mut blocks = self.copier.take_placeless();
+            blocks.retain(|&id| match self.lister.impasse(self.context.view(), id) {
+                Some(Impasse::AwaitDatanodes) => {
+                    *self.stuck.lock() = Some(id);
+                    false
+                }
+                impasse => impasse.is_some(),
+            });
+            if !blocks.is_empty() && self.rollbacks.rollback().is_none() {
+                let make_way = |lister: &FragmentLister, draft: &mut _| {
+                    blocks.into_iter().for_each(|id| lister.make_way(draft, id))
+                };
+                _ = self.context.sequence(&self.lister, make_way).await;
+            }
+        }
     }
 
     fn obstacle(&self) -> Option<String> {

@@ -2,7 +2,7 @@
 //!
 //! Repair, spreading, evacuation and compaction each choose the blocks. All their fetches pass through here, and share its limits.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use pactfs_host::Instant;
@@ -18,12 +18,13 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use smallvec::SmallVec;
 
 use crate::bad_copies::BadCopies;
+use crate::coding::decoding::impasse;
 use crate::coding::listing::can_do_without_fragments;
 use crate::coding::planner::CodingPlanner;
 use crate::context::Context;
 use crate::fetches::Fetches;
 use crate::pass::{PassCursor, TopUp};
-use crate::placement::{REPAIR_GROUP_HOSTS_MIN, breadth_goal, draw, has_its_share_free, outlasts_maintenance};
+use crate::placement::{REPAIR_GROUP_HOSTS_MIN, breadth_goal, draw, has_its_share_free, lack, outlasts_maintenance};
 use crate::registry::{Datanode, DatanodeTable, Registry};
 use crate::relief::Relief;
 use crate::topology::{Breadth, Distance, Sites};
@@ -58,6 +59,8 @@ pub struct Copier {
     bad_copies: Arc<BadCopies>,
     planner: Arc<CodingPlanner>,
     fetches: Mutex<Fetches>,
+    /// Up to a page of the blocks that have lately been found at an [`impasse`].
+    placeless: Mutex<BTreeSet<BlockId>>,
     /// The certificates of the datanodes that share a process. Any other has one in its own name.
     bearers: Mutex<BTreeMap<NodeName, Bearer>>,
 }
@@ -75,6 +78,7 @@ impl Copier {
             bad_copies: bad_copies.clone(),
             planner: planner.clone(),
             fetches: Mutex::default(),
+            placeless: Mutex::default(),
             bearers: Mutex::default(),
         })
     }
@@ -113,8 +117,17 @@ impl Copier {
         }
         if self.can_do_without_fragments(id, block) {
             self.order_reading(need);
+        } else if impasse(&self.registry.read(), &self.bad_copies, id, block).is_some() {
+            let mut placeless = self.placeless.lock();
+            if placeless.len() < self.context.config.page {
+                placeless.insert(id);
+            }
         }
         TopUp::Ordered(0)
+    }
+
+    pub fn take_placeless(&self) -> BTreeSet<BlockId> {
+        std::mem::take(&mut self.placeless.lock())
     }
 
     fn can_do_without_fragments(&self, id: BlockId, block: &Block) -> bool {
@@ -189,13 +202,8 @@ impl Copier {
         let nearest = relieving.and_then(|name| registry.get(name)).map(|it| Distance::from(&sites, it.site));
 
         let goal = breadth_goal(&registry, intact, block.wanted);
-        let lack = |sites: &Sites| {
-            let is_short = sites.len() < block.wanted.into();
-            if is_short { Some(Distance::SameHost) } else { Breadth::of(sites).lack(goal) }
-        };
-
         let mut ordered_bytes = 0;
-        while let Some(lack) = lack(&sites) {
+        while let Some(lack) = lack(&sites, block.wanted, goal) {
             let suits = |it: &Datanode, (least, spends_reserve): (Distance, bool)| {
                 Distance::from(&sites, it.site) >= least
                     && (spends_reserve || !registry.is_crowded(it))

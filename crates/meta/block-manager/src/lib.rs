@@ -177,7 +177,8 @@ impl BlockManager {
         let lister = part!(FragmentLister: registry, bad_copies, planner);
         let copier = Copier::new(&context, &registry, &bad_copies, &planner);
         let met_unplaceable = Arc::<std::sync::atomic::AtomicBool>::default();
-        let converter = part!(Converter: context, registry, planner, lister, copier, rollbacks, met_unplaceable);
+        let stuck = Arc::<parking_lot::Mutex<Option<pactfs_types::BlockId>>>::default();
+        let converter = part!(Converter: context, registry, planner, lister, copier, rollbacks, met_unplaceable, stuck);
         let inventories = Inventories::new(&context, &registry, &bad_copies);
         let census = Census::new(&context, &registry, &bad_copies);
         let open_blocks = OpenBlocks::new(&context, &registry, &bad_copies, &transactions, &copier);

@@ -53,6 +53,11 @@ pub fn breadth_goal(registry: &DatanodeTable, holders: &[NodeName], wanted: u8) 
     Breadth { racks: goal(now.racks, all.racks), hosts: goal(now.hosts, all.hosts) }
 }
 
+/// How far from the copies at `sites` the next must be. `None` if they are enough, and span the `goal`.
+pub fn lack(sites: &Sites, wanted: u8, goal: Breadth) -> Option<Distance> {
+    if sites.len() < wanted.into() { Some(Distance::SameHost) } else { Breadth::of(sites).lack(goal) }
+}
+
 /// What no copy may be given up to fall below.
 pub fn breadth_floor(registry: &DatanodeTable, holders: &[NodeName], wanted: u8) -> Breadth {
     let (now, goal) = (breadth_of(registry, holders), breadth_goal(registry, holders, wanted));

@@ -16,6 +16,11 @@ fn await_counts(cluster: &Cluster, coded: u64, waiting: u64) {
     });
 }
 
+fn fragment_holders(cluster: &Cluster) -> Vec<String> {
+    let fragments = cluster.json("blocks /f")[0]["fragments"].take();
+    Vec::from_iter(fragments.as_array().unwrap().iter().map(|it| it["datanode"].as_str().unwrap().to_owned()))
+}
+
 #[test]
 fn a_tree_is_coded_read_without_four_datanodes_and_decoded_again() {
     let layout = Layout { block_bytes: BLOCK_BYTES as u32, copies: 3 };
@@ -53,10 +58,7 @@ fn fragments_that_a_change_of_rack_has_crowded_are_spread_once_there_is_a_place(
     cluster.sh("pactfs set-coding 8+4 --after 0s /");
     cluster.put("/f", &random_bytes(64 << 10));
     await_counts(&cluster, 1, 0);
-    let holders = || {
-        let fragments = cluster.json("blocks /f")[0]["fragments"].take();
-        Vec::from_iter(fragments.as_array().unwrap().iter().map(|it| it["datanode"].as_str().unwrap().to_owned()))
-    };
+    let holders = || fragment_holders(&cluster);
     let before = holders();
     let (moved, free) = (&before[..3], (1..=15).map(|n| format!("dn{n}")).filter(|name| !before.contains(name)));
     free.clone().for_each(|name| _ = cluster.sh(&format!("pactfs admin drain {name}")));
@@ -65,6 +67,25 @@ fn fragments_that_a_change_of_rack_has_crowded_are_spread_once_there_is_a_place(
 
     free.for_each(|name| _ = cluster.sh(&format!("pactfs admin undrain {name}")));
     eventually("one has left the rack", || holders().iter().filter(|name| moved.contains(name)).count() == 2);
+}
+
+#[test]
+fn twelve_datanodes_are_enough_to_decode_and_status_tells_when_there_are_too_few() {
+    let cluster = Cluster::with(ClusterShape { datanodes: 15, racks: NonZeroU32::new(15), ..small() });
+    let content = random_bytes(64 << 10);
+    cluster.sh("pactfs set-coding 8+4 --after 0s /");
+    cluster.put("/f", &content);
+    await_counts(&cluster, 1, 0);
+    let holders = fragment_holders(&cluster);
+    let free = (1..=15).map(|n| format!("dn{n}")).filter(|name| !holders.contains(name));
+    free.chain([holders[0].clone()]).for_each(|name| _ = cluster.sh(&format!("pactfs admin drain {name}")));
+    cluster.sh("pactfs set-coding none /f");
+    eventually("status tells of it", || cluster.json("status")["advice"].to_string().contains("can spare none"));
+
+    cluster.sh(&format!("pactfs admin undrain {}", holders[0]));
+    await_counts(&cluster, 0, 0);
+    assert_eq!(cluster.json("blocks /f")[0]["datanodes"].as_array().unwrap().len(), 3);
+    assert!(cluster.cat("/f") == content);
 }
 
 #[test]

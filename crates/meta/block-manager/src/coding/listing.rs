@@ -8,6 +8,7 @@ use pactfs_types::coding::{FRAGMENTS, Fragment, StoredFragment};
 use pactfs_types::config::COPIES_MIN;
 use pactfs_types::{BlockId, CopyId, NodeName};
 
+use super::decoding::{Impasse, impasse};
 use super::placement::is_crowded;
 use super::planner::CodingPlanner;
 use crate::bad_copies::BadCopies;
@@ -105,6 +106,20 @@ impl FragmentLister {
         let can_go = |block: Block| can_do_without_fragments(&self.registry.read(), &self.bad_copies, id, &block);
         if draft.view().block(id).is_some_and(can_go) && !self.planner.jobs().is_running(id) {
             draft.doom_fragments(id);
+        }
+    }
+
+    pub fn impasse(&self, view: ReadView, id: BlockId) -> Option<Impasse> {
+        let block = view.block(id)?;
+        impasse(&self.registry.read(), &self.bad_copies, id, &block)
+    }
+
+    /// Frees a place for a copy, if the block needs one and can spare a fragment.
+    pub fn make_way(&self, draft: &mut Draft, id: BlockId) {
+        if let Some((Impasse::GiveUp(fragment), block)) = self.impasse(draft.view(), id).zip(draft.view().block(id))
+            && !self.planner.jobs().is_running(id)
+        {
+            self.doom_where(draft, id, &block, |name| name == fragment.datanode);
         }
     }
 

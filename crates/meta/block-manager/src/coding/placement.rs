@@ -36,7 +36,7 @@ impl Crowding {
     }
 }
 
-fn each(takers: Takers<'_>) -> impl Iterator<Item = &Datanode> {
+pub fn each(takers: Takers<'_>) -> impl Iterator<Item = &Datanode> {
     (0..takers.count()).map(move |nth| takers.nth(nth))
 }
 

@@ -11,6 +11,7 @@ use pactfs_types::{BlockId, NodeName};
 use parking_lot::{Mutex, MutexGuard};
 use rand::seq::SliceRandom;
 
+use super::decoding::DECODING_REDUNDANCY;
 use super::jobs::{CodingJobs, Urgency};
 use super::placement::{Crowding, least_crowding};
 use crate::bad_copies::{BadCopies, HeldCopy};
@@ -107,7 +108,7 @@ impl<'a> Plan<'a> {
         let (mut targets, mut is_held_up) = (Vec::new(), false);
         for number in numbers {
             let holder = best[usize::from(number)];
-            if !can_encode && !holder.is_some_and(Datanode::is_live) {
+            if !can_encode && !holder.is_some_and(Datanode::is_live) || self.can_do_without(number) {
                 continue;
             }
             let mut others = sites;
@@ -142,6 +143,15 @@ impl<'a> Plan<'a> {
     /// Whether the block rests on copies, and so loses nothing by waiting for the right places.
     fn is_optional(&self) -> bool {
         !self.block.is_coded() && self.block.copies.iter().any(|&(name, nonce)| self.is_intact(name, nonce))
+    }
+
+    /// Whether this fragment is gone from a block that is being decoded, and its place is better left for a copy.
+    fn can_do_without(&self, number: u8) -> bool {
+        let counts = |name, nonce| self.is_intact(name, nonce) && self.registry.is(name, Datanode::stays);
+        self.block.is_coded()
+            && !self.block.stays_coded()
+            && self.block.fragments().iter().all(|it| it.number != number)
+            && self.block.redundancy(counts) >= DECODING_REDUNDANCY
     }
 
     fn is_intact(&self, name: NodeName, nonce: u32) -> bool {
