@@ -1,46 +1,76 @@
-//! A whole block in memory: making its fragments, and proving that twelve fragments are its own.
+//! Making a block's fragments, and proving that twelve fragments are its own. Both stream, a stripe of rows at a time, since fresh
+//! memory for a whole block costs more than all the arithmetic.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
 
 use pactfs_types::BlockId;
-use pactfs_types::checksum::{self, BlockSum, CHUNK_BYTES, PartSum};
+use pactfs_types::checksum::{self, BlockSum, CHUNK_BYTES, Chunk, PartSum};
 use pactfs_types::coding::{DATA_FRAGMENTS, FRAGMENTS, FragmentSet, PARITY_FRAGMENTS, PerFragment, rows_of};
 use pactfs_types::datanode::PART_BYTES;
 
 use crate::cell::Cell;
 use crate::label::Label;
-use crate::rows::{Stripe, decode, encode_row};
+use crate::rows::{Stripe, decode, encode};
 
-/// All chunks of a block. They match its checksum, so no fragment is ever made of anything else.
-pub struct BlockContent {
-    label: Label,
-    cells: Vec<Cell>,
+/// The chunks in a part, and so the rows in a stripe.
+pub const PART_ROWS: u32 = PART_BYTES / CHUNK_BYTES;
+
+/// The rows of each of a block's stripes, in order.
+pub fn stripes(block_bytes: u32) -> impl Iterator<Item = Range<u32>> {
+    let rows = rows_of(block_bytes);
+    (0..rows).step_by(PART_ROWS as usize).map(move |start| start..rows.min(start + PART_ROWS))
 }
 
-impl BlockContent {
-    pub fn verified(block: BlockId, block_bytes: u32, checksum: BlockSum, cells: Vec<Cell>) -> Option<Self> {
-        let parts = cells.chunks((PART_BYTES / CHUNK_BYTES) as usize).map(Cell::join);
-        let is_the_block = BlockSum::of(parts.map(|(table, body)| PartSum::of(&table, &body))) == checksum;
-        let label = Label { block, block_bytes, checksum, table: cells.iter().map(|cell| cell.chunk).collect() };
-        (is_the_block && checksum::fits(0..block_bytes, &label.table)).then_some(Self { label, cells })
-    }
+/// No fragment is whole without its label, and there are labels only if all the data matched the block's checksum.
+pub struct Encoder {
+    /// Its table is filled in as the chunks come.
+    label: Label,
+    part_sums: BTreeMap<u32, PartSum>,
+    /// By part and by place. A part that straddles two fragments gets its end long before its beginning.
+    unsummed: BTreeMap<u32, BTreeMap<u32, Cell>>,
+}
 
-    /// Each ends in its label.
-    pub fn fragments(&self) -> PerFragment<Vec<Cell>> {
-        let mut fragments = PerFragment::<Vec<Cell>>::default();
-        for row in 0..rows_of(self.label.block_bytes) {
-            fragments.iter_mut().zip(self.row(row)).for_each(|(cells, cell)| cells.extend(cell));
+impl Encoder {
+    pub fn new(block: BlockId, block_bytes: u32, checksum: BlockSum) -> Self {
+        let table = vec![Chunk::default(); block_bytes.div_ceil(CHUNK_BYTES) as usize];
+        Self {
+            label: Label { block, block_bytes, checksum, table },
+            part_sums: BTreeMap::new(),
+            unsummed: BTreeMap::new(),
         }
-        (0..).zip(&mut fragments).for_each(|(number, cells)| cells.push(self.label.cell(number)));
-        fragments
     }
 
-    fn row(&self, row: u32) -> PerFragment<Option<Cell>> {
-        let place = |number: usize| self.label.fragment(number as u8).first_place() + row;
-        let data = std::array::from_fn(|number| self.cells.get(place(number) as usize));
-        let mut parity = encode_row(data).into_iter();
-        std::array::from_fn(|number| match data.get(number) {
-            Some(cell) => cell.cloned(),
-            None => parity.next().map(|bytes| Cell::new(self.label.block, place(number), bytes.into())),
-        })
+    /// Takes the data of one of the [`stripes`], and returns it with its parity.
+    pub fn add(&mut self, rows: &Range<u32>, mut stripe: PerFragment<Vec<Cell>>) -> PerFragment<Vec<Cell>> {
+        let (data, parity) = stripe.split_first_chunk_mut().expect("the data comes first");
+        parity.swap_with_slice(&mut encode(&self.label, rows, data));
+        for (number, cells) in (0..).zip(data) {
+            let fragment = self.label.fragment(number);
+            for (row, cell) in fragment.rows_among(rows).zip(cells) {
+                self.sum(fragment.first_place() + row, cell);
+            }
+        }
+        stripe
+    }
+
+    fn sum(&mut self, place: u32, cell: &Cell) {
+        self.label.table[place as usize] = cell.chunk();
+        let part = place / PART_ROWS;
+        let had = self.unsummed.entry(part).or_default();
+        had.insert(place, cell.clone());
+        if had.len() as u32 == PART_ROWS.min(self.label.table.len() as u32 - part * PART_ROWS) {
+            let (table, body) = Cell::join(&Vec::from_iter(std::mem::take(had).into_values()));
+            self.part_sums.insert(part, PartSum::of(&table, &body));
+        }
+    }
+
+    /// `None` unless the stripes that were added are the block.
+    pub fn labels(self) -> Option<PerFragment<Cell>> {
+        let Self { label, part_sums, .. } = self;
+        let is_the_block = BlockSum::of(part_sums.into_values()) == label.checksum;
+        (is_the_block && checksum::fits(0..label.block_bytes, &label.table))
+            .then(|| std::array::from_fn(|number| label.cell(number as u8)))
     }
 }
 
@@ -53,36 +83,37 @@ pub enum Disproof {
     DoesNotDecode,
 }
 
-/// Makes sure that these are the block's fragments, each with its label, and that four of them can be lost.
-pub fn prove(
-    block: BlockId,
-    block_bytes: u32,
-    checksum: BlockSum,
-    fragments: &PerFragment<Vec<Cell>>,
-) -> Result<(), Disproof> {
-    let data = fragments[..DATA_FRAGMENTS.into()].iter().flat_map(|cells| &cells[..cells.len().saturating_sub(1)]);
-    let content = BlockContent::verified(block, block_bytes, checksum, data.cloned().collect());
-    let content = content.ok_or(Disproof::NotTheBlock)?;
-    let label = &content.label;
-    let require = |is_right: &dyn Fn(u8, &[Cell]) -> bool| {
-        let wrong = (0..FRAGMENTS).find(|&number| !is_right(number, &fragments[usize::from(number)]));
-        wrong.map_or(Ok(()), |number| Err(Disproof::WrongFragment(number)))
-    };
-    require(&|number, cells| cells.get(label.fragment(number).rows() as usize..) == Some(&[label.cell(number)]))?;
-    // A row at a time, so that the same few buffers serve for the whole block.
-    for row in 0..rows_of(block_bytes) {
-        let expected = content.row(row);
-        require(&|number, cells| expected[usize::from(number)].as_ref() == chunk_in(cells, row))?;
-        // An encoder that is wrong is wrong here too. Each half of the data is decoded from the other half and all the parity.
-        for half in [0..PARITY_FRAGMENTS, PARITY_FRAGMENTS..DATA_FRAGMENTS].map(FragmentSet::from_iter) {
-            let kept = |number: usize| Vec::from_iter(chunk_in(&fragments[number], row).cloned());
-            let rest: Stripe = std::array::from_fn(|number| (!half.contains(number as u8)).then(|| kept(number)));
-            decode(label, &(row..row + 1), rest, half).ok_or(Disproof::DoesNotDecode)?;
-        }
-    }
-    Ok(())
+/// Makes sure that twelve fragments are a block's, and that four of them can be lost.
+pub struct Prover {
+    encoder: Encoder,
+    /// A fault that is found here is the parity's only if the data turns out to be the block.
+    so_far: Result<(), Disproof>,
 }
 
-fn chunk_in(labelled: &[Cell], row: u32) -> Option<&Cell> {
-    labelled.split_last()?.1.get(row as usize)
+impl Prover {
+    pub fn new(block: BlockId, block_bytes: u32, checksum: BlockSum) -> Self {
+        Self { encoder: Encoder::new(block, block_bytes, checksum), so_far: Ok(()) }
+    }
+
+    /// Takes what all twelve have in one of the [`stripes`].
+    pub fn add(&mut self, rows: &Range<u32>, found: &PerFragment<Vec<Cell>>) {
+        let expected = self.encoder.add(rows, found.clone());
+        self.so_far = self.so_far.and_then(|()| compare(&expected, found));
+        // An encoder that is wrong is wrong here too. Each half of the data is decoded from the other half and all the parity.
+        for half in [0..PARITY_FRAGMENTS, PARITY_FRAGMENTS..DATA_FRAGMENTS].map(FragmentSet::from_iter) {
+            let rest: Stripe =
+                std::array::from_fn(|number| (!half.contains(number as u8)).then(|| found[number].clone()));
+            let decoded = decode(&self.encoder.label, rows, rest, half);
+            self.so_far = self.so_far.and(decoded.map(drop).ok_or(Disproof::DoesNotDecode));
+        }
+    }
+
+    pub fn finish(self, labels: &PerFragment<Cell>) -> Result<(), Disproof> {
+        compare(&self.encoder.labels().ok_or(Disproof::NotTheBlock)?, labels).and(self.so_far)
+    }
+}
+
+fn compare<T: PartialEq>(expected: &PerFragment<T>, found: &PerFragment<T>) -> Result<(), Disproof> {
+    let wrong = (0..FRAGMENTS).find(|&number| expected[usize::from(number)] != found[usize::from(number)]);
+    wrong.map_or(Ok(()), |number| Err(Disproof::WrongFragment(number)))
 }

@@ -17,7 +17,7 @@ mod cell;
 mod label;
 mod rows;
 
-pub use crate::block::{BlockContent, Disproof, prove};
+pub use crate::block::{Disproof, Encoder, PART_ROWS, Prover, stripes};
 pub use crate::cell::Cell;
 pub use crate::label::Label;
 pub use crate::rows::{Stripe, decode};

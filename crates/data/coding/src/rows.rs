@@ -4,6 +4,7 @@ use std::borrow::Cow;
 use std::ops::Range;
 use std::sync::LazyLock;
 
+use bytes::Bytes;
 use pactfs_types::coding::{DATA_FRAGMENTS, FRAGMENTS, FragmentSet, PARITY_FRAGMENTS, PerFragment};
 use rusty_erasure::{Coder, Matrix};
 
@@ -20,24 +21,47 @@ pub type Stripe = PerFragment<Option<Vec<Cell>>>;
 
 /// Each buffer is new, so nothing of an earlier row can get into this one.
 fn padded(cell: Option<&Cell>, length: usize) -> Cow<'_, [u8]> {
-    let mut bytes = Cow::Borrowed(cell.map_or(&[][..], |cell| &cell.bytes));
+    let mut bytes = Cow::Borrowed(cell.map_or(&[][..], Cell::bytes));
     if bytes.len() != length {
         bytes.to_mut().resize(length, 0);
     }
     bytes
 }
 
-fn longest<'a>(cells: impl Iterator<Item = &'a Cell>) -> usize {
-    cells.map(|cell| cell.bytes.len()).max().unwrap_or(0)
+/// Where each row's output lies in a fragment's buffer. A row is as long as its longest chunk.
+fn spans<'a>(rows: &Range<u32>, inputs: impl Iterator<Item = &'a Vec<Cell>> + Clone) -> Vec<Range<usize>> {
+    let mut end = 0;
+    let span = |nth| {
+        let length = inputs.clone().filter_map(|cells| cells.get(nth)).map(|cell: &Cell| cell.bytes().len()).max();
+        let start = end;
+        end += length.unwrap_or(0);
+        start..end
+    };
+    (0..rows.len()).map(span).collect()
 }
 
-/// The four chunks of parity of a row, in which the last data fragments may have no chunk.
-pub fn encode_row(data: [Option<&Cell>; DATA_FRAGMENTS as usize]) -> [Vec<u8>; PARITY_FRAGMENTS as usize] {
-    let length = longest(data.into_iter().flatten());
-    let (data, mut parity) = (data.map(|cell| padded(cell, length)), std::array::from_fn(|_| vec![0; length]));
-    let encoded = CODER.encode(&data.each_ref().map(|it| &**it), &mut parity.each_mut().map(|it| &mut it[..]));
-    encoded.expect("there are eight chunks of one length");
-    parity
+fn buffer_for(spans: &[Range<usize>]) -> Vec<u8> {
+    vec![0; spans.last().map_or(0, |span| span.end)]
+}
+
+/// The parity of some rows, in which the last data fragments may have few chunks or none.
+pub fn encode(
+    label: &Label,
+    rows: &Range<u32>,
+    data: &[Vec<Cell>; DATA_FRAGMENTS as usize],
+) -> [Vec<Cell>; PARITY_FRAGMENTS as usize] {
+    let spans = spans(rows, data.iter());
+    let mut parity = [(); PARITY_FRAGMENTS as usize].map(|()| buffer_for(&spans));
+    for (nth, span) in spans.iter().enumerate() {
+        let inputs = data.each_ref().map(|cells| padded(cells.get(nth), span.len()));
+        let outputs = &mut parity.each_mut().map(|it| &mut it[span.clone()]);
+        CODER.encode(&inputs.each_ref().map(|it| &**it), outputs).expect("there are eight chunks of one length");
+    }
+    let parity = parity.map(Bytes::from);
+    std::array::from_fn(|nth| {
+        let places = label.fragment(DATA_FRAGMENTS + nth as u8).first_place() + rows.start..;
+        places.zip(&spans).map(|(place, span)| Cell::within(label.block, place, &parity[nth], span.clone())).collect()
+    })
 }
 
 /// Adds to `stripe` those of the `wanted` data fragments that it lacks, from eight that it has.
@@ -49,26 +73,24 @@ pub fn decode(label: &Label, rows: &Range<u32>, mut stripe: Stripe, wanted: Frag
         return Some(stripe);
     }
     let plan = CODER.decode_plan(&stripe.each_ref().map(Option::is_some), &lost).ok()?;
-    let mut found = vec![Vec::new(); lost.len()];
-    for (nth, row) in rows.clone().enumerate() {
-        let length = longest(stripe.iter().flatten().filter_map(|cells| cells.get(nth)));
-        let inputs = stripe.each_ref().map(|cells| Some(padded(cells.as_ref()?.get(nth), length)));
+    let spans = spans(rows, stripe.iter().flatten());
+    let mut found = Vec::from_iter(lost.iter().map(|_| buffer_for(&spans)));
+    for (nth, span) in spans.iter().enumerate() {
+        let inputs = stripe.each_ref().map(|cells| Some(padded(cells.as_ref()?.get(nth), span.len())));
         let inputs: [_; FRAGMENTS as usize] = inputs.each_ref().map(Option::as_deref);
-        let mut outputs = vec![vec![0; length]; lost.len()];
-        CODER.recover_with(&plan, &inputs, &mut Vec::from_iter(outputs.iter_mut().map(|it| &mut it[..]))).ok()?;
-        for ((&number, cells), bytes) in lost.iter().zip(&mut found).zip(outputs) {
-            let fragment = label.fragment(number as u8);
-            if row < fragment.rows() {
-                cells.push(checked(label, fragment.first_place() + row, bytes)?);
-            }
-        }
+        let mut outputs = Vec::from_iter(found.iter_mut().map(|it| &mut it[span.clone()]));
+        CODER.recover_with(&plan, &inputs, &mut outputs).ok()?;
     }
-    lost.into_iter().zip(found).for_each(|(number, cells)| stripe[number] = Some(cells));
+    for (number, buffer) in lost.into_iter().zip(found.into_iter().map(Bytes::from)) {
+        let fragment = label.fragment(number as u8);
+        let cell = |(row, span)| checked(label, fragment.first_place() + row, &buffer, span);
+        stripe[number] = Some(fragment.rows_among(rows).zip(&spans).map(cell).collect::<Option<_>>()?);
+    }
     Some(stripe)
 }
 
-fn checked(label: &Label, place: u32, mut bytes: Vec<u8>) -> Option<Cell> {
+fn checked(label: &Label, place: u32, buffer: &Bytes, padded: &Range<usize>) -> Option<Cell> {
     let written = label.table[place as usize];
-    bytes.truncate(written.stored_bytes as usize);
-    Some(Cell::new(label.block, place, bytes.into())).filter(|cell| cell.chunk == written)
+    let span = padded.start..padded.end.min(padded.start + written.stored_bytes as usize);
+    Some(Cell::within(label.block, place, buffer, span)).filter(|cell| cell.chunk() == written)
 }

@@ -1,6 +1,6 @@
 //! The code against its definition: a scalar coder, fixed vectors, and every pattern of loss.
 
-use pactfs_coding::{BlockContent, Cell, Disproof, Label, Stripe, decode, prove};
+use pactfs_coding::{Cell, Disproof, Encoder, Label, Prover, Stripe, decode, stripes};
 use pactfs_types::checksum::{BlockSum, CHUNK_BYTES, PartSum, chunk_lengths};
 use pactfs_types::coding::{Fragment, PerFragment, cut_at_fragments, rows_of};
 use pactfs_types::{BlockId, SessionId, TxnId};
@@ -30,8 +30,27 @@ fn sample(bytes: u32) -> Sample {
         )
     };
     let cells = Vec::from_iter(chunk_lengths(0..bytes).zip(0..).map(cell));
-    let fragments = BlockContent::verified(BLOCK, bytes, sum_of(&cells), cells.clone()).unwrap().fragments();
+    let (mut encoder, mut fragments) =
+        (Encoder::new(BLOCK, bytes, sum_of(&cells)), PerFragment::<Vec<Cell>>::default());
+    for rows in stripes(bytes) {
+        let run = |number| cells.chunks(rows_of(bytes) as usize).nth(number).unwrap_or_default();
+        let stripe = encoder.add(&rows, std::array::from_fn(|number| among(run(number), &rows)));
+        fragments.iter_mut().zip(stripe).for_each(|(cells, more)| cells.extend(more));
+    }
+    fragments.iter_mut().zip(encoder.labels().unwrap()).for_each(|(cells, label)| cells.push(label));
     Sample { bytes, cells, fragments }
+}
+
+fn among(cells: &[Cell], rows: &std::ops::Range<u32>) -> Vec<Cell> {
+    cells.iter().skip(rows.start as usize).take(rows.len()).cloned().collect()
+}
+
+fn prove(sample: &Sample, fragments: &PerFragment<Vec<Cell>>, stripes_skipped: usize) -> Result<(), Disproof> {
+    let mut prover = Prover::new(BLOCK, sample.bytes, sum_of(&sample.cells));
+    for rows in stripes(sample.bytes).skip(stripes_skipped) {
+        prover.add(&rows, &fragments.each_ref().map(|cells| among(cells.split_last().unwrap().1, &rows)));
+    }
+    prover.finish(&fragments.each_ref().map(|cells| cells.last().unwrap().clone()))
 }
 
 impl Sample {
@@ -41,7 +60,7 @@ impl Sample {
 
     fn label(&self, of: usize, taken_for: u8) -> Option<Label> {
         let fragment = Fragment { number: taken_for, block_bytes: self.bytes };
-        Label::parse(BLOCK, fragment, &self.fragments[of].last().unwrap().bytes)
+        Label::parse(BLOCK, fragment, self.fragments[of].last().unwrap().bytes())
     }
 
     fn without(&self, lost: u16) -> Stripe {
@@ -69,10 +88,10 @@ fn parity_is_what_the_definition_says() {
                 let mut expected = Vec::new();
                 for (data, cell) in (0..8).filter_map(|data| Some((data, sample.chunks(data).get(row)?))) {
                     let inverse = (1..=255).find(|&it| multiply(it, (parity ^ data) as u8) == 1).unwrap();
-                    expected.resize(expected.len().max(cell.bytes.len()), 0);
-                    expected.iter_mut().zip(&cell.bytes).for_each(|(sum, &byte)| *sum ^= multiply(byte, inverse));
+                    expected.resize(expected.len().max(cell.bytes().len()), 0);
+                    expected.iter_mut().zip(cell.bytes()).for_each(|(sum, &byte)| *sum ^= multiply(byte, inverse));
                 }
-                assert!(cell.bytes == expected, "row {row} of fragment {parity} of {} bytes", sample.bytes);
+                assert!(cell.bytes() == expected, "row {row} of fragment {parity} of {} bytes", sample.bytes);
             }
         }
     }
@@ -107,7 +126,8 @@ fn a_fragment_under_another_number_decodes_to_nothing() {
 #[test]
 fn a_proof_names_the_fragment_that_is_wrong_though_its_chunks_match_their_sums() {
     for sample in SIZES.map(sample) {
-        let judge = |fragments: &_| prove(BLOCK, sample.bytes, sum_of(&sample.cells), fragments);
+        let judge = |fragments: &_| prove(&sample, fragments, 0);
+        assert_eq!(prove(&sample, &sample.fragments, 1), Err(Disproof::NotTheBlock));
         assert_eq!(judge(&sample.fragments), Ok(()));
         let last_row = sample.chunks(7).len();
         for (number, row, expected) in [
@@ -118,9 +138,19 @@ fn a_proof_names_the_fragment_that_is_wrong_though_its_chunks_match_their_sums()
             let (mut fragments, first) =
                 (sample.fragments.clone(), Fragment { number, block_bytes: sample.bytes }.first_place());
             let cell = &mut fragments[usize::from(number)][row];
-            *cell = Cell::new(BLOCK, first + row as u32, vec![0; cell.bytes.len()].into());
+            *cell = Cell::new(BLOCK, first + row as u32, vec![0; cell.bytes().len()].into());
             assert_eq!(judge(&fragments), Err(expected));
         }
+    }
+}
+
+#[test]
+fn only_neighbours_are_joined_without_a_copy() {
+    let (table, body) = Cell::join(&sample(SIZES[1]).cells);
+    let (cells, elsewhere) = (Cell::split(&table, &body), Cell::split(&table, &vec![0; body.len()].into()));
+    assert_eq!(Cell::join(&cells[1..3]).1.as_ptr(), cells[1].bytes().as_ptr());
+    for second in [&cells[0], &cells[2], &cells[3], &elsewhere[2]] {
+        assert!(Cell::join(&[cells[1].clone(), second.clone()]).1 == [cells[1].bytes(), second.bytes()].concat());
     }
 }
 
@@ -135,7 +165,7 @@ fn data_fragments_tile_the_block_and_a_label_fits_in_a_chunk() {
         assert_eq!(reached, bytes);
         for (number, cells) in (0..).zip(&sample.fragments) {
             assert_eq!(cells.len() as u32 * CHUNK_BYTES, Fragment { number, block_bytes: bytes }.nominal_bytes());
-            assert!(cells.iter().all(|cell| (1..=CHUNK_BYTES).contains(&cell.chunk.stored_bytes)));
+            assert!(cells.iter().all(|cell| (1..=CHUNK_BYTES).contains(&cell.chunk().stored_bytes)));
         }
     }
 }

@@ -71,18 +71,23 @@ fn fragments_that_a_change_of_rack_has_crowded_are_spread_once_there_is_a_place(
 
 #[test]
 fn twelve_datanodes_are_enough_to_decode_and_status_tells_when_there_are_too_few() {
-    let cluster = Cluster::with(ClusterShape { datanodes: 15, racks: NonZeroU32::new(15), ..small() });
-    let content = random_bytes(64 << 10);
+    let layout = Layout { block_bytes: 16 << 20, copies: 3 };
+    let cluster = Cluster::with(ClusterShape { datanodes: 15, racks: NonZeroU32::new(15), layout, ..small() });
+    // Two stripes, of which the last data fragment has only the first.
+    let content = random_bytes((8 << 20) + 5);
     cluster.sh("pactfs set-coding 8+4 --after 0s /");
     cluster.put("/f", &content);
     await_counts(&cluster, 1, 0);
     let holders = fragment_holders(&cluster);
     let free = (1..=15).map(|n| format!("dn{n}")).filter(|name| !holders.contains(name));
-    free.chain([holders[0].clone()]).for_each(|name| _ = cluster.sh(&format!("pactfs admin drain {name}")));
+    free.for_each(|name| _ = cluster.sh(&format!("pactfs admin drain {name}")));
+    cluster.kill(&holders[0]).unwrap();
+    eventually("it is missed", || cluster.json("status")["datanodes"]["live"] == 14);
+    assert!(cluster.cat("/f") == content);
     cluster.sh("pactfs set-coding none /f");
     eventually("status tells of it", || cluster.json("status")["advice"].to_string().contains("can spare none"));
 
-    cluster.sh(&format!("pactfs admin undrain {}", holders[0]));
+    cluster.start(&holders[0]).unwrap();
     await_counts(&cluster, 0, 0);
     assert_eq!(cluster.json("blocks /f")[0]["datanodes"].as_array().unwrap().len(), 3);
     assert!(cluster.cat("/f") == content);

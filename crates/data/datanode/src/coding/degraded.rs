@@ -18,7 +18,7 @@ use pactfs_types::{BlockId, block_manager, checksum, coordinator};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
-use super::gather::Gathering;
+use super::gather::{Gathering, KnownLabel};
 use super::transfer::FragmentTransfer;
 use crate::redaction::Admitted;
 use crate::store::Ranges;
@@ -37,8 +37,8 @@ pub struct DegradedReader {
     link: CoordinatorLink,
     running: Semaphore,
     waiting: Semaphore,
-    /// What the coordinator has said of each block, and when.
-    sources: Mutex<BTreeMap<BlockId, (Instant, Sources)>>,
+    /// What the coordinator has said of each block, and when. Its label is kept as long.
+    sources: Mutex<BTreeMap<BlockId, (Instant, Sources, KnownLabel)>>,
 }
 
 impl DegradedReader {
@@ -63,16 +63,16 @@ impl DegradedReader {
                 Some(self.read(*block, fragment.block_bytes, range.clone(), caller).await)
             });
         }
-        let mut bodies = Vec::new();
+        let mut cells = Vec::new();
         for (gathered, table) in join_all(reads).await.into_iter().zip(&mut tables) {
             if let Some(gathered) = gathered {
-                bodies.extend(gathered.iter().flatten().map(|cell| cell.bytes.clone()));
-                *table = gathered.map(|cells| cells.iter().map(|cell| cell.chunk).collect());
+                cells.extend(gathered.iter().flatten().cloned());
+                *table = gathered.map(|cells| cells.iter().map(Cell::chunk).collect());
             } else if let Ok(table) = table {
-                bodies.push(stored.split_to(checksum::stored_bytes(table)));
+                cells.extend(Cell::split(table, &stored.split_to(checksum::stored_bytes(table))));
             }
         }
-        (tables, bodies.concat().into())
+        (tables, Cell::join(&cells).1)
     }
 
     async fn read(
@@ -88,16 +88,18 @@ impl DegradedReader {
             return Err(Refusal::Busy);
         }
         let now = self.transfer.host.now();
-        let known = self.sources.lock().get(&block).filter(|(since, _)| now - *since < SOURCES_LIFE).cloned();
-        if let Some((_, sources)) = known
-            && let Ok(cells) = Gathering::new(&self.transfer, block, block_bytes, &sources).read(range.clone()).await
+        let known = self.sources.lock().get(&block).filter(|(since, ..)| now - *since < SOURCES_LIFE).cloned();
+        if let Some((_, sources, label)) = known
+            && let Ok(cells) =
+                Gathering::new(&self.transfer, block, block_bytes, &sources).sharing(&label).read(range.clone()).await
         {
             return Ok(cells);
         }
-        Gathering::new(&self.transfer, block, block_bytes, &self.locate(block).await?).read(range).await
+        let (sources, label) = self.locate(block).await?;
+        Gathering::new(&self.transfer, block, block_bytes, &sources).sharing(&label).read(range).await
     }
 
-    async fn locate(&self, block: BlockId) -> Result<Sources, Refusal> {
+    async fn locate(&self, block: BlockId) -> Result<(Sources, KnownLabel), Refusal> {
         let (request, now) = (block_manager::Request::Fragments(block), self.transfer.host.now());
         let answer =
             self.link.call(&coordinator::Request::BlockManager(request), now + self.transfer.peers.timeout).await;
@@ -108,7 +110,8 @@ impl DegradedReader {
         if sources.len() >= SOURCES_MAX {
             sources.clear();
         }
-        sources.insert(block, (now, found.clone()));
-        Ok(found)
+        let label = KnownLabel::default();
+        sources.insert(block, (now, found.clone(), label.clone()));
+        Ok((found, label))
     }
 }

@@ -4,28 +4,33 @@
 //! eight. If corruption leaves fewer, each row is tried by itself, so damage that is scattered over many fragments costs nothing.
 
 use std::ops::Range;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use pactfs_coding::{Cell, Label, Stripe};
+use pactfs_coding::{Cell, Label, PART_ROWS, Stripe};
 use pactfs_types::BlockId;
 use pactfs_types::checksum::CHUNK_BYTES;
-use pactfs_types::coding::{DATA_FRAGMENTS, FRAGMENTS, Fragment, FragmentSet, FragmentSource, cut_at_fragments};
+use pactfs_types::coding::{
+    DATA_FRAGMENTS, FRAGMENTS, Fragment, FragmentSet, FragmentSource, PerFragment, cut_at_fragments,
+};
 use pactfs_types::datanode::{GetFragment, ReadPurpose, Refusal};
-use tokio::sync::OnceCell;
 
-use super::transfer::{FragmentTransfer, PART_ROWS};
+use super::transfer::FragmentTransfer;
 
 /// Sources that are all silent for this long are no longer counted on. It is long, or a busy disk would cause eight more reads.
 const PATIENCE: Duration = Duration::from_secs(1);
+
+/// A block's label, once it has been read.
+pub type KnownLabel = Arc<OnceLock<Arc<Label>>>;
 
 pub struct Gathering<'a> {
     transfer: &'a FragmentTransfer,
     block: BlockId,
     block_bytes: u32,
     sources: &'a [FragmentSource],
-    label: OnceCell<Label>,
+    label: KnownLabel,
 }
 
 /// Too few fragments could be read.
@@ -54,7 +59,18 @@ impl<'a> Gathering<'a> {
         block_bytes: u32,
         sources: &'a [FragmentSource],
     ) -> Self {
-        Self { transfer, block, block_bytes, sources, label: OnceCell::new() }
+        Self { transfer, block, block_bytes, sources, label: KnownLabel::default() }
+    }
+
+    /// The label is then read only once for all that share it.
+    pub fn sharing(self, label: &KnownLabel) -> Self {
+        Self { label: label.clone(), ..self }
+    }
+
+    /// What the data fragments have in one stripe, for a caller that will want every stripe.
+    pub async fn read_data(&self, rows: Range<u32>) -> Result<PerFragment<Vec<Cell>>, Refusal> {
+        let stripe = self.read_rows(rows, (0..DATA_FRAGMENTS).collect(), ReadPurpose::Whole).await?;
+        Ok(stripe.map(Option::unwrap_or_default))
     }
 
     /// Whole chunks of the block, as its writer stored them. Each matches the writer's checksum.
@@ -101,7 +117,11 @@ impl<'a> Gathering<'a> {
         if wanted.numbers().all(|number| had[usize::from(number)].is_some()) {
             return Ok(had);
         }
-        let label = self.label.get_or_try_init(|| self.read_label()).await?.clone();
+        let label = match self.label.get() {
+            Some(label) => label.clone(),
+            None => Arc::new(self.read_label().await?),
+        };
+        _ = self.label.set(label.clone());
         let decoded = self.transfer.host.blocking(move || pactfs_coding::decode(&label, &rows, had, wanted)).await;
         decoded.ok_or_else(|| {
             tracing::error!(block = %self.block, "fragments that match their sums do not decode to the block");
@@ -150,7 +170,7 @@ impl<'a> Gathering<'a> {
         for source in self.best_first(FragmentSet::default()) {
             let fragment = self.fragment(source.number);
             let (_, read) = self.read_from(source, fragment.rows()..fragment.rows() + 1, ReadPurpose::Range).await;
-            match read.and_then(|cells| Label::parse(self.block, fragment, &cells[0].bytes).ok_or(Refusal::Corrupt)) {
+            match read.and_then(|cells| Label::parse(self.block, fragment, cells[0].bytes()).ok_or(Refusal::Corrupt)) {
                 Ok(label) => return Ok(label),
                 Err(refusal) => shortage.note(&refusal),
             }

@@ -1,22 +1,21 @@
 //! Reading and storing fragments, on this datanode or another. Every request names its fragment's number, and every chunk's
 //! checksum covers its place, so a fragment that is taken for another fails at once.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use pactfs_coding::Cell;
+use pactfs_coding::{Cell, PART_ROWS};
 use pactfs_host::Host;
 use pactfs_net::backoff;
 use pactfs_types::block_manager::StoredCopy;
 use pactfs_types::checksum::{self, CHUNK_BYTES};
-use pactfs_types::coding::{Fragment, FragmentSource, FragmentTarget, StoredFragment};
+use pactfs_types::coding::{Fragment, FragmentSource, FragmentTarget, StoredFragment, rows_of};
 use pactfs_types::datanode::{GetFragment, PART_BYTES, PutFragment, ReadPurpose, Refusal, Request, Response};
 use pactfs_types::{BlockId, NodeName};
 
 use crate::peers::Peers;
 use crate::store::{BlockPart, BlockStore, WholeBlock};
-
-pub const PART_ROWS: u32 = PART_BYTES / CHUNK_BYTES;
 
 pub struct FragmentTransfer {
     pub host: Host,
@@ -34,7 +33,7 @@ impl FragmentTransfer {
     pub async fn read(&self, source: &FragmentSource, get: GetFragment) -> Result<(StoredCopy, Vec<Cell>), Refusal> {
         if source.datanode == self.name {
             let (stored, chunks, body) = self.store.read_fragment(get).await?;
-            return Ok((stored, Cell::split(&chunks, body)));
+            return Ok((stored, Cell::split(&chunks, &body)));
         }
         let [start, end] = [get.rows.start, get.rows.end].map(|row| (get.fragment.first_place() + row) * CHUNK_BYTES);
         let (block, request) = (get.block, Request::GetFragment(get));
@@ -44,56 +43,7 @@ impl FragmentTransfer {
             return Err(unexpected());
         };
         let is_intact = checksum::matches(block, start..end, &chunks, &body);
-        is_intact.then(|| (stored, Cell::split(&chunks, body))).ok_or(Refusal::Corrupt)
-    }
-
-    /// All of one fragment, with its label.
-    pub async fn read_whole(
-        &self,
-        block: BlockId,
-        block_bytes: u32,
-        source: &FragmentSource,
-        purpose: ReadPurpose,
-    ) -> Result<(StoredFragment, Vec<Cell>), Refusal> {
-        let &FragmentSource { number, datanode, .. } = source;
-        let fragment = Fragment { number, block_bytes };
-        let (mut first, mut cells) = (None, Vec::new());
-        loop {
-            let start = cells.len() as u32;
-            let is_last = start + PART_ROWS >= fragment.rows();
-            let rows = start..if is_last { fragment.rows() + 1 } else { start + PART_ROWS };
-            let (stored, more) = self.read(source, GetFragment { block, fragment, rows, purpose }).await?;
-            // It was replaced meanwhile, and neither has been read whole.
-            if *first.get_or_insert(stored) != stored {
-                return Err(Refusal::Busy);
-            }
-            cells.extend(more);
-            if is_last {
-                return Ok((
-                    StoredFragment { number, datanode, nonce: stored.copy.nonce, checksum: stored.checksum },
-                    cells,
-                ));
-            }
-        }
-    }
-
-    /// Returns once the fragment is durable at `target`.
-    pub async fn send(
-        &self,
-        block: BlockId,
-        block_bytes: u32,
-        target: &FragmentTarget,
-        cells: &[Cell],
-    ) -> Result<StoredFragment, Refusal> {
-        let &FragmentTarget { number, datanode, checksum, .. } = target;
-        for (nth, part) in cells.chunks(PART_ROWS as usize).enumerate() {
-            let ((chunks, body), offset) = (Cell::join(part), nth as u32 * PART_BYTES);
-            let put = PutFragment { block, fragment: Fragment { number, block_bytes }, checksum, offset, chunks };
-            if let Some(StoredCopy { copy, checksum, .. }) = self.send_part(target, put, body).await? {
-                return Ok(StoredFragment { number, datanode, nonce: copy.nonce, checksum });
-            }
-        }
-        Err(Refusal::Invalid("the first parts were thrown away".to_owned()))
+        is_intact.then(|| (stored, Cell::split(&chunks, &body))).ok_or(Refusal::Corrupt)
     }
 
     /// It outwaits a full queue, or the reading of eight fragments would be wasted.
@@ -130,5 +80,83 @@ impl FragmentTransfer {
         let whole = WholeBlock { block, bytes: fragment.nominal_bytes(), checksum, fragment: Some(fragment) };
         let stored = self.store.put(BlockPart::new(whole, offset, chunks, body)?.replacing_rot()).await?;
         Ok(stored.map_or(Response::PartTaken, |stored| Response::Fragment { stored, chunks: Vec::new() }))
+    }
+}
+
+/// Reads all of one fragment, a stripe at a time.
+pub struct FragmentReader<'a> {
+    pub transfer: &'a FragmentTransfer,
+    pub block: BlockId,
+    pub block_bytes: u32,
+    pub source: &'a FragmentSource,
+    pub purpose: ReadPurpose,
+    /// What its datanode has called it. `None` at first.
+    pub stored: Option<StoredFragment>,
+}
+
+impl FragmentReader<'_> {
+    /// The label comes at the end of the last stripe.
+    pub async fn read(&mut self, stripe: &Range<u32>) -> Result<Vec<Cell>, Refusal> {
+        let Self { block, block_bytes, purpose, source: &FragmentSource { number, datanode, .. }, .. } = *self;
+        let fragment = Fragment { number, block_bytes };
+        let mut rows = fragment.rows_among(stripe);
+        rows.end += u32::from(stripe.end == rows_of(block_bytes));
+        if rows.is_empty() {
+            return Ok(Vec::new());
+        }
+        let (stored, cells) = self.transfer.read(self.source, GetFragment { block, fragment, rows, purpose }).await?;
+        let stored = StoredFragment { number, datanode, nonce: stored.copy.nonce, checksum: stored.checksum };
+        // If it was replaced meanwhile, neither has been read whole.
+        if *self.stored.get_or_insert(stored) == stored { Ok(cells) } else { Err(Refusal::Busy) }
+    }
+}
+
+/// Stores one fragment, as its chunks come. After a failure it sends nothing more.
+pub struct FragmentWriter<'a> {
+    transfer: &'a FragmentTransfer,
+    block: BlockId,
+    fragment: Fragment,
+    target: &'a FragmentTarget,
+    unsent: Vec<Cell>,
+    offset: u32,
+    outcome: Result<Option<StoredCopy>, Refusal>,
+}
+
+impl<'a> FragmentWriter<'a> {
+    pub fn new(transfer: &'a FragmentTransfer, block: BlockId, block_bytes: u32, target: &'a FragmentTarget) -> Self {
+        let fragment = Fragment { number: target.number, block_bytes };
+        Self { transfer, block, fragment, target, unsent: Vec::new(), offset: 0, outcome: Ok(None) }
+    }
+
+    pub fn number(&self) -> usize {
+        self.fragment.number.into()
+    }
+
+    pub fn push(&mut self, cells: &[Cell]) {
+        self.unsent.extend_from_slice(cells);
+    }
+
+    pub async fn send_whole_parts(&mut self) {
+        self.send(self.unsent.len() - self.unsent.len() % PART_ROWS as usize).await;
+    }
+
+    /// The label has been pushed. Returns once the fragment is durable.
+    pub async fn finish(mut self) -> Result<StoredFragment, Refusal> {
+        self.send(self.unsent.len()).await;
+        let StoredCopy { copy, checksum, .. } =
+            self.outcome?.ok_or_else(|| Refusal::Invalid("the first parts were thrown away".to_owned()))?;
+        Ok(StoredFragment { number: self.fragment.number, datanode: self.target.datanode, nonce: copy.nonce, checksum })
+    }
+
+    async fn send(&mut self, cells: usize) {
+        let Self { block, fragment, target, .. } = *self;
+        for part in Vec::from_iter(self.unsent.drain(..cells)).chunks(PART_ROWS as usize) {
+            if self.outcome == Ok(None) {
+                let (chunks, body) = Cell::join(part);
+                let put = PutFragment { block, fragment, checksum: target.checksum, offset: self.offset, chunks };
+                self.outcome = self.transfer.send_part(target, put, body).await;
+                self.offset += PART_BYTES;
+            }
+        }
     }
 }

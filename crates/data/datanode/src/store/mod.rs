@@ -248,10 +248,17 @@ impl BlockStore {
         if rows.is_empty() || rows.end > fragment.rows() + 1 || rows.len() as u32 > GET_BYTES_MAX / CHUNK_BYTES {
             return Err(Refusal::Invalid(format!("rows {rows:?} of {fragment:?} cannot be read in one request")));
         }
+        let range = rows.start * CHUNK_BYTES..rows.end * CHUNK_BYTES;
+        let (mut body, must_reread) =
+            (Vec::with_capacity(range.len()), purpose == ReadPurpose::Proof && rows.start == 0);
+        if let Some(file) = self.volume.segments.file_if_open(record.place.segment).filter(|_| !must_reread)
+            && let Ok(table) = record.read(&*file, range.clone(), ReadFrom::Cache, &mut body)
+        {
+            return Ok((record.stored(), table, body.into()));
+        }
         self.wait_for_disk(move |store| {
-            let (range, mut body) = (rows.start * CHUNK_BYTES..rows.end * CHUNK_BYTES, Vec::new());
             let table = store.volume.segments.file(record.place.segment).and_then(|file| {
-                if purpose == ReadPurpose::Proof && rows.start == 0 {
+                if must_reread {
                     let span = record.place.span();
                     file.forget_cached(span.start, span.end - span.start);
                 }

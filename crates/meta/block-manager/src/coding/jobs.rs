@@ -1,7 +1,7 @@
 //! The orders about fragments that datanodes have been given, one for a block at a time, and the limits that leave room for users.
 //!
 //! The rate is charged to every disk that is read or written, since a rebuild reads eight times what it writes. The datanode that
-//! does the work has the block in its memory, so it is also limited in bytes at once.
+//! does the work passes the whole block through its link, so it is also limited in bytes at once.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
