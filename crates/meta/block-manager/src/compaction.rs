@@ -172,7 +172,7 @@ impl Compactor {
             if source as usize == sources.len() {
                 let row = self.context.view().block(extent.block)?;
                 let intact = self.bad_copies.intact(extent.block, &row.copies);
-                let addrs = addresses(&self.registry.read(), &intact, rng);
+                let addrs = addresses(&self.registry.read(), &intact, |_| 0, rng);
                 let coded = self.planner.sources(&self.registry.read(), extent.block, row.fragments());
                 if addrs.is_empty() && coded.is_empty() {
                     return None;

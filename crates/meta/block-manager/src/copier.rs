@@ -29,6 +29,9 @@ use crate::registry::{Datanode, DatanodeTable, Registry};
 use crate::relief::Relief;
 use crate::topology::{Breadth, Distance, Sites};
 
+/// A copy goes to the least busy of so many datanodes that are drawn at random.
+const TARGET_CHOICES: usize = 2;
+
 /// A block that may be short of copies.
 #[derive(Clone)]
 pub struct RepairNeed {
@@ -44,12 +47,17 @@ pub struct RepairNeed {
     pub can_be_decoded: bool,
 }
 
-/// The addresses of the live datanodes among `holders`, in random order but for the sick, who come last.
-pub fn addresses(registry: &DatanodeTable, holders: &[NodeName], rng: &mut impl Rng) -> Vec<String> {
+/// The addresses of the live datanodes among `holders`, those with least `load` first, and the sick last.
+pub fn addresses(
+    registry: &DatanodeTable,
+    holders: &[NodeName],
+    load: impl Fn(&Datanode) -> u64,
+    rng: &mut impl Rng,
+) -> Vec<String> {
     let live = holders.iter().filter_map(|&name| registry.get(name)).filter(|datanode| datanode.is_live());
     let mut live = Vec::from_iter(live);
     live.shuffle(rng);
-    live.sort_by_key(|datanode| datanode.sickness().is_some());
+    live.sort_by_key(|datanode| (datanode.sickness().is_some(), load(datanode)));
     live.iter().map(|datanode| datanode.row.location.addr.clone()).collect()
 }
 
@@ -168,7 +176,8 @@ impl Copier {
             && let Some(&reader) = readers.choose(&mut self.context.rng())
             && (!is_lone || fetches.take_reread(id, now, &self.context.config))
         {
-            fetches.start(reader, self.repair_order(&registry, reader, &need), None, now, &self.context.config);
+            let order = self.repair_order(&registry, &fetches, reader, &need);
+            fetches.start(reader, order, None, now, &self.context.config);
         }
     }
 
@@ -227,14 +236,10 @@ impl Copier {
             let suits_well = |it: &Datanode| suits(it, least) && has_its_share_free(&registry, it);
             let takers = group.filter(|&group| draw(group, suits_well, rng).is_some()).unwrap_or(registry.takers());
             let has_room = |it: &Datanode| suits(it, least) && fetches.has_room(it, now, &self.context.config);
-            let Some(target) = draw(takers, has_room, rng) else { return TopUp::Busy };
-            fetches.start(
-                target.name,
-                self.repair_order(&registry, target.name, &block),
-                relieving,
-                now,
-                &self.context.config,
-            );
+            let drawn = std::iter::from_fn(|| draw(takers, has_room, rng)).take(TARGET_CHOICES);
+            let Some(target) = drawn.min_by_key(|it| fetches.fetching_bytes(it.name)) else { return TopUp::Busy };
+            let order = self.repair_order(&registry, &fetches, target.name, &block);
+            fetches.start(target.name, order, relieving, now, &self.context.config);
             sites.push(target.site);
             ordered_bytes += u64::from(block.bytes);
         }
@@ -260,11 +265,12 @@ impl Copier {
     }
 
     /// The order for a whole block, which is on `holders`.
-    fn repair_order(&self, registry: &DatanodeTable, target: NodeName, block: &RepairNeed) -> Fetch {
+    fn repair_order(&self, registry: &DatanodeTable, fetches: &Fetches, target: NodeName, block: &RepairNeed) -> Fetch {
         // Corrupt copies come last. Most of their chunks are good, and may be the only good ones.
         let (rng, mut rotten) = (&mut self.context.rng(), block.holders.clone());
         rotten.retain(|name| !block.intact.contains(name));
-        let addrs = [addresses(registry, &block.intact, rng), addresses(registry, &rotten, rng)].concat();
+        let load = |it: &Datanode| fetches.serving_bytes(it);
+        let addrs = [&block.intact, &rotten].map(|holders| addresses(registry, holders, load, rng)).concat();
         Fetch {
             block: block.id,
             checksum: Some(block.checksum),

@@ -1,7 +1,7 @@
 //! The copies that datanodes have been told to make, and the limits that leave room for users.
 //!
-//! Limits are per fetching datanode, so the whole cluster repairs faster the larger it is. Sources are drawn at
-//! random, and so share the reading about as evenly as they share the blocks.
+//! Limits are per fetching datanode, so the whole cluster repairs faster the larger it is. What each source has
+//! been asked for is counted too, since the busiest one sets the pace.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -23,6 +23,8 @@ pub struct Fetches {
     by_datanode: BTreeMap<NodeName, NodeFetches>,
     /// The datanodes that are fetching each block.
     targets: BTreeMap<BlockId, SmallVec<[NodeName; 2]>>,
+    /// By address, the bytes of the running fetches that try that source first.
+    serving_bytes: BTreeMap<String, u64>,
     /// Blocks whose fetch failed, and when to try again.
     resting: BTreeMap<BlockId, Instant>,
     /// Blocks whose lone corrupt copy has been read again: when that was, and how long to wait before the next time.
@@ -49,6 +51,10 @@ struct RunningFetch {
     relieving: Option<NodeName>,
 }
 
+fn first_source(fetch: &Fetch) -> Option<&String> {
+    fetch.sources.first()?.addrs.first()
+}
+
 impl Fetches {
     /// A datanode that has not reported yet has none, for its first report is off cue and abandons its fetches.
     pub fn has_room(&self, target: &Datanode, now: Instant, config: &Config) -> bool {
@@ -65,6 +71,14 @@ impl Fetches {
 
     pub fn is_busy(&self, target: NodeName) -> bool {
         self.by_datanode.get(&target).is_some_and(|intake| !intake.running.is_empty())
+    }
+
+    pub fn fetching_bytes(&self, target: NodeName) -> u64 {
+        self.by_datanode.get(&target).map_or(0, |intake| intake.running_bytes)
+    }
+
+    pub fn serving_bytes(&self, source: &Datanode) -> u64 {
+        self.serving_bytes.get(&source.row.location.addr).copied().unwrap_or(0)
     }
 
     pub fn is_resting(&self, block: BlockId) -> bool {
@@ -118,6 +132,9 @@ impl Fetches {
         intake.running_bytes += u64::from(bytes);
         let cost = Duration::from_secs_f64(f64::from(bytes) / config.fetch_bytes_per_second as f64);
         intake.paid_until = intake.paid_until.max(now) + cost;
+        if let Some(addr) = first_source(&fetch) {
+            *self.serving_bytes.entry(addr.clone()).or_default() += u64::from(bytes);
+        }
         self.targets.entry(fetch.block).or_default().push(target);
         intake.unsent.push(fetch);
     }
@@ -151,6 +168,11 @@ impl Fetches {
         let Some(running) = intake.running.remove(&block) else { return false };
         intake.running_bytes -= u64::from(running.bytes);
         intake.unsent.retain(|fetch| fetch.block != block);
+        if let Some((addr, before)) = first_source(&running.order).and_then(|it| self.serving_bytes.remove_entry(it))
+            && before > running.bytes.into()
+        {
+            self.serving_bytes.insert(addr, before - u64::from(running.bytes));
+        }
         let targets = self.targets.get_mut(&block).expect("each running fetch is indexed by its block");
         targets.retain(|other| *other != target);
         if targets.is_empty() {
