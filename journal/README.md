@@ -139,6 +139,7 @@ The entries on backups, packed rows, catching up by file and direct writes descr
 | [healed-cuts](healed-cuts.md) | How is a cut network told from a slow peer, so that work resumes when it heals? |
 | [sparse-files](sparse-files.md) | How is a sparse file kept from gaining more extents than a commit can handle? |
 | [disk-reserve](disk-reserve.md) | How does a removal still commit when users have filled the namenodes' disks? |
+| [folder-totals](folder-totals.md) | How does a folder get a quota and an instant `du`, what does a long listing hold, and what still walks? |
 | [quotas-and-audit](quotas-and-audit.md) | How is usage exact without conflicts, and where does an audit log cost the sequencer nothing? |
 | [ticket-ranges](ticket-ranges.md) | How is a reader kept from bytes that were overwritten, when chunks are compressed whole? |
 | [speed-review](speed-review.md) | What did a second reader find in the work on speed and scale, and are its fault tests as strict? |

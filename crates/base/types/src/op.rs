@@ -15,7 +15,7 @@ use crate::coding::Coding;
 use crate::file_ranges::FileRanges;
 pub use crate::kind::Kind;
 use crate::open_files::{FileVersion, Guard, OpenAccess};
-use crate::quota::{Limit, QuotaSubject};
+use crate::quota::{FolderQuotaReport, Limit, QuotaSubject, TreeTotals};
 use crate::ticket::{Bearer, Key, ReadTicket, Signed, TICKET_RANGES_MAX, Validity};
 use crate::used_rows::{BytesVersion, Occupant, UsedRows};
 use crate::{BlockId, Error, FsPath, InodeId, NodeName, Position, Result, TaskLabel, TxnId};
@@ -301,6 +301,19 @@ pub enum Op {
         name: String,
         files: FileRanges,
     },
+    /// As `SetQuota`, for all that lies below a folder. Since format 4.
+    SetFolderQuota {
+        path: FsPath,
+        bytes: Option<Limit>,
+        files: Option<Limit>,
+    },
+    /// The snapshot's folders that have a quota, and that the user may list. Neither the list nor the usage is validated.
+    /// Since format 4.
+    ListFolderQuotas,
+    /// What a walk of a tree would add up to, if that is known without one. Since format 4.
+    Totals {
+        path: FsPath,
+    },
 }
 
 /// Nothing is stored below this.
@@ -341,6 +354,8 @@ impl Op {
                 | Self::Open { .. }
                 | Self::ExpectOpen { .. }
                 | Self::DescribeRows
+                | Self::ListFolderQuotas
+                | Self::Totals { .. }
         )
     }
 
@@ -368,7 +383,7 @@ impl Op {
                 | Self::ChangeXattr { change: XattrChange::Remove, .. }
         );
         // A quota is how an administrator stops whoever is filling the disks.
-        !(frees || self.only_reads() || adds_nothing || matches!(self, SetQuota { .. }))
+        !(frees || self.only_reads() || adds_nothing || matches!(self, SetQuota { .. } | Self::SetFolderQuota { .. }))
     }
 
     /// For operations that come from an ordinary user or a task.
@@ -488,6 +503,10 @@ pub enum Answer {
     Xattrs(Xattrs),
     /// Nothing, if they are too many.
     Rows(Option<Box<UsedRows>>),
+    /// Since format 4.
+    FolderQuotas(Vec<FolderQuotaReport>),
+    /// Since format 4.
+    Totals(Option<TreeTotals>),
 }
 
 /// A file as the snapshot has it, without the transaction's own writes. This is for caches, and is not validated at

@@ -1,10 +1,10 @@
-//! Disk quotas: limits on what a user or a group may own, and what each owns now.
+//! Disk quotas: limits on what a user or a group may own or a folder may hold, and what each has now.
 
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::User;
+use crate::{FsPath, User};
 
 /// Whom a quota is for. Every file counts for its owner and for its group.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -82,4 +82,25 @@ pub struct QuotaReport {
     pub subject: QuotaSubject,
     pub quota: Quota,
     pub usage: QuotaUsage,
+}
+
+/// A folder that has a quota. Since format 4.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FolderQuotaReport {
+    pub path: FsPath,
+    pub quota: Quota,
+    /// What lies below it. Here a file counts once for each of its names.
+    pub usage: QuotaUsage,
+    /// Whether the usage still lacks part of the tree.
+    pub is_counting: bool,
+}
+
+/// What `du` says of a tree. Since format 4.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TreeTotals {
+    pub bytes: u64,
+    /// Regular files, each once.
+    pub files: u64,
+    /// With the top one.
+    pub folders: u64,
 }

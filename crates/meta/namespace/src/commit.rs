@@ -19,11 +19,13 @@ use crate::rows::key::{Key, Table};
 use crate::rows::quotas::subject_of;
 use crate::rows::staged::{Staged, staged_key};
 use crate::rows::tombstones::{Loss, Tombstone, Turn};
+use crate::rows::trees::{FolderQuota, folder_of};
 use crate::rows::{DirEntry, Inode, InodeActivity, add, size_key};
 use crate::sequencer::Draft;
 use crate::sequencer::blocks::{NewBlock, References};
 use crate::sequencer::compaction::FILLED_HOLE_BYTES_MAX;
 use crate::sequencer::deferred_work::DeferredWork;
+use crate::sequencer::totals::Totalling;
 use crate::transaction::census::Census;
 use crate::transaction::{FileEdits, Merge, Patch, Touch, Transaction};
 
@@ -84,13 +86,17 @@ impl Draft {
         let pins = self.pin_changes(transaction)?;
         let keeps_tombstones = !self.named_snapshots.is_empty() || !pins.made.is_empty();
 
-        let apply = |draft: &mut Self| {
+        let bytes_max = self.bytes() + COMMIT_BYTES_MAX.saturating_sub(charges.bytes());
+        self.try_change(|draft| {
+            let mut totals = Totalling::default();
+            if draft.may_have_totals {
+                draft.count_departures(&mut totals, transaction.rows(&merge));
+            }
             draft.turn_fates(transaction, keeps_tombstones);
             draft.apply(transaction, &merge, &files, &blocks);
-        };
-        if !self.change_within(COMMIT_BYTES_MAX.saturating_sub(charges.bytes()), apply) {
-            return Err(Error::no_space(too_large(transaction.id())));
-        }
+            draft.total_within_quotas(totals, transaction, &files)?;
+            if draft.bytes() <= bytes_max { Ok(()) } else { Err(Error::no_space(too_large(transaction.id()))) }
+        })?;
         self.charge(charges);
         let quotas = transaction.writes.rows.rows.range(Key::new(Table::Quota).all());
         quotas.for_each(|(key, _)| self.note_quota_changed(&subject_of(key)));
@@ -141,6 +147,30 @@ impl Draft {
         for file in self.settle(references) {
             self.queue_fragmented(file);
         }
+    }
+
+    /// Brings folders' totals up to date with a transaction that has just been applied.
+    fn total_within_quotas(
+        &mut self,
+        mut totals: Totalling,
+        transaction: &Transaction,
+        files: &BTreeMap<InodeId, FileChange<'_>>,
+    ) -> Result<()> {
+        let rows = &transaction.writes.rows.rows;
+        for (key, _) in rows.range(FolderQuota::keys()) {
+            totals.begin(self.view(), folder_of(key));
+        }
+        for (&file, change) in files.iter().filter(|(file, _)| self.may_have_totals && !transaction.made(**file)) {
+            let growth = i128::from(change.patch.size_over(change.old.size)) - i128::from(change.old.size);
+            if growth != 0 {
+                totals.resize(self.view(), file, growth);
+            }
+        }
+        self.count_arrivals(&mut totals);
+        self.count_on(&mut totals, rows.len() + self.thresholds.counted_names_max);
+        totals.check_quotas(self.view())?;
+        self.finish_totalling(totals);
+        Ok(())
     }
 
     fn fetch_loans(&self, transaction: &Transaction, files: &mut BTreeMap<InodeId, FileChange<'_>>) -> Result<()> {

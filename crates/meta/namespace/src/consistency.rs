@@ -10,6 +10,7 @@ use pactfs_types::{BlockId, InodeId, Position};
 
 use crate::rows::extents::{ExtentRow, FileExtent};
 use crate::rows::key::{Key, Table};
+use crate::rows::trees::{CountedNames, FolderQuota, Sums, TreeRow, folder_of};
 use crate::rows::view::{ReadView, decode};
 use crate::rows::{Counters, DirEntry, Inode, NAMED_PINS, is_size_key};
 use crate::sequencer::blocks::{held_key, sums_key};
@@ -70,6 +71,7 @@ pub fn recount(store: &Store) -> Result<(), String> {
     recount_inodes(view, &mut totals)?;
     check_folders(view)?;
     check_homes(view)?;
+    recount_trees(view)?;
     recount_blocks(store, &mut totals)?;
     let Counters { work_done, work_queued, .. } = view.counters();
     agree("deferred work", rows_in(view, Table::DeferredWork).count() as u64, work_queued - work_done)?;
@@ -134,6 +136,40 @@ fn recount_usage(view: ReadView<'_>, named: impl Iterator<Item = InodeId>) -> Re
     }
     let stored = view.quota_reports().into_iter().filter(|report| report.usage != QuotaUsage::default());
     agree("usage", counted, stored.map(|report| (report.subject, report.usage)).collect())
+}
+
+/// Each folder is checked against its own names and its subfolders' rows, which by induction checks whole trees.
+fn recount_trees(view: ReadView<'_>) -> Result<(), String> {
+    let trees = BTreeMap::from_iter(view.scan::<TreeRow>(TreeRow::keys()).map(|(key, tree)| (folder_of(&key), tree)));
+    let (mut index, mut above) = (BTreeMap::<(InodeId, InodeId), u64>::new(), BTreeMap::new());
+    for (&folder, tree) in &trees {
+        agree(&format!("{folder}, which has totals, exists"), true, view.row(&Inode::key(folder)).is_some())?;
+        let mut sums = Sums { unfinished: (tree.counted != CountedNames::All).into(), ..Sums::default() };
+        let entries = view.scan(DirEntry::after(folder, None)).filter(|(key, _)| tree.counts(DirEntry::name(key)));
+        for (_, DirEntry { inode, kind }) in entries {
+            sums = sums + Sums::of_name(kind, view.size(inode));
+            if kind == Kind::Dir {
+                sums = sums + trees.get(&inode).ok_or_else(|| format!("counted folder {inode} has no totals"))?.sums;
+                above.insert(inode, folder);
+            } else if kind == Kind::File {
+                sums.linked += i64::from(view.counted_in(inode).take(2).map(|(_, names)| names).sum::<u64>() > 1);
+                *index.entry((inode, folder)).or_default() += 1;
+            }
+        }
+        agree(&format!("totals of {folder}"), sums, tree.sums)?;
+    }
+    agree("folders above", above, trees.iter().filter_map(|(&id, tree)| Some((id, tree.above?))).collect())?;
+    let stored = view.scan(Key::new(Table::Counted).all()).map(|(key, names)| (key.parts().take(), names));
+    agree("counted names", index, stored.collect())?;
+    let mut limited = view.rows(FolderQuota::keys()).map(|(key, _)| folder_of(&key));
+    agree("a folder with a quota but no totals", limited.find(|folder| !trees.contains_key(folder)), None)?;
+    let mut stalled = trees;
+    for (_, work) in view.scan(Key::new(Table::DeferredWork).all()) {
+        if let DeferredWork::CountFolder { folder } = work {
+            stalled.remove(&folder);
+        }
+    }
+    agree("a count that is not queued", stalled.iter().find(|(_, tree)| tree.counted != CountedNames::All), None)
 }
 
 fn check_folders(view: ReadView<'_>) -> Result<(), String> {

@@ -13,6 +13,7 @@ pub mod open_files;
 pub mod pinned;
 pub mod read;
 pub mod reader;
+mod totals;
 pub mod tracked;
 pub mod transact;
 pub mod transaction;

@@ -4,6 +4,7 @@ use anyhow::{Result, ensure};
 use clap::Args;
 use pactfs_client::Files;
 use pactfs_types::op::{self, Detail, Kind};
+use pactfs_types::quota::TreeTotals;
 use pactfs_types::{Error, ErrorKind, FsPath};
 use rustc_hash::FxHashSet;
 use serde_json::json;
@@ -159,22 +160,29 @@ pub struct DuArgs {
 impl DuArgs {
     pub async fn run(self, context: &Context, files: &Files) -> Result<()> {
         let files = self.at.of(files).consistent().await?;
-        let (mut bytes, mut file_count, mut folder_count) = (0u64, 0u64, 0u64);
-        let mut linked = FxHashSet::default();
-        let mut add = |stat: &op::Stat| match stat.kind {
-            Kind::Dir => folder_count += 1,
-            Kind::File if stat.links <= 1 || linked.insert(stat.inode) => {
-                file_count += 1;
-                bytes = bytes.saturating_add(stat.size);
-            }
-            _ => {}
-        };
-        let top = files.stat(&self.path).await?;
-        add(&top);
-        if top.kind == Kind::Dir {
-            walk(&files, &self.path, Detail::Stats, |_, entry| entry.stat.iter().for_each(&mut add)).await?;
-        }
-        let report = json!({"path": self.path, "bytes": bytes, "files": file_count, "folders": folder_count});
-        context.report(&report, || format!("{bytes}\t{}\t({} in {file_count} files)", self.path, units::size(bytes)))
+        let TreeTotals { bytes, files, folders } = add_up(&files, &self.path).await?;
+        let report = json!({"path": self.path, "bytes": bytes, "files": files, "folders": folders});
+        context.report(&report, || format!("{bytes}\t{}\t({} in {files} files)", self.path, units::size(bytes)))
     }
+}
+
+async fn add_up(files: &Files, path: &FsPath) -> Result<TreeTotals> {
+    let (mut totals, mut linked) = (TreeTotals::default(), FxHashSet::default());
+    let mut add = |stat: &op::Stat| match stat.kind {
+        Kind::Dir => totals.folders += 1,
+        Kind::File if stat.links <= 1 || linked.insert(stat.inode) => {
+            totals.files += 1;
+            totals.bytes = totals.bytes.saturating_add(stat.size);
+        }
+        _ => {}
+    };
+    let top = files.stat(path).await?;
+    add(&top);
+    if top.kind == Kind::Dir {
+        if let Some(known) = files.known_totals(path).await? {
+            return Ok(known);
+        }
+        walk(files, path, Detail::Stats, |_, entry| entry.stat.iter().for_each(&mut add)).await?;
+    }
+    Ok(totals)
 }

@@ -73,3 +73,28 @@ fn a_job_that_only_removes_frees_the_bytes_of_a_user_who_is_over_a_quota() {
     ada("pactfs job run job.toml").succeeded();
     eventually("what was kept has gone", || ada("echo x | pactfs put - /new").code == Some(0));
 }
+
+#[test]
+fn a_folders_quota_binds_commands_and_the_publication_of_a_job() {
+    let cluster = Cluster::with(ClusterShape { schedulers: 1, workers: 1, ..small() });
+    cluster.add_user("ada", "lab");
+    let ada = |script: &str| cluster.try_sh(&format!("export PACTFS_CLUSTER=ada.toml; {script}"));
+    let spec = "name = 'big'\ninput = ['/in']\noutput = '/project/out'\nmap.command = 'seq 100'";
+    std::fs::write(cluster.scratch().join("job.toml"), spec).unwrap();
+    ada("echo x | pactfs put - /in; head -c 1000 /dev/zero | pactfs put - /project/deep/first").succeeded();
+    cluster.sh("pactfs quota set --folder /project --bytes 1KiB");
+    ada("pactfs quota set --folder /project --bytes none").failed(1, "only an administrator");
+    let refusal = "folder /project may hold 1024 bytes, has 1000, and would get";
+    ada("pactfs cp /project/deep/first /project/second").failed(1, refusal);
+    ada("pactfs job run job.toml").failed(1, refusal);
+    assert_eq!(
+        cluster.json("--cluster ada.toml quota list")[2],
+        json!({"kind": "folder", "name": "/project", "bytes": 1000, "bytes_max": 1024, "files": 2, "files_max": null,
+            "counting": false})
+    );
+    cluster.sh("pactfs quota set --folder /project --bytes none");
+    ada("pactfs job run job.toml").succeeded();
+    // Under a transaction it walks.
+    assert_eq!(cluster.json("du /project")["bytes"], 1292);
+    assert_eq!(cluster.sh("pactfs du --json /project"), cluster.sh("pactfs run -- pactfs du --json /project"));
+}

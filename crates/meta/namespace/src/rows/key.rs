@@ -17,6 +17,8 @@ pub enum Table {
     Entry = 1,
     /// (inode): its kind and permissions. (file, 0): its size and its eras, unless it has neither.
     Inode = 2,
+    /// (0, folder): its totals, if they are kept. (1, folder): its quota, if it has one. Since format 4.
+    Tree = 3,
     /// (file, era, end offset): where a range of its bytes is stored.
     Extent = 4,
     /// (inode): its note, if it has one.
@@ -67,6 +69,8 @@ pub enum Table {
     Usage = 32,
     /// The one row that says which inodes the usage counts. Since format 2.
     Tally = 33,
+    /// (file, folder): how many of its names that folder's totals count. Since format 4.
+    Counted = 34,
     /// (block): the checksums of a coded block's twelve fragments. Since format 4.
     FragmentSums = 40,
     /// (second from which it may be coded, block): blocks that await coding. Since format 4.

@@ -14,6 +14,7 @@ pub(crate) mod recent_writes;
 pub(crate) mod snapshot;
 pub(crate) mod staged;
 pub(crate) mod tombstones;
+pub(crate) mod trees;
 pub(crate) mod view;
 
 use std::ops::Range;
@@ -280,8 +281,12 @@ impl<'a> ReadView<'a> {
 
     /// Who owns what is at `path`. It follows no link, and checks no permission.
     pub fn owner_at(self, path: &pactfs_types::FsPath) -> Option<String> {
+        Some(self.get::<Inode>(&Inode::key(self.inode_at(path)?))?.owner)
+    }
+
+    pub(crate) fn inode_at(self, path: &pactfs_types::FsPath) -> Option<InodeId> {
         let child = |folder, name| Some(self.get::<DirEntry>(&DirEntry::key(folder, name))?.inode);
-        Some(self.get::<Inode>(&Inode::key(path.names().try_fold(InodeId::ROOT, child)?))?.owner)
+        path.names().try_fold(InodeId::ROOT, child)
     }
 
     pub fn named_pin(self, name: &str) -> Option<NamedSnapshot> {

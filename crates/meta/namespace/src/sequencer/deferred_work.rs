@@ -17,11 +17,13 @@ use serde::{Deserialize, Serialize};
 use crate::rows::extents::{ExtentRow, StoredExtent};
 use crate::rows::homes::Shift;
 use crate::rows::key::{Key, Table};
+use crate::rows::trees::{FolderQuota, TreeRow};
 use crate::rows::{DirEntry, Inode, InodeActivity, attachment_keys, size_key};
 use crate::sequencer::Draft;
 use crate::sequencer::balances::Charges;
 use crate::sequencer::blocks::References;
 use crate::sequencer::removers::Removers;
+use crate::sequencer::totals::Totalling;
 
 /// Each resumes where it stopped, rather than scan again past the rows that it has removed.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -52,6 +54,10 @@ pub(crate) enum DeferredWork {
     },
     /// Adds the inodes of format 1 to the usage. Since format 2.
     CountUsage,
+    /// Adds more of a folder's names to its totals. Since format 4.
+    CountFolder {
+        folder: InodeId,
+    },
 }
 
 pub(crate) fn work_key(number: u64) -> Key {
@@ -98,6 +104,7 @@ impl Draft {
                 DeferredWork::Recopy { file, offset } => self.recopy(file, offset, budget),
                 DeferredWork::ForgetTombstones { after } => self.forget_tombstones(after, budget),
                 DeferredWork::CountUsage => self.count_usage(budget),
+                DeferredWork::CountFolder { folder } => (self.count_folder(folder, budget), None),
             };
             match rest {
                 // It keeps its number, by which `wait-safe` waits for it.
@@ -119,6 +126,18 @@ impl Draft {
         }
         self.set(work_key(self.counters.work_queued), work);
         self.counters.work_queued += 1;
+    }
+
+    fn count_folder(&mut self, folder: InodeId, budget: usize) -> usize {
+        let mut totals = Totalling::default();
+        totals.unfinished.push(folder);
+        let spent = self.count_on(&mut totals, budget);
+        self.finish_totalling(totals);
+        spent
+    }
+
+    pub(crate) fn finish_totalling(&mut self, totals: Totalling) {
+        self.write_totals(totals).into_iter().for_each(|folder| self.defer(&DeferredWork::CountFolder { folder }));
     }
 
     /// An inode has lost its last name.
@@ -144,8 +163,11 @@ impl Draft {
     ) -> (usize, Option<DeferredWork>) {
         let entries: Vec<(Key, DirEntry)> = self.view().scan(DirEntry::after(folder, after)).take(budget).collect();
         let loss = self.loss_of_contents(folder);
-        let mut refunds = Charges::default();
+        let (mut refunds, mut totals) = (Charges::default(), Totalling::default());
         for (key, entry) in &entries {
+            if self.may_have_totals && totals.counts(self.view(), folder, DirEntry::name(key)) {
+                self.count_name(&mut totals, folder, *entry, -1);
+            }
             self.remove(key.clone());
             if entry.kind != Kind::Dir {
                 self.shift_home(entry.inode, folder, Shift { names: -1, is_origin: true });
@@ -163,13 +185,17 @@ impl Draft {
             }
         }
         self.charge(refunds);
+        self.finish_totalling(totals);
         let after = entries.get(budget - 1).map(|(last, _)| DirEntry::name(last).to_owned());
         let mut spent = entries.len();
         if after.is_none() {
             spent += self.remove_inode(folder);
             self.count_removed_folders(-1);
-            if self.view().row(&Removers::key(folder)).is_some() {
-                self.remove(Removers::key(folder));
+            let of_totals = self.may_have_totals.then(|| [TreeRow::key(folder), FolderQuota::key(folder)]);
+            for key in of_totals.into_iter().flatten().chain([Removers::key(folder)]) {
+                if self.view().row(&key).is_some() {
+                    self.remove(key);
+                }
             }
         }
         (spent, after.is_some().then_some(DeferredWork::DismantleFolder { folder, after }))

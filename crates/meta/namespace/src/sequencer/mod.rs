@@ -20,6 +20,7 @@ mod long_cuts;
 pub(crate) mod overwrites;
 pub(crate) mod removers;
 mod tombstone_gc;
+pub(crate) mod totals;
 mod usage;
 
 use std::cell::RefCell;
@@ -53,7 +54,7 @@ const ROOT_OWNER: &str = "admin";
 /// The most rows that a usual commit writes.
 const USUAL_WRITES_MAX: usize = 160;
 
-/// Where a commit stops dealing with extents itself.
+/// Where a commit stops dealing with extents and names itself.
 #[derive(Clone, Copy, Debug)]
 pub struct Thresholds {
     /// The most extents that one commit's truncations go through. They leave any more to a chore.
@@ -62,14 +63,21 @@ pub struct Thresholds {
     pub unstaged_bytes_max: usize,
     /// Bounds one round of staging, for which other commits wait. A copy with more extents is large, and borrows them.
     pub round_extents_max: usize,
+    /// The most names that a commit adds to folders' totals, besides its own. It leaves any more to deferred work.
+    pub counted_names_max: usize,
 }
 
 impl Thresholds {
-    pub const USUAL: Self =
-        Self { cut_extents_max: 8192, unstaged_bytes_max: COMMIT_BYTES_MAX, round_extents_max: PAGE_MAX as usize };
+    pub const USUAL: Self = Self {
+        cut_extents_max: 8192,
+        unstaged_bytes_max: COMMIT_BYTES_MAX,
+        round_extents_max: PAGE_MAX as usize,
+        counted_names_max: 16_384,
+    };
 
     /// Lets tests take the paths of huge files with small ones.
-    pub const LEAST: Self = Self { cut_extents_max: 0, unstaged_bytes_max: 0, round_extents_max: 1 };
+    pub const LEAST: Self =
+        Self { cut_extents_max: 0, unstaged_bytes_max: 0, round_extents_max: 1, counted_names_max: 0 };
 }
 
 pub struct Sequencer {
@@ -85,10 +93,12 @@ impl Sequencer {
         let named_snapshots = NamedSnapshots::of(ReadView::newest(&store));
         let format = ReadView::newest(&store).format_in_force().unwrap_or(Format::FIRST);
         let tally = ReadView::newest(&store).tally();
+        let may_have_totals = ReadView::newest(&store).rows(Key::new(Table::Tree).all()).next().is_some();
         let draft = Draft {
             store,
             format,
             tally,
+            may_have_totals,
             layers: vec![Overlay::new(applied.next())],
             forgotten: Vec::new(),
             last_forgot: applied,
@@ -189,6 +199,8 @@ pub struct Draft {
     /// The one in force.
     format: Format,
     pub(crate) tally: Tally,
+    /// Until a folder has totals, no change looks for any.
+    pub(crate) may_have_totals: bool,
     balances: Balances,
     pub(crate) now_ns: i64,
     pub thresholds: Thresholds,
@@ -330,14 +342,13 @@ impl Draft {
         }
     }
 
-    /// Makes a change, but takes it back and returns false if it grew the batch by more than `limit` bytes.
-    pub(crate) fn change_within(&mut self, limit: usize, change: impl FnOnce(&mut Self)) -> bool {
+    /// Makes a change, but takes it back if it fails.
+    pub(crate) fn try_change<E>(&mut self, change: impl FnOnce(&mut Self) -> Result<(), E>) -> Result<(), E> {
         let (bytes, counters) = (self.bytes, self.counters);
         self.undo = Some(std::mem::take(&mut self.spare_undo));
-        change(self);
+        let outcome = change(self);
         let mut undo = self.undo.take().expect("such changes do not nest");
-        let fits = self.bytes <= bytes + limit;
-        if !fits {
+        if outcome.is_err() {
             self.layers.last_mut().expect("a batch is always open").restore(undo);
             (self.bytes, self.counters) = (bytes, counters);
             self.extent_cache.take();
@@ -346,7 +357,7 @@ impl Draft {
             undo.shrink_to(USUAL_WRITES_MAX);
             self.spare_undo = undo;
         }
-        fits
+        outcome
     }
 
     pub(crate) fn drop_version(&mut self, key: Key, from: Position) {

@@ -13,6 +13,7 @@ pub(crate) mod census;
 mod content;
 mod files;
 mod finding;
+mod folder_quotas;
 mod held;
 mod holds;
 mod inspect;

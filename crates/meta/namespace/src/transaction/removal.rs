@@ -29,7 +29,7 @@ impl Transaction {
         Ok(())
     }
 
-    fn is_surely_removable(&mut self, folder: InodeId, inode: &Inode) -> bool {
+    pub(super) fn is_surely_removable(&mut self, folder: InodeId, inode: &Inode) -> bool {
         // Summaries take in this transaction's own changes only at its commit.
         !self.writes.regraded.contains_key(&folder)
             && Removers::of_tree(inode, self.read(Removers::key(folder)).as_ref()).include(&self.user)

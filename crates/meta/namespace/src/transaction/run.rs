@@ -107,6 +107,8 @@ impl Transaction {
             Op::ReadNote { path } => return self.read_note(path).map(Answer::Note),
             Op::DeadEnd { path } => return Ok(self.dead_end(path)?.map_or(Answer::Done, Answer::Path)),
             Op::Find { inode, seen_at } => return self.find(*inode, seen_at).map(Answer::Path),
+            Op::ListFolderQuotas => return self.list_folder_quotas().map(Answer::FolderQuotas),
+            Op::Totals { path } => return self.totals(path).map(Answer::Totals),
             Op::ListSnapshots => return Ok(Answer::Snapshots(self.list_snapshots())),
             Op::Expect { path, inode } => return self.expect(path, *inode).map(|()| Answer::Done),
             Op::Revalidate { path, since } => return self.revalidate(path, *since).map(Answer::Revalidation),
@@ -152,6 +154,7 @@ impl Transaction {
             Op::RenameSnapshot { from, to } => self.rename_snapshot(from, to)?,
             Op::ExpectLastLink { path } => self.expect_last_link(path)?,
             Op::SetQuota { subject, bytes, files } => self.set_quota(subject, *bytes, *files)?,
+            Op::SetFolderQuota { path, bytes, files } => self.set_folder_quota(path, *bytes, *files)?,
             Op::KeepRemoved { folder } => self.keep_removed(folder)?,
             Op::ExpectLasting { unpublished, replaced, transient } => {
                 self.expect_lasting(unpublished, replaced.as_ref(), transient)?

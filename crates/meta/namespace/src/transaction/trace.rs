@@ -179,6 +179,7 @@ impl Trace {
             Op::Stat { path, .. }
             | Op::List { path, .. }
             | Op::ReadNote { path }
+            | Op::Totals { path }
             | Op::ReadXattrs { path }
             | Op::CheckRights { path, .. }
             | Op::Expect { path, .. }
@@ -191,7 +192,7 @@ impl Trace {
             | Op::DeadEnd { path }
             | Op::ExpectLasting { unpublished: path, .. }
             | Op::ExpectLastLink { path } => on(Action::Inspect, path),
-            Op::ListSnapshots | Op::Label(_) | Op::DescribeRows => Access::new(Action::Inspect),
+            Op::ListFolderQuotas | Op::ListSnapshots | Op::Label(_) | Op::DescribeRows => Access::new(Action::Inspect),
             Op::Mkdir { path, .. } | Op::KeepRemoved { folder: path } => on(Action::Mkdir, path),
             Op::Create { path, .. } | Op::Mknod { path, .. } => on(Action::Create, path),
             Op::Write { path, .. } | Op::Extend { path, .. } | Op::PunchHole { path, .. } => on(Action::Write, path),
@@ -217,12 +218,18 @@ impl Trace {
             }
             Op::DeleteSnapshot { name } => with(Access::new(Action::DeleteSnapshot), name),
             Op::SetQuota { subject, bytes, files } => {
-                let most = |limit: Limit| limit.most().map_or("none".to_owned(), |most| most.to_string());
-                let limits = listed([("bytes", bytes.map(most)), ("files", files.map(most))]);
-                with(Access::new(Action::SetQuota), &format!("{subject}: {limits}"))
+                with(Access::new(Action::SetQuota), &format!("{subject}: {}", describe_limits(*bytes, *files)))
+            }
+            Op::SetFolderQuota { path, bytes, files } => {
+                with(on(Action::SetQuota, path), &describe_limits(*bytes, *files))
             }
         }
     }
+}
+
+fn describe_limits(bytes: Option<Limit>, files: Option<Limit>) -> String {
+    let most = |limit: Limit| limit.most().map_or("none".to_owned(), |most| most.to_string());
+    listed([("bytes", bytes.map(most)), ("files", files.map(most))])
 }
 
 fn bytes_of(access: &Access) -> usize {

@@ -89,7 +89,7 @@ impl Transaction {
     pub fn owner_if_writable(&self, contested: &Contested, draft: &Draft) -> Option<String> {
         let (id, takes_owner) = match contested {
             Contested::Row(key)
-                if key.is_in(Table::NamedPin) || key.is_in(Table::Quota) || key.is_in(Table::Setting) =>
+                if [Table::NamedPin, Table::Quota, Table::Setting, Table::Tree].iter().any(|&it| key.is_in(it)) =>
             {
                 return None;
             }

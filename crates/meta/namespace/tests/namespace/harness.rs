@@ -156,6 +156,13 @@ impl Filesystem {
                 Seen::Bytes { data: self.fetch(txn, *offset, &located), end_of_file: located.end_of_file }
             }
             (Answer::Located(_) | Answer::Path(_) | Answer::Revalidation(_) | Answer::Rows(_), _) => unreachable!(),
+            (Answer::Totals(totals), _) => Seen::Note(
+                totals.map_or("unknown".into(), |it| format!("{} {} {}", it.bytes, it.files, it.folders).into()),
+            ),
+            (Answer::FolderQuotas(reports), _) => {
+                let told = reports.iter().map(|it| format!("{}:{}:{}", it.path, it.usage.bytes, it.usage.files));
+                Seen::Note(Vec::from_iter(told).join(" ").into())
+            }
             (Answer::Note(note), _) => Seen::Note(note.to_vec()),
             (Answer::Xattrs(xattrs), _) => Seen::Xattrs(xattrs),
             (Answer::Snapshots(pins), _) => Seen::Snapshots(pins.into_iter().map(|pin| pin.name).collect()),

@@ -7,6 +7,7 @@ mod coding;
 mod conflicts;
 mod costs;
 mod finding;
+mod folder_quotas;
 mod harness;
 mod held;
 mod isolation;

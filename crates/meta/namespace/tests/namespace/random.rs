@@ -65,6 +65,8 @@ struct World {
     tally: Tally,
     /// It began in format 1, and so keeps to the operations which that has.
     is_upgraded: bool,
+    /// Some folders have quotas, which the twin lacks.
+    is_limited: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -75,6 +77,8 @@ struct Tally {
     /// How many transactions staged something and then committed.
     adopted: u32,
     abandoned: u32,
+    over_quota: u32,
+    totals_compared: u32,
 }
 
 impl World {
@@ -94,6 +98,7 @@ impl World {
             planned: None,
             tally,
             is_upgraded,
+            is_limited: false,
         }
     }
 
@@ -255,7 +260,9 @@ impl World {
         let committed = self.fs.commit_padded(&txn, padding);
         self.fs.draft().unstage(&mut txn);
         *(if committed.is_ok() { &mut self.tally.adopted } else { &mut self.tally.abandoned }) += u32::from(is_staging);
-        if let Err(error) = committed {
+        if self.is_limited && committed.as_ref().is_err_and(|error| error.is_over_quota()) {
+            self.tally.over_quota += 1;
+        } else if let Err(error) = committed {
             assert!(error.kind == ErrorKind::Conflict && txn.has_writes(), "{error}");
             self.tally.conflicts += 1;
         } else if txn.has_writes() {
@@ -343,6 +350,36 @@ impl World {
             let model = self.models.get_mut(&snapshot).unwrap();
             assert!(!self.workload.has_model() || found == walk("", &mut |step| model.run(step)), "at {snapshot}");
         }
+    }
+
+    fn limit_a_folder(&mut self) {
+        let line = format!("folder-quota {} {} {}", self.path(), self.pick(&[20, 999]), self.pick(&[3, 99, 99]));
+        let mut txn = self.fs.begin("admin");
+        self.is_limited |= self.fs.run(&mut txn, &parse(&line)).is_ok() && self.fs.commit(&txn).is_ok();
+    }
+
+    /// At an open transaction's snapshot, which may be old.
+    fn compare_totals_with_a_walk(&mut self) {
+        let (path, snapshot) = (self.path(), self.snapshots().pop().unwrap_or(self.fs.store.applied()));
+        let mut reader = self.fs.begin_at("admin", snapshot);
+        let mut ask = |line: String| self.fs.run(&mut reader, &parse(&line)).map(|mut seen| seen.remove(0));
+        let Some(Seen::Note(told)) = ask(format!("du {path}")).ok().filter(|it| *it != Seen::Note("unknown".into()))
+        else {
+            return;
+        };
+        let (mut bytes, mut files, mut folders, mut unlisted) = (0, 0, 0, vec![path]);
+        while let Some(folder) = unlisted.pop() {
+            let Ok(Seen::Listing { entries, .. }) = ask(format!("ll {folder}")) else { unreachable!() };
+            folders += 1;
+            for (name, kind, stat) in entries {
+                unlisted.extend((kind == Kind::Dir).then(|| format!("{folder}/{name}")));
+                if kind == Kind::File {
+                    (bytes, files) = (bytes + stat.unwrap().size, files + 1);
+                }
+            }
+        }
+        assert_eq!(String::from_utf8(told).unwrap(), format!("{bytes} {files} {folders}"));
+        self.tally.totals_compared += 1;
     }
 
     fn check_everything_is_freed(&mut self) {
@@ -457,6 +494,36 @@ fn changes_of_permissions_are_serializable_in_commit_order() {
 #[test]
 fn merged_parents_are_serializable_in_commit_order() {
     check(Workload::Parents);
+}
+
+/// The harness recounts the totals after every batch, for as far as each count has got.
+#[test]
+fn folders_totals_are_exact_while_all_else_goes_on() {
+    const TREES: &str = "mkdirs /a/a; mkdirs /a/b; put /a/a/a 123; put /a/a/c 1; put /a/b/b 12; cp-r /a /b; \
+                         ln /a/a/a /a/a/b; ln /a/a/a /b/c; ln /a/a/a /a/b/a; ln /a/a/a /b/b/c; ln /b/a/a /c; ln /c /a/c";
+    let mut tally = Tally::default();
+    for (seed, workload) in
+        seeds().flat_map(|seed| [Workload::Everything, Workload::Users, Workload::Parents].map(|it| (seed, it)))
+    {
+        println!("{workload:?}, seed {seed}");
+        let mut world = World::new(workload, seed, tally, Formats::KNOWN.newest);
+        world.begin();
+        let (step, open) = (Vec::from_iter(TREES.split(';').flat_map(parse)), &mut world.open[0]);
+        open.history.push((step.clone(), Ok(world.fs.run(&mut open.txn, &step).unwrap())));
+        world.commit(0);
+        world.check_contents();
+        world.fs.thresholds = if seed % 3 == 0 { Thresholds::USUAL } else { Thresholds::LEAST };
+        for _ in 0..40 {
+            world.limit_a_folder();
+            (0..15).for_each(|_| world.act());
+            world.compare_totals_with_a_walk();
+        }
+        world.check_contents();
+        world.check_everything_is_freed();
+        tally = world.tally;
+    }
+    println!("{tally:?}");
+    assert!(tally.over_quota > 20 && tally.totals_compared > 200, "{tally:?}");
 }
 
 /// The harness recounts the usage after every batch, for as far as the count has got.

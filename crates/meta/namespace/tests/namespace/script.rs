@@ -184,6 +184,12 @@ pub fn parse(text: &str) -> Vec<Action> {
             bytes: Some(Limit::AtMost(number(2))),
             files: Some(Limit::AtMost(number(3))),
         },
+        "folder-quota" => {
+            let [bytes, files] = [2, 3].map(|index| Some(Limit::AtMost(number(index))));
+            Op::SetFolderQuota { path: path(1), bytes, files }
+        }
+        "folder-quotas" => Op::ListFolderQuotas,
+        "du" => Op::Totals { path: path(1) },
         other => panic!("no operation is called {other}"),
     };
     vec![Action::Op(op)]

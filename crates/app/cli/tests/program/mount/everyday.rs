@@ -353,6 +353,8 @@ fn a_stat_that_races_with_writes_shows_no_zeros() {
 fn a_write_past_a_quota_fails_with_edquot_and_removing_still_works() {
     let Some(cluster) = cluster(&[]) else { return };
     let _mounted = Mounted::new(&cluster, "mount");
+    cluster.sh("mkdir mount/small; : > mount/small/f; pactfs quota set --folder /small --bytes 1");
+    cluster.try_sh("LC_ALL=C dd if=/dev/zero of=mount/small/f count=1").failed(1, "Disk quota exceeded");
     cluster.sh("echo kept > mount/old; pactfs quota set --user admin --bytes 1");
     cluster.try_sh("LC_ALL=C dd if=/dev/zero of=mount/new count=1").failed(1, "Disk quota exceeded");
     cluster.sh("pactfs quota set --user admin --files 1");

@@ -1,0 +1,193 @@
+//! Folders' totals and quotas, by incremental view maintenance: each change to a name or a size is added to the totals of
+//! the folders above it, in the same batch. That is done against the newest rows, so it causes no conflicts.
+//!
+//! Only a folder that has been given a quota has totals, and so has each folder that comes to lie below one. It keeps them
+//! until it is removed. The invariant is that a folder's sums are those of its *counted* names and of the trees below them.
+//! So moving or removing a counted tree of any size changes one row for each folder above it.
+//!
+//! A folder's names become counted in order, behind a cursor. A commit counts what it brings, up to a bound, and deferred
+//! work does the rest. The cursor is in the row of the sums, so a failover keeps both or neither.
+//!
+//! A file is written by handle, with no path. So each counted file has a row that leads back to its folder.
+
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+
+use pactfs_types::batch::RowValue;
+use pactfs_types::op::Kind;
+use pactfs_types::{Error, InodeId, Result};
+
+use crate::rows::key::Key;
+use crate::rows::trees::{CountedNames, FolderQuota, Sums, TreeRow, counted_key};
+use crate::rows::view::{ReadView, decode};
+use crate::rows::{DirEntry, add};
+use crate::sequencer::Draft;
+
+/// One change's effect on totals, which are written at its end.
+#[derive(Default)]
+pub(crate) struct Totalling {
+    /// Each folder that was looked up: its row before the change, and now.
+    trees: BTreeMap<InodeId, (Option<TreeRow>, Option<TreeRow>)>,
+    /// The counted names that a commit gives, each after its folder.
+    arrivals: Vec<(InodeId, DirEntry)>,
+    /// The folders whose count this change must finish or defer.
+    pub unfinished: Vec<InodeId>,
+}
+
+impl Totalling {
+    fn row(&mut self, view: ReadView<'_>, folder: InodeId) -> &mut Option<TreeRow> {
+        match self.trees.entry(folder) {
+            Entry::Occupied(known) => &mut known.into_mut().1,
+            Entry::Vacant(unknown) => {
+                let row = view.tree(folder);
+                &mut unknown.insert((row.clone(), row)).1
+            }
+        }
+    }
+
+    pub fn counts(&mut self, view: ReadView<'_>, folder: InodeId, name: &str) -> bool {
+        self.row(view, folder).as_ref().is_some_and(|tree| tree.counts(name))
+    }
+
+    /// Gives `folder` totals, unless it has them.
+    pub fn begin(&mut self, view: ReadView<'_>, folder: InodeId) -> &mut TreeRow {
+        if self.row(view, folder).is_none() {
+            self.unfinished.push(folder);
+        }
+        let sums = Sums { unfinished: 1, ..Sums::default() };
+        self.row(view, folder).get_or_insert(TreeRow { sums, counted: CountedNames::UpTo(String::new()), above: None })
+    }
+
+    fn add(&mut self, view: ReadView<'_>, folder: InodeId, more: Sums) {
+        let mut next = Some(folder);
+        while let Some(folder) = next {
+            let tree = self.row(view, folder).as_mut().expect("a folder that counts a name has totals");
+            (tree.sums, next) = (tree.sums + more, tree.above);
+        }
+    }
+
+    pub fn resize(&mut self, view: ReadView<'_>, file: InodeId, growth: i128) {
+        for (folder, names) in view.counted_in(file) {
+            self.add(view, folder, Sums { bytes: growth * i128::from(names), ..Sums::default() });
+        }
+    }
+
+    /// Only growth is refused, and a folder's first count is none.
+    pub fn check_quotas(&self, view: ReadView<'_>) -> Result<()> {
+        for (&folder, rows) in &self.trees {
+            let (Some(before), Some(after)) = rows else { continue };
+            let Some(FolderQuota { quota, set_at }) = view.get(&FolderQuota::key(folder)) else { continue };
+            let (old, new) = (before.sums.usage(), after.sums.usage());
+            let files = ("files", quota.files, old.files.into(), new.files.into());
+            for (unit, limit, old, new) in [("bytes", quota.bytes, old.bytes, new.bytes), files] {
+                if let Some(most) = limit.most().filter(|&most| new > old && new > most.into()) {
+                    let which = if view.inode_at(&set_at) == Some(folder) { "folder" } else { "the folder that was" };
+                    return Err(Error::over_quota(format!(
+                        "{which} {set_at} may hold {most} {unit}, has {old}, and would get {} more. Nothing was changed.",
+                        new - old
+                    )));
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Draft {
+    /// Call this before `rows` are written. All names go before any arrives, so that folders never form a loop.
+    pub(crate) fn count_departures(
+        &mut self,
+        totals: &mut Totalling,
+        rows: impl Iterator<Item = (Key, Option<RowValue>)>,
+    ) {
+        for (key, value) in rows {
+            if let Some(folder) = DirEntry::folder(&key)
+                && totals.counts(self.view(), folder, DirEntry::name(&key))
+            {
+                if let Some(old) = self.view().get(&key) {
+                    self.count_name(totals, folder, old, -1);
+                }
+                totals.arrivals.extend(value.map(|value| (folder, decode(&value))));
+            }
+        }
+    }
+
+    /// Call this once the rows are written, and the files resized.
+    pub(crate) fn count_arrivals(&mut self, totals: &mut Totalling) {
+        for (folder, entry) in std::mem::take(&mut totals.arrivals) {
+            self.count_name(totals, folder, entry, 1);
+        }
+    }
+
+    /// `change` is 1 for a name that becomes counted, and -1 for one that goes.
+    pub(super) fn count_name(&mut self, totals: &mut Totalling, folder: InodeId, entry: DirEntry, change: i64) {
+        let DirEntry { inode, kind } = entry;
+        let sums = match kind {
+            Kind::Dir => {
+                let below = totals.begin(self.view(), inode);
+                below.above = (change > 0).then_some(folder);
+                below.sums + Sums::of_name(kind, 0)
+            }
+            Kind::File => {
+                let linked = self.index_name(totals, folder, inode, change).into();
+                Sums { linked, ..Sums::of_name(kind, self.view().size(inode)) }
+            }
+            Kind::Symlink | Kind::Fifo | Kind::Socket => Sums::of_name(kind, 0),
+        };
+        totals.add(self.view(), folder, if change > 0 { sums } else { -sums });
+    }
+
+    /// Returns whether the file has other counted names.
+    fn index_name(&mut self, totals: &mut Totalling, folder: InodeId, file: InodeId, change: i64) -> bool {
+        let key = counted_key(file, folder);
+        // Three rows are enough to tell one other name from several.
+        let mut others = BTreeMap::from_iter(self.view().counted_in(file).take(3));
+        let before = if others.is_empty() { 0 } else { self.view().get(&key).unwrap_or(0) };
+        let after = add(before, change);
+        others.insert(folder, before.min(after));
+        others.retain(|_, names| *names > 0);
+        if let Some((&other, _)) = others.first_key_value().filter(|_| others.values().sum::<u64>() == 1) {
+            totals.add(self.view(), other, Sums { linked: change, ..Sums::default() });
+        }
+        self.write(key, (after > 0).then(|| RowValue::encoding(&after)));
+        !others.is_empty()
+    }
+
+    /// Counts up to `budget` more names of the unfinished folders, and returns how many it did.
+    pub(crate) fn count_on(&mut self, totals: &mut Totalling, budget: usize) -> usize {
+        let mut spent = 0;
+        while spent < budget
+            && let Some(folder) = totals.unfinished.pop()
+        {
+            // It may have been taken apart since its count was deferred.
+            let Some(TreeRow { counted: CountedNames::UpTo(last), .. }) = totals.row(self.view(), folder) else {
+                continue;
+            };
+            let rest = self.view().scan(DirEntry::after(folder, Some(last)));
+            let entries: Vec<(Key, DirEntry)> = rest.take(budget - spent).collect();
+            entries.iter().for_each(|&(_, entry)| self.count_name(totals, folder, entry, 1));
+            spent += entries.len();
+            totals.begin(self.view(), folder).counted = match entries.last().filter(|_| spent == budget) {
+                Some((key, _)) => {
+                    totals.unfinished.push(folder);
+                    CountedNames::UpTo(DirEntry::name(key).to_owned())
+                }
+                None => {
+                    totals.add(self.view(), folder, Sums { unfinished: -1, ..Sums::default() });
+                    CountedNames::All
+                }
+            };
+        }
+        spent
+    }
+
+    /// Returns the folders whose count the caller must defer.
+    #[must_use]
+    pub(crate) fn write_totals(&mut self, totals: Totalling) -> Vec<InodeId> {
+        for (folder, (_, after)) in totals.trees.into_iter().filter(|(_, (before, after))| before != after) {
+            self.write(TreeRow::key(folder), after.map(|tree| RowValue::encoding(&tree)));
+            self.may_have_totals = true;
+        }
+        totals.unfinished
+    }
+}
