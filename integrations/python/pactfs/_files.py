@@ -7,7 +7,7 @@ import hashlib
 import json
 import os
 import posixpath
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from typing import IO, TYPE_CHECKING, Any, BinaryIO, Literal, TextIO, cast, overload
 
 from . import _io, _native, errors
@@ -68,6 +68,16 @@ class Files:
         """As `listdir`, with what each name stands for. It reads only the names that begin with `prefix`."""
         entries = json.loads(self._native.list(os.fspath(path), prefix, True))
         return {entry["name"]: record(Stat, entry["stat"]) for entry in entries}
+
+    def iterdir(self, path: Path, *, prefix: str = "") -> Iterator[tuple[str, Stat]]:
+        """The items of `scandir`, in bounded memory. They are of one snapshot, which is held until the last is read."""
+        files, after = self._native.consistent(), None
+        while True:
+            page = json.loads(files.list_page(os.fspath(path), prefix, after))
+            yield from ((entry["name"], record(Stat, entry["stat"])) for entry in page["entries"])
+            if not page["more"]:
+                return
+            after = page["entries"][-1]["name"]
 
     def read(self, path: Path, offset: int = 0, length: int | None = None) -> bytes:
         """Cut short at the end of the file."""

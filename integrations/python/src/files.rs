@@ -104,6 +104,13 @@ impl Files {
             .map(json)
     }
 
+    #[pyo3(signature = (path, prefix, after))]
+    fn list_page(&self, py: Python, path: &str, prefix: &str, after: Option<&str>) -> PyResult<String> {
+        let path = parse(path)?;
+        self.look(py, |files| files.list_page_starting(&path, prefix, after.map(str::to_owned), Detail::Stats))
+            .map(json)
+    }
+
     /// Which version of the file this transaction has now. It counts as no read.
     fn version(&self, py: Python, path: &str) -> PyResult<String> {
         let path = parse(path)?;

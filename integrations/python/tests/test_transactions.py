@@ -166,3 +166,15 @@ def test_it_joins_the_transaction_of_run(cluster, client, home):
     assert client.listdir(home) == []
     assert cluster.run("run", "--", sys.executable, "-c", JOINER, home, 0) == "done\n"
     assert client.read(f"{home}/b") == b"b" + b"a" * 199_999
+
+
+def test_iterdir_gives_every_page_of_one_snapshot(client, home):
+    names = [f"{number:04}" for number in range(4200)]
+    with client.transaction() as txn:
+        for name in names:
+            txn.mkdir(f"{home}/{name}")
+    entries = client.iterdir(home)
+    first, _ = next(entries)
+    client.remove(f"{home}/{names[-1]}")
+    assert [first, *(name for name, _ in entries)] == names
+    assert dict(client.iterdir(home, prefix="001")) == client.scandir(home, prefix="001")

@@ -63,6 +63,7 @@ mod config;
 mod data;
 mod join;
 mod link;
+mod spool;
 mod txn;
 
 pub use api::backend::Answered;
@@ -90,3 +91,4 @@ pub use join::{
     descriptors::WaryListener,
     protocol::{JoinConnection, ShortPath},
 };
+pub use spool::{Spool, SpooledPage};

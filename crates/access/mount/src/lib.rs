@@ -41,6 +41,7 @@ mod listings;
 mod lock_table;
 mod locks;
 mod logs;
+mod long_listing;
 mod names;
 mod nodes;
 mod open_file;

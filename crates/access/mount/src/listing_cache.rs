@@ -32,6 +32,8 @@ pub enum Listing {
     Visited,
     /// It is being fetched, or is too long, or may not be read.
     Lacking,
+    /// It has been listed, and has too many names to hold.
+    TooLong,
     /// A name that this mount has changed since has no stat.
     Known(BTreeMap<String, Option<Stat>>),
 }

@@ -9,9 +9,13 @@ use rustc_hash::FxHashMap;
 
 use crate::attributes::file_type;
 use crate::fault::{FuseError, Result};
+use crate::long_listing::LongListing;
 use crate::nodes::{Node, usual_number};
 use crate::tenants::Tenant;
 use crate::tree::Tree;
+
+/// `.` and `..` come first.
+const DOTS: usize = 2;
 
 #[derive(Default)]
 pub struct Listings(Mutex<FxHashMap<FileHandle, OpenFolder>>);
@@ -21,7 +25,9 @@ pub struct OpenFolder {
     pub tenant: Arc<Tenant>,
     pub node: Arc<Node>,
     /// All of one snapshot, from when the first is needed.
-    entries: Option<Arc<Vec<Entry>>>,
+    entries: Option<Arc<LongListing>>,
+    /// The page that is being read, after the number of entries before it.
+    page: (usize, Arc<Vec<Entry>>),
 }
 
 pub struct Listed<'a> {
@@ -34,7 +40,7 @@ pub struct Listed<'a> {
 
 impl Listings {
     pub fn open(&self, handle: FileHandle, tenant: Arc<Tenant>, node: Arc<Node>) {
-        self.0.lock().insert(handle, OpenFolder { tenant, node, entries: None });
+        self.0.lock().insert(handle, OpenFolder { tenant, node, entries: None, page: Default::default() });
     }
 
     /// At offset 0 the folder is read afresh. The kernel sends one such request at a time.
@@ -42,6 +48,11 @@ impl Listings {
         let mut folder = self.0.lock().get(&handle).cloned().ok_or(FuseError(Errno::EBADF))?;
         if offset == 0 || folder.entries.is_none() {
             folder.entries = Some(Arc::new(tree.recall_or_list(&folder.tenant, &folder.node).await?));
+            folder.page = Default::default();
+        }
+        let (index, (before, page)) = ((offset as usize).saturating_sub(DOTS), &folder.page);
+        if let Some(entries) = folder.entries.as_ref().filter(|_| !(*before..before + page.len()).contains(&index)) {
+            folder.page = entries.page_at(index)?;
             self.0.lock().insert(handle, folder.clone());
         }
         Ok(folder)
@@ -53,6 +64,7 @@ impl Listings {
 }
 
 impl OpenFolder {
+    /// As far as the end of a page.
     pub fn from(&self, offset: u64) -> impl Iterator<Item = Listed<'_>> {
         let above = self.node.names().first().map_or(INodeNo::ROOT, |link| usual_number(link.folder.inode));
         let dots = [(".", usual_number(self.node.inode)), ("..", above)];
@@ -61,7 +73,7 @@ impl OpenFolder {
             if let Some(&(name, number)) = dots.get(place) {
                 return Some(Listed { name, number, kind: FileType::Directory, next });
             }
-            let entry = self.entries.as_ref()?.get(place - dots.len())?;
+            let entry = self.page.1.get(place - DOTS - self.page.0)?;
             Some(Listed { name: &entry.name, number: usual_number(entry.inode), kind: file_type(entry.kind), next })
         })
     }

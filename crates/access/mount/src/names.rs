@@ -7,13 +7,14 @@ use std::sync::Arc;
 
 use fuser::{Errno, INodeNo};
 use pactfs_client::{Answered, Files};
-use pactfs_types::op::{Answer, AttributeChange, Detail, Entry, Kind, Op, PAGE_MAX, Removal, Rights, Stat, Step};
+use pactfs_types::op::{Answer, AttributeChange, Detail, Kind, Op, PAGE_MAX, Removal, Rights, Stat, Step};
 use pactfs_types::{FsPath, InodeId};
 
 use crate::attributes::now_ns;
 use crate::door::Errand;
 use crate::fault::{FuseError, Result};
 use crate::listing_cache::Asked;
+use crate::long_listing::LongListing;
 use crate::nodes::{Link, Node, join};
 use crate::recall::Recalled;
 use crate::state::bare_stat;
@@ -244,15 +245,17 @@ impl Tree {
     }
 
     /// A whole folder, at one snapshot.
-    pub async fn list(&self, tenant: &Tenant, folder: &Node, detail: Detail) -> Result<Vec<Entry>> {
+    pub async fn list(&self, tenant: &Tenant, folder: &Node, detail: Detail) -> Result<LongListing> {
         let list = |path: &FsPath| vec![Op::List { path: path.clone(), after: None, limit: PAGE_MAX, detail }];
         match self.ask(tenant, folder, list).await?.pop() {
-            Some(Answer::Listing(page)) if !page.more => Ok(page.entries),
+            Some(Answer::Listing(page)) if !page.more => Ok(LongListing::of(page.entries)),
             _ => {
                 let files = tenant.files.consistent().await?;
                 let (_paths, path) = (self.paths.read().await, folder.path()?);
                 files.run(expect_folder(folder)?).await.map_err(FuseError::of_known_file)?;
-                files.list(&path, detail).await.map_err(FuseError::of_known_file)
+                let mut listing = LongListing::default();
+                let listed = files.list_in_pages(&path, "", detail, |page| listing.push(page)).await;
+                listed.map(|()| listing).map_err(FuseError::of_known_file)
             }
         }
     }

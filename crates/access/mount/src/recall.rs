@@ -13,6 +13,7 @@ use rustc_hash::FxHashMap;
 
 use crate::fault::{FuseError, Result};
 use crate::listing_cache::{Asked, Listing, ListingCache, Remembered};
+use crate::long_listing::LongListing;
 use crate::nodes::{Link, Node};
 use crate::tenants::Tenant;
 use crate::tree::Tree;
@@ -67,7 +68,7 @@ impl Tree {
                 Some(Some(stat)) => Recalled::Found(Box::new(stat.clone()), remembered.asked),
                 Some(None) => Recalled::Unknown,
             },
-            Listing::Visited | Listing::Lacking => Recalled::Unknown,
+            Listing::Visited | Listing::Lacking | Listing::TooLong => Recalled::Unknown,
         });
         match recalled {
             Some(Recalled::Found(stat, asked)) if self.nodes.lock().has_changed_since(stat.inode, asked.tick) => {
@@ -78,7 +79,7 @@ impl Tree {
     }
 
     /// A whole folder, as old as is allowed.
-    pub async fn recall_or_list(&self, tenant: &Tenant, folder: &Node) -> Result<Vec<Entry>> {
+    pub async fn recall_or_list(&self, tenant: &Tenant, folder: &Node) -> Result<LongListing> {
         if self.max_age.is_zero() {
             return self.list(tenant, folder, Detail::Names).await;
         }
@@ -93,28 +94,37 @@ impl Tree {
         };
         let recalled = self.with_listing(tenant, folder, |remembered| match &remembered.listing {
             Listing::Known(names) => names.iter().map(entry).collect(),
-            Listing::Visited | Listing::Lacking => None,
+            Listing::Visited | Listing::Lacking | Listing::TooLong => None,
         });
         if let Some(entries) = recalled.flatten() {
-            return Ok(entries);
+            return Ok(LongListing::of(entries));
         }
         let asked = self.asking();
         match self.list(tenant, folder, Detail::Stats).await {
             // Stats take the right to search it too.
             Err(FuseError(Errno::EACCES)) => self.list(tenant, folder, Detail::Names).await,
-            listed => listed.inspect(|entries| self.remember_entries(tenant, folder, asked, entries)),
+            listed => listed.inspect(|listing| match listing.whole() {
+                Some(pages) => self.remember_entries(tenant, folder, asked, pages.iter().flat_map(|page| page.iter())),
+                None => self.remember(tenant, folder, asked, Listing::TooLong),
+            }),
         }
     }
 
     /// Whether the tenant has lately been allowed to list it.
     pub fn has_listed(&self, tenant: &Tenant, folder: &Node) -> bool {
-        let is_listed = |it: &Remembered| matches!(it.listing, Listing::Known(_));
+        let is_listed = |it: &Remembered| matches!(it.listing, Listing::Known(_) | Listing::TooLong);
         !self.is_transaction && self.with_listing(tenant, folder, is_listed).unwrap_or(false)
     }
 
-    pub fn remember_entries(&self, tenant: &Tenant, folder: &Node, asked: Asked, entries: &[Entry]) {
+    pub fn remember_entries<'a>(
+        &self,
+        tenant: &Tenant,
+        folder: &Node,
+        asked: Asked,
+        entries: impl IntoIterator<Item = &'a Entry>,
+    ) {
         if self.is_transaction || !self.max_age.is_zero() {
-            let names = entries.iter().map(|entry| (entry.name.clone(), entry.stat.clone())).collect();
+            let names = entries.into_iter().map(|entry| (entry.name.clone(), entry.stat.clone())).collect();
             self.remember(tenant, folder, asked, Listing::Known(names));
         }
     }
@@ -135,7 +145,7 @@ impl Tree {
             match &mut remembered.listing {
                 Listing::Known(names) if is_gone => _ = names.remove(name),
                 Listing::Known(names) => _ = names.insert(name.clone(), None),
-                Listing::Visited | Listing::Lacking => {}
+                Listing::Visited | Listing::Lacking | Listing::TooLong => {}
             }
         }
     }

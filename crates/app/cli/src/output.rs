@@ -12,6 +12,11 @@ pub fn print(text: &str) -> Result<()> {
     write([&fit_for(io::stdout(), text), missing_newline(text)].concat().as_bytes())
 }
 
+/// As [`print()`], for text that goes on.
+pub fn print_part(text: &str) -> Result<()> {
+    write(fit_for(io::stdout(), text).as_bytes())
+}
+
 /// A program gets these very bytes, and a terminal what is safe to show of them.
 pub fn print_exactly(content: &[u8]) -> Result<()> {
     if io::stdout().is_terminal() { print(&String::from_utf8_lossy(content)) } else { write(content) }

@@ -212,20 +212,33 @@ impl Files {
 
     /// As [`list`](Self::list), but it reads only the range of names that begin with `start`.
     pub async fn list_starting(&self, path: &FsPath, start: &str, detail: Detail) -> Result<Vec<Entry>> {
-        let mut page = self.list_page_starting(path, start, None, detail).await?;
-        if !page.more {
-            return Ok(page.entries);
-        }
-        let files = self.consistent().await?;
-        if matches!(self.0, Backend::Autocommit(_)) {
-            page = files.list_page_starting(path, start, None, detail).await?;
-        }
-        let mut entries = page.entries;
-        while page.more {
-            page = files.list_page_starting(path, start, entries.last().map(|last| last.name.clone()), detail).await?;
-            entries.append(&mut page.entries);
-        }
+        let mut entries = Vec::new();
+        self.list_in_pages(path, start, detail, |page| entries.extend(page)).await?;
         Ok(entries)
+    }
+
+    /// As [`list_starting`](Self::list_starting), but it holds only the page that it gives to `take`.
+    pub async fn list_in_pages(
+        &self,
+        path: &FsPath,
+        start: &str,
+        detail: Detail,
+        mut take: impl FnMut(Vec<Entry>),
+    ) -> Result<()> {
+        let mut page = self.list_page_starting(path, start, None, detail).await?;
+        if page.more {
+            let files = self.consistent().await?;
+            if matches!(self.0, Backend::Autocommit(_)) {
+                page = files.list_page_starting(path, start, None, detail).await?;
+            }
+            while page.more {
+                let after = page.entries.last().map(|last| last.name.clone());
+                take(page.entries);
+                page = files.list_page_starting(path, start, after, detail).await?;
+            }
+        }
+        take(page.entries);
+        Ok(())
     }
 
     /// As [`list_page`](Self::list_page), for the names that begin with `start`.

@@ -3,7 +3,7 @@
 use base64::prelude::{BASE64_STANDARD, Engine};
 use pactfs_client::{Change, Client, Files, Transaction};
 use pactfs_types::coordinator::Outcome;
-use pactfs_types::op::Detail;
+use pactfs_types::op::{Detail, Entry};
 use pactfs_types::{Conflict, Error, ErrorKind, Result, TxnId};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
@@ -48,7 +48,9 @@ enum Body {
     },
     Stat(Description),
     Names {
-        names: Vec<String>,
+        /// Each ends in a slash, which no name holds. So they take no more memory than the reply does.
+        #[serde(serialize_with = "as_list")]
+        names: String,
     },
     Data {
         data: String,
@@ -61,6 +63,10 @@ enum Body {
         #[serde(skip_serializing_if = "Option::is_none")]
         conflict: Option<Box<Conflict>>,
     },
+}
+
+fn as_list<S: serde::Serializer>(names: &str, encoder: S) -> std::result::Result<S::Ok, S::Error> {
+    encoder.collect_seq(names.split_terminator('/'))
 }
 
 impl BatchExecutor {
@@ -143,8 +149,10 @@ impl BatchExecutor {
                 return Ok(Body::Stat(Description::new(None, self.files(lane)?.lstat(&path).await?)));
             }
             (BatchAction::List(path), lane) => {
-                let entries = self.files(lane)?.list(&path, Detail::Names).await?;
-                return Ok(Body::Names { names: entries.into_iter().map(|entry| entry.name).collect() });
+                let mut names = String::new();
+                let add = |page: Vec<Entry>| names.extend(page.iter().flat_map(|entry| [entry.name.as_str(), "/"]));
+                self.files(lane)?.list_in_pages(&path, "", Detail::Names, add).await?;
+                return Ok(Body::Names { names });
             }
             (BatchAction::Read { path, offset, length }, lane) => {
                 let data = self.files(lane)?.read_range(&path, offset, length).await?;

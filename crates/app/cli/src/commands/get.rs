@@ -11,7 +11,7 @@ use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use futures::{StreamExt, TryStreamExt};
 use indicatif::ProgressBar;
-use pactfs_client::{Files, Reader, TO_THE_END};
+use pactfs_client::{Files, Reader, Spool, SpooledPage, TO_THE_END};
 use pactfs_types::op::{Detail, Kind, REMOVED_FOLDER, SYSTEM_FOLDER, Stat};
 use pactfs_types::{FsPath, InodeId};
 use rustix::fs::{AtFlags, FileType, Mode, OFlags, mknodat};
@@ -21,6 +21,7 @@ use crate::walk::walk;
 use crate::{output, units};
 
 const FILES_AT_ONCE: usize = 16;
+const PAGE_ENTRIES: usize = 1024;
 
 /// As on Linux.
 const LINKS_FOLLOWED_MAX: usize = 40;
@@ -101,37 +102,57 @@ pub struct GetArgs {
     local: PathBuf,
 }
 
-/// What each folder holds, by the number that the walk has given it.
-struct Tree(Vec<Listed>);
+#[derive(Default)]
+struct Tree {
+    /// What each holds, by the number that the walk has given it.
+    folders: Vec<Listed>,
+    spool: Spool,
+    bytes: u64,
+}
 
 struct Listed {
     path: FsPath,
-    /// With the number of each that is a folder.
-    entries: Vec<(String, Stat, Option<usize>)>,
+    /// Of its entries, with the number of each that is a folder.
+    pages: Vec<SpooledPage<(String, Stat, Option<usize>)>>,
 }
 
 /// A tree may be deeper than a local path can reach too, so its copy is made from one descriptor that moves through it.
 enum Stop<'a> {
-    Enter(&'a str),
-    Other { folder: &'a FsPath, name: &'a str, stat: &'a Stat },
-    Leave(&'a Stat),
+    Enter(String),
+    Other { folder: &'a FsPath, name: String, stat: Stat },
+    Leave(Stat),
 }
 
 impl Tree {
-    async fn list(files: &Files, root: &FsPath) -> Result<Self> {
-        let empty = || Listed { path: FsPath::root(), entries: Vec::new() };
-        let mut folders = vec![empty()];
+    /// Gives the number that `root` has here.
+    async fn list(&mut self, files: &Files, root: &FsPath) -> Result<usize> {
+        let top = self.add_folder();
+        let (mut holder, mut page) = (top, Vec::new());
         walk(files, root, Detail::Stats, |folder, entry| {
-            let number = (entry.kind == Kind::Dir).then_some(folders.len());
-            folders.extend(number.map(|_| empty()));
-            let listed = &mut folders[folder.number];
-            if listed.entries.is_empty() {
-                listed.path = folder.path.clone();
+            if holder != top + folder.number || page.len() == PAGE_ENTRIES {
+                self.add_page(holder, std::mem::take(&mut page));
             }
-            listed.entries.extend(entry.stat.map(|stat| (entry.name, stat, number)));
+            holder = top + folder.number;
+            if page.is_empty() {
+                self.folders[holder].path = folder.path.clone();
+            }
+            let number = (entry.kind == Kind::Dir).then(|| self.add_folder());
+            page.extend(entry.stat.map(|stat| (entry.name, stat, number)));
         })
         .await?;
-        Ok(Self(folders))
+        self.add_page(holder, page);
+        Ok(top)
+    }
+
+    fn add_folder(&mut self) -> usize {
+        self.folders.push(Listed { path: FsPath::root(), pages: Vec::new() });
+        self.folders.len() - 1
+    }
+
+    fn add_page(&mut self, folder: usize, page: Vec<(String, Stat, Option<usize>)>) {
+        let files = page.iter().filter(|(_, stat, _)| stat.kind == Kind::File);
+        self.bytes = files.fold(self.bytes, |sum, (_, stat, _)| stat.size.saturating_add(sum));
+        self.folders[folder].pages.push(self.spool.keep(page));
     }
 
     /// Adds to the root's tree what failed jobs have kept for the users whose folders we may read. No listing of the root
@@ -141,42 +162,28 @@ impl Tree {
         let removed = system.join(REMOVED_FOLDER)?;
         let mut entries = Vec::new();
         for (user, stat) in pactfs_transfer::folders_of_kept_files(files).await? {
-            let number = self.append(Self::list(files, &removed.join(&user)?).await?);
+            let number = self.list(files, &removed.join(&user)?).await?;
             entries.push((user, stat, Some(number)));
         }
         if !entries.is_empty() {
             for (name, path) in [(REMOVED_FOLDER, removed), (SYSTEM_FOLDER, system)] {
-                let stat = files.stat(&path).await?;
-                self.0.push(Listed { path, entries });
-                entries = vec![(name.to_owned(), stat, Some(self.0.len() - 1))];
+                let number = self.add_folder();
+                self.add_page(number, entries);
+                entries = vec![(name.to_owned(), files.stat(&path).await?, Some(number))];
             }
-            self.0[0].entries.extend(entries);
+            self.add_page(0, entries);
         }
         Ok(())
-    }
-
-    /// Gives the number that the top of `other` has here.
-    fn append(&mut self, mut other: Self) -> usize {
-        let top = self.0.len();
-        let entries = other.0.iter_mut().flat_map(|folder| &mut folder.entries);
-        entries.filter_map(|(_, _, number)| number.as_mut()).for_each(|number| *number += top);
-        self.0.append(&mut other.0);
-        top
-    }
-
-    fn bytes(&self) -> u64 {
-        let stats = self.0.iter().flat_map(|folder| &folder.entries).map(|(_, stat, _)| stat);
-        stats.filter(|stat| stat.kind == Kind::File).fold(0, |sum, stat| stat.size.saturating_add(sum))
     }
 
     fn keep_folders_attributes(&self, root: &File, top: &Stat) -> io::Result<()> {
         let mut here = root.try_clone()?;
         for stop in self.tour() {
-            match stop {
-                Stop::Enter(name) => here = open_folder(&here, name)?,
+            match stop? {
+                Stop::Enter(name) => here = open_folder(&here, &name)?,
                 Stop::Leave(stat) => {
                     let above = open_folder(&here, "..")?;
-                    keep_attributes(&std::mem::replace(&mut here, above), stat)?;
+                    keep_attributes(&std::mem::replace(&mut here, above), &stat)?;
                 }
                 Stop::Other { .. } => {}
             }
@@ -189,7 +196,7 @@ impl Tree {
         root.set_permissions(Permissions::from_mode(0o700))?;
         let mut here = root.try_clone()?;
         for stop in self.tour() {
-            match stop {
+            match stop? {
                 Stop::Enter(name) => {
                     let flags = OFlags::PATH | OFlags::DIRECTORY | OFlags::NOFOLLOW | OFlags::CLOEXEC;
                     here = rustix::fs::openat(&here, name, flags, Mode::empty())?.into();
@@ -206,41 +213,45 @@ impl Tree {
     }
 
     /// Depth first, from inside the top folder and back to there.
-    fn tour(&self) -> impl Iterator<Item = Stop<'_>> {
-        let begin = |number: usize, stat| (&self.0[number].path, self.0[number].entries.iter(), stat);
+    fn tour(&self) -> impl Iterator<Item = io::Result<Stop<'_>>> {
+        let begin = |number: usize, stat: Option<Stat>| {
+            let Listed { path, pages } = &self.folders[number];
+            (path, pages.iter().flat_map(SpooledPage::items), stat)
+        };
         let mut open = vec![begin(0, None)];
         std::iter::from_fn(move || {
             let (folder, entries, _) = open.last_mut()?;
-            match entries.next() {
-                Some((name, stat, None)) => Some(Stop::Other { folder, name, stat }),
-                Some((name, stat, Some(number))) => {
-                    open.push(begin(*number, Some(stat)));
-                    Some(Stop::Enter(name))
+            Some(Ok(match entries.next() {
+                Some(Err(error)) => return Some(Err(io::Error::other(error))),
+                Some(Ok((name, stat, None))) => Stop::Other { folder, name, stat },
+                Some(Ok((name, stat, Some(number)))) => {
+                    open.push(begin(number, Some(stat)));
+                    Stop::Enter(name)
                 }
-                None => open.pop()?.2.map(Stop::Leave),
-            }
+                None => Stop::Leave(open.pop()?.2?),
+            }))
         })
     }
 }
 
-impl<'a> Stop<'a> {
+impl Stop<'_> {
     /// Makes it in the folder `here`. A file is left empty, and returned with where its bytes are.
-    fn make(self, here: &mut File) -> Result<Option<(File, FsPath, &'a Stat)>> {
+    fn make(self, here: &mut File) -> Result<Option<(File, FsPath, Stat)>> {
         match self {
             Self::Enter(name) => {
-                rustix::fs::mkdirat(&*here, name, Mode::RWXU)?;
-                *here = open_folder(here, name)?;
+                rustix::fs::mkdirat(&*here, &name, Mode::RWXU)?;
+                *here = open_folder(here, &name)?;
             }
             Self::Leave(_) => *here = open_folder(here, "..")?,
             Self::Other { folder, name, stat: Stat { target: Some(target), .. } } => {
-                let made = rustix::fs::symlinkat(target, &*here, name);
+                let made = rustix::fs::symlinkat(target, &*here, &name);
                 made.with_context(|| format!("cannot make the link {name} of {folder}"))?;
             }
-            Self::Other { name, stat, .. } if stat.kind.is_special() => make_special(here, name, stat)?,
+            Self::Other { name, stat, .. } if stat.kind.is_special() => make_special(here, &name, &stat)?,
             Self::Other { folder, name, stat } => {
                 let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL | OFlags::CLOEXEC;
-                let file = rustix::fs::openat(&*here, name, flags, Mode::RUSR | Mode::WUSR)?;
-                return Ok(Some((file.into(), folder.join(name)?, stat)));
+                let file = rustix::fs::openat(&*here, &name, flags, Mode::RUSR | Mode::WUSR)?;
+                return Ok(Some((file.into(), folder.join(&name)?, stat)));
             }
         }
         Ok(None)
@@ -354,19 +365,21 @@ impl GetArgs {
         let is_empty = || self.local.read_dir().is_ok_and(|mut names| names.next().is_none());
         let is_free = self.local.symlink_metadata().map_or(true, |existing| existing.is_dir() && is_empty());
         ensure!(is_free, "that exists; give a new name, or remove it first");
-        let mut tree = Tree::list(files, &self.path).await?;
+        let mut tree = Tree::default();
+        tree.list(files, &self.path).await?;
         if top.inode == InodeId::ROOT {
             tree.add_kept_files(files).await?;
         }
         let draft = draft_builder().permissions(Permissions::from_mode(0o700)).tempdir_in(folder_of(&self.local))?;
-        let progress = output::byte_progress(Some(tree.bytes()));
+        let progress = output::byte_progress(Some(tree.bytes));
         let root = File::open(draft.path())?;
         let mut here = root.try_clone()?;
-        let made = tree.tour().filter_map(|stop| stop.make(&mut here).transpose());
-        let get_one = async |made: Result<(File, FsPath, &Stat)>| {
+        let made =
+            tree.tour().filter_map(|stop| stop.map_err(Into::into).and_then(|stop| stop.make(&mut here)).transpose());
+        let get_one = async |made: Result<(File, FsPath, Stat)>| {
             let (file, path, stat) = made?;
             download(files, &path, &file, &progress).await?;
-            anyhow::Ok(keep_attributes(&file, stat)?)
+            anyhow::Ok(keep_attributes(&file, &stat)?)
         };
         futures::stream::iter(made).map(get_one).buffer_unordered(FILES_AT_ONCE).try_collect::<()>().await?;
         // Only now, since their modes may keep us from filling them.

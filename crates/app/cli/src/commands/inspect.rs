@@ -1,5 +1,7 @@
 //! `ls`, `stat` and `du`: reading names and attributes.
 
+use std::fmt::Write;
+
 use anyhow::{Result, ensure};
 use clap::Args;
 use pactfs_client::Files;
@@ -11,7 +13,8 @@ use serde_json::json;
 
 use crate::context::Context;
 use crate::description::Description;
-use crate::output::{row, table};
+use crate::output::{print, row, table};
+use crate::sorting::Sorter;
 use crate::units;
 use crate::walk::walk;
 
@@ -54,7 +57,9 @@ impl LsArgs {
         let files = self.at.of(files);
         // Asking for names alone also keeps the files' sizes out of a transaction's read set.
         let detail = if self.long || context.json { Detail::Stats } else { Detail::Names };
-        let entries = match self.entries(&files, detail).await {
+        let no_lines = || Lines { is_json: context.json, is_long: self.long, ..Lines::default() };
+        let mut lines = no_lines();
+        match self.list(&files, detail, &mut lines).await {
             Err(error) if means_no_folder(&error) => {
                 let stat = files.lstat(&self.path).await?;
                 // A walk may have failed further down.
@@ -66,48 +71,70 @@ impl LsArgs {
                     kind => kind == Kind::Dir,
                 };
                 ensure!(!is_folder, error);
-                vec![(self.path.name().unwrap_or_default().to_owned(), Some(stat))]
+                lines = no_lines();
+                lines.add(self.path.name().unwrap_or_default().to_owned(), Some(stat));
             }
             listed => listed?,
-        };
-        if detail == Detail::Names {
-            return crate::output::print(&entries.into_iter().map(|(name, _)| name + "\n").collect::<String>());
         }
-        let described: Vec<_> =
-            entries.into_iter().filter_map(|(name, stat)| Some(Description::new(Some(name), stat?))).collect();
-        context.report(&described, || {
-            let digits = described.iter().map(|it| it.size).max().unwrap_or(0).to_string().len();
-            table(described.iter().map(|it| {
-                row![
-                    it.permissions(),
-                    it.owner,
-                    it.group,
-                    format!("{:digits$}", it.size),
-                    it.date(),
-                    it.name_and_target()
-                ]
-            }))
-        })
+        lines.print()
     }
 
-    async fn entries(&self, files: &Files, detail: Detail) -> pactfs_types::Result<Vec<(String, Option<op::Stat>)>> {
+    async fn list(&self, files: &Files, detail: Detail, lines: &mut Lines) -> pactfs_types::Result<()> {
         if !self.recursive {
-            return Ok(files
-                .list(&self.path, detail)
-                .await?
-                .into_iter()
-                .map(|entry| (entry.name, entry.stat))
-                .collect());
+            let add = |page: Vec<op::Entry>| page.into_iter().for_each(|entry| lines.add(entry.name, entry.stat));
+            return files.list_in_pages(&self.path, "", detail, add).await;
         }
-        let (mut entries, mut prefixes) = (Vec::new(), vec![String::new()]);
+        let mut prefixes = vec![String::new()];
         walk(&files.consistent().await?, &self.path, detail, |folder, entry| {
             let name = format!("{}{}", prefixes[folder.number], entry.name);
             prefixes.extend((entry.kind == Kind::Dir).then(|| format!("{name}/")));
-            entries.push((name, entry.stat));
+            lines.add(name, entry.stat);
         })
-        .await?;
-        entries.sort_unstable_by(|(a, _), (b, _)| a.cmp(b));
-        Ok(entries)
+        .await
+    }
+}
+
+/// What `ls` prints, once it has all of it.
+#[derive(Default)]
+struct Lines {
+    is_json: bool,
+    is_long: bool,
+    /// Each name with its cells: one for JSON, six for the long form, and otherwise none.
+    lines: Sorter<(String, Vec<String>)>,
+    widths: [usize; 5],
+}
+
+impl Lines {
+    const PRINTED_BYTES_AT_ONCE: usize = 1 << 20;
+
+    fn add(&mut self, name: String, stat: Option<op::Stat>) {
+        let cells = match stat.map(|stat| Description::new(Some(name.clone()), stat)) {
+            Some(it) if self.is_json => vec![serde_json::to_string(&it).expect("a description always encodes")],
+            Some(it) if self.is_long => {
+                row![it.permissions(), it.owner, it.group, it.size, it.date(), it.name_and_target()].into()
+            }
+            _ => Vec::new(),
+        };
+        self.widths.iter_mut().zip(&cells).for_each(|(width, cell)| *width = cell.chars().count().max(*width));
+        self.lines.push((name, cells));
+    }
+
+    fn print(self) -> Result<()> {
+        let (mut text, mut comma) = (String::from(if self.is_json { "[" } else { "" }), "");
+        let [_, owners, groups, sizes, dates] = self.widths;
+        self.lines.for_each(|(name, cells)| {
+            if text.len() > Self::PRINTED_BYTES_AT_ONCE {
+                crate::output::print_part(&std::mem::take(&mut text))?;
+            }
+            Ok(match &cells[..] {
+                [json] => write!(text, "{}{json}", std::mem::replace(&mut comma, ",")),
+                [mode, owner, group, size, date, name] => {
+                    writeln!(text, "{mode}  {owner:owners$}  {group:groups$}  {size:>sizes$}  {date:dates$}  {name}")
+                }
+                _ => writeln!(text, "{name}"),
+            }?)
+        })?;
+        print(&(text + if self.is_json { "]" } else { "" }))
     }
 }
 
