@@ -140,7 +140,7 @@ pub struct DatanodeFlags {
 
 #[derive(Args)]
 pub struct SchedulerFlags {
-    /// How long a job that has ended keeps its name, its status and its logs
+    /// How long a job that has ended keeps its name, its status and its logs. They may stay a thirtieth longer
     #[arg(long, value_name = "TIME", env = "PACTFS_JOB_HISTORY", default_value = "30d", value_parser = units::parse_duration_or_seconds)]
     job_history: Duration,
     /// How long a failed job with `keep_going` keeps its work for `job resume`

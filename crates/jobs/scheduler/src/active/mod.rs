@@ -297,13 +297,17 @@ impl Active {
     }
 
     async fn prune_history(&self, history: Duration) {
+        let mut nothing_due_ms = 0..0;
         loop {
             // Read on both sides of the gap, so that a clock which leaps ahead cannot take a job that has just ended.
             let before = self.host.wall_clock();
             self.host.sleep(history.min(self.ledger.resumable_for).clamp(PRUNING_GAP_MIN, PRUNING_GAP_MAX)).await;
             let now_ms = before.min(self.host.wall_clock()).as_millis() as u64;
-            if let Err(error) = self.ledger.prune(now_ms, history.as_millis() as u64).await {
-                tracing::warn!(%error, "cannot prune the history of jobs");
+            if !nothing_due_ms.contains(&now_ms) {
+                match self.ledger.prune(now_ms, history.as_millis() as u64).await {
+                    Ok(next_ms) => nothing_due_ms = now_ms..next_ms,
+                    Err(error) => tracing::warn!(%error, "cannot prune the history of jobs"),
+                }
             }
             if let Err(error) = self.ledger.prune_replaced(Duration::from_millis(now_ms)).await {
                 tracing::warn!(%error, "cannot remove the outputs that jobs have replaced");

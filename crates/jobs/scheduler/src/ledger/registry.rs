@@ -23,6 +23,7 @@ use super::{Ledger, absent_as_none, decode, deleting_earlier_pins, encode, folde
 use crate::ledger::publication::Inherited;
 
 const NAMES_AT_ONCE: u32 = 512;
+const PRUNINGS_PER_HISTORY: u64 = 30;
 /// A stored value up to this size takes no block, which would outlast all of its user's files.
 const NOTED_BYTES_MAX: usize = 16 << 10;
 /// One up to this size may use the namenodes' reserve, since a job has only a few.
@@ -174,11 +175,15 @@ impl Ledger {
     }
 
     /// Discards the work whose time is up, and removes all trace of the jobs that ended `history_ms` ago.
-    pub async fn prune(&self, now_ms: u64, history_ms: u64) -> Result<()> {
-        let mut after = None;
+    /// It reads every record, so it returns when that is next worth doing.
+    pub async fn prune(&self, now_ms: u64, history_ms: u64) -> Result<u64> {
+        // The work of a job that has yet to fail cannot be due sooner.
+        let pause_ms = (history_ms / PRUNINGS_PER_HISTORY).min(self.resumable_for.as_millis() as u64);
+        let (mut after, mut next_ms) = (None, now_ms.saturating_add(pause_ms));
         loop {
             let (names, next_after) = self.names(after).await?;
             for named in names {
+                next_ms = next_ms.min(named.status.kept_until_ms.unwrap_or(u64::MAX));
                 let Some(ended_ms) = named.status.ended_ms else { continue };
                 match named.status.kept_until_ms {
                     Some(until_ms) if until_ms < now_ms => self.discard_kept(&named, JobState::Failed).await?,
@@ -188,7 +193,7 @@ impl Ledger {
             }
             after = next_after;
             if after.is_none() {
-                return Ok(());
+                return Ok(next_ms);
             }
         }
     }
