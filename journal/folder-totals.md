@@ -25,7 +25,7 @@ an upgraded cluster, a tree that is moved in, and a failover during any of those
 
 ## What it costs
 
-MEASURED
+A commit below a quota reads and writes one row for each folder between it and the quota, and one for each file that it names.
 
 ## Long listings
 
