@@ -28,7 +28,7 @@ transaction. FUSE cannot tell following a link from `readlink`, so such a mount 
 ## Left open
 
 - `readlink` on such a mount does not give the stored text, so `rsync` from it to another disk copies the rewritten target. Use the mount at the site path, or `export`.
-- A job that met a link is stale once the site path changes, but only if the cluster had one when the job ended. Setting the first outdates no job. It changes only links that were dangling, unless `--force` is given.
+- A job that met a link is [stale once the site path changes](bugs/new-site-path-leaves-jobs-up-to-date.md), whether or not that link began with it.
 
 ## Links that climb out
 

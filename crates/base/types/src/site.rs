@@ -6,11 +6,11 @@ use std::str::FromStr;
 use serde::{Deserialize, Serialize};
 
 use crate::op::SYSTEM_FOLDER;
-use crate::{Error, FsPath, Result};
+use crate::{Error, ErrorKind, FsPath, Result, wire};
 
 pub const DEFAULT_SITE: &str = "/pactfs";
 
-/// Nothing is stored under this name. Its note is the site path, as text. Reading and setting that thus need no operation of
+/// Nothing is stored under this name. Its note reads as a [`SiteSetting`], and is set to a path. Those thus need no operation of
 /// their own, which an older namenode, or the older owner of a joined transaction, would take for a malformed request.
 pub const SITE_SETTING: &str = "/.pactfs/site";
 
@@ -37,6 +37,26 @@ impl Site {
             }
         }
         Some(if rest.is_empty() { "/" } else { rest })
+    }
+}
+
+/// Since format 4.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SiteSetting {
+    pub site: Site,
+    /// How often it has changed, so that a change which is undone still shows.
+    pub changes: u64,
+}
+
+impl SiteSetting {
+    /// From the answer to reading [`SITE_SETTING`]. A cluster that began before format 4 has none until it is given one.
+    pub fn from_note(note: Result<impl AsRef<[u8]>>) -> Result<Option<Self>> {
+        match note {
+            // That is how an older namenode answers.
+            Err(error) if matches!(error.kind, ErrorKind::NotFound | ErrorKind::Denied) => Ok(None),
+            Ok(note) if note.as_ref().is_empty() => Ok(None),
+            note => wire::decode(note?.as_ref()).map(Some).map_err(|_| Error::invalid("the site path is malformed")),
+        }
     }
 }
 

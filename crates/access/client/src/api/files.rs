@@ -7,7 +7,7 @@ use pactfs_types::op::{
     Answer, AttributeChange, Detail, Entry, IfExists, Listing, NamedSnapshot, Op, PAGE_MAX, ReadVersion, Removal, Stat,
     Step, StepResult, WriteAt, XattrChange, Xattrs,
 };
-use pactfs_types::site::{SITE_SETTING, Site};
+use pactfs_types::site::{SITE_SETTING, Site, SiteSetting};
 use pactfs_types::{Error, ErrorKind, FsPath, NAME_BYTES_MAX, Result, TxnId};
 
 use super::backend::{Answered, Autocommit, Backend, Power};
@@ -313,12 +313,7 @@ impl Files {
 
     /// Where the machines see the filesystem. A cluster that began before format 4 has no such path until it is given one.
     pub async fn site(&self) -> Result<Option<Site>> {
-        match self.read_note(&SITE_SETTING.parse()?).await {
-            // That is how an older namenode answers.
-            Err(error) if matches!(error.kind, ErrorKind::NotFound | ErrorKind::Denied) => Ok(None),
-            Ok(note) if note.is_empty() => Ok(None),
-            note => String::from_utf8_lossy(&note?).parse().map(Some),
-        }
+        Ok(SiteSetting::from_note(self.read_note(&SITE_SETTING.parse()?).await)?.map(|setting| setting.site))
     }
 
     /// For administrators.

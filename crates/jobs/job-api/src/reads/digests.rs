@@ -139,7 +139,7 @@ pub(super) async fn each(files: &impl Ask, ops: Vec<Op>) -> Result<Vec<Result<An
     Ok(answers)
 }
 
-fn missing() -> Error {
+pub(super) fn missing() -> Error {
     Error::unavailable("an answer is missing")
 }
 

@@ -17,6 +17,7 @@ mod digests;
 #[cfg(test)]
 mod forged;
 mod history;
+mod redirecting;
 mod released;
 mod rows;
 mod settled;

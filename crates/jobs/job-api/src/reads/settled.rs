@@ -9,6 +9,7 @@ use pactfs_types::{FsPath, Result};
 use serde::{Deserialize, Serialize};
 
 use super::digests::{Ask, Digest, Thing, answers, find, is_listing};
+use super::redirecting::Redirecting;
 
 /// Release 0.1.0 stores and reads the same.
 #[derive(Default, Serialize, Deserialize)]
@@ -28,6 +29,10 @@ pub(super) fn is_accepted(look: &Look, accepted: &[FsPath]) -> bool {
     matches!(look, Look::At(path, _) if accepted.contains(path))
 }
 
+fn is_site(look: &Look) -> bool {
+    matches!(look, Look::At(path, Aspect::Note) if path.as_str() == SITE_SETTING)
+}
+
 impl Settled {
     /// Whether it names a change that came between two tasks, and is among the `accepted`. It names only the first.
     pub fn may_hide_others(&self, accepted: &[FsPath]) -> bool {
@@ -40,6 +45,7 @@ impl Settled {
             let why = "the record of what its tasks looked at is incomplete, as when that is too many files or too deep a tree";
             return Ok(Some(why.to_owned()));
         }
+        let files = &Redirecting::new(files, self.expected.iter().any(|(look, _)| is_site(look))).await?;
         let changed = self.changed(files).await?.into_iter().chain(&self.meddled);
         let (what, verb) = match { changed }.find(|look| !is_accepted(look, accepted)) {
             Some(Look::At(path, aspect)) => {
@@ -57,7 +63,6 @@ impl Settled {
 
     /// Counts a site path that was set while the job ran as a change between two tasks. `pinned` shows the job's snapshot.
     pub async fn note_new_site(&mut self, pinned: &impl Ask) -> Result<()> {
-        let is_site = |look: &Look| matches!(look, Look::At(path, Aspect::Note) if path.as_str() == SITE_SETTING);
         if let Some((look, at_end)) = self.expected.iter().find(|(look, _)| is_site(look))
             && answers(pinned, &[look], None).await? != [*at_end]
         {

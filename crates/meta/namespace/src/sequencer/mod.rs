@@ -324,7 +324,7 @@ impl Draft {
     /// For a filesystem that has just been made. An earlier format has no site path.
     pub fn found_site(&mut self, site: &pactfs_types::site::Site) {
         if self.format >= Format(4) {
-            self.set(crate::rows::site_key(), site);
+            self.set(crate::rows::site_key(), &pactfs_types::site::SiteSetting { site: site.clone(), changes: 0 });
         }
     }
 

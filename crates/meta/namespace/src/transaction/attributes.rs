@@ -108,7 +108,7 @@ impl Transaction {
     pub(super) fn read_note(&mut self, path: &FsPath) -> Result<Bytes> {
         if path.as_str() == SITE_SETTING {
             self.reads.about(SITE_SETTING);
-            return Ok(self.site().map(String::from).unwrap_or_default().into());
+            return Ok(Bytes::copy_from_slice(&self.read_bytes(crate::rows::site_key()).unwrap_or_default()));
         }
         let (id, inode) = self.open(path)?;
         self.require(&inode, READ, path)?;

@@ -24,3 +24,23 @@ fn a_setting_that_format_1_cannot_store_is_refused_until_the_upgrade_is_finalize
     cluster.sh("pactfs rm -r /out; pactfs job run --again owning");
     assert_eq!(cluster.cat("/out/part-00000"), b"x\n");
 }
+
+#[test]
+fn a_first_site_path_outdates_only_the_jobs_that_met_a_link_which_it_redirects() {
+    let cluster = Cluster::stopped(Rig::settings(1, 1));
+    cluster.sh("PACTFS_NEWEST_FORMAT=3 pactfs cluster up --dir cluster; pactfs cluster down --dir cluster
+        pactfs cluster up --dir cluster; echo x | pactfs put - /in
+        pactfs ln -s /in /plain; pactfs ln -s /pactfs/in /redirected");
+    for name in ["plain", "redirected"] {
+        let map = format!("map.command = 'cat; pactfs cat /{name} || echo missing'");
+        let spec = format!("name = '{name}'\ninput = ['/in']\noutput = '/out/{name}'\n{map}");
+        std::fs::write(cluster.scratch().join(name), spec).unwrap();
+    }
+    cluster.sh("pactfs job run plain; pactfs job run redirected; pactfs admin upgrade finalize");
+    assert_eq!(cluster.cat("/out/redirected/part-00000"), b"x\nmissing\n");
+    check_says(&cluster.sh("pactfs job run redirected"), &["nothing ran"]);
+
+    cluster.sh("pactfs admin set-site-path /pactfs");
+    check_says(&cluster.sh("pactfs job run plain"), &["nothing ran"]);
+    cluster.try_sh("pactfs job run redirected").failed(1, "/redirected has changed");
+}

@@ -334,7 +334,8 @@ fn a_site_path_that_is_set_while_a_job_runs_outdates_it_too() {
     let rig = Rig::without_accounts(1, 1);
     rig.put("/in", "a\n");
     rig.sh("pactfs ln -s /pactfs/in /link");
-    for (name, change) in [("kept", ":"), ("set", "pactfs admin set-site-path /mnt")] {
+    let undone = "pactfs admin set-site-path /mnt; pactfs admin set-site-path /pactfs";
+    for (name, change) in [("kept", ":"), ("undone", undone), ("set", "pactfs admin set-site-path /mnt")] {
         let stages = format!(
             "map.command = 'pactfs cat /link'\nreduce.command = 'cat; \
              touch $LOCAL/{name}.1; until [ -e $LOCAL/{name}.2 ]; do sleep 0.05; done'"
