@@ -44,7 +44,14 @@ impl KeptLog {
         let snapshot = files.consistent().await?;
         let mut found = walk(&snapshot, job.logs().join(folder)?).await?;
         if found.is_empty() {
-            found = walk(&snapshot, job.work().join(LOGS)?.join(folder)?).await?;
+            // By the folder's own path, since a scheduler's link leads an administrator to nothing of the submitter's.
+            match snapshot.lstat(&job.work()).await {
+                Err(error) if error.kind == ErrorKind::NotFound => {}
+                link => {
+                    let work: FsPath = link?.target.unwrap_or_default().parse()?;
+                    found = walk(&snapshot, work.join(LOGS)?.join(folder)?).await?;
+                }
+            }
         }
         found.sort_by(|a, b| a.name.cmp(&b.name));
         let stderr = found.extract_if(.., |file| file.name == STDERR).next();

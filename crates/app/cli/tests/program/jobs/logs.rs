@@ -91,3 +91,17 @@ fn an_endless_log_keeps_its_start_and_end_and_a_quiet_task_stores_none() {
         ("hello\n", &None)
     );
 }
+
+#[test]
+fn an_administrator_reads_a_whole_log_before_its_job_has_been_retired() {
+    let rig = Rig::new(1, 1);
+    rig.put("/in", "x\n");
+    rig.arm("retiring");
+    rig.sh(&format!(
+        "pactfs job submit {}",
+        rig.spec("loud", "/in", "duplicates = false\nmap.command = 'seq 9000 >&2'")
+    ));
+    rig.reach("retiring");
+    assert_eq!(rig.sh("pactfs job logs loud --task 0 --attempt 0"), rig.sh("seq 9000"));
+    rig.release("retiring");
+}
