@@ -274,3 +274,24 @@ pub fn eventually(what: &str, mut holds: impl FnMut() -> bool) {
         std::thread::sleep(Duration::from_millis(20));
     }
 }
+
+/// A process, told apart by when it began from a later one with its id. A busy machine uses an id again within seconds.
+pub struct Process {
+    pid: String,
+    began: String,
+}
+
+impl Process {
+    pub fn find(pid: &str) -> Self {
+        Self { pid: pid.trim().to_owned(), began: Self::began(pid.trim()).expect("it is running") }
+    }
+
+    pub fn exists(&self) -> bool {
+        Self::began(&self.pid).as_ref() == Some(&self.began)
+    }
+
+    fn began(pid: &str) -> Option<String> {
+        let stat = std::fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
+        Some(stat.rsplit_once(") ")?.1.split(' ').nth(19)?.to_owned())
+    }
+}

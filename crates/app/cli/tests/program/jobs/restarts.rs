@@ -1,12 +1,11 @@
 //! Attempts last through a restart of their worker, and end with one that does not come back.
 
 use std::fs;
-use std::path::Path;
 
 use pactfs_job_api::AttemptOutcome;
 
 use super::rig::{FAILPOINT, Rig, check_says, succeeded, wait_for};
-use crate::support::{can_mount, eventually};
+use crate::support::{Process, can_mount, eventually};
 
 /// Signals only the worker's main process, as a service manager does.
 fn stop(rig: &Rig, worker: &str, signal: &str) {
@@ -23,8 +22,8 @@ pub fn await_executors(rig: &Rig, count: usize) {
     eventually(&format!("{count} executors were left"), || rig.node("worker1").unwrap().executors.len() == count);
 }
 
-/// Submits a job of one task, and returns that task's place in `/proc` once it is held at the failpoint `name`.
-fn hold_task(rig: &Rig, name: &str) -> String {
+/// Submits a job of one task, and returns that task's process once it is held at the failpoint `name`.
+fn hold_task(rig: &Rig, name: &str) -> Process {
     rig.put("/in", "x\n");
     rig.arm(name);
     let command = format!(
@@ -33,7 +32,7 @@ fn hold_task(rig: &Rig, name: &str) -> String {
     let stages = format!("duplicates = false\nmax_attempts = 1\nmap.command = '{command}'");
     rig.sh(&format!("pactfs job submit {}", rig.spec(name, "/in", &stages)));
     rig.reach(name);
-    format!("/proc/{}", fs::read_to_string(rig.local.join(format!("{name}.pid"))).unwrap().trim())
+    Process::find(&fs::read_to_string(rig.local.join(format!("{name}.pid"))).unwrap())
 }
 
 #[track_caller]
@@ -125,7 +124,7 @@ fn an_attempt_from_before_a_restart_can_be_cancelled() {
     let task = hold_task(&rig, "job");
     restart(&rig, "TERM");
     rig.sh("pactfs job cancel job");
-    eventually("the task ended", || !Path::new(&task).exists());
+    eventually("the task ended", || !task.exists());
     await_executors(&rig, 1);
     assert!(!rig.exists("/job"));
 }
@@ -138,7 +137,7 @@ fn an_attempt_whose_old_executor_is_killed_is_run_again() {
     restart(&rig, "TERM");
     rig.arm("job");
     rig.sh(&format!("kill -KILL {executor}"));
-    eventually("another took its place", || !Path::new(&task).exists() && !rig.local.join("job").exists());
+    eventually("another took its place", || !task.exists() && !rig.local.join("job").exists());
     finish(&rig, "job", 2);
     check_says(&rig.sh("pactfs job logs job"), &["lost its executor"]);
 }
@@ -159,7 +158,7 @@ fn workers_that_are_stopped_for_good_end_their_attempts_and_no_task_is_blamed() 
         eventually("the executor went", || rig.node(&running.worker).unwrap().executors.is_empty());
         assert!(!rig.dir().join(format!("{}/tasks/jobs", running.worker)).exists(), "its tasks' folders are left");
     }
-    assert!(!Path::new(&first).exists() && !rig.exists("/job"));
+    assert!(!first.exists() && !rig.exists("/job"));
     finish(&rig, "job", 5);
 }
 
@@ -172,7 +171,7 @@ fn taking_a_cluster_down_ends_the_tasks_that_wait_for_a_restart() {
     stop(&rig, "worker1", "TERM");
     rig.down().unwrap();
     assert!(rig.node("worker1").unwrap().executors.is_empty());
-    eventually("the tasks ended", || !Path::new(&first).exists() && !Path::new(&second).exists());
+    eventually("the tasks ended", || !first.exists() && !second.exists());
 }
 
 #[test]

@@ -8,8 +8,8 @@ use crate::support::eventually;
 /// The job's one map prints its attempt's number, and leaves a mark only at its first. That one is about to commit when its
 /// worker is paused, and wakes when the scheduler, which has heard from the second, has reached `failpoint`.
 ///
-/// Returns what the reduce read, and the marks.
-fn wake_a_map_that_changed_something_at(failpoint: &str) -> (String, String) {
+/// `expected` is what the reduce reads, and the marks.
+fn wake_a_map_that_changed_something_at(failpoint: &str, expected: (&str, &str)) {
     let rig = Rig::new(2, 1);
     let [worker, spare] = rig.nodes(Role::Worker).try_into().unwrap();
     rig.kill(&spare).unwrap();
@@ -35,17 +35,17 @@ fn wake_a_map_that_changed_something_at(failpoint: &str) -> (String, String) {
     rig.release(failpoint);
     schedulers.iter().for_each(|scheduler| rig.resume(scheduler).unwrap());
     rig.sh("pactfs job wait race");
-    (rig.output("race"), rig.sh("pactfs ls /marks"))
+    assert_eq!((&*rig.output("race"), &*rig.sh("pactfs ls /marks")), expected);
 }
 
 #[test]
 fn a_map_that_commits_while_its_job_is_being_sealed_is_the_one_that_counts() {
-    assert_eq!(wake_a_map_that_changed_something_at("sealing"), ("0\n".into(), "first\n".into()));
+    wake_a_map_that_changed_something_at("sealing", ("0\n", "first\n"));
 }
 
 #[test]
 fn no_map_can_commit_once_its_job_is_sealed() {
-    assert_eq!(wake_a_map_that_changed_something_at("sealed"), ("1\n".into(), String::new()));
+    wake_a_map_that_changed_something_at("sealed", ("1\n", ""));
 }
 
 /// The first `count` tasks that run this wait for each other, so that as many workers of one slot each run one.

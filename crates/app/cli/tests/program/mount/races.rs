@@ -64,7 +64,7 @@ fn a_log_that_both_mounts_keep_appending_to_can_always_be_opened_and_read() {
         def read():
             for _ in range(400):
                 log = open("here/f", "rb").read()
-                assert log == b"line\n" * (len(log) // 5)
+                assert log == b"line\n" * (len(log) // 5), (len(log), log.replace(b"line\n", b""), log[-40:])
         beside(read, *[lambda folder=folder: append(folder) for folder in ("here", "here", "there")])"#,
     );
 }
