@@ -25,12 +25,29 @@ an upgraded cluster, a tree that is moved in, and a failover during any of those
 
 ## What it costs
 
-A commit below a quota reads and writes one row for each folder between it and the quota, and one for each file that it names.
+A commit below a quota reads and writes one row for each folder between it and the quota, and one for each file that it names. The figures here are from a development build, with three namenodes on one busy machine.
+
+| | with no quota above | below a quota |
+|---|---|---|
+| 50,000 creates through `batch`, four folders deep, alternately | 1.20, 1.29 and 1.45 s | 1.45, 1.44 and 1.47 s |
+| `du` of a million files | 9.5 s and 29 MiB | 0.01 s |
+
+Counting that million in the background took 10 s. **Not measured:** renames, the night, the bytes of the further rows, and creates against the program as it was before.
 
 ## Long listings
 
 We chose to fetch a listing whole and spool it, rather than fetch pages as they are read. A pager or an idle `readdir` then holds no snapshot, a failed `ls` still prints nothing, and `ls -R` still lists 32 folders at once.
 The first 100,000 entries stay in memory, and `ls` merges sorted runs.
+
+These are peaks of resident memory for a folder of a million files, from one run each. The old and the new program gave the same output.
+
+| MiB | before | after |
+|---|---|---|
+| `ls` | 366 | 36 |
+| `ls -l`, `ls -lR`, `ls --json` | 788, 748, 827 | 69, 71, 71 |
+| `list` in `batch` | 361 | 85 |
+| a mount, and one with `--max-age` | 375, 856 | 142, 166 |
+| `get -r`, of only 150,000 files | 96 | 67 |
 
 `rm -r` is one operation, and a job's glob keeps only its matches, so neither changed. `ls -R` and `get -r` still hold a path for each folder, and `batch` its reply, which is one line. Python has `iterdir`.
 **Not done:** `import`, `export`, `cp -r --at` and fsspec hold a whole folder.
