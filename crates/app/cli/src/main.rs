@@ -5,6 +5,7 @@
 #![deny(unsafe_code)]
 
 mod address;
+mod backup_file;
 mod batch;
 mod commands;
 mod context;

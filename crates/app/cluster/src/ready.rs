@@ -8,14 +8,17 @@ use pactfs_client::{Client, ClientConfig, Options};
 use pactfs_host::{Host, Network};
 use pactfs_job_api::JobClient;
 use pactfs_net::TlsNetwork;
-use pactfs_types::coordinator::Request;
-use pactfs_types::{Role, block_manager};
+use pactfs_types::coordinator::{Request, Response};
+use pactfs_types::metadata_backup::{BackupResponse, LoadRequest};
+use pactfs_types::{NodeName, Role, block_manager};
 
 use crate::Blueprint;
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(2);
 const POLL_PAUSE: Duration = Duration::from_millis(10);
 const ALIVE_CHECK_PERIOD: Duration = Duration::from_millis(500);
+const ALL_BLANK: &str = "Writes wait: every namenode's folder is empty, but the datanodes hold blocks of a filesystem. \
+    Stop the cluster and put the folders back; if those are lost, use `pactfs admin restore`.";
 
 /// The nodes are running, and writes wait for a command that needs them to.
 #[derive(Debug, thiserror::Error)]
@@ -69,6 +72,7 @@ async fn check_joined(blueprint: &Blueprint, client: &Client, jobs: &JobClient) 
         status = client.status().await?;
     }
     ensure!(!status.is_rolled_back, AwaitsOperator(status.advice.join(" ")));
+    ensure!(status.position.0 > 0 || !awaits_restore(client, status.from).await, AwaitsOperator(ALL_BLANK.into()));
     ensure!(status.writable, "writes cannot commit. {}", status.advice.join(" "));
     all_joined(Role::Namenode, status.members.len())?;
     ensure!(status.arbiter.is_some() || planned(Role::Arbiter) == 0, "no arbiter has joined");
@@ -77,4 +81,12 @@ async fn check_joined(blueprint: &Blueprint, client: &Client, jobs: &JobClient) 
         all_joined(Role::Worker, jobs.scheduler_status().await?.workers.len())?;
     }
     Ok(())
+}
+
+async fn awaits_restore(client: &Client, namenode: NodeName) -> bool {
+    let inspect = Request::LoadBackup(Box::new(LoadRequest::Inspect));
+    let Ok(Response::Backup(answer)) = client.request_of_namenode(namenode, &inspect, CALL_TIMEOUT).await else {
+        return false;
+    };
+    matches!(*answer, BackupResponse::Holding(it) if it.are_all_blank && !it.datanodes.is_empty())
 }

@@ -64,12 +64,20 @@ pub struct Found {
     is_blank: bool,
     device: Option<u64>,
     pub has_filesystem: bool,
+    pub filesystem: Option<pactfs_types::FilesystemId>,
 }
 
 impl Found {
     pub fn at(path: PathBuf) -> Self {
         let (name, has_filesystem) = (DataFolder::name_of(&path), pactfs_datanode::has_filesystem(&path));
-        Self { name, is_blank: is_blank(&path), device: device_of(&path), has_filesystem, path }
+        Self {
+            name,
+            is_blank: is_blank(&path),
+            device: device_of(&path),
+            has_filesystem,
+            filesystem: pactfs_datanode::filesystem_of(&path),
+            path,
+        }
     }
 }
 
@@ -111,6 +119,7 @@ mod tests {
             is_blank: label.is_empty(),
             device: Some(device),
             has_filesystem: !label.is_empty(),
+            filesystem: None,
         }));
         let new = expected_new(&found, known.split_whitespace().map(|name| name.parse().unwrap()), Some(0));
         new.iter().map(|path| path.to_string_lossy()).collect()

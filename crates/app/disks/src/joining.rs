@@ -8,7 +8,7 @@ use pactfs_host::{Host, Network};
 use pactfs_net::{CoordinatorLink, formats};
 use pactfs_types::config::Roster;
 use pactfs_types::coordinator::{Request, Response};
-use pactfs_types::{Error, Format, NodeName};
+use pactfs_types::{Error, FilesystemId, Format, NodeName};
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(2);
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
@@ -19,10 +19,11 @@ pub async fn known_datanodes(
     network: &Arc<dyn Network>,
     roster: &Roster,
     has_filesystem: bool,
+    filesystem: Option<FilesystemId>,
 ) -> Vec<NodeName> {
     let (link, mut said) = (CoordinatorLink::new(host, network, roster), None);
     // Namenodes that are all blank wait for this.
-    let allegiance = Request::Allegiance { has_filesystem };
+    let allegiance = Request::Allegiance { has_filesystem, filesystem };
     loop {
         match join(ask(host, &link), link.call_each(&allegiance, CALL_TIMEOUT)).await.0 {
             Ok((_, format)) if format < Format(4) => {

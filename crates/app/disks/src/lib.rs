@@ -144,7 +144,14 @@ impl Supervisor {
         };
         let found = Vec::from_iter(join_all(paths.iter().map(look)).await.into_iter().flatten());
         let has_filesystem = found.len() < paths.len() || found.iter().any(|folder| folder.has_filesystem);
-        let known = joining::known_datanodes(&self.host, &self.network, &self.config.template.roster, has_filesystem);
+        let filesystem = found.iter().find_map(|folder| folder.filesystem);
+        let known = joining::known_datanodes(
+            &self.host,
+            &self.network,
+            &self.config.template.roster,
+            has_filesystem,
+            filesystem,
+        );
         let ours = known.await.into_iter().filter(|&name| self.config.receipt_key(name).is_some());
         folders::expected_new(&found, ours, self.config.folders.base_device())
     }

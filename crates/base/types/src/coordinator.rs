@@ -9,6 +9,7 @@ use crate::datanode::DatanodeInfo;
 use crate::delegation::{Delegation, Warrant};
 use crate::figures::{Admitting, Batching, Commits, Replicating};
 use crate::format::Since;
+use crate::metadata_backup::{BackupRequest, BackupResponse, LoadRequest};
 use crate::op::{Located, Step, StepResult};
 use crate::open_files::{Lock, SetLocks};
 use crate::quota::QuotaReport;
@@ -113,7 +114,11 @@ pub enum Request {
     CheckReads { session: SessionId, watched: Vec<(u64, Watch)> },
 
     /// A datanode that finds no coordinator tells every namenode this about its disk. Answered by `Done`.
-    Allegiance { has_filesystem: bool },
+    Allegiance {
+        has_filesystem: bool,
+        #[serde(with = "Since::<4>")]
+        filesystem: Option<crate::FilesystemId>,
+    },
 
     /// Waits until the client of `session` can have the file to itself. It takes the right to write. Answered by `Leased`,
     /// or after `wait_ms` by `Occupied`.
@@ -140,6 +145,10 @@ pub enum Request {
     Audit(Box<AuditSearch>),
     /// As `Report`, from a process that serves several disks, each of which counts as a datanode. Since format 4.
     ReportOfDisk(crate::ticket::Signed<crate::ticket::Custody>, Box<block_manager::Report>),
+    /// Answered by `Backup`. For administrators. Since format 4.
+    Backup(Box<BackupRequest>),
+    /// Any namenode answers by `Backup`. For administrators. Since format 4.
+    LoadBackup(Box<LoadRequest>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -191,6 +200,8 @@ pub enum Response {
     Revocations(Revocations),
     Quotas(Vec<QuotaReport>),
     Audit(AuditPage),
+    /// Since format 4.
+    Backup(Box<BackupResponse>),
 }
 
 /// While it stands, no other client's commit changes the file's bytes.

@@ -22,6 +22,7 @@ pub mod history;
 mod identity;
 mod ids;
 mod kind;
+pub mod metadata_backup;
 pub mod op;
 pub mod open_files;
 mod path;

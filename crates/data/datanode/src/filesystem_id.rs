@@ -47,6 +47,11 @@ pub fn read(disk: &dyn Disk) -> io::Result<Option<FilesystemId>> {
     }
 }
 
+/// What the file in this folder says, if it can be read.
+pub fn filesystem_of(folder: &std::path::Path) -> Option<FilesystemId> {
+    Some(std::fs::read(folder.join(FILE)).ok()?.split(|&byte| byte == b'\n').find_map(parse)?.0)
+}
+
 /// A crash in here leaves the disk as it was, or with the id recorded.
 pub fn record(disk: &dyn Disk, filesystem: FilesystemId) -> io::Result<()> {
     replace_file(disk, FILE, line(filesystem).repeat(LINES).as_bytes())

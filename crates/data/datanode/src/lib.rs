@@ -52,6 +52,7 @@ use crate::coding::transfer::FragmentTransfer;
 pub use crate::config::{Config, Tunables};
 use crate::crowds::Crowds;
 use crate::fetch::Fetcher;
+pub use crate::filesystem_id::filesystem_of;
 use crate::passing::PassingService;
 use crate::peers::Peers;
 use crate::reporter::Reporter;

@@ -89,7 +89,7 @@ impl Reporter {
         if self.custody.is_some() && self.filesystem.is_none() {
             return std::future::pending().await;
         }
-        let request = Request::Allegiance { has_filesystem: self.filesystem.is_some() };
+        let request = Request::Allegiance { has_filesystem: self.filesystem.is_some(), filesystem: self.filesystem };
         if self.link.coordinator().is_some() {
             self.host.sleep(REPORT_TIMEOUT / 2).await;
         }

@@ -4,6 +4,7 @@
 //! ```text
 //! /.pactfs/jobs/
 //!     lease/TERM/               who schedules; a takeover renames it
+//!     restored/                 note: the term to which the last restore of a backup moved the lease
 //!     drained/WORKER/           an administrator has taken that worker out of service
 //!     queues/NAME/              note: that queue's settings
 //!     named/USER:NAME/          note: the newest job of that name, running or ended
@@ -160,6 +161,10 @@ pub struct AwaitedJob {
 pub struct JobName {
     pub user: String,
     pub name: String,
+}
+
+pub fn restored() -> FsPath {
+    path(format_args!("restored"))
 }
 
 pub fn leases() -> FsPath {

@@ -45,6 +45,7 @@ pub mod reads;
 pub mod record;
 mod report;
 mod resources;
+pub mod restore;
 pub mod runs;
 mod script_client;
 pub mod scripts;

@@ -54,7 +54,7 @@ impl Admin {
             Request::Survey { .. } | Request::Forget { .. } | Request::StartMaintenance(_)
                 if self.rollbacks.rollback().is_some() =>
             {
-                Response::Waiting(self.rollbacks.rollback().map(|it| it.advice()).unwrap_or_default())
+                Response::Waiting(self.rollbacks.advice().unwrap_or_default())
             }
             Request::Fsck { id } => Response::Fsck(self.checker.poll(id, None).await?),
             Request::FsckTree { id, path } => Response::Fsck(self.checker.poll(id, Some(&path)).await?),

@@ -26,7 +26,7 @@
 //! | `context`, `pass`, `topology` | nothing that changes: the reign and its rows; going round an index; racks and machines |
 //! | `health`, `registry`, `placement` | which datanodes are sick; the datanodes; where copies go |
 //! | `bad_copies`, `receipts` | copies that are lost or corrupt; which copies a commit may count on |
-//! | `takeovers`, `transactions`, `rollback` | the ids that each reign leapt over; which transactions are open; noticing that the namenodes have been rolled back |
+//! | `takeovers`, `transactions`, `restore`, `rollback` | the ids that each reign leapt over; which transactions are open; how far a restore has got; noticing that the namenodes have been rolled back |
 //! | `relief`, `coding` | a wish to move a copy; making, proving and listing fragments |
 //! | `fetches`, `copier` | the copies that are being made, and the ordering of more |
 //! | `uncommitted`, `streams`, `watches` | the blocks of open transactions, so that those are repaired too; those still being written; who waits for their ends |
@@ -34,7 +34,7 @@
 //! | `inventory`, `census` | comparing disks with rows; the figures of `pactfs status` |
 //! | `news`, `reports` | the dialogue with each datanode |
 //! | `sweep`, `repair`, `spread`, `rebalance`, `levelling`, `maintenance`, `room`, `evacuation`, `compaction`, `conversion` | the background passes |
-//! | `fsck`, `forgetting`, `survey`, `admin` | administrators' requests, such as whether a disk may be wiped, or taken |
+//! | `fsck`, `losses`, `forgetting`, `survey`, `admin` | administrators' requests, such as whether a disk may be wiped, or taken |
 
 mod admin;
 mod bad_copies;
@@ -52,6 +52,7 @@ mod fsck;
 mod health;
 mod inventory;
 mod levelling;
+mod losses;
 mod maintenance;
 mod news;
 mod pass;
@@ -62,6 +63,7 @@ mod registry;
 mod relief;
 mod repair;
 mod reports;
+mod restore;
 mod rollback;
 mod room;
 mod spread;
@@ -85,6 +87,7 @@ use pactfs_types::config::{COPIES_MAX, COPIES_MIN, Layout};
 use pactfs_types::coordinator::Refusal;
 use pactfs_types::datanode::{DatanodeInfo, Sickness};
 use pactfs_types::history::{HistoryMark, Rollback};
+use pactfs_types::metadata_backup::{BackupManifest, BackupResponse};
 use pactfs_types::ticket::{Custody, Key, Receipt, Signed};
 use pactfs_types::{BlockId, Error, FilesystemId, Identity, NodeName, Reign, Role, TxnId};
 
@@ -105,6 +108,7 @@ use crate::forgetting::Forgetter;
 use crate::fsck::Checker;
 use crate::inventory::Inventories;
 use crate::levelling::Leveller;
+use crate::losses::LossFinder;
 use crate::maintenance::Maintainer;
 use crate::news::NewsHandler;
 use crate::placement::PlacementRequest;
@@ -113,8 +117,9 @@ pub use crate::receipts::Authentic;
 use crate::registry::Registry;
 use crate::repair::Repairer;
 use crate::reports::Reports;
+pub use crate::restore::{last_restore, restore_key, unfinished_restore};
 use crate::rollback::RollbackGuard;
-pub use crate::rollback::record_break;
+pub use crate::rollback::{prepare_restore, record_break};
 use crate::room::RoomMaker;
 use crate::spread::Spreader;
 use crate::streams::Streams;
@@ -283,6 +288,27 @@ impl BlockManager {
     /// While there is one, users' commits are to wait.
     pub fn rollback(&self) -> Option<Rollback> {
         self.rollbacks.rollback()
+    }
+
+    /// What an operator is to do about that rollback.
+    pub fn advice_on_rollback(&self) -> Option<String> {
+        self.rollbacks.advice()
+    }
+
+    /// Takes a step in the search for what a restored filesystem lacks.
+    pub async fn find_losses(&self, cursor: Option<bytes::Bytes>) -> Result<BackupResponse, Refusal> {
+        let Self { context, registry, bad_copies, .. } = self;
+        part!(LossFinder: context, registry, bad_copies).step(cursor).await
+    }
+
+    /// Lets writes and deletions go on after the restore of this backup, if `first` succeeds in the same batch.
+    /// What that returns is held until the batch is decided.
+    pub async fn finish_restore<T: Send + 'static>(
+        &self,
+        manifest: BackupManifest,
+        first: impl FnOnce(&mut pactfs_namespace::Draft) -> Result<T, Error> + Send + 'static,
+    ) -> Result<(), Refusal> {
+        self.rollbacks.finish_restore(manifest, first).await
     }
 
     /// Why [`Self::place`] would refuse any block just now, if it would.

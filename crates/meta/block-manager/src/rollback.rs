@@ -11,6 +11,8 @@
 //!
 //! Accepting raises the *generation* above that of every mark seen. So a datanode that returns later, with another mark of
 //! the history that was given up, raises no second alarm, while a second rollback does.
+//!
+//! The [restore] of a backup is a rollback that is pending from the start, and finishing it accepts that.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -19,13 +21,14 @@ use pactfs_namespace::{Draft, Key, ReadView, Table};
 use pactfs_types::block_manager::{Orders, StoredCopy, Verdict};
 use pactfs_types::coordinator::Refusal;
 use pactfs_types::history::{HistoryMark, Rollback, RollbackLoss};
-use pactfs_types::{BlockId, NodeName, Position};
+use pactfs_types::metadata_backup::{BackupManifest, RestoreStage};
+use pactfs_types::{BlockId, Error, NodeName, Position};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::context::Context;
 use crate::registry::Registry;
-use crate::takeovers;
+use crate::{restore, takeovers};
 
 /// At 64 MiB a block, this is 128 TiB.
 const COUNTED_BLOCKS_MAX: usize = 1 << 21;
@@ -52,6 +55,39 @@ impl RollbackRow {
 /// Call this in the first batch of a reign that follows a break, at which commits may have been lost.
 pub fn record_break(draft: &mut Draft) {
     takeovers::record_break(draft, RollbackRow::read(draft.view()).generation);
+}
+
+/// Call this before a reign serves, until it returns false. It changes about `limit` rows of a backup that was just loaded.
+pub fn prepare_restore(draft: &mut Draft, limit: usize) -> bool {
+    let Some(loaded) = restore::last_restore(draft.view()).filter(|it| it.stage == RestoreStage::Loaded) else {
+        return false;
+    };
+    if !restore::forget_verdicts(draft, limit) {
+        let row = RollbackRow::read(draft.view());
+        let newest = HistoryMark { generation: row.generation, ..HistoryMark::default() };
+        let rollback = Rollback { newest, witness: NodeName::MIN, resumed_at: loaded.manifest.position };
+        draft.set(Key::new(Table::Rollback), &RollbackRow { pending: row.pending.or(Some(rollback)), ..row });
+        restore::set_stage(draft, RestoreStage::Unfinished);
+        record_break(draft);
+    }
+    true
+}
+
+/// Gives up the history that the pending rollback has told of.
+fn accept(draft: &mut Draft) {
+    if let Some(Rollback { newest, .. }) = RollbackRow::read(draft.view()).pending {
+        tracing::warn!(through = %newest.batch.position, "an administrator has accepted the rollback");
+        let accepted = RollbackRow { generation: newest.generation.saturating_add(1), pending: None };
+        draft.set(Key::new(Table::Rollback), &accepted);
+    }
+}
+
+fn advice(view: ReadView, rollback: Rollback) -> String {
+    let Some(BackupManifest { name, .. }) = restore::unfinished_restore(view) else { return rollback.advice() };
+    format!(
+        "The restore of backup {name} is unfinished. Files can be read, but writes wait and no block is deleted until \
+         `pactfs admin restore --finish`."
+    )
 }
 
 #[derive(Default)]
@@ -88,6 +124,10 @@ impl RollbackGuard {
 
     pub fn rollback(&self) -> Option<Rollback> {
         self.rollbacks.lock().row.pending
+    }
+
+    pub fn advice(&self) -> Option<String> {
+        self.rollback().map(|rollback| advice(self.context.view(), rollback))
     }
 
     /// For datanodes to keep. There is none while a rollback is pending.
@@ -152,7 +192,7 @@ impl RollbackGuard {
                 if row.is_behind(newest) {
                     let resumed_at = row.pending.map_or_else(|| this.rollbacks.lock().took_over_at, |it| it.resumed_at);
                     let rollback = Rollback { newest, witness, resumed_at };
-                    tracing::error!("{}", rollback.advice());
+                    tracing::error!("{}", advice(draft.view(), rollback));
                     draft.set(Key::new(Table::Rollback), &RollbackRow { pending: Some(rollback), ..row });
                 }
             })
@@ -227,16 +267,40 @@ impl RollbackGuard {
 
     /// Does nothing if the rollback that the caller saw, whose newest mark was of `generation`, is accepted already.
     pub async fn accept_rollback(self: &Arc<Self>, generation: u32) -> Result<(), Refusal> {
+        if restore::unfinished_restore(self.context.view()).is_some() {
+            return Err(Error::invalid("a backup is being restored; use `pactfs admin restore --finish`").into());
+        }
         self.context
             .sequence(self, move |_, draft| {
-                let row = RollbackRow::read(draft.view());
-                if let Some(Rollback { newest, .. }) = row.pending.filter(|_| generation >= row.generation) {
-                    tracing::warn!(through = %newest.batch.position, "an administrator has accepted the rollback");
-                    let accepted = RollbackRow { generation: newest.generation.saturating_add(1), pending: None };
-                    draft.set(Key::new(Table::Rollback), &accepted);
+                if generation >= RollbackRow::read(draft.view()).generation {
+                    accept(draft);
                 }
             })
             .await?;
+        self.reread_rollback();
+        Ok(())
+    }
+
+    pub async fn finish_restore<T: Send + 'static>(
+        self: &Arc<Self>,
+        manifest: BackupManifest,
+        first: impl FnOnce(&mut Draft) -> Result<T, Error> + Send + 'static,
+    ) -> Result<(), Refusal> {
+        // Their marks say which generation is to be given up.
+        self.registry.read().require_all_heard()?;
+        let finishing = self.context.sequence(self, move |_, draft| {
+            let restore = restore::last_restore(draft.view()).filter(|it| it.manifest == manifest);
+            if restore.ok_or_else(|| Error::invalid("that backup is not being restored"))?.stage
+                == RestoreStage::Finished
+            {
+                return Ok(None);
+            }
+            let held = first(draft)?;
+            restore::set_stage(draft, RestoreStage::Finished);
+            accept(draft);
+            Ok::<_, Error>(Some(held))
+        });
+        finishing.await??;
         self.reread_rollback();
         Ok(())
     }

@@ -11,6 +11,7 @@ use pactfs_namespace::Transaction;
 use pactfs_types::accounts::AccountChange;
 use pactfs_types::audit::{Access, Actor, AuditAction, AuditOutcome, is_within};
 use pactfs_types::coordinator::Request;
+use pactfs_types::metadata_backup::{BackupRequest, LoadRequest};
 use pactfs_types::op::{JOB_SNAPSHOT_PREFIX, SYSTEM_FOLDER};
 use pactfs_types::{Error, Identity, PATH_BYTES_MAX, TxnId, User, accounts, block_manager};
 
@@ -129,6 +130,12 @@ pub(crate) fn describe_administration(request: &Request) -> Option<String> {
             format!("user set {name}{}", String::from_iter(groups.iter().map(|group| format!(" --group {group}"))))
         }
         Request::Accounts(RevokeNode(node)) => format!("node revoke {node}"),
+        Request::Backup(request) => match &**request {
+            BackupRequest::Begin { name, .. } => format!("admin backup --name {name:.255}"),
+            BackupRequest::Finish { .. } => "admin restore --finish".to_owned(),
+            _ => return None,
+        },
+        Request::LoadBackup(request) if matches!(**request, LoadRequest::Commit { .. }) => "admin restore".to_owned(),
         Request::Finalize(_) => "admin upgrade finalize".to_owned(),
         _ => return None,
     })

@@ -21,6 +21,7 @@ use crate::allowance::Allowances;
 use crate::auditor::Auditor;
 use crate::comparisons::Comparisons;
 use crate::disk_reserve::DiskReserve;
+use crate::exports::Exports;
 use crate::file_leases::FileLeases;
 use crate::file_locks::FileLocks;
 use crate::pins::{Inheritance, Pins};
@@ -54,6 +55,7 @@ pub(crate) struct Coordinator {
     /// Where losers wait to run alone, so that only one at a time holds up the pipeline.
     pub alone: tokio::sync::Mutex<()>,
     pub commits: parking_lot::Mutex<Commits>,
+    pub exports: Exports,
     pub comparisons: Comparisons,
     /// Each session that this reign has yet to hear from in full holds a share of it.
     pub inheritance: Weak<Inheritance>,
@@ -106,14 +108,14 @@ impl Coordinator {
         if self.block_manager.is_cold() {
             return Err(Refusal::Busy("the namenodes have just started, and wait to hear from the datanodes".into()));
         }
-        self.block_manager.rollback().map_or(Ok(()), |rollback| Err(Refusal::Busy(rollback.advice())))
+        self.block_manager.advice_on_rollback().map_or(Ok(()), |advice| Err(Refusal::Busy(advice)))
     }
 
     pub fn add_figures(&self, status: &mut Status) {
         status.writable &= self.check_no_rollback().is_ok();
-        if let Some(rollback) = self.block_manager.rollback() {
+        if let Some(advice) = self.block_manager.advice_on_rollback() {
             (status.writable, status.is_rolled_back) = (false, true);
-            status.advice.insert(0, rollback.advice());
+            status.advice.insert(0, advice);
         }
         let foreign = self.foreign_datanodes.lock().clone();
         if let Some(first) = foreign.first() {

@@ -17,6 +17,7 @@
 //! | `file_leases`, `file_locks`, `allowance` | leases and locks on open files, and what one user may cost the sequencer and the disks |
 //! | `sessions`, `progress` | open sessions and transactions, in memory |
 //! | `memory` | what open transactions may hold, and who waits for it |
+//! | `exports` | the checkpoints that are being read into backups |
 //! | `pipeline` | group commit |
 //! | `admission`, `disk_reserve`, `quotas`, `turns`, `pins`, `txn_table`, `rights` | overload, full disks, uncommitted blocks, starvation, snapshots in use, outcomes, roles |
 //! | `auditor` | what goes into the audit log |
@@ -33,6 +34,7 @@ mod config;
 mod coordinator;
 mod disk_reserve;
 mod elevator;
+mod exports;
 mod file_leases;
 mod file_locks;
 mod memory;

@@ -62,6 +62,10 @@ impl Coordinator {
                 making.await?
             }
         };
+        if pactfs_block_manager::unfinished_restore(ReadView::newest(store)).is_some() {
+            let rows = config.upkeep_rows;
+            while pipeline.submit(move |draft| pactfs_block_manager::prepare_restore(draft, rows)).await? {}
+        }
         if leadership.follows_a_break() {
             pipeline.submit(pactfs_block_manager::record_break).await?;
         }
@@ -118,6 +122,7 @@ impl Coordinator {
                 alone: tokio::sync::Mutex::new(()),
                 overdrafts: Default::default(),
                 commits: Default::default(),
+                exports: Default::default(),
                 comparisons: Default::default(),
                 filesystem,
                 foreign_datanodes: Default::default(),

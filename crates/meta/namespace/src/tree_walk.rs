@@ -4,10 +4,13 @@
 
 use pactfs_types::op::Kind;
 use pactfs_types::{BlockId, FsPath, InodeId};
+use serde::{Deserialize, Serialize};
 
 use crate::rows::DirEntry;
 use crate::rows::view::ReadView;
 
+/// Since format 4.
+#[derive(Serialize, Deserialize)]
 pub struct TreeWalk {
     /// The folders that it is in, and last perhaps a file, each with its path.
     stack: Vec<(String, Visit)>,
@@ -15,6 +18,8 @@ pub struct TreeWalk {
     pub files: u64,
 }
 
+/// Since format 4.
+#[derive(Serialize, Deserialize)]
 enum Visit {
     Folder { inode: InodeId, after: Option<String> },
     File { inode: InodeId, offset: u64 },

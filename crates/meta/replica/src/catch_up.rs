@@ -296,7 +296,7 @@ async fn fetch_parts(caller: &mut PeerCaller, limit: Duration, fetched: mpsc::Se
 }
 
 /// Ends the import that the state machine has begun. It fails only if the disk is full.
-async fn replace_store(
+pub async fn replace_store(
     shared: &Arc<ReplicaState>,
     mark: Mark,
     replace: impl FnOnce(&Store) -> io::Result<()> + Send + 'static,

@@ -47,6 +47,11 @@ impl Leadership {
         })
     }
 
+    /// The store's contents just now. Unless the reign is confirmed afterwards, they may have a successor's batches.
+    pub fn checkpoint(&self) -> pactfs_store::Checkpoint {
+        self.shared.store.checkpoint()
+    }
+
     /// Gives `batch` the next position and starts to commit it. It must encode to at most [`crate::BATCH_BYTES_MAX`].
     /// The caller bounds how many are in flight: see [`crate::Config::unapplied_bytes_max`].
     pub fn append(&self, batch: Batch) -> Position {

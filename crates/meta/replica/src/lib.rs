@@ -18,6 +18,7 @@ mod config;
 mod findings;
 mod leadership;
 mod lineage;
+mod loading;
 mod log;
 mod packer;
 mod peers;
@@ -28,6 +29,7 @@ mod source;
 mod tenure;
 mod writer;
 
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -35,12 +37,15 @@ use std::sync::atomic::Ordering;
 use pactfs_commit::{NamenodeMachine, Names};
 use pactfs_host::{Disk, Host, Listener, Network, Task};
 use pactfs_store::Store;
+use pactfs_types::batch::{RowKey, RowValue};
+use pactfs_types::coordinator::Refusal;
 use pactfs_types::figures::Replicating;
 use pactfs_types::{NodeName, Position, Role};
 
 pub use arbiter::Arbiter;
 pub use config::Config;
 pub use leadership::Leadership;
+pub use loading::Load;
 pub use pactfs_commit::{BATCH_BYTES_MAX, ReplicaStatus, Settings};
 pub use tenure::Deposed;
 
@@ -139,6 +144,16 @@ impl Replica {
     /// A datanode that finds no coordinator has said whether its disk belongs to a filesystem.
     pub fn hear_datanode(&self, name: NodeName, has_filesystem: bool) {
         self.shared.with(|core| core.node.hear_datanode(name, has_filesystem));
+    }
+
+    /// Refuses unless every namenode is running, and none has or knows of a commit.
+    pub fn check_all_blank(&self) -> Result<(), Refusal> {
+        self.shared.with(|core| core.node.check_all_blank())
+    }
+
+    /// Begins to load a backup of this position beside the store, with some unversioned rows `added`.
+    pub async fn begin_load(&self, position: Position, added: BTreeMap<RowKey, RowValue>) -> Result<Load, Refusal> {
+        Load::begin(self.shared.clone(), position, added).await
     }
 
     /// Lets views form without this namenode, or with `None` withdraws that. It is enough to tell one namenode that can

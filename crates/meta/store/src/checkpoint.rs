@@ -12,6 +12,7 @@ use std::sync::Arc;
 
 use arc_swap::ArcSwap;
 use pactfs_types::Position;
+use pactfs_types::metadata_backup::{BackupRow, BackupRowEnd};
 use serde::{Deserialize, Serialize};
 
 use crate::engine::{Engine, EngineWrite, FencedPack, are_well_formed};
@@ -288,5 +289,44 @@ impl PackImport {
             Some(_) => ControlFlow::Continue(self),
             None => ControlFlow::Break(Import { wanted: None, ..self.import }),
         })
+    }
+}
+
+impl Checkpoint {
+    /// As [`Self::page`], in the form that a backup has. There are none after the last.
+    pub fn backup_rows(&self, after: Option<(Key, BackupRowEnd)>, bytes: usize) -> Vec<BackupRow> {
+        let start = PageCursor(match after {
+            None => CursorAt::Start,
+            Some((key, BackupRowEnd::SupersededAt(until))) => CursorAt::Superseded(until, key),
+            Some((key, _)) => CursorAt::Current(key),
+        });
+        let row = |(key, RowVersion { from, end, value })| {
+            let end = match end {
+                VersionEnd::Open => BackupRowEnd::Current,
+                VersionEnd::Timeless => BackupRowEnd::Unversioned,
+                VersionEnd::Until(until) => BackupRowEnd::SupersededAt(until),
+            };
+            BackupRow { key, written: from, end, value }
+        };
+        self.page(&start, bytes).versions.into_iter().map(row).collect()
+    }
+}
+
+impl Import {
+    /// As [`Self::add`], for the rows of a backup that follow those so far.
+    pub fn add_backup_rows(&mut self, rows: Vec<BackupRow>, is_last: bool) -> io::Result<()> {
+        if rows.is_empty() && !is_last {
+            return Ok(());
+        }
+        let version = |BackupRow { key, written, end, value }| {
+            let end = match end {
+                BackupRowEnd::Current => VersionEnd::Open,
+                BackupRowEnd::Unversioned => VersionEnd::Timeless,
+                BackupRowEnd::SupersededAt(until) => VersionEnd::Until(until),
+            };
+            (key, RowVersion { from: written, end, value })
+        };
+        let (start, versions) = (self.wanted.clone().unwrap_or_default(), rows.into_iter().map(version).collect());
+        self.add(&Page { position: self.position, start, versions, is_last })
     }
 }

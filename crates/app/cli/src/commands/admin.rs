@@ -40,6 +40,12 @@ pub enum AdminCommand {
         #[arg(long)]
         yes: bool,
     },
+    /// Write all metadata to a file, and keep the blocks that it names. It is no copy of the files' bytes
+    #[command(after_help = "Example:\n  pactfs admin backup /backups/$(date +%F)")]
+    Backup(super::metadata_backup::MetadataBackupArgs),
+    /// After the loss of every namenode's disk, bring back the filesystem as a backup has it
+    #[command(after_help = "Example:\n  pactfs admin restore /backups/2027-01-05 && pactfs admin restore --finish")]
+    Restore(super::restore::RestoreArgs),
     /// Put the commits of a `log/*.cut` back into a stopped namenode's log. Run it on that machine, as the folder's owner
     #[command(
         after_help = "Example:\n  pactfs admin recover-cut 812-7-3fa9.cut --config nn1.toml --data /var/lib/pactfs/nn1"
@@ -124,7 +130,8 @@ impl AdminCommand {
         let (request, mut done) = match self {
             Self::DeclareLost { namenode, .. } => return declare_lost(context, client, namenode).await,
             Self::AcceptRollback { yes } => return super::rollback::accept(context, client, yes).await,
-            Self::RecoverCut(_) => unreachable!("it needs no client"),
+            Self::Restore(restore) => return restore.run(context, client).await,
+            Self::RecoverCut(_) | Self::Backup(_) => unreachable!("it may need no client"),
             Self::Upgrade(upgrade) => return upgrade.run(context, client).await,
             Self::SetSitePath(site) => return site.run(context, client).await,
             Self::DrainWorker { worker } => return set_worker_drained(context, worker, true).await,

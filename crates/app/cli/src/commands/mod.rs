@@ -18,12 +18,14 @@ mod job;
 mod job_logs;
 mod keys_folder;
 mod maintenance;
+mod metadata_backup;
 mod mount;
 mod node;
 mod put;
 mod queue;
 mod quota;
 mod recover_cut;
+mod restore;
 mod rollback;
 mod run;
 mod setup;
@@ -156,6 +158,7 @@ impl Command {
             Self::Quota(quota) => context.with_client(One, async |client| quota.run(context, client).await),
             Self::Audit(audit) => context.with_client(One, async |client| audit.run(context, client).await),
             Self::Admin(admin::AdminCommand::RecoverCut(recovery)) => recovery.run(context),
+            Self::Admin(admin::AdminCommand::Backup(backup)) => backup.run(context),
             Self::Admin(admin) => context.with_client(One, async |client| admin.run(context, client).await),
             Self::Cluster(cluster) => cluster.run(context),
             Self::Init(init) => init.run(context),

@@ -35,6 +35,7 @@ mod old_folders;
 mod operations;
 mod quotas;
 mod recorded_folders;
+mod restores;
 mod revoking;
 mod rollbacks;
 mod run;

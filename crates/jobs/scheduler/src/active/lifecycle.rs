@@ -10,7 +10,7 @@ use futures::FutureExt;
 use pactfs_job_api::failpoint::failpoint;
 use pactfs_job_api::job::{InputRules, Job, JobId, TaskId};
 use pactfs_job_api::win::{Seal, Win};
-use pactfs_job_api::{JobState, JobStatus};
+use pactfs_job_api::{JobState, JobStatus, restore};
 use pactfs_types::op::Detail;
 use pactfs_types::{Error, Result};
 
@@ -54,6 +54,11 @@ impl Active {
                 let ending = async || if has_past { active.ledger.marked_ending(&job).await } else { Ok(None) };
                 if persist(&active.host, ending).await? == Some(JobState::Cancelled) {
                     return active.retire(&job, JobState::Cancelled, None).await;
+                }
+                let restored = || restore::restored_term(&active.ledger.client);
+                if has_past && job.id.0 < persist(&active.host, restored).await? {
+                    let why = "the filesystem was restored from a backup, since which it may have run; run it again";
+                    return active.retire(&job, JobState::Failed, Some(why.to_owned())).await;
                 }
                 let Some(job) = active.await_predecessors(job.clone()).await? else { return Ok(()) };
                 await_room(&active.host, || persist(&active.host, || active.prepare(&job, has_past))).await

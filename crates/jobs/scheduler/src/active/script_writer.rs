@@ -33,7 +33,11 @@ impl Active {
     /// Jobs do not wait for the log to be read.
     pub(super) async fn record_scripts(self: &Arc<Self>, config: &SchedulerConfig) {
         let (table, index, mut end) = loop {
-            match self.ledger.load_scripts().await {
+            let loading = async {
+                let (mut table, index, mut end) = self.ledger.load_scripts().await?;
+                self.ledger.end_restored_scripts(&mut table, &mut end).await.map(|()| (table, index, end))
+            };
+            match loading.await {
                 Ok(loaded) => break loaded,
                 Err(error) => self.pause_after(error).await,
             }

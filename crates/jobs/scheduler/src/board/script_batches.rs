@@ -78,7 +78,7 @@ impl Board {
             match event {
                 &ScriptEvent::Started(id, _) => self.ask_for_delivery(id),
                 ScriptEvent::Acted { action, scripts, .. } => scripts.iter().for_each(|&id| self.pass_on(id, *action)),
-                ScriptEvent::Submitted { .. } | ScriptEvent::Ended { .. } => {}
+                ScriptEvent::Submitted { .. } | ScriptEvent::Ended { .. } | ScriptEvent::SkippedThrough(_) => {}
             }
         }
     }

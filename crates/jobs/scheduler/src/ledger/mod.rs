@@ -23,6 +23,7 @@ pub(crate) mod publication;
 mod queues;
 pub(crate) mod registry;
 mod replaced;
+mod restored_scripts;
 pub(crate) mod script_checkpoints;
 pub(crate) mod script_log;
 mod sealing;

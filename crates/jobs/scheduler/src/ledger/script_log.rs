@@ -170,6 +170,7 @@ async fn failpoints(when: &str, batch: &ScriptBatch) {
             ScriptEvent::Submitted { .. } => "submission",
             ScriptEvent::Acted { .. } => "action",
             ScriptEvent::Started(..) => "start",
+            ScriptEvent::SkippedThrough(_) => "skip",
             ScriptEvent::Ended { .. } => "end",
         };
         failpoint(&format!("{when}-script-{what}")).await;

@@ -38,6 +38,8 @@ pub(crate) enum ScriptEvent {
         ending: ScriptEnding,
         has_won: bool,
     },
+    /// The ids up to this may have been given out in a history that a restore has undone.
+    SkippedThrough(ScriptId),
 }
 
 /// One script, or one array of them. It never changes. Since format 4.

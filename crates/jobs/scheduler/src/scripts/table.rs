@@ -25,7 +25,7 @@ const ENDED_WEIGHT_MAX: u64 = 500_000;
 pub(crate) struct ScriptTable {
     pub(super) scripts: BTreeMap<ScriptId, ScriptRecord>,
     submissions: BTreeMap<ScriptId, SubmissionProgress>,
-    pub(super) last_id: ScriptId,
+    pub last_id: ScriptId,
     pub counts: ScriptCounts,
     answers: Answers,
     /// Each undecided dependency, with a submission that has it.
@@ -177,6 +177,7 @@ impl ScriptTable {
                     self.answers.add(*nonce, scripts.len() as u64);
                     scripts.iter().for_each(|&id| self.change(id, at_ms, &mut changed, |it| it.act(*action)));
                 }
+                &ScriptEvent::SkippedThrough(id) => self.last_id = self.last_id.max(id),
                 &ScriptEvent::Started(id, grant) => self.change(id, at_ms, &mut changed, |it| it.start(grant, at_ms)),
                 &ScriptEvent::Ended { script, ref ending, has_won } => {
                     let may_requeue = self.submission(script).spec.requeue;

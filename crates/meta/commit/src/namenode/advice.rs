@@ -65,7 +65,7 @@ impl NamenodeMachine {
             && view.members.iter().all(is_present)
     }
 
-    fn disk_of(&self, name: NodeName) -> Option<DiskReport> {
+    pub(super) fn disk_of(&self, name: NodeName) -> Option<DiskReport> {
         if name == self.cx.me.name { self.report().disk } else { self.detector.reach(name)?.report.disk }
     }
 
@@ -124,7 +124,8 @@ impl NamenodeMachine {
             [] if disks.clone().any(|(_, disk)| disk.standing != Standing::default()) => None,
             [] if self.election.has_heard_of_a_view => Some(
                 "Writes wait: every namenode's folder is empty, but this cluster has had a filesystem. Stop them and \
-                 put their folders back; see \"More than one disk is damaged\" in docs/operating/runbooks.md."
+                 put their folders back; if those are lost, use `pactfs admin restore`. See \"Every namenode is lost\" in \
+                 docs/operating/runbooks.md."
                     .into(),
             ),
             [] => self.objection_to_founding(),

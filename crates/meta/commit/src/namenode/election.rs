@@ -85,7 +85,9 @@ impl NamenodeMachine {
     fn has_missed_batches(&self) -> bool {
         let ours = self.member.stored().standing();
         let mut sources = self.sources_ahead_of(ours).map(|(_, disk)| disk.standing);
-        sources.any(|theirs| theirs.log_epoch > ours.log_epoch && theirs.decided.position > ours.last.position)
+        // No view has installed a backup that was just loaded.
+        let is_later = |theirs: &Standing| theirs.log_epoch > ours.log_epoch || ours == Standing::default();
+        sources.any(|theirs| is_later(&theirs) && theirs.decided.position > ours.last.position)
     }
 
     /// How many namenodes should try before us. Lengths change too fast for all to agree on them, so they do not count.

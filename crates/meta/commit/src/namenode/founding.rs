@@ -1,13 +1,14 @@
-//! When blank namenodes may make a filesystem.
+//! When blank namenodes may make a filesystem, or take one from a backup.
 //!
 //! To the namenodes and arbiters, a first start looks the same as a start with no disk mounted. Only the datanodes can
 //! tell, and any one of them may be the last that can, so all are asked first. This only delays a proposal, which is always safe.
 
 use std::time::Duration;
 
-use pactfs_types::NodeName;
+use pactfs_types::coordinator::Refusal;
+use pactfs_types::{Error, NodeName};
 
-use crate::NamenodeMachine;
+use crate::{NamenodeMachine, Past, Standing};
 
 /// For datanodes to speak, if we have been told of none.
 const HEARING_TIME: Duration = Duration::from_secs(3);
@@ -20,13 +21,44 @@ impl NamenodeMachine {
         }
     }
 
+    /// Refuses unless every namenode is here, and none has or knows of a commit. Any that does has more than a backup.
+    pub fn check_all_blank(&self) -> Result<(), Refusal> {
+        let disks = self.cx.names.namenodes.iter().map(|name| (name, self.disk_of(*name)));
+        for (name, disk) in disks.clone() {
+            if disk.is_some_and(|disk| (disk.standing, disk.past) != (Standing::default(), Past::default())) {
+                return Err(Refusal::Failed(Error::invalid(format!(
+                    "{name} holds a filesystem, which a restore would destroy; a backup is only for when every \
+                     namenode's disk is lost, and is restored to empty data folders"
+                ))));
+            }
+        }
+        match disks.into_iter().find(|(_, disk)| disk.is_none_or(|disk| !disk.fitness.can_write())) {
+            Some((name, None)) => {
+                Err(Refusal::Busy(format!("{name} is missing; start it, on an empty folder if need be")))
+            }
+            Some((name, _)) => Err(Refusal::Busy(format!("{name} has a full disk, or is storing a backup"))),
+            None => Ok(()),
+        }
+    }
+
+    /// As [`Self::begin_import`], for a backup.
+    pub fn begin_restore(&mut self) -> Result<(), Refusal> {
+        self.check_all_blank()?;
+        if !self.member.can_catch_up() {
+            return Err(Error::invalid("the namenodes are making a new filesystem").into());
+        }
+        self.member.begin_import();
+        Ok(())
+    }
+
     /// Why no filesystem may be made yet, for the operator.
     pub(crate) fn objection_to_founding(&self) -> Option<String> {
         let (heard, planned) = (&self.founding.0, self.cx.settings.datanodes.as_ref()?);
         if let Some((name, _)) = heard.iter().find(|(_, has_filesystem)| **has_filesystem) {
             return Some(format!(
                 "Writes wait: every namenode's folder is empty, but {name} holds blocks of a filesystem. Stop the \
-                 namenodes and put their folders back; see \"More than one disk is damaged\" in docs/operating/runbooks.md."
+                 namenodes and put their folders back; if those are lost, use `pactfs admin restore`. See \"Every \
+                 namenode is lost\" in docs/operating/runbooks.md."
             ));
         }
         if planned.is_empty() && self.cx.now < HEARING_TIME {

@@ -6,6 +6,7 @@
 mod audit;
 mod callers;
 mod health;
+mod restoring;
 mod side_reads;
 
 use std::io;
@@ -27,6 +28,7 @@ use parking_lot::RwLock;
 use tokio::sync::Notify;
 
 use self::callers::Callers;
+use self::restoring::Restoring;
 use crate::Config;
 use crate::admission::{Applicant, ArrivalLane, Class};
 use crate::auditor::Auditor;
@@ -82,6 +84,7 @@ struct NamenodeState {
     coordinator: RwLock<Option<Arc<Coordinator>>>,
     took_over: Notify,
     callers: Callers,
+    restoring: Restoring,
 }
 
 impl Namenode {
@@ -119,6 +122,7 @@ impl Namenode {
             coordinator: RwLock::new(None),
             took_over: Notify::new(),
             callers: Callers::default(),
+            restoring: Restoring::default(),
         });
         let reigns = vital.host.spawn(node.clone().reign_whenever_elected());
         let counting = vital.host.spawn(node.clone().count_callers());
@@ -246,10 +250,16 @@ impl NamenodeState {
             }
             Request::Room if call.peer.role != Role::Namenode => Err(Error::denied("only a namenode may ask").into()),
             Request::Room => Ok(Response::Room(self.reserve.own_room().await)),
-            Request::Allegiance { has_filesystem } => {
+            Request::LoadBackup(request) => {
+                require_admin(&call.peer)?;
+                let response = Box::pin(self.restoring.serve(&self.replica, &self.store, *request)).await?;
+                Ok(Response::Backup(Box::new(response)))
+            }
+            Request::Allegiance { has_filesystem, filesystem } => {
                 let name = call.peer.name.parse().ok().filter(|_| call.peer.role == Role::Datanode);
-                self.replica
-                    .hear_datanode(name.ok_or_else(|| Error::denied("only a datanode may say"))?, has_filesystem);
+                let name = name.ok_or_else(|| Error::denied("only a datanode may say"))?;
+                self.replica.hear_datanode(name, has_filesystem);
+                self.restoring.hear_datanode(name, filesystem);
                 Ok(Response::Done)
             }
             Request::Audit(search) => Box::pin(self.search_audit_log(&call.peer, *search)).await.map(Response::Audit),

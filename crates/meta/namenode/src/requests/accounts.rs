@@ -25,7 +25,9 @@ impl Coordinator {
         if !matches!(request, Request::WhoAmI(_)) {
             require_admin(peer)?;
         }
-        if matches!(request, Request::ChangeUser { .. } | Request::RevokeNode(_)) {
+        // What a restore has undone must be done again before anybody can write.
+        let is_restoring = || pactfs_block_manager::unfinished_restore(ReadView::newest(&self.store)).is_some();
+        if matches!(request, Request::ChangeUser { .. } | Request::RevokeNode(_)) && !is_restoring() {
             self.check_no_rollback()?;
         }
         let (response, aborted) = match request {

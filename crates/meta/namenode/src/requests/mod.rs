@@ -3,6 +3,7 @@
 //! Start with [`execute`], which follows a transaction from its first request to its commit.
 
 mod accounts;
+mod backups;
 mod begin;
 mod early_validation;
 mod end;
@@ -143,11 +144,13 @@ impl Coordinator {
                 require_admin(peer)?;
                 Ok(Response::Compared(self.comparisons.poll(&self.host, &self.leadership, id).await?))
             }
+            Request::Backup(request) => Ok(Response::Backup(Box::new(self.serve_backup(peer, *request).await?))),
             Request::Accounts(request) => self.serve_accounts(peer, request).await.map(Response::Accounts),
             Request::Query { .. }
             | Request::Revocations { .. }
             | Request::Audit(_)
             | Request::Room
+            | Request::LoadBackup(_)
             | Request::Allegiance { .. }
             | Request::SideRead(_)
             | Request::AwaitReign { .. }

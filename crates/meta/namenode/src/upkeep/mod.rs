@@ -43,6 +43,7 @@ impl Coordinator {
         let round = self.config.lease / LEASE_ROUNDS;
         loop {
             self.host.sleep(round).await;
+            self.exports.remove_idle(self.host.now());
             // Clients are not to blame for time in which no renewal could have been taken, or in which all calls were late.
             if self.check_writable().is_err() || self.block_manager.are_reports_late() {
                 continue;

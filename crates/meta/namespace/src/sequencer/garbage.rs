@@ -5,11 +5,11 @@
 //! block once.
 
 use pactfs_store::Superseded;
-use pactfs_types::Position;
+use pactfs_types::{BlockId, Position};
 
 use crate::rows::extents::ExtentRow;
 use crate::rows::key::{Key, Table};
-use crate::rows::view::decode;
+use crate::rows::view::{ReadView, decode};
 use crate::sequencer::Draft;
 use crate::sequencer::blocks::References;
 
@@ -32,6 +32,13 @@ impl Garbage {
             (key, from)
         });
         Self { found_at, versions: versions.collect(), references }
+    }
+}
+
+impl ReadView<'_> {
+    /// The block that this version refers to, if it is an extent's.
+    pub fn block_of(version: &Superseded) -> Option<BlockId> {
+        Key::from_bytes(&version.key).is_in(Table::Extent).then(|| decode::<ExtentRow>(&version.value).extent.block)
     }
 }
 

@@ -156,6 +156,9 @@ impl Transaction {
         if name.starts_with(pactfs_types::op::JOB_SNAPSHOT_PREFIX) && !self.user.superuser {
             return Err(Error::denied(format!("the name {name} is kept for a job's snapshot; choose another")));
         }
+        if pactfs_types::metadata_backup::backup_of(name).is_some() && !self.user.superuser {
+            return Err(Error::denied(format!("the name {name} is kept for a backup's snapshot; choose another")));
+        }
         only_for.map(|user| check_name(user)).transpose()?;
         if self.read_snapshot(name)?.is_some() {
             return Err(Error::exists(format!("a snapshot named {name} exists already")));

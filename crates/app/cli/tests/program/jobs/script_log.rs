@@ -299,3 +299,27 @@ async fn full_datanodes_refuse_a_submission_and_hold_up_nothing_else() {
     ada.act(&only(later), ScriptAction::Release).await.unwrap();
     assert_eq!((later, &worker.take_run().await.body), (ScriptId(2), &body("after")));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_restore_starts_no_script_or_job_again_and_uses_no_id_again() {
+    let rig = Rig::without_accounts(0, 1);
+    let ada = scripts_of(&rig, "ada");
+    let running = ada.submit(ScriptSpec::default(), body("running")).await.unwrap();
+    let warrant = PlayedWorker::new(&rig).take_run().await.warrant.clone();
+    let held = ada.submit(ScriptSpec { hold: true, ..ScriptSpec::default() }, body("held")).await.unwrap();
+    rig.put("/in", "x\n");
+    rig.sh(&format!("pactfs job submit {}; pactfs admin backup monday", rig.spec("job", "/in", "map.command = 'cat'")));
+    let lost = ada.submit(ScriptSpec::default(), body("lost")).await.unwrap();
+
+    crate::restores::lose_namenodes(&rig, "old");
+    rig.sh("pactfs --timeout 5m admin restore monday; pactfs admin restore --finish");
+    eventually("the job has failed", || {
+        String::from_utf8_lossy(&rig.try_sh("pactfs job status job").stdout).contains("restored from a backup")
+    });
+    assert!(ada.submit(ScriptSpec::default(), body("new")).await.unwrap() > lost);
+    for script in [running, held] {
+        assert_eq!(ada.list(&only(script)).await.unwrap()[0].state, ScriptState::Cancelled);
+    }
+    let files = connect(&rig, Role::Worker, "played").1.acting_on(warrant);
+    assert_eq!(files.mkdir(&"/late".parse().unwrap()).await.unwrap_err().kind, ErrorKind::Denied);
+}

@@ -1,0 +1,207 @@
+//! `admin backup`: streaming a checkpoint of the metadata into a file, and listing, checking and deleting backups.
+
+use std::fs::{self, File};
+use std::io::{BufReader, Read};
+use std::num::NonZeroUsize;
+use std::path::{Path, PathBuf};
+use std::time::SystemTime;
+
+use anyhow::{Context as _, Result, bail, ensure};
+use clap::{Args, Subcommand};
+use futures::future::join;
+use pactfs_client::Client;
+use pactfs_types::coordinator::{Request, Response};
+use pactfs_types::metadata_backup::{BackupManifest, BackupRequest, BackupResponse, backup_of};
+use pactfs_types::op::NamedSnapshot;
+use pactfs_types::{Error, ErrorKind};
+use serde_json::{Value, json};
+
+use super::asking::{UNEXPECTED, require_finalized};
+use crate::backup_file::{BackupReader, BackupWriter};
+use crate::context::Threads::One;
+use crate::context::{Context, refuse_under_transaction};
+use crate::output::{self, row, table};
+use crate::units;
+
+/// A failover makes a backup start again.
+const TRIES_MAX: u32 = 5;
+/// Follows the name of a file that is being written, and is followed by a few random letters.
+const PARTIAL: &str = ".partial-";
+
+#[derive(Args)]
+#[command(args_conflicts_with_subcommands = true, subcommand_negates_reqs = true)]
+pub struct MetadataBackupArgs {
+    /// A new file on this machine. With --keep, a folder
+    #[arg(required = true)]
+    file: Option<PathBuf>,
+    /// What `backup list` and `backup delete` call it [default: the file's name]
+    #[arg(long)]
+    name: Option<String>,
+    /// Write NAME-TIME in the folder, and then delete all but the newest N backups that are so named, with their files
+    #[arg(long, value_name = "N")]
+    keep: Option<NonZeroUsize>,
+    #[command(subcommand)]
+    other: Option<MetadataBackupCommand>,
+}
+
+#[derive(Subcommand)]
+enum MetadataBackupCommand {
+    /// List the backups whose blocks are kept
+    #[command(after_help = "Example:\n  pactfs admin backup list --json")]
+    List,
+    /// Stop keeping a backup's blocks. Its file is then of little use, and is yours to remove
+    #[command(after_help = "Example:\n  pactfs admin backup delete 2027-01-05")]
+    Delete { name: String },
+    /// Read a backup's file, and say whether it is whole. It needs no cluster
+    #[command(after_help = "Example:\n  pactfs admin backup check /backups/2027-01-05")]
+    Check { file: PathBuf },
+}
+
+impl MetadataBackupArgs {
+    pub fn run(self, context: &Context) -> Result<()> {
+        match &self.other {
+            None => context.with_client(One, async |client| self.create(context, client).await),
+            Some(MetadataBackupCommand::List) => context.with_client(One, async |client| list(context, client).await),
+            Some(MetadataBackupCommand::Delete { name }) => context.with_client(One, async |client| {
+                refuse_under_transaction("deleting a backup")?;
+                let missing = Error::not_found(format!("no backup is named {name}; see `pactfs admin backup list`"));
+                ensure!(delete_where(client, |it| it == name).await? > 0, missing);
+                Ok(())
+            }),
+            Some(MetadataBackupCommand::Check { file }) => {
+                let manifest = check(file)?;
+                context.report(&describe(&manifest), || format!("{} is whole", in_words(&manifest)))
+            }
+        }
+    }
+
+    async fn create(&self, context: &Context, client: &Client) -> Result<()> {
+        refuse_under_transaction("a backup")?;
+        require_finalized(client, "a backup of the metadata").await?;
+        let path = std::path::absolute(self.file.as_ref().expect("it is required"))?;
+        let series = self.name.as_deref().or(path.file_name().and_then(|name| name.to_str()));
+        let series = series.context("give the backup a --name")?;
+        let dated = format!("{series}-{}", humantime::format_rfc3339_millis(SystemTime::now()));
+        let (file, name) = if self.keep.is_some() { (path.join(&dated), &*dated) } else { (path.clone(), series) };
+        ensure!(!file.exists(), "{} exists already, and a backup never replaces a file", file.display());
+        let mut tries = 1;
+        let manifest = loop {
+            let is_interruption = |error: &Error| error.kind == ErrorKind::Expired;
+            match write(client, &file, name).await {
+                Err(error) if error.downcast_ref().is_some_and(is_interruption) && tries < TRIES_MAX => tries += 1,
+                written => break written.with_context(|| format!("cannot write the backup {}", file.display()))?,
+            }
+            output::note("the backup was interrupted by a failover or a long pause; starting again");
+        };
+        if let Some(keep) = self.keep {
+            let pruned = prune(client, &path, series, name, keep).await;
+            pruned.with_context(|| format!("{} is written, but older backups were not deleted", file.display()))?;
+        }
+        context.announce(&describe(&manifest), || {
+            format!(
+                "wrote backup {name}, of {} files, to {}\nIt holds no file's bytes: the datanodes keep those until \
+                 `pactfs admin backup delete {name}`.",
+                manifest.files,
+                file.display()
+            )
+        })
+    }
+}
+
+/// The file gets its last record only when its blocks are kept, and its name only when it is durable.
+async fn write(client: &Client, file: &Path, name: &str) -> Result<BackupManifest> {
+    let (folder, file_name) = file.parent().zip(file.file_name()).context("it is not a file")?;
+    let partial = tempfile::Builder::new().prefix(&format!("{}{PARTIAL}", file_name.display())).tempfile_in(folder)?;
+    let id = rand::random();
+    let BackupResponse::Begun(manifest) = ask(client, BackupRequest::Begin { id, name: name.to_owned() }).await? else {
+        bail!(UNEXPECTED)
+    };
+    let mut writer = BackupWriter::new(output::byte_progress(None).wrap_write(partial.as_file()), &manifest)?;
+    let mut answer = ask(client, BackupRequest::Rows { id, after: None }).await?;
+    loop {
+        let BackupResponse::Rows(rows) = answer else { bail!(UNEXPECTED) };
+        let Some(last) = rows.last().map(|row| (row.key.clone(), row.end)) else { break };
+        // The next page is asked for first, so that the coordinator reads it while this one is compressed.
+        let ahead = ask(client, BackupRequest::Rows { id, after: Some(last) });
+        let (ahead, written) = join(ahead, async { writer.add(rows) }).await;
+        written?;
+        answer = ahead?;
+    }
+    partial.as_file().sync_all()?;
+    ask(client, BackupRequest::Keep { id, manifest: manifest.clone() }).await?;
+    writer.finish()?;
+    partial.as_file().sync_all()?;
+    partial.persist_noclobber(file)?;
+    File::open(folder)?.sync_all()?;
+    Ok(manifest)
+}
+
+/// Leaves `newest`, whatever the clock has done, and the latest others of its series. What killed commands have left goes too.
+async fn prune(client: &Client, folder: &Path, series: &str, newest: &str, keep: NonZeroUsize) -> Result<()> {
+    let is_older = |name: &str| {
+        let time = name.strip_prefix(series).and_then(|rest| rest.strip_prefix('-'));
+        name < newest && time.is_some_and(|time| time.ends_with('Z') && humantime::parse_rfc3339(time).is_ok())
+    };
+    let names = fs::read_dir(folder)?.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned()));
+    let mut names = names.collect::<Result<Vec<_>>>()?;
+    names.retain(|name| is_older(name.rsplit_once(PARTIAL).map_or(name, |(meant, _)| meant)));
+    names.sort_unstable();
+    let kept = Vec::from_iter(names.iter().map(String::as_str).rev().filter(|it| is_older(it)).take(keep.get() - 1));
+    // Files first, so that none is left whose blocks are not kept.
+    for name in names.iter().filter(|name| !kept.contains(&name.as_str())) {
+        fs::remove_file(folder.join(name))?;
+    }
+    delete_where(client, |name| is_older(name) && !kept.contains(&name)).await.map(drop)
+}
+
+/// Returns how many backups it has deleted.
+async fn delete_where(client: &Client, goes: impl Fn(&str) -> bool) -> Result<usize> {
+    let mut snapshots = client.snapshots().await?;
+    snapshots.retain(|snapshot| backup_of(&snapshot.name).is_some_and(&goes));
+    for snapshot in &snapshots {
+        client.delete_snapshot(&snapshot.name).await?;
+    }
+    Ok(snapshots.len())
+}
+
+async fn list(context: &Context, client: &Client) -> Result<()> {
+    let mut snapshots = client.snapshots().await?;
+    snapshots.sort_by_key(|snapshot| snapshot.position);
+    let backups = snapshots.iter().filter_map(|snapshot| Some((backup_of(&snapshot.name)?, snapshot)));
+    let describe = |(name, it): (&str, &NamedSnapshot)| json!({"name": name, "position": it.position, "created_ms": it.created_ms, "snapshot": it.name});
+    context.report(&Vec::from_iter(backups.clone().map(describe)), || {
+        table(backups.map(|(name, it)| row![name, units::date(it.created_ms)]))
+    })
+}
+
+/// Reads the whole file.
+pub fn check(file: &Path) -> Result<BackupManifest> {
+    let read_all = || {
+        let (mut reader, manifest) = open(file)?;
+        pactfs_net::formats::known().check("it", manifest.format).map_err(anyhow::Error::msg)?;
+        while reader.next_rows()?.is_some() {}
+        anyhow::Ok(manifest)
+    };
+    read_all().with_context(|| format!("cannot use the backup {}", file.display()))
+}
+
+/// Shows its progress as it is read.
+pub fn open(file: &Path) -> Result<(BackupReader<impl Read + use<>>, BackupManifest)> {
+    let file = File::open(file)?;
+    BackupReader::open(output::byte_progress(Some(file.metadata()?.len())).wrap_read(BufReader::new(file)))
+}
+
+pub fn describe(BackupManifest { name, position, created_ms, files, .. }: &BackupManifest) -> Value {
+    json!({"name": name, "position": position, "created_ms": created_ms, "files": files})
+}
+
+pub fn in_words(manifest: &BackupManifest) -> String {
+    format!("backup {} ({} files, made at {})", manifest.name, manifest.files, units::date(manifest.created_ms))
+}
+
+pub async fn ask(client: &Client, request: BackupRequest) -> Result<BackupResponse> {
+    match client.request(&Request::Backup(Box::new(request))).await? {
+        Response::Backup(response) => Ok(*response),
+        _ => bail!(UNEXPECTED),
+    }
+}

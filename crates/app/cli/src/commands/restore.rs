@@ -1,0 +1,251 @@
+//! `admin restore`: loading a backup of the metadata into blank namenodes, finding what it lacks, and finishing.
+//!
+//! It keeps no state. Killed before one namenode has stored the whole backup it has changed nothing, and run again after
+//! that, it only repeats the search.
+
+use std::collections::BTreeSet;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context as _, Result, bail, ensure};
+use clap::Args;
+use pactfs_client::Client;
+use pactfs_host::Host;
+use pactfs_types::coordinator::{Request, Response};
+use pactfs_types::metadata_backup::{
+    BackupManifest, BackupRequest, BackupResponse, LoadRequest, NamenodeHolding, RestoreStage,
+};
+use pactfs_types::op::Op;
+use pactfs_types::{ErrorKind, NodeName};
+use serde_json::{Value, json};
+
+use super::asking::UNEXPECTED;
+use super::metadata_backup::{self as backup, ask};
+use crate::context::Context;
+use crate::{output, units};
+
+const POLL_PAUSE: Duration = Duration::from_millis(100);
+/// For a namenode to store a page, or to sync them all.
+const STORING_TIME_MAX: Duration = Duration::from_secs(600);
+
+#[derive(Args)]
+pub struct RestoreArgs {
+    /// What `admin backup` wrote
+    #[arg(required_unless_present = "finish")]
+    file: Option<PathBuf>,
+    /// Accept the restored filesystem: let writes go on, and let the datanodes delete everything that it does not use
+    #[arg(long, conflicts_with = "file")]
+    finish: bool,
+    // Lets a restore end with files lost; there is no gain to measure. Off, since a datanode that is down, or another
+    // backup, may still make them whole. Turn it on when neither can. See journal/metadata-backup.md.
+    /// Finish although files are lost, or snapshots need datanodes that are down
+    #[arg(long, conflicts_with = "file")]
+    force: bool,
+}
+
+impl RestoreArgs {
+    pub async fn run(self, context: &Context, client: &Client) -> Result<()> {
+        match self.file {
+            Some(file) => restore(context, client, &file).await,
+            None => finish(context, client, self.force).await,
+        }
+    }
+}
+
+async fn restore(context: &Context, client: &Client, file: &Path) -> Result<()> {
+    let manifest = backup::check(file)?;
+    // Always the same one, so that of two restores at once only one is loaded. The others copy it.
+    let first = context.config()?.roster.namenodes.iter().map(|namenode| namenode.name).min();
+    let namenode = Namenode { client, name: first.context("the cluster's file names no namenode")? };
+    match namenode.holding().await?.last_restore.filter(|it| it.stage != RestoreStage::Finished) {
+        None => namenode.load(file, &manifest).await?,
+        Some(unfinished) => ensure!(
+            unfinished.manifest == manifest,
+            "the restore of {} is unfinished; to restore another instead, start every namenode on an empty data folder",
+            backup::in_words(&unfinished.manifest)
+        ),
+    }
+    await_coordinator(client).await.context("the backup is loaded; mend this, and run the command again")?;
+    await_datanodes(client, namenode.holding().await?.datanodes).await?;
+
+    let damage = Damage::assess(context, client).await?;
+    let warning = format!(
+        "Every change since {} is undone. Keys that were revoked since then work again: repeat those revocations now.",
+        units::date(manifest.created_ms)
+    );
+    let mut report = damage.describe(&manifest);
+    report["warning"] = warning.as_str().into();
+    context.report(&report, || {
+        format!(
+            "restored {}\n{}{warning}\nFiles can be read. Writes wait, and no block is deleted, until `pactfs admin \
+             restore --finish`.",
+            backup::in_words(&manifest),
+            damage.in_words("`--finish` will delete")
+        )
+    })?;
+    damage.require_no_lost_files()
+}
+
+async fn finish(context: &Context, client: &Client, force: bool) -> Result<()> {
+    client.datanodes().await?;
+    let coordinator = Namenode { client, name: client.status().await?.from };
+    let restore = coordinator.holding().await?.last_restore.context("no backup is being restored")?;
+    let (manifest, words) = (restore.manifest.clone(), backup::in_words(&restore.manifest));
+    if restore.stage == RestoreStage::Finished {
+        return context.report(&backup::describe(&manifest), || format!("the restore of {words} is finished already"));
+    }
+    let damage = Damage::assess(context, client).await?;
+    if !force {
+        damage.require_no_lost_files().context("nothing has changed; to finish all the same, add --force")?;
+        ensure!(
+            damage.snapshots.is_empty() || damage.datanodes_down.is_empty(),
+            "{}Start those datanodes, or add --force",
+            damage.in_words("Finishing would delete")
+        );
+    }
+    let mut first = pactfs_job_api::restore::fence_lost_history(client, Host::current().wall_clock()).await?;
+    first.extend(damage.snapshots.iter().map(|name| Op::DeleteSnapshot { name: name.clone() }));
+    // The backup's own snapshot was made after its rows were read. With this one its file is good for another restore.
+    first.push(Op::CreateSnapshot { name: manifest.snapshot_name() });
+    ask(client, BackupRequest::Finish { manifest: manifest.clone(), first }).await?;
+    context.announce(&damage.describe(&manifest), || {
+        let deleted = damage.in_words("Deleted");
+        format!("finished the restore of {words}\n{deleted}Writes go on, and what was written after the backup is being deleted.")
+    })
+}
+
+struct Namenode<'a> {
+    client: &'a Client,
+    name: NodeName,
+}
+
+impl Namenode<'_> {
+    /// Repeats the request while the namenode is silent, or awaits another node.
+    async fn ask(&self, request: LoadRequest) -> Result<BackupResponse> {
+        let patience = if matches!(request, LoadRequest::Inspect) { self.client.timeout() } else { STORING_TIME_MAX };
+        let (request, began) = (Request::LoadBackup(Box::new(request)), Instant::now());
+        loop {
+            match self.client.request_of_namenode(self.name, &request, patience).await {
+                Ok(Response::Backup(response)) => return Ok(*response),
+                Ok(_) => bail!(UNEXPECTED),
+                Err(error) if error.kind == ErrorKind::Unavailable && began.elapsed() < self.client.timeout() => {}
+                Err(error) => bail!("{error}"),
+            }
+            tokio::time::sleep(POLL_PAUSE).await;
+        }
+    }
+
+    async fn holding(&self) -> Result<NamenodeHolding> {
+        let BackupResponse::Holding(holding) = self.ask(LoadRequest::Inspect).await? else { bail!(UNEXPECTED) };
+        Ok(holding)
+    }
+
+    async fn load(&self, file: &Path, checked: &BackupManifest) -> Result<()> {
+        let ((mut reader, manifest), id, mut count) = (backup::open(file)?, rand::random(), 0);
+        ensure!(manifest == *checked, "{} was replaced while it was being read", file.display());
+        self.ask(LoadRequest::Begin { id, manifest }).await?;
+        while let Some(rows) = reader.next_rows().context("cannot use the backup")? {
+            self.ask(LoadRequest::Rows { id, number: count, rows }).await?;
+            count += 1;
+        }
+        self.ask(LoadRequest::Commit { id, count }).await.map(drop)
+    }
+}
+
+/// Copying the rows to a second namenode takes as long as they are many, so only a namenode's silence ends the wait.
+async fn await_coordinator(client: &Client) -> Result<()> {
+    let (progress, mut all_seen) = (output::progress(None, "{spinner} the namenodes copy the backup"), Instant::now());
+    loop {
+        let answers = client.request_of_each_namenode(&Request::Status).await;
+        if answers.iter().any(|it| matches!(it, Ok(Response::Status(status)) if status.reign.0 > 0)) {
+            return Ok(());
+        }
+        match answers.into_iter().find_map(Result::err) {
+            None => all_seen = Instant::now(),
+            Some(error) => ensure!(all_seen.elapsed() < client.timeout(), "{error}"),
+        }
+        progress.tick();
+        tokio::time::sleep(POLL_PAUSE).await;
+    }
+}
+
+/// Gives the datanodes that are known to be running time to join. The backup does not list those that were added since.
+async fn await_datanodes(client: &Client, mut awaited: Vec<NodeName>) -> Result<()> {
+    let began = Instant::now();
+    while !awaited.is_empty() && began.elapsed() < client.timeout() {
+        let live = client.datanodes().await?.into_iter().filter(|datanode| datanode.live);
+        let live = BTreeSet::from_iter(live.flat_map(|datanode| [Some(datanode.name), datanode.name.adder()]));
+        awaited.retain(|name| !live.contains(&Some(*name)));
+        tokio::time::sleep(POLL_PAUSE).await;
+    }
+    Ok(())
+}
+
+/// What a restored filesystem lacks.
+#[derive(Default)]
+struct Damage {
+    lost_files: u64,
+    snapshots: BTreeSet<String>,
+    datanodes_down: BTreeSet<NodeName>,
+}
+
+impl Damage {
+    /// Waits for the datanodes' inventories, and prints each lost file as it is found, since they may be millions.
+    async fn assess(context: &Context, client: &Client) -> Result<Self> {
+        let (mut damage, mut cursor, mut last) = (Self::default(), None, String::new());
+        let progress = output::progress(None, "{spinner} looking for lost files; {msg}");
+        loop {
+            let (found, next) = match ask(client, BackupRequest::FindLosses { cursor: cursor.clone() }).await? {
+                BackupResponse::Losses { found, next } => (found, next),
+                BackupResponse::Waiting(why) => {
+                    progress.set_message(why);
+                    tokio::time::sleep(POLL_PAUSE).await;
+                    continue;
+                }
+                _ => bail!(UNEXPECTED),
+            };
+            for path in found.files {
+                if path != last {
+                    progress.suspend(|| context.report(&json!({"lost": path}), || format!("lost: {path}")))?;
+                    (damage.lost_files, last) = (damage.lost_files + 1, path);
+                }
+            }
+            progress.set_message(format!("{} so far", damage.lost_files));
+            damage.snapshots.extend(found.snapshots);
+            damage.datanodes_down.extend(found.datanodes_down);
+            cursor = next;
+            if cursor.is_none() {
+                return Ok(damage);
+            }
+        }
+    }
+
+    fn describe(&self, manifest: &BackupManifest) -> Value {
+        let mut report = backup::describe(manifest);
+        report["lost_files"] = self.lost_files.into();
+        report["lost_snapshots"] = json!(self.snapshots);
+        report["datanodes_down"] = json!(self.datanodes_down);
+        report
+    }
+
+    /// Whole lines. `fate` is what becomes of the snapshots.
+    fn in_words(&self, fate: &str) -> String {
+        let mut text = String::new();
+        if !self.datanodes_down.is_empty() {
+            text += &format!("These datanodes are down: {}.\n", output::list(&self.datanodes_down));
+        }
+        if !self.snapshots.is_empty() {
+            let names = output::list(&self.snapshots);
+            text += &format!(
+                "{fate} these snapshots, which lack blocks, as when they were deleted after the backup: {names}.\n"
+            );
+        }
+        text
+    }
+
+    fn require_no_lost_files(&self) -> Result<()> {
+        let lost = self.lost_files;
+        ensure!(lost == 0, "{lost} of the files are lost: some of their blocks are on no datanode that is up");
+        Ok(())
+    }
+}

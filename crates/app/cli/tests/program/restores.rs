@@ -1,0 +1,100 @@
+//! `admin backup` and `admin restore`: every namenode's disk is lost, and the datanodes have gone on since the backup.
+
+use std::num::NonZeroU32;
+
+use pactfs_cluster::ClusterShape;
+
+use crate::last_copy::{await_advice, genome, start_all_but, with_genome};
+use crate::support::{Cluster, eventually, random_bytes, small};
+
+const RESTORE: &str = "pactfs --timeout 5m admin restore";
+
+/// The other nodes live through it. The folders go to `to`.
+pub fn lose_namenodes(cluster: &Cluster, to: &str) {
+    ["nn1", "nn2", "nn3"].iter().for_each(|name| cluster.kill(name).unwrap());
+    cluster.sh(&format!("mkdir {to}; mv cluster/nn? {to}"));
+    ["nn1", "nn2", "nn3"].iter().for_each(|name| cluster.start(name).unwrap());
+}
+
+fn is_stored(cluster: &Cluster, words: &str) -> bool {
+    cluster.try_sh(&format!("grep -rq {words} cluster/dn?/segments")).code == Some(0)
+}
+
+#[test]
+fn the_old_disks_can_be_put_back_until_the_finish_and_are_never_mixed_in() {
+    let cluster = with_genome();
+    cluster.sh("pactfs admin backup monday; echo written-later | pactfs put - /new");
+    cluster.try_sh(&format!("{RESTORE} monday")).failed(1, "holds a filesystem, which a restore would destroy");
+    lose_namenodes(&cluster, "old");
+    cluster.try_sh("pactfs cluster up --dir cluster").failed(1, "pactfs admin restore");
+    cluster.sh(&format!("{RESTORE} monday; {RESTORE} monday"));
+    assert_eq!(cluster.sh("pactfs ls /"), "genome-of-a-patient\n");
+    await_advice(&cluster, "The restore of backup monday is unfinished");
+    assert_eq!(cluster.json("status")["writable"], false);
+    cluster.try_sh("pactfs admin accept-rollback --yes").failed(1, "admin restore --finish");
+
+    cluster.down().unwrap();
+    cluster.sh("rm -r cluster/nn?; mv old/nn? cluster");
+    cluster.up().unwrap();
+    assert_eq!(cluster.sh("pactfs cat /new"), "written-later\n");
+
+    let position = || cluster.json("status")["position"].as_u64().unwrap();
+    let reached = position();
+    lose_namenodes(&cluster, "older");
+    cluster.sh(&format!("{RESTORE} monday; {RESTORE} --finish; {RESTORE} --finish; echo after | pactfs put - /after"));
+    assert!(position() > reached + (1 << 30));
+    eventually("the later block is deleted", || !is_stored(&cluster, "written-later"));
+
+    cluster.sh(
+        "pactfs admin wait-safe; pactfs cluster kill --dir cluster nn3; rm -r cluster/nn3; cp -a older/nn3 cluster",
+    );
+    cluster.start("nn3").unwrap();
+    await_advice(&cluster, "hold different filesystems");
+    assert_eq!((genome(&cluster), cluster.sh("pactfs cat /after")), ("precious\n".into(), "after\n".into()));
+
+    cluster.down().unwrap();
+    cluster.sh("rm -r cluster/nn?; mv older/nn? cluster");
+    cluster.try_sh("pactfs cluster up --dir cluster").failed(1, "The namenodes have been rolled back");
+}
+
+#[test]
+fn blocks_that_were_coded_decoded_or_moved_since_are_found_also_on_a_datanode_that_returns_late() {
+    let cluster = Cluster::with(ClusterShape { datanodes: 16, racks: NonZeroU32::new(16), ..small() });
+    let files = ["/coded", "/decoded", "/moved"].map(|path| (path, random_bytes(64 << 10)));
+    files.iter().for_each(|(path, content)| cluster.put(path, content));
+    let block = |path: &str| cluster.json(&format!("blocks {path}"))[0].take();
+    let holders = |path| serde_json::from_value::<Vec<String>>(block(path)["datanodes"].take()).unwrap();
+    cluster.sh("pactfs set-coding 8+4 --after 0s /decoded");
+    eventually("it is coded", || holders("/decoded").is_empty());
+    cluster.sh("pactfs admin wait-safe; pactfs admin backup monday");
+    cluster.sh("pactfs set-coding none /decoded; pactfs set-coding 8+4 --after 0s /coded");
+    eventually("both have changed", || holders("/coded").is_empty() && block("/decoded")["fragments"].is_null());
+    holders("/moved").iter().for_each(|name| _ = cluster.sh(&format!("pactfs admin drain {name}")));
+    eventually("the old pieces are deleted", || cluster.json("df")["awaiting_reclaim_bytes"] == 0);
+
+    let late = holders("/moved");
+    cluster.down().unwrap();
+    cluster.sh("rm -r cluster/nn?");
+    start_all_but(&cluster, &Vec::from_iter(late.iter().map(String::as_str)));
+    cluster.try_sh(&format!("{RESTORE} monday")).failed(1, "of the files are lost");
+    cluster.sh(&format!("{RESTORE} --finish --force"));
+    cluster.up().unwrap();
+    cluster.sh("pactfs admin wait-safe; pactfs fsck");
+    files.iter().for_each(|(path, content)| assert!(cluster.cat(path) == *content, "{path}"));
+}
+
+#[test]
+fn a_series_keeps_its_newest_and_clears_what_killed_commands_have_left() {
+    let cluster = Cluster::new();
+    let killed = "daily-2020-01-01T00:00:00.000Z";
+    cluster.sh(&format!(
+        "mkdir daily; touch daily/notes daily/{killed}.partial-abc; pactfs admin backup --name {killed} x"
+    ));
+    cluster.sh("pactfs admin backup by-hand");
+    let names = [(); 3].map(|()| cluster.json("admin backup daily --keep 2")["name"].as_str().unwrap().to_owned());
+    assert_eq!(cluster.sh("ls daily"), format!("{}\n{}\nnotes\n", names[1], names[2]));
+    assert_eq!(
+        cluster.sh("pactfs admin backup list | cut -d' ' -f1"),
+        format!("by-hand\n{}\n{}\n", names[1], names[2])
+    );
+}

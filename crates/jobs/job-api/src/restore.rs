@@ -1,0 +1,48 @@
+//! What the restore of a backup of the metadata means for jobs and scripts.
+//!
+//! The records go back in time, while schedulers, workers and users remember later terms and ids. So the commit that
+//! finishes a restore moves the lease far ahead, which deposes every scheduler, and notes where to. The next one ends all
+//! that is older, since any of it may have run in the history that was lost.
+
+use std::time::Duration;
+
+use pactfs_client::Client;
+use pactfs_types::op::{Detail, Op, Step};
+use pactfs_types::{Error, ErrorKind, Result, wire};
+
+use crate::job::{self, Term};
+use crate::scripts::ScriptId;
+
+/// A restore skips a term for each second since 1970, so a later one of the same backup lands further on. And it skips these.
+const TERMS_SKIPPED_MIN: u64 = 1000;
+const SCRIPTS_PER_TERM: u64 = 1000;
+
+/// What must commit before any other write.
+pub async fn fence_lost_history(client: &Client, wall_clock: Duration) -> Result<Step> {
+    let leases = match client.list(&job::leases(), Detail::Names).await {
+        // No scheduler had run before the backup.
+        Err(error) if error.kind == ErrorKind::NotFound => return Ok(Step::new()),
+        leases => leases?,
+    };
+    let old = leases.first().and_then(|lease| lease.name.parse().ok()).map(Term);
+    let old = old.ok_or_else(|| Error::corrupt(format!("{} holds no lease", job::leases())))?;
+    let new = Term(wall_clock.as_secs() + old.0 + TERMS_SKIPPED_MIN);
+    Ok(vec![
+        Op::Rename { from: job::lease(old), to: job::lease(new), replace: false },
+        Op::Mkdir { path: job::restored(), parents: true, mode: Some(0o700) },
+        Op::WriteNote { path: job::restored(), note: wire::encode(&new) },
+    ])
+}
+
+/// Jobs of terms before this were made before a restore. It is 0 if there has been none.
+pub async fn restored_term(client: &Client) -> Result<Term> {
+    match client.read_note(&job::restored()).await {
+        Err(error) if error.kind == ErrorKind::NotFound => Ok(Term(0)),
+        note => wire::decode(&note?).map_err(|_| Error::corrupt(format!("{} holds no term", job::restored()))),
+    }
+}
+
+/// No script that is submitted after that restore gets this id, or a lower one.
+pub fn last_lost_script(restored: Term) -> ScriptId {
+    ScriptId(restored.0.saturating_mul(SCRIPTS_PER_TERM))
+}

@@ -1,0 +1,102 @@
+//! The coordinator's answers to `admin backup`, and to the part of `admin restore` that follows the loading.
+
+use std::sync::Arc;
+
+use pactfs_namespace::{Draft, ReadView, Transaction};
+use pactfs_types::coordinator::Refusal;
+use pactfs_types::metadata_backup::{BackupManifest, BackupRequest, BackupResponse};
+use pactfs_types::op::Op;
+use pactfs_types::{Error, Format, Identity, TxnId, User, check_name};
+
+use crate::coordinator::Coordinator;
+use crate::exports::Export;
+use crate::pins::Pin;
+use crate::rights::{may_not, require_admin};
+use crate::txn_table;
+
+const PAGE_BYTES: usize = 2 << 20;
+
+impl Coordinator {
+    pub(super) async fn serve_backup(
+        self: &Arc<Self>,
+        peer: &Identity,
+        request: BackupRequest,
+    ) -> Result<BackupResponse, Refusal> {
+        require_admin(peer)?;
+        let user = peer.user().ok_or_else(|| may_not(peer))?;
+        match request {
+            BackupRequest::Begin { id, name } => return self.begin_backup(id, name).await.map(BackupResponse::Begun),
+            BackupRequest::Rows { id, after } => {
+                let export = self.exports.get(id, self.host.now())?;
+                let rows = self.host.blocking(move || export.checkpoint.backup_rows(after, PAGE_BYTES));
+                return Ok(BackupResponse::Rows(rows.await));
+            }
+            BackupRequest::Keep { id, manifest } => self.keep_backup(id, manifest, user).await?,
+            BackupRequest::FindLosses { cursor } => return self.block_manager.find_losses(cursor).await,
+            BackupRequest::Finish { manifest, first } => {
+                self.check_writable()?;
+                let this = self.clone();
+                // The pin outlasts the batch, which may name its position.
+                let first = move |draft: &mut Draft| {
+                    let pin = this.pins.newest();
+                    this.commit_step(draft, user, &pin, &first).map(|()| pin)
+                };
+                self.block_manager.finish_restore(manifest, first).await?;
+            }
+        }
+        Ok(BackupResponse::Done)
+    }
+
+    async fn begin_backup(self: &Arc<Self>, id: u64, name: String) -> Result<BackupManifest, Refusal> {
+        self.check_writable()?;
+        self.check_no_rollback()?;
+        let this = self.clone();
+        // With no batch in flight, the pin, the checkpoint and the counters are all of one position.
+        let export = self.pipeline.submit_alone(move |_| {
+            let (pin, view) = (this.pins.newest(), ReadView::newest(&this.store));
+            let format = view.format_in_force().filter(|format| *format >= Format(4));
+            let manifest = BackupManifest {
+                format: format.ok_or_else(|| Error::before_finalize("a backup of the metadata"))?,
+                name,
+                filesystem: this.filesystem,
+                position: pin.position(),
+                created_ms: this.host.wall_clock().as_millis() as u64,
+                files: view.counters().files,
+            };
+            check_name(&manifest.snapshot_name())?;
+            Ok::<_, Error>(Export { manifest, checkpoint: this.leadership.checkpoint(), pin })
+        });
+        let export = export.await??;
+        assert_eq!(export.checkpoint.position(), export.manifest.position, "a backup's pin keeps what it holds");
+        Ok(self.exports.add(id, export, self.host.now()).manifest.clone())
+    }
+
+    async fn keep_backup(self: &Arc<Self>, id: u64, manifest: BackupManifest, user: User) -> Result<(), Refusal> {
+        let keeping = self.change(move |this, draft| {
+            if draft.view().named_pin(&manifest.snapshot_name()).is_some() {
+                return Ok(None);
+            }
+            let export = this.exports.get(id, this.host.now())?;
+            this.commit_step(
+                draft,
+                user,
+                &export.pin,
+                &[Op::CreateSnapshot { name: export.manifest.snapshot_name() }],
+            )?;
+            // Its pin lasts until the batch has one of its own.
+            Ok::<_, Error>(Some(export))
+        });
+        let kept = keeping.await?;
+        self.exports.remove(id);
+        Ok(kept.map(drop)?)
+    }
+
+    /// Runs a transaction within the sequencer. It has a session's id to itself, and no session.
+    fn commit_step(&self, draft: &mut Draft, user: User, pin: &Pin, step: &[Op]) -> Result<(), Error> {
+        let id = TxnId { session: txn_table::new_session_id(draft), seq: 0 };
+        let now_ns = self.host.wall_clock().as_nanos() as i64;
+        let mut transaction = Transaction::new(id, Arc::new(user), pin.snapshot.clone(), now_ns);
+        transaction.run(step)?;
+        draft.commit(&transaction, &[])
+    }
+}
