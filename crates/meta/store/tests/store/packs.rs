@@ -84,10 +84,10 @@ fn check_reads(snapshot: &dyn EngineSnapshot, map: &Map, rng: &mut SmallRng) {
     }
 }
 
-/// `PACTFS_STORE_SEEDS=N` tries more.
+/// It tries a seed for every 64 of `PROPTEST_CASES`.
 #[test]
 fn the_engine_is_a_plain_map_before_during_and_after_its_conversion() {
-    for seed in 0..std::env::var("PACTFS_STORE_SEEDS").map_or(4, |seeds| seeds.parse().unwrap()) {
+    for seed in 0..u64::from(proptest::test_runner::Config::default().cases.div_ceil(64)) {
         println!("seed {seed}");
         let (mut disk, mut map, rng) = (FaultyDisk::default(), Map::new(), &mut SmallRng::seed_from_u64(seed));
         let mut engine = BtreeEngine::open(disk.shared()).unwrap().engine;
