@@ -13,6 +13,9 @@ fn wake_a_map_that_changed_something_at(failpoint: &str, expected: (&str, &str))
     let rig = Rig::new(2, 1);
     let [worker, spare] = rig.nodes(Role::Worker).try_into().unwrap();
     rig.kill(&spare).unwrap();
+    // Another that took over would seal the job without stopping at the failpoint.
+    let [scheduler, other] = rig.nodes(Role::Scheduler).try_into().unwrap();
+    rig.kill(&other).unwrap();
     rig.put("/in", "x\n");
     rig.sh("pactfs mkdir /marks");
     let stages = "max_attempts = 1\nduplicates = false\nreduce.command = 'cat'\n\
@@ -26,14 +29,13 @@ fn wake_a_map_that_changed_something_at(failpoint: &str, expected: (&str, &str))
     rig.reach(failpoint);
 
     // With no scheduler, nobody can tell the attempt to stop.
-    let schedulers = rig.nodes(Role::Scheduler);
-    schedulers.iter().for_each(|scheduler| rig.pause(scheduler).unwrap());
+    rig.pause(&scheduler).unwrap();
     rig.release("task-committing");
     rig.resume(&worker).unwrap();
     let folders = format!("find cluster/{worker}/tasks/jobs -mindepth 2 2>/dev/null || true");
     eventually("the attempt ended", || rig.sh(&folders).is_empty());
     rig.release(failpoint);
-    schedulers.iter().for_each(|scheduler| rig.resume(scheduler).unwrap());
+    rig.resume(&scheduler).unwrap();
     rig.sh("pactfs job wait race");
     assert_eq!((&*rig.output("race"), &*rig.sh("pactfs ls /marks")), expected);
 }
