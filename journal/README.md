@@ -127,6 +127,7 @@ The entries on backups, packed rows, catching up by file and direct writes descr
 | [runs/promise-checks](runs/promise-checks.md) | Which runs lie behind the list of promises, and what did each break? |
 | [runs/performance](runs/performance.md) | What did each run of the benchmarks give, alone and beside the peers? |
 | [runs/quiet-machine](runs/quiet-machine.md) | Is 0.4.0 slower than 0.3.0, and how does it stand beside Slurm and GlusterFS on an idle machine? |
+| [runs/moving-bytes](runs/moving-bytes.md) | What do moving, coding and repairing a GB cost at the end of 0.4.0, and which aims are missed? |
 | [runs/scale](runs/scale.md) | What did earlier programs do on many machines, in crowds and with large namespaces? |
 | [scale](scale.md) | What gives way as the cluster and the namespace grow? |
 | [starved-clients](starved-clients.md) | Why did small crowds fail, and when should a client that has no processor time give up? |

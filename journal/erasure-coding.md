@@ -30,10 +30,24 @@ A block has no time of creation, so `--after` counts from when it first wanted c
 Adding a field to `Inode` nearly broke every old tombstone, since those have inodes in their *middle*. They are now always decoded as format 1. It would also have made each plain inode,
 extent and block decode twice, newest format first, so a row's missing tail now reads as its default in one try.
 
+### Decoding with few datanodes
+
+No datanode holds two pieces of a block. So with fourteen datanodes a decoding never ended, and nor did it with more if all the free ones were in one rack.
+
+| option | verdict |
+|---|---|
+| Let a datanode hold a copy and a fragment. | Its index and the rows' keys both rest on one piece. |
+| Drop all fragments once there are two copies. | It mends only the case of fourteen, and leaves a whole archive on two copies for a while. |
+| **One fragment makes way for each copy.** | Chosen. It goes only if the rest survive any three losses, and any rack. The copy then brings the block back to four. |
+
+That is a second exception to the rule above, since the fragments that are counted on have not just been read. They are trusted as copies are when a surplus one goes.
+With twelve datanodes, a decoding that is called off half way leaves no place to rebuild those fragments. The block is as safe as before, but counts as short, and `status` asks for datanodes.
+Three seeds in ten of `--fragments` now end by decoding on twelve to fourteen datanodes, under faults.
+
 ## Who moves the bytes
 
 Repair of copies is pulled. Pulling would have each holder of parity read the whole block: five times its size on the network, against 1.5. So one datanode reads once, encodes, and pushes.
-It holds the block and its parity in memory.
+It holds a stripe of 1 MiB of each fragment in memory.
 
 A holder that is asked for a range which it lacks asks the coordinator where the others are. The reader could have passed those names on and saved that call. But this way the request is an ordinary `Get`,
 so a client of release 0.3.0 reads coded files, and no user chooses what a datanode dials.
@@ -72,6 +86,8 @@ Three were the new story's, and were mended before it was first committed:
 The three from HDFS imitate their effects, and each also removes the check that would stop it here. Six seeds ran at once, so a lower one may fail too.
 
 ## What it costs
+
+This is the first version, which held whole blocks. [A later run](runs/moving-bytes.md#coding) has what streaming gained, and HDFS.
 
 `verify/yardsticks/coding` ran 24 datanodes on one idle virtual machine of 32 cores, built with `--profile quick`. Blocks had 64 MiB of noise, eight readers ran at once, and all reads came from the page cache.
 These are three runs, of 6.4, 2.1 and 2.1 GB.

@@ -27,7 +27,7 @@ None gave a wrong byte, and in none did the cluster delete a piece that a block 
 
 ## Leads
 
-- With 14 datanodes left, a decoding cannot end, since no datanode holds both a copy and a fragment. The data is safe, but `wait-safe` waits and `status` does not say why.
+- With 14 datanodes left, a decoding cannot end, since no datanode holds both a copy and a fragment. The data is safe, but `wait-safe` waits and `status` does not say why. [Since mended](../erasure-coding.md#decoding-with-few-datanodes).
 - A commit that ran out of time for want of a block's datanodes said "no namenode is the coordinator".
 - `set-coding` and `set-copies` reach the blocks by deferred work. Just after `set-coding`, `status` showed none awaiting. By the code, `wait-safe` does not wait for that work.
 - `wait-safe` counts on datanodes that are in maintenance and still up.

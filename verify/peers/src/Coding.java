@@ -16,13 +16,13 @@ import org.apache.hadoop.io.erasurecode.ECSchema;
 import org.apache.hadoop.hdfs.protocol.ErasureCodingPolicy;
 
 /**
- * The rows of `verify/yardsticks/coding`, with HDFS's Reed-Solomon 8+4. It needs 24 datanodes, and kills four.
+ * The rows of `verify/yardsticks/coding`, with HDFS's Reed-Solomon 8+4. It needs 24 datanodes, and kills four. $FILE_MIB sizes its eight files.
  * HDFS codes a file only as it is written, so converting is copying. What is read is compared while the clock runs.
  */
 public final class Coding {
   private static final int FILES = 8;
   private static final int MIB = 1 << 20;
-  private static final int MIB_EACH = 256;
+  private static final int MIB_EACH = Integer.parseInt(System.getenv().getOrDefault("FILE_MIB", "256"));
   private static final List<ProcessHandle> PROCESSES = new ArrayList<>();
 
   public static void main(String[] args) throws Exception {
