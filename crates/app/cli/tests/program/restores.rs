@@ -3,6 +3,7 @@
 use std::num::NonZeroU32;
 
 use pactfs_cluster::ClusterShape;
+use serde_json::json;
 
 use crate::last_copy::{await_advice, genome, start_all_but, with_genome};
 use crate::support::{Cluster, eventually, random_bytes, small};
@@ -55,6 +56,31 @@ fn the_old_disks_can_be_put_back_until_the_finish_and_are_never_mixed_in() {
     cluster.down().unwrap();
     cluster.sh("rm -r cluster/nn?; mv older/nn? cluster");
     cluster.try_sh("pactfs cluster up --dir cluster").failed(1, "The namenodes have been rolled back");
+}
+
+#[test]
+fn a_foreign_backup_is_refused_and_what_lacks_blocks_is_named() {
+    let cluster = Cluster::new();
+    cluster.sh("pactfs admin backup foreign; pactfs cluster down --dir cluster; rm -r cluster/nn? cluster/dn?");
+    cluster.up().unwrap();
+    cluster.sh("echo only-in-sunday | pactfs put - /old; pactfs snapshot create sunday; pactfs truncate --size 0 /old
+        echo kept | pactfs put - /kept; pactfs snapshot create whole; echo only-in-monday | pactfs put - /deep/gone
+        pactfs admin wait-safe; pactfs admin backup monday
+        pactfs admin backup delete monday; pactfs snapshot delete sunday; pactfs rm /deep/gone");
+    eventually("their blocks are deleted", || !is_stored(&cluster, "only-in-"));
+    lose_namenodes(&cluster, "old");
+    cluster.try_sh(&format!("{RESTORE} foreign")).failed(1, "a backup of another cluster");
+
+    let restored = cluster.try_sh(&format!("{RESTORE} monday"));
+    assert!(
+        restored.stdout.starts_with(b"lost: /deep/gone\nrestored"),
+        "{}",
+        String::from_utf8_lossy(&restored.stdout)
+    );
+    restored.failed(1, "1 of the files are lost");
+    cluster.try_sh(&format!("{RESTORE} --finish")).failed(1, "add --force");
+    assert_eq!(cluster.json("--json admin restore --finish --force | tail -1; :")["lost_snapshots"], json!(["sunday"]));
+    assert_eq!(cluster.sh("pactfs cat --at whole /kept; pactfs rm /deep/gone"), "kept\n");
 }
 
 #[test]

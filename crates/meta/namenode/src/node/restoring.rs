@@ -30,10 +30,9 @@ struct Loading {
 }
 
 /// How the keys of the rows that are not restored begin. A session may have gone on since the backup, and read what is now
-/// undone, so none comes back, nor what it held. The namenodes are those of the new ones' own files.
-fn left_out() -> [Key; 4] {
-    let namenodes = Key::new(Table::Namenode).with(9u8);
-    [Key::new(Table::Session), txn_table::file_leases_key(), txn_table::file_locks_key(), namenodes]
+/// undone, so none comes back, nor what it held.
+fn left_out() -> [Key; 3] {
+    [Key::new(Table::Session), txn_table::file_leases_key(), txn_table::file_locks_key()]
 }
 
 impl Restoring {
