@@ -16,6 +16,8 @@ The entries on backups, packed rows, catching up by file and direct writes descr
 | [removing-a-tree](removing-a-tree.md) | How is every folder's permission checked without visiting every folder? |
 | [snapshot-rights](snapshot-rights.md) | How does closing a file close it in old snapshots too? |
 | [database](database.md) | A B-tree or a merge tree? |
+| [packs-of-rows](packs-of-rows.md) | How does a file come to take 210 bytes, in a store that is converted while it serves? |
+| [catching-up-by-packs](catching-up-by-packs.md) | How does an empty namenode catch up quickly, without its source growing? |
 | [bytes-a-file](bytes-a-file.md) | How does a file come to take 212 bytes of a namenode's disk, and not 566? |
 | [frozen-files](frozen-files.md) | How is a store copied quickly while it is written, without making it grow? |
 | [hundred-million](hundred-million.md) | What changes at 100 million files? |
