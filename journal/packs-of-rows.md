@@ -45,8 +45,8 @@ and each further one takes 210. Real files may take more: these were made 100 to
 ## A store that is not cached
 
 We could not limit the kernel's cache, so we emptied it of the stores every few tenths of a second. With 7 million files a store had 1.5 GiB, which is three times redb's own cache. After the first seconds the kernel mostly held under 60 MiB of it.
-That gave 25,500 stats and 5,100 creates a second, about a tenth of the rates above, and the longest write of the run took 15 s. **The goal was half.** It is one run, with three namenodes on one disk of a busy machine, and
-files drawn by rank. It was stopped before it reported evenly drawn stats, or reached catching up.
+That gave 25,500 stats and 5,100 creates a second, about a tenth of the rates above. **The goal was half.** It is one run, with three namenodes on one disk of a busy machine, and
+files drawn by rank. It was stopped before it reported evenly drawn stats, or reached catching up. While its files were being loaded, with the cache still whole, one write took 15 s. We did not find why; on the quiet machine none took over 0.2 s in loading.
 
 ## Testing
 
