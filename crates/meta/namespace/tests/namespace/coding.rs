@@ -63,3 +63,10 @@ fn redundancy_counts_numbers_and_not_entries_and_all_pieces_go_with_the_block() 
     script.play("now rm /f").tidy();
     assert_eq!((script.fs.view().counters().doomed_bytes, script.fs.view().fragment_sums(id)), (12, None));
 }
+
+#[test]
+fn a_folder_keeps_its_policy_when_a_rival_makes_its_parent_first() {
+    let mut script = Script::new();
+    script.play("now coding / 0 \n t mkdirs /a/b \n now mkdirs /a \n t commit");
+    assert_eq!(script.fs.stat("/a/b").unwrap().coding, Coding::EightPlusFour { after_s: 0 });
+}
