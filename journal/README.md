@@ -131,6 +131,7 @@ The entries on backups, packed rows, catching up by file and direct writes descr
 | [runs/quiet-machine](runs/quiet-machine.md) | Is 0.4.0 slower than 0.3.0, and how does it stand beside Slurm and GlusterFS on an idle machine? |
 | [runs/moving-bytes](runs/moving-bytes.md) | What do moving, coding and repairing a GB cost at the end of 0.4.0, and which aims are missed? |
 | [runs/scale](runs/scale.md) | What did earlier programs do on many machines, in crowds and with large namespaces? |
+| [runs/unsteady-tests](runs/unsteady-tests.md) | Which tests failed now and then, and why? |
 | [scale](scale.md) | What gives way as the cluster and the namespace grow? |
 | [starved-clients](starved-clients.md) | Why did small crowds fail, and when should a client that has no processor time give up? |
 | [thousand-nodes](thousand-nodes.md) | What grows with 1,000 nodes and 24,000 tasks, and what can only separate machines tell? |

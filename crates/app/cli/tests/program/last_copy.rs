@@ -155,6 +155,10 @@ fn a_namenode_keeps_commits_that_a_view_of_older_backups_lacks() {
     cluster.down().unwrap();
     cluster.sh("mv cluster/nn1 newest; rm -r cluster/nn?; mv backup/nn? cluster");
     cluster.try_sh("pactfs cluster up --dir cluster").failed(1, "have been rolled back");
+    eventually("the three older ones have a view with an arbiter", || {
+        let status = serde_json::from_slice::<serde_json::Value>(&cluster.try_sh("pactfs status --json").stdout);
+        status.is_ok_and(|status| status["members"] == serde_json::json!(NAMENODES) && !status["arbiter"].is_null())
+    });
     cluster.kill("nn1").unwrap();
     cluster.sh("rm -r cluster/nn1; mv newest cluster/nn1");
     cluster.start("nn1").unwrap();

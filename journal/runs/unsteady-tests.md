@@ -1,0 +1,20 @@
+# Tests that failed now and then
+
+CI failed on `9438098a`, which had passed from a fresh clone. One test of the whole program had failed, but `scripts/test` printed only the end of cargo's log, which holds the
+documentation's tests. So we do not know which. It now ends with the failures and their names.
+
+The 852 tests passed twice more, 32 at a time. Then we ran them four times, 96 at a time, beside builds, at loads of 150 to over 400. Five tests failed, and a sixth later.
+
+| test | failures | cause | change |
+|---|---|---|---|
+| `an_endless_log_keeps_its_start_and_end…` | 3 of 4, so probably CI's | A bug. Until a job was retired, its whole logs were reached through a scheduler's link, which leads an administrator to nothing of a submitter's. | The client uses the folder's own path. A new test holds the job at that point. |
+| `a_namenode_refuses_the_store_of_one_filesystem…` | 1 | Reasoned: the test took a name in the store's file for a finished flush. The store was still empty, and so was rightly accepted. | The wait opens a copy of the store. |
+| `workers_that_are_stopped_for_good…` | 1 | Reasoned: it looked for `/proc/PID`, and ids were being used again within seconds. The same assertion also checks that nothing committed, and we cannot tell which half failed. | It also compares when the process began. |
+| `a_map_that_commits_while_its_job_is_being_sealed…` | 1, then 0 of 150 | Reasoned: the standby took over while the two schedulers were being paused, and sealed the job. The answer was consistent, but of the other attempt. | The standby is killed first. The assertion is the same. |
+| `a_namenode_keeps_commits_that_a_view_of_older_backups_lacks` | 1 of 9, later | By its logs, it killed a member 50 ms after the first view, before that could survive a loss. | It waits for three members and an arbiter. |
+| `a_log_that_both_mounts_keep_appending_to…` | 1, then 0 of 20 | **Unknown.** A read was not a whole number of lines. | It now prints the bytes, and is as strict. |
+
+For the last we guessed at a read that ends at a page's end, within an append. On ext4 that happened in 15 to 23% of such reads. On the mount 25,000 reads, in three kinds of
+race, showed neither that nor zeros. So the guess is unproven, and the failure is among the known issues.
+
+Reading the code also showed that a folder lost its policy for coding if a rival's `mkdir -p` had made its parent first. Its files then stayed in copies. That is mended, with a test.
