@@ -98,3 +98,8 @@ groups:
         for: 5m
         labels: {severity: ticket}
         annotations: {summary: '{{ $labels.worker }} is sick ({{ $labels.sickness }}).'}
+      - alert: PactfsBackupFailing
+        expr: max by (target) (pactfs_backup_failing) == 1
+        for: 15m
+        labels: {severity: ticket}
+        annotations: {summary: 'Backups to {{ $labels.target }} wait, fail or have stopped. `pactfs status` says why.'}

@@ -5,6 +5,7 @@
 
 #![forbid(unsafe_code)]
 
+mod backups;
 mod dashboard;
 mod http;
 mod metrics;
@@ -68,6 +69,7 @@ impl Site {
             self.identify(request, approach)?;
             let mut metrics = Metrics::of_this_process(&self.credentials);
             (self.measure)(&mut metrics);
+            self.dashboard.iter().for_each(|dashboard| dashboard.backups.measure(&mut metrics));
             return Ok(metrics.into_response());
         }
         let elsewhere =

@@ -44,6 +44,9 @@ pub const REMOVED_FOLDER: &str = "removed";
 /// finds other files under it.
 pub const JOB_SNAPSHOT_PREFIX: &str = ".job-";
 
+/// Begins the name of each snapshot that a backup is made from. It expires as a user's does, in case backups stop.
+pub const OFFSITE_SNAPSHOT_PREFIX: &str = ".offsite-";
+
 /// Operations that take effect together or not at all. What a failed step read still counts as read.
 pub type Step = Vec<Op>;
 /// One answer for each operation of a step, or the first error.

@@ -64,6 +64,14 @@ async fn status(context: &Context, client: &Client) -> Result<()> {
     if has_schedulers && scheduling.is_none() {
         status.advice.push("No scheduler is active, so jobs wait; start one if none is running.".to_owned());
     }
+    // Only administrators may see these, and only a coordinator can tell.
+    let mut backups = Vec::new();
+    if status.coordinator.is_some()
+        && let Ok(Ok(found)) = tokio::time::timeout(SCHEDULER_PATIENCE, pactfs_backup::health_of_targets(client)).await
+    {
+        backups = found;
+    }
+    status.advice.extend(backups.iter().filter_map(pactfs_backup::TargetHealth::advice));
     let scheduler = scheduling.as_ref().map(|it| it.scheduler);
     let (workers, jobs) = scheduling.map_or_else(Default::default, |it| (it.workers, it.jobs.len()));
     let (slots, busy_slots) = workers.iter().fold((0, 0), |(all, busy), it| (all + it.slots, busy + it.busy_slots));
@@ -108,6 +116,9 @@ async fn status(context: &Context, client: &Client) -> Result<()> {
         "position": status.position,
         "block_size": status.layout.block_bytes,
         "copies": status.layout.copies,
+        "backups": Vec::from_iter(backups.iter().map(|it| {
+            json!({"target": it.target, "age_seconds": it.age().as_secs(), "trouble": it.trouble})
+        })),
         "advice": status.advice,
         "dashboard": dashboard,
     });
@@ -142,7 +153,10 @@ async fn status(context: &Context, client: &Client) -> Result<()> {
             row!["workers", format!("{} live, {busy_slots} of {slots} slots busy, {jobs} jobs", workers.len())],
             row!["dashboard", or_dash(dashboard.map(|url| format!("{url}; `pactfs dashboard` lets you in")))],
         ];
-        table(rows.into_iter().chain(status.advice.iter().map(|advice| row!["to do", advice])))
+        let backups = backups
+            .iter()
+            .map(|it| row!["backup", format!("{}, {} behind", it.target, humantime::format_duration(it.age()))]);
+        table(rows.into_iter().chain(backups).chain(status.advice.iter().map(|advice| row!["to do", advice])))
     })
 }
 

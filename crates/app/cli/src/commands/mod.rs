@@ -3,6 +3,7 @@
 mod admin;
 mod asking;
 mod audit;
+mod backup;
 mod bench;
 mod by_courier;
 mod cluster;
@@ -98,6 +99,8 @@ pub enum Command {
     #[command(subcommand)]
     Snapshot(transactions::SnapshotCommand),
     #[command(subcommand)]
+    Backup(backup::BackupCommand),
+    #[command(subcommand)]
     Txn(transactions::TxnCommand),
     #[command(subcommand)]
     Job(job::JobCommand),
@@ -148,6 +151,7 @@ impl Command {
             Self::Mount(mount) => mount.run(context),
             Self::Batch(batch) => batch.run(context),
             Self::Snapshot(snapshot) => context.with_files(One, async |files| snapshot.run(context, files).await),
+            Self::Backup(backup) => backup.run(context),
             Self::Txn(txn) => context.with_client(One, async |client| txn.run(context, client).await),
             Self::Job(job) => crate::context::block_on(One, job.run(context)),
             Self::Queue(queue) => crate::context::block_on(One, queue.run(context)),

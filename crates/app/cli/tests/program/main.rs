@@ -31,6 +31,7 @@ mod namenode_history;
 mod namenode_jobs;
 mod namenode_room;
 mod namesakes;
+mod offsite;
 mod old_folders;
 mod operations;
 mod quotas;

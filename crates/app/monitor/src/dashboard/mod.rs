@@ -32,6 +32,7 @@ use serde_json::json;
 use self::history::{SAMPLE_GAP, StatusHistory};
 use self::occupancy::Occupancy;
 use self::usage::Usage;
+use crate::backups::BackupWatch;
 use crate::http::{HttpRequest, HttpResponse};
 
 /// The page must answer just when things are broken, so it goes without whatever takes longer.
@@ -53,6 +54,7 @@ pub struct Dashboard {
     occupancy: Arc<Mutex<Occupancy>>,
     survey: CachedAnswer<LiveDetails>,
     ended_jobs: CachedAnswer<Vec<JobStatus>>,
+    pub(crate) backups: BackupWatch,
     _sampling: [Task; 2],
 }
 
@@ -97,7 +99,8 @@ impl Dashboard {
             host.spawn(keep_sampling_occupancy(host.clone(), jobs.clone(), Arc::clone(&occupancy))),
         ];
         let (survey, ended_jobs) = Default::default();
-        Self { host, roster, client, jobs, history, occupancy, survey, ended_jobs, _sampling: sampling }
+        let backups = BackupWatch::start(host.clone(), client.clone());
+        Self { host, roster, client, jobs, history, occupancy, survey, ended_jobs, backups, _sampling: sampling }
     }
 
     pub(crate) async fn answer(&self, request: &HttpRequest, viewer: &Identity) -> Result<HttpResponse> {

@@ -159,12 +159,13 @@ impl Transaction {
         if pactfs_types::metadata_backup::backup_of(name).is_some() && !self.user.superuser {
             return Err(Error::denied(format!("the name {name} is kept for a backup's snapshot; choose another")));
         }
+        let is_for_backup = name.starts_with(pactfs_types::op::OFFSITE_SNAPSHOT_PREFIX);
         only_for.map(|user| check_name(user)).transpose()?;
         if self.read_snapshot(name)?.is_some() {
             return Err(Error::exists(format!("a snapshot named {name} exists already")));
         }
         let (owner, created_ms) = (self.user.name.clone(), u64::try_from(self.now_ns / 1_000_000).unwrap_or(0));
-        let expires_ms = (!self.user.superuser).then_some(created_ms + USERS_SNAPSHOT_MS);
+        let expires_ms = (!self.user.superuser || is_for_backup).then_some(created_ms + USERS_SNAPSHOT_MS);
         let (position, only_for) = (self.snapshot(), only_for.cloned());
         let pin = NamedSnapshot { name: name.to_owned(), position, owner, created_ms, expires_ms, only_for };
         self.put(named_pin_key(name), &pin);

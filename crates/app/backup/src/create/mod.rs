@@ -1,0 +1,146 @@
+//! Making points, and telling the cluster how that is going.
+
+mod changes;
+mod round;
+mod run;
+mod sending;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use pactfs_client::Client;
+use pactfs_job_api::JobClient;
+
+use self::run::Run;
+use self::sending::Sender;
+pub use self::sending::send_order;
+use crate::register::{TargetHealth, now_ms, or_nothing, pin_name, release};
+use crate::stored::catalog::Point;
+use crate::stored::cipher::BackupKey;
+use crate::stored::objects::{PointId, Target};
+use crate::stored::store::{LABEL, Store, TargetAddress};
+
+/// How often a run begins again because another has published first.
+const RESTARTS_MAX: usize = 20;
+
+/// The backups of one cluster to one target.
+pub struct Backup {
+    pub client: Client,
+    pub address: TargetAddress,
+    pub key: Option<BackupKey>,
+    /// With the fewest bytes that are worth a job.
+    pub jobs: Option<(JobClient, u64)>,
+    /// How often the caller means to make a point.
+    pub every: Option<Duration>,
+    /// Builds on nothing that the target has.
+    pub is_afresh: bool,
+}
+
+pub struct Created {
+    pub point: Point,
+    /// Of files, before compression.
+    pub bytes_sent: u64,
+    pub bytes_sent_by_workers: u64,
+}
+
+impl Backup {
+    /// Makes one point. It waits without limit for a target that is full or out of reach, and tells `warn` and the cluster.
+    pub async fn create(&self, warn: impl Fn(&str)) -> Result<Created> {
+        ensure!(self.client.whoami().await?.superuser, "only an administrator may make a backup");
+        let store = Store::new(self.address.clone(), Duration::MAX)?;
+        let (health, mut troubles) =
+            (TargetHealth::load(&self.client, &self.address).await?, store.trouble.subscribe());
+        let (is_known, health) = (health.is_some(), tokio::sync::Mutex::new(health));
+        // A place counts as a target once it has been opened, so that a mistyped one leaves no alert.
+        let record = async |trouble: Option<String>, saved_ms: Option<u64>| {
+            let Some(health) = &mut *health.lock().await else { return Ok(()) };
+            health.trouble = trouble.map(|why| format!("{why:.500}"));
+            health.saved_ms = saved_ms.unwrap_or(health.saved_ms);
+            health.save(&self.client).await
+        };
+        let work = async {
+            let target = self.open(store.clone(), is_known).await?;
+            let mut health = health.lock().await;
+            let first = TargetHealth { target: self.address.to_string(), saved_ms: now_ms(), ..Default::default() };
+            let known = health.get_or_insert(first);
+            known.target_id = target.id().to_owned();
+            known.every_ms = self.every.map(|every| every.as_millis() as u64).or(known.every_ms);
+            known.save(&self.client).await?;
+            drop(health);
+            self.run_until_published(&target, &warn).await
+        };
+        let report_waits = async {
+            while troubles.changed().await.is_ok() {
+                let trouble = troubles.borrow_and_update().clone();
+                trouble.iter().for_each(|why| warn(why));
+                _ = record(trouble, None).await;
+                tokio::time::sleep(Duration::from_secs(5)).await;
+            }
+        };
+        let result = tokio::select! { result = work => result, () = report_waits => unreachable!("the store is ours") };
+        match result {
+            Ok(created) => {
+                let flaw = format!("it lacks the paths of over {} bytes; move those up", changes::SAVED_PATH_BYTES_MAX);
+                let flaw = created.point.lacks_deep_paths.then_some(flaw);
+                flaw.iter().for_each(|why| warn(why));
+                if let Err(error) = record(flaw, Some(created.point.created_ms)).await {
+                    warn(&format!("the point is made, but the cluster could not be told: {error:#}"));
+                }
+                Ok(created)
+            }
+            Err(error) => {
+                _ = record(Some(format!("{error:#}")), None).await;
+                Err(error)
+            }
+        }
+    }
+
+    async fn open(&self, store: Arc<Store>, is_known: bool) -> Result<Target> {
+        if store.get(LABEL).await?.is_none() {
+            ensure!(
+                self.is_afresh || !is_known,
+                "{} has held a backup, and now has no {LABEL}; mount its disk, or give --afresh to begin a new one there",
+                self.address
+            );
+            Target::found(&store, self.key.clone()).await?;
+        }
+        if !is_known && let Some(label) = store.get(LABEL).await? {
+            store.check_refuses_to_overwrite(LABEL, label).await?;
+        }
+        Target::open(store, self.key.clone()).await
+    }
+
+    async fn run_until_published(&self, target: &Target, warn: impl Fn(&str)) -> Result<Created> {
+        let (client, mut restarts) = (&self.client, 0);
+        loop {
+            let predecessor = target.catalog().await?.points.pop();
+            let id = PointId((now_ms() / 1000) << 32 | u64::from(rand::random::<u32>()));
+            let sender = Sender {
+                files: client.files(),
+                target: target.clone(),
+                run: id,
+                jobs: self.jobs.clone(),
+                bytes_sent: 0,
+                bytes_sent_by_workers: 0,
+                why_not_by_workers: None,
+            };
+            let mut run = Run { client, sender, is_afresh: self.is_afresh, lacks_deep_paths: false };
+            let point = match run.make_point(predecessor).await {
+                Ok(point) => point,
+                Err(error) => {
+                    _ = or_nothing(client.delete_snapshot(&pin_name(target, id)).await);
+                    restarts += 1;
+                    let has_lost = target.catalog().await.is_ok_and(|mut it| it.points.pop() != predecessor);
+                    if has_lost && restarts <= RESTARTS_MAX { continue } else { return Err(error) }
+                }
+            };
+            if let Err(error) = release(client, target).await {
+                warn(&format!("the point is made, but its snapshot stays until the next: {error:#}"));
+            }
+            let Sender { bytes_sent, bytes_sent_by_workers, why_not_by_workers, .. } = run.sender;
+            why_not_by_workers.iter().for_each(|why| warn(&format!("this command sent the bytes itself, since {why}")));
+            return Ok(Created { point, bytes_sent, bytes_sent_by_workers });
+        }
+    }
+}

@@ -1,0 +1,94 @@
+//! Backups to a folder: what comes back, what is sent, and what is refused.
+
+use pactfs_client::{Client, Options};
+use pactfs_cluster::ClusterShape;
+use pactfs_types::op::XattrChange;
+
+use crate::support::{Cluster, small};
+
+const PLANT: &str = "seq 40000 > text; touch -d @1000000000 text; pactfs put text /t/sub/text
+    pactfs cp /t/sub/text /t/clone; pactfs ln /t/sub/text /t/hard; pactfs ln -s sub/text /t/soft
+    echo end | pactfs write --offset 1000000 /t/sparse; pactfs chown ada:lab /t/sub; pactfs chmod 2750 /t/sub
+    pactfs quota set --user ada --files 77";
+const TEXT_BYTES: u64 = 228_894;
+
+#[track_caller]
+fn check_planted(cluster: &Cluster, top: &str) {
+    cluster.sh(&format!("for name in sub/text clone hard soft; do pactfs cat {top}/$name | cmp - <(seq 40000); done"));
+    assert_eq!(cluster.cat(&format!("{top}/sparse")), [&[0; 1_000_000][..], b"end\n"].concat());
+    assert_eq!(cluster.json(&format!("blocks {top}/sparse"))[0]["bytes"], 4);
+    let (file, folder) = (cluster.json(&format!("stat {top}/hard")), cluster.json(&format!("stat {top}/sub")));
+    assert_eq!((file["links"].as_u64(), file["mtime"].as_f64()), (Some(2), Some(1e9)));
+    assert_eq!((folder["owner"].as_str(), folder["group"].as_str()), (Some("ada"), Some("lab")));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_tree_comes_back_whole_and_only_new_bytes_are_sent() {
+    let cluster = Cluster::with(ClusterShape { schedulers: 1, workers: 1, ..small() });
+    let client = Client::connect(&cluster.client_config().unwrap(), Options::default()).unwrap();
+    cluster.sh(&format!("{PLANT}; head -c 32 /dev/urandom | base64 > key"));
+    let first = cluster.json("backup create vault --key key --workers-above 1");
+    assert_eq!((first["files"].as_u64(), first["bytes_sent"].as_u64()), (Some(5), Some(TEXT_BYTES + 4)));
+
+    client.change_xattr(&"/t/clone".parse().unwrap(), "user.lane", XattrChange::Set("7".into())).await.unwrap();
+    assert_eq!(cluster.json("backup create vault --key key")["bytes_sent"], 0);
+    cluster.sh("pactfs backup restore vault --key key /t/clone /one; pactfs mv /t /moved");
+    assert_eq!(client.xattrs(&"/one".parse().unwrap()).await.unwrap()["user.lane"], "7");
+    cluster.sh("pactfs rm /one");
+    assert_eq!(cluster.json("backup create vault --key key")["bytes_sent"], 0);
+
+    cluster.sh("pactfs backup prune --keep 1 vault --key key; pactfs backup verify vault --key key");
+    assert_eq!(cluster.json("backup restore vault --key key /moved /back")["bytes_written"], TEXT_BYTES + 4);
+    check_planted(&cluster, "/back");
+    assert_eq!(cluster.sh("pactfs ls /"), "back\nmoved\n");
+    assert!(!cluster.sh("pactfs snapshot list").contains("offsite"));
+    cluster.try_sh("pactfs backup restore vault --key key /moved /back").failed(1, "/back exists already");
+    cluster.try_sh("pactfs backup list vault").failed(1, "is encrypted");
+    cluster.try_sh("pactfs backup list vault --key text").failed(1, "not the key");
+}
+
+#[test]
+fn a_recorded_target_is_restored_and_bad_ones_are_refused() {
+    let cluster = Cluster::new();
+    let recorded = concat!(env!("CARGO_MANIFEST_DIR"), "/../backup/tests/format-1");
+    cluster.sh(&format!("cp -r {recorded}/* .; pactfs backup restore vault --key key"));
+    check_planted(&cluster, "/t");
+    cluster.sh("pactfs quota list | grep 'user ada.* 77$'");
+    cluster.try_sh("pactfs backup create vault --key key").failed(1, "is of another filesystem");
+    cluster.try_sh("pactfs backup create cluster").failed(1, "it is no backup");
+
+    cluster
+        .sh("pactfs backup create vault --key key --afresh; cp -r vault older; pactfs backup create vault --key key");
+    cluster.try_sh("pactfs backup create older --key key").failed(1, "rolled back or restored");
+    cluster.try_sh("mv vault away; pactfs backup create vault --key key").failed(1, "mount its disk");
+    cluster.sh("until pactfs status | grep 'The backup to .*/vault .*mount its disk'; do sleep 1; done");
+    cluster.sh("pactfs backup forget $(pwd -P)/vault");
+    assert!(!cluster.sh("pactfs status").contains("/vault"));
+
+    cluster.sh("truncate --size -1 away/packs/*/*");
+    cluster.try_sh("pactfs backup verify away --key key").failed(1, "is cut short");
+    cluster.try_sh("pactfs backup restore away --key key /t /spoilt").failed(1, "is cut short");
+    cluster.try_sh("rm away/catalog/*; pactfs backup prune --keep 1 away --key key").failed(1, "catalog is missing");
+}
+
+#[test]
+fn folders_come_back_with_their_policies_and_with_quotas_that_they_exceed() {
+    let cluster = Cluster::new();
+    cluster.sh("for name in a b c/d c/e; do echo x | pactfs put - /lab/$name; done
+        pactfs quota set --folder /lab --files 2; pactfs quota set --folder /lab/c --bytes 1
+        pactfs set-copies 2 /lab/c; pactfs set-coding 8+4 -r /lab/c");
+    let survey = || {
+        let policies = ["/lab", "/lab/a", "/lab/c", "/lab/c/d"].map(|path| cluster.json(&format!("stat {path}")));
+        let quotas = cluster.json("quota list").as_array().unwrap().clone();
+        let limits = quotas.iter().map(|it| format!("{} {} {}", it["name"], it["bytes_max"], it["files_max"]));
+        (policies.map(|it| (it["copies"].clone(), it["coding"].clone())), Vec::from_iter(limits))
+    };
+    let before = survey();
+    assert_eq!(before.1.iter().filter(|it| it.contains("/lab")).count(), 2);
+    assert_ne!(before.0[0], before.0[2]);
+    cluster.sh("pactfs backup create vault");
+    for path in ["/lab", "/"] {
+        cluster.sh(&format!("pactfs rm -r /lab; pactfs backup restore vault {path}"));
+        assert_eq!(survey(), before);
+    }
+}
