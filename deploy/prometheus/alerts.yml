@@ -68,6 +68,10 @@ groups:
         for: 15m
         labels: {severity: ticket}
         annotations: {summary: 'Look at `pactfs df`, old snapshots and `pactfs txn list`.'}
+      - alert: PactfsSnapshotsShed
+        expr: max(pactfs_snapshots_shed) == 1
+        labels: {severity: ticket}
+        annotations: {summary: 'Disks ran short, so scheduled snapshots were deleted early. Add room, or keep fewer.'}
       - alert: PactfsScrubOld
         expr: pactfs_datanode_scrub_age_seconds > 70 * 86400
         for: 1h

@@ -29,7 +29,7 @@ mod timeouts;
 
 pub use blueprint::{Blueprint, NodePlan};
 pub use executors::register_executor;
-pub use local::{ClusterShape, LocalCluster, NodeStatus, OPEN_TOP_FOLDER_VARIABLE};
+pub use local::{ClusterShape, LocalCluster, NO_SCHEDULE_VARIABLE, NodeStatus, OPEN_TOP_FOLDER_VARIABLE};
 pub use node_config::{NodeConfig, Secrets};
 pub use timeouts::{Timeouts, TimeoutsTable};
 

@@ -25,6 +25,8 @@ use crate::{Blueprint, NodePlan, executors, lock, ready};
 
 /// Stands for a namenode's `--open-top-folder`. An older program ignores it, where it would refuse the flag.
 pub const OPEN_TOP_FOLDER_VARIABLE: &str = "PACTFS_OPEN_TOP_FOLDER";
+/// The same for `--no-snapshot-schedule`.
+pub const NO_SCHEDULE_VARIABLE: &str = "PACTFS_NO_SNAPSHOT_SCHEDULE";
 /// Each role finds those that it calls already listening, and so never backs off.
 const START_ORDER: [Role; 5] = [Role::Arbiter, Role::Namenode, Role::Datanode, Role::Scheduler, Role::Worker];
 const STARTING_AT_ONCE: usize = 64;
@@ -290,7 +292,7 @@ impl LocalCluster {
         command.arg(node.role.name()).arg("--config").arg(Blueprint::node_file(&self.dir, node.name));
         command.args(["--listen", &status.addr]).env_remove(TRANSACTION_VARIABLE);
         if node.role == Role::Namenode {
-            command.env(OPEN_TOP_FOLDER_VARIABLE, "true");
+            command.env(OPEN_TOP_FOLDER_VARIABLE, "true").env(NO_SCHEDULE_VARIABLE, "true");
         }
         if let Some(data) = status.data {
             command.arg("--data").arg(data);

@@ -27,6 +27,7 @@ pub mod op;
 pub mod open_files;
 mod path;
 pub mod quota;
+pub mod schedules;
 pub mod site;
 mod small_bytes;
 pub mod ticket;

@@ -16,6 +16,7 @@ use crate::file_ranges::FileRanges;
 pub use crate::kind::Kind;
 use crate::open_files::{FileVersion, Guard, OpenAccess};
 use crate::quota::{FolderQuotaReport, Limit, QuotaSubject, TreeTotals};
+use crate::schedules::{Cadence, Schedules};
 use crate::ticket::{Bearer, Key, ReadTicket, Signed, TICKET_RANGES_MAX, Validity};
 use crate::used_rows::{BytesVersion, Occupant, UsedRows};
 use crate::{BlockId, Error, FsPath, InodeId, NodeName, Position, Result, TaskLabel, TxnId};
@@ -317,6 +318,13 @@ pub enum Op {
     Totals {
         path: FsPath,
     },
+    /// Adds, changes or removes a schedule of snapshots. Those that it has made stay. For superusers. Since format 4.
+    SetSchedule {
+        name: String,
+        cadence: Option<Cadence>,
+    },
+    /// Since format 4.
+    ListSchedules,
 }
 
 /// Nothing is stored below this.
@@ -358,6 +366,7 @@ impl Op {
                 | Self::ExpectOpen { .. }
                 | Self::DescribeRows
                 | Self::ListFolderQuotas
+                | Self::ListSchedules
                 | Self::Totals { .. }
         )
     }
@@ -381,6 +390,7 @@ impl Op {
         let adds_nothing = matches!(
             self,
             Label(_)
+                | Self::SetSchedule { .. }
                 | Self::Guard { .. }
                 | Self::ExpectLasting { .. }
                 | Self::ChangeXattr { change: XattrChange::Remove, .. }
@@ -510,6 +520,8 @@ pub enum Answer {
     FolderQuotas(Vec<FolderQuotaReport>),
     /// Since format 4.
     Totals(Option<TreeTotals>),
+    /// Since format 4.
+    Schedules(Schedules),
 }
 
 /// A file as the snapshot has it, without the transaction's own writes. This is for caches, and is not validated at
@@ -690,6 +702,9 @@ pub struct NamedSnapshot {
     pub expires_ms: Option<u64>,
     /// The submitter, if it holds a job's input.
     pub only_for: Option<String>,
+    /// The schedule that made it, and that may delete it.
+    #[serde(with = "crate::format::Since::<4>")]
+    pub schedule: Option<String>,
 }
 
 impl NamedSnapshot {

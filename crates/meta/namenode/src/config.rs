@@ -18,6 +18,8 @@ pub struct Config {
     pub new_filesystem_format: Format,
     /// Whether any user may add names to the top folder of a filesystem that these namenodes found.
     pub opens_top_folder: bool,
+    /// Whether a filesystem that these namenodes found begins with the hourly schedule of snapshots.
+    pub founds_schedule: bool,
     /// The site path of a filesystem that these namenodes found.
     pub site: Site,
     pub replica: pactfs_replica::Config,
@@ -63,6 +65,7 @@ impl Config {
             layout,
             new_filesystem_format: pactfs_net::formats::known().newest,
             opens_top_folder: true,
+            founds_schedule: false,
             site: Site::default(),
             replica: pactfs_replica::Config { roster, ..Default::default() },
             block_manager: pactfs_block_manager::Config::default(),

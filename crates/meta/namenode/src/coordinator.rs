@@ -140,6 +140,11 @@ impl Coordinator {
         status.under_replicated_blocks = census.under_replicated_blocks;
         (status.lost_blocks, status.blocks_one_loss_from_lost) = (census.lost_blocks, census.blocks_one_loss_from_lost);
         status.advice.extend(self.why_files_are_refused());
+        if self.has_shed_lately() {
+            let advice = "Disks ran short within the last day, so the oldest scheduled snapshots were deleted early. \
+                          Add room, or keep fewer; see `pactfs df` and `pactfs snapshot schedule list`.";
+            status.advice.push(advice.to_owned());
+        }
         if census.lost_blocks > Some(0) {
             let advice = "Data is lost, unless a datanode that is down has it: some blocks have no intact copy on a live \
                           one. Start those that are down, and wipe no disk. `pactfs fsck` names the files.";

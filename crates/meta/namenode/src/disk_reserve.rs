@@ -185,6 +185,11 @@ impl DiskReserve {
         self.charged.load(Ordering::Relaxed) + cost > self.charged_max.load(Ordering::Relaxed)
     }
 
+    /// Whether the reserve has been reached, and no namenode that is silent or no member could change that.
+    pub fn is_surely_short(&self) -> bool {
+        self.is_short_of(0) && !self.may_find_room.load(Ordering::Relaxed)
+    }
+
     /// For rows that are written whatever room there is.
     pub fn charge_bytes(&self, row_bytes: usize) {
         self.charged.fetch_add(row_bytes as i64 * DISK_BYTES_PER_BYTE, Ordering::Relaxed);

@@ -53,10 +53,14 @@ impl Coordinator {
             None => {
                 let (id, copies, format) =
                     (FilesystemId(host.random()), config.layout.copies, config.new_filesystem_format);
-                let (opens_top_folder, site) = (config.opens_top_folder, config.site.clone());
+                let (opens_top_folder, founds_schedule, site) =
+                    (config.opens_top_folder, config.founds_schedule, config.site.clone());
                 let making = pipeline.submit(move |draft| {
                     draft.raise_format(format);
                     draft.found_site(&site);
+                    if founds_schedule {
+                        draft.found_schedules();
+                    }
                     if opens_top_folder { draft.format(id, copies) } else { draft.format_with_mode(id, copies, 0o755) }
                 });
                 making.await?

@@ -26,6 +26,7 @@ mod limits;
 mod named_pins;
 mod path_search;
 mod rows;
+mod schedules;
 mod sequencer;
 mod staging;
 mod transaction;

@@ -51,13 +51,26 @@ impl Draft {
         changes.made.into_iter().for_each(|pin| self.named_snapshots.add(pin));
     }
 
-    /// Deletes a snapshot without a transaction, as when its time is up, unless another has taken its name.
-    pub fn expire_snapshot(&mut self, pin: NamedSnapshot) {
-        if self.view().named_pin(&pin.name).as_ref() == Some(&pin) {
+    /// Deletes a snapshot without a transaction, as when its time is up, unless another has taken its name. Says whether it did.
+    pub fn expire_snapshot(&mut self, pin: NamedSnapshot) -> bool {
+        let is_there = self.view().named_pin(&pin.name).as_ref() == Some(&pin);
+        if is_there {
             self.remove(named_pin_key(&pin.name));
-            self.set_activity(NAMED_PINS, &InodeActivity { changed: self.position(), ..InodeActivity::default() });
-            self.authors.forget(&named_pin_key(&pin.name));
+            self.note_own_change(&pin.name);
             self.note_pin_changes(PinChanges { made: Vec::new(), deleted: vec![pin] });
         }
+        is_there
+    }
+
+    /// Makes a snapshot without a transaction, under a name that is free.
+    pub(crate) fn add_snapshot(&mut self, pin: NamedSnapshot) {
+        self.set_in_force(named_pin_key(&pin.name), &pin);
+        self.note_own_change(&pin.name);
+        self.note_pin_changes(PinChanges { made: vec![pin], deleted: Vec::new() });
+    }
+
+    fn note_own_change(&mut self, name: &str) {
+        self.set_activity(NAMED_PINS, &InodeActivity { changed: self.position(), ..InodeActivity::default() });
+        self.authors.forget(&named_pin_key(name));
     }
 }

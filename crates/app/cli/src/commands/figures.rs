@@ -32,6 +32,8 @@ impl Measured for Namenode {
         metrics.batching(&status.batching);
         let help = "Whether a lack of room or of datanodes keeps new files out.";
         metrics.gauge("pactfs_refuses_files", help, self.refuses_files());
+        let help = "Whether a lack of room has cost a scheduled snapshot within a day.";
+        metrics.gauge("pactfs_snapshots_shed", help, self.has_shed_snapshots());
         metrics.gauge("pactfs_open_transactions", "Open transactions.", status.open_transactions);
         metrics.gauge("pactfs_datanodes_live", "Datanodes that report.", status.datanodes_live);
         metrics.gauge("pactfs_datanodes_dead", "Datanodes that do not.", status.datanodes_dead);

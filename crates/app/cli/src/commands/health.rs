@@ -261,11 +261,19 @@ async fn df(context: &Context, client: &Client) -> Result<()> {
     };
     let datanodes = client.datanodes().await?;
     let mut report = serde_json::to_value(&space)?;
+    let snapshots = client.snapshots().await?;
+    let scheduled = Vec::from_iter(snapshots.iter().filter(|it| it.schedule.is_some()).map(|it| it.created_ms));
+    report["snapshots"] = json!({"all": snapshots.len(), "scheduled": scheduled.len()});
+    let mut pinned_for = "kept only for snapshots and open transactions".to_owned();
+    if let Some(&oldest_ms) = scheduled.iter().min() {
+        let (some, all, oldest) = (scheduled.len(), snapshots.len(), crate::units::date(oldest_ms));
+        pinned_for += &format!("; {some} of {all} snapshots are scheduled, back to {oldest}");
+    }
     report["datanodes"] = serde_json::to_value(&datanodes)?;
     context.report(&report, || {
         let totals = table([
             row!["live", size(space.live_bytes), format!("in {} files; each block counts once", space.files)],
-            row!["pinned", size(space.pinned_bytes), "kept only for snapshots and open transactions"],
+            row!["pinned", size(space.pinned_bytes), pinned_for],
             row!["awaiting reclaim", size(space.awaiting_reclaim_bytes), "copies about to be deleted"],
             row!["copies", size(space.uncompressed_bytes), "on live datanodes, before compression"],
             row!["used", size(space.used_bytes), "by those copies on the disks"],

@@ -29,9 +29,11 @@ mod recover_cut;
 mod restore;
 mod rollback;
 mod run;
+mod schedules;
 mod setup;
 mod site;
 pub mod slurm;
+mod snapshots;
 mod transactions;
 mod transfer;
 mod upgrade;
@@ -97,7 +99,7 @@ pub enum Command {
     /// Run transactions from any language: one JSON request a line on stdin, one reply a line on stdout
     Batch(batch::BatchArgs),
     #[command(subcommand)]
-    Snapshot(transactions::SnapshotCommand),
+    Snapshot(snapshots::SnapshotCommand),
     #[command(subcommand)]
     Backup(backup::BackupCommand),
     #[command(subcommand)]
@@ -150,7 +152,7 @@ impl Command {
             Self::Run(run) => run.run(context),
             Self::Mount(mount) => mount.run(context),
             Self::Batch(batch) => batch.run(context),
-            Self::Snapshot(snapshot) => context.with_files(One, async |files| snapshot.run(context, files).await),
+            Self::Snapshot(snapshot) => snapshot.run(context),
             Self::Backup(backup) => backup.run(context),
             Self::Txn(txn) => context.with_client(One, async |client| txn.run(context, client).await),
             Self::Job(job) => crate::context::block_on(One, job.run(context)),

@@ -63,11 +63,8 @@ pub enum ServeCommand {
         /// The memory for open transactions. Beyond it they wait for one another [default: a quarter of the machine's]
         #[arg(long, value_name = "SIZE", env = "PACTFS_TRANSACTION_MEMORY", value_parser = units::parse_size)]
         transaction_memory: Option<u64>,
-        // Spares a trial cluster the making of folders for its users, so `cluster up` turns it on. Off, since a user could make
-        // /home first, and own everyone's folders. See journal/top-folder.md.
-        /// If it makes a new filesystem, let every user add names to the top folder, as in /tmp
-        #[arg(long, env = pactfs_cluster::OPEN_TOP_FOLDER_VARIABLE)]
-        open_top_folder: bool,
+        #[command(flatten)]
+        founding: FoundingFlags,
     },
     /// Run an arbiter, which lets namenodes go on when one of them fails. It has no disk
     #[command(after_help = "Example:\n  pactfs arbiter --config arb1.toml")]
@@ -89,6 +86,20 @@ pub enum ServeCommand {
         after_help = "Example:\n  pactfs worker --config worker1.toml --data /scratch/pactfs --task-accounts 60000-60999"
     )]
     Worker(WorkerFlags),
+}
+
+#[derive(Args)]
+pub struct FoundingFlags {
+    // Spares a trial cluster the making of folders for its users, so `cluster up` turns it on. Off, since a user could make
+    // /home first, and own everyone's folders. See journal/top-folder.md.
+    /// If it makes a new filesystem, let every user add names to the top folder, as in /tmp
+    #[arg(long, env = pactfs_cluster::OPEN_TOP_FOLDER_VARIABLE)]
+    open_top_folder: bool,
+    // Lets a trial cluster free at once what is removed, so `cluster up` turns it on. Off, since a file that is removed by
+    // mistake is then gone. See journal/snapshot-schedules.md.
+    /// If it makes a new filesystem, give that no hourly snapshots
+    #[arg(long, env = pactfs_cluster::NO_SCHEDULE_VARIABLE)]
+    no_snapshot_schedule: bool,
 }
 
 #[derive(Args)]
@@ -227,7 +238,7 @@ impl ServeCommand {
         let mut told_to_drain = signal(SignalKind::user_defined1())?;
         let (mut folder, mut namenode, mut worker) = (None, None, None);
         let running: RunningNode = match &self {
-            Self::Namenode { data, peer_listen, audit_size, transaction_memory, open_top_folder, .. } => {
+            Self::Namenode { data, peer_listen, audit_size, transaction_memory, founding, .. } => {
                 let (claimed, store) = node.claim(data, |disk| {
                     pactfs_replica::check_format(disk)?;
                     Store::open(data.join("store")).context("cannot open the store")
@@ -240,7 +251,7 @@ impl ServeCommand {
                         peer_listen.as_deref(),
                         *audit_size,
                         *transaction_memory,
-                        *open_top_folder,
+                        founding,
                     )?)
                     .clone()
             }
@@ -407,7 +418,7 @@ impl NodeBase {
         peer_listen: Option<&str>,
         audit_size: Option<u64>,
         transaction_memory: Option<u64>,
-        opens_top_folder: bool,
+        founding: &FoundingFlags,
     ) -> Result<Arc<Namenode>> {
         let Some(Secrets::Namenode { master_key }) = self.config.secrets.clone() else { bail!(NO_KEYS) };
         // So that votes and heartbeats never queue behind clients.
@@ -427,7 +438,7 @@ impl NodeBase {
         let mut config = self.namenode_config(master_key)?;
         config.audit_bytes = audit_size.unwrap_or(config.audit_bytes);
         config.transaction_memory_bytes = transaction_memory.unwrap_or(pactfs_host::memory_bytes() / 4) as usize;
-        config.opens_top_folder = opens_top_folder;
+        (config.opens_top_folder, config.founds_schedule) = (founding.open_top_folder, !founding.no_snapshot_schedule);
         config.site = self.config.site_path.clone().unwrap_or_default();
         let lanes = self.tls.listen_in_lanes(&self.listen_addr, &vital_runtime);
         let [listener, vital_listener] = lanes.with_context(|| cannot_listen(&self.listen_addr))?;

@@ -1,58 +1,15 @@
-//! `snapshot` and `txn`: managing named snapshots and open transactions.
+//! `txn`: managing open transactions.
 
 use anyhow::{Result, ensure};
 use clap::Subcommand;
-use pactfs_client::{Client, Files};
+use pactfs_client::Client;
 use pactfs_types::TxnId;
 use pactfs_types::coordinator::Outcome;
-use pactfs_types::op::NamedSnapshot;
 use serde_json::json;
 
 use crate::context::Context;
 use crate::output::{or_dash, row, table};
 use crate::units;
-
-/// Keep the whole filesystem as it is now, under a name
-#[derive(Subcommand)]
-#[command(after_help = "Example:\n  pactfs snapshot create monday && pactfs ls --at monday /")]
-#[command(defer = true)]
-pub enum SnapshotCommand {
-    /// Make one. Commands that read take --at NAME. Unless an administrator makes it, it expires in a week
-    #[command(after_help = "Example:\n  pactfs snapshot create monday")]
-    Create { name: String },
-    /// List them
-    #[command(after_help = "Example:\n  pactfs snapshot list --json")]
-    List,
-    /// Delete one, and free what only it kept
-    #[command(after_help = "Example:\n  pactfs snapshot delete monday")]
-    Delete { name: String },
-}
-
-impl SnapshotCommand {
-    pub async fn run(self, context: &Context, files: &Files) -> Result<()> {
-        match self {
-            Self::Create { name } => {
-                files.create_snapshot(&name).await?;
-                // It is made, so failing to look it up is no reason to say otherwise.
-                let made = files.snapshots().await.into_iter().flatten().find(|made| made.name == name);
-                let Some(made) = made else { return Ok(()) };
-                let expiry = made.expires_ms.map(|ms| format!("snapshot {name} expires at {}\n", units::date(ms)));
-                context.announce(&made, || expiry.unwrap_or_default())
-            }
-            Self::Delete { name } => Ok(files.delete_snapshot(&name).await?),
-            Self::List => {
-                let snapshots = files.snapshots().await?;
-                let end = |it: &NamedSnapshot| match (it.expires_ms, &it.only_for) {
-                    (Some(ms), _) => format!("expires at {}", units::date(ms)),
-                    (None, Some(submitter)) => format!("input of {submitter}'s job"),
-                    (None, None) => String::new(),
-                };
-                let rows = snapshots.iter().map(|it| row![it.name, it.owner, units::date(it.created_ms), end(it)]);
-                context.report(&snapshots, || table(rows))
-            }
-        }
-    }
-}
 
 /// See and end transactions
 #[derive(Subcommand)]

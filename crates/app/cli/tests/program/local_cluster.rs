@@ -92,6 +92,8 @@ fn nodes_run_in_the_foreground_from_what_init_wrote() {
         serde_json::from_slice::<serde_json::Value>(&status).is_ok_and(|status| status["datanodes"]["live"] == json!(2))
     });
     assert_eq!(lender.sh("export PACTFS_CLUSTER=keys/client.toml; echo hi | pactfs put - /f; pactfs cat /f"), "hi\n");
+    let schedules = lender.json("--cluster keys/client.toml snapshot schedule list");
+    assert_eq!(schedules, json!([{"name": "hourly", "every_ms": 3_600_000, "keep": 24, "has": 0, "newest": null}]));
 
     // No user can make /home before the administrator does.
     lender.sh("pactfs --cluster keys/client.toml user add ada --out ada.toml");

@@ -40,6 +40,7 @@ mod restores;
 mod revoking;
 mod rollbacks;
 mod run;
+mod schedules;
 mod site;
 mod slow_links;
 mod snapshots;

@@ -170,6 +170,11 @@ impl Namenode {
     pub fn refuses_files(&self) -> bool {
         self.node.coordinator().is_some_and(|coordinator| coordinator.why_files_are_refused().is_some())
     }
+
+    /// Whether this is the coordinator, and a lack of room has cost a scheduled snapshot within a day.
+    pub fn has_shed_snapshots(&self) -> bool {
+        self.node.coordinator().is_some_and(|coordinator| coordinator.has_shed_lately())
+    }
 }
 
 impl NamenodeState {

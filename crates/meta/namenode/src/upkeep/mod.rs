@@ -7,6 +7,7 @@ mod eviction;
 mod overdrafts;
 mod pruning;
 mod snapshot_expiry;
+mod snapshot_schedules;
 
 use std::sync::Arc;
 
@@ -32,6 +33,7 @@ impl Coordinator {
             until_deposed(Box::pin(self.clone().do_deferred_work_forever())),
             until_deposed(Box::pin(self.clone().forget_outcomes_forever())),
             until_deposed(Box::pin(self.clone().expire_snapshots_forever())),
+            until_deposed(Box::pin(self.clone().serve_schedules_forever())),
             self.host.spawn(self.reserve.clone().measure_forever(self.leadership.clone())),
             self.host.spawn(self.clone().review_overdrafts_forever()),
             self.host.spawn(self.clone().expire_sessions_forever()),

@@ -58,7 +58,7 @@ impl Coordinator {
             let Some((calendar, expired)) = self.host.blocking(look).await else { continue };
             let expiring = self.pipeline.submit(move |draft| {
                 draft.set(txn_table::calendar_key(), &calendar);
-                expired.into_iter().for_each(|pin| draft.expire_snapshot(pin));
+                expired.into_iter().for_each(|pin| _ = draft.expire_snapshot(pin));
             });
             expiring.await?;
         }
@@ -73,7 +73,15 @@ mod tests {
     fn a_snapshot_lasts_its_week_of_served_time_and_little_more() {
         let (created_ms, week_ms) = (5, 7 * 24 * ENTRY_GAP_MS);
         let (name, owner, expires_ms) = ("monday".into(), "ada".into(), Some(created_ms + week_ms));
-        let pin = NamedSnapshot { name, position: Position(1000), owner, created_ms, expires_ms, only_for: None };
+        let pin = NamedSnapshot {
+            name,
+            position: Position(1000),
+            owner,
+            created_ms,
+            expires_ms,
+            only_for: None,
+            schedule: None,
+        };
         let mut calendar = PositionCalendar::default();
         for hour in 0..2000 {
             let now = ServedTime(hour * ENTRY_GAP_MS);

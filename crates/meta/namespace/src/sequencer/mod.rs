@@ -50,7 +50,7 @@ use crate::sequencer::extent_cache::ExtentCache;
 use crate::sequencer::overwrites::Overwrites;
 
 /// Owns the root folder, and is the name of a cluster's first administrator.
-const ROOT_OWNER: &str = "admin";
+pub(crate) const ROOT_OWNER: &str = "admin";
 /// The most rows that a usual commit writes.
 const USUAL_WRITES_MAX: usize = 160;
 
@@ -197,7 +197,7 @@ pub struct Draft {
     pub(crate) named_snapshots: NamedSnapshots,
     pub(crate) counters: Counters,
     /// The one in force.
-    format: Format,
+    pub(crate) format: Format,
     pub(crate) tally: Tally,
     /// Until a folder has totals, no change looks for any.
     pub(crate) may_have_totals: bool,

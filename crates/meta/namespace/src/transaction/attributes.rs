@@ -167,7 +167,8 @@ impl Transaction {
         let (owner, created_ms) = (self.user.name.clone(), u64::try_from(self.now_ns / 1_000_000).unwrap_or(0));
         let expires_ms = (!self.user.superuser || is_for_backup).then_some(created_ms + USERS_SNAPSHOT_MS);
         let (position, only_for) = (self.snapshot(), only_for.cloned());
-        let pin = NamedSnapshot { name: name.to_owned(), position, owner, created_ms, expires_ms, only_for };
+        let pin =
+            NamedSnapshot { name: name.to_owned(), position, owner, created_ms, expires_ms, only_for, schedule: None };
         self.put(named_pin_key(name), &pin);
         self.writes.changed(NAMED_PINS, Kind::Dir);
         Ok(())
@@ -194,7 +195,7 @@ impl Transaction {
         if self.read_snapshot(to)?.is_some() {
             return Err(Error::exists(format!("a snapshot named {to} exists already")));
         }
-        self.put(named_pin_key(to), &NamedSnapshot { name: to.to_owned(), ..pin });
+        self.put(named_pin_key(to), &NamedSnapshot { name: to.to_owned(), schedule: None, ..pin });
         if let Some(files) = self.read::<FileRanges>(kept_files_key(from)) {
             self.put(kept_files_key(to), &files);
         }

@@ -163,6 +163,7 @@ pub fn answer_bytes(answer: &Answer) -> usize {
             rows.read.iter().map(ReadRow::bytes).chain(written).sum()
         }),
         Answer::FolderQuotas(reports) => reports.iter().map(|report| 56 + report.path.as_str().len()).sum(),
+        Answer::Schedules(schedules) => schedules.by_name.keys().map(|name| 24 + name.len()).sum(),
         Answer::Totals(_) => 32,
         Answer::Path(path) => path.as_str().len(),
         Answer::Snapshots(pins) => pins.iter().map(|pin| 24 + pin.name.len() + pin.owner.len()).sum(),

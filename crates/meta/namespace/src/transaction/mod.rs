@@ -30,6 +30,7 @@ mod removal;
 mod resolve;
 mod revive;
 mod run;
+mod schedules;
 mod site;
 mod system;
 mod trace;

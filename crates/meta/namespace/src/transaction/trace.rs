@@ -192,7 +192,9 @@ impl Trace {
             | Op::DeadEnd { path }
             | Op::ExpectLasting { unpublished: path, .. }
             | Op::ExpectLastLink { path } => on(Action::Inspect, path),
-            Op::ListFolderQuotas | Op::ListSnapshots | Op::Label(_) | Op::DescribeRows => Access::new(Action::Inspect),
+            Op::ListFolderQuotas | Op::ListSchedules | Op::ListSnapshots | Op::Label(_) | Op::DescribeRows => {
+                Access::new(Action::Inspect)
+            }
             Op::Mkdir { path, .. } | Op::KeepRemoved { folder: path } => on(Action::Mkdir, path),
             Op::Create { path, .. } | Op::Mknod { path, .. } => on(Action::Create, path),
             Op::Write { path, .. } | Op::Extend { path, .. } | Op::PunchHole { path, .. } => on(Action::Write, path),
@@ -215,6 +217,13 @@ impl Trace {
             }
             Op::NarrowPin { name, .. } => {
                 with(Access::new(Action::DeleteSnapshot), &format!("{name}, but for its input"))
+            }
+            Op::SetSchedule { name, cadence: Some(it) } => {
+                let detail = format!("schedule {name}: every {} ms, keep {}", it.every_ms, it.keep);
+                with(Access::new(Action::CreateSnapshot), &detail)
+            }
+            Op::SetSchedule { name, cadence: None } => {
+                with(Access::new(Action::DeleteSnapshot), &format!("schedule {name}"))
             }
             Op::DeleteSnapshot { name } => with(Access::new(Action::DeleteSnapshot), name),
             Op::SetQuota { subject, bytes, files } => {

@@ -118,7 +118,7 @@ fn an_ordinary_users_snapshot_expires() {
     let fs = &mut script.play("now/ann snapshot hers \n now snapshot kept \n t snapshots; create /f").fs;
     let expired: Vec<_> = fs.view().named_pins().filter(|pin| pin.has_expired(8 * 24 * 3600 * 1000)).collect();
     assert!(!expired[0].has_expired(6 * 24 * 3600 * 1000));
-    expired.into_iter().for_each(|pin| fs.draft().expire_snapshot(pin));
+    expired.into_iter().for_each(|pin| _ = fs.draft().expire_snapshot(pin));
     script.play("now snapshots => kept \n t commit => conflict");
 }
 

@@ -1,0 +1,148 @@
+//! `snapshot schedule`: snapshots come and go by themselves, and nobody else's go with them.
+
+use std::collections::BTreeSet;
+
+use pactfs_cluster::ClusterShape;
+use pactfs_types::config::Layout;
+use serde_json::json;
+
+use crate::last_copy::await_advice;
+use crate::namenode_disks::SmallDisks;
+use crate::namenode_room::{await_refusal, leave_free};
+use crate::restores::lose_namenodes;
+use crate::support::{Cluster, eventually, random_bytes, small};
+
+/// Those that this schedule has made, or with `None` those that somebody has. Oldest first.
+fn made_by(cluster: &Cluster, schedule: Option<&str>) -> Vec<String> {
+    let mut all = cluster.json("snapshot list").as_array().unwrap().clone();
+    all.retain(|it| it["schedule"].as_str() == schedule);
+    all.sort_by_key(|it| it["position"].as_u64());
+    all.iter().map(|it| it["name"].as_str().unwrap().to_owned()).collect()
+}
+
+/// Waits for so many snapshots that were not there before, and gives the most that there were at once.
+fn await_new(cluster: &Cluster, schedule: &str, count: usize) -> usize {
+    let mut seen = BTreeSet::from_iter(made_by(cluster, Some(schedule)));
+    let (wanted, mut most) = (seen.len() + count, 0);
+    eventually("more snapshots are made", || {
+        let now = made_by(cluster, Some(schedule));
+        most = most.max(now.len());
+        seen.extend(now);
+        seen.len() >= wanted
+    });
+    most
+}
+
+/// Makes one scheduled snapshot now, and no more for decades.
+fn make_once(cluster: &Cluster, schedule: &str) {
+    cluster.sh(&format!("pactfs snapshot schedule set {schedule} --every 100years --keep 5"));
+    eventually("its first is made", || made_by(cluster, Some(schedule)).len() == 1);
+}
+
+#[test]
+fn a_schedule_keeps_its_newest_through_a_failover_and_deletes_no_other() {
+    let cluster = Cluster::new();
+    assert_eq!(cluster.json("snapshot schedule list"), json!([]));
+    cluster.sh("echo kept | pactfs put - /file; pactfs snapshot create often-2001-01-01-000000");
+    make_once(&cluster, "seldom");
+    cluster.sh("pactfs snapshot schedule set often --every 1s --keep 2");
+    assert_eq!(await_new(&cluster, "often", 3), 2);
+    cluster.kill(cluster.json("status")["coordinator"].as_str().unwrap()).unwrap();
+    assert_eq!(await_new(&cluster, "often", 3), 2);
+
+    cluster.sh("pactfs snapshot schedule remove often");
+    let left = made_by(&cluster, Some("often"));
+    cluster.sh("pactfs rm /file; pactfs snapshot schedule set clock --every 1s --keep 1");
+    assert_eq!(await_new(&cluster, "clock", 3), 1);
+    assert_eq!((made_by(&cluster, Some("often")), made_by(&cluster, Some("seldom")).len()), (left.clone(), 1));
+    assert_eq!(made_by(&cluster, None), ["often-2001-01-01-000000"]);
+    assert_eq!(cluster.sh(&format!("pactfs cat --at {} /file", left[0])), "kept\n");
+    assert_eq!(cluster.json("df")["snapshots"], json!({"all": 5, "scheduled": 4}));
+}
+
+#[test]
+fn only_an_administrator_sets_one_and_only_within_the_limits() {
+    let cluster = Cluster::new();
+    let ada = format!("pactfs --cluster {:?}", cluster.add_user("ada", "lab"));
+    cluster.sh(&format!("echo mine | {ada} put - /file; {ada} chmod 600 /file"));
+    make_once(&cluster, "seldom");
+    let (set, name) = ("snapshot schedule set", &made_by(&cluster, Some("seldom"))[0]);
+    for (command, words) in [
+        (format!("{ada} {set} mine --every 1h --keep 1"), "only an administrator"),
+        (format!("{ada} snapshot schedule remove seldom"), "only an administrator"),
+        (format!("{ada} snapshot delete {name}"), "or an administrator"),
+        (format!("pactfs {set} fast --every 999ms --keep 1"), "at least a second"),
+        (format!("pactfs {set} none --every 1h --keep 0"), "must keep a snapshot"),
+        (format!("pactfs {set} many --every 1h --keep 996"), "at most 1000"),
+        (format!("pactfs {set} .job --every 1h --keep 1"), "no dot"),
+        ("pactfs snapshot schedule remove other".to_owned(), "no schedule is named other"),
+    ] {
+        cluster.try_sh(&command).failed(1, words);
+    }
+    assert!(cluster.sh(&format!("{ada} snapshot schedule list")).contains(name));
+    assert_eq!(cluster.sh(&format!("{ada} rm /file; {ada} cp --at {name} /file /file; {ada} cat /file")), "mine\n");
+}
+
+#[test]
+fn full_datanodes_cost_the_oldest_but_never_the_newest_nor_one_that_somebody_made() {
+    let shape = ClusterShape { datanodes: 2, layout: Layout { copies: 2, ..small().layout }, ..small() };
+    let Some(SmallDisks(cluster)) = &SmallDisks::around(|| Cluster::stopped(shape)) else { return };
+    cluster
+        .sh("for disk in cluster/dn{1,2}; do mkdir -p $disk; mount -t tmpfs -o size=128m,mode=700 small $disk; done");
+    cluster.up().unwrap();
+    cluster.put("/by-hand", &random_bytes(4 << 20));
+    cluster.sh("pactfs snapshot create by-hand; pactfs rm /by-hand");
+    for schedule in ["first", "second", "third"] {
+        cluster.put("/file", &random_bytes(1 << 20));
+        make_once(cluster, schedule);
+    }
+    // It takes the room again as fast as that is made.
+    eventually("two snapshots are shed", || {
+        cluster.sh("for disk in cluster/dn{1,2}; do cat /dev/zero >> $disk/filler 2> /dev/null || true; done");
+        made_by(cluster, Some("second")).is_empty()
+    });
+    await_advice(cluster, "the oldest scheduled snapshots were deleted early");
+    assert_eq!(cluster.json("df")["snapshots"], json!({"all": 2, "scheduled": 1}));
+    assert_eq!((made_by(cluster, Some("third")).len(), made_by(cluster, None)), (1, vec!["by-hand".to_owned()]));
+    cluster.sh("pactfs cluster down --dir cluster; umount --lazy cluster/dn{1,2}");
+}
+
+#[test]
+fn so_do_full_namenodes() {
+    let Some(SmallDisks(cluster)) = &SmallDisks::new(small()) else { return };
+    ["first", "second"].iter().for_each(|schedule| make_once(cluster, schedule));
+    leave_free(cluster, "nn?", 28);
+    await_refusal(cluster);
+    await_advice(cluster, "the oldest scheduled snapshots were deleted early");
+    assert_eq!([Some("first"), Some("second")].map(|it| made_by(cluster, it).len()), [0, 1]);
+}
+
+#[test]
+fn none_is_made_or_deleted_while_a_restore_is_unfinished() {
+    let cluster = Cluster::new();
+    cluster.sh("echo kept | pactfs put - /file; pactfs snapshot schedule set often --every 1s --keep 1");
+    await_new(&cluster, "often", 1);
+    let backed_up_ms = cluster.json("admin backup monday")["created_ms"].as_u64().unwrap();
+    await_new(&cluster, "often", 2);
+    lose_namenodes(&cluster, "old");
+    cluster.sh("pactfs --timeout 5m admin restore monday; sleep 1");
+    let all = cluster.json("snapshot list");
+    assert!(
+        matches!(&all.as_array().unwrap()[..], [only] if only["created_ms"].as_u64() <= Some(backed_up_ms)),
+        "{all}"
+    );
+    cluster.sh("pactfs --timeout 5m admin restore --finish");
+    assert_eq!(await_new(&cluster, "often", 2), 1);
+    assert_eq!(made_by(&cluster, None).len(), 1, "the backup's own snapshot stays");
+}
+
+#[test]
+fn an_upgraded_cluster_has_none_and_can_have_one_once_it_is_finalized() {
+    let cluster = Cluster::stopped(small());
+    cluster.sh("PACTFS_NEWEST_FORMAT=3 pactfs cluster up --dir cluster");
+    cluster.sh("pactfs cluster down --dir cluster; pactfs cluster up --dir cluster");
+    cluster.try_sh("pactfs snapshot schedule set hourly --every 1h --keep 24").failed(1, "finalize");
+    cluster.sh("pactfs admin upgrade finalize");
+    assert_eq!(cluster.json("snapshot schedule list"), json!([]));
+    make_once(&cluster, "seldom");
+}

@@ -1,0 +1,113 @@
+//! Making snapshots on schedule, and *shedding* the oldest of them when disks run short.
+//!
+//! A snapshot, the deletions that it allows and the note that its period is served are one batch, so a failover neither
+//! repeats nor loses one. Both jobs wait while users' commits do, as during a restore. Only this task makes scheduled
+//! snapshots, so a list of them that it has read can only have become too long.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use pactfs_namespace::ReadView;
+use pactfs_replica::Deposed;
+use pactfs_types::ErrorKind;
+use pactfs_types::block_manager::Space;
+use pactfs_types::coordinator::Refusal;
+use pactfs_types::op::NamedSnapshot;
+
+use crate::coordinator::Coordinator;
+
+const PAUSE: Duration = Duration::from_millis(250);
+/// Time for pruning to begin freeing what the last snapshot held, before another goes.
+const SHEDDING_PAUSE: Duration = Duration::from_secs(5);
+const ALERT_MS: u64 = 24 * 3600 * 1000;
+
+impl Coordinator {
+    pub(crate) async fn serve_schedules_forever(self: Arc<Self>) -> Result<(), Deposed> {
+        let (mut looked_at, mut shortage) = (self.host.now(), None);
+        loop {
+            self.host.sleep(PAUSE).await;
+            if self.check_writable().is_err() || self.check_no_rollback().is_err() {
+                continue;
+            }
+            let now_ms = self.host.wall_clock().as_millis() as u64;
+            if ReadView::newest(&self.store).schedules().by_name.values().any(|it| it.is_due(now_ms)) {
+                self.serve_schedules().await?;
+            }
+            if self.host.now() >= looked_at + SHEDDING_PAUSE {
+                let before = std::mem::replace(&mut shortage, self.pinned_bytes_if_short());
+                // A shortage must last, and what has been deleted already must have stopped making room.
+                if before.zip(shortage).is_some_and(|(pinned_before, pinned)| pinned >= pinned_before) {
+                    self.shed_snapshot().await?;
+                }
+                looked_at = self.host.now();
+            }
+        }
+    }
+
+    /// Whether a snapshot has been shed within a day.
+    pub(crate) fn has_shed_lately(&self) -> bool {
+        let now_ms = self.host.wall_clock().as_millis() as u64;
+        ReadView::newest(&self.store).schedules().shed_ms.is_some_and(|shed_ms| now_ms.abs_diff(shed_ms) < ALERT_MS)
+    }
+
+    async fn serve_schedules(self: &Arc<Self>) -> Result<(), Deposed> {
+        let (earlier, pins) = (self.scheduled_snapshots().await, self.pins.clone());
+        // With no batch in flight, every removal after this position finds the snapshot, and leaves its tombstone.
+        let serving = self.pipeline.submit_alone(move |draft| {
+            let pin = pins.newest();
+            draft.serve_schedules(pin.position(), &earlier);
+            pin
+        });
+        serving.await.map(drop)
+    }
+
+    async fn shed_snapshot(&self) -> Result<(), Deposed> {
+        let scheduled = self.scheduled_snapshots().await;
+        if scheduled.len() > 1
+            && let Some(shed) = self.pipeline.submit(move |draft| draft.shed_snapshot(&scheduled)).await?
+        {
+            tracing::warn!(snapshot = shed.name, "disks are short of room, so a scheduled snapshot was deleted early");
+        }
+        Ok(())
+    }
+
+    async fn scheduled_snapshots(&self) -> Vec<NamedSnapshot> {
+        let store = self.store.clone();
+        self.host.blocking(move || ReadView::newest(&store).scheduled_snapshots()).await
+    }
+
+    fn pinned_bytes_if_short(&self) -> Option<u64> {
+        // Nothing can be freed while the inheritance is held.
+        if self.inheritance.strong_count() > 0 {
+            return None;
+        }
+        let space = self.block_manager.space();
+        let refusal = self.block_manager.check_takers().err();
+        let are_full = matches!(refusal, Some(Refusal::Failed(error)) if error.kind == ErrorKind::NoSpace);
+        (self.reserve.is_surely_short() || would_gain_room(&space, are_full)).then_some(space.pinned_bytes)
+    }
+}
+
+/// Whether the datanodes are short of room, and enough is pinned to make a difference.
+fn would_gain_room(space: &Space, are_full: bool) -> bool {
+    let free_bytes = space.free_bytes.saturating_add(space.awaiting_reclaim_bytes);
+    let is_low = free_bytes < space.used_bytes.saturating_add(space.free_bytes) / 20;
+    (are_full || is_low) && space.pinned_bytes > space.awaiting_reclaim_bytes.max(free_bytes / 10)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_snapshot_is_shed_if_there_is_room_or_room_is_coming_or_little_would_be_gained() {
+        let sheds = |free_bytes, pinned_bytes, awaiting_reclaim_bytes, are_full| {
+            let used_bytes = 1000 - free_bytes;
+            let space = Space { free_bytes, used_bytes, pinned_bytes, awaiting_reclaim_bytes, ..Space::default() };
+            would_gain_room(&space, are_full)
+        };
+        assert!(sheds(40, 100, 0, false) && sheds(300, 100, 0, true));
+        assert!(!sheds(60, 100, 0, false) && !sheds(40, 100, 20, false) && !sheds(40, 3, 0, false));
+        assert!(!sheds(0, 0, 0, true) && !sheds(0, 100, 200, true));
+    }
+}

@@ -1,0 +1,81 @@
+//! The row of snapshot schedules, and the snapshots that the coordinator makes and deletes by it.
+
+use pactfs_types::op::NamedSnapshot;
+use pactfs_types::schedules::{Schedules, scheduled_name};
+use pactfs_types::{Format, Position};
+
+use crate::rows::key::{Key, Table};
+use crate::rows::view::ReadView;
+use crate::sequencer::{Draft, ROOT_OWNER};
+
+pub(crate) fn schedules_key() -> Key {
+    Key::new(Table::Setting).with(1_u8)
+}
+
+impl ReadView<'_> {
+    pub fn schedules(self) -> Schedules {
+        self.get(&schedules_key()).unwrap_or_default()
+    }
+
+    /// Oldest first, by position and not by any clock.
+    pub fn scheduled_snapshots(self) -> Vec<NamedSnapshot> {
+        let mut snapshots = Vec::from_iter(self.named_pins().filter(|pin| pin.schedule.is_some()));
+        snapshots.sort_by_key(|pin| pin.position);
+        snapshots
+    }
+}
+
+impl Draft {
+    /// For a filesystem that has just been made. An earlier format has no schedules.
+    pub fn found_schedules(&mut self) {
+        if self.format >= Format(4) {
+            self.set(schedules_key(), &Schedules::hourly(self.now_ms()));
+        }
+    }
+
+    /// Names `position`, which must stay pinned until this batch is sealed, for each schedule that is due. It deletes those
+    /// of the [`earlier`](ReadView::scheduled_snapshots) snapshots that such a schedule then no longer keeps.
+    pub fn serve_schedules(&mut self, position: Position, earlier: &[NamedSnapshot]) {
+        let (mut schedules, now_ms) = (self.view().schedules(), self.now_ms());
+        for (name, schedule) in schedules.by_name.iter_mut().filter(|(_, it)| it.is_due(now_ms)) {
+            schedule.serve(now_ms);
+            let own = earlier.iter().rev().filter(|pin| pin.schedule.as_ref() == Some(name));
+            own.skip(schedule.cadence.keep as usize - 1).for_each(|pin| _ = self.expire_snapshot(pin.clone()));
+            self.add_snapshot(NamedSnapshot {
+                name: self.free_name(&scheduled_name(name, now_ms)),
+                position,
+                owner: ROOT_OWNER.to_owned(),
+                created_ms: now_ms,
+                expires_ms: None,
+                only_for: None,
+                schedule: Some(name.clone()),
+            });
+        }
+        self.set_schedules(&schedules);
+    }
+
+    /// Deletes the first of these scheduled snapshots for lack of room, and returns it, unless no later one would be left.
+    pub fn shed_snapshot(&mut self, scheduled: &[NamedSnapshot]) -> Option<NamedSnapshot> {
+        let [oldest, .., newest] = scheduled else { return None };
+        let leaves_newest = self.view().named_pin(&newest.name).as_ref() == Some(newest);
+        (leaves_newest && self.expire_snapshot(oldest.clone())).then(|| {
+            self.set_schedules(&Schedules { shed_ms: Some(self.now_ms()), ..self.view().schedules() });
+            oldest.clone()
+        })
+    }
+
+    /// Anybody may take a name, which must not stop a schedule.
+    fn free_name(&self, wanted: &str) -> String {
+        let mut names = [wanted.to_owned()].into_iter().chain((2..).map(|number| format!("{wanted}.{number}")));
+        names.find(|name| self.view().named_pin(name).is_none()).expect("snapshots are fewer than numbers")
+    }
+
+    fn set_schedules(&mut self, schedules: &Schedules) {
+        self.set(schedules_key(), schedules);
+        self.authors.forget(&schedules_key());
+    }
+
+    fn now_ms(&self) -> u64 {
+        u64::try_from(self.now_ns / 1_000_000).unwrap_or(0)
+    }
+}
