@@ -57,6 +57,8 @@ The entries on backups, packed rows, catching up by file and direct writes descr
 | [block-manager-parts](block-manager-parts.md) | How is the block manager divided, and who owns which state? |
 | [top-folder](top-folder.md) | Why does a deployed cluster start with its top folder closed, and how? |
 | [snapshot-schedules](snapshot-schedules.md) | Who makes scheduled snapshots, and which go when disks run short? |
+| [snapshot-diff](snapshot-diff.md) | How are two snapshots compared without a walk? |
+| [snapshots-on-a-mount](snapshots-on-a-mount.md) | How does a mount show snapshots, and never change a file behind the kernel? |
 | [metadata-backup](metadata-backup.md) | How is a backup of the metadata restored, without letting the lost history back in? |
 | [witnesses](witnesses.md) | How do datanodes notice that the namenodes have been rolled back, without a false alarm? |
 | [copysets](copysets.md) | How does a worker write to few datanodes, and what does that cost repair? |

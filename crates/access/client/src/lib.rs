@@ -69,6 +69,7 @@ mod txn;
 pub use api::backend::Answered;
 pub use api::change::{Change, Staged, Stager};
 pub use api::client::Client;
+pub use api::diff::{Difference, Method, SnapshotDiff};
 pub use api::files::Files;
 pub use api::looks::{Aspect, Look};
 pub use api::open_files::LockHolder;

@@ -30,6 +30,7 @@ pub mod quota;
 pub mod schedules;
 pub mod site;
 mod small_bytes;
+pub mod snapshots;
 pub mod ticket;
 pub mod units;
 pub mod used_rows;

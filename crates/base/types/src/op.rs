@@ -17,6 +17,7 @@ pub use crate::kind::Kind;
 use crate::open_files::{FileVersion, Guard, OpenAccess};
 use crate::quota::{FolderQuotaReport, Limit, QuotaSubject, TreeTotals};
 use crate::schedules::{Cadence, Schedules};
+use crate::snapshots::{ChangeCursor, ChangedInodes};
 use crate::ticket::{Bearer, Key, ReadTicket, Signed, TICKET_RANGES_MAX, Validity};
 use crate::used_rows::{BytesVersion, Occupant, UsedRows};
 use crate::{BlockId, Error, FsPath, InodeId, NodeName, Position, Result, TaskLabel, TxnId};
@@ -325,6 +326,21 @@ pub enum Op {
     },
     /// Since format 4.
     ListSchedules,
+    /// One page of the inodes that have changed since an earlier named snapshot. It is not validated. Since format 4.
+    ChangedSince {
+        snapshot: String,
+        cursor: ChangeCursor,
+    },
+    /// As `CloneRange`, with `from` as a named snapshot has it. Fails as existing unless that is the `original`. As with
+    /// `CloneAt`, send this only in the request that commits. Since format 4.
+    CloneRangeAt {
+        snapshot: String,
+        from: FsPath,
+        original: (InodeId, FileVersion),
+        range: Range<u64>,
+        to: FsPath,
+        offset: u64,
+    },
 }
 
 /// Nothing is stored below this.
@@ -353,6 +369,7 @@ impl Op {
                 | Self::Locate { .. }
                 | Self::ReadNote { .. }
                 | Self::ListSnapshots
+                | Self::ChangedSince { .. }
                 | Self::Expect { .. }
                 | Self::HasRead { .. }
                 | Self::Find { .. }
@@ -522,6 +539,8 @@ pub enum Answer {
     Totals(Option<TreeTotals>),
     /// Since format 4.
     Schedules(Schedules),
+    /// Since format 4.
+    Changed(ChangedInodes),
 }
 
 /// A file as the snapshot has it, without the transaction's own writes. This is for caches, and is not validated at

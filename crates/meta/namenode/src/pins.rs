@@ -122,6 +122,15 @@ impl Pins {
         Pin { pins: self.clone(), snapshot: snapshot.clone() }
     }
 
+    /// Shares the newest pin before `position`, whole or narrow. It knows nothing of those that the inheritance stands for.
+    pub fn share_newest_before(&self, position: Position) -> Option<Pin> {
+        let state = &mut *self.0.state.lock();
+        let newest = [&mut state.holders, &mut state.narrow].map(|kind| kind.range_mut(..position).next_back());
+        let (_, (snapshot, holders)) = newest.into_iter().flatten().max_by_key(|(position, _)| **position)?;
+        *holders += 1;
+        Some(Pin { pins: self.clone(), snapshot: snapshot.clone() })
+    }
+
     /// The newest position that has been pinned for more than a moment, not counting one pin at `own`.
     pub fn newest_lasting_besides(&self, own: Position) -> Option<Position> {
         let state = self.0.state.lock();

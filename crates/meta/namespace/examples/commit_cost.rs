@@ -1,6 +1,6 @@
 //! What one operation costs the thread that runs it, the sequencer's thread, and the thread that applies batches.
 //!
-//! Run with `cargo run --release -p pactfs-namespace --example commit_cost`. Everything happens on one thread, over a
+//! Run with `cargo run --release -p pactfs-namespace --example commit_cost [FORMAT]`. Everything happens on one thread, over a
 //! store on disk: up to 512 transactions a batch, each on a snapshot two batches old, with no network and no log.
 
 use std::collections::VecDeque;
@@ -11,7 +11,7 @@ use pactfs_namespace::{NewBlock, Sequencer, Snapshot, Transaction};
 use pactfs_store::Store;
 use pactfs_types::batch::Batch;
 use pactfs_types::op::{IfExists, Op, Piece, WriteAt};
-use pactfs_types::{FilesystemId, FsPath, Position, SessionId, TxnId, User};
+use pactfs_types::{FilesystemId, Format, Formats, FsPath, Position, SessionId, TxnId, User};
 
 const CALLERS: u64 = 512;
 const OPERATIONS: u64 = 400 * CALLERS;
@@ -99,6 +99,8 @@ fn main() -> std::io::Result<()> {
     let folder = tempfile::tempdir()?;
     let store = Store::open(folder.path())?;
     let mut sequencer = Sequencer::new(store.clone());
+    let format = std::env::args().nth(1).map(|text| Format(text.parse().expect("give a format's number")));
+    sequencer.draft(0).raise_format(format.unwrap_or(Formats::KNOWN.newest));
     sequencer.draft(0).format(FilesystemId(1), 3);
     let (position, batch) = sequencer.seal().expect("formatting writes rows");
     store.apply(position, &batch);

@@ -10,7 +10,7 @@ use std::ops::Range;
 
 use pactfs_types::config::COPIES_MIN;
 use pactfs_types::op::Kind;
-use pactfs_types::{BlockId, Error, InodeId, Result, TxnId};
+use pactfs_types::{BlockId, Error, Format, InodeId, Result, TxnId};
 
 use crate::limits::{COMMIT_BYTES_MAX, too_large};
 use crate::rows::eras::{CHEAP_ERAS_MAX, ERAS_MAX, Shape};
@@ -20,6 +20,7 @@ use crate::rows::quotas::subject_of;
 use crate::rows::staged::{Staged, staged_key};
 use crate::rows::tombstones::{Loss, Tombstone, Turn};
 use crate::rows::trees::{FolderQuota, folder_of};
+use crate::rows::view::decode;
 use crate::rows::{DirEntry, Inode, InodeActivity, add, size_key};
 use crate::sequencer::Draft;
 use crate::sequencer::blocks::{NewBlock, References};
@@ -127,9 +128,7 @@ impl Draft {
         files: &BTreeMap<InodeId, FileChange<'_>>,
         blocks: &NewBlocks<'_>,
     ) {
-        for (key, value) in transaction.rows(merge) {
-            self.write(key, value);
-        }
+        self.write_rows(transaction, merge);
         transaction.regraded(merge).for_each(|(folder, before)| self.narrow_removers(folder, before));
         transaction.shifts(merge).for_each(|(file, folder, shift)| self.shift_home(file, folder, shift));
         let mut references = References::default();
@@ -171,6 +170,23 @@ impl Draft {
         totals.check_quotas(self.view())?;
         self.finish_totalling(totals);
         Ok(())
+    }
+
+    /// Writes the transaction's own rows, and gives each new file its birthplace. Names sort before inodes.
+    fn write_rows(&mut self, transaction: &Transaction, merge: &Merge) {
+        let mut birthplaces = BTreeMap::new();
+        for (key, mut value) in transaction.rows(merge) {
+            if let Some(row) = value.as_mut().filter(|_| self.format >= Format(4)) {
+                if let Some(folder) = DirEntry::folder(&key) {
+                    let DirEntry { inode, kind } = decode(row);
+                    birthplaces
+                        .extend((kind != Kind::Dir && transaction.made(inode)).then(|| (Inode::key(inode), folder)));
+                } else if let born_in @ Some(_) = birthplaces.remove(&key) {
+                    *row = Inode { born_in, ..decode(row) }.encoded();
+                }
+            }
+            self.write(key, value);
+        }
     }
 
     fn fetch_loans(&self, transaction: &Transaction, files: &mut BTreeMap<InodeId, FileChange<'_>>) -> Result<()> {
@@ -360,7 +376,7 @@ impl Draft {
     ) {
         let is_new = transaction.made(inode);
         self.counters.files += u64::from(is_new && touch.kind == Kind::File);
-        // A change to a folder's names replaces all that its row holds, even a set atime, so the hottest rows are never read.
+        // A change to a folder's names replaces all that its row holds, even a set atime.
         let replaced = is_new || (touch.kind == Kind::Dir && touch.changed);
         let mut activity = if replaced { InodeActivity::default() } else { self.view().activity(inode) };
         activity.links = add(activity.links, touch.links);
@@ -398,8 +414,10 @@ impl Draft {
             self.defer(&DeferredWork::Recopy { file: inode, offset: 0 });
         }
         let has_times = activity.mtime_ns.or(activity.atime_ns).or(activity.ctime_ns()).is_some();
-        if !is_new || activity.links > 1 || has_times || touch.noted {
+        if !is_new {
             self.set_activity(inode, &activity);
+        } else if activity.links > 1 || has_times || touch.noted {
+            self.write_activity(inode, &activity);
         }
     }
 }

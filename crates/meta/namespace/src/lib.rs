@@ -36,6 +36,7 @@ pub use consistency::{ExtentCheck, ExtentCursor, recount};
 pub use limits::COMMIT_BYTES_MAX;
 pub use path_search::PathSearch;
 pub use rows::Counters;
+pub use rows::changes::FirstChange;
 pub use rows::coding::ListedFragment;
 pub use rows::extents::FileExtent;
 pub use rows::key::{Key, KeyPart, Parts, Table};

@@ -70,7 +70,7 @@ impl Draft {
     }
 
     fn note_own_change(&mut self, name: &str) {
-        self.set_activity(NAMED_PINS, &InodeActivity { changed: self.position(), ..InodeActivity::default() });
+        self.write_activity(NAMED_PINS, &InodeActivity { changed: self.position(), ..InodeActivity::default() });
         self.authors.forget(&named_pin_key(name));
     }
 }

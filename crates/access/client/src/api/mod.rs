@@ -7,6 +7,7 @@
 pub mod backend;
 pub mod change;
 pub mod client;
+pub mod diff;
 pub mod files;
 pub mod looks;
 pub mod open_files;

@@ -256,6 +256,7 @@ impl OwnBlocks {
                     | Op::Remove { .. }
                     | Op::Clone { .. }
                     | Op::CloneAt { .. }
+                    | Op::CloneRangeAt { .. }
                     | Op::CloneRange { .. } => self.seal_all(&mut state),
                     _ => {}
                 }

@@ -157,9 +157,12 @@ impl ParticipantBudget {
 
 fn answer_bytes_max(op: &Op) -> usize {
     match op {
-        Op::List { .. } | Op::Locate { .. } | Op::ListSnapshots | Op::ListFolderQuotas | Op::Revalidate { .. } => {
-            PAGE_BYTES_MAX
-        }
+        Op::List { .. }
+        | Op::Locate { .. }
+        | Op::ChangedSince { .. }
+        | Op::ListSnapshots
+        | Op::ListFolderQuotas
+        | Op::Revalidate { .. } => PAGE_BYTES_MAX,
         Op::ReadNote { .. } => NOTE_BYTES_MAX,
         // A link's target, the path in an error, or extended attributes.
         _ => 8 << 10,

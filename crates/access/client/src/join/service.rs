@@ -204,7 +204,7 @@ impl JoinService {
 }
 
 fn check_allowed(op: &Op) -> Result<()> {
-    if let Op::CloneAt { to, .. } = op {
+    if let Op::CloneAt { to, .. } | Op::CloneRangeAt { to, .. } = op {
         // It is sound only in the request that commits, which a participant never makes.
         return Err(Error::invalid(format!(
             "{to} cannot be copied from a snapshot inside another process's transaction"

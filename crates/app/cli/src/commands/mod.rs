@@ -33,6 +33,7 @@ mod schedules;
 mod setup;
 mod site;
 pub mod slurm;
+mod snapshot_diff;
 mod snapshots;
 mod transactions;
 mod transfer;

@@ -6,6 +6,7 @@ use pactfs_client::Files;
 use pactfs_types::op::NamedSnapshot;
 
 use super::schedules::ScheduleCommand;
+use super::snapshot_diff::DiffArgs;
 use crate::context::Context;
 use crate::context::Threads::One;
 use crate::output::{row, table};
@@ -25,6 +26,8 @@ pub enum SnapshotCommand {
     /// Delete one, and free what only it kept
     #[command(after_help = "Example:\n  pactfs snapshot delete monday")]
     Delete { name: String },
+    /// List the names that were added, removed or changed from one to another
+    Diff(DiffArgs),
     #[command(subcommand)]
     Schedule(ScheduleCommand),
 }
@@ -35,6 +38,7 @@ impl SnapshotCommand {
             Self::Create { name } => context.with_files(One, async |files| create(context, files, &name).await),
             Self::Delete { name } => context.with_files(One, async |files| Ok(files.delete_snapshot(&name).await?)),
             Self::List => context.with_files(One, async |files| list(context, files).await),
+            Self::Diff(diff) => context.with_client(One, async |client| diff.run(context, client).await),
             Self::Schedule(schedule) => schedule.run(context),
         }
     }

@@ -43,6 +43,7 @@ mod run;
 mod schedules;
 mod site;
 mod slow_links;
+mod snapshot_diff;
 mod snapshots;
 mod strangers;
 mod streams;

@@ -76,7 +76,15 @@ pub(crate) fn check_count(steps: &[Step]) -> Result<(), Error> {
 /// Only running them tells for sure, since one operation may follow long links or look through a tree.
 pub(crate) fn may_be_brief(steps: &[Step]) -> bool {
     let is_long = |op: &Op| {
-        matches!(op, Op::Clone { .. } | Op::CloneAt { .. } | Op::CloneRange { .. } | Op::List { limit: 1025.., .. })
+        matches!(
+            op,
+            Op::Clone { .. }
+                | Op::CloneAt { .. }
+                | Op::CloneRange { .. }
+                | Op::CloneRangeAt { .. }
+                | Op::ChangedSince { .. }
+                | Op::List { limit: 1025.., .. }
+        )
     };
     steps.iter().map(Vec::len).sum::<usize>() <= INLINE_OPS_MAX && !steps.iter().flatten().any(is_long)
 }

@@ -4,6 +4,7 @@
 //! Each round does a bounded amount of work, and goes through the sequencer like any commit.
 
 mod eviction;
+mod first_changes;
 mod overdrafts;
 mod pruning;
 mod snapshot_expiry;
@@ -32,6 +33,7 @@ impl Coordinator {
             until_deposed(Box::pin(self.clone().prune_forever())),
             until_deposed(Box::pin(self.clone().do_deferred_work_forever())),
             until_deposed(Box::pin(self.clone().forget_outcomes_forever())),
+            until_deposed(Box::pin(self.clone().forget_first_changes_forever())),
             until_deposed(Box::pin(self.clone().expire_snapshots_forever())),
             until_deposed(Box::pin(self.clone().serve_schedules_forever())),
             self.host.spawn(self.reserve.clone().measure_forever(self.leadership.clone())),

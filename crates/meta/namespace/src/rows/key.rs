@@ -71,6 +71,8 @@ pub enum Table {
     Tally = 33,
     /// (file, folder): how many of its names that folder's totals count. Since format 4.
     Counted = 34,
+    /// (position, inode): that batch gave an older inode its first row of activity. Since format 4.
+    FirstChange = 35,
     /// (block): the checksums of a coded block's twelve fragments. Since format 4.
     FragmentSums = 40,
     /// (second from which it may be coded, block): blocks that await coding. Since format 4.

@@ -3,6 +3,7 @@
 //! Whatever a transaction can read is in a versioned row, split so finely that reading one thing never depends on
 //! another: a file's size is not in its inode, and a folder has no row that lists its names.
 
+pub(crate) mod changes;
 pub(crate) mod coding;
 pub(crate) mod eras;
 pub(crate) mod extents;
@@ -19,6 +20,7 @@ pub(crate) mod view;
 
 use std::ops::Range;
 
+use pactfs_types::batch::RowValue;
 use pactfs_types::coding::Coding;
 use pactfs_types::file_ranges::FileRanges;
 use pactfs_types::format::Since;
@@ -76,11 +78,19 @@ pub(crate) struct Inode {
     pub parent: Option<InodeId>,
     #[serde(with = "Since::<4>")]
     pub coding: Coding,
+    /// For all but folders: the folder that held it when it was first committed. It is there still, unless it has [`homes`].
+    #[serde(with = "Since::<4>")]
+    pub born_in: Option<InodeId>,
 }
 
 impl Inode {
     pub fn key(inode: InodeId) -> Key {
         Key::new(Table::Inode).with(inode)
+    }
+
+    /// Its row, in the earliest format that holds all of it.
+    pub fn encoded(&self) -> RowValue {
+        format_for(self.coding != Coding::None || self.born_in.is_some()).apply(|| RowValue::encoding(self))
     }
 
     /// Whether what is made in this folder inherits the same as in `other`.

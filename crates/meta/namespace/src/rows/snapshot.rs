@@ -22,7 +22,7 @@ const SLOTS: usize = 64;
 const PROBES: usize = 2;
 
 pub struct Snapshot {
-    store: Store,
+    pub(super) store: Store,
     position: Position,
     /// The only files whose extents it has, if it is narrow.
     kept_files: Option<FileRanges>,

@@ -36,6 +36,7 @@ use pactfs_types::{FilesystemId, Format, InodeId, Position};
 use serde::Serialize;
 
 use crate::limits::{COMMIT_BYTES_MAX, MUTATION_OVERHEAD_BYTES};
+use crate::rows::changes::FirstChange;
 use crate::rows::extents::StoredExtent;
 use crate::rows::key::{Key, Table};
 use crate::rows::latest::{DecidedRows, Latest};
@@ -250,7 +251,15 @@ impl Draft {
         self.format.apply(|| self.set(key, value));
     }
 
+    /// For an inode that an earlier commit made. Its first such row supersedes none, and so [leaves a mark](crate::rows::changes).
     pub(crate) fn set_activity(&mut self, inode: InodeId, activity: &InodeActivity) {
+        if self.format >= Format(4) && self.view().row(&InodeActivity::key(inode)).is_none() {
+            self.set(FirstChange { position: self.position(), inode }.key(), &());
+        }
+        self.write_activity(inode, activity);
+    }
+
+    pub(crate) fn write_activity(&mut self, inode: InodeId, activity: &InodeActivity) {
         // These are the hottest rows, and most have nothing to say that the shorter row of format 1 does not.
         let is_plain =
             activity.atime_ns.is_none() && activity.rewritten.is_none() && activity.ctime == ChangeTime::default();
@@ -309,6 +318,7 @@ impl Draft {
             target: None,
             created_ns: self.now_ns,
             parent: None,
+            born_in: None,
             coding: Coding::None,
         };
         self.set(Inode::key(InodeId::ROOT), &root);

@@ -148,21 +148,38 @@ impl Transaction {
         offset: u64,
     ) -> Result<()> {
         let (original, _) = self.open_file(from, READ)?;
+        let page = self.read_to_clone(from, original, version, range.clone())?;
+        self.lay_page(page, range.start, to, offset)
+    }
+
+    pub(super) fn read_to_clone(
+        &mut self,
+        from: &FsPath,
+        original: InodeId,
+        version: Option<FileVersion>,
+        range: Range<u64>,
+    ) -> Result<ExtentPage> {
         self.expect_version(from, original, version)?;
-        let (file, inode) = self.open_file(to, WRITE)?;
         self.check_kept(original, from)?;
         let page = self.read_page(original, range.clone());
         self.spend(page.extents.len())?;
         if page.end < range.end && !page.end_of_file {
             return Err(Error::invalid(format!("that range of {from} is in too many pieces to be cloned at once")));
-        } else if page.end == range.start {
+        }
+        Ok(page)
+    }
+
+    /// Shares the blocks of a page that begins at `start` with the file `to`, from `offset` on.
+    pub(super) fn lay_page(&mut self, page: ExtentPage, start: u64, to: &FsPath, offset: u64) -> Result<()> {
+        let (file, inode) = self.open_file(to, WRITE)?;
+        if page.end == start {
             return Ok(());
         }
-        let end = offset.saturating_add(page.end - range.start);
+        let end = offset.saturating_add(page.end - start);
         self.disarm(file, inode);
         self.edit(file, FileEdit::Extend(end), to)?;
         self.edit(file, FileEdit::Punch { start: offset, end }, to)?;
-        let moved = |extent: FileExtent| FileExtent { offset: extent.offset - range.start + offset, ..extent };
+        let moved = |extent: FileExtent| FileExtent { offset: extent.offset - start + offset, ..extent };
         page.extents.into_iter().try_for_each(|extent| self.edit(file, FileEdit::Write(moved(extent)), to))
     }
 

@@ -156,6 +156,7 @@ pub fn answer_bytes(answer: &Answer) -> usize {
         Answer::Listing(listing) => listing.entries.iter().map(entry_bytes).sum(),
         Answer::Located(located) => located.extents.len() * 36 + located.blocks.len() * 160,
         Answer::Revalidation(revalidation) => 48 + revalidation.overwritten.len() * 16,
+        Answer::Changed(page) => page.inodes.len() * 16,
         Answer::Note(note) => note.len(),
         Answer::Xattrs(xattrs) => xattr_bytes(xattrs),
         Answer::Rows(rows) => rows.as_ref().map_or(1, |rows| {

@@ -5,11 +5,10 @@ use super::{Touch, Transaction};
 use crate::rows::key::{Key, Table};
 use crate::rows::latest::Latest;
 use crate::rows::view::decode;
-use crate::rows::{DirEntry, Inode, NAMED_PINS, format_for};
+use crate::rows::{DirEntry, Inode, NAMED_PINS};
 use crate::sequencer::removers::Removers;
 use pactfs_types::InodeId;
 use pactfs_types::batch::RowValue;
-use pactfs_types::coding::Coding;
 use pactfs_types::op::Kind;
 
 use super::merge::Merge;
@@ -40,9 +39,7 @@ impl Transaction {
         let is_discarded = |key: &Key| key.is_in(Table::Inode) && self.discarded(key.parts().take());
         self.writes.rows.rows.iter().filter(move |(key, _)| !merge.drops(key) && !is_discarded(key)).map(
             |(key, value)| {
-                let encode =
-                    |folder: Inode| format_for(folder.coding != Coding::None).apply(|| RowValue::encoding(&folder));
-                let adopted = merge.adopted(key, value).map(encode);
+                let adopted = merge.adopted(key, value).map(|folder| folder.encoded());
                 (merge.moved(key).unwrap_or_else(|| key.clone()), adopted.or_else(|| value.clone()))
             },
         )

@@ -10,6 +10,7 @@
 
 mod attributes;
 pub(crate) mod census;
+mod changes;
 mod content;
 mod files;
 mod finding;
@@ -60,7 +61,6 @@ use self::reads::{CheckedPrefix, ReadSet};
 pub use self::trace::Trace;
 pub(crate) use self::writes::Touch;
 use self::writes::{EDIT_BYTES, WriteSet};
-use crate::rows::format_for;
 use crate::rows::homes::home_key;
 use crate::rows::key::{Key, Table};
 use crate::rows::snapshot::Snapshot;
@@ -293,7 +293,7 @@ impl Transaction {
     }
 
     fn put_inode(&mut self, id: InodeId, inode: &Inode) {
-        format_for(inode.coding != Coding::None).apply(|| self.put(Inode::key(id), inode));
+        self.writes.put(Inode::key(id), Some(inode.encoded()));
     }
 
     fn delete(&mut self, key: Key) {

@@ -433,6 +433,7 @@ impl Transaction {
             copies,
             target,
             created_ns: self.now_ns,
+            born_in: None,
             parent: is_folder.then_some(folder_id),
             coding,
         };

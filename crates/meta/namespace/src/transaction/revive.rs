@@ -3,10 +3,14 @@
 //! The snapshot's pin keeps the file's extents, and they keep their blocks. The transaction reads the row of that pin,
 //! so it commits only if the snapshot has existed until then. From that moment the new extents keep the blocks.
 
+use std::ops::Range;
+
 use pactfs_types::op::Kind;
-use pactfs_types::{Error, FsPath, Result};
+use pactfs_types::open_files::FileVersion;
+use pactfs_types::{Error, FsPath, InodeId, Result};
 
 use super::Transaction;
+use super::files::ExtentPage;
 use super::names::Original;
 use super::resolve::{READ, Resolution, is_a_folder};
 
@@ -38,8 +42,34 @@ impl Transaction {
         Ok(())
     }
 
-    /// With the same rights as any other reader of the snapshot.
     fn read_original_at(&mut self, snapshot: &str, from: &FsPath, recursive: bool) -> Result<Original> {
+        // As with cp(1), only a recursive copy of a link is a link.
+        let resolution = if recursive { Resolution::to_read(from) } else { Resolution::ThroughLinks };
+        self.read_at(snapshot, from, |past| {
+            past.resolve(from, resolution).and_then(|place| match place.found()? {
+                entry if entry.kind == Kind::Dir => Err(is_a_folder(from)),
+                entry => past
+                    .check_not_misled(&place, entry.inode, Some(READ))
+                    .and_then(|()| past.read_original(entry, from)),
+            })
+        })
+    }
+
+    pub(super) fn read_range_at(
+        &mut self,
+        snapshot: &str,
+        from: &FsPath,
+        (inode, version): (InodeId, FileVersion),
+        range: Range<u64>,
+    ) -> Result<ExtentPage> {
+        self.read_at(snapshot, from, |past| match past.open_file(from, READ)? {
+            (file, _) if file == inode => past.read_to_clone(from, file, Some(version), range),
+            _ => Err(Error::exists(format!("{from} is another file in snapshot {snapshot}"))),
+        })
+    }
+
+    /// With the same rights as any other reader of the snapshot.
+    fn read_at<T>(&mut self, snapshot: &str, from: &FsPath, read: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
         let missing =
             || Error::not_found(format!("no snapshot is named {snapshot}; `pactfs snapshot list` shows them"));
         let pin = self.read_snapshot(snapshot)?.ok_or_else(missing)?;
@@ -53,14 +83,7 @@ impl Transaction {
             present: Some(self.snapshot.clone()),
             ..Self::for_query(self.user.clone(), self.snapshot.at(pin.position, kept_files))
         };
-        // As with cp(1), only a recursive copy of a link is a link.
-        let resolution = if recursive { Resolution::to_read(from) } else { Resolution::ThroughLinks };
-        let original = past.resolve(from, resolution).and_then(|place| match place.found()? {
-            entry if entry.kind == Kind::Dir => Err(is_a_folder(from)),
-            entry => {
-                past.check_not_misled(&place, entry.inode, Some(READ)).and_then(|()| past.read_original(entry, from))
-            }
-        });
+        let original = read(&mut past);
         self.trace.note_past_detour(&past.trace, from);
         self.work_left = past.work_left;
         // Versions are forgotten only after their pin has gone, so if it is still there, none of them was missing.

@@ -110,6 +110,7 @@ impl Transaction {
             Op::ListFolderQuotas => return self.list_folder_quotas().map(Answer::FolderQuotas),
             Op::Totals { path } => return self.totals(path).map(Answer::Totals),
             Op::ListSchedules => return Ok(Answer::Schedules(self.schedules())),
+            Op::ChangedSince { snapshot, cursor } => return self.changed_since(snapshot, cursor).map(Answer::Changed),
             Op::ListSnapshots => return Ok(Answer::Snapshots(self.list_snapshots())),
             Op::Expect { path, inode } => return self.expect(path, *inode).map(|()| Answer::Done),
             Op::Revalidate { path, since } => return self.revalidate(path, *since).map(Answer::Revalidation),
@@ -142,6 +143,10 @@ impl Transaction {
             Op::CloneAt { snapshot, from, to, recursive } => self.clone_at(snapshot, from, to, *recursive)?,
             Op::CloneRange { from, version, range, to, offset } => {
                 self.clone_range(from, *version, range.clone(), to, *offset)?
+            }
+            Op::CloneRangeAt { snapshot, from, original, range, to, offset } => {
+                let page = self.read_range_at(snapshot, from, *original, range.clone())?;
+                self.lay_page(page, range.start, to, *offset)?
             }
             Op::Remove { path, what } => self.remove(path, *what)?,
             Op::Link { target, path } => self.link(target, path)?,

@@ -201,7 +201,7 @@ impl Trace {
             Op::Truncate { path, size } => with(on(Action::Truncate, path), &format!("size {size}")),
             Op::Rename { from, to, .. } => between(Action::Rename, from, to),
             Op::Clone { from, to, .. } | Op::CloneRange { from, to, .. } => between(Action::Copy, from, to),
-            Op::CloneAt { snapshot, from, to, .. } => {
+            Op::CloneAt { snapshot, from, to, .. } | Op::CloneRangeAt { snapshot, from, to, .. } => {
                 let path = Some(self.past_detour.as_deref().unwrap_or(from.as_str()).to_owned());
                 with(Access { path, ..between(Action::Copy, from, to) }, &format!("at {snapshot}"))
             }
@@ -225,6 +225,7 @@ impl Trace {
             Op::SetSchedule { name, cadence: None } => {
                 with(Access::new(Action::DeleteSnapshot), &format!("schedule {name}"))
             }
+            Op::ChangedSince { snapshot, .. } => with(Access::new(Action::Inspect), &format!("since {snapshot}")),
             Op::DeleteSnapshot { name } => with(Access::new(Action::DeleteSnapshot), name),
             Op::SetQuota { subject, bytes, files } => {
                 with(Access::new(Action::SetQuota), &format!("{subject}: {}", describe_limits(*bytes, *files)))

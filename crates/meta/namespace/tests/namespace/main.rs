@@ -3,6 +3,7 @@
 mod attributes;
 mod bad_input;
 mod block_life;
+mod changes;
 mod coding;
 mod conflicts;
 mod costs;

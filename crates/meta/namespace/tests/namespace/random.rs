@@ -79,6 +79,7 @@ struct Tally {
     abandoned: u32,
     over_quota: u32,
     totals_compared: u32,
+    changes_found: u32,
 }
 
 impl World {
@@ -327,7 +328,11 @@ impl World {
                 self.fs.draft().forget(Garbage::new(self.unseen.0, some));
             }
             94..97 => self.compact(),
-            97 => drop(self.fs.delete_doomed()),
+            97 => {
+                let snapshots = self.snapshots();
+                crate::changes::forget_useless_marks(&mut self.fs, &snapshots);
+                self.fs.delete_doomed();
+            }
             98 => drop(self.fs.store.flush().unwrap()),
             _ => {
                 self.seal();
@@ -343,6 +348,8 @@ impl World {
         self.seal();
         self.fs.decide_all();
         assert_eq!(read_all(&mut self.fs), read_all(&mut self.twin));
+        let snapshots = self.snapshots();
+        self.tally.changes_found += crate::changes::compare_with_a_walk(&mut self.fs, &snapshots, self.is_upgraded);
         let pinned = self.fs.view().named_pins().map(|pin| pin.position).chain([self.fs.store.applied()]);
         for snapshot in pinned.collect::<Vec<_>>() {
             let mut reader = self.fs.begin_at("admin", snapshot);
@@ -448,7 +455,7 @@ fn check_with(workload: Workload, thresholds: Thresholds) -> Tally {
 
 #[test]
 fn all_operations_are_serializable_in_commit_order() {
-    check(Workload::Everything);
+    assert!(check_with(Workload::Everything, Thresholds::USUAL).changes_found > 50);
 }
 
 #[test]
