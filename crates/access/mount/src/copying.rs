@@ -8,11 +8,12 @@ use std::sync::Arc;
 use fuser::Errno;
 use pactfs_types::coordinator::Outcome;
 use pactfs_types::op::{FILE_BYTES_MAX, Op, PAGE_MAX};
-use pactfs_types::{ErrorKind, FsPath};
+use pactfs_types::{ErrorKind, Format, FsPath};
 
 use crate::fault::{FuseError, Result};
 use crate::layer::Layer;
 use crate::open_file::OpenFile;
+use crate::snapshots::PastFile;
 use crate::tree::Tree;
 
 const DECLINED: FuseError = FuseError(Errno::EOPNOTSUPP);
@@ -29,7 +30,6 @@ impl Tree {
         offset: u64,
         length: u64,
     ) -> Result<u64> {
-        let node = &target.node;
         let (version, bytes) = {
             let state = source.node.state.lock();
             let is_plain =
@@ -42,8 +42,46 @@ impl Tree {
         if bytes == 0 {
             return Ok(0);
         }
-        let is_own = source.grip.tenant.number == target.grip.tenant.number;
-        if version.is_none() || !is_own || offset > FILE_BYTES_MAX - bytes || node.state.lock().reader().is_some() {
+        if version.is_none() || source.grip.tenant.number != target.grip.tenant.number {
+            return Err(DECLINED);
+        }
+        let (from, range) = (&source.grip.path, start..start + bytes);
+        let clone =
+            |to: &FsPath| Op::CloneRange { from: from.clone(), version, range: range.clone(), to: to.clone(), offset };
+        self.share(clone, bytes, target, offset).await
+    }
+
+    /// The same, from a file in `/.snapshots`.
+    pub async fn copy_past(
+        self: &Arc<Self>,
+        source: &PastFile,
+        start: u64,
+        target: &OpenFile,
+        offset: u64,
+        length: u64,
+    ) -> Result<u64> {
+        let bytes = source.size().saturating_sub(start).min(length).min(SHARED_BYTES_MAX);
+        if bytes == 0 {
+            return Ok(0);
+        }
+        let client = source.tenant().client.as_ref().filter(|_| source.tenant().number == target.grip.tenant.number);
+        // An older coordinator could not read the request.
+        if !client.ok_or(DECLINED)?.status().await.is_ok_and(|status| status.format >= Format(4)) {
+            return Err(DECLINED);
+        }
+        self.share(|to| source.clone_op(start..start + bytes, to, offset), bytes, target, offset).await
+    }
+
+    /// Commits the operation that `clone` makes of the target's path, which lays so many `bytes` at `offset`.
+    async fn share(
+        self: &Arc<Self>,
+        clone: impl Fn(&FsPath) -> Op,
+        bytes: u64,
+        target: &OpenFile,
+        offset: u64,
+    ) -> Result<u64> {
+        let node = &target.node;
+        if offset > FILE_BYTES_MAX - bytes || node.state.lock().reader().is_some() {
             return Err(DECLINED);
         }
         let _order = node.order.lock().await;
@@ -57,16 +95,7 @@ impl Tree {
             }
             Layer::new(self.tick(), target.grip.clone(), state.stat.size.max(offset + bytes), &self.buffers)
         };
-        let clone = |to: &FsPath| {
-            Some(Op::CloneRange {
-                from: source.grip.path.clone(),
-                version,
-                range: start..start + bytes,
-                to: to.clone(),
-                offset,
-            })
-        };
-        let (txn, sent) = self.send(node, &layer, clone).await;
+        let (txn, sent) = self.send(node, &layer, |to| Some(clone(to))).await;
         if let Err(error) = sent {
             let doubt = txn.zip(target.grip.tenant.client.as_ref()).filter(|_| error.kind == ErrorKind::Unknown);
             let Some((txn, client)) = doubt else { return Err(DECLINED) };

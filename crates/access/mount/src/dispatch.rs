@@ -26,6 +26,7 @@ use crate::call::{Call, yield_before_copying};
 use crate::door::DOOR_HANDLE;
 use crate::kernel::{KernelEntry, KernelRequests, OPENED};
 use crate::locks::{Locking, WHOLE_FILE};
+use crate::snapshots::is_past;
 use crate::tree::Tree;
 use crate::writing::Edit;
 
@@ -135,12 +136,18 @@ impl Filesystem for Dispatch {
 
     fn forget(&self, _: &Request, ino: INodeNo, lookups: u64) {
         let _entered = self.runtime.enter();
+        if is_past(ino.0) {
+            return self.tree.snapshots.forget(ino, lookups);
+        }
         self.tree.nodes.lock().forget(ino, lookups);
     }
 
     fn releasedir(&self, _: &Request, _: INodeNo, handle: FileHandle, _: OpenFlags, reply: ReplyEmpty) {
         let kernel = self.kernel.clone();
         reply.ok();
+        if is_past(handle.0) {
+            return self.serve(async move { kernel.tree.snapshots.close(handle) });
+        }
         self.serve(async move { kernel.listings.close(handle) });
     }
 
@@ -158,7 +165,16 @@ impl Filesystem for Dispatch {
         let (tree, file) = (self.tree.clone(), self.tree.file(handle));
         self.serve(async move {
             yield_before_copying(size as usize).await;
-            match async { tree.read(&*file?, offset..offset + u64::from(size)).await }.await {
+            let range = offset..offset + u64::from(size);
+            let read = async {
+                match file {
+                    Err(_) if is_past(handle.0) => {
+                        tree.snapshots.file(handle)?.read(range, &tree.read_ahead_budget).await
+                    }
+                    file => tree.read(&*file?, range).await,
+                }
+            };
+            match read.await {
                 Ok(parts) => reply.data_vectored(&Vec::from_iter(parts.iter().map(|part| IoSlice::new(part)))),
                 Err(fault) => reply.error(fault.into()),
             }
@@ -211,6 +227,11 @@ impl Filesystem for Dispatch {
         _: bool,
         reply: ReplyEmpty,
     ) {
+        if is_past(handle.0) {
+            let _entered = self.runtime.enter();
+            self.tree.snapshots.close(handle);
+            return reply.ok();
+        }
         let (tree, Ok(file)) = (self.tree.clone(), self.tree.detach(handle)) else { return reply.ok() };
         let of_fcntl = file.lock_owners().into_iter().map(|owner| (LockKind::Fcntl, owner));
         let owners = Vec::from_iter(of_fcntl.chain(owner.map(|owner| (LockKind::Flock, owner))));

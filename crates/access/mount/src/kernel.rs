@@ -18,7 +18,7 @@ use fuser::{
 };
 use nix::libc::{O_ACCMODE, O_APPEND, O_EXCL, O_NONBLOCK, O_RDONLY, O_TRUNC, O_WRONLY};
 use pactfs_types::coordinator::{Request, Response};
-use pactfs_types::op::{IfExists, Kind, Op, Removal, Rights, Stat, Step, XattrChange};
+use pactfs_types::op::{IfExists, Kind, Op, Removal, Rights, Stat, Step, XattrChange, Xattrs};
 use pactfs_types::open_files::{LockKind, OpenAccess};
 use pactfs_types::{FsPath, NAME_BYTES_MAX, block_manager};
 
@@ -35,6 +35,7 @@ use crate::open_file::OpenFile;
 use crate::opener::Opening;
 use crate::processes::process_of;
 use crate::read_ahead::KERNEL_AHEAD_BYTES;
+use crate::snapshots::{READ_ONLY, SNAPSHOTS_FOLDER, SNAPSHOTS_NAME, is_past};
 use crate::tenants::{Tenant, Tenants};
 use crate::threads::Try;
 use crate::tree::{Tree, describe};
@@ -176,6 +177,32 @@ impl KernelRequests {
         Ok(self.entry(&node))
     }
 
+    async fn look_up_past(&self, request: &Call, parent: INodeNo, name: &OsStr) -> Result<KernelEntry> {
+        let (tenant, name) = (self.caller(request).await?, Name::new(parent, name)?.name);
+        let (number, stat) = self.tree.snapshots.look_up(&tenant, parent, &name).await?;
+        let name_time = if stat.kind == Kind::Dir { self.folder_name_time } else { Duration::ZERO };
+        Ok(KernelEntry { stat_time: Duration::ZERO, name_time, attributes: self.owner_ids.attributes(number, &stat) })
+    }
+
+    async fn open_past(&self, request: &Call, ino: INodeNo, flags: OpenFlags) -> fault::Result<FileHandle> {
+        if flags.0 & (O_ACCMODE | O_TRUNC) != O_RDONLY {
+            return Err(READ_ONLY);
+        }
+        let tenant = self.caller(request).await?;
+        if flags.0 & OPENED_TO_RUN != 0 {
+            self.tree.snapshots.check_rights(&tenant, ino, Rights { execute: true, ..Rights::default() }).await?;
+        }
+        self.tree.snapshots.open(tenant, ino).await
+    }
+
+    async fn xattrs(&self, request: &Call, ino: INodeNo) -> fault::Result<Xattrs> {
+        let tenant = self.caller(request).await?;
+        match is_past(ino.0) {
+            true => self.tree.snapshots.xattrs(&tenant, ino).await,
+            false => self.tree.xattrs(&tenant, &*self.tree.node(ino)?).await,
+        }
+    }
+
     async fn make(
         &self,
         request: &Call,
@@ -314,8 +341,20 @@ impl KernelRequests {
                 Err(Errno::ENOENT)
             };
         }
+        if is_past(parent.0) {
+            return self.look_up_past(request, parent, name).await;
+        }
         let (tenant, link) = (self.caller(request).await?, self.link_at(parent, name)?);
-        let mut node = self.answer(request, self.tree.look_up(&tenant, &link, request.thread).await)?;
+        let mut node = match self.tree.look_up(&tenant, &link, request.thread).await {
+            // It hides nothing that somebody has stored under that name.
+            Err(FuseError(Errno::ENOENT))
+                if parent == INodeNo::ROOT && name == SNAPSHOTS_NAME && !self.tree.is_transaction =>
+            {
+                let attributes = bare_folder(SNAPSHOTS_FOLDER, 0o555);
+                return Ok(KernelEntry { stat_time: Duration::ZERO, name_time: self.folder_name_time, attributes });
+            }
+            found => self.answer(request, found)?,
+        };
         if node.kind.is_special() && matches!(self.tree.tenants, Tenants::All(_)) {
             node = self.answer(request, self.tree.guard_special(&tenant, &link, node).await)?;
         }
@@ -328,6 +367,12 @@ impl KernelRequests {
         ino: INodeNo,
         handle: Option<FileHandle>,
     ) -> Result<(Duration, FileAttr)> {
+        if ino == SNAPSHOTS_FOLDER {
+            return Ok((Duration::ZERO, bare_folder(ino, 0o555)));
+        } else if is_past(ino.0) {
+            let node = self.tree.snapshots.node(ino)?;
+            return Ok((Duration::ZERO, self.owner_ids.attributes(node.shown_number(), &node.stat)));
+        }
         let node = self.tree.node(ino)?;
         if node.kind == Kind::Dir {
             return match async { self.tree.stat_folder(&*self.caller(request).await?, &node).await }.await {
@@ -379,9 +424,13 @@ impl KernelRequests {
     }
 
     pub async fn access(&self, request: &Call, ino: INodeNo, mask: AccessFlags) -> Result<()> {
-        let (node, wants) = (self.tree.node(ino)?, |flag| mask.contains(flag));
+        let wants = |flag| mask.contains(flag);
         let (read, write, execute) = (wants(AccessFlags::R_OK), wants(AccessFlags::W_OK), wants(AccessFlags::X_OK));
         let rights = Rights { read, write, execute, own: false };
+        if is_past(ino.0) {
+            return Ok(self.tree.snapshots.check_rights(&*self.caller(request).await?, ino, rights).await?);
+        }
+        let node = self.tree.node(ino)?;
         if node.kind == Kind::Symlink || (node.kind != Kind::Dir && rights == Rights::default()) {
             return Ok(());
         }
@@ -389,6 +438,11 @@ impl KernelRequests {
     }
 
     pub async fn readlink(&self, request: &Call, ino: INodeNo) -> Result<PathBuf> {
+        if is_past(ino.0) {
+            let tenant = self.caller(request).await?;
+            let stored = self.tree.snapshots.read_link(&tenant, ino).await?;
+            return Ok(self.tree.site_links.shown(&tenant.files, stored).await.map_err(FuseError::from)?.into());
+        }
         Ok(self.tree.read_link(&*self.caller(request).await?, &*self.tree.node(ino)?).await?.into())
     }
 
@@ -472,6 +526,9 @@ impl KernelRequests {
     }
 
     pub async fn open(&self, request: &Call, ino: INodeNo, flags: OpenFlags) -> Result<(FileHandle, FopenFlags)> {
+        if is_past(ino.0) {
+            return Ok((self.open_past(request, ino, flags).await?, OPENED | FopenFlags::FOPEN_NOFLUSH));
+        }
         let (tree, thread) = (&self.tree, request.thread);
         if tree.door.is_visitor(thread) {
             let keeps = if tree.door.drops_pages(thread) { FopenFlags::empty() } else { FopenFlags::FOPEN_KEEP_CACHE };
@@ -518,6 +575,9 @@ impl KernelRequests {
     }
 
     pub async fn fsync(&self, ino: INodeNo, handle: FileHandle) -> Result<()> {
+        if is_past(ino.0) {
+            return Ok(());
+        }
         let node = self.tree.node(ino)?;
         {
             let state = &mut *node.state.lock();
@@ -546,6 +606,10 @@ impl KernelRequests {
         offset: u64,
         length: u64,
     ) -> Result<u64> {
+        if is_past(source.0) {
+            let (source, target) = (self.tree.snapshots.file(source)?, self.tree.file(target)?);
+            return Ok(self.tree.copy_past(&source, start, &target, offset, length).await?);
+        }
         let (source, target) = (self.tree.file(source)?, self.tree.file(target)?);
         Ok(self.tree.copy(&source, start, &target, offset, length).await?)
     }
@@ -559,6 +623,9 @@ impl KernelRequests {
         end: u64,
         how: LockType,
     ) -> Result<Option<(u64, u64, LockType, u32)>> {
+        if is_past(handle.0) {
+            return Ok(None);
+        }
         let file = self.tree.file(handle)?;
         let asked = Locking { file: &file, owner, kind: LockKind::Fcntl, range: start..end.saturating_add(1) };
         Ok(self.tree.test_lock(&asked, how == LockType::Write).await?.map(|(lock, process)| {
@@ -579,6 +646,10 @@ impl KernelRequests {
         process: u32,
         waits: bool,
     ) -> Result<()> {
+        // Nobody can write a snapshot, so no lock is in the way. HDF5 and SQLite take one even to read.
+        if is_past(handle.0) {
+            return Ok(());
+        }
         let file = self.tree.file(handle)?;
         let asked = Locking { file: &file, owner, kind: LockKind::Fcntl, range: start..end.saturating_add(1) };
         if how != LockType::Unlock {
@@ -596,6 +667,9 @@ impl KernelRequests {
         process: u32,
         waits: bool,
     ) -> Result<()> {
+        if is_past(handle.0) {
+            return Ok(());
+        }
         let file = self.tree.file(handle)?;
         let asked = Locking { file: &file, owner, kind: LockKind::Flock, range: WHOLE_FILE };
         self.set_lock(request, asked, how, process, waits).await
@@ -603,12 +677,12 @@ impl KernelRequests {
 
     pub async fn getxattr(&self, request: &Call, ino: INodeNo, name: &OsStr) -> Result<Vec<u8>> {
         let name = xattr_name(name)?;
-        let xattrs = self.tree.xattrs(&*self.caller(request).await?, &*self.tree.node(ino)?).await?;
+        let xattrs = self.xattrs(request, ino).await?;
         xattrs.get(name).map(|value| value.to_vec()).ok_or(Errno::NO_XATTR)
     }
 
     pub async fn listxattr(&self, request: &Call, ino: INodeNo) -> Result<Vec<u8>> {
-        match self.tree.xattrs(&*self.caller(request).await?, &*self.tree.node(ino)?).await {
+        match self.xattrs(request, ino).await {
             // `ls -l` asks this of every file.
             Err(FuseError(Errno::EACCES)) => Ok(Vec::new()),
             xattrs => Ok(xattrs?.into_keys().flat_map(|name| name.into_bytes().into_iter().chain([0])).collect()),
@@ -639,6 +713,9 @@ impl KernelRequests {
 
     /// Programs open folders just to sync or enter them, so this must not read the listing.
     pub async fn opendir(&self, request: &Call, ino: INodeNo) -> Result<FileHandle> {
+        if is_past(ino.0) {
+            return Ok(self.tree.snapshots.open_folder(&*self.caller(request).await?, ino).await?);
+        }
         let (tenant, node) = (self.caller(request).await?, self.tree.node(ino)?);
         self.tree.threads.end_path(request.thread);
         // With a maximum age the listing is worth having anyway, and proves the right to it.
@@ -654,6 +731,12 @@ impl KernelRequests {
     }
 
     pub async fn readdir(&self, handle: FileHandle, offset: u64, reply: &mut ReplyDirectory) -> Result<()> {
+        if is_past(handle.0) {
+            return Ok(self
+                .tree
+                .snapshots
+                .list(handle, offset, |ino, next, kind, name| reply.add(ino, next, kind, name))?);
+        }
         let listed = self.listings.read(&self.tree, handle, offset).await?;
         _ = listed.from(offset).any(|it| reply.add(it.number, it.next, it.kind, it.name));
         Ok(())
@@ -661,6 +744,10 @@ impl KernelRequests {
 
     /// With a maximum age, this spares a lookup for each name.
     pub async fn readdirplus(&self, handle: FileHandle, offset: u64, reply: &mut ReplyDirectoryPlus) -> Result<()> {
+        if is_past(handle.0) {
+            let add = |ino, next, kind, name: &str| reply.add_without_attr(ino, next, kind, name);
+            return Ok(self.tree.snapshots.list(handle, offset, add)?);
+        }
         let listed = self.listings.read(&self.tree, handle, offset).await?;
         for it in listed.from(offset) {
             let link = Link { folder: listed.node.clone(), name: it.name.to_owned() };

@@ -15,6 +15,7 @@
 //! | `writing`, `layer`, `commits`, `copying`, `upkeep`, `logs` | what has yet to commit, and committing it |
 //! | `leases`, `tenure`, `locks`, `lock_table`, `fences` | keeping other clients out |
 //! | `door`, `following`, `reloading`, `holding` | system calls on our own mount, and moving a node on to a newer version |
+//! | `snapshots` | `/.snapshots`, which is read-only |
 //! | `data` | a second, read-only filesystem, which a worker serves to its tasks |
 //! | `attributes`, `fault` | stats, owners and errors as POSIX has them |
 
@@ -55,6 +56,7 @@ mod reloading;
 mod removed;
 mod session;
 mod site_links;
+mod snapshots;
 mod spill;
 mod state;
 mod tenants;

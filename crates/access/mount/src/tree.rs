@@ -27,6 +27,7 @@ use crate::open_file::OpenFile;
 use crate::opener::Opener;
 use crate::read_ahead::ReadAheadBudget;
 use crate::site_links::SiteLinks;
+use crate::snapshots::{READ_ONLY, Snapshots, is_past};
 use crate::state::bare_stat;
 use crate::tenants::{Tenant, Tenants};
 use crate::threads::Threads;
@@ -59,6 +60,7 @@ pub struct Tree {
     pub holding: Holding,
     pub door: Door,
     pub site_links: SiteLinks,
+    pub snapshots: Snapshots,
     pub buffers: Buffers,
     pub read_ahead_budget: ReadAheadBudget,
     pub has_ended: AtomicBool,
@@ -94,6 +96,7 @@ impl Tree {
             fences: Fences::default(),
             holding: Holding::default(),
             site_links: SiteLinks::new(door.mounted_on.clone()),
+            snapshots: Snapshots::default(),
             door,
             buffers: Buffers::default(),
             read_ahead_budget: ReadAheadBudget::default(),
@@ -109,8 +112,9 @@ impl Tree {
         self.ticks.fetch_add(1, Ordering::SeqCst)
     }
 
+    /// Requests that only read a snapshot never come here, so this refuses every change to one.
     pub fn node(&self, number: INodeNo) -> Result<Arc<Node>> {
-        self.nodes.lock().get(number)
+        if is_past(number.0) { Err(READ_ONLY) } else { self.nodes.lock().get(number) }
     }
 
     /// This node and the file's other versions.

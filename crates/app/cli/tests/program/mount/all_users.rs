@@ -59,6 +59,20 @@ fn each_account_has_its_own_users_rights_whatever_another_has_just_used() {
 }
 
 #[test]
+fn a_snapshot_gives_each_account_only_what_it_could_read_then_and_still_can() {
+    check(
+        r#"
+        as daemon 'mkdir -m 700 closed; echo secret | tee closed/f private shut > open; chmod 600 private
+            cp /bin/true program; chmod 744 program; python "os.setxattr(\"private\", \"user.a\", b\"1\")"'
+        pactfs snapshot create monday
+        as daemon 'chmod 600 shut; chmod 644 private; rm open; cd .snapshots/monday; cat closed/f private shut open; ./program'
+        as bin 'cd .snapshots/monday; cat open; refused ls closed; refused stat closed/f; refused ./program; test ! -r private
+            for file in private shut closed/f; do refused cat $file; done; refused python "os.getxattr(\"private\", \"user.a\")"'
+        refused setpriv --reuid nobody ls mount/.snapshots"#,
+    );
+}
+
+#[test]
 fn a_revoked_user_can_fetch_no_more_even_of_the_files_that_are_open() {
     check(
         r#"

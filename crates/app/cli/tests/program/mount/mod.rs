@@ -20,6 +20,7 @@ mod posix;
 mod races;
 mod shared_transaction;
 mod slurm;
+mod snapshots;
 mod tools;
 mod transaction;
 
