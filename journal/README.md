@@ -51,6 +51,7 @@ The entries on backups, packed rows, catching up by file and direct writes descr
 | [quick-surveys](quick-surveys.md) | How does `wait-safe` know that every block is spread without looking at each, and what of blocks that are still being written? |
 | [many-disks](many-disks.md) | How does one process serve twelve disks that each fail alone? |
 | [quick-starts](quick-starts.md) | How does a datanode with a million copies start in seconds on a hard disk? |
+| [last-machine](last-machine.md) | Should writes go on when one machine of many is left? |
 | [racks](racks.md) | Who says which rack a machine is in, and how do blocks stay in two when racks fill up? |
 | [lost-blocks](lost-blocks.md) | How does `status` count lost blocks, and `fsck` name their files? |
 | [read-only-disks](read-only-disks.md) | What does a datanode do on a disk that has gone read-only? |

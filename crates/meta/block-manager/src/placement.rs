@@ -141,6 +141,10 @@ pub fn check_takers(registry: &DatanodeTable) -> Result<(), Refusal> {
             Error::datanodes_full().into()
         });
     }
+    if registry.is_down_to_one_machine() {
+        let why = "a write needs datanodes on 2 machines, and those of all others are down; start them, or drain them";
+        return Err(Refusal::Busy(why.into()));
+    }
     Ok(())
 }
 

@@ -54,7 +54,7 @@ pub fn judge<'a>(
     let live = &standing[..standing.partition_point(|(_, datanode)| datanode.is_live())];
     let ((_, anchor), others) = live.split_first()?;
     let farthest = others.iter().map(|(_, other)| Distance::between(anchor.site, other.site)).max()?;
-    (farthest >= attainable(registry, (1, 1))).then(|| NewBlock {
+    (farthest >= attainable(registry, (1, 1)) && !registry.is_down_to_one_machine()).then(|| NewBlock {
         index: first.copy.block.index,
         bytes: first.bytes,
         checksum: first.checksum,
@@ -108,6 +108,15 @@ mod tests {
         check(&registry, "d a c", "a c d");
         registry.edit("c", |it| it.gauges.free_bytes = 0);
         check(&registry, "a b", "a b");
+    }
+
+    #[test]
+    fn the_last_of_three_machines_commits_nothing_but_the_last_of_two_does() {
+        for (datanodes, others, expected) in [("c@r/h2", "c", "a b"), ("c@r/h2 d@r/h3", "c d", "")] {
+            let mut registry = DatanodeTable::of(&format!("a@r/h1 b@r/h1 {datanodes}"));
+            others.split(' ').for_each(|name| registry.edit(name, |it| it.presence = Presence::Down));
+            check(&registry, "a b", expected);
+        }
     }
 
     #[test]

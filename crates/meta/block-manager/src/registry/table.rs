@@ -27,6 +27,8 @@ const PEERS_MIN: usize = 3;
 /// One part in so many of a disk is reserved for copies that take a block into a second rack, or onto a second machine.
 const RESERVE_DIVISOR: u64 = 10;
 const RESERVE_BLOCKS_MIN: u64 = 2;
+/// A cluster with fewer machines than this goes on writing with one, or the loss of either would stop it.
+const HOSTS_WITH_A_SPARE: usize = 3;
 
 fn row_key(name: NodeName) -> Key {
     Key::new(Table::Datanode).with(name)
@@ -52,6 +54,7 @@ pub struct DatanodeTable {
     taker_hosts: usize,
     /// It counts dead datanodes' hosts too, so that failures change no group.
     hosts: usize,
+    hosts_in_service: usize,
     staying_breadth: Breadth,
     /// The breadth of those that are not being drained, dead or alive.
     whole_breadth: Breadth,
@@ -86,6 +89,7 @@ impl DatanodeTable {
             taker_racks: 0,
             taker_hosts: 0,
             hosts: 0,
+            hosts_in_service: 0,
             staying_breadth: Breadth::default(),
             whole_breadth: Breadth::default(),
             confined_in: None,
@@ -127,6 +131,7 @@ impl DatanodeTable {
         let takes_copies = |datanode: &Datanode| datanode.takes_copies(block_bytes);
         self.takers = self.by_host.iter().copied().filter(|&index| takes_copies(&self.datanodes[index])).collect();
         Breadth { racks: self.taker_racks, hosts: self.taker_hosts } = self.breadth_where(takes_copies);
+        self.hosts_in_service = self.breadth_where(Datanode::is_in_service).hosts;
         self.staying_breadth = self.breadth_where(Datanode::stays);
         self.whole_breadth = self.breadth_where(|it| !it.row.draining);
         self.changes += 1;
@@ -143,6 +148,12 @@ impl DatanodeTable {
     /// The same for those whose copies stay.
     pub fn confinement_by_deaths(&self) -> Option<Confinement> {
         self.staying_breadth.confinement(self.whole_breadth)
+    }
+
+    /// Whether all machines but one are away, in a cluster that can do without any one. Writes then wait, since whatever
+    /// took the others may take the last, with all its disks.
+    pub fn is_down_to_one_machine(&self) -> bool {
+        self.hosts_in_service == 1 && self.whole_breadth.hosts >= HOSTS_WITH_A_SPARE
     }
 
     pub fn note_confined(&mut self) {
@@ -171,7 +182,8 @@ impl DatanodeTable {
     fn update(&mut self, name: NodeName, change: impl FnOnce(&mut Datanode)) {
         let Some(&index) = self.by_name.get(&name) else { return };
         let datanode = &mut self.datanodes[index];
-        let standing = |it: &Datanode| (it.takes_copies(self.block_bytes), it.stays(), it.row.draining);
+        let standing =
+            |it: &Datanode| (it.takes_copies(self.block_bytes), it.is_in_service(), it.stays(), it.row.draining);
         let (before, site) = (standing(datanode), datanode.site);
         change(datanode);
         if site != datanode.site {

@@ -86,6 +86,20 @@ async fn blocks_that_were_written_during_an_outage_are_spread_unasked() {
 }
 
 #[tokio::test]
+async fn writes_wait_while_one_machine_of_several_is_left() {
+    let mut rig = Rig::start("a@r/l b@r/l x@r/x y@r/y").await;
+    stop_all(&mut rig, "x y").await;
+    let refusal = rig.block_manager.check_takers().unwrap_err();
+    assert!(format!("{refusal:?}").contains("2 machines"), "{refusal:?}");
+    let block = rig.store_block("a b");
+    assert!(!rig.commit(block, "a b"));
+
+    rig.restart("x");
+    rig.until("writes go on", |rig| rig.block_manager.check_takers().is_ok()).await;
+    rig.committed_block("a x").await;
+}
+
+#[tokio::test]
 async fn neither_a_survey_nor_fsck_passes_over_a_block_on_one_machine() {
     let mut rig = Rig::start(TWO_MACHINES).await;
     rig.config.fetches_max = 0;
@@ -127,10 +141,11 @@ async fn a_survey_does_not_pass_over_a_block_on_one_machine_because_that_is_bein
     rig.config.fetches_max = 0;
     rig.fail_over();
     rig.rounds(3).await;
-    stop_all(&mut rig, "x y z").await;
+    ["x", "y", "z"].into_iter().for_each(|datanode| rig.set_full(datanode, true));
+    rig.rounds(3).await;
     let block = rig.committed_block("a b").await;
     rig.set_copies(block, 2);
-    ["x", "y", "z"].into_iter().for_each(|datanode| rig.restart(datanode));
+    ["x", "y", "z"].into_iter().for_each(|datanode| rig.set_full(datanode, false));
     rig.rounds(3).await;
     for datanode in ["a", "b"] {
         rig.ask(Request::Drain(name(datanode))).await.unwrap();
