@@ -22,6 +22,9 @@ With `--only "lose the only datanode left"`, on `315db454`, the fifth episode wa
 | Want two machines if the cluster has three, even when the others are only full. | A full cluster that gains one machine could not write until room had been made. That case is spread in the background, and `wait-safe` and `status` tell of it. |
 | **With three machines or more, wait while only one is in service.** | It is what machines of one disk have always done. One machine's loss never stops writes. |
 
+The coordinator's rule alone lost nothing on the same seed, but broke `progress`. Clients had a rule of their own, and let go of their bytes on two receipts from the last machine.
+Three scripts then waited out their 15 minutes for disks that were gone, and `forget` waited for them. Both sides now ask one function.
+
 Compaction already refused to narrow a block, so only new writes were exposed.
 
 One scenario test made a narrow block by stopping two machines of three. It now fills them instead, and asserts the same.

@@ -244,7 +244,9 @@ impl BlockUpload {
 
     fn is_safe(&self) -> bool {
         let enough = self.holders.len() >= COPIES_MIN.into();
-        enough && (self.tickets_used > APART_TICKETS_MAX || self.holders().any(|name| self.is_apart(name)))
+        let any_will_do =
+            self.tickets_used > APART_TICKETS_MAX && !self.plane.cluster.datanodes.is_down_to_one_machine();
+        enough && (any_will_do || self.holders().any(|name| self.is_apart(name)))
     }
 
     fn holders(&self) -> impl Iterator<Item = NodeName> {

@@ -107,7 +107,7 @@ pub struct World {
     /// Receipts with the place of their datanode, which count only while its incarnation lasts.
     receipts: Vec<(usize, Receipt)>,
     files: BTreeMap<FsPath, Vec<(TxnId, Piece)>>,
-    datanodes: Vec<DatanodeInfo>,
+    pub datanodes: Vec<DatanodeInfo>,
 }
 
 pub struct Stage {

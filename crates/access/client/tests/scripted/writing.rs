@@ -144,6 +144,15 @@ async fn two_copies_in_one_rack_are_not_enough_where_there_are_two_racks() {
 }
 
 #[tokio::test]
+async fn two_copies_on_the_last_machine_of_several_are_not_enough() {
+    let stage = Stage::new("aabc", Options { last_copies_grace: Duration::from_millis(1), ..patient() });
+    stage.world().datanodes[2..].iter_mut().for_each(|datanode| datanode.live = false);
+    stage.world().disks[2..].iter_mut().for_each(|disk| disk.mood = Mood::Busy(Duration::from_millis(200)));
+    stage.client.put(&path("/a"), noise(10)).await.unwrap();
+    assert!(stage.world().executed[0].receipts.iter().any(|it| ["dn2", "dn3"].contains(&&*it.claim.datanode)));
+}
+
+#[tokio::test]
 async fn with_room_on_one_datanode_only_nothing_is_committed() {
     let stage = Stage::new("aaa", patient());
     stage.world().disks[1..].iter_mut().for_each(|disk| disk.mood = Mood::Full);
