@@ -274,6 +274,25 @@ mod tests {
     }
 
     #[test]
+    fn the_newest_pin_before_a_position_may_be_narrow_and_is_held_while_it_is_shared() {
+        let store = Store::in_memory();
+        let (pins, _) = Pins::inherit(&store);
+        let [_first, second] = [3, 5].map(|position| {
+            advance_to(&store, position);
+            pins.newest()
+        });
+        let narrow = pins.narrow(Position(5), &FileRanges::covering([])).unwrap();
+        drop(second);
+        let before = |position| pins.share_newest_before(Position(position)).map(|pin| pin.position().0);
+        assert_eq!([3, 4, 5, 6].map(before), [None, Some(3), Some(3), Some(5)]);
+        let shared = pins.share_newest_before(Position(6));
+        drop(narrow);
+        assert_eq!(before(6), Some(5));
+        drop(shared);
+        assert_eq!(before(6), Some(3));
+    }
+
+    #[test]
     fn a_young_pin_is_waited_for_and_an_old_one_is_not() {
         let store = Store::in_memory();
         let (pins, _) = Pins::inherit(&store);

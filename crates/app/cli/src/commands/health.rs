@@ -261,9 +261,11 @@ async fn df(context: &Context, client: &Client) -> Result<()> {
     };
     let datanodes = client.datanodes().await?;
     let mut report = serde_json::to_value(&space)?;
-    let snapshots = client.snapshots().await?;
+    // A key that is no user's, such as a mount's, may ask for the space alone.
+    let listed = client.snapshots().await.ok();
+    let snapshots = listed.as_deref().unwrap_or_default();
     let scheduled = Vec::from_iter(snapshots.iter().filter(|it| it.schedule.is_some()).map(|it| it.created_ms));
-    report["snapshots"] = json!({"all": snapshots.len(), "scheduled": scheduled.len()});
+    report["snapshots"] = json!(listed.as_ref().map(|all| json!({"all": all.len(), "scheduled": scheduled.len()})));
     let mut pinned_for = "kept only for snapshots and open transactions".to_owned();
     if let Some(&oldest_ms) = scheduled.iter().min() {
         let (some, all, oldest) = (scheduled.len(), snapshots.len(), crate::units::date(oldest_ms));

@@ -47,6 +47,7 @@ fn a_schedule_keeps_its_newest_through_a_failover_and_deletes_no_other() {
     make_once(&cluster, "seldom");
     cluster.sh("pactfs snapshot schedule set often --every 1s --keep 2");
     assert_eq!(await_new(&cluster, "often", 3), 2);
+    cluster.sh("pactfs admin wait-safe");
     cluster.kill(cluster.json("status")["coordinator"].as_str().unwrap()).unwrap();
     assert_eq!(await_new(&cluster, "often", 3), 2);
 

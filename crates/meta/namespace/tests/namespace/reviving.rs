@@ -1,6 +1,8 @@
 //! Copies from a named snapshot, which are written here as `cp-at SNAPSHOT FROM TO`.
 
 use pactfs_namespace::Thresholds;
+use pactfs_types::ErrorKind;
+use pactfs_types::op::{Op, Stat};
 
 use crate::script::{Script, check};
 
@@ -59,4 +61,27 @@ fn like_any_copy_it_wants_its_folders_copies_and_what_it_replaces_can_be_kept() 
     ",
     );
     assert_eq!(script.fs.stat("/safe/f").unwrap().copies, 4);
+}
+
+#[test]
+fn a_range_comes_back_only_from_the_version_that_is_meant_and_only_while_its_snapshot_lasts() {
+    let mut script = Script::new();
+    script.play("now/ann put /f abcdef; put /twin abcdef; put /closed x \n now/bob put /to ----");
+    let [f, twin, closed] = ["/f", "/twin", "/closed"].map(|path| script.fs.stat(path).unwrap());
+    script.play("now snapshot s \n now/ann chmod /closed 600; write /f 0 X");
+    let newer = script.fs.stat("/f").unwrap();
+    let clone = |from: &str, stat: &Stat| {
+        let (from, to, original) = (from.parse().unwrap(), "/to".parse().unwrap(), (stat.inode, stat.file_version()));
+        [Op::CloneRangeAt { snapshot: "s".into(), from, original, range: 0..3, to, offset: 2 }]
+    };
+    let (mut txn, mut late) = (script.fs.begin("bob"), script.fs.begin("bob"));
+    let refusals = [("/f", &newer), ("/f", &twin), ("/closed", &closed)];
+    let refusals = refusals.map(|(from, stat)| txn.run(&clone(from, stat)).unwrap_err().kind);
+    assert_eq!(refusals, [ErrorKind::Exists, ErrorKind::Exists, ErrorKind::Denied]);
+    txn.run(&clone("/f", &f)).unwrap();
+    late.run(&clone("/f", &f)).unwrap();
+    script.fs.commit(&txn).unwrap();
+    script.play("now unsnapshot s");
+    assert_eq!(script.fs.commit(&late).unwrap_err().kind, ErrorKind::Conflict);
+    script.play("now rm /f").tidy().play("now cat /to => --abc");
 }
