@@ -23,7 +23,10 @@ With `--only "lose the only datanode left"`, on `315db454`, the fifth episode wa
 | **With three machines or more, wait while only one is in service.** | It is what machines of one disk have always done. One machine's loss never stops writes. |
 
 The coordinator's rule alone lost nothing on the same seed, but broke `progress`. Clients had a rule of their own, and let go of their bytes on two receipts from the last machine.
-Three scripts then waited out their 15 minutes for disks that were gone, and `forget` waited for them. Both sides now ask one function.
+Three scripts then waited out their 15 minutes for disks that were gone, and `forget` waited for them.
+
+Giving clients the coordinator's rule, over their copy of the list of datanodes, passed that episode and failed the eleventh. That copy can be 250 ms old, and after three tickets any two receipts would do.
+So clients no longer judge: one machine is enough only if the ticket names no other. The coordinator gives no such ticket while writes must wait.
 
 Compaction already refused to narrow a block, so only new writes were exposed.
 

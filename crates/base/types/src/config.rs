@@ -10,12 +10,6 @@ pub const BLOCK_BYTES_MAX: u32 = 64 << 20;
 /// No block is committed with fewer copies.
 pub const COPIES_MIN: u8 = 2;
 
-/// Whether writes must wait for a second machine, since whatever took the others may take the last, with all its disks.
-/// A cluster of two goes on with one, or the loss of either would stop it. `machines` leaves out those being drained.
-pub fn is_down_to_one_machine(machines_in_service: usize, machines: usize) -> bool {
-    machines_in_service == 1 && machines > COPIES_MIN.into()
-}
-
 /// The rack of a datanode that has been given none.
 pub const DEFAULT_RACK: &str = "default";
 pub const COPIES_MAX: u8 = 8;

@@ -33,8 +33,7 @@ use crate::link::retry::Retries;
 
 /// After this many tickets that led to full datanodes we take it that there is no room for now.
 const FULL_TICKETS_MAX: u32 = 6;
-/// After this many tickets any two receipts will do, even from one rack, and the coordinator, which knows more, judges
-/// them.
+/// After this many tickets two receipts from one rack will do, and the coordinator, which knows more, judges them.
 const APART_TICKETS_MAX: u32 = 3;
 /// A full queue takes seconds to drain, and each try costs it a whole part to receive. So pauses are this much longer.
 const CROWDED_PAUSES: u32 = 20;
@@ -243,10 +242,11 @@ impl BlockUpload {
     }
 
     fn is_safe(&self) -> bool {
-        let enough = self.holders.len() >= COPIES_MIN.into();
-        let any_will_do =
-            self.tickets_used > APART_TICKETS_MAX && !self.plane.cluster.datanodes.is_down_to_one_machine();
-        enough && (any_will_do || self.holders().any(|name| self.is_apart(name)))
+        // Only the coordinator can say that one machine must do, and it says so with a ticket that names no other.
+        let share_a_machine = |names: &[NodeName]| self.plane.cluster.datanodes.share_a_machine(names);
+        let has_no_other = || self.ticket.as_ref().is_some_and(|ticket| share_a_machine(&ticket.claim.datanodes));
+        let enough = self.holders.len() >= COPIES_MIN.into() && (!share_a_machine(&self.holders) || has_no_other());
+        enough && (self.tickets_used > APART_TICKETS_MAX || self.holders().any(|name| self.is_apart(name)))
     }
 
     fn holders(&self) -> impl Iterator<Item = NodeName> {

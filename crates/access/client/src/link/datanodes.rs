@@ -8,8 +8,7 @@ use std::time::Duration;
 
 use pactfs_host::{Host, Instant, Network};
 use pactfs_net::CoordinatorLink;
-use pactfs_types::config::is_down_to_one_machine;
-use pactfs_types::datanode::{DatanodeInfo, Sickness};
+use pactfs_types::datanode::Sickness;
 use pactfs_types::{NodeName, Result, coordinator};
 use parking_lot::Mutex;
 
@@ -44,7 +43,6 @@ struct Directory {
     passer: Option<NodeName>,
     several_racks: bool,
     several_hosts: bool,
-    is_down_to_one_machine: bool,
     asked_at: Instant,
 }
 
@@ -79,16 +77,16 @@ impl Datanodes {
         let directory = self.directory.lock();
         match (directory.peers.get(&one), directory.peers.get(&other)) {
             (Some(one), Some(other)) if directory.several_racks => one.rack != other.rack,
-            (Some(one), Some(other)) if directory.several_hosts || directory.is_down_to_one_machine => {
-                one.machine != other.machine
-            }
+            (Some(one), Some(other)) if directory.several_hosts => one.machine != other.machine,
             _ => one != other,
         }
     }
 
-    /// Whether the coordinator would commit nothing for want of a second machine, when we last asked.
-    pub fn is_down_to_one_machine(&self) -> bool {
-        self.directory.lock().is_down_to_one_machine
+    /// Whether all of `names` are known to be disks of one machine.
+    pub fn share_a_machine(&self, names: &[NodeName]) -> bool {
+        let directory = self.directory.lock();
+        let mut machines = names.iter().map(|name| directory.peers.get(name).map(|peer| &peer.machine));
+        machines.next().flatten().is_some_and(|first| machines.all(|machine| machine == Some(first)))
     }
 
     /// Finds out where `names` are. Any that the coordinator does not know either stay unknown.
@@ -131,10 +129,6 @@ impl Datanodes {
         };
         let several_racks = in_service().map(|info| &info.rack).collect::<BTreeSet<_>>().len() > 1;
         let several_hosts = in_service().map(|info| &info.host).collect::<BTreeSet<_>>().len() > 1;
-        let machines = |counts: fn(&DatanodeInfo) -> bool| {
-            BTreeSet::from_iter(listed.iter().filter(|it| !it.draining && counts(it)).map(|it| &it.host)).len()
-        };
-        let is_down_to_one_machine = is_down_to_one_machine(machines(|it| it.live), machines(|_| true));
         let passer = in_service().find(|it| Some(&it.host) == self.options.near.as_ref()).map(|it| it.name);
         let down = listed.iter().filter(|it| !it.live).map(|it| it.name).collect();
         let mut directory = self.directory.lock();
@@ -152,15 +146,7 @@ impl Datanodes {
                 )),
             ),
         });
-        *directory = Directory {
-            peers: peers.collect(),
-            down,
-            passer,
-            several_racks,
-            several_hosts,
-            is_down_to_one_machine,
-            asked_at,
-        };
+        *directory = Directory { peers: peers.collect(), down, passer, several_racks, several_hosts, asked_at };
         Ok(())
     }
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use pactfs_namespace::{Draft, Key, ReadView, Table};
 use pactfs_types::block_manager::{HostOrRack, Location};
-use pactfs_types::config::{DEFAULT_RACK, is_down_to_one_machine};
+use pactfs_types::config::DEFAULT_RACK;
 use pactfs_types::coordinator::Refusal;
 use pactfs_types::datanode::DatanodeInfo;
 use pactfs_types::{Error, NodeName};
@@ -27,6 +27,8 @@ const PEERS_MIN: usize = 3;
 /// One part in so many of a disk is reserved for copies that take a block into a second rack, or onto a second machine.
 const RESERVE_DIVISOR: u64 = 10;
 const RESERVE_BLOCKS_MIN: u64 = 2;
+/// A cluster with fewer machines than this goes on writing with one, or the loss of either would stop it.
+const HOSTS_WITH_A_SPARE: usize = 3;
 
 fn row_key(name: NodeName) -> Key {
     Key::new(Table::Datanode).with(name)
@@ -148,8 +150,10 @@ impl DatanodeTable {
         self.staying_breadth.confinement(self.whole_breadth)
     }
 
+    /// Whether all machines but one are away, in a cluster that can do without any one. Writes then wait, since whatever
+    /// took the others may take the last, with all its disks.
     pub fn is_down_to_one_machine(&self) -> bool {
-        is_down_to_one_machine(self.hosts_in_service, self.whole_breadth.hosts)
+        self.hosts_in_service == 1 && self.whole_breadth.hosts >= HOSTS_WITH_A_SPARE
     }
 
     pub fn note_confined(&mut self) {
