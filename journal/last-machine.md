@@ -28,6 +28,8 @@ Three scripts then waited out their 15 minutes for disks that were gone, and `fo
 Giving clients the coordinator's rule, over their copy of the list of datanodes, passed that episode and failed the eleventh. That copy can be 250 ms old, and after three tickets any two receipts would do.
 So clients no longer judge: one machine is enough only if the ticket names no other. The coordinator gives no such ticket while writes must wait.
 
+With that, the same command held through 15 episodes in 3 minutes, five of which left a machine of two disks.
+
 Compaction already refused to narrow a block, so only new writes were exposed.
 
 One scenario test made a narrow block by stopping two machines of three. It now fills them instead, and asserts the same.
