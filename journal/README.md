@@ -8,6 +8,7 @@ The entries on backups, packed rows, catching up by file and direct writes descr
 | metadata | the question |
 |---|---|
 | [election](election.md) | How do we go on without a node, if not by a majority vote? |
+| [changing-namenodes](changing-namenodes.md) | How are namenodes added and retired while the cluster runs? |
 | [shorter-silence](shorter-silence.md) | How is a paused namenode given up in 0.3 s, and no overloaded one? |
 | [sick-namenodes](sick-namenodes.md) | How is one sick namenode found in half a second, when a busy disk stalls all of them for longer? |
 | [log-and-catch-up](log-and-catch-up.md) | How does a checked protocol survive real disks and long logs? |

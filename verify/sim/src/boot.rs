@@ -29,7 +29,8 @@ impl World {
     /// Starts a machine's program, unless it is running.
     pub fn start(self: &Arc<Self>, name: NodeName) {
         let machine = self.machine(name);
-        if machine.process().is_some() {
+        let lacks_file = self.knobs.spare_namenodes.contains(&name) && !self.newcomers_files.lock().contains_key(&name);
+        if machine.process().is_some() || lacks_file {
             return;
         }
         self.decided_rows();
@@ -72,6 +73,10 @@ impl World {
                     revocations: Default::default(),
                 };
                 machine.state.lock().store = Some(store.clone());
+                let mut config = knobs.namenode.clone();
+                if let Some(namenodes) = self.newcomers_files.lock().get(&name) {
+                    config.replica.roster.namenodes.clone_from(namenodes);
+                }
                 Box::new(Namenode::start(
                     host.clone(),
                     listen(COORDINATOR_SERVICE)?,
@@ -79,7 +84,7 @@ impl World {
                     peers,
                     disk,
                     store,
-                    knobs.namenode.clone(),
+                    config,
                 )?)
             }
             Role::Arbiter => {

@@ -24,6 +24,8 @@ pub const SHUFFLE_SERVICE: &str = "shuffle";
 #[derive(Debug)]
 pub struct Knobs {
     pub roster: Roster,
+    /// Those that are to be added while the cluster runs.
+    pub spare_namenodes: Vec<NodeName>,
     pub namenode: pactfs_namenode::Config,
     pub datanodes: Vec<pactfs_datanode::Config>,
     pub clients: Vec<NodeName>,
@@ -46,16 +48,15 @@ fn names(prefix: &str, count: usize) -> impl Iterator<Item = NodeName> {
     (0..count).map(move |number| format!("{prefix}{number}").parse().expect("it is a plain name"))
 }
 
+pub fn namenode_address(name: NodeName) -> NamenodeAddress {
+    NamenodeAddress { name, addr: format!("{name}:{COORDINATOR_SERVICE}"), peer_addr: format!("{name}:{PEER_SERVICE}") }
+}
+
 impl Knobs {
     pub fn draw(dice: &Dice) -> Self {
-        let namenode = |name| NamenodeAddress {
-            name,
-            addr: format!("{name}:{COORDINATOR_SERVICE}"),
-            peer_addr: format!("{name}:{PEER_SERVICE}"),
-        };
         let arbiter = |name| Address { name, addr: format!("{name}:{PEER_SERVICE}") };
         let roster = Roster {
-            namenodes: names("nn", dice.pick(&[3, 3, 3, 3, 4, 5])).map(namenode).collect(),
+            namenodes: names("nn", dice.pick(&[3, 3, 3, 3, 4, 5])).map(namenode_address).collect(),
             arbiters: names("arb", dice.pick(&[1, 2, 2])).map(arbiter).collect(),
             schedulers: Vec::new(),
         };
@@ -79,11 +80,17 @@ impl Knobs {
             trouble: Duration::from_millis(trouble_ms),
             rest_ms: trouble_ms / dice.pick(&[4, 8, 8, 16, 16, 64]),
             roster,
+            spare_namenodes: Vec::new(),
             namenode,
             workers: Vec::new(),
             jobs: Vec::new(),
             has_batch_scripts: false,
         }
+    }
+
+    pub fn add_spare_namenodes(&mut self, dice: &Dice) {
+        let first = self.roster.namenodes.len();
+        self.spare_namenodes = names("nn", first + dice.pick(&[1, 3, 4])).skip(first).collect();
     }
 
     /// A few runs have enough workers for relays.

@@ -14,6 +14,7 @@
 //! scripts/simulate 0 --seeds 10000 --coding
 //! scripts/simulate 0 --seeds 10000 --fragments
 //! scripts/simulate 0 --seeds 10000 --batch
+//! scripts/simulate 0 --seeds 10000 --members
 //! scripts/simulate 4711 --log debug
 //! ```
 //!
@@ -27,6 +28,7 @@
 //! | `streams` | with `--streams`: long streams, which must survive a fault at any point of a block |
 //! | `coding` | with `--coding` and `--fragments`: erasure coding, under the usual faults and under its own |
 //! | `batch_record` | with `--batch`: which runs of batch scripts began, and what they wrote |
+//! | `members` | with `--members`: adding and retiring namenodes, under the usual faults |
 //! | `nemesis`, `wiretap` | faults, and aiming them |
 //! | `story`, `rollback`, `check` | what must hold, and by when |
 //!
@@ -44,6 +46,7 @@ mod history;
 mod jobs;
 mod knobs;
 mod machine;
+mod members;
 mod model;
 mod nemesis;
 mod operator;
@@ -86,6 +89,13 @@ pub fn run_cramped(seed: u64) -> RunReport {
         knobs.namenode.transaction_memory_bytes = 16 << 10 << (seed % 3);
         knobs.namenode.idle_before_eviction = knobs.namenode.upkeep_pause / 2;
     });
+    tracing::debug!("{:?}", world.knobs);
+    world.run(story::tell(world.clone()))
+}
+
+/// As [`run`], while namenodes are added and retired.
+pub fn run_members(seed: u64) -> RunReport {
+    let world = World::adjusted(seed, |knobs| knobs.add_spare_namenodes(&Dice::new(!seed)));
     tracing::debug!("{:?}", world.knobs);
     world.run(story::tell(world.clone()))
 }

@@ -59,6 +59,11 @@ struct Arguments {
     /// Run batch scripts, on workers that are models.
     #[arg(long, conflicts_with_all = ["jobs", "reads", "scattered", "cramped", "streams", "coding", "fragments"])]
     batch: bool,
+    // Covers changes to the list of namenodes; that gain has no figure. Off, so that the other seeds draw what they always
+    // drew. Turn it on after a change to the election or to finding the coordinator. See journal/changing-namenodes.md.
+    /// Add and retire namenodes meanwhile.
+    #[arg(long, conflicts_with_all = ["jobs", "reads", "scattered", "cramped", "streams", "coding", "fragments", "batch"])]
+    members: bool,
     /// One for each core, unless this says otherwise.
     #[arg(long)]
     threads: Option<usize>,
@@ -81,6 +86,7 @@ fn main() -> ExitCode {
     let (mut runs, mut failures, mut steps, mut simulated) = (0, 0, 0, Duration::ZERO);
     let run = match arguments {
         Arguments { jobs: true, .. } => pactfs_sim::run_jobs,
+        Arguments { members: true, .. } => pactfs_sim::run_members,
         Arguments { reads: true, .. } => pactfs_sim::run_reads,
         Arguments { scattered: true, .. } => pactfs_sim::run_scattered,
         Arguments { cramped: true, .. } => pactfs_sim::run_cramped,

@@ -86,6 +86,8 @@ const JOBS: &[Moment] =
 struct LossGuard {
     /// No namenode's, until a view is active that came after so many proposals.
     namenode: Option<usize>,
+    /// Nor until this one has learnt again the version of the list of namenodes that it had.
+    forgetful: Option<(NodeName, u64)>,
     /// No datanode's, until fsck finds nothing amiss.
     datanode: bool,
 }
@@ -152,7 +154,7 @@ impl Nemesis {
         self.heal();
         let has_hidden_losses = wiretap.lock().has_a_datanode_rotted || self.losses.lock().namenode == Some(usize::MAX);
         if dice.percent(40) && !has_hidden_losses {
-            *self.losses.lock() = LossGuard { namenode: Some(usize::MAX), datanode: true };
+            *self.losses.lock() = LossGuard { namenode: Some(usize::MAX), forgetful: None, datanode: true };
             fabric.set_weather(self.weather);
             let maintenance =
                 futures::future::join3(self.strike_now_and_then(), self.maintain(), self.idle_now_and_then());
@@ -465,8 +467,16 @@ impl Nemesis {
     fn claim_loss(&self, machine: &Machine) -> bool {
         let (mut losses, wiretap) = (self.losses.lock(), self.world.wiretap.lock());
         match machine.role {
+            Role::Namenode
+                if losses
+                    .forgetful
+                    .is_some_and(|(name, had)| self.world.machine(name).stored_list_version() < Some(had)) =>
+            {
+                return false;
+            }
             Role::Namenode if losses.namenode.is_none_or(|proposals| wiretap.has_view_after(proposals)) => {
                 losses.namenode = Some(wiretap.proposals());
+                losses.forgetful = machine.stored_list_version().map(|had| (machine.name, had));
                 self.world.count(NAMENODE_LOSSES);
             }
             Role::Datanode if !losses.datanode => {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use futures::future::try_join_all;
+use futures::future::{join, try_join_all};
 use pactfs_client::{Client, TO_THE_END};
 use pactfs_types::coordinator::{Outcome, Request, Response};
 use pactfs_types::op::WriteAt;
@@ -14,6 +14,7 @@ use parking_lot::Mutex;
 use crate::check::{jobs, serial};
 use crate::history::{ORDER_FILE, Recorder};
 use crate::machine::LinkCut;
+use crate::members;
 use crate::model::{ModelAnswer, ModelData, ModelEdit, Question};
 use crate::nemesis::Nemesis;
 use crate::operator::{fsck, is_clean, replace_disk, wait_safe};
@@ -36,7 +37,15 @@ pub async fn tell(world: Arc<World>) -> StoryVerdict {
     world.machines.iter().for_each(|machine| world.start(machine.name));
     let story = Story { user: world.client(Role::User), operator: world.client(Role::Admin), world };
     let Story { world, operator, user } = &story;
-    Nemesis::new(world.clone(), operator.clone()).run().await;
+    let faults = Nemesis::new(world.clone(), operator.clone()).run();
+    if world.knobs.spare_namenodes.is_empty() {
+        faults.await;
+    } else {
+        join(faults, members::change_namenodes(world, operator)).await.1?;
+        if world.dice.percent(50) {
+            members::lose_power_everywhere(world);
+        }
+    }
     world.is_winding_down.store(true, Relaxed);
 
     story.within(RESUME_TIME, "every namenode is a member", || story.has_full_view()).await?;

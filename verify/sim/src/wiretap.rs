@@ -125,6 +125,8 @@ impl Wiretap {
     /// Fails if the protocol has.
     pub fn hear(&mut self, passage: &Passage<'_>) -> Result<Fate, String> {
         let (moment, epoch) = match passage.service {
+            // Someone asks an arbiter where the namenodes are.
+            PEER_SERVICE if ![passage.from, passage.to].iter().any(|it| it.starts_with("nn")) => (None, None),
             PEER_SERVICE
                 if passage.frame.call == 0 || [passage.from, passage.to].iter().any(|it| it.starts_with("arb")) =>
             {
@@ -177,7 +179,7 @@ impl Wiretap {
             Message::Yes { .. } => (Moment::Vote, None),
             Message::Commit { .. } => (Moment::Commit, None),
             Message::Confirm { .. } => (Moment::Confirm, None),
-            Message::Seal { epoch, .. } => {
+            Message::Seal { epoch, .. } | Message::SealUnderList { epoch, .. } => {
                 let before = self.proposals();
                 self.proposals.entry(epoch).or_insert(before);
                 (Moment::Seal, Some(epoch))

@@ -3,8 +3,8 @@
 use std::ops::ControlFlow;
 
 use pactfs_sim::{
-    EventCounts, run, run_all, run_batch, run_coding, run_cramped, run_fragments, run_jobs, run_reads, run_scattered,
-    run_streams,
+    EventCounts, run, run_all, run_batch, run_coding, run_cramped, run_fragments, run_jobs, run_members, run_reads,
+    run_scattered, run_streams,
 };
 
 /// About a third of them go on to a spell of maintenance, which leaves 300 that are judged straight after their faults.
@@ -12,6 +12,7 @@ const SEEDS: u64 = 450;
 const JOB_SEEDS: u64 = 60;
 const READ_SEEDS: u64 = 60;
 const SCATTERED_SEEDS: u64 = 60;
+const MEMBER_SEEDS: u64 = 40;
 const CRAMPED_SEEDS: u64 = 60;
 const CODING_SEEDS: u64 = 80;
 const FRAGMENT_SEEDS: u64 = 120;
@@ -182,4 +183,16 @@ fn and_if_transactions_wait_for_memory_and_are_evicted() {
         ControlFlow::Continue(())
     });
     assert!(failures.is_empty(), "{failures:#?}");
+}
+
+#[test]
+fn and_while_namenodes_are_added_and_retired() {
+    let (mut tally, mut failures) = (EventCounts::new(), Vec::new());
+    run_all(run_members, 0..MEMBER_SEEDS, std::thread::available_parallelism().map_or(1, usize::from).min(8), |run| {
+        run.tally.into_iter().for_each(|(what, count)| *tally.entry(what).or_default() += count);
+        failures.extend(run.verdict.err().map(|why| format!("seed {}: {why}", run.seed)));
+        ControlFlow::Continue(())
+    });
+    assert!(failures.is_empty(), "{failures:#?}");
+    assert!(tally.contains_key("runs that replaced every namenode"), "{tally:#?}");
 }

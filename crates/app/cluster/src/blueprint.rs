@@ -45,6 +45,9 @@ struct OtherNames {
     mounts: Vec<NodeName>,
     /// Their keys may still exist, or may be revoked, so these names are not chosen again.
     removed: Vec<NodeName>,
+    /// The cluster keeps its own list of namenodes, which outranks that of any file.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    namenodes_changed_live: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -152,6 +155,24 @@ impl Blueprint {
         self.nodes.retain(|node| node.name != removed.name);
         self.others.removed.push(removed.name);
         Ok(removed)
+    }
+
+    pub fn next_namenode_name(&self) -> Result<NodeName> {
+        self.new_name("nn", None)
+    }
+
+    /// The running cluster has changed its namenodes.
+    pub fn note_live_change(&mut self) {
+        self.others.namenodes_changed_live = true;
+    }
+
+    /// Refuses a role whose nodes can no longer be added and removed by changing files.
+    pub fn check_files_decide(&self, role: Role) -> Result<()> {
+        ensure!(
+            role != Role::Namenode || !self.others.namenodes_changed_live,
+            "this cluster keeps its own list of namenodes; use `pactfs node join` or `pactfs node retire`"
+        );
+        Ok(())
     }
 
     /// Takes the datanode `other` out, and lets the datanode `name` serve its disks.
@@ -280,6 +301,13 @@ impl Blueprint {
         // This comes last, so a crash in the first save leaves a folder that holds no cluster.
         write_toml(&dir.join(FILE), self)?;
         sync_folder(dir)
+    }
+
+    /// Writes one node's file, and no other.
+    pub fn save_file_of(&self, dir: &Path, name: NodeName) -> Result<()> {
+        self.check_holds_no_other_keys(dir)?;
+        write_toml(&Self::node_file(dir, name), &self.config_of(self.node(&name)?, &self.roster())?)?;
+        sync_folder(&dir.join("nodes"))
     }
 
     fn check_holds_no_other_keys(&self, dir: &Path) -> Result<()> {

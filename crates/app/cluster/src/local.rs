@@ -211,12 +211,17 @@ impl LocalCluster {
         let memory_bytes = blueprint.nodes_of(role).find_map(|node| node.memory_bytes);
         let racks = Vec::from_iter(blueprint.nodes_of(role).filter_map(|node| node.rack.clone()));
         let smallest_rack = racks.iter().min_by_key(|&rack| racks.iter().filter(|&it| it == rack).count()).cloned();
-        let node = blueprint.add(role, name, Some(Ports::for_cluster(&self.dir).take(ports_of(role))?))?;
+        let node = blueprint.add(role, name, Some(self.spare_addr(role)?))?;
         (node.slots, node.memory_bytes, node.rack) = (slots, memory_bytes, smallest_rack);
         let name = node.name;
         blueprint.save(&self.dir)?;
         self.blueprint = blueprint;
         Ok(name)
+    }
+
+    /// Claims an address for a new node.
+    pub fn spare_addr(&self, role: Role) -> Result<String> {
+        Ports::for_cluster(&self.dir).take(ports_of(role))
     }
 
     fn status_of(&self, node: &NodePlan) -> NodeStatus {

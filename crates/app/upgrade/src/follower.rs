@@ -10,8 +10,7 @@ use std::time::Duration;
 use anyhow::{Error, Result};
 use futures::future::join_all;
 use pactfs_host::Network;
-use pactfs_net::{TlsNetwork, formats};
-use pactfs_types::config::Roster;
+use pactfs_net::{KnownNamenodes, TlsNetwork, formats};
 use pactfs_types::{Backoff, Format, Role};
 use tokio::time::sleep;
 
@@ -26,7 +25,7 @@ const SCHEDULERS_ASKING: Backoff = Backoff { first: Duration::from_millis(50), m
 pub struct Follower {
     pub role: Role,
     pub network: Arc<TlsNetwork>,
-    pub roster: Roster,
+    pub namenodes: KnownNamenodes,
     pub folder: Option<DataFolder>,
 }
 
@@ -62,7 +61,8 @@ impl Follower {
     /// Returns whether any other namenode answered.
     async fn ask_namenodes(&self) -> Result<bool> {
         let me = &self.network.identity().name;
-        let others = self.roster.namenodes.iter().filter(|namenode| *namenode.name != **me);
+        let namenodes = self.namenodes.addresses();
+        let others = namenodes.iter().filter(|namenode| *namenode.name != **me);
         let answers = join_all(others.map(|namenode| self.network.about(&namenode.addr, Role::Namenode))).await;
         // A format that one of them has heard of is final. An older one may only be stale.
         let Some(newest) = answers.iter().flatten().map(|about| about.in_force).max() else { return Ok(false) };

@@ -8,20 +8,21 @@
 //! and meanwhile asks all namenodes for a reign after 4. When `nn2` has been elected for reign 5 it answers, and the
 //! call is sent again, to `nn2`. Had `nn1` only been slow, its own answer would have come first.
 
+use std::collections::BTreeMap;
 use std::pin::pin;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::{join_all, select};
+use futures::future::{join, join_all, select};
 use pactfs_host::{Host, Instant, Network, Task};
-use pactfs_types::config::Roster;
+use pactfs_types::config::{NamenodeAddress, Roster};
 use pactfs_types::coordinator::{CoordinatorProtocol, Refusal, Request, Response};
 use pactfs_types::{Error, NodeName, Reign, Role};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
-use crate::{CallError, Channel, Outages, RetryBudget, backoff, vital};
+use crate::{CallError, Channel, KnownNamenodes, Outages, RetryBudget, backoff, vital};
 
 /// How long a call waits before it starts to look for a successor.
 const PATIENCE: Duration = Duration::from_millis(200);
@@ -57,10 +58,9 @@ pub struct CoordinatorLink(Arc<Link>);
 
 struct Link {
     host: Host,
-    namenodes: Vec<(NodeName, Channel<CoordinatorProtocol>)>,
-    /// The same again in the vital lane, for renewals and `status`. Behind other calls a renewal could outwait its
-    /// lease.
-    vital_channels: Vec<Channel<CoordinatorProtocol>>,
+    network: Arc<dyn Network>,
+    namenodes: KnownNamenodes,
+    routes: Mutex<BTreeMap<NodeName, Arc<Route>>>,
     vital_host: Host,
     known: Mutex<KnownCoordinator>,
     budget: RetryBudget,
@@ -72,6 +72,13 @@ struct Link {
     moved: Notify,
     /// Runs for as long as someone waits for a later reign. By [`CallPriority`].
     searches: [Mutex<Weak<Task>>; 2],
+}
+
+struct Route {
+    name: NodeName,
+    /// By [`CallPriority`]. The vital lane is for renewals and `status`: behind other calls a renewal could outwait its
+    /// lease.
+    channels: [Channel<CoordinatorProtocol>; 2],
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -89,8 +96,7 @@ impl CallPriority {
 #[derive(Clone, Default)]
 struct KnownCoordinator {
     reign: Reign,
-    /// An index into `namenodes`.
-    coordinator: Option<usize>,
+    coordinator: Option<Arc<Route>>,
     /// Why the search has not found one.
     trouble: Option<String>,
 }
@@ -113,13 +119,11 @@ impl CoordinatorLink {
         outages: Option<Outages>,
     ) -> Self {
         let vital_host = host.vital();
-        let channels = |host: Host, network: Arc<dyn Network>| {
-            roster.namenodes.iter().map(move |nn| Channel::new(&host, &network, &nn.addr, Role::Namenode))
-        };
         Self(Arc::new(Link {
             host: host.clone(),
-            namenodes: roster.namenodes.iter().map(|nn| nn.name).zip(channels(host.clone(), network.clone())).collect(),
-            vital_channels: channels(vital_host.clone(), vital(network)).collect(),
+            network: network.clone(),
+            namenodes: KnownNamenodes::new(roster),
+            routes: Mutex::default(),
             vital_host,
             known: Mutex::default(),
             budget: RetryBudget::new(host),
@@ -168,9 +172,10 @@ impl CoordinatorLink {
         while let Some(deadline) = self.0.deadline_ahead(began, first_deadline) {
             let (reign, coordinator) = {
                 let known = self.0.known.lock();
-                (known.reign, known.coordinator)
+                (known.reign, known.coordinator.clone())
             };
-            let Some((name, channel)) = coordinator.map(|index| self.0.route(index, lane)) else {
+            let Some((name, channel)) = coordinator.as_ref().map(|route| (route.name, &route.channels[lane as usize]))
+            else {
                 _ = host.timeout(deadline - host.now(), next_reign(reign)).await;
                 continue;
             };
@@ -246,15 +251,15 @@ impl CoordinatorLink {
         request: &Request,
         timeout: Duration,
     ) -> Vec<(NodeName, Result<Response, LinkError>)> {
-        let names = self.0.namenodes.iter().map(|(name, _)| *name);
+        let names = self.namenodes().into_iter();
         join_all(names.map(|name| async move { (name, self.call_one(name, request, timeout).await) })).await
     }
 
     /// Sends `request` once to one namenode, coordinator or not.
     pub async fn call_one(&self, name: NodeName, request: &Request, timeout: Duration) -> Result<Response, LinkError> {
-        let index = self.0.namenodes.iter().position(|(listed, _)| *listed == name);
-        let index = index.ok_or_else(|| LinkError::GaveUp(format!("no namenode is called {name}")))?;
-        match self.0.route(index, CallPriority::of(request)).1.call(request, timeout).await {
+        let route =
+            self.0.route_by_name(name).ok_or_else(|| LinkError::GaveUp(format!("no namenode is called {name}")))?;
+        match route.channels[CallPriority::of(request) as usize].call(request, timeout).await {
             Ok(Ok(response)) => Ok(response),
             Ok(Err(Refusal::Failed(error))) => Err(LinkError::Failed(error)),
             Ok(Err(Refusal::Busy(why))) => Err(LinkError::GaveUp(why)),
@@ -263,14 +268,29 @@ impl CoordinatorLink {
         }
     }
 
-    /// For calls that any namenode can take.
-    pub fn namenodes(&self) -> &[(NodeName, Channel<CoordinatorProtocol>)] {
+    /// As last heard of.
+    pub fn namenodes(&self) -> Vec<NodeName> {
+        self.0.namenodes.list().names().collect()
+    }
+
+    /// Asks which namenodes there are. If none answers, it returns those last heard of.
+    pub async fn find_namenodes(&self, timeout: Duration) -> Vec<NamenodeAddress> {
+        self.0.namenodes.refresh(&self.0.host, &self.0.network, timeout).await;
+        self.known_namenodes().addresses()
+    }
+
+    pub fn known_namenodes(&self) -> &KnownNamenodes {
         &self.0.namenodes
+    }
+
+    /// For calls that any namenode can take.
+    pub fn channel_to(&self, name: NodeName) -> Option<Channel<CoordinatorProtocol>> {
+        Some(self.0.route_by_name(name)?.channels[CallPriority::Ordinary as usize].clone())
     }
 
     /// The last coordinator heard of.
     pub fn coordinator(&self) -> Option<NodeName> {
-        self.0.known.lock().coordinator.map(|index| self.0.namenodes[index].0)
+        self.0.known.lock().coordinator.as_ref().map(|route| route.name)
     }
 
     /// Waits until calls go to a reign later than `after`, and returns that reign.
@@ -296,7 +316,8 @@ impl CoordinatorLink {
         search.upgrade().unwrap_or_else(|| {
             let link = self.0.clone();
             let task = Arc::new(host.spawn(async move {
-                join_all((0..link.namenodes.len()).map(|index| link.watch(index, lane))).await;
+                let watching = link.namenodes.for_each(|namenode| link.watch(link.route(&namenode), lane));
+                join(watching, link.namenodes.ask_arbiters_when_lost(link.host_of(lane), &link.network)).await;
             }));
             *search = Arc::downgrade(&task);
             // Or each of a run of slow calls would ask every namenode anew.
@@ -327,24 +348,39 @@ impl Link {
         if lane == CallPriority::Vital { &self.vital_host } else { &self.host }
     }
 
-    fn route(&self, index: usize, lane: CallPriority) -> (NodeName, &Channel<CoordinatorProtocol>) {
-        let (name, channel) = &self.namenodes[index];
-        (*name, if lane == CallPriority::Vital { &self.vital_channels[index] } else { channel })
+    fn route(&self, NamenodeAddress { name, addr, .. }: &NamenodeAddress) -> Arc<Route> {
+        let new = || {
+            let lanes = [(&self.host, self.network.clone()), (&self.vital_host, vital(&self.network))];
+            let channels = lanes.map(|(host, network)| Channel::new(host, &network, addr, Role::Namenode));
+            Arc::new(Route { name: *name, channels })
+        };
+        self.routes.lock().entry(*name).or_insert_with(new).clone()
+    }
+
+    fn route_by_name(&self, name: NodeName) -> Option<Arc<Route>> {
+        let used = self.routes.lock().get(&name).cloned();
+        used.or_else(|| self.namenodes.addresses().iter().find(|it| it.name == name).map(|it| self.route(it)))
     }
 
     /// Keeps asking one namenode whether it has become the coordinator.
-    async fn watch(&self, index: usize, lane: CallPriority) {
-        let (name, channel) = self.route(index, lane);
+    async fn watch(&self, route: Arc<Route>, lane: CallPriority) {
+        let (name, channel) = (route.name, &route.channels[lane as usize]);
         let mut failed = 0;
         loop {
             let after = self.known.lock().reign;
             let wait = if channel.loses_no_calls() { AWAIT_REIGN_TIME_MAX } else { AWAIT_REIGN_TIME };
-            let request = Request::AwaitReign { after, wait_ms: wait.as_millis() as u32 };
-            match channel.call(&request, wait * 2).await {
+            let request = Request::AwaitReign {
+                after,
+                wait_ms: wait.as_millis() as u32,
+                list_version: Some(self.namenodes.version()),
+            };
+            let answer = channel.call(&request, wait * 2).await;
+            self.namenodes.note_poll(name, &answer);
+            match answer {
                 Ok(Ok(Response::Reigning(reign))) => {
                     let mut known = self.known.lock();
                     if reign > known.reign {
-                        *known = KnownCoordinator { reign, coordinator: Some(index), trouble: None };
+                        *known = KnownCoordinator { reign, coordinator: Some(route.clone()), trouble: None };
                         self.moved.notify_waiters();
                     }
                 }

@@ -10,16 +10,16 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::{join, join_all};
+use futures::future::join3;
 use pactfs_host::{BoxFuture, Connection, Frame, FrameReceiver, Host, Listener, Network, Task};
 use pactfs_types::accounts::Revocations;
-use pactfs_types::config::Roster;
+use pactfs_types::config::NamenodeAddress;
 use pactfs_types::coordinator::{CoordinatorProtocol, Refusal, Request, Response};
 use pactfs_types::{Backoff, Identity, Result, Role};
 use parking_lot::RwLock;
 use tokio::sync::Notify;
 
-use crate::Channel;
+use crate::{Channel, KnownNamenodes};
 
 /// How long a namenode holds a poll for want of news.
 pub const REVOCATIONS_HOLD_TIME: Duration = Duration::from_secs(8);
@@ -72,28 +72,43 @@ impl RevocationList {
         }
     }
 
-    /// Keeps the list up to date, until the task is dropped.
-    pub fn follow(&self, host: &Host, network: &Arc<dyn Network>, roster: &Roster) -> Task {
-        let others = roster.namenodes.iter().filter(|namenode| *namenode.name != *network.identity().name);
-        let polls =
-            others.map(|it| self.clone().poll(host.clone(), Channel::new(host, network, &it.addr, Role::Namenode)));
-        let (polling, list, holder) = (join_all(polls), self.clone(), network.identity().clone());
-        let complaining = async move {
-            let revoked = list.until(|list, _| list.check(&holder).err()).await;
-            tracing::error!("{revoked}, under another name");
-        };
-        host.spawn(async move { _ = join(polling, complaining).await })
+    /// Keeps this list up to date, and `namenodes` too, until the task is dropped.
+    pub fn follow(&self, host: &Host, network: &Arc<dyn Network>, namenodes: &KnownNamenodes) -> Task {
+        host.spawn(self.clone().follow_forever(host.clone(), network.clone(), namenodes.clone()))
     }
 
-    async fn poll(self, host: Host, namenode: Channel<CoordinatorProtocol>) {
+    async fn follow_forever(self, host: Host, network: Arc<dyn Network>, namenodes: KnownNamenodes) {
+        let holder = network.identity();
+        let polling = namenodes.for_each(|namenode| self.poll(&host, &network, &namenodes, namenode));
+        let asking = async {
+            match holder.role {
+                Role::Namenode => namenodes.ask_arbiters_regularly(&host, &network).await,
+                _ => namenodes.ask_arbiters_when_lost(&host, &network).await,
+            }
+        };
+        let complaining = async {
+            let revoked = self.until(|list, _| list.check(holder).err()).await;
+            tracing::error!("{revoked}, under another name");
+        };
+        join3(polling, asking, complaining).await;
+    }
+
+    async fn poll(&self, host: &Host, network: &Arc<dyn Network>, namenodes: &KnownNamenodes, at: NamenodeAddress) {
+        if *at.name == *network.identity().name {
+            return;
+        }
+        let namenode = Channel::<CoordinatorProtocol>::new(host, network, at.addr, Role::Namenode);
         let (mut digest, mut gap) = (None, RETRY_BACKOFF.first);
         loop {
-            match namenode.call(&Request::Revocations { other_than: digest }, REVOCATIONS_HOLD_TIME * 3 / 2).await {
+            let request = Request::Revocations { other_than: digest, list_version: Some(namenodes.version()) };
+            let answer = namenode.call(&request, REVOCATIONS_HOLD_TIME * 3 / 2).await;
+            namenodes.note_poll(at.name, &answer);
+            match answer {
                 Ok(Ok(Response::Revocations(list))) => {
                     (digest, gap) = (Some(list.digest()), RETRY_BACKOFF.first);
                     self.merge(list);
                 }
-                Ok(Ok(Response::Done)) => {}
+                Ok(Ok(Response::Done | Response::Namenodes(_))) => {}
                 Ok(Err(Refusal::Failed(error))) => {
                     tracing::error!(namenode = namenode.addr(), "{error}");
                     host.sleep(REVOCATIONS_HOLD_TIME).await;
@@ -121,7 +136,13 @@ impl RevocationList {
         holder: &Identity,
         is_guarded: fn(Role) -> bool,
     ) -> Box<dyn Listener> {
-        Box::new(GuardedListener { guard: self.guard_of(holder, is_guarded), listener })
+        Box::new(GuardedListener { guard: self.guard_of(holder, is_guarded), listener, awaits_list: true })
+    }
+
+    /// The same for an arbiter, which admits namenodes before the list is known. If all that its file names have been
+    /// retired, it can learn the list only by being called.
+    pub fn guard_arbiters_listener(&self, listener: Box<dyn Listener>, holder: &Identity) -> Box<dyn Listener> {
+        Box::new(GuardedListener { guard: self.guard_of(holder, |_| true), listener, awaits_list: false })
     }
 
     fn guard_of(&self, holder: &Identity, is_guarded: fn(Role) -> bool) -> ConnectionGuard {
@@ -185,13 +206,18 @@ impl Network for GuardedNetwork {
     }
 
     fn listen(&self, addr: &str) -> io::Result<Box<dyn Listener>> {
-        Ok(Box::new(GuardedListener { guard: self.guard.clone(), listener: self.network.listen(addr)? }))
+        Ok(Box::new(GuardedListener {
+            guard: self.guard.clone(),
+            listener: self.network.listen(addr)?,
+            awaits_list: true,
+        }))
     }
 }
 
 struct GuardedListener {
     guard: ConnectionGuard,
     listener: Box<dyn Listener>,
+    awaits_list: bool,
 }
 
 impl Listener for GuardedListener {
@@ -201,9 +227,15 @@ impl Listener for GuardedListener {
 
     fn accept(&mut self) -> BoxFuture<'_, Connection> {
         Box::pin(async {
-            self.guard.list.until(|_, _| Some(())).await;
+            if self.awaits_list {
+                self.guard.list.until(|_, _| Some(())).await;
+            }
             loop {
-                match self.guard.watch(self.listener.accept().await) {
+                let connection = self.listener.accept().await;
+                if connection.peer.role != Role::Namenode && self.guard.list.0.known.read().is_none() {
+                    continue;
+                }
+                match self.guard.watch(connection) {
                     Ok(connection) => return connection,
                     Err(error) => tracing::debug!(%error, "refusing a connection"),
                 }

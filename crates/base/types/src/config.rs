@@ -17,6 +17,7 @@ pub const COPIES_MAX: u8 = 8;
 /// The processes that others must be able to find unaided. Datanodes and workers announce themselves.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Roster {
+    /// Where to begin. A [later list](crate::namenodes) takes their place.
     pub namenodes: Vec<NamenodeAddress>,
     pub arbiters: Vec<Address>,
     #[serde(default)]

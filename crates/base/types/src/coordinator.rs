@@ -10,6 +10,7 @@ use crate::delegation::{Delegation, Warrant};
 use crate::figures::{Admitting, Batching, Commits, Replicating};
 use crate::format::Since;
 use crate::metadata_backup::{BackupRequest, BackupResponse, LoadRequest};
+use crate::namenodes::{NamenodeChange, NamenodeList};
 use crate::op::{Located, Step, StepResult};
 use crate::open_files::{Lock, SetLocks};
 use crate::quota::QuotaReport;
@@ -50,7 +51,13 @@ impl From<Error> for Refusal {
 pub enum Request {
     /// Any namenode answers `Reigning` as soon as it is the coordinator of a reign above `after`, or
     /// `NotCoordinator` after `wait_ms`. A client that is kept waiting asks all of them.
-    AwaitReign { after: Reign, wait_ms: u32 },
+    AwaitReign {
+        after: Reign,
+        wait_ms: u32,
+        /// The caller's list of namenodes. One that has a later list answers `Namenodes` instead, as soon as it has.
+        #[serde(with = "Since::<4>")]
+        list_version: Option<u64>,
+    },
     /// Any namenode answers, with what it knows.
     Status,
     /// Answered by `Datanodes`.
@@ -137,7 +144,12 @@ pub enum Request {
     Accounts(accounts::Request),
     /// A node's long poll. Any namenode answers `Revocations` once its list has another digest than this, or `Done`
     /// after a while.
-    Revocations { other_than: Option<u64> },
+    Revocations {
+        other_than: Option<u64>,
+        /// As for `AwaitReign`.
+        #[serde(with = "Since::<4>")]
+        list_version: Option<u64>,
+    },
     /// Answered by `Quotas`. Users see their own and their groups'.
     Quotas,
 
@@ -149,6 +161,12 @@ pub enum Request {
     Backup(Box<BackupRequest>),
     /// Any namenode answers by `Backup`. For administrators. Since format 4.
     LoadBackup(Box<LoadRequest>),
+    /// Takes what steps it can towards this. Answered by `Done`, or by `Waiting` if it must be asked again. For
+    /// administrators. Since format 4.
+    ChangeNamenodes(Box<NamenodeChange>),
+    /// The coordinator asks this of the other namenodes. Answered by `Namenodes`, or refused as busy until that list is on
+    /// the disk. Since format 4.
+    StoredNamenodes,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -202,6 +220,10 @@ pub enum Response {
     Audit(AuditPage),
     /// Since format 4.
     Backup(Box<BackupResponse>),
+    /// Since format 4.
+    Namenodes(NamenodeList),
+    /// For what. Since format 4.
+    Waiting(String),
 }
 
 /// While it stands, no other client's commit changes the file's bytes.

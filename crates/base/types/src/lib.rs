@@ -23,6 +23,7 @@ mod identity;
 mod ids;
 mod kind;
 pub mod metadata_backup;
+pub mod namenodes;
 pub mod op;
 pub mod open_files;
 mod path;

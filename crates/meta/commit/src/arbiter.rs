@@ -34,6 +34,15 @@ impl ArbiterMachine {
         self.detector.beat(&self.report(), &mut self.cx);
     }
 
+    pub fn names(&self) -> &Names {
+        &self.cx.names
+    }
+
+    pub fn set_names(&mut self, names: Names) {
+        self.cx.names = names;
+        self.detector.follow_names(&self.cx);
+    }
+
     /// All of them are [`Effect::Send`].
     pub fn take_effects(&mut self) -> Vec<Effect> {
         std::mem::take(&mut self.cx.effects)
@@ -69,7 +78,8 @@ impl ArbiterMachine {
                 let answer = (!self.detector.refuses_probe(from.name, false)).then(answer);
                 self.cx.send(from.name, Message::Probed { attempt, answer });
             }
-            Message::Seal { epoch, .. } => {
+            // Under any list. Were we alone in knowing a later one, nobody could learn it from us.
+            Message::Seal { epoch, .. } | Message::SealUnderList { epoch, .. } => {
                 if self.acceptor.seal(from.name, epoch, &mut self.cx) {
                     let reply = SealReply { history: self.acceptor.history().clone(), disk: None, tail: None };
                     self.cx.send(from.name, Message::Sealed { epoch, reply: Box::new(reply) });

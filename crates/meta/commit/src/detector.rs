@@ -56,6 +56,12 @@ impl Detector {
         Self { peers, jitter: Jitter::default(), sequence: 0, next_beat: Duration::ZERO }
     }
 
+    /// The list of namenodes has changed.
+    pub fn follow_names(&mut self, cx: &MachineContext) {
+        let others = cx.names.all().filter(|name| *name != cx.me.name);
+        self.peers = others.map(|name| (name, self.peers.remove(&name).unwrap_or_default())).collect();
+    }
+
     pub fn set_connected(&mut self, name: NodeName, is_connected: bool) {
         if let Some(peer) = self.peers.get_mut(&name) {
             (peer.is_connected, peer.told, peer.pauses) = (is_connected, None, Pauses::default());

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use pactfs_types::namenodes::NamenodeList;
 use pactfs_types::{Incarnation, NodeName, Position};
 use serde::{Deserialize, Serialize};
 
@@ -92,9 +93,36 @@ pub enum Message {
     HeardActive {
         epoch: Epoch,
     },
+
+    /// A SEAL whose proposer's list of namenodes is not of version 0. Since format 4.
+    SealUnderList {
+        epoch: Epoch,
+        standing: Standing,
+        list_version: u64,
+    },
+    /// The sender's list, for the driver, which owns the addresses. Since format 4.
+    Namenodes(Box<NamenodeList>),
 }
 
 impl Message {
+    pub(crate) fn seal(epoch: Epoch, standing: Standing, list_version: u64) -> Self {
+        match list_version {
+            0 => Self::Seal { epoch, standing },
+            _ => Self::SealUnderList { epoch, standing, list_version },
+        }
+    }
+
+    /// What a process with this version of the list takes it for. A SEAL under an earlier list is nothing: its proposer
+    /// might count every namenode present, and miss those that have the commits.
+    pub(crate) fn heard_under(self, our_version: u64) -> Option<Self> {
+        let (message, their_version) = match self {
+            Self::SealUnderList { epoch, standing, list_version } => (Self::Seal { epoch, standing }, list_version),
+            Self::Seal { .. } => (self, 0),
+            _ => return Some(self),
+        };
+        (their_version >= our_version).then_some(message)
+    }
+
     /// Heartbeats also take a connection of their own, where they never queue behind batches.
     pub fn is_heartbeat(&self) -> bool {
         matches!(self, Self::Heartbeat { .. })

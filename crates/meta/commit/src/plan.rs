@@ -35,7 +35,9 @@ pub struct ViewPlanner<'a> {
 impl ViewPlanner<'_> {
     /// `None` if too few of `peers` could be members.
     pub fn plan(&self, peers: &[(Process, &PeerReport)]) -> Option<ViewPlan> {
-        let disks = peers.iter().filter_map(|(process, report)| Some((*process, report.disk?)));
+        self.cx.names.may_be_member(self.cx.me.name).then_some(())?;
+        let eligible = peers.iter().filter(|(process, _)| self.cx.names.may_be_member(process.name));
+        let disks = eligible.filter_map(|(process, report)| Some((*process, report.disk?)));
         let able = disks.filter(|(process, disk)| disk.fitness.can_write() && self.has_caught_up(*process, disk));
         let (welcome, mut barred): (Vec<_>, Vec<_>) =
             able.partition(|(process, disk)| self.is_welcome(*process, disk) && !self.has_slow_disk(*process, disk));

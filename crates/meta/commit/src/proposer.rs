@@ -131,7 +131,7 @@ impl ProposalPhase {
                     Message::Probe { attempt: *attempt }
                 }
                 Self::Sealing(Sealing { epoch, standing, replies, .. }) if !replies.contains_key(&name) => {
-                    Message::Seal { epoch: *epoch, standing: *standing }
+                    Message::seal(*epoch, *standing, cx.names.version)
                 }
                 Self::Installing(Installing { view, awaited, .. }) => {
                     let Some((process, tail)) = awaited.get(&name) else { continue };

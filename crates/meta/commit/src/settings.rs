@@ -3,21 +3,31 @@
 use std::time::Duration;
 
 use pactfs_types::NodeName;
-use pactfs_types::config::Roster;
+use pactfs_types::config::Address;
+use pactfs_types::namenodes::NamenodeList;
 
 /// The roster, without its addresses.
 #[derive(Clone, Debug, Default)]
 pub struct Names {
     pub namenodes: Vec<NodeName>,
     pub arbiters: Vec<NodeName>,
+    /// As in [`NamenodeList`].
+    pub version: u64,
+    pub barred: Vec<NodeName>,
 }
 
 impl Names {
-    pub fn of(roster: &Roster) -> Self {
+    pub fn of(list: &NamenodeList, arbiters: &[Address]) -> Self {
         Self {
-            namenodes: roster.namenodes.iter().map(|namenode| namenode.name).collect(),
-            arbiters: roster.arbiters.iter().map(|arbiter| arbiter.name).collect(),
+            namenodes: list.names().collect(),
+            arbiters: arbiters.iter().map(|arbiter| arbiter.name).collect(),
+            version: list.version,
+            barred: list.barred.clone(),
         }
+    }
+
+    pub fn may_be_member(&self, name: NodeName) -> bool {
+        self.namenodes.contains(&name) && !self.barred.contains(&name)
     }
 
     pub fn all(&self) -> impl Iterator<Item = NodeName> + use<'_> {

@@ -12,6 +12,7 @@ use pactfs_types::accounts::AccountChange;
 use pactfs_types::audit::{Access, Actor, AuditAction, AuditOutcome, is_within};
 use pactfs_types::coordinator::Request;
 use pactfs_types::metadata_backup::{BackupRequest, LoadRequest};
+use pactfs_types::namenodes::NamenodeChange;
 use pactfs_types::op::{JOB_SNAPSHOT_PREFIX, SYSTEM_FOLDER};
 use pactfs_types::{Error, Identity, PATH_BYTES_MAX, TxnId, User, accounts, block_manager};
 
@@ -112,6 +113,12 @@ pub(crate) fn describe_administration(request: &Request) -> Option<String> {
     };
     Some(match request {
         Request::DeclareLost { namenode: Some(namenode) } => format!("admin declare-lost {namenode}"),
+        Request::ChangeNamenodes(change) => match &**change {
+            NamenodeChange::Join(new) => format!("node join {} --addr {}", new.name, new.addr),
+            NamenodeChange::Retire(names) => {
+                names.iter().fold("node retire".to_owned(), |words, name| words + " " + name)
+            }
+        },
         Request::DeclareLost { namenode: None } => "admin declare-lost --withdraw".to_owned(),
         Request::BlockManager(Drain(datanode)) => format!("admin drain {datanode}"),
         Request::BlockManager(Undrain(datanode)) => format!("admin undrain {datanode}"),

@@ -18,14 +18,14 @@ use futures::future::{join, join_all};
 use pactfs_audit::AuditLog;
 use pactfs_host::{Disk, Host, Instant, Network};
 use pactfs_namespace::{ReadView, Transaction};
-use pactfs_net::Channel;
 use pactfs_replica::Leadership;
 use pactfs_store::Store;
-use pactfs_types::config::Roster;
-use pactfs_types::coordinator::{CoordinatorProtocol, Request, Response, Room};
-use pactfs_types::{Error, NodeName, Position, Role};
+use pactfs_types::config::NamenodeAddress;
+use pactfs_types::coordinator::{Request, Response, Room};
+use pactfs_types::{Error, NodeName, Position};
 use parking_lot::Mutex;
 
+use crate::namenode_channels::NamenodeChannels;
 use crate::pins::Pins;
 
 /// On a small disk it is a quarter.
@@ -45,7 +45,7 @@ pub(crate) struct DiskReserve {
     disk: Arc<dyn Disk>,
     store: Store,
     audit_log: Arc<AuditLog>,
-    others: Vec<(NodeName, Channel<CoordinatorProtocol>)>,
+    pub namenodes: NamenodeChannels,
     /// All that commits have ever been charged.
     charged: AtomicI64,
     /// How far `charged` may go before the reserve would be touched.
@@ -105,22 +105,18 @@ impl DiskReserve {
     pub fn new(
         host: &Host,
         network: &Arc<dyn Network>,
-        roster: &Roster,
         me: NodeName,
         disk: Arc<dyn Disk>,
         store: Store,
         audit_log: Arc<AuditLog>,
     ) -> Self {
-        let others = roster.namenodes.iter().filter(|namenode| namenode.name != me);
         Self {
             host: host.clone(),
             me,
             disk,
             store,
             audit_log,
-            others: others
-                .map(|other| (other.name, Channel::new(host, network, &other.addr, Role::Namenode)))
-                .collect(),
+            namenodes: NamenodeChannels::new(host, network),
             charged: AtomicI64::new(0),
             charged_max: AtomicI64::new(UNLIMITED),
             may_find_room: AtomicBool::new(false),
@@ -223,15 +219,17 @@ impl DiskReserve {
         }
         measured.began = self.host.now();
         let (charged, flushed) = (self.charged.load(Ordering::Relaxed), self.store.flushed());
-        let ask = async |(name, other): &(NodeName, Channel<CoordinatorProtocol>)| {
+        let mut others = leadership.namenodes().addresses();
+        others.retain(|other| other.name != self.me);
+        let ask = async |other @ NamenodeAddress { name, .. }: &NamenodeAddress| {
             // Writes may be waiting for this, so it does not wait for one that is known to be silent.
             if !leadership.hears(*name) {
                 return (*name, None);
             }
-            let answer = other.call(&Request::Room, MEASURE_EVERY).await;
-            (*name, if let Ok(Ok(Response::Room(room))) = answer { room } else { None })
+            let answer = self.namenodes.ask(other, &Request::Room, MEASURE_EVERY).await;
+            (*name, if let Some(Response::Room(room)) = answer { room } else { None })
         };
-        let (own, mut rooms) = join(self.own_room(), join_all(self.others.iter().map(ask))).await;
+        let (own, mut rooms) = join(self.own_room(), join_all(others.iter().map(ask))).await;
         rooms.push((self.me, own));
         // A member that was slow to answer still has what it had, less all that has been charged since.
         let members = leadership.members();

@@ -38,6 +38,7 @@ mod exports;
 mod file_leases;
 mod file_locks;
 mod memory;
+mod namenode_channels;
 mod node;
 mod pins;
 mod pipeline;

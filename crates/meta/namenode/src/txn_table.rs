@@ -7,6 +7,7 @@
 use pactfs_namespace::{Draft, Key, ReadView, Table};
 use pactfs_types::coordinator::Outcome;
 use pactfs_types::format::Since;
+use pactfs_types::namenodes::NamenodeList;
 use pactfs_types::ticket::Bearer;
 use pactfs_types::{Role, SessionId, TxnId, User};
 use serde::{Deserialize, Serialize};
@@ -23,6 +24,8 @@ enum Own {
     FileLease = 4,
     /// Since format 2.
     FileLocks = 5,
+    /// Since format 4.
+    Namenodes = 9,
 }
 
 impl Own {
@@ -131,6 +134,19 @@ pub(crate) fn served_time(view: ReadView) -> ServedTime {
 
 pub(crate) fn set_served_time(draft: &mut Draft, now: ServedTime) {
     draft.set(Own::ServedTime.key(), &now);
+}
+
+pub(crate) fn namenodes_key() -> Key {
+    Own::Namenodes.key()
+}
+
+/// Of version 0, and empty, until the namenodes are first changed.
+pub(crate) fn namenodes(view: ReadView) -> NamenodeList {
+    view.get(&Own::Namenodes.key()).unwrap_or_default()
+}
+
+pub(crate) fn set_namenodes(draft: &mut Draft, list: &NamenodeList) {
+    draft.set(Own::Namenodes.key(), list);
 }
 
 pub(crate) fn open_sessions(view: ReadView<'_>) -> impl Iterator<Item = (SessionId, SessionRow)> {

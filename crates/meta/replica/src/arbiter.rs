@@ -3,25 +3,24 @@
 use std::io;
 use std::sync::Arc;
 
-use pactfs_commit::{Effect, Event, Message, Names};
+use pactfs_commit::{Effect, Event, Message};
 use pactfs_host::{Frame, Host, Listener, Network, Task};
+use pactfs_net::KnownNamenodes;
 use pactfs_types::{Incarnation, NodeName, Role, wire};
 use parking_lot::Mutex;
 
 use crate::Config;
-use crate::peers::{Links, Node, Peers};
+use crate::peers::{Node, Peers};
 
 /// Runs until dropped.
 pub struct Arbiter {
     linked: Arc<Linked>,
-    namenodes: Vec<NodeName>,
     _tasks: Vec<Task>,
 }
 
 struct Linked {
     arbiter: Mutex<pactfs_commit::ArbiterMachine>,
-    links: Links,
-    incarnation: Incarnation,
+    peers: Arc<Peers>,
 }
 
 impl Arbiter {
@@ -32,16 +31,17 @@ impl Arbiter {
         config: Config,
     ) -> io::Result<Self> {
         let peers = Peers::new(&host, network, Role::Arbiter, &config)?;
-        let arbiter =
-            Mutex::new(pactfs_commit::ArbiterMachine::new(peers.me, Names::of(&config.roster), config.settings));
-        let (links, dialers) = peers.links();
-        let linked = Arc::new(Linked { arbiter, links, incarnation: peers.me.incarnation });
-        let namenodes = config.roster.namenodes.iter().map(|namenode| namenode.name).collect();
-        Ok(Self { _tasks: peers.run(listener, dialers, &linked), linked, namenodes })
+        let arbiter = Mutex::new(pactfs_commit::ArbiterMachine::new(peers.me, peers.names(), config.settings));
+        let linked = Arc::new(Linked { arbiter, peers: peers.clone() });
+        Ok(Self { _tasks: peers.run(listener, &linked), linked })
+    }
+
+    pub fn namenodes(&self) -> &KnownNamenodes {
+        &self.linked.peers.namenodes
     }
 
     pub fn namenodes_heard(&self) -> usize {
-        self.namenodes.iter().filter(|&&namenode| self.linked.hears(namenode)).count()
+        self.namenodes().list().names().filter(|&namenode| self.linked.hears(namenode)).count()
     }
 }
 
@@ -50,10 +50,13 @@ impl Node for Linked {
 
     fn step(&self, event: Event) {
         let mut arbiter = self.arbiter.lock();
+        if arbiter.names().version != self.peers.namenodes.version() {
+            arbiter.set_names(self.peers.names());
+        }
         arbiter.step(event);
         for effect in arbiter.take_effects() {
             let Effect::Send { to, message } = effect else { unreachable!("an arbiter only sends") };
-            self.links.send(to, message);
+            self.peers.send(to, message);
         }
     }
 
@@ -63,10 +66,17 @@ impl Node for Linked {
 
     /// The other end of a [shortcut](crate::shortcut).
     async fn answer(self: &Arc<Self>, _: &mut (), question: Frame) -> Option<Frame> {
+        if let Some(referral) = self.peers.referral(&question) {
+            return Some(referral);
+        }
         let (_, Message::Confirm { epoch, round }): (Incarnation, _) = wire::decode(&question.head).ok()? else {
             return None;
         };
         let answer = self.arbiter.lock().confirmation(epoch, round)?;
-        Some(Frame { call: question.call, head: wire::encode(&(self.incarnation, answer)), ..Frame::default() })
+        Some(Frame {
+            call: question.call,
+            head: wire::encode(&(self.peers.me.incarnation, answer)),
+            ..Frame::default()
+        })
     }
 }

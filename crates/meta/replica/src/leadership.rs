@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use pactfs_commit::{Epoch, Mark};
+use pactfs_net::KnownNamenodes;
 use pactfs_store::Store;
 use pactfs_types::batch::Batch;
 use pactfs_types::history::BatchId;
@@ -113,6 +114,10 @@ impl Leadership {
     /// The members of the view that we coordinate.
     pub fn members(&self) -> Vec<NodeName> {
         self.shared.with(|core| core.node.status().members)
+    }
+
+    pub fn namenodes(&self) -> &KnownNamenodes {
+        &self.shared.peers.namenodes
     }
 
     /// Whether its heartbeats arrive.

@@ -26,6 +26,7 @@ mod scrub;
 mod shared;
 mod shortcut;
 mod source;
+mod stored_list;
 mod tenure;
 mod writer;
 
@@ -34,12 +35,14 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use pactfs_commit::{NamenodeMachine, Names};
+use pactfs_commit::NamenodeMachine;
 use pactfs_host::{Disk, Host, Listener, Network, Task};
+use pactfs_net::KnownNamenodes;
 use pactfs_store::Store;
 use pactfs_types::batch::{RowKey, RowValue};
 use pactfs_types::coordinator::Refusal;
 use pactfs_types::figures::Replicating;
+use pactfs_types::namenodes::NamenodeList;
 use pactfs_types::{NodeName, Position, Role};
 
 pub use arbiter::Arbiter;
@@ -83,13 +86,14 @@ impl Replica {
         let log = DiskLog::open(disk.clone(), lineage::past_of(&store), &config)?;
         let mut stored = applier::replay(&log, &store, &config)?;
         let set_aside = aside::take_stock(&log, &store, &mut stored)?;
-        let node = NamenodeMachine::new(peers.me, Names::of(&config.roster), config.settings.clone(), stored);
-        let (links, dialers) = peers.links();
-        let mut shared = ReplicaState::new(host.clone(), config, peers.clone(), node, links, log, store);
+        peers.namenodes.adopt(stored_list::read(&*disk)?);
+        let node = NamenodeMachine::new(peers.me, peers.names(), config.settings.clone(), stored);
+        let mut shared = ReplicaState::new(host.clone(), config, peers.clone(), node, log, store);
         shared.set_aside = set_aside;
         let shared = Arc::new(shared);
         scrub::scrub_at_start(&shared);
-        let mut tasks = peers.run(listener, dialers, &shared);
+        let mut tasks = peers.run(listener, &shared);
+        tasks.push(host.spawn(stored_list::keep_stored(shared.clone(), disk.clone())));
         tasks.push(host.spawn(writer::write_log(shared.clone())));
         tasks.push(host.spawn(applier::apply_decided(shared.clone())));
         tasks.push(host.spawn(applier::flush_and_trim(shared.clone())));
@@ -119,6 +123,15 @@ impl Replica {
     /// Whether a view has installed its log on this process, and for all that it knows still counts on its votes.
     pub fn is_member(&self) -> bool {
         self.shared.with(|core| core.node.is_member())
+    }
+
+    pub fn namenodes(&self) -> &KnownNamenodes {
+        &self.shared.peers.namenodes
+    }
+
+    /// The list of namenodes that this one goes by, unless a restart could still make it forget that.
+    pub fn stored_namenodes(&self) -> Option<NamenodeList> {
+        stored_list::if_stored(&self.shared)
     }
 
     pub fn status(&self) -> ReplicaStatus {

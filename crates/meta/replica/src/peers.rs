@@ -4,20 +4,33 @@
 //! The other carries everything, heartbeats too, so that a peer is not given up because TCP is backing off on one.
 //! A message that finds its queue full or its peer gone is dropped: the state machines repeat what matters. When a
 //! peer dies our heartbeat connection to it closes, and that is noticed at once.
+//!
+//! Peers come and go with the list of namenodes. A namenode sends its list ahead of all else on each connection, and
+//! again when it changes.
 
 use std::collections::BTreeMap;
 use std::io;
+use std::pin::pin;
 use std::sync::Arc;
+use std::time::Duration;
 
+use futures::FutureExt;
 use futures::stream::{FuturesUnordered, StreamExt};
-use pactfs_commit::{Event, Message, Process};
+use pactfs_commit::{Event, Message, Names, Process};
 use pactfs_host::{Connection, Frame, Host, Listener, Network, Task};
+use pactfs_net::KnownNamenodes;
+use pactfs_types::config::NamenodeAddress;
+use pactfs_types::namenodes::NamenodeList;
 use pactfs_types::{Identity, Incarnation, NodeName, Role, wire};
+use parking_lot::RwLock;
 use tokio::sync::{Notify, mpsc};
 
 use crate::Config;
 
+const OUTSIDER_TIME_MAX: Duration = Duration::from_secs(5);
 const QUEUE_MESSAGES_MAX: usize = 4096;
+/// The list of namenodes is sent again after so many heartbeats, since any message may be lost.
+const LIST_EVERY: u32 = 20;
 /// The `call` of a frame that carries a protocol message. Any other is a request of [`crate::call`].
 const ONE_WAY: u64 = 0;
 
@@ -39,77 +52,106 @@ pub trait Node: Send + Sync + 'static {
 
 pub struct Peers {
     pub me: Process,
+    pub namenodes: KnownNamenodes,
     host: Host,
     network: Arc<dyn Network>,
     config: Config,
-    peers: BTreeMap<NodeName, PeerAddress>,
+    links: RwLock<BTreeMap<NodeName, Link>>,
 }
 
-struct PeerAddress {
-    role: Role,
-    addr: String,
+/// The sending ends of the queues to one peer.
+struct Link {
+    heartbeats: mpsc::Sender<Message>,
+    everything: mpsc::Sender<Message>,
     /// It has just dialled us, so it is worth dialling now.
-    has_called: Notify,
+    has_called: Arc<Notify>,
 }
 
-/// The sending ends of the queues to every peer, for heartbeats alone and for everything.
-pub struct Links(BTreeMap<(NodeName, bool), mpsc::Sender<Message>>);
-
-pub struct LinkDialer {
+struct LinkDialer {
     peer: NodeName,
     for_heartbeats: bool,
     queue: mpsc::Receiver<Message>,
 }
 
-impl Links {
-    pub fn send(&self, to: NodeName, message: Message) {
-        let enqueue =
-            |for_heartbeats, message| _ = self.0.get(&(to, for_heartbeats)).map(|it| it.try_send(message).is_ok());
-        if let Some(copy) = message.express_copy() {
-            enqueue(true, copy);
-        }
-        enqueue(false, message);
-    }
-}
-
 impl Peers {
     pub fn new(host: &Host, network: Arc<dyn Network>, role: Role, config: &Config) -> io::Result<Arc<Self>> {
-        let peer = |role, addr: &String| PeerAddress { role, addr: addr.clone(), has_called: Notify::new() };
-        let namenodes = config.roster.namenodes.iter().map(|it| (it.name, peer(Role::Namenode, &it.peer_addr)));
-        let arbiters = config.roster.arbiters.iter().map(|it| (it.name, peer(Role::Arbiter, &it.addr)));
-        let mut peers: BTreeMap<_, _> = namenodes.chain(arbiters).collect();
-        let identity = network.identity();
-        let Some(name) = name_in(&peers, identity).filter(|_| identity.role == role) else {
-            let (name, role) = (&identity.name, role.name());
-            return Err(io::Error::other(format!("the roster has no {role} {name}; add it, or use other credentials")));
-        };
-        peers.retain(|other, peer| *other != name && (role == Role::Namenode || peer.role == Role::Namenode));
+        let identity = network.identity().clone();
+        let name = identity.name.parse().map_err(io::Error::other)?;
         let me = Process { name, incarnation: Incarnation(host.random()) };
-        Ok(Arc::new(Self { me, host: host.clone(), network, config: config.clone(), peers }))
+        let (namenodes, links) = (KnownNamenodes::new(&config.roster), RwLock::default());
+        let peers = Self { me, namenodes, host: host.clone(), network, config: config.clone(), links };
+        if identity.role != role || peers.role_of(name) != Some(role) {
+            let role = role.name();
+            return Err(io::Error::other(format!("the roster has no {role} {name}; add it, or use other credentials")));
+        }
+        Ok(Arc::new(peers))
     }
 
-    pub fn links(&self) -> (Links, Vec<LinkDialer>) {
-        let lanes = self.peers.keys().flat_map(|peer| [(*peer, true), (*peer, false)]);
-        let (senders, dialers) = lanes
-            .map(|(peer, for_heartbeats)| {
-                let (sender, queue) = mpsc::channel(QUEUE_MESSAGES_MAX);
-                (((peer, for_heartbeats), sender), LinkDialer { peer, for_heartbeats, queue })
-            })
-            .unzip();
-        (Links(senders), dialers)
+    pub fn names(&self) -> Names {
+        Names::of(&self.namenodes.list(), &self.config.roster.arbiters)
+    }
+
+    fn role_of(&self, name: NodeName) -> Option<Role> {
+        if self.is_arbiter(name) {
+            Some(Role::Arbiter)
+        } else {
+            self.namenodes.list().get(name).map(|_| Role::Namenode)
+        }
+    }
+
+    /// Its name, if it is our peer. Arbiters are not one another's, and a retired namenode has none.
+    fn peer_name(&self, identity: &Identity) -> Option<NodeName> {
+        let name = identity.name.parse().ok().filter(|name| *name != self.me.name)?;
+        let roles = [self.role_of(name)?, self.role_of(self.me.name)?];
+        (roles[0] == identity.role && roles.contains(&Role::Namenode)).then_some(name)
+    }
+
+    /// Ends when the list of namenodes no longer makes this our peer.
+    async fn parted_from(&self, identity: &Identity) {
+        let mut version = self.namenodes.version();
+        while self.peer_name(identity).is_some() {
+            version = self.namenodes.later_than(Some(version)).await.version;
+        }
+    }
+
+    pub fn send(&self, to: NodeName, message: Message) {
+        if let Some(link) = self.links.read().get(&to) {
+            if let Some(copy) = message.express_copy() {
+                _ = link.heartbeats.try_send(copy);
+            }
+            _ = link.everything.try_send(message);
+        }
     }
 
     /// Feeds `node` with ticks, messages and news of connections.
-    pub fn run(
-        self: &Arc<Self>,
-        listener: Box<dyn Listener>,
-        dialers: Vec<LinkDialer>,
-        node: &Arc<impl Node>,
-    ) -> Vec<Task> {
-        let dialing = dialers.into_iter().map(|dialer| self.host.spawn(self.clone().keep_link(dialer, node.clone())));
+    pub fn run(self: &Arc<Self>, listener: Box<dyn Listener>, node: &Arc<impl Node>) -> Vec<Task> {
+        let arbiters = self.config.roster.arbiters.iter().filter(|_| !self.is_arbiter(self.me.name));
+        let to_arbiters = arbiters.flat_map(|arbiter| self.link_to(arbiter.name, node));
+        let to_namenodes = self.host.spawn(self.clone().link_to_namenodes(node.clone()));
         let ticking = self.host.spawn(self.clone().tick(node.clone()));
         let listening = self.host.spawn(self.clone().listen(listener, node.clone()));
-        dialing.chain([ticking, listening]).collect()
+        to_arbiters.chain([to_namenodes, ticking, listening]).collect()
+    }
+
+    async fn link_to_namenodes(self: Arc<Self>, node: Arc<impl Node>) {
+        let link = |namenode: NamenodeAddress| {
+            let tasks = (namenode.name != self.me.name).then(|| self.link_to(namenode.name, &node));
+            std::future::pending().map(move |()| drop(tasks))
+        };
+        self.namenodes.for_each(link).await;
+    }
+
+    fn link_to(self: &Arc<Self>, peer: NodeName, node: &Arc<impl Node>) -> [Task; 2] {
+        let has_called = Arc::<Notify>::default();
+        let [(heartbeats, first), (everything, second)] = [true, false].map(|for_heartbeats| {
+            let (sender, queue) = mpsc::channel(QUEUE_MESSAGES_MAX);
+            (
+                sender,
+                self.clone().keep_link(LinkDialer { peer, for_heartbeats, queue }, has_called.clone(), node.clone()),
+            )
+        });
+        self.links.write().insert(peer, Link { heartbeats, everything, has_called });
+        [first, second].map(|keeping| self.host.spawn(keeping))
     }
 
     async fn tick(self: Arc<Self>, node: Arc<impl Node>) {
@@ -125,9 +167,11 @@ impl Peers {
     }
 
     pub async fn dial_on(&self, network: &dyn Network, name: NodeName) -> Option<Connection> {
-        let connecting = network.connect(&self.peers.get(&name)?.addr);
+        let arbiters = self.config.roster.arbiters.iter().map(|it| (it.name, it.addr.clone()));
+        let namenodes = self.namenodes.addresses().into_iter().map(|it| (it.name, it.peer_addr));
+        let connecting = network.connect(&arbiters.chain(namenodes).find(|(listed, _)| *listed == name)?.1);
         let connection = self.host.timeout(self.config.dial_timeout, connecting).await.ok()?.ok()?;
-        (name_in(&self.peers, &connection.peer) == Some(name)).then_some(connection)
+        (self.peer_name(&connection.peer) == Some(name)).then_some(connection)
     }
 
     pub async fn rest_before_dialing(&self) {
@@ -135,15 +179,15 @@ impl Peers {
     }
 
     pub fn is_arbiter(&self, name: NodeName) -> bool {
-        self.peers.get(&name).is_some_and(|peer| peer.role == Role::Arbiter)
+        self.config.roster.arbiters.iter().any(|arbiter| arbiter.name == name)
     }
 
-    async fn keep_link(self: Arc<Self>, mut dialer: LinkDialer, node: Arc<impl Node>) {
+    async fn keep_link(self: Arc<Self>, mut dialer: LinkDialer, has_called: Arc<Notify>, node: Arc<impl Node>) {
         let (peer, for_heartbeats) = (dialer.peer, dialer.for_heartbeats);
         let tell = |event| for_heartbeats.then(|| node.step(event));
         let mut failures = 0;
         loop {
-            let has_called = self.peers[&peer].has_called.notified();
+            let has_called = has_called.notified();
             if let Some(connection) = self.dial(peer).await {
                 failures = 0;
                 tell(Event::Connected(peer));
@@ -160,13 +204,23 @@ impl Peers {
     /// Sends queued messages until the connection closes, or its peer has been silent for so long that TCP's own
     /// back-off would delay recovery from a cut.
     async fn carry(&self, dialer: &mut LinkDialer, mut connection: Connection, node: &impl Node) {
+        let send = |message| {
+            let head = wire::encode(&(self.me.incarnation, message));
+            connection.sender.send(Frame { call: ONE_WAY, head, ..Frame::default() });
+        };
         let sending = async {
+            let (is_namenode, mut version_sent, mut heartbeats) = (!self.is_arbiter(self.me.name), 0, 0);
             while let Some(message) = dialer.queue.recv().await {
                 if !connection.sender.has_room() {
                     connection.sender.room().await;
                 }
-                let head = wire::encode(&(self.me.incarnation, message));
-                connection.sender.send(Frame { call: ONE_WAY, head, ..Frame::default() });
+                heartbeats += u32::from(dialer.for_heartbeats && version_sent > 0);
+                if is_namenode && (self.namenodes.version() > version_sent || heartbeats >= LIST_EVERY) {
+                    let list = NamenodeList::clone(&self.namenodes.list());
+                    (version_sent, heartbeats) = (list.version, 0);
+                    send(Message::Namenodes(Box::new(list)));
+                }
+                send(message);
             }
         };
         let silence = async {
@@ -181,6 +235,7 @@ impl Peers {
             () = sending => {}
             _ = connection.receiver.receive() => {}
             () = silence => {}
+            () = self.parted_from(&connection.peer) => {}
         }
     }
 
@@ -192,16 +247,20 @@ impl Peers {
                 Some(()) = open.next() => continue,
                 connection = listener.accept() => connection,
             };
-            let Some(name) = name_in(&self.peers, &connection.peer) else {
-                tracing::warn!(peer = ?connection.peer, "refusing a connection from outside the roster");
-                continue;
-            };
-            self.peers[&name].has_called.notify_waiters();
+            let name = self.peer_name(&connection.peer);
+            if let Some(name) = name
+                && let Some(link) = self.links.read().get(&name)
+            {
+                link.has_called.notify_waiters();
+            }
             // A task of its own, so that a peer that is sending much cannot delay another's heartbeats.
             let (peers, node) = (self.clone(), node.clone());
             let (ended, end) = tokio::sync::oneshot::channel::<()>();
             let task = self.host.spawn(async move {
-                peers.receive(name, connection, node).await;
+                match name {
+                    Some(name) => peers.receive(name, connection, node).await,
+                    None => _ = peers.host.timeout(OUTSIDER_TIME_MAX, peers.meet_outsider(connection)).await,
+                }
                 drop(ended);
             });
             open.push(async move {
@@ -211,14 +270,43 @@ impl Peers {
         }
     }
 
+    /// A namenode that is not on our list may bring a later one. Anyone may ask an arbiter where the namenodes are.
+    async fn meet_outsider(&self, mut connection: Connection) {
+        let is_namenode = connection.peer.role == Role::Namenode;
+        if is_namenode || self.is_arbiter(self.me.name) {
+            let Some(frame) = connection.receiver.receive().await else { return };
+            if is_namenode && let Ok((_, Message::Namenodes(list))) = wire::decode::<(Incarnation, _)>(&frame.head) {
+                return self.namenodes.adopt(*list);
+            }
+            if let Some(referral) = self.referral(&frame) {
+                connection.sender.send(referral);
+                // Hanging up first could lose the answer.
+                return drop(connection.receiver.receive().await);
+            }
+        }
+        tracing::warn!(peer = ?connection.peer, "refusing a connection from outside the roster");
+    }
+
+    /// An arbiter's answer, if this is a request of [`pactfs_types::namenodes::ReferralProtocol`].
+    pub fn referral(&self, request: &Frame) -> Option<Frame> {
+        let answer = || wire::encode(&self.namenodes.list().namenodes);
+        (request.head.is_empty() && self.is_arbiter(self.me.name)).then(|| Frame {
+            call: request.call,
+            head: answer(),
+            ..Frame::default()
+        })
+    }
+
     async fn receive<N: Node>(&self, name: NodeName, mut connection: Connection, node: Arc<N>) {
-        let is_namenode = self.peers[&name].role == Role::Namenode;
+        let (is_namenode, mut parted) =
+            (connection.peer.role == Role::Namenode, pin!(self.parted_from(&connection.peer)));
         let mut session = N::Inbound::default();
         let (mut idle, mut has_spoken) = (self.host.sleep(self.config.idle_timeout), false);
         loop {
             let frame = tokio::select! {
                 biased;
                 frame = connection.receiver.receive() => frame,
+                () = &mut parted => return,
                 () = node.outstays(&session, name) => return,
                 () = &mut idle => {
                     if !std::mem::take(&mut has_spoken) {
@@ -237,6 +325,7 @@ impl Peers {
                 continue;
             }
             match wire::decode::<(Incarnation, Message)>(&frame.head) {
+                Ok((_, Message::Namenodes(list))) if is_namenode => self.namenodes.adopt(*list),
                 Ok((incarnation, message)) if is_namenode || message.may_come_from_arbiter() => {
                     node.step(Event::Received { from: Process { name, incarnation }, message });
                 }
@@ -244,9 +333,4 @@ impl Peers {
             }
         }
     }
-}
-
-/// The roster's name for this identity, if it has the role that the roster gives that name.
-fn name_in(peers: &BTreeMap<NodeName, PeerAddress>, identity: &Identity) -> Option<NodeName> {
-    identity.name.parse().ok().filter(|name| peers.get(name).is_some_and(|peer| peer.role == identity.role))
 }

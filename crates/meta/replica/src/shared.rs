@@ -17,7 +17,7 @@ use crate::Config;
 use crate::brake::WriteThrottle;
 use crate::findings::Findings;
 use crate::log::DiskLog;
-use crate::peers::{Links, Peers};
+use crate::peers::Peers;
 use crate::shortcut::Shortcut;
 use crate::tenure::{Deposed, Tenure};
 
@@ -33,7 +33,8 @@ pub struct ReplicaState {
     /// The batches that a view must hold before what was [set aside](crate::aside) may go.
     pub set_aside: Vec<Mark>,
     core: Mutex<Core>,
-    links: Links,
+    /// The version of the list of namenodes that is on our disk.
+    pub stored_list_version: AtomicU64,
     pub shortcut: Shortcut,
     pub wake_writer: Notify,
     pub wake_applier: Notify,
@@ -91,7 +92,6 @@ impl ReplicaState {
         config: Config,
         peers: Arc<Peers>,
         node: NamenodeMachine,
-        links: Links,
         log: DiskLog,
         store: Store,
     ) -> Self {
@@ -122,7 +122,7 @@ impl ReplicaState {
             store,
             set_aside: Vec::new(),
             core,
-            links,
+            stored_list_version: AtomicU64::new(0),
             shortcut: Shortcut::default(),
             wake_writer,
             wake_applier,
@@ -136,7 +136,7 @@ impl ReplicaState {
 
     /// Runs `action` on the core, and then carries out whatever the state machine has asked for.
     pub fn with<T>(&self, action: impl FnOnce(&mut Core) -> T) -> T {
-        self.with_sending(action, |to, message| self.links.send(to, message))
+        self.with_sending(action, |to, message| self.peers.send(to, message))
     }
 
     /// A read has arrived on a thread that serves clients.
@@ -145,7 +145,7 @@ impl ReplicaState {
             |core| core.read(tenure),
             |to, question| {
                 if !(self.peers.is_arbiter(to) && self.shortcut.ask(self.peers.me, to, &question)) {
-                    self.links.send(to, question);
+                    self.peers.send(to, question);
                 }
             },
         )
@@ -153,6 +153,10 @@ impl ReplicaState {
 
     fn with_sending<T>(&self, action: impl FnOnce(&mut Core) -> T, mut send: impl FnMut(NodeName, Message)) -> T {
         let mut core = self.core.lock();
+        // Here, so that the machine takes no step under an earlier list than one that we have said we hold.
+        if core.node.names().version != self.peers.namenodes.version() {
+            core.node.set_names(self.peers.names());
+        }
         let result = action(&mut core);
         let mut confirmed = Vec::new();
         for effect in core.node.take_effects() {

@@ -3,17 +3,19 @@
 mod convergence;
 mod durability;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use pactfs_client::{Client, Options};
 use pactfs_datanode::store::BlockStore;
-use pactfs_host::Host;
+use pactfs_host::{Disk, Host};
 use pactfs_job_api::JobClient;
 use pactfs_store::Store;
-use pactfs_types::{Identity, NodeName, Role};
+use pactfs_types::config::NamenodeAddress;
+use pactfs_types::namenodes::NamenodeList;
+use pactfs_types::{Identity, NodeName, Role, wire};
 use parking_lot::Mutex;
 
 use crate::batch_record::BatchRecord;
@@ -54,6 +56,10 @@ pub struct World {
     pub director: Arc<Process>,
     pub host: Host,
     pub machines: Vec<Machine>,
+    /// Namenodes that have not been added yet, or have been retired.
+    pub unlisted: Mutex<BTreeSet<NodeName>>,
+    /// The namenodes in the file of each that has been added.
+    pub newcomers_files: Mutex<BTreeMap<NodeName, Vec<NamenodeAddress>>>,
     pub wiretap: Mutex<Wiretap>,
     pub history: History,
     pub batch: Mutex<BatchRecord>,
@@ -106,6 +112,14 @@ impl Machine {
         self.state.lock().blocks.clone()
     }
 
+    /// The version of the list of namenodes on its disk.
+    pub fn stored_list_version(&self) -> Option<u64> {
+        let file = SimDisk::new(self.disk().copy_image(), false).open("namenodes").ok()?;
+        let mut bytes = vec![0; file.size().ok()? as usize];
+        file.read_at(0, &mut bytes).ok()?;
+        Some(wire::decode::<NamenodeList>(bytes.get(size_of::<u32>()..)?).ok()?.version)
+    }
+
     pub fn kill(&self) {
         self.process().inspect(|process| process.kill());
     }
@@ -121,6 +135,7 @@ impl World {
         let (mut knobs, executor) = (Knobs::draw(&dice), Executor::new(dice.clone()));
         adjust(&mut knobs);
         let roles = (knobs.roster.namenodes.iter().map(|it| (it.name, Role::Namenode)))
+            .chain(knobs.spare_namenodes.iter().map(|name| (*name, Role::Namenode)))
             .chain(knobs.roster.arbiters.iter().map(|it| (it.name, Role::Arbiter)))
             .chain(knobs.datanodes.iter().map(|it| (it.name, Role::Datanode)))
             .chain(knobs.roster.schedulers.iter().map(|it| (it.name, Role::Scheduler)))
@@ -134,6 +149,8 @@ impl World {
             Self {
                 fabric: Fabric::new(executor.clone(), knobs.calm, Box::new(tap)),
                 host: director.host(),
+                unlisted: Mutex::new(knobs.spare_namenodes.iter().copied().collect()),
+                newcomers_files: Mutex::default(),
                 wiretap: Mutex::default(),
                 history: History::default(),
                 batch: Mutex::default(),
@@ -165,13 +182,15 @@ impl World {
     }
 
     pub fn all(&self, role: Role) -> impl Iterator<Item = &Machine> {
-        self.machines.iter().filter(move |machine| machine.role == role)
+        self.machines
+            .iter()
+            .filter(move |machine| machine.role == role && !self.unlisted.lock().contains(&machine.name))
     }
 
     /// Every batch that any namenode has learnt was decided.
     pub fn decided_rows(&self) -> Store {
         let mut furthest = self.furthest.lock();
-        for store in self.all(Role::Namenode).filter_map(|machine| machine.state.lock().store.clone()) {
+        for store in self.machines.iter().filter_map(|machine| machine.state.lock().store.clone()) {
             if store.applied() > furthest.applied() {
                 *furthest = store;
             }

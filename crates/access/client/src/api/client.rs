@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use pactfs_host::{Host, Network};
 use pactfs_net::TlsNetwork;
-use pactfs_types::config::{Layout, Roster};
+use pactfs_types::config::{Layout, NamenodeAddress, Roster};
 use pactfs_types::coordinator::{Comparison, OpenTransaction, Outcome, Request, Response, Status};
 use pactfs_types::datanode::DatanodeInfo;
 use pactfs_types::delegation::{Delegation, Warrant};
@@ -171,6 +171,7 @@ impl Client {
                 | StartMaintenance(_)
                 | EndMaintenance(_),
             ) => self.login.cluster.order(request).await,
+            Request::ChangeNamenodes(_) => self.login.cluster.order(request).await,
             _ => self.login.cluster.ask(request).await,
         }
     }
@@ -197,7 +198,17 @@ impl Client {
         }
     }
 
-    /// Sends a request once to each namenode, coordinator or not, and returns the answers in the roster's order.
+    /// Asks which namenodes there are now. If none answers, it returns those last heard of.
+    pub async fn find_namenodes(&self) -> Vec<NamenodeAddress> {
+        self.login.cluster.coordinator.find_namenodes(self.timeout()).await
+    }
+
+    /// The namenodes last heard of.
+    pub fn namenodes(&self) -> Vec<NamenodeAddress> {
+        self.login.cluster.coordinator.known_namenodes().addresses()
+    }
+
+    /// Sends a request once to each of [`Self::namenodes`], coordinator or not, and returns the answers in that order.
     pub async fn request_of_each_namenode(&self, request: &Request) -> Vec<Result<Response>> {
         let cluster = &self.login.cluster;
         cluster.ask_each_namenode(request, cluster.options.timeout).await

@@ -11,9 +11,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use pactfs_host::{Host, Instant};
-use pactfs_net::{Channel, CoordinatorLink};
+use pactfs_net::CoordinatorLink;
 use pactfs_types::NodeName;
-use pactfs_types::coordinator::{CoordinatorProtocol, Grant, Refusal, Request, Response, SideRead};
+use pactfs_types::coordinator::{Grant, Refusal, Request, Response, SideRead};
 use pactfs_types::delegation::Warrant;
 use pactfs_types::op::Located;
 use pactfs_types::ticket::{ReadTicket, Signed};
@@ -64,7 +64,8 @@ impl SideReader {
         if now - asked_at >= TICKET_AGE_MAX || ticket.claim.validity.reign < self.link.reign() {
             return None;
         }
-        let (name, channel) = self.quickest(now)?;
+        let name = self.quickest(now)?;
+        let channel = self.link.channel_to(name)?;
         let FileRange { path, offset, length } = range.clone();
         let request = Request::SideRead(Box::new(SideRead { grant, ticket, path, offset, length, warrant }));
         let located = match channel.call(&request, self.timeout).await {
@@ -74,25 +75,25 @@ impl SideReader {
             _ => {
                 self.latencies
                     .lock()
-                    .insert(*name, MemberLatency { round_trip: None, stale_at: self.host.now() + FAILURE_LIFE });
+                    .insert(name, MemberLatency { round_trip: None, stale_at: self.host.now() + FAILURE_LIFE });
                 return None;
             }
         };
         let weight = if located.is_some() { 1 } else { DECLINING_HANDICAP };
-        self.note_round_trip(*name, (self.host.now() - now) * weight);
+        self.note_round_trip(name, (self.host.now() - now) * weight);
         located
     }
 
     /// The namenode to ask. Any one of them may be far away, or on a busy machine.
-    fn quickest(&self, now: Instant) -> Option<&(NodeName, Channel<CoordinatorProtocol>)> {
+    fn quickest(&self, now: Instant) -> Option<NodeName> {
         let (coordinator, latencies) = (self.link.coordinator(), self.latencies.lock());
-        let costs = self.link.namenodes().iter().filter_map(|namenode @ (name, _)| {
-            let latency = latencies.get(name).filter(|latency| now < latency.stale_at);
+        let costs = self.link.namenodes().into_iter().filter_map(|name| {
+            let latency = latencies.get(&name).filter(|latency| now < latency.stale_at);
             let round_trip = latency.map_or(Some(Duration::ZERO), |latency| latency.round_trip)?;
-            let handicap = if coordinator == Some(*name) { COORDINATOR_HANDICAP } else { 1 };
-            Some(((round_trip * handicap, handicap), namenode))
+            let handicap = if coordinator == Some(name) { COORDINATOR_HANDICAP } else { 1 };
+            Some(((round_trip * handicap, handicap), name))
         });
-        costs.min_by_key(|(cost, _)| *cost).map(|(_, namenode)| namenode)
+        costs.min_by_key(|(cost, _)| *cost).map(|(_, name)| name)
     }
 
     fn note_round_trip(&self, name: NodeName, latest: Duration) {

@@ -106,10 +106,12 @@ impl ClusterLink {
 
     /// Asks the coordinator, and failing that every namenode, and waits `patience` for each of the two.
     async fn status_within(&self, patience: Duration) -> Result<Status> {
-        if let Ok(Ok(Response::Status(status))) = self.host.timeout(patience, self.ask(&Request::Status)).await
-            && status.is_confirmed
-        {
-            return Ok(status);
+        if let Ok(Ok(Response::Status(status))) = self.host.timeout(patience, self.ask(&Request::Status)).await {
+            if status.is_confirmed {
+                return Ok(status);
+            }
+            // Its successor may be a namenode that we have not heard of.
+            _ = self.host.timeout(patience, self.coordinator.find_namenodes(patience)).await;
         }
         let (mut statuses, mut troubles) = (Vec::new(), Vec::new());
         for answer in self.ask_each_namenode(&Request::Status, patience).await {

@@ -230,10 +230,10 @@ async fn set_worker_drained(context: &Context, worker: NodeName, is_drained: boo
 
 /// There may be no coordinator, so every namenode is told.
 async fn declare_lost(context: &Context, client: &Client, namenode: Option<NodeName>) -> Result<()> {
-    let roster = context.config()?.roster;
+    let namenodes = client.find_namenodes().await;
     let answers = client.request_of_each_namenode(&Request::DeclareLost { namenode }).await;
     let (mut told, mut refusals, mut declared) = (Vec::new(), Vec::new(), Vec::new());
-    for (asked, answer) in roster.namenodes.iter().zip(answers) {
+    for (asked, answer) in namenodes.iter().zip(answers) {
         match answer {
             Ok(Response::Declared(before)) => {
                 told.push(asked.name);
@@ -248,7 +248,7 @@ async fn declare_lost(context: &Context, client: &Client, namenode: Option<NodeN
     }
     // The lost one cannot have declared itself.
     let is_settled = |name| told.contains(name) || declared.contains(name);
-    if namenode.is_none() && !roster.namenodes.iter().all(|it| is_settled(&it.name)) {
+    if namenode.is_none() && !namenodes.iter().all(|it| is_settled(&it.name)) {
         let why = format!("a namenode that was not told may still hold the declaration:\n  {}", refusals.join("\n  "));
         bail!(Error::unknown(why));
     }

@@ -47,7 +47,7 @@ impl AuditArgs {
     pub async fn run(self, context: &Context, client: &Client) -> Result<()> {
         let search = AuditSearch { user: self.user, path: self.path, since_ms: self.since.unwrap_or(0), resume: None };
         let tail = |namenode| LogCursor { namenode, fetched: VecDeque::new(), search: Some(search.clone()) };
-        let mut tails = Vec::from_iter(context.config()?.roster.namenodes.iter().map(|namenode| tail(namenode.name)));
+        let mut tails = Vec::from_iter(client.find_namenodes().await.iter().map(|namenode| tail(namenode.name)));
         let (mut out, patience) = (BufWriter::new(io::stdout()), PATIENCE.min(context.timeout));
         let answered = try_join_all(tails.iter_mut().map(|tail| tail.fill(client, patience))).await?;
         if !answered.contains(&true) {

@@ -21,6 +21,7 @@ mod keys_folder;
 mod maintenance;
 mod metadata_backup;
 mod mount;
+mod namenodes;
 mod node;
 mod put;
 mod queue;

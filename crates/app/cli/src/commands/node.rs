@@ -19,7 +19,7 @@ use pactfs_host::{Host, Listener, LocalDisk, Network};
 use pactfs_job_api::Counted;
 use pactfs_monitor::{Dashboard, Site};
 use pactfs_namenode::{Namenode, PeerSide, VitalSide};
-use pactfs_net::{RevocationList, TlsNetwork, Visitor};
+use pactfs_net::{KnownNamenodes, RevocationList, TlsNetwork, Visitor};
 use pactfs_replica::Arbiter;
 use pactfs_scheduler::{Scheduler, SchedulerConfig};
 use pactfs_store::Store;
@@ -236,7 +236,7 @@ impl ServeCommand {
         let _entered = runtime.enter();
         let (node, visitors) = NodeBase::load(role, flags)?;
         let mut told_to_drain = signal(SignalKind::user_defined1())?;
-        let (mut folder, mut namenode, mut worker) = (None, None, None);
+        let (mut folder, mut namenode, mut arbiter, mut worker) = (None, None, None, None);
         let running: RunningNode = match &self {
             Self::Namenode { data, peer_listen, audit_size, transaction_memory, founding, .. } => {
                 let (claimed, store) = node.claim(data, |disk| {
@@ -255,9 +255,7 @@ impl ServeCommand {
                     )?)
                     .clone()
             }
-            Self::Arbiter(_) => {
-                Arc::new(Arbiter::start(Host::current(), node.network.clone(), node.listen()?, node.replica_config()?)?)
-            }
+            Self::Arbiter(_) => arbiter.insert(node.start_arbiter()?).clone(),
             Self::Datanode(flags) if flags.data.len() > 1 || flags.disks_in.is_some() => node.start_disks(flags)?,
             Self::Datanode(flags) => {
                 let (claimed, ()) = node.claim(&flags.data[0], |disk| Ok(pactfs_datanode::check_format(disk)?))?;
@@ -268,7 +266,9 @@ impl ServeCommand {
         };
         let dashboard = (role == Role::Scheduler)
             .then(|| Dashboard::start(Host::current(), node.network.clone(), node.config.roster.clone()));
-        let _following = node.revocations.follow(&Host::current(), &node.network, &node.config.roster);
+        let among_peers = namenode.as_ref().map(|it| it.namenodes()).or(arbiter.as_ref().map(|it| it.namenodes()));
+        let namenodes = among_peers.cloned().unwrap_or_else(|| KnownNamenodes::new(&node.config.roster));
+        let _following = node.revocations.follow(&Host::current(), &node.network, &namenodes);
         let (credentials, measured) = (node.config.credentials.clone(), running.clone());
         let site = Site {
             credentials,
@@ -281,7 +281,7 @@ impl ServeCommand {
         // `cluster up` waits for this line. Otherwise a node needs no stdout.
         _ = output::print(&format!("{} has started", node.config.name));
 
-        let follower = Follower { role, network: node.tls.clone(), roster: node.config.roster.clone(), folder };
+        let follower = Follower { role, network: node.tls.clone(), namenodes, folder };
         let drained = async {
             told_to_drain.recv().await;
             tracing::info!("draining, as asked");
@@ -395,6 +395,12 @@ impl NodeBase {
         (config.settings.calm_silence, config.settings.stall) =
             (Some(timeouts.namenode_silence), timeouts.namenode_stall);
         Ok(config)
+    }
+
+    fn start_arbiter(&self) -> Result<Arc<Arbiter>> {
+        let listener = listen(&*self.tls, &self.listen_addr)?;
+        let listener = self.revocations.guard_arbiters_listener(listener, self.tls.identity());
+        Ok(Arc::new(Arbiter::start(Host::current(), self.network.clone(), listener, self.replica_config()?)?))
     }
 
     fn namenode_config(&self, master_key: Key) -> Result<pactfs_namenode::Config> {

@@ -11,8 +11,8 @@ use pactfs_types::site::{DEFAULT_SITE, Site};
 use pactfs_types::{NodeName, Role};
 use serde_json::json;
 
-use super::keys_folder::{load_locked, local_cluster, not_yet_obeyed};
-use super::users;
+use super::keys_folder::{load_locked, local_cluster, not_yet_obeyed, start_advice, start_command};
+use super::{namenodes, users};
 use crate::address::{default_port, with_port};
 use crate::context::Threads::One;
 use crate::context::{Context, refuse_under_transaction};
@@ -99,17 +99,6 @@ impl InitArgs {
     }
 }
 
-fn start_command(dir: &Path, node: &NodePlan) -> String {
-    let has_disk = matches!(node.role, Role::Namenode | Role::Datanode | Role::Worker);
-    let data = if has_disk { format!(" --data /var/lib/pactfs/{}", node.name) } else { String::new() };
-    let place = match &node.addr {
-        _ if node.role == Role::Worker => " --task-accounts 60000-60999   # as root, with ids that are unused".into(),
-        Some(addr) => format!("   # on {addr}"),
-        None => String::new(),
-    };
-    format!("  pactfs {} --config {}{data}{place}\n", node.role.name(), Blueprint::node_file(dir, node.name).display())
-}
-
 /// Add a node to a cluster's configuration, take one out, or revoke its key
 #[derive(Subcommand)]
 #[command(after_help = "Example:\n  pactfs node add --dir keys datanode")]
@@ -137,6 +126,27 @@ pub enum NodeCommand {
         #[arg(long)]
         dir: PathBuf,
         name: String,
+    },
+    /// Add a namenode to a running cluster. Nothing is restarted, and nobody else needs a new file
+    #[command(after_help = "Example:\n  pactfs node join --dir keys --addr f.example.org")]
+    Join {
+        /// The folder that `init` or `cluster up` wrote
+        #[arg(long)]
+        dir: PathBuf,
+        /// [default: the next of nn1, nn2 and so on]
+        name: Option<NodeName>,
+        /// Where it will be reached. It also takes the next port
+        #[arg(long, value_name = "HOST[:PORT]")]
+        addr: Option<String>,
+    },
+    /// Take namenodes out of a running cluster for good, whether they are running or dead. Nothing is restarted
+    #[command(after_help = "Example:\n  pactfs node retire --dir keys nn2")]
+    Retire {
+        /// The folder that `init` or `cluster up` wrote
+        #[arg(long)]
+        dir: PathBuf,
+        #[arg(required = true)]
+        names: Vec<NodeName>,
     },
     /// Let one datanode's process serve the folders of others on its machine. They keep their names, and nothing is copied
     #[command(after_help = "Example:\n  pactfs node gather --dir keys dn1 dn2 dn3 dn4")]
@@ -197,6 +207,8 @@ impl NodeCommand {
             Self::Add { dir, role: Role::Mount, name, .. } => add_mount(context, &dir, name),
             Self::Add { dir, role, name, addr } => add(context, &dir, role, name, addr),
             Self::Remove { dir, name } => remove(context, &dir, &name),
+            Self::Join { dir, name, addr } => namenodes::join(context, &dir, name, addr),
+            Self::Retire { dir, names } => namenodes::retire(context, &dir, &names),
             Self::Gather { dir, name, others } => gather(context, &dir, name, &others),
             Self::Rewrite { dir, new_secrets } => rewrite(context, &dir, new_secrets),
             Self::Revoke { name, dir: Some(dir) } => replace_key(context, &dir, &name),
@@ -211,16 +223,17 @@ impl NodeCommand {
 }
 
 fn add(context: &Context, dir: &Path, role: Role, name: Option<NodeName>, addr: Option<String>) -> Result<()> {
+    Blueprint::load(dir)?.check_files_decide(role)?;
     // A local cluster takes the lock itself.
     if let Some(mut cluster) = local_cluster(&Blueprint::load(dir)?, dir)? {
         let name = cluster.add(role, name)?;
-        let advice = format!("Added {name}. It starts with:\n  pactfs cluster start --dir {} {name}\n", dir.display());
+        let advice = start_advice(cluster.blueprint(), dir, cluster.blueprint().node(&name)?);
         return announce_change(context, cluster.blueprint(), cluster.blueprint().node(&name)?, advice);
     }
     let (mut blueprint, _lock) = load_locked(dir)?;
     let node = blueprint.add(role, name, addr.map(|addr| with_port(&addr, default_port(role))))?.clone();
     blueprint.save(dir)?;
-    let advice = format!("Added {}. Give it its file, and run:\n{}", node.name, start_command(dir, &node));
+    let advice = start_advice(&blueprint, dir, &node);
     announce_change(context, &blueprint, &node, advice)
 }
 
@@ -241,6 +254,7 @@ fn remove(context: &Context, dir: &Path, name: &str) -> Result<()> {
         std::fs::remove_file(Blueprint::node_file(dir, name))?;
         return context.announce(&json!({"name": name, "role": Role::Mount}), || format!("Removed {name}."));
     }
+    blueprint.check_files_decide(blueprint.node(name)?.role)?;
     let pid = local_cluster(&blueprint, dir)?.map(|cluster| cluster.node(name)).transpose()?.and_then(|node| node.pid);
     ensure!(pid.is_none(), "{name} is running; stop it first with `pactfs cluster kill`");
     let node = blueprint.remove(name)?;

@@ -33,7 +33,8 @@ pub enum UpgradeCommand {
 
 impl UpgradeCommand {
     pub async fn run(self, context: &Context, client: &Client) -> Result<()> {
-        let config = context.config()?;
+        let mut config = context.config()?;
+        config.roster.namenodes = client.find_namenodes().await;
         let (network, jobs) = (TlsNetwork::new(&config.credentials)?, context.jobs(context.timeout)?);
         let survey = async || Rollout::survey(&network, &config.roster, client, &jobs).await;
         let rollout = survey().await;

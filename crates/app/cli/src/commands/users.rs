@@ -107,7 +107,7 @@ impl UserCommand {
 }
 
 async fn add(context: &Context, name: &str, groups: Vec<String>, out: &Path) -> Result<()> {
-    let config = context.config()?;
+    let mut config = context.config()?;
     let authority = config.authority.as_ref();
     let authority = authority.context("only an administrator may add users; use the cluster's own client.toml")?;
     ensure!(
@@ -120,6 +120,7 @@ async fn add(context: &Context, name: &str, groups: Vec<String>, out: &Path) -> 
             && old.credentials.identity().is_ok_and(|identity| identity.role == Role::User)
     };
     check_replaceable(out, |_| ClientConfig::load(out).is_ok_and(is_a_users))?;
+    config.roster.namenodes = context.client()?.find_namenodes().await;
     let account = register(context, &config, name, &groups).await?;
     let is_registered = account.is_some();
     let Account { groups, generation, .. } = account.unwrap_or(Account { groups, ..Account::default() });
@@ -213,7 +214,9 @@ pub async fn revoke_node(client: &Client, name: NodeName) -> Result<()> {
 }
 
 pub async fn revoked_nodes(client: &Client) -> Result<Vec<String>> {
-    let Response::Revocations(list) = client.request(&Request::Revocations { other_than: None }).await? else {
+    let Response::Revocations(list) =
+        client.request(&Request::Revocations { other_than: None, list_version: None }).await?
+    else {
         bail!(UNEXPECTED)
     };
     Ok(list.nodes.into_keys().collect())

@@ -7,6 +7,7 @@ mod benchmarks;
 mod block_life;
 mod caching;
 mod careless;
+mod changing_namenodes;
 mod coding;
 mod datanode_disks;
 mod documents;

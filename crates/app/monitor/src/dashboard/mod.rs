@@ -141,7 +141,7 @@ impl Dashboard {
         HttpResponse::json(&json!({
             "now_ms": wall_ms(&self.host),
             "viewer": viewer,
-            "roster": self.roster,
+            "roster": Roster { namenodes: self.client.namenodes(), ..self.roster.clone() },
             "status": status,
             "samples": samples,
             "events": events,

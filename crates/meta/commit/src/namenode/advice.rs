@@ -71,6 +71,9 @@ impl NamenodeMachine {
 
     fn advice(&self, writable: Option<&View>) -> Vec<String> {
         let names = &self.cx.names;
+        if !names.namenodes.contains(&self.cx.me.name) {
+            return vec![format!("{} has been retired. The namenodes are {:?}.", self.cx.me.name, names.namenodes)];
+        }
         let is_missing = |name: &NodeName| *name != self.cx.me.name && self.detector.reach(*name).is_none();
         let missing: Vec<_> = names.namenodes.iter().copied().filter(is_missing).collect();
         let mut advice = Vec::from_iter(self.two_filesystems().or_else(|| self.commits_lacking(writable, &missing)));
@@ -82,7 +85,11 @@ impl NamenodeMachine {
             ),
             Some(_) => {}
         }
-        for name in names.all().filter(is_missing).filter(|name| self.pasts().all(|(heard, _)| heard != *name)) {
+        for name in names
+            .all()
+            .filter(is_missing)
+            .filter(|name| !names.barred.contains(name) && self.pasts().all(|(heard, _)| heard != *name))
+        {
             advice.push(format!(
                 "{name} is down, paused or cut off from {}: start it again, or mend the network.",
                 self.cx.me.name
@@ -168,6 +175,12 @@ impl NamenodeMachine {
     }
 
     fn trouble_with(&self, name: NodeName, writable: Option<&View>) -> Option<String> {
+        if self.cx.names.barred.contains(&name) {
+            return Some(format!(
+                "{name} is being added or retired. If that was interrupted, run `pactfs node join` or \
+                 `pactfs node retire` for it."
+            ));
+        }
         let disk = self.disk_of(name)?;
         let is_outside = writable.is_some_and(|view| !view.member_names().contains(&name));
         let behind = self.member.stored().decided().0.saturating_sub(disk.standing.decided.position.0);

@@ -69,6 +69,7 @@ impl NamenodeMachine {
 
     fn wants_view(&self, is_working: bool) -> bool {
         match (&self.coordinator, self.fitness()) {
+            _ if !self.cx.names.may_be_member(self.cx.me.name) => false,
             (_, Fitness::Full | Fitness::Importing) => false,
             (Some(coordinator), Fitness::Fit) if is_working => {
                 let peers: Vec<_> = self.detector.reachable().map(|heard| (heard.process, &heard.report)).collect();

@@ -93,7 +93,7 @@ mod tests {
         let me = Process { name: namenodes[0], incarnation: Incarnation(1) };
         let settings = Settings { datanodes: Some(Vec::new()), ..Settings::default() };
         let mut node =
-            NamenodeMachine::new(me, Names { namenodes, arbiters: Vec::new() }, settings, Recovered::default());
+            NamenodeMachine::new(me, Names { namenodes, ..Names::default() }, settings, Recovered::default());
         assert!(node.objection_to_founding().is_some());
         node.cx.now += HEARING_TIME;
         assert!(node.objection_to_founding().is_none());

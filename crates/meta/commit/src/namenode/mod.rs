@@ -122,6 +122,18 @@ impl NamenodeMachine {
         self.receive_from_self();
     }
 
+    pub fn names(&self) -> &Names {
+        &self.cx.names
+    }
+
+    /// Takes a later list of namenodes. A proposal that was made under the last one is given up.
+    pub fn set_names(&mut self, names: Names) {
+        self.declaration.take_if(|_| names.namenodes != self.cx.names.namenodes);
+        self.cx.names = names;
+        self.detector.follow_names(&self.cx);
+        self.election.round = None;
+    }
+
     fn tick_coordinator(&mut self, passed: Duration) {
         let Some(joiners) = self.coordinator.as_ref().map(|it| self.planner(Some(it.view())).joiners()) else { return };
         let (promise, write_time) = (self.acceptor.promise(), self.usual_write_time());
@@ -296,6 +308,8 @@ impl NamenodeMachine {
         match self.member.fitness() {
             Fitness::Fit if self.cx.now < self.stands_down_until || self.must_leave_for_repair() => Fitness::Slow,
             Fitness::Fit if !self.rejoin_backoff.admits(self.cx.me.name, Default::default(), &self.cx) => Fitness::Slow,
+            // A coordinator that is being retired serves until another has taken over.
+            Fitness::Fit if !self.cx.names.may_be_member(self.cx.me.name) => Fitness::Slow,
             fitness => fitness,
         }
     }
@@ -368,6 +382,7 @@ impl NamenodeMachine {
     }
 
     fn receive_about_views(&mut self, from: Process, message: Message) {
+        let Some(message) = message.heard_under(self.cx.names.version) else { return };
         match message {
             Message::Heartbeat { sequence, hears_you, report, .. } => {
                 let fitness =

@@ -20,7 +20,7 @@ impl NamenodeMachine {
             Message::Heartbeat { report, .. } => report.disk.map(|disk| disk.past),
             Message::Probed { answer: Some(answer), .. } => answer.report.disk.map(|disk| disk.past),
             Message::Sealed { reply, .. } => reply.disk.map(|disk| disk.past),
-            Message::Seal { standing, .. } => Some(standing.decided.into()),
+            Message::Seal { standing, .. } | Message::SealUnderList { standing, .. } => Some(standing.decided.into()),
             _ => None,
         };
         let Some(theirs) = theirs else { return false };

@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use pactfs_commit::{Event, Message, Settings};
+use pactfs_commit::{Event, Message, Names, Settings};
 
 use crate::node::Disk;
 use crate::world::{Packet, World};
@@ -439,4 +439,19 @@ fn two_of_five_go_on_since_nobody_counts_a_majority() {
     "abc".chars().for_each(|letter| world.kill(letter));
     assert!(world.serves());
     assert_eq!(world.view(), "d:de+X");
+}
+
+#[test]
+fn a_namenode_with_a_later_list_lets_no_cold_start_go_by_the_earlier_one() {
+    let mut world = cluster();
+    let before = world.view.clone().map(|view| view.epoch);
+    "abcXY".chars().for_each(|letter| world.kill(letter));
+    "abcXY".chars().for_each(|letter| world.start(letter));
+    world.act('c', |node| {
+        // It is barred, so that it proposes nothing itself.
+        let later = Names { version: 1, barred: vec![node.process.name], ..node.namenode().names().clone() };
+        node.namenode().set_names(later);
+    });
+    world.work(10.0);
+    assert_eq!(world.view.map(|view| view.epoch), before);
 }

@@ -60,7 +60,11 @@ fn letter(name: NodeName) -> char {
 
 impl World {
     pub fn new(namenodes: &str, settings: Settings, seed: u64) -> Self {
-        let names = Names { namenodes: namenodes.chars().map(name).collect(), arbiters: vec![name('X'), name('Y')] };
+        let names = Names {
+            namenodes: namenodes.chars().map(name).collect(),
+            arbiters: vec![name('X'), name('Y')],
+            ..Names::default()
+        };
         let mut world = Self {
             nodes: names.all().map(|name| Node::new(Process { name, incarnation: Incarnation(0) })).collect(),
             names,

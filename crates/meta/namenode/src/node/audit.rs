@@ -30,7 +30,8 @@ impl NamenodeState {
                 self.auditor.note_refusal(&peer, None, described, error);
             }
             (Ok(response), Some(described)) => {
-                let is_polled = matches!(response, Response::BlockManager(Waiting(_) | Rebalancing { .. }));
+                let is_polled =
+                    matches!(response, Response::Waiting(_) | Response::BlockManager(Waiting(_) | Rebalancing { .. }));
                 self.auditor.note_administration(&peer, described, is_polled);
             }
             _ => {}

@@ -45,8 +45,8 @@ impl NamenodeState {
 
     /// The replica takes a revoked peer for one that is down, and would have it started again.
     pub(crate) fn advise_on_revoked_peers(&self, advice: &mut Vec<String>) {
-        let roster = &self.config.replica.roster;
-        let namenodes = roster.namenodes.iter().map(|it| Identity::new(Role::Namenode, &it.name));
+        let (roster, list) = (&self.config.replica.roster, self.replica.namenodes().list());
+        let namenodes = list.namenodes.iter().map(|it| Identity::new(Role::Namenode, &it.name));
         let peers = namenodes.chain(roster.arbiters.iter().map(|it| Identity::new(Role::Arbiter, &it.name)));
         for Identity { name, .. } in peers.filter(|peer| self.revocations.list.check(peer).is_err()) {
             advice.retain(|sentence| !sentence.starts_with(&format!("{name} ")));

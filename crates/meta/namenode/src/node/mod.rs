@@ -13,10 +13,11 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
 use pactfs_audit::AuditLog;
 use pactfs_host::{Disk, Host, Listener, Network, Task};
 use pactfs_namespace::ReadView;
-use pactfs_net::{Call, REVOCATIONS_HOLD_TIME, Reply, RevocationList, serve};
+use pactfs_net::{Call, KnownNamenodes, REVOCATIONS_HOLD_TIME, Reply, RevocationList, serve};
 use pactfs_replica::Replica;
 use pactfs_store::Store;
 use pactfs_types::block_manager::{self, Space};
@@ -104,8 +105,8 @@ impl Namenode {
         let peer_network = revocations.list.guard(peers.network);
         let vital_lane = pactfs_net::vital(&peer_network);
         let auditor = Auditor { log: Arc::new(AuditLog::new(&host, disk.clone(), config.audit_bytes)) };
-        let (roster, audit_log) = (&config.replica.roster, auditor.log.clone());
-        let reserve = DiskReserve::new(&vital.host, &vital_lane, roster, name, disk.clone(), store.clone(), audit_log);
+        let audit_log = auditor.log.clone();
+        let reserve = DiskReserve::new(&vital.host, &vital_lane, name, disk.clone(), store.clone(), audit_log);
         let replica =
             Replica::start(peers.host, peer_network, peer_listener, disk, store.clone(), config.replica.clone())?;
         revocations.catch_up();
@@ -150,6 +151,10 @@ impl Namenode {
     /// As far as its own store says.
     pub fn format_in_force(&self) -> Option<pactfs_types::Format> {
         ReadView::newest(&self.node.store).format_in_force()
+    }
+
+    pub fn namenodes(&self) -> &KnownNamenodes {
+        self.node.replica.namenodes()
     }
 
     pub fn auditing(&self) -> Auditing {
@@ -236,10 +241,10 @@ impl NamenodeState {
         }
         let class = Class::of(call.peer.role, &call.request, lane)?;
         match call.request {
-            Request::AwaitReign { after, wait_ms } => {
+            Request::AwaitReign { after, wait_ms, list_version } => {
                 let wait = Duration::from_millis(wait_ms.into()).min(AWAIT_REIGN_TIME_MAX);
-                let reign = self.host.timeout(wait, self.reign_after(after)).await;
-                reign.map(Response::Reigning).map_err(|_| Refusal::NotCoordinator)
+                let reigning = self.reign_after(after).map(Response::Reigning);
+                Box::pin(self.long_poll(wait, list_version, reigning)).await.ok_or(Refusal::NotCoordinator)
             }
             Request::Status => Ok(Response::Status(self.confirmed_status().await)),
             Request::BlockManager(block_manager::Request::Survey { only: None, so_far }) => {
@@ -253,8 +258,14 @@ impl NamenodeState {
                 let (coordinator, applicant) = (self.coordinator(), Applicant { class, caller: &call.connection });
                 coordinator.ok_or(Refusal::NotCoordinator)?.query(&call.peer, applicant, as_user, at, steps).await
             }
-            Request::Room if call.peer.role != Role::Namenode => Err(Error::denied("only a namenode may ask").into()),
+            Request::Room | Request::StoredNamenodes if call.peer.role != Role::Namenode => {
+                Err(Error::denied("only a namenode may ask").into())
+            }
             Request::Room => Ok(Response::Room(self.reserve.own_room().await)),
+            Request::StoredNamenodes => {
+                let stored = self.replica.stored_namenodes().map(Response::Namenodes);
+                stored.ok_or_else(|| Refusal::Busy("the list of namenodes is not stored yet".into()))
+            }
             Request::LoadBackup(request) => {
                 require_admin(&call.peer)?;
                 let response = Box::pin(self.restoring.serve(&self.replica, &self.store, *request)).await?;
@@ -270,12 +281,26 @@ impl NamenodeState {
             Request::Audit(search) => Box::pin(self.search_audit_log(&call.peer, *search)).await.map(Response::Audit),
             Request::SideRead(request) => self.side_read(&call.peer, &request).map(Response::Located),
             Request::Revocations { .. } if call.peer.role == Role::User => Err(may_not(&call.peer).into()),
-            Request::Revocations { other_than } => {
-                let news = self.host.timeout(REVOCATIONS_HOLD_TIME, self.revocations.list.other_than(other_than));
-                Ok(Box::pin(news).await.map_or(Response::Done, Response::Revocations))
+            Request::Revocations { other_than, list_version } => {
+                let news = self.revocations.list.other_than(other_than).map(Response::Revocations);
+                Ok(Box::pin(self.long_poll(REVOCATIONS_HOLD_TIME, list_version, news)).await.unwrap_or(Response::Done))
             }
             // Boxed, or every query would carry room for the largest of the others.
             _ => Box::pin(self.coordinator().ok_or(Refusal::NotCoordinator)?.answer(call, class)).await,
+        }
+    }
+
+    /// Waits for `news`, unless there is a later list of namenodes to tell the caller of.
+    async fn long_poll(
+        &self,
+        wait: Duration,
+        list_version: Option<u64>,
+        news: impl Future<Output = Response>,
+    ) -> Option<Response> {
+        tokio::select! {
+            biased;
+            list = self.replica.namenodes().later_than(list_version) => Some(Response::Namenodes(list)),
+            news = self.host.timeout(wait, news) => news.ok(),
         }
     }
 

@@ -30,9 +30,9 @@ struct Loading {
 }
 
 /// How the keys of the rows that are not restored begin. A session may have gone on since the backup, and read what is now
-/// undone, so none comes back, nor what it held.
-fn left_out() -> [Key; 3] {
-    [Key::new(Table::Session), txn_table::file_leases_key(), txn_table::file_locks_key()]
+/// undone, so none comes back, nor what it held. The list of namenodes may name some that have been retired since.
+fn left_out() -> [Key; 4] {
+    [Key::new(Table::Session), txn_table::file_leases_key(), txn_table::file_locks_key(), txn_table::namenodes_key()]
 }
 
 impl Restoring {

@@ -79,7 +79,7 @@ impl Coordinator {
 
     fn revoke_node(&self, draft: &mut Draft, name: NodeName) -> Result<(Response, Vec<TxnId>), Error> {
         require_registry(draft.view(), "revocation in a running cluster")?;
-        let namenodes = &self.config.replica.roster.namenodes;
+        let namenodes = &self.leadership.namenodes().list().namenodes;
         let left = namenodes.iter().filter(|it| it.name != name && !registry::is_node_revoked(draft.view(), &it.name));
         if left.count() < 2 {
             return Err(Error::invalid(format!(

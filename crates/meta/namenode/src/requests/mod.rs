@@ -11,6 +11,7 @@ mod execute;
 mod file_leases;
 mod file_locks;
 mod leases;
+mod namenodes;
 mod query;
 mod quotas;
 mod retry;
@@ -146,7 +147,9 @@ impl Coordinator {
             }
             Request::Backup(request) => Ok(Response::Backup(Box::new(self.serve_backup(peer, *request).await?))),
             Request::Accounts(request) => self.serve_accounts(peer, request).await.map(Response::Accounts),
+            Request::ChangeNamenodes(change) => self.change_namenodes(peer, &change).await,
             Request::Query { .. }
+            | Request::StoredNamenodes
             | Request::Revocations { .. }
             | Request::Audit(_)
             | Request::Room

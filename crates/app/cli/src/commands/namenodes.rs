@@ -1,0 +1,103 @@
+//! `node join` and `node retire`: changing the namenodes of a running cluster.
+//!
+//! A newcomer's file is written first, since a cold start may come to wait for it. Then the cluster changes, and the other
+//! files last, so none of those has a list that the cluster has not had. Either command can be run again if it was interrupted.
+
+use std::path::Path;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context as _, Result, bail, ensure};
+use pactfs_client::Client;
+use pactfs_cluster::Blueprint;
+use pactfs_types::coordinator::{Request, Response};
+use pactfs_types::namenodes::NamenodeChange;
+use pactfs_types::{Error, NodeName, Role};
+use serde_json::json;
+
+use super::asking::{UNEXPECTED, require_finalized};
+use super::keys_folder::{load_locked, local_cluster, start_advice};
+use crate::address::{default_port, with_port};
+use crate::context::Threads::One;
+use crate::context::{Context, refuse_under_transaction};
+use crate::output;
+
+const ASKING_PAUSE: Duration = Duration::from_millis(100);
+
+pub fn join(context: &Context, dir: &Path, name: Option<NodeName>, addr: Option<String>) -> Result<()> {
+    let (mut blueprint, _lock) = load_locked(dir)?;
+    let name = name.map_or_else(|| blueprint.next_namenode_name(), Ok)?;
+    as_administrator(context, dir, async |client| {
+        let listed = client.find_namenodes().await.into_iter().find(|namenode| namenode.name == name);
+        ensure!(listed.is_some() || !blueprint.has_issued(name), "the name {name} has been used; choose another");
+        let addr = addr.map(|addr| with_port(&addr, default_port(Role::Namenode))).or(listed.map(|it| it.addr));
+        match blueprint.node(&name) {
+            Ok(node) => ensure!(node.addr == addr, "{name} is at another address; give the new one a new name"),
+            Err(_) => {
+                let local = local_cluster(&blueprint, dir)?.filter(|_| addr.is_none());
+                let spare = local.map(|cluster| cluster.spare_addr(Role::Namenode)).transpose()?;
+                blueprint.add(Role::Namenode, Some(name), addr.or(spare))?;
+            }
+        }
+        let new = blueprint.roster().namenodes.into_iter().find(|namenode| namenode.name == name);
+        let new = new.with_context(|| format!("{name} is not a namenode"))?;
+        blueprint.save_file_of(dir, name)?;
+        see_through(client, NamenodeChange::Join(new)).await
+    })?;
+    blueprint.note_live_change();
+    blueprint.save(dir)?;
+    let node = blueprint.node(&name)?;
+    context.announce(node, || start_advice(&blueprint, dir, node) + "Until it runs, a cold start would wait for it.")
+}
+
+pub fn retire(context: &Context, dir: &Path, names: &[NodeName]) -> Result<()> {
+    let (mut blueprint, _lock) = load_locked(dir)?;
+    let planned = Vec::from_iter(blueprint.nodes_of(Role::Namenode).map(|node| node.name));
+    as_administrator(context, dir, async |client| {
+        let listed = client.find_namenodes().await;
+        for name in names {
+            ensure!(planned.contains(name) || listed.iter().any(|it| it.name == *name), "{name} is not a namenode");
+        }
+        see_through(client, NamenodeChange::Retire(names.to_vec())).await
+    })?;
+    let local = local_cluster(&blueprint, dir)?;
+    let retired = Vec::from_iter(planned.into_iter().filter(|name| names.contains(name)));
+    for name in &retired {
+        // `cluster down` would no longer know of it.
+        if let Some(cluster) = &local
+            && cluster.node(name)?.pid.is_some()
+        {
+            cluster.kill(name)?;
+        }
+        blueprint.remove(name)?;
+    }
+    blueprint.note_live_change();
+    blueprint.save(dir)?;
+    retired.iter().try_for_each(|&name| std::fs::remove_file(Blueprint::node_file(dir, name)))?;
+    context.announce(&json!({"retired": names}), || {
+        let advice = if local.is_some() { "" } else { " Stop each, and destroy its file and its data folder." };
+        format!("Retired {}.{advice}", output::list(names))
+    })
+}
+
+/// The cluster is the folder's, whichever `--cluster` names.
+fn as_administrator(context: &Context, dir: &Path, work: impl AsyncFnOnce(&Client) -> Result<()>) -> Result<()> {
+    refuse_under_transaction("a change to the cluster's nodes")?;
+    Context { cluster: Some(Blueprint::client_file(dir)), ..context.clone() }.with_client(One, async |client| {
+        require_finalized(client, "changing the namenodes of a running cluster").await?;
+        work(client).await
+    })
+}
+
+async fn see_through(client: &Client, change: NamenodeChange) -> Result<()> {
+    let (request, began) = (Request::ChangeNamenodes(Box::new(change)), Instant::now());
+    loop {
+        match client.request(&request).await? {
+            Response::Done => return Ok(()),
+            Response::Waiting(why) if began.elapsed() > client.timeout() => {
+                bail!(Error::unknown(format!("this is not finished, so run it again: {why}")))
+            }
+            Response::Waiting(_) => tokio::time::sleep(ASKING_PAUSE).await,
+            _ => bail!(UNEXPECTED),
+        }
+    }
+}

@@ -1,0 +1,85 @@
+//! Adding and retiring namenodes while the cluster runs, and while everyone keeps the file that they had.
+
+use pactfs_cluster::ClusterShape;
+use serde_json::json;
+
+use crate::support::{Cluster, base64, eventually, small};
+
+fn await_members(cluster: &Cluster, members: &[&str]) {
+    eventually("the view has these members", || {
+        let status = cluster.json("status");
+        status["members"] == json!(members) && status["writable"] == true && !status["arbiter"].is_null()
+    });
+}
+
+#[test]
+fn every_namenode_is_replaced_with_no_restart_and_no_new_file() {
+    let cluster = Cluster::with(ClusterShape { datanodes: 3, schedulers: 1, workers: 1, ..small() });
+    cluster.add_user("ada", "lab");
+    let run_job = |name: &str| {
+        let spec = format!("name = '{name}'\ninput = ['/in']\noutput = '/{name}'\nmap.command = 'cat'");
+        std::fs::write(cluster.scratch().join("job.toml"), spec).unwrap();
+        cluster.sh("pactfs --cluster ada.toml --timeout 5m job run job.toml");
+        assert_eq!(cluster.sh("pactfs --cluster ada.toml --timeout 5m cat /in"), "words\n");
+    };
+    cluster.sh("cp -r cluster/nodes first-files");
+    let mut batch = cluster.batch();
+    batch.ok(json!({"op": "begin", "txn": "t"}));
+    batch.ok(json!({"op": "create", "txn": "t", "path": "/in"}));
+    batch.ok(json!({"op": "append", "txn": "t", "path": "/in", "data": base64("words\n")}));
+
+    let join = |name: &str| {
+        assert_eq!(cluster.json("node join --dir cluster --timeout 5m")["name"], name);
+        cluster.sh(&format!("cp cluster/nodes/{name}.toml first-files; pactfs cluster start --dir cluster {name}"));
+    };
+    cluster.kill("nn3").unwrap();
+    cluster.sh("pactfs node retire --dir cluster --timeout 5m nn3");
+    join("nn4");
+    join("nn5");
+    // One of these is the coordinator.
+    cluster.sh("pactfs node retire --dir cluster --timeout 5m nn1 nn2");
+    await_members(&cluster, &["nn4", "nn5"]);
+    batch.ok(json!({"op": "commit", "txn": "t"}));
+    run_job("before");
+
+    cluster.sh("pactfs cluster down --dir cluster; cp first-files/* cluster/nodes
+        for node in dn1 dn2 dn3 sched1 worker1 arb1 arb2 nn4 nn5; do pactfs cluster start --dir cluster $node; done");
+    run_job("after");
+    await_members(&cluster, &["nn4", "nn5"]);
+
+    for (command, refusal) in [
+        ("retire nn4", "fewer than 2 namenodes"),
+        ("retire dn1", "dn1 is not a namenode"),
+        ("join nn1", "the name nn1 has been used"),
+        ("add namenode", "keeps its own list"),
+    ] {
+        cluster.try_sh(&format!("pactfs node {command} --dir cluster --timeout 5m")).failed(1, refusal);
+    }
+}
+
+#[test]
+fn namenodes_are_not_changed_live_until_the_upgrade_is_finalized() {
+    let cluster = Cluster::stopped(ClusterShape { datanodes: 2, ..small() });
+    cluster.sh("PACTFS_NEWEST_FORMAT=3 pactfs cluster up --dir cluster");
+    cluster.try_sh("pactfs node join --dir cluster --timeout 5m").failed(1, "finalize");
+    assert!(!cluster.dir().join("nodes/nn4.toml").exists());
+}
+
+#[test]
+fn a_restore_does_not_bring_back_the_list_that_its_backup_had() {
+    let cluster = Cluster::with(ClusterShape { datanodes: 3, ..small() });
+    let join = |name: &str| {
+        cluster.sh(&format!("pactfs node join --dir cluster --timeout 5m; pactfs cluster start --dir cluster {name}"));
+    };
+    join("nn4");
+    cluster.sh("echo kept | pactfs --timeout 5m put - /kept; pactfs admin wait-safe; pactfs admin backup monday
+        pactfs node retire --dir cluster --timeout 5m nn1");
+    let names = ["nn2", "nn3", "nn4"];
+    names.iter().for_each(|name| cluster.kill(name).unwrap());
+    cluster.sh("rm -r cluster/nn?; for node in nn2 nn3 nn4; do pactfs cluster start --dir cluster $node; done
+        pactfs --timeout 5m admin restore monday; pactfs --timeout 5m admin restore --finish");
+    join("nn5");
+    await_members(&cluster, &["nn2", "nn3", "nn4", "nn5"]);
+    assert!(!cluster.sh("pactfs --json status").contains("nn1"));
+    assert_eq!(cluster.sh("pactfs cat /kept"), "kept\n");
+}
