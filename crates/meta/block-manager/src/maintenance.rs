@@ -62,6 +62,8 @@ impl Step {
 #[derive(Clone, Default)]
 struct Application {
     asked_at: Instant,
+    /// Whether all that was sequenced before it was asked for has been decided.
+    follows_earlier_batches: bool,
     after: Option<Step>,
     /// Its own datanodes that may hold more than the rows say.
     unlisted: Vec<NodeName>,
@@ -177,6 +179,11 @@ impl Maintainer {
             application.asked_at = asked_at;
             application.clone()
         });
+        if !application.follows_earlier_batches {
+            // The walk reads decided rows, and a batch that is under way may give up a copy for one that is about to go.
+            self.context.sequence(self, |_, _| ()).await?;
+            application.follows_earlier_batches = true;
+        }
         let (this, place) = (self.clone(), of.clone());
         let checking = move || (this.check_pages(&place, &names, &mut application), application);
         let (outcome, application) = self.context.host.blocking(checking).await;
@@ -186,6 +193,9 @@ impl Maintainer {
             return Ok(Response::Waiting(why));
         }
         let grant = move |this: &Self, draft: &mut Draft| {
+            if !this.state.lock().applications.contains_key(&of) {
+                return Response::Waiting("the request lapsed while it was being checked".into());
+            }
             let gone = application.counted_on.iter().find(|&&name| !this.registry.read().is(name, is_at_hand));
             if let Some(name) = gone {
                 return Response::Waiting(format!("{name} has just gone away"));

@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use pactfs_types::ErrorKind;
 use pactfs_types::block_manager::{HostOrRack, Maintenance, Request, Response};
 use pactfs_types::coordinator::Refusal;
+use pactfs_types::{CopyId, ErrorKind};
 
 use crate::assert_refused;
 use crate::rig::{Rig, name};
@@ -265,4 +265,23 @@ async fn a_machine_is_drained_whole_or_not_at_all() {
     rig.until("it has left the machine", |rig| rig.is_whole(block, "b c d")).await;
     rig.ask(drain(false)).await.unwrap();
     assert!(takes_copies(&rig, "a") && takes_copies(&rig, "a2"));
+}
+
+#[tokio::test]
+async fn it_does_not_count_on_a_copy_that_an_undecided_batch_gives_up() {
+    let mut rig = Rig::finalized(FOUR_RACKS, |_| ()).await;
+    let block = rig.committed_block("a b c").await;
+    rig.log.hold();
+    rig.log.write(None, |draft| {
+        let row = draft.view().block(block).unwrap();
+        let &(holder, nonce) = row.copies.iter().find(|(holder, _)| *holder == name("b")).unwrap();
+        draft.doom_copy(holder, CopyId { block, nonce }, row.bytes);
+    });
+    let deciding = async {
+        rig.pause().await;
+        rig.log.release();
+    };
+    let asking = rig.ask(Request::StartMaintenance(Maintenance { of: rack("1"), lasts: HOUR }));
+    let (answer, ()) = futures::future::join(asking, deciding).await;
+    assert!(matches!(&answer, Ok(Response::Waiting(why)) if why.contains("needs another copy")), "{answer:?}");
 }
