@@ -72,19 +72,31 @@ impl Totalling {
         }
     }
 
-    /// Only growth is refused, and a folder's first count is none.
+    /// Only growth is refused, and a folder's first count is none. A tree that is not yet counted may be any size, so a
+    /// full folder takes none.
     pub fn check_quotas(&self, view: ReadView<'_>) -> Result<()> {
         for (&folder, rows) in &self.trees {
             let (Some(before), Some(after)) = rows else { continue };
             let Some(FolderQuota { quota, set_at }) = view.get(&FolderQuota::key(folder)) else { continue };
+            let which = || match view.inode_at(&set_at) == Some(folder) {
+                true => format!("folder {set_at}"),
+                false => format!("the folder that was {set_at}"),
+            };
             let (old, new) = (before.sums.usage(), after.sums.usage());
             let files = ("files", quota.files, old.files.into(), new.files.into());
             for (unit, limit, old, new) in [("bytes", quota.bytes, old.bytes, new.bytes), files] {
                 if let Some(most) = limit.most().filter(|&most| new > old && new > most.into()) {
-                    let which = if view.inode_at(&set_at) == Some(folder) { "folder" } else { "the folder that was" };
                     return Err(Error::over_quota(format!(
-                        "{which} {set_at} may hold {most} {unit}, has {old}, and would get {} more. Nothing was changed.",
+                        "{} may hold {most} {unit}, has {old}, and would get {} more. Nothing was changed.",
+                        which(),
                         new - old
+                    )));
+                }
+                let has_more_to_count = after.sums.unfinished > before.sums.unfinished;
+                if let Some(most) = limit.most().filter(|&most| has_more_to_count && new >= most.into()) {
+                    return Err(Error::over_quota(format!(
+                        "{} may hold {most} {unit}, has {old}, and would get a large tree. Nothing was changed.",
+                        which()
                     )));
                 }
             }

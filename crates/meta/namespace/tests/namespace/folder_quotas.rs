@@ -94,3 +94,17 @@ fn an_upgraded_tree_is_counted_in_the_background_across_failovers() {
     }
     script.play("now du /q => 10 4 3 \n now append /q/b/y 4 => no_space");
 }
+
+#[test]
+fn a_tree_that_is_too_large_to_count_at_once_can_fill_a_folder_but_cannot_enter_a_full_one() {
+    let mut script = Script::in_format(Format(4));
+    script.fs.thresholds = Thresholds::LEAST;
+    script.play("now mkdirs /q; mkdirs /one \n now folder-quota /q 10 1000");
+    (0..20).for_each(|number| _ = script.play(&format!("now mkdirs /one/empty-{number}")));
+    script.play("now put /one/last 12345678901 \n now cp-r /one /two \n now mv /one /q/one");
+    while script.fs.draft().has_deferred_work() {
+        script.fs.draft().do_deferred_work(1);
+        script.fs.decide_all();
+    }
+    script.play("now du /q => 11 1 22 \n now mv /two /q/two => no_space \n now mv /q/one /q/renamed; mkdirs /q/empty");
+}
