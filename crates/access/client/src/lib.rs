@@ -63,6 +63,7 @@ mod config;
 mod data;
 mod join;
 mod link;
+mod sorting;
 mod spool;
 mod txn;
 
@@ -92,4 +93,5 @@ pub use join::{
     descriptors::WaryListener,
     protocol::{JoinConnection, ShortPath},
 };
+pub use sorting::{Sorted, Sorter};
 pub use spool::{Spool, SpooledPage};

@@ -12,6 +12,7 @@ use pactfs_types::op::{AttributeChange, IfExists, Kind, NamedSnapshot, Op, Remov
 use pactfs_types::{Error, FsPath, User};
 
 use crate::compare::have_same_bytes;
+use crate::listing::Listing;
 use crate::local::LocalTree;
 use crate::stored::StoredTree;
 use crate::tree::{
@@ -53,7 +54,7 @@ pub fn attribute_change(CopyAttributes { mode, mtime_ns, owner, group, copies }:
 }
 
 impl DestinationTree for StoredDestination {
-    async fn list(&self, folder: &TreeFolder) -> Result<(Facts, BTreeMap<String, Facts>)> {
+    async fn list(&self, folder: &TreeFolder) -> Result<Listing> {
         self.tree.list(folder).await
     }
 

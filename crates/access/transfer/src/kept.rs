@@ -8,6 +8,7 @@ use pactfs_client::Files;
 use pactfs_types::op::{Detail, Kind, REMOVED_FOLDER, SYSTEM_FOLDER, Stat};
 use pactfs_types::{Error, ErrorKind, FsPath};
 
+use crate::listing::{Entries, Listing};
 use crate::stored::{StoredTree, facts};
 use crate::tree::{Facts, SourceTree, TreeFolder, join};
 
@@ -56,14 +57,16 @@ impl WithKeptFiles {
 }
 
 impl SourceTree for WithKeptFiles {
-    async fn list(&self, folder: &TreeFolder) -> Result<(Facts, BTreeMap<String, Facts>)> {
-        if let Some(listing) = self.above.get(&folder.path) {
-            return Ok(listing.clone());
+    async fn list(&self, folder: &TreeFolder) -> Result<Listing> {
+        if let Some((itself, held)) = self.above.get(&folder.path).cloned() {
+            let mut entries = Entries::default();
+            held.into_iter().for_each(|(name, facts)| entries.push(name, facts));
+            return Ok(Listing { itself, entries });
         }
-        let (itself, mut entries) = self.tree.list(folder).await?;
+        let mut listing = self.tree.list(folder).await?;
         if let Some((system, _)) = self.above.get(SYSTEM_FOLDER).filter(|_| folder.path.is_empty()) {
-            entries.insert(SYSTEM_FOLDER.to_owned(), system.clone());
+            listing.entries.push(SYSTEM_FOLDER.to_owned(), system.clone());
         }
-        Ok((itself, entries))
+        Ok(listing)
     }
 }

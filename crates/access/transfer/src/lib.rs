@@ -6,6 +6,7 @@
 //! | module | owns |
 //! |---|---|
 //! | `tree` | what a source and a destination must be able to do |
+//! | `listing` | a folder's names, of which any number take bounded memory |
 //! | `mirror` | comparing them, many folders at once |
 //! | `compare` | comparing the bytes of files whose sizes and times are equal |
 //! | `local`, `accounts` | a tree on this machine, and the names of its owners |
@@ -20,6 +21,7 @@ mod accounts;
 mod compare;
 mod inbound;
 mod kept;
+mod listing;
 mod local;
 mod mirror;
 mod outbound;
@@ -132,7 +134,7 @@ async fn stage(
     progress: &ProgressBar,
 ) -> Result<Tally> {
     let snapshot = inbound.snapshot().await?;
-    let (top, _) = source.list(&TreeFolder::TOP).await?;
+    let top = source.list(&TreeFolder::TOP).await?.itself;
     let staging = StagedTree::claim(&inbound.tree.files, &inbound.tree.top, &inbound.user).await?;
     let tree = StoredTree::new(&inbound.tree.files, staging.draft.clone());
     let copies_min = tree.files.stat(&tree.top).await?.copies;

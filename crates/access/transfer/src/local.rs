@@ -2,7 +2,6 @@
 //!
 //! No symbolic link below the top is ever followed. Root may be copying a tree whose owner is changing it meanwhile.
 
-use std::collections::BTreeMap;
 use std::fs::{DirBuilder, File};
 use std::io;
 use std::os::fd::{AsFd, OwnedFd};
@@ -15,6 +14,7 @@ use pactfs_types::op::Kind;
 use rustix::fs::{AtFlags, Dir, FileType, Mode, OFlags, Stat, fstat, openat, readlinkat, statat};
 
 use crate::accounts::{Database, LocalAccounts};
+use crate::listing::{Entries, Listing};
 use crate::tree::{Facts, FileId, SourceTree, TreeFolder, join, split};
 
 const CAUTIOUS: OFlags = OFlags::NOFOLLOW.union(OFlags::CLOEXEC).union(OFlags::NONBLOCK);
@@ -79,8 +79,8 @@ impl LocalTree {
         Ok(rustix::fs::syncfs(&self.top)?)
     }
 
-    fn list_now(&self, path: &str) -> Result<(Facts, BTreeMap<String, Facts>)> {
-        let (folder, mut entries) = (self.open_folder(path)?, BTreeMap::new());
+    fn list_now(&self, path: &str) -> Result<Listing> {
+        let (folder, mut entries) = (self.open_folder(path)?, Entries::default());
         for entry in Dir::read_from(&folder)? {
             let entry = entry?;
             let name = entry.file_name();
@@ -95,9 +95,10 @@ impl LocalTree {
                 let target = target.map(|target| target.into_string()).transpose().ok().context(not_utf8)?;
                 anyhow::Ok((name.to_str().ok().context(not_utf8)?.to_owned(), self.facts(&stat, target)?))
             };
-            entries.extend([describe().with_context(|| self.shown(&join(path, &name.to_string_lossy())))?]);
+            let (name, facts) = describe().with_context(|| self.shown(&join(path, &name.to_string_lossy())))?;
+            entries.push(name, facts);
         }
-        Ok((self.facts(&fstat(&folder)?, None)?, entries))
+        Ok(Listing { itself: self.facts(&fstat(&folder)?, None)?, entries })
     }
 
     fn facts(&self, stat: &Stat, target: Option<String>) -> Result<Facts> {
@@ -126,7 +127,7 @@ impl LocalTree {
 }
 
 impl SourceTree for LocalTree {
-    async fn list(&self, folder: &TreeFolder) -> Result<(Facts, BTreeMap<String, Facts>)> {
+    async fn list(&self, folder: &TreeFolder) -> Result<Listing> {
         let path = folder.path.clone();
         self.with(move |tree| tree.list_now(&path)).await
     }

@@ -15,6 +15,7 @@ use parking_lot::Mutex;
 use serde::Serialize;
 use tokio::sync::Semaphore;
 
+use crate::listing::Windows;
 use crate::tree::{
     CopyAttributes, Deed, DestinationTree, Facts, FileId, Lookalike, NameChange, Seen, SourceTree, TreeFolder, join,
 };
@@ -46,7 +47,18 @@ pub enum Unchanged {
 
 enum Work {
     Compare(TreeFolder),
+    CompareOn(Box<Comparison>),
     Perform(Seen, Vec<NameChange>),
+}
+
+/// A folder that has been listed in both trees.
+struct Comparison {
+    folder: Seen,
+    stamp: CopyAttributes,
+    /// With the mode that we have given it, if any.
+    copy: Facts,
+    will_be_stamped: bool,
+    names: Windows,
 }
 
 /// The first name that was met of a file with several.
@@ -64,7 +76,6 @@ struct MirrorFindings {
     /// For each of the destination's files that has several names and is kept, the original that it stands for.
     kept_for: HashMap<FileId, FileId>,
     links: Vec<Work>,
-    /// Each comes before those that it holds.
     folders: Vec<(Seen, CopyAttributes)>,
 }
 
@@ -95,6 +106,7 @@ pub async fn mirror(
     mirror.work_off(links).await?;
     let MirrorFindings { tally, mut folders, .. } = mirror.findings.into_inner();
     folders.retain(|(folder, _)| !(is_draft && folder.path.is_empty()));
+    folders.sort_by_key(|(folder, _)| folder.path.len());
     while !folders.is_empty() {
         let deepest = folders.drain(folders.len().saturating_sub(BATCH_TASKS_MAX)..).rev();
         destination.stamp_folders(deepest.collect()).await?;
@@ -119,7 +131,8 @@ impl<S: SourceTree, D: DestinationTree> Mirror<'_, S, D> {
     /// Returns the work that follows from it.
     async fn run(&self, work: Work) -> Result<Vec<Work>> {
         match work {
-            Work::Compare(folder) => self.compare(folder).await,
+            Work::Compare(folder) => self.compare(self.list(folder).await?).await,
+            Work::CompareOn(comparison) => self.compare(comparison).await,
             Work::Perform(folder, tasks) => {
                 let made = tasks.iter().filter(|task| matches!(&task.deed, Deed::Copy(it) if it.kind == Kind::Dir));
                 let next = made.map(|task| compare_below(&folder, &task.name)).collect();
@@ -128,11 +141,22 @@ impl<S: SourceTree, D: DestinationTree> Mirror<'_, S, D> {
         }
     }
 
-    async fn compare(&self, folder: TreeFolder) -> Result<Vec<Work>> {
+    async fn list(&self, folder: TreeFolder) -> Result<Box<Comparison>> {
         let in_source = TreeFolder { parent: None, ..folder.clone() };
-        let ((original, originals), (copy, mut copies)) =
-            futures::try_join!(self.source.list(&in_source), self.destination.list(&folder))?;
-        let folder = Seen { path: folder.path, id: copy.id };
+        let (original, copy) = futures::try_join!(self.source.list(&in_source), self.destination.list(&folder))?;
+        Ok(Box::new(Comparison {
+            folder: Seen { path: folder.path, id: copy.itself.id },
+            stamp: self.destination.stamp_for(&original.itself),
+            copy: copy.itself,
+            will_be_stamped: false,
+            names: Windows::new(original.entries, copy.entries)?,
+        }))
+    }
+
+    /// Takes the next window of names.
+    async fn compare(&self, mut comparison: Box<Comparison>) -> Result<Vec<Work>> {
+        let Comparison { folder, stamp, copy, will_be_stamped, names } = &mut *comparison;
+        let [originals, mut copies] = names.next()?;
         let differing = self.differing_lookalikes(&folder.path, &originals, &copies).await?;
         let (mut next, mut tasks) = (Vec::new(), Vec::new());
         let has_extra_copies = |it: &&Facts| it.kind == Kind::File && it.copies > copy.copies && !self.is_draft;
@@ -141,13 +165,13 @@ impl<S: SourceTree, D: DestinationTree> Mirror<'_, S, D> {
             if copy.as_ref().is_some_and(|copy| copy.kind == Kind::Dir) {
                 if original.kind == Kind::Dir {
                     self.findings.lock().tally.unchanged += 1;
-                    next.push(compare_below(&folder, &name));
+                    next.push(compare_below(folder, &name));
                     continue;
                 }
                 ensure!(self.is_draft, "{path} is a folder in the copy, but not in the original; remove one of them");
             }
             let same = copy.as_ref().filter(|copy| copy.looks_like(&original) && !differing.contains(&name));
-            tasks.extend(self.decide(&folder, &name, original, same).map(|deed| NameChange {
+            tasks.extend(self.decide(folder, &name, original, same).map(|deed| NameChange {
                 name,
                 copies: copy.as_ref().filter(has_extra_copies).map(|copy| copy.copies),
                 replaces: copy.map(|copy| copy.kind).filter(|_| !matches!(deed, Deed::Restamp(..))),
@@ -163,25 +187,24 @@ impl<S: SourceTree, D: DestinationTree> Mirror<'_, S, D> {
             }));
         }
 
-        let stamp = self.destination.stamp_for(&original);
         if !tasks.is_empty() && copy.mode & OWNERS_RIGHTS != OWNERS_RIGHTS {
-            let opened = CopyAttributes {
-                mode: copy.mode | OWNERS_RIGHTS,
-                mtime_ns: copy.mtime_ns,
-                owner: None,
-                group: None,
-                copies: None,
-            };
+            copy.mode |= OWNERS_RIGHTS;
+            let opened =
+                CopyAttributes { mode: copy.mode, mtime_ns: copy.mtime_ns, owner: None, group: None, copies: None };
             self.destination.stamp_folders(vec![(folder.clone(), opened)]).await?;
         }
         let mut findings = self.findings.lock();
-        if !tasks.is_empty() || !stamp.is_on(&copy) {
-            findings.folders.push((folder.clone(), stamp));
+        if (!tasks.is_empty() || !stamp.is_on(copy)) && !std::mem::replace(will_be_stamped, true) {
+            findings.folders.push((folder.clone(), stamp.clone()));
         }
         // A link must wait for its file, which may be in any other batch.
         let links = tasks.extract_if(.., |task| matches!(task.deed, Deed::Link(..))).collect();
-        findings.links.extend(batches(&folder, links));
-        next.extend(batches(&folder, tasks));
+        findings.links.extend(batches(folder, links));
+        next.extend(batches(folder, tasks));
+        if !names.is_empty() {
+            // Work is taken from the end, so this waits until the rest has begun.
+            next.insert(0, Work::CompareOn(comparison));
+        }
         Ok(next)
     }
 

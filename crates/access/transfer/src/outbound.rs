@@ -15,6 +15,7 @@ use rustix::io::Errno;
 
 use crate::accounts::Database;
 use crate::compare::have_same_bytes;
+use crate::listing::Listing;
 use crate::local::LocalTree;
 use crate::stored::StoredTree;
 use crate::tree::{
@@ -33,7 +34,7 @@ pub struct LocalDestination {
 }
 
 impl DestinationTree for LocalDestination {
-    async fn list(&self, folder: &TreeFolder) -> Result<(Facts, BTreeMap<String, Facts>)> {
+    async fn list(&self, folder: &TreeFolder) -> Result<Listing> {
         self.tree.list(folder).await
     }
 

@@ -1,12 +1,11 @@
 //! A tree in pactfs, as a listing shows it.
 
-use std::collections::BTreeMap;
-
 use anyhow::{Result, bail, ensure};
 use pactfs_client::Files;
 use pactfs_types::FsPath;
 use pactfs_types::op::{Answer, Detail, Kind, Op, PAGE_MAX, Stat};
 
+use crate::listing::{Entries, Listing};
 use crate::tree::{Facts, FileId, SourceTree, TreeFolder, split};
 
 #[derive(Clone)]
@@ -32,24 +31,24 @@ impl StoredTree {
 }
 
 impl SourceTree for StoredTree {
-    async fn list(&self, folder: &TreeFolder) -> Result<(Facts, BTreeMap<String, Facts>)> {
-        let (path, mut entries) = (self.path(&folder.path)?, BTreeMap::<String, Facts>::new());
+    async fn list(&self, folder: &TreeFolder) -> Result<Listing> {
+        let (path, mut entries, mut after) = (self.path(&folder.path)?, Entries::default(), None);
         let parent = folder.parent.map(|id| self.expect(split(&folder.path).0, id)).transpose()?;
         let stat = Op::Stat { path: path.clone(), follow: false };
         loop {
-            let after = entries.keys().next_back().cloned();
             let list = Op::List { path: path.clone(), after, limit: PAGE_MAX, detail: Detail::Stats };
             let mut answers = self.files.run(parent.iter().cloned().chain([stat.clone(), list]).collect()).await?;
             let (Some(Answer::Listing(page)), Some(Answer::Stat(itself))) = (answers.pop(), answers.pop()) else {
                 bail!("the listing of {path} makes no sense");
             };
             ensure!(itself.kind == Kind::Dir, "{path} is a symbolic link; name the folder that it leads to");
+            after = page.entries.last().map(|last| last.name.clone());
             for entry in page.entries {
                 let Some(stat) = entry.stat else { bail!("you may not look into {path}") };
-                entries.insert(entry.name, facts(stat));
+                entries.push(entry.name, facts(stat));
             }
             if !page.more {
-                return Ok((facts(itself), entries));
+                return Ok(Listing { itself: facts(itself), entries });
             }
         }
     }

@@ -1,13 +1,14 @@
 //! The interface between the comparison and the two kinds of tree.
 
-use std::collections::BTreeMap;
-
 use anyhow::Result;
 use pactfs_types::InodeId;
 use pactfs_types::op::Kind;
+use serde::{Deserialize, Serialize};
+
+use crate::listing::Listing;
 
 /// What is known of a file, folder or link without reading it.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Facts {
     pub kind: Kind,
     /// Zero for all but a file.
@@ -25,7 +26,7 @@ pub struct Facts {
     pub may_have_other_names: bool,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum FileId {
     Local { device: u64, inode: u64 },
     Stored(InodeId),
@@ -139,13 +140,11 @@ pub struct Lookalike {
 }
 
 pub trait SourceTree {
-    /// The folder itself, and what it holds.
-    async fn list(&self, folder: &TreeFolder) -> Result<(Facts, BTreeMap<String, Facts>)>;
+    async fn list(&self, folder: &TreeFolder) -> Result<Listing>;
 }
 
 pub trait DestinationTree {
-    /// As [`SourceTree::list`].
-    async fn list(&self, folder: &TreeFolder) -> Result<(Facts, BTreeMap<String, Facts>)>;
+    async fn list(&self, folder: &TreeFolder) -> Result<Listing>;
     fn stamp_for(&self, original: &Facts) -> CopyAttributes;
     /// For each of these files in `folder`, whether it is known to have its original's bytes.
     async fn have_same_bytes(&self, folder: &str, files: Vec<Lookalike>) -> Result<Vec<bool>>;

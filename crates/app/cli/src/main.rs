@@ -23,7 +23,6 @@ mod reference;
 mod replay;
 #[expect(unsafe_code, reason = "it enters a mount namespace")]
 mod seclusion;
-mod sorting;
 #[expect(unsafe_code, reason = "it runs before main")]
 mod streams;
 mod units;

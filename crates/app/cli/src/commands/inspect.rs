@@ -4,7 +4,7 @@ use std::fmt::Write;
 
 use anyhow::{Result, ensure};
 use clap::Args;
-use pactfs_client::Files;
+use pactfs_client::{Files, Sorter};
 use pactfs_types::op::{self, Detail, Kind};
 use pactfs_types::quota::TreeTotals;
 use pactfs_types::{Error, ErrorKind, FsPath};
@@ -14,7 +14,6 @@ use serde_json::json;
 use crate::context::Context;
 use crate::description::Description;
 use crate::output::{print, row, table};
-use crate::sorting::Sorter;
 use crate::units;
 use crate::walk::walk;
 
@@ -122,18 +121,19 @@ impl Lines {
     fn print(self) -> Result<()> {
         let (mut text, mut comma) = (String::from(if self.is_json { "[" } else { "" }), "");
         let [_, owners, groups, sizes, dates] = self.widths;
-        self.lines.for_each(|(name, cells)| {
+        let mut lines = self.lines.finish()?;
+        while let Some((name, cells)) = lines.pop()? {
             if text.len() > Self::PRINTED_BYTES_AT_ONCE {
                 crate::output::print_part(&std::mem::take(&mut text))?;
             }
-            Ok(match &cells[..] {
+            match &cells[..] {
                 [json] => write!(text, "{}{json}", std::mem::replace(&mut comma, ",")),
                 [mode, owner, group, size, date, name] => {
                     writeln!(text, "{mode}  {owner:owners$}  {group:groups$}  {size:>sizes$}  {date:dates$}  {name}")
                 }
                 _ => writeln!(text, "{name}"),
-            }?)
-        })?;
+            }?;
+        }
         print(&(text + if self.is_json { "]" } else { "" }))
     }
 }

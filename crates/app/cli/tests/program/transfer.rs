@@ -223,3 +223,17 @@ fn a_file_that_an_import_brings_up_to_date_keeps_its_number_of_copies() {
     assert_eq!(cluster.cat("/data/precious"), b"newer\n");
     assert_eq!(["precious", "plain"].map(|name| cluster.json(&format!("stat /data/{name}"))["copies"].clone()), [4, 3]);
 }
+
+#[test]
+fn a_folder_of_several_windows_of_names_is_copied_and_mended_in_all_of_them() {
+    let printed = cluster().sh(&format!(
+        "{TREE}
+        (cd tree/many; seq 10001 19000 | xargs touch; mkdir -m 500 0); chmod 555 tree/many
+        pactfs import tree /data > /dev/null; pactfs export /data back > /dev/null; same tree back
+        pactfs snapshot create monday; pactfs cp -r --at monday /data /again > /dev/null
+        pactfs export /again back-again > /dev/null; same tree back-again
+        chmod u+w tree/many; echo new | tee tree/many/{{15000,18999,last}} > /dev/null; chmod u-w tree/many
+        pactfs import tree /data; pactfs export /data back; same tree back"
+    ));
+    assert_eq!(printed, "3 copied (12 B), 9613 unchanged\n".repeat(2));
+}
