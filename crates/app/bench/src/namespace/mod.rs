@@ -10,6 +10,7 @@ mod recoveries;
 mod traffic;
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
@@ -53,13 +54,17 @@ pub(crate) struct NamespaceArgs {
     /// At each size, goes on committing flat out and printing each stall, while you make namenodes on other machines fail
     #[arg(long, value_name = "SECONDS", default_value_t = 0)]
     hold: u64,
+    /// At the end, keeps the synthetic datanodes up but without room, while you add real ones and run other benchmarks
+    #[arg(long, value_name = "SECONDS", default_value_t = 0)]
+    stay: u64,
 }
 
 pub(crate) async fn run(testbed: &Testbed, options: NamespaceArgs) -> Result<BenchReport> {
     let admin = testbed.admin()?;
     let is_unused = admin.datanodes().await?.iter().all(|datanode| datanode.addr.ends_with(phantoms::ADDR_SUFFIX));
     ensure!(is_unused, "this would spoil a cluster that has datanodes; give it a new one");
-    let (notary, mut phantoms) = phantoms::start(&testbed.keys, &testbed.config)?;
+    let are_closed = Arc::<AtomicBool>::default();
+    let (notary, mut phantoms) = phantoms::start(&testbed.keys, &testbed.config, &are_closed)?;
     until(&admin, |status| status.datanodes_live as usize == PHANTOMS).await?;
     let (folder_files, block_bytes) = (options.folder_files.get() as usize, admin.layout().await?.block_bytes);
     let root = options.resume.clone().unwrap_or_else(|| testbed.root.clone());
@@ -134,8 +139,14 @@ pub(crate) async fn run(testbed: &Testbed, options: NamespaceArgs) -> Result<Ben
         }
         last.context("--files names no size")
     };
-    tokio::select! {
+    let report = tokio::select! {
         report = measure => report,
         failure = canary.write() => failure,
+    }?;
+    if options.stay > 0 {
+        are_closed.store(true, Ordering::Relaxed);
+        eprintln!("staying for {} s", options.stay);
+        tokio::time::sleep(Duration::from_secs(options.stay)).await;
     }
+    Ok(report)
 }

@@ -4,6 +4,7 @@
 
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
@@ -27,8 +28,8 @@ const REPORT_TIMEOUT: Duration = Duration::from_secs(10);
 /// Signs for all of them.
 pub struct Notary(Vec<(NodeName, Key)>);
 
-/// `keys` is the cluster's own folder. Each phantom reports until its task is dropped.
-pub fn start(keys: &Path, config: &ClientConfig) -> Result<(Notary, Vec<Task>)> {
+/// `keys` is the cluster's own folder. Each phantom reports until its task is dropped, and has room until `are_closed` is set.
+pub fn start(keys: &Path, config: &ClientConfig, are_closed: &Arc<AtomicBool>) -> Result<(Notary, Vec<Task>)> {
     let namenode = config.roster.namenodes.first().context("the cluster has no namenode")?.name;
     let Some(Secrets::Namenode { master_key }) = NodeConfig::load(&Blueprint::node_file(keys, namenode))?.secrets
     else {
@@ -42,7 +43,12 @@ pub fn start(keys: &Path, config: &ClientConfig) -> Result<(Notary, Vec<Task>)> 
             Arc::new(TlsNetwork::new(&authority.issue(&Identity::new(Role::Datanode, &name))?)?);
         let rack = format!("rack{}", number % RACKS);
         let location = Location { addr: format!("{name}{ADDR_SUFFIX}"), host: name.to_string(), rack };
-        tasks.push(host.spawn(report(host.clone(), CoordinatorLink::new(&host, &network, &config.roster), location)));
+        tasks.push(host.spawn(report(
+            host.clone(),
+            CoordinatorLink::new(&host, &network, &config.roster),
+            location,
+            are_closed.clone(),
+        )));
         signers.push((name, master_key.for_receipts_of(name)));
     }
     Ok((Notary(signers), tasks))
@@ -60,7 +66,7 @@ impl Notary {
     }
 }
 
-async fn report(host: Host, link: CoordinatorLink, location: Location) {
+async fn report(host: Host, link: CoordinatorLink, location: Location, is_closed: Arc<AtomicBool>) {
     let (sequence, filesystem, news) = Default::default();
     let (used_bytes, free_bytes) = (1 << 42, 1 << 44);
     let mut report = Report {
@@ -78,6 +84,10 @@ async fn report(host: Host, link: CoordinatorLink, location: Location) {
         news,
     };
     loop {
+        if is_closed.load(Ordering::Relaxed) {
+            // With nothing used it has nothing to shed.
+            (report.used_bytes, report.uncompressed_bytes, report.free_bytes) = (0, 0, 0);
+        }
         let request = Request::Report(Box::new(report.clone()));
         let Ok((_, Response::Orders(orders))) = link.call(&request, host.now() + REPORT_TIMEOUT).await else {
             host.sleep(REPORT_TIMEOUT / 10).await;
