@@ -59,9 +59,13 @@ fn a_machine_in_maintenance_is_repaired_around_only_after_its_deadline() {
         world.host.sleep(30 * SECOND).await;
         let coordinator = world.wiretap.lock().view.as_ref().unwrap().coordinator;
         world.machine(coordinator).kill();
-        world.host.sleep(60 * SECOND).await;
+        world.host.sleep(10 * SECOND).await;
+        // The deadline is by the new coordinator's clock, which may be fast or slow.
+        let successor = world.wiretap.lock().view.as_ref().unwrap().coordinator;
+        let its_second = SECOND * 1000 / world.machine(successor).environment.clock_rate;
+        world.host.sleep(90 * its_second - 40 * SECOND).await;
         assert!(before > 0 && listed() == before);
-        world.host.sleep(30 * SECOND).await;
+        world.host.sleep(30 * its_second).await;
         assert_eq!(listed(), 0);
     });
 }
