@@ -74,9 +74,8 @@ fn a_restore_does_not_bring_back_the_list_that_its_backup_had() {
     join("nn4");
     cluster.sh("echo kept | pactfs --timeout 5m put - /kept; pactfs admin wait-safe; pactfs admin backup monday
         pactfs node retire --dir cluster --timeout 5m nn1");
-    let names = ["nn2", "nn3", "nn4"];
-    names.iter().for_each(|name| cluster.kill(name).unwrap());
-    cluster.sh("rm -r cluster/nn?; for node in nn2 nn3 nn4; do pactfs cluster start --dir cluster $node; done
+    cluster.sh("for node in nn2 nn3 nn4; do pactfs cluster kill --dir cluster $node; done
+        rm -r cluster/nn?; for node in nn2 nn3 nn4; do pactfs cluster start --dir cluster $node; done
         pactfs --timeout 5m admin restore monday; pactfs --timeout 5m admin restore --finish");
     join("nn5");
     await_members(&cluster, &["nn2", "nn3", "nn4", "nn5"]);
