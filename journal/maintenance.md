@@ -53,8 +53,11 @@ Repair walks only the lost datanode's copies. Each small one still costs its sou
 Two tests failed now and then under load, since copies had moved. While a second maintenance was only being asked for, the first one's repair counted both places as away, and copied the blocks that they shared.
 It now counts only what has been granted. Our first mend changed the caller, and missed that the function it called made the same test again. `a_second_that_is_only_being_asked_for_costs_no_repair` fails without the second.
 
-## A grant counted on a copy that was being given up
+## Two grants that should have been refused
 
-The simulator's seed 340, on a draft of [changing-namenodes](changing-namenodes.md), granted a rack's maintenance that left a block on one machine. The checker was right.
-Asking stops further trims, but the walk reads decided rows. A batch that had been sequenced just before, and was held up by a slow disk, then gave up one of the two copies outside the rack.
-The walk now waits for all earlier batches, and a request that has lapsed meanwhile is not granted. `it_does_not_count_on_a_copy_that_an_undecided_batch_gives_up` fails without the wait. The second rule has no test.
+The simulator's seed 340, on a draft of [changing-namenodes](changing-namenodes.md), granted a rack's maintenance that left blocks on one machine. The checker was right.
+Two requests named that rack. The second was refused, which removed the application that both shared. The first one's walk had been held up by a slow disk, and now counted the rack's own datanodes as holders.
+An application now has a number, and is granted only if it has stood throughout. `a_request_that_lapses_while_it_is_checked_is_not_granted` tests that.
+
+Our first guess was wrong, but was a bug too. The walk reads decided rows, and a batch that was under way could give up a copy on which it counted. It now waits for all earlier batches.
+That alone moved the seed's schedule, so only a trace of the old program showed the cause. `it_does_not_count_on_a_copy_that_an_undecided_batch_gives_up` fails without the wait.

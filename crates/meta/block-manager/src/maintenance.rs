@@ -61,6 +61,8 @@ impl Step {
 /// A request whose blocks are being checked.
 #[derive(Clone, Default)]
 struct Application {
+    /// One that lapses or is refused, and is made again, gets another, since its datanodes counted as holders meanwhile.
+    number: u64,
     asked_at: Instant,
     /// Whether all that was sequenced before it was asked for has been decided.
     follows_earlier_batches: bool,
@@ -77,6 +79,14 @@ struct Application {
 struct State {
     deadlines: BTreeMap<HostOrRack, Instant>,
     applications: BTreeMap<HostOrRack, Application>,
+    last_number: u64,
+}
+
+impl State {
+    /// Our record of `application`, unless it has lapsed.
+    fn kept(&mut self, of: &HostOrRack, application: &Application) -> Option<&mut Application> {
+        self.applications.get_mut(of).filter(|kept| kept.number == application.number)
+    }
 }
 
 pub struct Maintainer {
@@ -175,7 +185,9 @@ impl Maintainer {
         let names = self.registry.read().names_in(&of)?;
         // From here on they get no new copies, which the walk could miss.
         let mut application = self.change(|state| {
-            let application = state.applications.entry(of.clone()).or_default();
+            state.last_number += 1;
+            let new = Application { number: state.last_number, ..Application::default() };
+            let application = state.applications.entry(of.clone()).or_insert(new);
             application.asked_at = asked_at;
             application.clone()
         });
@@ -189,11 +201,13 @@ impl Maintainer {
         let (outcome, application) = self.context.host.blocking(checking).await;
         if let Some(why) = outcome.inspect_err(|_| _ = self.change(|state| state.applications.remove(&of)))? {
             let application = Application { asked_at: self.context.host.now(), ..application };
-            self.state.lock().applications.entry(of).and_modify(|kept| *kept = application);
+            if let Some(kept) = self.state.lock().kept(&of, &application) {
+                *kept = application;
+            }
             return Ok(Response::Waiting(why));
         }
         let grant = move |this: &Self, draft: &mut Draft| {
-            if !this.state.lock().applications.contains_key(&of) {
+            if this.state.lock().kept(&of, &application).is_none() {
                 return Response::Waiting("the request lapsed while it was being checked".into());
             }
             let gone = application.counted_on.iter().find(|&&name| !this.registry.read().is(name, is_at_hand));
