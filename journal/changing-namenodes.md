@@ -30,6 +30,13 @@ The simulator's `--members` failed 10 of its first 71 seeds. None was a loss or 
 - A client that asked only for `status` never learnt of a new coordinator, since the old one still answered.
 - Arbiters at first ignored a SEAL under an earlier list, as namenodes do. When the only namenode that knew the newest list lost its disk, the arbiter blocked every view.
 
+A later review, and 1,000 new seeds with 5,791 changes, found nothing in the election. The review found that a restore brought back its backup's list, with namenodes that had been retired since. That row is now left out.
+
+On a local cluster of a development build, on a busy machine, 16 writers appended and small nights ran back to back, all with the first client file. Nine namenodes joined and nine were retired: three coordinators, three other members, and three just killed.
+The longest write took 0.23 s, against 0.10 s before the first change. None of 40,713 appends failed or was lost, six nights were right, and no other node restarted.
+
 ## Not done
 
-Arbiters and schedulers are still changed by files and restarts. The liveness of a change is checked by the simulator alone. The stall when a coordinator is retired was not measured.
+Arbiters and schedulers are still changed by files and restarts. The liveness of a change is checked by the simulator alone.
+
+After a restore the list is of version 0 again. A retired namenode that was never told so, and still runs with its key and its disk, would then give the others its old list. The runbook says to stop those; nothing enforces it.

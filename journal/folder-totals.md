@@ -19,6 +19,7 @@ an upgraded cluster, a tree that is moved in, and a failover during any of those
 - **Hard links count once for each name.** Counting a file once in every tree that holds it would make the move of a folder depend on all the links below it. `du` counts it once, so the totals also count such names, and `du` walks unless there are none.
 - **Rights.** `du` fails at a folder that its user cannot list. The summary of who may remove a tree already names users who can list all of it, and only they get the totals. A tree that others may only read is walked for them.
 - **A large tree that is moved in is judged by its first 16,384 names.** Counting more would stall all commits, and refusing it would stop large jobs from publishing.
+  That was at first unbounded: a tree whose first names were empty showed no growth in bytes, and so entered even a folder that was over its quota. A full folder now takes no tree that is left uncounted.
 - **Nothing is ever uncounted.** That would take a second cursor, which could meet the first.
 
 `recount` checks every total after every batch of the namespace's tests. One random test sets quotas, fails over and compares `du` with a walk at old snapshots. The simulator sets no quotas.
@@ -50,7 +51,8 @@ These are peaks of resident memory for a folder of a million files, from one run
 | `get -r`, of only 150,000 files | 96 | 67 |
 
 `rm -r` is one operation, and a job's glob keeps only its matches, so neither changed. `ls -R` and `get -r` still hold a path for each folder, and `batch` its reply, which is one line. Python has `iterdir`.
-**Not done:** `import`, `export`, `cp -r --at` and fsspec hold a whole folder.
+`import`, `export` and `cp -r --at` sort both listings in the same way, and compare and mend 4,096 names at a time. fsspec's `glob` and `du` drop names as pages arrive.
+**Not done:** fsspec's `ls`, `walk` and `find` return whole lists, as its interface demands, and its recursive copies build on those.
 
 ## What walks
 
