@@ -19,12 +19,14 @@ use pactfs_types::Format;
 use crate::outline::Outline;
 
 /// What is decoded here is text that people write, or is only ever read by the program that wrote it.
-const EXEMPT: [&str; 6] = [
+const EXEMPT: [&str; 8] = [
     "app/bench",
     "app/cluster",
     "app/cli/src/batch",
     "app/cli/src/commands",
     "access/client/src/config.rs",
+    "access/transfer/src/listing.rs",
+    "access/transfer/src/tree.rs",
     "jobs/worker/src/supervisor",
 ];
 

@@ -28,6 +28,7 @@ pub enum NamenodeChange {
 /// How a process that can reach no namenode asks an arbiter where they are.
 pub struct ReferralProtocol;
 
+/// Since format 4.
 impl wire::Protocol for ReferralProtocol {
     type Request = ();
     type Response = Vec<NamenodeAddress>;
