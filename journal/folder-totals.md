@@ -51,7 +51,7 @@ These are peaks of resident memory for a folder of a million files, from one run
 | `get -r`, of only 150,000 files | 96 | 67 |
 
 `rm -r` is one operation, and a job's glob keeps only its matches, so neither changed. `ls -R` and `get -r` still hold a path for each folder, and `batch` its reply, which is one line. Python has `iterdir`.
-`import`, `export` and `cp -r --at` sort both listings in the same way, and compare and mend 4,096 names at a time. fsspec's `glob` and `du` drop names as pages arrive.
+`import`, `export` and `cp -r --at` sort both listings in the same way, and compare and mend 4,096 names at a time.
 **Not done:** fsspec's `ls`, `walk` and `find` return whole lists, as its interface demands, and its recursive copies build on those.
 
 ## What walks
