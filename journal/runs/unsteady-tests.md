@@ -18,3 +18,6 @@ For the last we guessed at a read that ends at a page's end, within an append. O
 race, showed neither that nor zeros. So the guess is unproven, and the failure is among the known issues.
 
 Reading the code also showed that a folder lost its policy for coding if a rival's `mkdir -p` had made its parent first. Its files then stayed in copies. That is mended, with a test.
+
+Packed rows unsettled `outcomes_cannot_fill_the_disks_so_far_that_another_cannot_remove`. Five million outcomes can now fit in its disks of 128 MiB, so that nothing had to stop its flood: it failed in 4 of 6 runs.
+Its disks now have 48 MiB, which fill in about a quarter of its rounds. The floods, their bounds and the assertions are the same.

@@ -106,7 +106,7 @@ async fn outcomes_cannot_fill_the_disks_so_far_that_another_cannot_remove() {
     }
     let Cramped(target) = &Cramped(Target { cluster: Cluster::stopped(small()), coordinator: "nn1".into() });
     target.cluster.sh("mount --make-rprivate /
-        for disk in cluster/nn{1,2,3}; do mkdir -p $disk; mount -t tmpfs -o size=128m,mode=700 small $disk; done");
+        for disk in cluster/nn{1,2,3}; do mkdir -p $disk; mount -t tmpfs -o size=48m,mode=700 small $disk; done");
     target.cluster.up().unwrap();
     target.cluster.add_user("ada", "lab");
     target.cluster.sh("echo x | pactfs --cluster ada.toml put - /adas");
