@@ -91,16 +91,16 @@ pub async fn witnesses(files: &Files, target: &Target) -> Result<Vec<PointId>> {
     Ok(entries.iter().filter_map(|entry| run_in(&entry.name)).collect())
 }
 
-/// Drops the snapshots of runs that are over, and their witnesses, but for the newest point's.
+/// Drops the snapshots and witnesses of runs that are over, but for the newest point's, on which the next builds.
 pub async fn release(files: &Files, target: &Target) -> Result<()> {
     // These come first. A run is in the catalog before it has either.
     let (pins, witnesses) = (pins_for(files, target.id()).await?, witnesses(files, target).await?);
     let catalog = target.catalog().await?;
-    let is_over = |run: &PointId| !catalog.runs.contains(run);
+    let is_over = |run: &PointId| !catalog.runs.contains(run) && catalog.points.last() != Some(run);
     for pin in pins.iter().filter(|pin| run_in(pin).as_ref().is_some_and(is_over)) {
         or_nothing(files.delete_snapshot(pin).await)?;
     }
-    for run in witnesses.into_iter().filter(|run| is_over(run) && catalog.points.last() != Some(run)) {
+    for run in witnesses.into_iter().filter(is_over) {
         or_nothing(files.remove_tree(&witness(target, run)).await)?;
     }
     Ok(())

@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 use bytes::Bytes;
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt, TryStreamExt};
-use pactfs_client::Files;
+use pactfs_client::{Client, Difference, Files, Method};
 use pactfs_types::FsPath;
 use pactfs_types::op::{Detail, Entry, Kind, Listing};
 
@@ -33,6 +33,22 @@ impl NameChange {
 
 pub type NameChanges = BoxStream<'static, Result<NameChange>>;
 type Walk = BoxStream<'static, Result<(Bytes, SavedStat)>>;
+
+/// What the cluster says has changed between two snapshots. Its cost follows the change.
+pub async fn by_asking(client: &Client, old: &str, new: &str) -> Result<NameChanges> {
+    let diff = client.diff_snapshots(old, new, &FsPath::root(), Method::Quick).await?;
+    let pages = stream::try_unfold(diff, |mut diff| async move {
+        let page = diff.next_page().await?;
+        anyhow::ensure!(diff.closed_folders() == 0, "some folders could not be listed");
+        Ok(page.map(|page| (stream::iter(page).map(anyhow::Ok), diff)))
+    });
+    let change = |Difference { path, old, new }| NameChange {
+        key: name_key(&path),
+        now: new.map(SavedStat::from),
+        old_size: old.map_or(0, |stat| stat.size),
+    };
+    Ok(pages.try_flatten().map_ok(change).boxed())
+}
 
 /// A merge join of the whole snapshot with the whole table.
 pub async fn by_comparing(snapshot: &Files, target: &Target, names: PagedTable) -> Result<NameChanges> {

@@ -35,6 +35,8 @@ pub struct Backup {
     pub every: Option<Duration>,
     /// Builds on nothing that the target has.
     pub is_afresh: bool,
+    /// Compares every name, besides asking the cluster which have changed.
+    pub compares_all: bool,
 }
 
 pub struct Created {
@@ -125,7 +127,8 @@ impl Backup {
                 bytes_sent_by_workers: 0,
                 why_not_by_workers: None,
             };
-            let mut run = Run { client, sender, is_afresh: self.is_afresh, lacks_deep_paths: false };
+            let Self { is_afresh, compares_all, .. } = *self;
+            let mut run = Run { client, sender, is_afresh, compares_all, lacks_deep_paths: false, names_missed: 0 };
             let point = match run.make_point(predecessor).await {
                 Ok(point) => point,
                 Err(error) => {
@@ -136,7 +139,12 @@ impl Backup {
                 }
             };
             if let Err(error) = release(client, target).await {
-                warn(&format!("the point is made, but its snapshot stays until the next: {error:#}"));
+                warn(&format!("the point is made, but an older snapshot stays until the next: {error:#}"));
+            }
+            if let missed @ 1.. = run.names_missed {
+                warn(&format!(
+                    "{missed} changes were found only by comparing every name, which is a bug. Earlier points may lack them"
+                ));
             }
             let Sender { bytes_sent, bytes_sent_by_workers, why_not_by_workers, .. } = run.sender;
             why_not_by_workers.iter().for_each(|why| warn(&format!("this command sent the bytes itself, since {why}")));

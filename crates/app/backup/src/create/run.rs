@@ -17,12 +17,16 @@ use crate::stored::table::PagedTable;
 /// These bound a round's memory, and the work that a kill can waste.
 const ROUND_NAMES_MAX: usize = 50_000;
 const ROUND_BYTES_MAX: u64 = 256 << 30;
+const DAY_MS: u64 = 86_400_000;
 
 pub struct Run<'r> {
     pub client: &'r Client,
     pub sender: Sender,
     pub is_afresh: bool,
+    pub compares_all: bool,
     pub lacks_deep_paths: bool,
+    /// Changed names that the cluster had not reported.
+    pub names_missed: u64,
 }
 
 impl Run<'_> {
@@ -59,8 +63,20 @@ impl Run<'_> {
         let draft = catalog.draft.filter(|it| witnesses.contains(&it.run) && it.has_base == base.is_some());
         let mut tables = draft.map_or(published, |draft| draft.tables);
         let (snapshot, pieces) = (self.sender.snapshot(), base.as_ref().map(|base| base.tables.pieces));
-        let changes = changes::by_comparing(&snapshot, target, tables.names).await?;
-        self.apply(changes, &mut tables, pieces).await?;
+        // The cluster can say what has changed only if the tables show the whole of a snapshot that it still has.
+        let last_pin = base.as_ref().filter(|base| draft.is_none() && !base.lacks_deep_paths).and_then(|base| {
+            let was = (pin_name(target, base.id), base.position, base.created_ms);
+            pins.iter().find(|it| (it.name.clone(), it.position, it.created_ms) == was)
+        });
+        if let Some(last_pin) = last_pin {
+            self.apply(changes::by_asking(client, &last_pin.name, &pin).await?, &mut tables, pieces).await?;
+        }
+        // A name that the cluster once left out would stay wrong in every later point, so each day's first point checks them all.
+        if self.compares_all || last_pin.is_none_or(|it| it.created_ms / DAY_MS != taken.created_ms / DAY_MS) {
+            let changes = changes::by_comparing(&snapshot, target, tables.names).await?;
+            let names = self.apply(changes, &mut tables, pieces).await?;
+            self.names_missed = if last_pin.is_some() { names } else { 0 };
+        }
 
         let folder_quotas = snapshot.folder_quotas().await?.into_iter().map(|it| (it.path.to_string(), it.quota));
         let point = Point {
@@ -82,13 +98,14 @@ impl Run<'_> {
         Ok(point)
     }
 
+    /// Gives how many names it has changed.
     async fn apply(
         &mut self,
         mut changes: NameChanges,
         tables: &mut PointTables,
         base: Option<PagedTable>,
-    ) -> Result<()> {
-        let mut is_last = false;
+    ) -> Result<u64> {
+        let (mut is_last, mut names) = (false, 0);
         while !is_last {
             let (mut round, mut bytes) = (Vec::new(), 0_u64);
             while !is_last && round.len() < ROUND_NAMES_MAX && bytes < ROUND_BYTES_MAX {
@@ -103,6 +120,7 @@ impl Run<'_> {
                     None => is_last = true,
                 }
             }
+            names += round.len() as u64;
             *tables = run_round(&mut self.sender, *tables, base.unwrap_or_default(), round).await?;
             if !is_last {
                 let draft = PointDraft { run: self.sender.run, has_base: base.is_some(), tables: *tables };
@@ -117,7 +135,7 @@ impl Run<'_> {
                 ensure!(catalog.runs.contains(&draft.run), "another point was made meanwhile");
             }
         }
-        Ok(())
+        Ok(names)
     }
 }
 

@@ -54,7 +54,7 @@ pub enum BackupCommand {
         /// The name to give it [default: PATH]
         to: Option<FsPath>,
     },
-    /// Stop the cluster's alerts about a target, and free any snapshot that a killed backup has left. The target is not touched
+    /// Stop the cluster's alerts about a target, and free the snapshot that the cluster keeps for it. The target is not touched
     #[command(after_help = "Example:\n  pactfs backup forget /mnt/vault")]
     Forget {
         /// As `pactfs status` shows it
@@ -105,6 +105,9 @@ pub struct CreateArgs {
     /// Send everything again, because the target is damaged, or its points are of another filesystem or history. They stay
     #[arg(long, conflicts_with = "every")]
     afresh: bool,
+    /// Compare every name with the last point, as the first point of each day does, rather than only those that the cluster says have changed
+    #[arg(long)]
+    compare_all: bool,
     /// Have the workers send the bytes when there are this many
     #[arg(long, value_name = "SIZE", default_value = "4GiB", value_parser = units::parse_size)]
     workers_above: u64,
@@ -119,8 +122,8 @@ impl CreateArgs {
         }
         let has_schedulers = !context.config()?.roster.schedulers.is_empty();
         let jobs = Some((context.jobs(context.timeout)?, self.workers_above)).filter(|_| has_schedulers);
-        let Self { every, afresh: is_afresh, .. } = self;
-        let backup = Backup { client: client.clone(), address, key, jobs, every, is_afresh };
+        let Self { every, afresh: is_afresh, compare_all: compares_all, .. } = self;
+        let backup = Backup { client: client.clone(), address, key, jobs, every, is_afresh, compares_all };
         loop {
             let began = Instant::now();
             let created = backup.create(|warning| output::note(format!("pactfs: {warning}"))).await;

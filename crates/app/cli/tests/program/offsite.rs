@@ -41,7 +41,7 @@ async fn a_tree_comes_back_whole_and_only_new_bytes_are_sent() {
     assert_eq!(cluster.json("backup restore vault --key key /moved /back")["bytes_written"], TEXT_BYTES + 4);
     check_planted(&cluster, "/back");
     assert_eq!(cluster.sh("pactfs ls /"), "back\nmoved\n");
-    assert!(!cluster.sh("pactfs snapshot list").contains("offsite"));
+    assert_eq!(cluster.sh("pactfs snapshot list | grep -c offsite"), "1\n");
     cluster.try_sh("pactfs backup restore vault --key key /moved /back").failed(1, "/back exists already");
     cluster.try_sh("pactfs backup list vault").failed(1, "is encrypted");
     cluster.try_sh("pactfs backup list vault --key text").failed(1, "not the key");
@@ -90,5 +90,30 @@ fn folders_come_back_with_their_policies_and_with_quotas_that_they_exceed() {
     for path in ["/lab", "/"] {
         cluster.sh(&format!("pactfs rm -r /lab; pactfs backup restore vault {path}"));
         assert_eq!(survey(), before);
+    }
+}
+
+#[test]
+fn the_changes_that_the_cluster_reports_are_all_that_a_comparison_finds() {
+    let cluster = Cluster::new();
+    cluster.sh(&format!("{PLANT}; pactfs backup create vault"));
+    let changes = [
+        "echo more | pactfs write --append /t/hard; pactfs chmod 600 /t/clone",
+        "pactfs mv /t/sub /t/bus; pactfs mv /t/clone /t/sub; pactfs truncate --size 5 /t/sparse",
+        "pactfs ln /t/hard /far; pactfs rm -r /t/bus; pactfs rm /t/soft; pactfs mkdir -p /t/soft/a/b",
+        "echo new | pactfs write --offset 7 /far; pactfs mv /t/soft /soft; pactfs chmod 750 /",
+    ];
+    for change in changes {
+        let said = cluster.sh(&format!("{change}; pactfs backup create vault --compare-all 2>&1"));
+        assert!(!said.contains("only by comparing"), "after {change}: {said}");
+    }
+    // The first has the last point's snapshot to compare with, and the second has not.
+    for (top, loss) in
+        [("one", "true"), ("two", "pactfs snapshot delete $(pactfs snapshot list | grep -o '.offsite[^ ]*')")]
+    {
+        cluster.sh(&format!(
+            "{loss}; echo {top} | pactfs write --offset 99 /far; pactfs backup create vault; pactfs backup restore vault /t /{top}
+            diff <(pactfs ls -lR /t) <(pactfs ls -lR /{top}); cmp <(pactfs cat /far) <(pactfs cat /{top}/hard)"
+        ));
     }
 }
