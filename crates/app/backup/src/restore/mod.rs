@@ -1,56 +1,89 @@
 //! Restoring a tree: it is built as a draft in a private folder beside its final name, and published by a rename.
-//!
-//! That folder's note counts the transactions that must not be repeated, so a later run goes on from there. Each run first
-//! renames the draft, which fences off an earlier one that is still alive.
 
+mod draft;
 mod plan;
 mod writing;
 
+use std::future::ready;
+
 use anyhow::{Context, Result, ensure};
-use futures::TryStreamExt;
-use pactfs_client::{Client, Transaction};
-use pactfs_types::FsPath;
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt};
+use pactfs_client::Client;
 use pactfs_types::coordinator::{Request, Response};
 use pactfs_types::op::{Detail, Kind, Op, Removal};
 use pactfs_types::quota::Quota;
-use serde::Serialize;
+use pactfs_types::{Error, ErrorKind, FsPath};
 
+use self::draft::{Draft, Note, PRIVATE, draft_folder, run_in_parts};
 use self::plan::{Planner, ROUND_FILE_BYTES, ROUND_ROW_BYTES, set_attributes, set_xattrs};
 use crate::stored::catalog::Point;
-use crate::stored::objects::{Target, decode};
+use crate::stored::objects::{PointId, Target, decode};
 use crate::stored::rows::{SavedName, name_and_spans, name_key, path_in, tree_at};
+use crate::stored::table::Row;
 
-const OPS_PER_REQUEST: usize = 2000;
-const PRIVATE: u16 = 0o700;
-
-#[derive(Default, Serialize)]
 pub struct Restored {
+    pub point: Point,
     pub files: u64,
     /// What this run has written. Clones, and what an earlier run finished, do not count.
     pub bytes_written: u64,
 }
 
 /// Makes `to` what `from` was at the point. `to` must be new, or else the root, in which all of `from`'s names must be.
-pub async fn restore(client: &Client, target: &Target, point: &Point, from: &FsPath, to: &FsPath) -> Result<Restored> {
+///
+/// If no point is `named`, it is the one that an unfinished run took, or else the newest.
+pub async fn restore(
+    client: &Client,
+    target: &Target,
+    named: Option<PointId>,
+    from: &FsPath,
+    to: &FsPath,
+    tell: impl Fn(&str),
+) -> Result<Restored> {
     ensure!(client.whoami().await?.superuser, "only an administrator may restore a backup");
-    let (top, names, to) = (name_key(from.as_str()), point.tables.names, &to.clone().without_final_slash());
-    let row = names.scan(target, name_and_spans(&top)).await?.try_next().await?;
-    let saved: SavedName = decode(&row.with_context(|| format!("point {} has no {from}", point.id))?.1)?;
+    let to = &to.clone().without_final_slash();
+    let plan = |point: PointId| {
+        let plan = format!("{} {point} {from} {ROUND_ROW_BYTES} {ROUND_FILE_BYTES}", target.id());
+        blake3::hash(plan.as_bytes()).to_string()
+    };
+    let note = Note::parse(&client.read_note(&draft_folder(to)?).await.or_else(unless_absent)?);
+    let mut begun = note.and_then(|it| it.newest.filter(|&point| named.is_none() && it.plan == plan(point)));
+    if let Some(point) = begun {
+        begun = target.catalog().await?.points.contains(&point).then_some(point);
+    }
+    let point = &target.point(named.or(begun)).await?;
+    if begun.is_some() {
+        tell(&format!("Resuming from point {}. To begin again from another, give --point.", point.id));
+    }
+    if point.lacks_deep_paths {
+        tell("This point lacks some paths, which were too long.");
+    }
+    let (top, names) = (name_key(from.as_str()), point.tables.names);
+    let saved = saved_name(target, point, from).await?;
     ensure!(!to.is_root() || saved.stat.kind == Kind::Dir, "{from} is no folder, and so cannot become /");
-    let published = if to.is_root() { children(target, point, &top).await? } else { vec![String::new()] };
+    let mut published = if to.is_root() { children(target, point, &top).await? } else { vec![String::new()] };
+    // The point may hold the draft of a restore that was given up, under the very name that ours needs.
+    let old_draft = to.is_root().then(|| draft_folder(to)).transpose()?;
+    published.retain(|name| old_draft.as_ref().is_none_or(|draft| draft.name() != Some(name.trim_start_matches('/'))));
+    let old_draft = old_draft.map(|draft| tree_at(&[top.clone(), name_key(draft.as_str())].concat()));
     for name in &published {
         let path = to.join(name)?;
         ensure!(!client.exists(&path).await?, "{path} exists already, and nothing is replaced; restore to a new name");
     }
 
-    let plan = format!("{} {} {from} {ROUND_ROW_BYTES} {ROUND_FILE_BYTES}", target.id(), point.id);
-    let mut draft = Draft::claim(client, to, blake3::hash(plan.as_bytes()).to_string()).await?;
-    let mut planner = Planner::new(names.scan(target, tree_at(&top)).await?, &top, draft.top.clone())?;
+    if from == to {
+        make_parents(client, target, point, to).await?;
+    }
+    let note = Note { plan: plan(point.id), stage: 0, newest: named.is_none().then_some(point.id) };
+    let mut draft = Draft::claim(client, to, note).await?;
+    let is_wanted = move |(key, _): &Row| ready(old_draft.as_ref().is_none_or(|keys| !keys.contains(key)));
+    let rows = names.scan(target, tree_at(&top)).await?.try_filter(is_wanted).boxed();
+    let mut planner = Planner::new(rows, &top, draft.top.clone())?;
     let (mut stage, mut bytes_written) = (0, 0);
     while let Some(round) = planner.next_round().await? {
         draft.reach(stage + 1, &round.before).await?;
         stage += 2;
-        if draft.stage < stage {
+        if draft.note.stage < stage {
             bytes_written += round.writes.iter().map(|write| u64::from(write.span.bytes)).sum::<u64>();
             writing::write_spans(client, target, round.writes).await?;
         }
@@ -73,7 +106,32 @@ pub async fn restore(client: &Client, target: &Target, point: &Point, from: &FsP
         last.extend(folder_quotas(point, to)?);
     }
     client.transact(async |txn| run_in_parts(&txn, &last).await).await?;
-    Ok(Restored { files: planner.files, bytes_written })
+    Ok(Restored { point: point.clone(), files: planner.files, bytes_written })
+}
+
+async fn saved_name(target: &Target, point: &Point, path: &FsPath) -> Result<SavedName> {
+    let row = point.tables.names.scan(target, name_and_spans(&name_key(path.as_str()))).await?.try_next().await?;
+    decode(&row.with_context(|| format!("point {} has no {path}", point.id))?.1)
+}
+
+/// Makes the missing folders above `path` as they were, since their owners and modes may be all that keeps it private.
+async fn make_parents(client: &Client, target: &Target, point: &Point, path: &FsPath) -> Result<()> {
+    let (mut above, mut makes, mut sets) = (path.parent(), Vec::new(), Vec::new());
+    while let Some(folder) = above {
+        if client.exists(&folder).await? {
+            break;
+        }
+        let SavedName { stat, xattrs } = saved_name(target, point, &folder).await?;
+        makes.insert(0, Op::Mkdir { path: folder.clone(), parents: false, mode: Some(PRIVATE) });
+        sets.extend(set_xattrs(&folder, xattrs).chain([set_attributes(folder.clone(), stat)]));
+        above = folder.parent();
+    }
+    makes.extend(sets);
+    Ok(client.transact(async |txn| run_in_parts(&txn, &makes).await).await?)
+}
+
+fn unless_absent(error: Error) -> Result<Bytes, Error> {
+    if matches!(error.kind, ErrorKind::NotFound | ErrorKind::NotADirectory) { Ok(Bytes::new()) } else { Err(error) }
 }
 
 /// They are set as the tree is published and no sooner, since it may be over them.
@@ -106,67 +164,4 @@ async fn missing_quotas(client: &Client, point: &Point) -> Result<Vec<Op>> {
     quotas.retain(|(subject, _)| !present.iter().any(|it| it.subject == *subject && it.quota != Quota::default()));
     let set = |(subject, Quota { bytes, files })| Op::SetQuota { subject, bytes: Some(bytes), files: Some(files) };
     Ok(quotas.into_iter().map(set).collect())
-}
-
-struct Draft<'c> {
-    client: &'c Client,
-    folder: FsPath,
-    top: FsPath,
-    plan: String,
-    stage: u64,
-}
-
-impl<'c> Draft<'c> {
-    /// An earlier draft is discarded unless it has the same `plan`.
-    async fn claim(client: &'c Client, to: &FsPath, plan: String) -> Result<Self> {
-        let (parent, user) = (to.parent().unwrap_or_else(FsPath::root), client.whoami().await?);
-        let folder = parent.join(&format!(".pactfs-restore-{:.16}", blake3::hash(to.as_str().as_bytes()).to_hex()))?;
-        let top = folder.join(&format!("{:08x}", rand::random::<u32>()))?;
-        let mkdir = |path: &FsPath, mode| Op::Mkdir { path: path.clone(), parents: true, mode };
-        let claim = async |txn: Transaction| {
-            txn.run(vec![mkdir(&parent, None), mkdir(&folder, Some(PRIVATE))]).await?;
-            // Where others may write, they could have taken the name first.
-            let stat = txn.lstat(&folder).await?;
-            if (stat.kind, &stat.owner, stat.mode & 0o777) != (Kind::Dir, &user.name, PRIVATE) {
-                return Ok(None);
-            }
-            let note = String::from_utf8_lossy(&txn.read_note(&folder).await?).into_owned();
-            let stage = note.strip_prefix(&plan).and_then(|stage| stage.parse().ok());
-            let earlier = txn.list(&folder, Detail::Names).await?.pop().map(|it| folder.join(&it.name)).transpose()?;
-            let stage = match (earlier, stage) {
-                (Some(earlier), Some(stage)) => txn.rename(&earlier, &top).await.map(|()| stage)?,
-                (Some(earlier), None) => txn.remove_tree(&earlier).await.map(|()| 0)?,
-                (None, _) => 0,
-            };
-            txn.write_note(&folder, format!("{plan}{stage}").into()).await?;
-            Ok(Some(stage))
-        };
-        let stage = client.transact(claim).await?;
-        let stage =
-            stage.with_context(|| format!("{folder} is needed for the draft, but is not yours alone; remove it"))?;
-        Ok(Self { client, folder, top, plan, stage })
-    }
-
-    /// Commits the operations that lead to `stage`, unless an earlier run has.
-    async fn reach(&mut self, stage: u64, ops: &[Op]) -> Result<()> {
-        if self.stage < stage {
-            let advance = async |txn: Transaction| {
-                if txn.read_note(&self.folder).await? != format!("{}{}", self.plan, self.stage) {
-                    return Err(pactfs_types::Error::exists("another restore to the same name has taken over"));
-                }
-                run_in_parts(&txn, ops).await?;
-                txn.write_note(&self.folder, format!("{}{stage}", self.plan).into()).await
-            };
-            self.client.transact(advance).await?;
-            self.stage = stage;
-        }
-        Ok(())
-    }
-}
-
-async fn run_in_parts(txn: &Transaction, ops: &[Op]) -> pactfs_types::Result<()> {
-    for some in ops.chunks(OPS_PER_REQUEST) {
-        txn.run(some.to_vec()).await?;
-    }
-    Ok(())
 }

@@ -111,7 +111,10 @@ impl Target {
     }
 
     pub(crate) async fn manifest(&self, id: PointId) -> Result<Point> {
-        self.record(&manifest_name(id)).await?.ok_or_else(|| self.store.damaged(&manifest_name(id), "is missing"))
+        let name = manifest_name(id);
+        let point: Point = self.record(&name).await?.ok_or_else(|| self.store.damaged(&name, "is missing"))?;
+        ensure!(point.id == id, self.store.damaged(&name, &format!("is a copy of point {}", point.id)));
+        Ok(point)
     }
 
     /// Oldest first.

@@ -45,7 +45,7 @@ pub enum BackupCommand {
     Restore {
         #[command(flatten)]
         target: TargetArgs,
-        /// The point to restore from [default: the newest]
+        /// The point to restore from [default: the one that an unfinished run took, or else the newest]
         #[arg(long, value_name = "ID")]
         point: Option<PointId>,
         /// What to restore, by its name at that point
@@ -156,12 +156,10 @@ impl BackupCommand {
             }),
             Self::Restore { target, point, path, to } => context.with_client(Many, async |client| {
                 let target = target.open(context).await?;
-                let point = target.point(point).await?;
                 require_format(client).await?;
-                if point.lacks_deep_paths {
-                    output::note("This point lacks some paths, which were too long.");
-                }
-                let done = pactfs_backup::restore(client, &target, &point, &path, to.as_ref().unwrap_or(&path)).await?;
+                let (to, tell) = (to.as_ref().unwrap_or(&path), |news: &str| output::note(news));
+                let done = pactfs_backup::restore(client, &target, point, &path, to, tell).await?;
+                let point = done.point;
                 let report =
                     json!({"point": point.id.to_string(), "files": done.files, "bytes_written": done.bytes_written});
                 context.announce(&report, || {

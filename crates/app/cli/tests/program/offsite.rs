@@ -117,3 +117,31 @@ fn the_changes_that_the_cluster_reports_are_all_that_a_comparison_finds() {
         ));
     }
 }
+
+#[test]
+fn an_unfinished_restore_keeps_its_point_and_its_draft_blocks_no_later_one() {
+    let cluster = Cluster::new();
+    cluster.sh("head -c 300000 /dev/urandom | pactfs put - /d/large; echo good | pactfs put - /d/small
+        pactfs backup create vault; cp -r vault spoilt; rm $(ls -S spoilt/packs/*/* | head -1)");
+    cluster.try_sh("pactfs backup restore spoilt /d /e").failed(1, "is missing");
+    cluster.sh("echo bad | pactfs put - /d/small; pactfs backup create vault; pactfs backup restore vault /d /e");
+    assert_eq!(cluster.cat("/e/small"), b"good\n");
+
+    cluster.try_sh("pactfs rm -r /d; pactfs rm -r /e; pactfs backup restore spoilt").failed(1, "is missing");
+    cluster.sh("echo new | pactfs put - /f; pactfs backup create vault; pactfs rm /f; pactfs rm -r /$(pactfs ls /)");
+    assert_eq!(cluster.sh("pactfs backup restore vault > /dev/null; pactfs ls /; pactfs cat /f"), "f\nnew\n");
+
+    cluster.sh("set -- vault/points/*; for other in $2 $3; do cp $1 $other; done");
+    cluster.try_sh("pactfs backup verify vault").failed(1, "is a copy of point");
+}
+
+#[test]
+fn a_file_comes_back_below_folders_that_are_as_private_as_they_were() {
+    let cluster = Cluster::new();
+    cluster.sh("echo x | pactfs put - /home/ada/secret; pactfs chown ada:lab /home/ada; pactfs chmod 700 /home/ada");
+    let survey = || ["/home", "/home/ada"].map(|path| cluster.json(&format!("stat {path}")));
+    let rights = || survey().map(|it| [it["mode"].clone(), it["owner"].clone(), it["group"].clone()]);
+    let before = rights();
+    cluster.sh("pactfs backup create vault; pactfs rm -r /home; pactfs backup restore vault /home/ada/secret");
+    assert_eq!(rights(), before);
+}
