@@ -62,6 +62,7 @@ The entries on backups, packed rows, catching up by file and direct writes descr
 | [snapshot-diff](snapshot-diff.md) | How are two snapshots compared without a walk? |
 | [snapshots-on-a-mount](snapshots-on-a-mount.md) | How does a mount show snapshots, and never change a file behind the kernel? |
 | [metadata-backup](metadata-backup.md) | How is a backup of the metadata restored, without letting the lost history back in? |
+| [offsite-backups](offsite-backups.md) | How are the bytes copied off the site, and what does a point cost? |
 | [witnesses](witnesses.md) | How do datanodes notice that the namenodes have been rolled back, without a false alarm? |
 | [copysets](copysets.md) | How does a worker write to few datanodes, and what does that cost repair? |
 | [taking-a-disk](taking-a-disk.md) | When is it safe to take a disk, and what may an operator be told while the coordinator does not know? |

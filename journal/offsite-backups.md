@@ -1,0 +1,54 @@
+# Backups outside the cluster
+
+## The problem
+
+A fire, or a bug that spoils every copy, lost everything. A tool such as restic can read the mount, but it sees each file at another moment, so it may save half of a job's output.
+It also finds changes by size and time, and walks every name to do so.
+
+## The design
+
+A point is one snapshot. Blocks never change and their ids are never used again, so a range of a block that the last point has is not sent again, and nothing is hashed to find that out.
+[The format](../docs/internals/backup-format.md) has the details.
+
+| question | chosen | rejected |
+|---|---|---|
+| How are a point's names stored? | Copy-on-write B+ trees, so every point stands alone, and shares its unchanged pages. | A chain of deltas needs compaction before anything is pruned. A whole list each time costs the whole namespace. |
+| How do `create` and `prune` keep out of each other's way? | A catalog that changes by compare-and-swap. | A lock must be broken after a kill, and its holder may be only paused. |
+| How is a rolled-back or foreign cluster noticed? | A folder that each run makes in the cluster after its snapshot. | Positions are used again after a rollback. |
+| How are large files uploaded? | Packs of 16 MiB, each by one request. | Multipart uploads leave parts behind when killed, and have limits of their own. |
+| How does a restore appear whole? | It builds a draft, and renames it. | One transaction cannot hold a large tree. |
+
+The rejected options were reasoned about, and not built. The price of knowing bytes by their block is that a file which is written again with the same bytes is sent again.
+
+## Finding what has changed
+
+The first version compared the whole snapshot with the last point's names. It now asks the cluster, as `snapshot diff` does. The comparison remains as the fallback, and as a daily check.
+Before each point, 1,000 files at random places were replaced by 4 KiB. The others were clones of 100 bytes, 1,000 to a folder. The build's profile was `quick`, and other work kept the 32 cores at a load of 30 to 65.
+
+| files | asking, three points | asking and then comparing, one point | the point that added the files |
+|---|---|---|---|
+| 110,000 | 0.51, 0.55, 0.49 s | 1.6 s | 3.4 s for 110,000 |
+| 1,010,000 | 1.8, 1.5, 2.1 s | 11.6 s | 40 s for 900,000 |
+| 4,010,000 | 1.8, 1.9, 1.9 s | 17.9 s | 104 s for 3,000,000 |
+
+The cost levels off once each change has a folder and a page of its own. No comparison found a change that the cluster had left out. Ten million files were not tried.
+New names are saved at only 22,000 to 33,000 a second, since a round's steps run one after another. At that rate the first point of a billion files takes ten hours, besides its bytes.
+
+Asking needs the last point's snapshot, which holds removed files' space until the next point. It expires after a week, so that a backup which has stopped does not fill the disks.
+
+## What reviews found
+
+| found | now |
+|---|---|
+| Folders' quotas were set after the tree was published, so a kill between the two lost them unseen. | They are set by the transaction that publishes. |
+| A restore that was run again took a point that had been made meanwhile, which may hold the very damage. | The draft remembers its point. |
+| Missing folders above a restored file were made with mode 755, which could disclose it. | They get their saved owners and modes. |
+| A point that held an abandoned draft of `/` could not be restored whole. | That draft is left out. |
+| Without a key, one manifest copied over another passed `verify`. | A manifest's id must match its name. |
+| A stale listing could have shown `prune` an old catalog. | It reads the catalog again before it deletes. No test provokes this. |
+| A server that ignores `If-None-Match` would break the compare-and-swap. | The first `create` tries to overwrite the label. No such server was tried. |
+
+## S3
+
+`scripts/test-s3` uses SeaweedFS 4.18. A bucket over its quota answers 500, and not with a code of its own, so every error but a few known refusals is a wait and an alert.
+The script takes three minutes, most of them waiting for the server or for the alert about slowness, and so is not in the suite.
