@@ -25,6 +25,29 @@ The client lists those folders in both snapshots. So no name is shown but by an 
 
 The price is that a changed folder's names are all listed. One change in a folder of a million names costs two million names. An index of added names would mend that, and would cost every creation a row.
 
+## Figures
+
+A development build on one machine, at a load of 40 to 60 on 32 cores, so only the ratios mean much. Empty files, 200 to a folder, changed at random. The two methods ran in turn, and printed the same lines.
+
+| files | changed | quick | `--full` |
+|---|---|---|---|
+| 100,000 | 10 | 35, 41, 42 ms | 2.3, 1.7, 3.0 s |
+| 100,000 | 998 | 403, 428, 355 ms | 3.1, 2.6, 1.9 s |
+| 2,000,000 | 10 | 75, 49, 33 ms | 59, 51 s |
+
+Time ran out before 1,000 changes among two million, and ten million files were not tried.
+
+The sequencer's time for a commit, from `commit_cost 3` and `commit_cost 4` in turn on that machine, in microseconds. Format 4 has other changes too, so this bounds nothing exactly.
+
+| | format 3 | format 4 |
+|---|---|---|
+| create, one folder | 6.1, 6.4, 5.9 | 6.3, 7.0, 6.8 |
+| create, 512 folders | 13.8, 8.1, 7.6 | 8.9, 7.8, 8.6 |
+| rename, one folder | 10.2, 9.8, 9.1 | 8.5, 10.7, 8.0 |
+| create with one block | 22.0, 19.2, 17.8 | 20.1, 21.4 |
+
+A creation may cost half a microsecond more, or a tenth, since the sequencer encodes its row again. The rest is within the noise. What the new field adds to the store was not measured.
+
 ## Checks
 
 The namespace's random tests compare the answer with a walk, between every named snapshot and every later pin, beside pruning, upkeep, failovers and the collection of marks.
