@@ -1,8 +1,8 @@
 """Machines that are sick for as long as a `with` block lasts, and the scenes in which a worker is."""
 
 import contextlib
-import os
-import signal
+import subprocess
+import sys
 import tempfile
 import threading
 import time
@@ -47,31 +47,12 @@ def _again_and_again(hold_up):
 
 def ten_times_slower(_scene, node):
     """The node and its tasks are stopped for nine tenths of the time."""
-
-    def hold_up():
-        paused = _pause_with_descendants(node.pid)
-        time.sleep(STOPPED_S)
-        for pid in reversed(paused):
-            with contextlib.suppress(ProcessLookupError):
-                os.kill(pid, signal.SIGCONT)
-
-    return _again_and_again(hold_up)
+    words = [sys.executable, Path(__file__).with_name("stopper.py"), node.pid, STOPPED_S, RUNNING_S]
+    return subprocess.Popen(list(map(str, words)), stdin=subprocess.PIPE)
 
 
 def slow_disk(_scene, node):
     return _again_and_again(lambda: node.disk.stall(STOPPED_S))
-
-
-def _pause_with_descendants(root):
-    """Parents are stopped first, so that they start no more children."""
-    pids = [root]
-    for pid in pids:
-        with contextlib.suppress(OSError):
-            os.kill(pid, signal.SIGSTOP)
-            for thread in os.listdir(f"/proc/{pid}/task"):
-                with contextlib.suppress(OSError):
-                    pids += map(int, Path(f"/proc/{pid}/task/{thread}/children").read_text().split())
-    return pids
 
 
 def hung_disk(_scene, node):
@@ -119,6 +100,12 @@ def _await_status(scene, holds, complaint):
         time.sleep(0.2)
 
 
+def _paces(attempts: list[dict]) -> dict[str, list[int]]:
+    """Nothing judges them. They show afterwards whether a worker that was not named had really been slow."""
+    workers = sorted({it["worker"] for it in attempts})
+    return {worker: [it["duration_ms"] for it in attempts if it["worker"] == worker] for worker in workers}
+
+
 @contextlib.contextmanager
 def _steady_jobs(scene):
     """The load's own tasks sleep for random times, so they say little of a worker's speed. These all do the same work."""
@@ -140,6 +127,7 @@ def _steady_jobs(scene):
             if code != 0 or sorted(output.splitlines(keepends=True)) != lines:
                 what = f"{name} gave {code} and {len(output)} bytes beside the sick {scene.victims}: {said[-400:]}"
                 return load.recorder.add("stuck", what=what)
+            load.recorder.add("paces", sick=scene.victims, ms=_paces(program.report("job", "logs", name) or []))
 
     def run_and_record_errors():
         try:
