@@ -88,3 +88,16 @@ def job_input(job):
 
 def job_answer(job):
     return dict(collections.Counter(word for words in job_input(job) for word in words))
+
+
+BUSY_FILES = [f"file-{n}" for n in range(100)]
+BUSY_PIECE_BYTES = 20_000
+BUSY_TURNS = 4  # After so many writes to a file, nothing older is left in it.
+
+
+def busy_piece(version: int) -> tuple[str, int, bytes]:
+    """The file, offset and bytes that make this version of the busy tree from the one before."""
+    turn, number = divmod(version, len(BUSY_FILES))
+    data = random.Random(f"busy {version}").randbytes(BUSY_PIECE_BYTES)
+    # Pieces overlap, so that later points need parts of old blocks.
+    return BUSY_FILES[number], turn % BUSY_TURNS * BUSY_PIECE_BYTES * 3 // 4, data

@@ -4,6 +4,7 @@ import collections
 import gc
 
 from checker import health
+from checker.backups import check_backups
 from checker.care import check_coding, check_crowds, check_maintenance
 from checker.harsh import check_harsh
 from checker.history import History, check_answers, check_outcomes
@@ -15,7 +16,9 @@ from checker.pipelines import check_cores, check_pipelines
 from checker.restarts import check_restarts
 from checker.rights import check_merges, check_rights
 from checker.scripts import check_scripts
+from checker.snapshots import check_diffs, check_schedules
 from checker.streams import check_streams
+from checker.succession import check_namenodes
 from record import read_events
 
 PROMISES = {
@@ -46,6 +49,10 @@ PROMISES = {
     "atomic": "an atomic script commits exactly once, or not at all (with --scripts)",
     "coding": "a coded file outlasts any four machines (with --disks)",
     "maintenance": "a maintenance leaves each block its margin, and costs no repair (with --disks)",
+    "backups": "a point is one recent snapshot, and can be restored (with --backups)",
+    "schedules": "a schedule keeps its newest snapshots, and each is one recent state (with --snapshots)",
+    "diff": "`snapshot diff` misses no change (with --snapshots)",
+    "namenodes": "a retired namenode takes no part (with --namenodes)",
     "reclaim": "orphans leave the disks",
     "repair": "lost and corrupt copies are made again",
     "replicas": "name-replicas agree",
@@ -74,6 +81,10 @@ CHECKS = [
     check_coding,
     check_crowds,
     check_maintenance,
+    check_backups,
+    check_schedules,
+    check_diffs,
+    check_namenodes,
     health.check_progress,
     health.check_storage,
     health.check_deaths,
@@ -167,6 +178,9 @@ def _print_totals(history):
     print(f"reads of coded files: {tally(it['error'] or 'answered' for it in events['coded_read'] if it['coded'])}")
     print(f"reads in crowds: {tally('answered' if it['code'] == 0 else 'failed' for it in events['crowd_read'])}")
     print(f"maintenances: {tally('refused' if it['code'] else 'granted' for it in events['maintenance'])}")
+    print(f"backups: {tally(it['command'] + ' ' + it['end'] for it in events['backup'])}")
+    print(f"scheduled snapshots read: {len(events['scheduled_tree'])}; diffs: {len(events['diff'])}")
+    print(f"changes of namenodes: {tally(it['words'][0] + ' gave ' + str(it['code']) for it in events['node_command'])}")
     print(f"excused stops: {tally(death['excuse'] for death in history.events['death'] if death['excuse'])}")
     for event in history.events["not_run"]:
         print(f"faults that this machine could not do: {', '.join(event['kinds']) or 'none'}")

@@ -30,6 +30,8 @@ def wind_down(load):
     """Audits everything, checks the copies, and then removes everything, so that the disks should empty."""
     load.finish()
     await_repair(load.program, load.recorder)
+    for schedule in load.program.report("snapshot", "schedule", "list") or []:
+        load.program.run("snapshot", "schedule", "remove", schedule["name"])
     for snapshot in load.program.report("snapshot", "list") or []:
         load.program.run("snapshot", "delete", snapshot["name"])
     load.program.run("rm", "-r", load.root)

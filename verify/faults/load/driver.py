@@ -12,6 +12,8 @@ from typing import Any
 from content import GROUPS, MAIN_USER
 from load.analysts import Analysts
 from load.archive import Archive
+from load.backups import Backups
+from load.busy_tree import BusyTree
 from load.clients import Client, PythonClient
 from load.flood import flood
 from load.generation import Generation
@@ -23,6 +25,7 @@ from load.mounts import HARSH_RACES, HOLDING_RACES, PAGE_AND_LOCK_RACES, RACES, 
 from load.operations import Operations
 from load.patching import Patching
 from load.scripts import Scripts
+from load.snapshots import Snapshots
 from load.streams import Streams
 from load.table import OWNERS
 from load.transaction import Alone, AtSnapshot, Labelled, Mounted, OnMount, UnderRun
@@ -81,7 +84,7 @@ class Load:
         self._ledgers = Ledgers(f"{self.root}/ledgers")
         self._generation_numbers, self._race_numbers = itertools.count(), itertools.count()
 
-    def start(self, harsh=False, operations=False, streams=False, scripts=False, archive=False):
+    def start(self, harsh=False, operations=False, streams=False, scripts=False, archive=False, backups=False, snapshots=False):
         self.recorder.add("load", mounts=len(self.mounts), clients=[client.name for client in self.clients])
         self._first = self._current = self._new_generation()
         self._build_ledgers()
@@ -143,6 +146,16 @@ class Load:
         if archive:
             self.recorder.add("archive_begun")
             for work in self.archive.workloads():
+                self._repeat(work)
+        if backups or snapshots:
+            self._repeat((tree := BusyTree(self)).change)
+        if backups:
+            self.recorder.add("backups_begun")
+            for work in Backups(self, tree).workloads():
+                self._repeat(work)
+        if snapshots:
+            self.recorder.add("snapshots_begun")
+            for work in Snapshots(self, tree).workloads():
                 self._repeat(work)
 
     def once(self, work: Callable, *args: Any) -> None:

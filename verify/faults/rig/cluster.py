@@ -2,6 +2,7 @@
 
 import contextlib
 import ctypes
+import itertools
 import os
 import random
 import shutil
@@ -47,6 +48,8 @@ ROOT_WORKERS, MEMORY_GIB = ["worker3", "worker4"], {"small": 1, "mounting": 2, "
 READS_FAIL, SYNCS_FAIL, READS_HANG = 1, 2, 4  # As in disk.c.
 FOREIGN_MARK = b"held-by-another-filesystem"
 OLD_RELEASE, OLD_CLIENTS = ["env", "PACTFS_NEWEST_FORMAT=1"], ["client1", "mount1"]
+# Users make folders at the top. Each jump of a clock would bring an hourly snapshot, and those would fill the disks.
+NODES_SETTINGS = {"PACTFS_OPEN_TOP_FOLDER": "true", "PACTFS_NO_SNAPSHOT_SCHEDULE": "true"}
 CLONE_NEWNS, CLONE_NEWNET = 0x20000, 0x40000000
 
 # Nodes are told to die with the thread that started them, so that none outlives a harness that is killed.
@@ -76,7 +79,7 @@ class Node:
                     self.disk.fill_bays()
                 command = ["setpriv", "--pdeathsig", "KILL", *OLD_RELEASE * self.is_old, *self._command]
                 options: dict = dict(stdin=subprocess.DEVNULL, stdout=log, stderr=log, start_new_session=True)
-                options["env"] = {**os.environ, "PACTFS_OPEN_TOP_FOLDER": "true"}  # Its users make folders there.
+                options["env"] = os.environ | NODES_SETTINGS
                 self._process = _starter.submit(subprocess.Popen, command, **options).result()  # type: ignore[arg-type]
 
     def kill(self):
@@ -179,8 +182,7 @@ class Cluster:
         clients = [*CLIENTS, "python"] if python else CLIENTS
         self.hosts = [*(name for group in names.values() for name in group), *clients, *MOUNTS]
         for host in self.hosts:
-            self.network.add(host)
-            self._clock_file(host).write_bytes(bytes(8))
+            self._plug_in(host)
 
         keys = self._scratch / "keys"
         addresses = [
@@ -201,22 +203,11 @@ class Cluster:
         mounts = MOUNTS if "fuse" in self.features else []
         self.mount_programs = {name: Program(binary, keys / "client.toml", self._prefix(name)) for name in mounts}
 
-        self.nodes = []
-        for role, name in ((role, name) for role in names for name in names[role]):
-            disk = self._make_disk(name, role)
-            if wide and name in WIDE_BAYS:
-                disk.bays = WIDE_BAYS[name]
-            command = [
-                *self._prefix(name),
-                *self._ailing_prefix(name, role, disk),
-                binary,
-                role,
-                "--config",
-                keys / "nodes" / f"{name}.toml",
-                *self._flags(name, role, disk),
-            ]
-            self.nodes.append(Node(name, role, list(map(str, command)), disk, recorder))
-            self.nodes[-1].is_old = old
+        self._binary, self._keys, self._wide = binary, keys, wide
+        self.nodes = [self._make_node(name, role) for role in names for name in names[role]]
+        for node in self.nodes:
+            node.is_old = old
+        self.retired, self._spare_numbers = [], itertools.count(len(names["namenode"]) + 1)
 
     def start(self):
         for node in self.nodes:
@@ -246,11 +237,37 @@ class Cluster:
 
     def close(self):
         self._closed.set()
-        for node in self.nodes:
+        for node in self.nodes + self.retired:
             node.kill()
         if self._isolated:
             shell("umount", "--lazy", self._scratch)
         shutil.rmtree(self._scratch, ignore_errors=True)
+
+    def operators_keys(self) -> Path:
+        """A copy of the keys' folder, so that what a command writes there reaches no node or client."""
+        if not (folder := self._scratch / "operators-keys").exists():
+            shutil.copytree(self._keys, folder)
+        return folder
+
+    def spare_namenode(self) -> Node:
+        """A new machine, which has no file yet and is not among `nodes`."""
+        self._plug_in(name := f"nn{next(self._spare_numbers)}")
+        self.hosts = [*self.hosts, name]
+        return self._make_node(name, "namenode")
+
+    def hand_out_file(self, node: Node) -> bool:
+        """Returns whether a spare namenode has its file by now."""
+        made, given = (folder / "nodes" / f"{node.name}.toml" for folder in [self.operators_keys(), self._keys])
+        if made.exists() and not given.exists():
+            shutil.copy(made, given)
+        return given.exists()
+
+    def scrap_retired(self) -> None:
+        for node in self.retired:
+            node.kill()
+            node.disk.empty()
+            self.hosts = [host for host in self.hosts if host != node.name]
+        self.retired = []
 
     def with_role(self, role):
         return [node for node in self.nodes if node.role == role]
@@ -335,6 +352,18 @@ class Cluster:
             with contextlib.suppress(OSError):
                 shell("unshare", "--net", *"tc qdisc add dev lo root tbf rate 1mbit burst 8kb latency 1ms".split())
                 self.features.add("throttle")
+
+    def _plug_in(self, host: str) -> None:
+        self.network.add(host)
+        self._clock_file(host).write_bytes(bytes(8))
+
+    def _make_node(self, name: str, role: str) -> Node:
+        disk = self._make_disk(name, role)
+        if self._wide and name in WIDE_BAYS:
+            disk.bays = WIDE_BAYS[name]
+        command = [*self._prefix(name), *self._ailing_prefix(name, role, disk), self._binary, role]
+        command += ["--config", self._keys / "nodes" / f"{name}.toml", *self._flags(name, role, disk)]
+        return Node(name, role, list(map(str, command)), disk, self._recorder)
 
     def _make_disk(self, name, role):
         if role not in DISK_BYTES:

@@ -221,10 +221,11 @@ def rot_each_namenode(scene, _role):
         for node, path in zip(namenodes, paths):
             with supervised([node], "corrupt bytes", renews=True):
                 # Either end of a name may be stored as a reference to its neighbour.
-                for file, at in list(_places(node.disk.data / "store", os.path.basename(path)[7:-2].encode())):
+                places = list(_places(node.disk.data / "store", os.path.basename(path)[7:-2].encode()))
+                for file, at in places:
                     with open(file, "r+b", buffering=0) as rotten:
                         os.pwrite(rotten.fileno(), bytes([os.pread(rotten.fileno(), 1, at)[0] ^ 1]), at)
-                scene.victims.append(node.name)
+                scene.victims.append(f"{len(places)} places on {node.name}")
                 if not any(_passes_fsck(scene) or time.sleep(2) for _ in range(10)):  # type: ignore[func-returns-value]
                     with dead(node):
                         node.disk.empty()

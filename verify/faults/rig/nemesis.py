@@ -19,6 +19,7 @@ from rig.interludes import INTERLUDES
 from rig.restarts import RESTART_FAULTS, RESTARTS
 from rig.sickness import SICK_WORKERS
 from rig.stranding import STRANDINGS
+from rig.succession import SUCCESSIONS
 
 PROGRESS_WAIT_S = 120
 WHOLE_WAIT_S = 5
@@ -106,7 +107,7 @@ class Scene:
 
 
 class Nemesis:
-    def __init__(self, cluster, load, recorder, seed, only, is_long, harsh, restarts=False, scripts=False, disks=False):
+    def __init__(self, cluster, load, recorder, seed, only, is_long, harsh, restarts, scripts, disks, namenodes):
         """Only a run that `is_long` has long pauses, and sick machines and interludes that `only` does not name."""
         self._cluster, self._load, self._recorder = cluster, load, recorder
         self._draw = random.Random(seed)
@@ -119,7 +120,7 @@ class Nemesis:
         self._faults = [fault for fault in wanted if fault.is_possible(cluster.features)]
         possible = {fault.name for fault in self._faults}
         missing = {f.kind if f.name in possible else f.name for f in wanted if f not in self._faults}
-        added = STRANDINGS * scripts + CARE_INTERLUDES * disks
+        added = STRANDINGS * scripts + CARE_INTERLUDES * disks + SUCCESSIONS * namenodes
         interludes, closing = (
             [it for it in scenes if (any(word in it.kind for word in only) if only else is_long)]
             for scenes in [INTERLUDES + HARSH_INTERLUDES * harsh + added, SICK_WORKERS + RESTARTS]
