@@ -214,3 +214,43 @@ Tests that were both added and changed before `7ce8e77d` were not compared with 
 | The mutant `batch_nonces_forgotten` is gone | **It marks a gap.** The simulator did not find it, so it does not show that a submission which is sent again across a checkpoint is recognized. |
 | `recorded_folders.rs` and `scripts/record-format` | As strict. The older records still start their three datanodes. |
 | All others | New fields and arguments set to the old behaviour, and shared helpers. |
+
+## From `7cbc1e1f` to `315db454`
+
+An independent reader, who wrote none of them, read the fault tests that their authors had changed. One had become looser, and is mended. Verdicts are by reading, unless they say otherwise.
+
+| what changed | verdict |
+|---|---|
+| `jobs/restarts.rs` knows a process by its id and its start | As strict. It now also requires that the task was running when it was found. |
+| `jobs/sealing.rs` kills the standby scheduler first | As strict. Its subject is a commit that races the seal, and both answers are the same. A standby was never part of that. |
+| `last_copy.rs` and `namenode_*.rs` open a copy of the store, where they searched its file | Stricter, since the row must be live and its flush finished. |
+| They rot, or search for, the middle of a name | As strict. Each caller of `rot` requires a hit. A search for `newer` is shorter, but nothing else that those clusters store has the word. |
+| `after_a_restart_with_its_store_given_up` waits until that middle has left the file | **Looser; mended.** Nothing showed any more that it had been there, so a change of compression could have ended the wait at once. It now requires that first. |
+| `a_namenode_keeps_commits_that_a_view_of_older_backups_lacks` waits for a view with an arbiter | As strict. Without one, the kill that follows rightly stops the others, which is not its subject. |
+| A maintenance is no longer refused for a block with two copies on one machine | Rightly withdrawn: the block is now copied first. The new test has the same block, and requires two other machines on the disks when the grant comes. The refusal is still required where no place exists. |
+| `jobs/logs.rs` prints 300 bytes of stderr, where it printed 6 and 5 | As strict. Up to 256 bytes now stay in the note, so the old sizes no longer reach a file. It also requires that a short one is readable with the datanodes down. |
+| `jobs/site_path.rs`: a link that climbs above the site path leads nowhere | Rightly withdrawn. The old answer was another file than the link names on a machine. The new one is exact, and `site.rs` adds three refusals. |
+| `harsh.py` gives cold folders names that do not compress, and rots the middle of one | As strict: without that the folders would not fill their pages. A rot that found no place would have passed in silence, so the record now counts the places. |
+| `test_operations.py` expects format 4 | As strict. |
+| `aftermath.py` truncates scripts' texts before `reclaim` is judged | No limit moved, and no other run has such files. **It marks a gap**: the fault check does not show that they go by themselves after their hour. |
+
+### Decoding with few datanodes, and proving by stripes
+
+The same reader looked for a loss in `bd02a81e` and `92a6873f`, and found none.
+
+- The new rule deletes fragments, and never a whole copy. Copies still go only upon a proof of twelve, or as a surplus.
+- A fragment makes way inside the sequencer, with no order running. Only pieces on datanodes that are reporting, staying and out of maintenance are counted.
+  The place that it frees is the next copy's, so no second goes until that copy exists.
+- Its "three losses" are of datanodes. They are machines too only if the fragments were on twelve machines, as they are unless crowded.
+- The fragments that it counts on have not just been read. With unknown rot in four of the other eleven, the one that goes would have been needed. Trimming a copy takes the same kind of risk.
+- A proof by stripes refuses a fragment that is replaced between two stripes, and no stripe can be left out, since the block's sum covers all.
+- The fault check has 24 datanodes, so **only the simulator's `--fragments` and one program test reach this rule.**
+
+### Three later changes
+
+- `a_survey_does_not_pass_over_a_block_on_one_machine_because_that_is_being_drained` now fills the other machines, where it stopped them. By the same reader, that is as strict.
+  Its old set-up needed a commit that is now refused, the block still has both copies on one machine, and every later line is the same.
+- `outcomes_cannot_fill_the_disks…` has disks of 48 MiB, and not 128. That is as strict: it failed because its flood no longer filled them, so it had not reached its subject.
+- The simulator's test of a maintenance's deadline sleeps by the new coordinator's clock. That is as strict: both moments are the same on a true clock.
+
+The reader itself changed how the fault check slows a worker, which [makes that worker slower](../runs/promise-checks.md#as-the-last-features-of-040-landed) and so easier to name. No limit moved. That change needs another reader.

@@ -4,6 +4,55 @@ These are the runs behind [the list of promises](../../docs/internals/promise-li
 All were on one machine of 32 cores that was busy with builds and tests. *Load* is its load average over a minute, lowest and highest.
 Unless a note says so, no breach below was one that starvation explains.
 
+## As the last features of 0.4.0 landed
+
+The records of these first runs were lost. They are here as they were reported, and we have not seen them.
+
+| commit | check | seed | length | result |
+|---|---|---|---|---|
+| `47d7e788` | `verify/upgrade` from 0.3.0's program | | | passed |
+| `47d7e788` | `outside` | 15602 | 811 s | held |
+| `47d7e788` | `verify/faults/run --scripts --disks` | 15701 | 6 min | held |
+| `47d7e788` | a run whose flags were not reported | 15601 | | **did not start**, for a clash of names |
+| `79311b0b` | `verify/faults/run --harsh --operations` | | 10 min | held |
+| `79311b0b` | `verify/faults/run`, on a seed that had broken `reclaim` | 15402 | | held |
+| `79311b0b` | `outside` | 12502 | | held |
+| `79311b0b` | the simulator | 1,470 seeds | | held |
+| `79311b0b` | `verify/upgrade` from 0.3.0's program | | | passed |
+| `79311b0b` | `verify/faults/run --scripts --disks --block-size 256KiB` | 16102 | 10 min | **Lost blocks**, when [the last machine](../last-machine.md) was wiped |
+| `79311b0b` | three runs of 30 minutes | 16301 to 16303 | | **stopped unfinished**, and not judged |
+
+Below, `315db454` was a release build for the recorders. All others were `dev` builds, as was the simulator. A *draft* is a feature as its author had it before it landed.
+
+| commit | check | seed | length | load | result |
+|---|---|---|---|---|---|
+| `315db454` | the simulator | 300 from 17110000; `--jobs` 150 from 17120000; `--reads` 40 from 17130000; `--cramped` 60 from 17140000; `--streams` 100 from 17150000; `--scattered` 60 from 17160000; `--batch` 100 from 17170000; `--coding` 80 from 17180000; `--fragments` 200 from 17190000; ten that once failed | | about 50 | held |
+| `315db454` | `verify/faults/run --racks --streams --restarts` | 17101 | 4.1 min, 15 faults | 36–67 | **Broke `progress`** (1) |
+| `315db454` | `outside --near` | 17102 | 246 s, 64 faults, 69,756 operations | 41–108 | held |
+| `315db454` | `verify/faults/run --harsh --operations` | 17103 | 4.5 min, 23 faults | 77–103 | held. Its rot met 41, 2 and 1 places in the three stores |
+| `315db454` | `verify/faults/run --only "sick worker: ten"` | 17105 | one scene | 51–77 | held |
+| a draft | `verify/faults/run --namenodes`, only its interludes | 17201 | 12 namenodes replaced | 29–47 | held. No command failed, so some are now killed or given less time |
+| a draft | `verify/faults/run --snapshots` | 17202 | 1.6 min, 16 faults, 46 snapshots read, 16 diffs | 44–56 | held |
+| `f4038e0a` | `verify/faults/run --backups --snapshots` | 17203 | 3.5 min, 28 faults, 41 points, 159 snapshots read, 64 diffs | 39–107 | **Broke `progress`** (1) |
+| `315db454` | the same scene of a slow worker, with the rig mended | 17105 | one scene | about 45 | held |
+| `315db454` | `verify/faults/run --harsh --only "stale pages"` | 17104 | one scene, of 51 pages | 45–63 | held |
+
+1. **A worker that was "ten times slower" was not named within 90 s.** Jobs went on ending with the right output. In 17203 it was named a little later. A worker is `slow` after five attempts that take three times as long as expected.
+   We first guessed that the kernel did not list children, so that tasks were not stopped. It does. The record now has each attempt's time, and in 17105 the worker's tasks took only 3.3 to 3.9 times as long as the others'.
+   The rig stopped them from a thread that waits for Python's lock at every call. It now uses a process. They then took 6.9 times as long, and the whole scene 13 s.
+   That the two failures came of this is an inference, since their records have no times.
+
+### What `--backups`, `--snapshots` and `--namenodes` find
+
+The bugs were planted together in `dev` builds, each behind a switch. The patches make the same mistakes, but have not been run by `verify/faults/plant`.
+
+| planted bug | seed | found as |
+|---|---|---|
+| `38-backup-goes-by-size` | 17301 | **Missed**: the run ended at version 297, and no write leaves a file's size alone before the 400th |
+| `39-schedule-keeps-the-oldest` | 17301 | `schedules`, 17 times |
+| `40-diff-misses-first-changes` | 17301 | `diff`, 4 times |
+| `41-retired-namenodes-start-again` | 17302 | `fresh`, `serializable` and others, thousands of times: the three retired ones began a second history |
+
 ## As the features of 0.4.0 landed
 
 The recorders had builds of the `quick` profile, and ran up to four at a time. Unless a row says otherwise, the simulator had a `dev` build with the planted bugs switched off.
