@@ -136,6 +136,7 @@ The entries on backups, packed rows, catching up by file and direct writes descr
 | [runs/performance](runs/performance.md) | What did each run of the benchmarks give, alone and beside the peers? |
 | [runs/quiet-machine](runs/quiet-machine.md) | Is 0.4.0 slower than 0.3.0, and how does it stand beside Slurm and GlusterFS on an idle machine? |
 | [runs/moving-bytes](runs/moving-bytes.md) | What do moving, coding and repairing a GB cost at the end of 0.4.0, and which aims are missed? |
+| [runs/beside-the-peers](runs/beside-the-peers.md) | How does 0.4.0 stand beside Spark, HDFS and earlier versions, under long overload, and with 2,000 nodes? |
 | [runs/scale](runs/scale.md) | What did earlier programs do on many machines, in crowds and with large namespaces? |
 | [runs/unsteady-tests](runs/unsteady-tests.md) | Which tests failed now and then, and why? |
 | [scale](scale.md) | What gives way as the cluster and the namespace grow? |

@@ -62,7 +62,7 @@ The rest are single runs. `links` had 48 hosts at 200 Mbit/s and 4 MiB blocks, a
 | the same through a mount | 0.83; 0.36 | | |
 | `put` of 4 KiB; beside a large one, ms | 16; 20 | | |
 
-Not measured again: streams beside HDFS, the share of the disk's limit, sorting beside Spark, `bench pipelines`, Python, coded repair on limited links, and what a repair costs the night.
+[Later runs](beside-the-peers.md) have the peers, the disk's limit, `bench pipelines` and Python. Not measured again: coded repair on limited links, and what a repair costs the night.
 
 ## Faults in a streamed block
 
