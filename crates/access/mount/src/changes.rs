@@ -19,8 +19,9 @@ use crate::nodes::Node;
 use crate::open_file::OpenFile;
 use crate::opener::Opening;
 use crate::removed;
+use crate::stats::{last_stat, stat_op};
 use crate::tenants::{Tenant, Tenants};
-use crate::tree::{Tree, answers_of, last_stat, stat_op};
+use crate::tree::{Tree, answers_of};
 use crate::writing::Edit;
 
 /// A `stat` by path has just looked its file up, and most programs follow an open by an `fstat`. Any later one asks again.

@@ -17,8 +17,9 @@ use crate::fault::{FuseError, Result};
 use crate::nodes::Node;
 use crate::read_ahead::ReadSource;
 use crate::state::{Base, State};
+use crate::stats::{last_stat, stat_op};
 use crate::tenants::Grip;
-use crate::tree::{Tree, last_stat, stat_op};
+use crate::tree::Tree;
 
 pub const POLL_GAP: Duration = Duration::from_millis(20);
 /// With more files than this to poll, each is polled less often.

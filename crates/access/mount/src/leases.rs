@@ -26,8 +26,9 @@ use crate::fault::{FuseError, Result};
 use crate::nodes::Node;
 use crate::open_file::OpenFile;
 use crate::state::State;
+use crate::stats::{last_stat, stat_op};
 use crate::tenure::{Emptying, Hold, Tenure};
-use crate::tree::{Tree, describe, last_stat, stat_op};
+use crate::tree::{Tree, describe};
 
 /// How long after an open a node keeps a lease that another wants. Many programs open for writing what they only read or lock.
 const OPENER_IDLE_TIME: Duration = Duration::from_millis(200);

@@ -9,7 +9,7 @@
 //! | `session`, `hosted`, `isolation`, `janitor` | mounting, and leaving nothing mounted |
 //! | `dispatch`, `call`, `kernel`, `listings`, `threads`, `processes` | FUSE's requests, and what the kernel may cache |
 //! | `tenants`, `removed` | whose rights a request has |
-//! | `tree`, `nodes`, `state` | what the mount holds, and the numbers by which the kernel knows it |
+//! | `tree`, `nodes`, `state`, `stats` | what the mount holds, and the numbers by which the kernel knows it |
 //! | `names`, `changes`, `recall`, `listing_cache`, `site_links` | names, attributes, and what is remembered of them |
 //! | `opening`, `open_file`, `opener`, `reading`, `read_ahead`, `spill` | open files, and what they read |
 //! | `writing`, `layer`, `commits`, `copying`, `upkeep`, `logs` | what has yet to commit, and committing it |
@@ -59,6 +59,7 @@ mod site_links;
 mod snapshots;
 mod spill;
 mod state;
+mod stats;
 mod tenants;
 mod tenure;
 mod threads;

@@ -18,12 +18,11 @@ use crate::long_listing::LongListing;
 use crate::nodes::{Link, Node, join};
 use crate::recall::Recalled;
 use crate::state::bare_stat;
+use crate::stats::STICKY_AND_OPEN;
+use crate::stats::{last_stat, planting_probes, shows_planting, stat_op};
 use crate::tenants::Tenant;
 use crate::threads::{Reservation, Try};
-use crate::tree::{
-    STICKY_AND_OPEN, Tree, answers_of, expect_folder, known_paths, last_stat, planting_probes, run_checked,
-    shows_planting, stat_op,
-};
+use crate::tree::{Tree, answers_of, expect_folder, known_paths, run_checked};
 
 /// How often our own changes to a file, or others' moves of it, may overtake a question about it.
 pub const TRIES_MAX: usize = 100;

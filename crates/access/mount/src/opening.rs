@@ -19,9 +19,10 @@ use crate::nodes::{Link, Node};
 use crate::open_file::OpenFile;
 use crate::opener::{Opener, Opening, Stance};
 use crate::state::{Base, Verdict};
+use crate::stats::{last_stat, stat_op};
 use crate::tenants::{Grip, Tenant};
 use crate::threads::Reservation;
-use crate::tree::{Tree, answers_of, last_stat, stat_op};
+use crate::tree::{Tree, answers_of};
 
 const WRITTEN_BEHIND_BYTES_MAX: u64 = 256 << 10;
 

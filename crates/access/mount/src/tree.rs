@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use fuser::{Errno, FileHandle, INodeNo};
 use pactfs_client::{Answered, Files, Options};
-use pactfs_types::op::{Answer, Kind, Op, Stat, Step, StepResult};
+use pactfs_types::op::{Answer, Kind, Op, Step};
 use pactfs_types::{ErrorKind, FsPath, InodeId};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
@@ -31,8 +31,6 @@ use crate::snapshots::{READ_ONLY, Snapshots, is_past};
 use crate::state::bare_stat;
 use crate::tenants::{Tenant, Tenants};
 use crate::threads::Threads;
-
-pub const STICKY_AND_OPEN: u16 = 0o1002;
 
 pub struct Tree {
     pub tenants: Tenants,
@@ -246,29 +244,4 @@ pub async fn run_checked(files: &Files, checks: Step, ops: Step) -> Result<Answe
 /// Only the answers of a commit can be lost.
 pub fn answers_of(answered: Answered) -> Result<Vec<Answer>> {
     if let Answered::With(answers) = answered { Ok(answers) } else { Err(FuseError::IO) }
-}
-
-pub fn stat_op(path: &FsPath) -> Op {
-    Op::Stat { path: path.clone(), follow: false }
-}
-
-/// The kernel follows links itself, so it must not be shown one that the cluster would refuse to follow: a stranger's, in
-/// a folder where anybody can plant one. These steps' results tell [`shows_planting`].
-pub fn planting_probes(link: &FsPath) -> Vec<Step> {
-    vec![
-        vec![stat_op(&link.parent().unwrap_or_else(FsPath::root))],
-        vec![Op::Stat { path: link.clone(), follow: true }],
-    ]
-}
-
-pub fn shows_planting(mut results: Vec<StepResult>) -> bool {
-    let is_refused = matches!(results.pop(), Some(Err(error)) if error.kind == ErrorKind::Denied);
-    let folder = results.pop().and_then(|answers| last_stat(answers.ok()?).ok());
-    is_refused && folder.is_none_or(|folder| folder.mode & STICKY_AND_OPEN == STICKY_AND_OPEN)
-}
-
-pub fn last_stat(answers: Vec<Answer>) -> Result<Stat> {
-    let mut stats =
-        answers.into_iter().filter_map(|answer| if let Answer::Stat(stat) = answer { Some(stat) } else { None });
-    stats.next_back().ok_or(FuseError::IO)
 }

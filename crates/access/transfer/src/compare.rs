@@ -12,9 +12,10 @@ use anyhow::Result;
 use bytes::Bytes;
 use pactfs_client::{FileRange, TO_THE_END};
 
+use crate::facts::Facts;
 use crate::local::LocalTree;
 use crate::stored::StoredTree;
-use crate::tree::{Facts, join, split};
+use crate::tree::{join, split};
 
 /// A file up to this long is fetched in one request with the others of its batch.
 const SMALL_FILE_BYTES_MAX: u64 = 4 << 20;

@@ -12,11 +12,12 @@ use pactfs_types::op::{AttributeChange, IfExists, Kind, NamedSnapshot, Op, Remov
 use pactfs_types::{Error, FsPath, User};
 
 use crate::compare::have_same_bytes;
+use crate::facts::Facts;
 use crate::listing::Listing;
 use crate::local::LocalTree;
 use crate::stored::StoredTree;
 use crate::tree::{
-    CopyAttributes, Deed, DestinationTree, Facts, Lookalike, NameChange, Seen, SourceTree, TreeFolder, join, split,
+    CopyAttributes, Deed, DestinationTree, Lookalike, NameChange, Seen, SourceTree, TreeFolder, join, split,
 };
 
 /// A file up to this long is read in one piece, together with the others of its batch.

@@ -8,9 +8,10 @@ use pactfs_client::Files;
 use pactfs_types::op::{Detail, Kind, REMOVED_FOLDER, SYSTEM_FOLDER, Stat};
 use pactfs_types::{Error, ErrorKind, FsPath};
 
+use crate::facts::Facts;
 use crate::listing::{Entries, Listing};
 use crate::stored::{StoredTree, facts};
-use crate::tree::{Facts, SourceTree, TreeFolder, join};
+use crate::tree::{SourceTree, TreeFolder, join};
 
 /// The users' folders in `/.pactfs/removed` that hold something and that `files` may read, by name.
 pub async fn folders_of_kept_files(files: &Files) -> Result<Vec<(String, Stat)>> {

@@ -5,7 +5,7 @@
 //!
 //! | module | owns |
 //! |---|---|
-//! | `tree` | what a source and a destination must be able to do |
+//! | `tree`, `facts` | what a source and a destination must be able to do |
 //! | `listing` | a folder's names, of which any number take bounded memory |
 //! | `mirror` | comparing them, many folders at once |
 //! | `compare` | comparing the bytes of files whose sizes and times are equal |
@@ -19,6 +19,7 @@
 
 mod accounts;
 mod compare;
+mod facts;
 mod inbound;
 mod kept;
 mod listing;

@@ -7,7 +7,7 @@ use anyhow::Result;
 use pactfs_client::{Sorted, Sorter};
 use serde::{Deserialize, Serialize};
 
-use crate::tree::Facts;
+use crate::facts::Facts;
 
 const WINDOW_NAMES: usize = 4096;
 

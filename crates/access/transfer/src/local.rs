@@ -14,8 +14,9 @@ use pactfs_types::op::Kind;
 use rustix::fs::{AtFlags, Dir, FileType, Mode, OFlags, Stat, fstat, openat, readlinkat, statat};
 
 use crate::accounts::{Database, LocalAccounts};
+use crate::facts::{Facts, FileId};
 use crate::listing::{Entries, Listing};
-use crate::tree::{Facts, FileId, SourceTree, TreeFolder, join, split};
+use crate::tree::{SourceTree, TreeFolder, join, split};
 
 const CAUTIOUS: OFlags = OFlags::NOFOLLOW.union(OFlags::CLOEXEC).union(OFlags::NONBLOCK);
 

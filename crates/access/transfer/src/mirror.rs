@@ -15,10 +15,9 @@ use parking_lot::Mutex;
 use serde::Serialize;
 use tokio::sync::Semaphore;
 
+use crate::facts::{Facts, FileId};
 use crate::listing::Windows;
-use crate::tree::{
-    CopyAttributes, Deed, DestinationTree, Facts, FileId, Lookalike, NameChange, Seen, SourceTree, TreeFolder, join,
-};
+use crate::tree::{CopyAttributes, Deed, DestinationTree, Lookalike, NameChange, Seen, SourceTree, TreeFolder, join};
 
 /// Each may hold a block of a large file.
 const BATCHES_AT_ONCE: usize = 16;

@@ -15,11 +15,12 @@ use rustix::io::Errno;
 
 use crate::accounts::Database;
 use crate::compare::have_same_bytes;
+use crate::facts::Facts;
 use crate::listing::Listing;
 use crate::local::LocalTree;
 use crate::stored::StoredTree;
 use crate::tree::{
-    CopyAttributes, Deed, DestinationTree, Facts, Lookalike, NameChange, Seen, SourceTree, TreeFolder, join, split,
+    CopyAttributes, Deed, DestinationTree, Lookalike, NameChange, Seen, SourceTree, TreeFolder, join, split,
 };
 
 /// A file up to this long is fetched in one request with the others of its batch.

@@ -5,8 +5,9 @@ use pactfs_client::Files;
 use pactfs_types::FsPath;
 use pactfs_types::op::{Answer, Detail, Kind, Op, PAGE_MAX, Stat};
 
+use crate::facts::{Facts, FileId};
 use crate::listing::{Entries, Listing};
-use crate::tree::{Facts, FileId, SourceTree, TreeFolder, split};
+use crate::tree::{SourceTree, TreeFolder, split};
 
 #[derive(Clone)]
 pub struct StoredTree {

@@ -14,7 +14,7 @@ use tokio::sync::watch;
 
 use super::links::LinkRules;
 use crate::fault::{FuseError, Result};
-use crate::tree::{planting_probes, shows_planting};
+use crate::stats::{planting_probes, shows_planting};
 
 const REMEMBERED_PATHS_MAX: usize = 10_000;
 

@@ -12,8 +12,8 @@ use parking_lot::Mutex;
 use super::nodes::{PastNode, version_of};
 use crate::fault::{FuseError, Result};
 use crate::read_ahead::{ReadAhead, ReadAheadBudget, ReadSource};
+use crate::stats::{last_stat, stat_op};
 use crate::tenants::Tenant;
-use crate::tree::{last_stat, stat_op};
 
 pub struct PastFile {
     source: Arc<Source>,

@@ -23,8 +23,8 @@ use crate::attributes::file_type;
 use crate::fault::{FuseError, Result};
 use crate::long_listing::LongListing;
 use crate::nodes::join;
+use crate::stats::{planting_probes, shows_planting};
 use crate::tenants::Tenant;
-use crate::tree::{planting_probes, shows_planting};
 
 pub const SNAPSHOTS_NAME: &str = ".snapshots";
 /// The live tree's numbers are far below this, and the door's is above `LAST_NUMBER`.
