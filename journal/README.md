@@ -138,6 +138,7 @@ The entries on backups, packed rows, catching up by file and direct writes descr
 | [runs/moving-bytes](runs/moving-bytes.md) | What do moving, coding and repairing a GB cost at the end of 0.4.0, and which aims are missed? |
 | [runs/beside-the-peers](runs/beside-the-peers.md) | How does 0.4.0 stand beside Spark, HDFS and earlier versions, under long overload, and with 2,000 nodes? |
 | [runs/scale](runs/scale.md) | What did earlier programs do on many machines, in crowds and with large namespaces? |
+| [runs/namespace-sizes](runs/namespace-sizes.md) | What do a namenode and a night take at sizes a factor of ten apart? |
 | [runs/unsteady-tests](runs/unsteady-tests.md) | Which tests failed now and then, and why? |
 | [scale](scale.md) | What gives way as the cluster and the namespace grow? |
 | [starved-clients](starved-clients.md) | Why did small crowds fail, and when should a client that has no processor time give up? |
