@@ -18,6 +18,6 @@ Suspicions travel in the heartbeat's list of stuttering peers, so no message cha
 ## Measured
 
 On real processes, at a load of about 57, a paused member stalled one writer for 0.30 s and a paused coordinator for 0.33 s, in one run each.
-`bench overload meta --step-time 12`, on a development build and at a load of 70 to 90, evicted nobody in 90 s. The only change of view followed its own kill of the coordinator. Half an hour of overload has not been run.
+`bench overload meta --step-time 12`, on a development build and at a load of 70 to 90, evicted nobody in 90 s. The only change of view followed its own kill of the coordinator. [Two later runs of 15 minutes](runs/beside-the-peers.md#half-an-hour-of-overload-in-two-halves) evicted nobody either.
 
 The price: a process that is held up for 250 to 600 ms with no warning is now evicted, and rejoins.

@@ -58,3 +58,40 @@ The two are level. The processors waited 341 s for the host during those six run
 | writing, 59% of the disk | not CPU, since tmpfs takes four times as much. Direct writes were never built; we did not show that they would cure it |
 | reading, 0.7 to 0.83 of HDFS; the sort, 1.2 times Spark | not known. Each read of 2 GiB lasts only 0.3 s |
 | Python reads at a quarter of the speed of `cat` | not known |
+
+## Half an hour of overload, in two halves
+
+On a third machine, a cluster of 3 namenodes and 8 datanodes on one disk met `bench overload meta`, `blocks` and `lists` in turn, again and again. A pass has five steps, from saturation to 64 times those callers.
+The load pauses for 5 s before the last step, and for the checks. We waited 20 s after a pass that failed. The range below is over all steps of the passes that ended well.
+
+| | first cluster, `--step-time 10` | second, `--step-time 15` |
+|---|---|---|
+| seconds; passes | 971; 14 | 926; 11 |
+| changes of view; peers logged as silent | **0; 0** | **0; 0** |
+| passes refused because the namenodes' disk was too full | 1 | 5 |
+| creates in the first pass; in later ones, thousands a second | 85 to 106; 22 to 53 | 90 to 117; 23 to 56 |
+| listings, thousands a second | 21 to 28 | 23 to 27 |
+| writes of 1 MiB a second | 108 to 649 | 195 to 458 |
+| other users' p99 in a pass's worst step, ms | 52 to 268 | 39 to 177 |
+
+**No healthy namenode was evicted.** The passes that ended well also saw no datanode suspected, and no call given up. Three things were not good, and we looked into none of them.
+
+- **The shared disk filled**, and changes were refused for up to a few minutes. They were accepted again with no help. We suppose that replaced blocks were written faster than they were reclaimed. We did not record the disk's size.
+- **Creates ran at under half their first rate in most later steps.** Each pass leaves millions of removed files to reclaim, and by then the disk may have spent its burst.
+- **Other users' p99 passed its goal of 100 ms** in some step of every pass of `blocks` and `lists`.
+
+## A thousand datanodes and a thousand workers
+
+Each is one run of `verify/crowd --nodes 1000 --slots 2`, with a release build. Two slots keep it within the kernel's default of 32,768 process ids, so **24,000 long tasks were not tried**.
+Both passed: every output was right, no attempt was lost, and no worker was suspected.
+
+| | plain, on a disk | `--night`, on tmpfs |
+|---|---|---|
+| transactions open when the coordinator was killed | 2,000 | 2,000 |
+| until a write succeeded, s | 0.38 | 1.24 |
+| from then until the end, s | 2.7 | 8.0, with the checks |
+| longest write stall; analysts' p99; small jobs' p99, s | | **4.2; 0.73; 10.6** |
+| the coordinator's cores: idle; with every slot busy | 0.28; 0.60 | 0.27; 1.20 |
+| most MiB in a datanode; worker; namenode; scheduler | 23; 26; 258; 351 | not kept |
+
+The night breaks three guards there. The 2,000 nodes share 32 cores with the benchmark, and small jobs find every slot held until the gate opens. We did not profile it.
