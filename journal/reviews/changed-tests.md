@@ -217,7 +217,7 @@ Tests that were both added and changed before `7ce8e77d` were not compared with 
 
 ## From `7cbc1e1f` to `315db454`
 
-An independent reader, who wrote none of them, read the fault tests that their authors had changed. One had become looser, and is mended. Verdicts are by reading, unless they say otherwise.
+An independent reader, who wrote none of them, read the fault tests that their authors had changed. One has become a little looser. Verdicts are by reading, unless they say otherwise.
 
 | what changed | verdict |
 |---|---|
@@ -225,7 +225,7 @@ An independent reader, who wrote none of them, read the fault tests that their a
 | `jobs/sealing.rs` kills the standby scheduler first | As strict. Its subject is a commit that races the seal, and both answers are the same. A standby was never part of that. |
 | `last_copy.rs` and `namenode_*.rs` open a copy of the store, where they searched its file | Stricter, since the row must be live and its flush finished. |
 | They rot, or search for, the middle of a name | As strict. Each caller of `rot` requires a hit. A search for `newer` is shorter, but nothing else that those clusters store has the word. |
-| `after_a_restart_with_its_store_given_up` waits until that middle has left the file | **Looser; mended.** Nothing showed any more that it had been there, so a change of compression could have ended the wait at once. It now requires that first. |
+| `after_a_restart_with_its_store_given_up` waits until that middle has left the file | **Looser; not mended.** Nothing shows any more that it had been there, so a change of compression could end the wait at once. It should require that first. |
 | `a_namenode_keeps_commits_that_a_view_of_older_backups_lacks` waits for a view with an arbiter | As strict. Without one, the kill that follows rightly stops the others, which is not its subject. |
 | A maintenance is no longer refused for a block with two copies on one machine | Rightly withdrawn: the block is now copied first. The new test has the same block, and requires two other machines on the disks when the grant comes. The refusal is still required where no place exists. |
 | `jobs/logs.rs` prints 300 bytes of stderr, where it printed 6 and 5 | As strict. Up to 256 bytes now stay in the note, so the old sizes no longer reach a file. It also requires that a short one is readable with the datanodes down. |

@@ -42,6 +42,8 @@ Below, `315db454` was a release build for the recorders. All others were `dev` b
    The rig stopped them from a thread that waits for Python's lock at every call. It now uses a process. They then took 6.9 times as long, and the whole scene 13 s.
    That the two failures came of this is an inference, since their records have no times.
 
+These runs of `--backups` came before points were made by `snapshot diff`. Bug 38 has since been moved into that code, and has not been tried there.
+
 ### What `--backups`, `--snapshots` and `--namenodes` find
 
 The bugs were planted together in `dev` builds, each behind a switch. The patches make the same mistakes, but have not been run by `verify/faults/plant`.
