@@ -52,7 +52,8 @@ These are peaks of resident memory for a folder of a million files, from one run
 
 `rm -r` is one operation, and a job's glob keeps only its matches, so neither changed. `ls -R` and `get -r` still hold a path for each folder, and `batch` its reply, which is one line. Python has `iterdir`.
 `import`, `export` and `cp -r --at` sort both listings in the same way, and compare and mend 4,096 names at a time.
-**Not done:** fsspec's `ls`, `walk` and `find` return whole lists, as its interface demands, and its recursive copies build on those.
+For a folder of a million empty files, `import` peaked at 108 MiB and `export` at 66, in one run of a development build. `cp -r --at` was stopped unfinished after 110 s, at 53 MiB.
+**Not done:** fsspec's `ls`, `walk` and `find` return whole lists, as its interface demands, and its `glob`, `du` and recursive copies build on those.
 
 ## What walks
 
