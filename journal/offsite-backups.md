@@ -52,3 +52,28 @@ Asking needs the last point's snapshot, which holds removed files' space until t
 
 `scripts/test-s3` uses SeaweedFS 4.18. A bucket over its quota answers 500, and not with a code of its own, so every error but a few known refusals is a wait and an alert.
 The script takes three minutes, most of them waiting for the server or for the alert about slowness, and so is not in the suite.
+
+## Beside restic
+
+`verify/peers/compare-backups` ran both alternately: restic 0.14.0 on the mount, and a `quick` build. The tree had 1 GiB of noise in four files and 2,000 files of 8 KiB, of which 100 then changed.
+Both encrypted, and wrote to a local folder. Each restored tree was compared with the original. Other work kept the machine at a load of over 100, so only the large ratios mean much. There were two runs of each, and not three.
+
+| seconds | first | later | restore |
+|---|---|---|---|
+| pactfs | 1.7, 2.9 | 0.16, 0.26 | 4.3, 5.1 |
+| restic | 16.9, 9.6 | 7.1, 3.6 | 64, 37 |
+
+One run with 20,000 small files and 1,000 changes, at a load of 20 to 35, gave 1.5, 0.23 and 5.2 s for pactfs. restic took 58 and 29 s, and its restore was stopped by a time limit, while making about 150 files a second.
+Much of restic's time is the mount's cost for each file, so this is no measure of restic on a local disk.
+
+## Beside a night
+
+`bench night --scale 0.5 --seed 8263` ran alternately without and with `create --every 5s`, to a folder on the same disk, at a load of 80 to 120 from other work.
+
+| | seconds | commit p99, ms |
+|---|---|---|
+| without | 9.5, 9.1, 14.1 | 61, 78, 131 |
+| with | 8.3, 16.2, 13.5 | 76, 417, 108 |
+
+The median rose by 42%, but the runs of one side differ by more than that. **So the aim of at most a tenth is not shown**, and needs a quiet machine.
+The command used 28 to 40 CPU-seconds to send about 3 GiB of text, the night's input included. That is nearly as much as the night's tasks used. It was not profiled, but each block is decompressed and compressed again.
