@@ -36,13 +36,14 @@ Below, `315db454` was a release build for the recorders. All others were `dev` b
 | `f4038e0a` | `verify/faults/run --backups --snapshots` | 17203 | 3.5 min, 28 faults, 41 points, 159 snapshots read, 64 diffs | 39–107 | **Broke `progress`** (1) |
 | `315db454` | the same scene of a slow worker, with the rig mended | 17105 | one scene | about 45 | held |
 | `315db454` | `verify/faults/run --harsh --only "stale pages"` | 17104 | one scene, of 51 pages | 45–63 | held |
+| shortly before `4a0d3adc` | `verify/faults/run --namenodes --backups --snapshots --racks`, with kills of coordinators, power cuts and old disks | 17204 | 1.5 min, 14 faults, 3 namenodes replaced, 19 points, 21 diffs | 75–132 | held |
 
 1. **A worker that was "ten times slower" was not named within 90 s.** Jobs went on ending with the right output. In 17203 it was named a little later. A worker is `slow` after five attempts that take three times as long as expected.
    We first guessed that the kernel did not list children, so that tasks were not stopped. It does. The record now has each attempt's time, and in 17105 the worker's tasks took only 3.3 to 3.9 times as long as the others'.
    The rig stopped them from a thread that waits for Python's lock at every call. It now uses a process. They then took 6.9 times as long, and the whole scene 13 s.
    That the two failures came of this is an inference, since their records have no times.
 
-These runs of `--backups` came before points were made by `snapshot diff`. Bug 38 has since been moved into that code, and has not been tried there.
+But for 17204, the runs of `--backups` came before points were made by `snapshot diff`. Bug 38 has since been moved into that code, and has not been tried there.
 
 ### What `--backups`, `--snapshots` and `--namenodes` find
 
