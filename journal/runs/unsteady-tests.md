@@ -21,3 +21,6 @@ Reading the code also showed that a folder lost its policy for coding if a rival
 
 Packed rows unsettled `outcomes_cannot_fill_the_disks_so_far_that_another_cannot_remove`. Five million outcomes can now fit in its disks of 128 MiB, so that nothing had to stop its flood: it failed in 4 of 6 runs.
 Its disks now have 48 MiB, which fill in about a quarter of its rounds. The floods, their bounds and the assertions are the same.
+
+`others_commits_pass_a_users_queue_of_long_ones` failed in about one run of three at loads over 50. A request that has waited 2 s for its turn is told to come back, and the test's bare callers took that for a failure.
+Both users now ask again, as clients do. The bound on how many of the flood's commits may go first is the same.

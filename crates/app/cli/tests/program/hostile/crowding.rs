@@ -48,6 +48,16 @@ async fn submissions_that_arrive_together_do_not_pass_the_limit_on_a_users_jobs(
     assert!((1..=1000).contains(&accepted), "{accepted} were accepted");
 }
 
+/// Comes back when it is told to, as clients do. A request that has waited too long for its turn has not been begun.
+async fn until_admitted<T>(ask: impl AsyncFn() -> Result<T, Refusal>) -> Result<T, Refusal> {
+    loop {
+        match ask().await {
+            Err(Refusal::Busy(why)) if why.contains("overloaded") => {}
+            answer => return answer,
+        }
+    }
+}
+
 /// Each of eve's commits is refused, but only after the sequencer has scanned 200,000 extents.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn others_commits_pass_a_users_queue_of_long_ones() {
@@ -71,14 +81,22 @@ async fn others_commits_pass_a_users_queue_of_long_ones() {
     }
     let pieces = vec![Piece { block_index: 0, offset: 0, bytes: 64 << 20 }; 32];
     let overwrite = Op::Write { path: path("/f"), at: WriteAt::Offset(0), pieces };
-    let commit = |(txn, receipts)| eve.commit(txn, vec![overwrite.clone()], receipts);
+    let commit = async |(txn, receipts): (TxnId, Vec<_>)| {
+        until_admitted(async || eve.commit(txn, vec![overwrite.clone()], receipts.clone()).await).await
+    };
     let mut overwrites = FuturesUnordered::from_iter(prepared.into_iter().map(commit));
     let first = overwrites.next().await.unwrap();
     assert!(matches!(&first, Err(Refusal::Failed(it)) if it.message.contains("200000 extents")), "{first:?}");
 
     let ada = target.peer(Role::User, "ada");
     let mkdir = vec![Op::Mkdir { path: path("/adas"), parents: false, mode: None }];
-    let mut adas = std::pin::pin!(async { ada.commit(ada.begin().await, mkdir, vec![]).await.unwrap() });
+    let mut adas = std::pin::pin!(async {
+        let open = async || ada.ask(Request::OpenSession { as_user: None, first: None, host: None }).await;
+        let Ok(Response::Session { id: session, .. }) = until_admitted(open).await else {
+            panic!("she has no session")
+        };
+        until_admitted(async || ada.commit(TxnId { session, seq: 0 }, mkdir.clone(), vec![]).await).await.unwrap()
+    });
     loop {
         tokio::select! {
             biased;
