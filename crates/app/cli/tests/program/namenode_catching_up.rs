@@ -106,6 +106,7 @@ async fn after_a_restart_with_its_store_given_up() {
     cluster.kill("nn1").unwrap();
     add_junk(cluster, JUNK_MIB).await;
     leave_free(cluster, "nn1", 6);
+    cluster.sh(&format!("grep -q {GENOME_TRACE} cluster/nn1/store/rows"));
     cluster.start("nn1").unwrap();
     let is_given_up = &format!("! grep -q {GENOME_TRACE} cluster/nn1/store/rows");
     eventually("it has given up its store", || cluster.try_sh(is_given_up).code == Some(0));
