@@ -140,7 +140,8 @@ async fn stage(
     let tree = StoredTree::new(&inbound.tree.files, staging.draft.clone());
     let copies_min = tree.files.stat(&tree.top).await?.copies;
     let inbound = StoredDestination { tree, copies_min, ..inbound };
-    let tally = mirror(source, &inbound, true, unchanged, progress).await?;
+    let stopped = || format!("the copy stopped, and its draft stays in {} for the next run", staging.folder);
+    let tally = mirror(source, &inbound, true, unchanged, progress).await.with_context(stopped)?;
     // Each request has found the snapshot by its name, so the draft may be a mixture of two.
     ensure!(inbound.snapshot().await? == snapshot, "the snapshot was deleted or replaced meanwhile; run this again");
     staging.publish(attribute_change(inbound.stamp_for(&top))).await?;

@@ -13,7 +13,7 @@ const PRIVATE: u16 = 0o700;
 pub struct StagedTree {
     files: Files,
     destination: FsPath,
-    folder: FsPath,
+    pub folder: FsPath,
     pub draft: FsPath,
 }
 

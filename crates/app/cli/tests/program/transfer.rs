@@ -73,7 +73,8 @@ fn an_import_that_stops_shows_nothing_and_resumes() {
     cluster.sh(&format!(
         "{TREE}
         as_ada() {{ pactfs --cluster ada.toml \"$@\"; }}
-        pactfs quota set --user ada --files 400; if as_ada import tree /data || pactfs stat /data; then exit 1; fi
+        pactfs quota set --user ada --files 400; if as_ada import tree /data 2> said || pactfs stat /data; then exit 1; fi
+        grep 'its draft stays in /.pactfs-draft-' said
         rm tree/many/[0-9]; chmod u+w tree; rm -r tree/empty; echo file > tree/empty
         pactfs quota set --user ada --files 1000; as_ada import tree /data --json | grep -v '\"unchanged\":0'
         as_ada export /data back; same tree back; [ $(pactfs ls /) = data ]"
