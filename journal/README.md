@@ -187,6 +187,7 @@ The entries on backups, packed rows, catching up by file and direct writes descr
 | [crowds](reviews/crowds.md) | Can readers that pass a block to one another get wrong bytes, or bytes that their tickets do not name? |
 | [disks](reviews/disks.md) | Can following the runbooks lose coded or copied data, and is any command wrong about safety? |
 | [going-back](reviews/going-back.md) | Do the runbooks bring back a file, the namenodes and the whole site, with backups and restores killed at random? |
+| [namenodes-and-totals](reviews/namenodes-and-totals.md) | Do live changes of namenodes, catching up and folders' totals stay right under kills and pauses? |
 | [testers](reviews/testers.md) | What could independent testers still break, what held, and which leads are left? |
 | [promise-verdicts](reviews/promise-verdicts.md) | Which promises were broken in earlier versions, and which were reworded? |
 | [bugs/](bugs) | For each bug that was found in `e9bd3a6` or in its fixes: how did it show, what was done, and what did that cost? |
