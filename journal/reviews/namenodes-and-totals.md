@@ -10,7 +10,7 @@ An independent tester used a development build of 0.4.0, on local clusters on on
 | `import` and `cp -r --at`, refused by a folder's quota, say "Nothing was changed". They leave a draft that can fill that quota, and do not name it. | Copy 6,000 files of 100 bytes into a folder that may hold 300 KiB. The drafts kept 2,928 and 3,072 files. |
 | If every node of a local cluster is killed during a join, it can wait for a newcomer that `cluster start` does not know. The join cannot be run again, since there is no coordinator. | Starting the newcomer by hand, from the file that the join wrote, mended it each of seven times. |
 
-None was mended when this was written.
+The first now exits 3, and the second names its draft. Each has a test. The third is left, and the runbook gives the way out.
 
 ## What held
 

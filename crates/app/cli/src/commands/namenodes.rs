@@ -11,7 +11,7 @@ use pactfs_client::Client;
 use pactfs_cluster::Blueprint;
 use pactfs_types::coordinator::{Request, Response};
 use pactfs_types::namenodes::NamenodeChange;
-use pactfs_types::{Error, NodeName, Role};
+use pactfs_types::{Error, ErrorKind, NodeName, Role};
 use serde_json::json;
 
 use super::asking::{UNEXPECTED, require_finalized};
@@ -90,14 +90,16 @@ fn as_administrator(context: &Context, dir: &Path, work: impl AsyncFnOnce(&Clien
 
 async fn see_through(client: &Client, change: NamenodeChange) -> Result<()> {
     let (request, began) = (Request::ChangeNamenodes(Box::new(change)), Instant::now());
-    loop {
-        match client.request(&request).await? {
-            Response::Done => return Ok(()),
-            Response::Waiting(why) if began.elapsed() > client.timeout() => {
-                bail!(Error::unknown(format!("this is not finished, so run it again: {why}")))
-            }
-            Response::Waiting(_) => tokio::time::sleep(ASKING_PAUSE).await,
-            _ => bail!(UNEXPECTED),
+    let why = loop {
+        match client.request(&request).await {
+            Ok(Response::Done) => return Ok(()),
+            Ok(Response::Waiting(why)) if began.elapsed() > client.timeout() => break why,
+            Ok(Response::Waiting(_)) => tokio::time::sleep(ASKING_PAUSE).await,
+            Ok(_) => bail!(UNEXPECTED),
+            // A step may have committed before the coordinator was lost.
+            Err(error) if error.kind == ErrorKind::Unavailable => break error.message,
+            Err(error) => bail!(error),
         }
-    }
+    };
+    bail!(Error::unknown(format!("this is not finished, so run it again: {why}")))
 }

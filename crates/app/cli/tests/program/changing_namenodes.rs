@@ -82,3 +82,17 @@ fn a_restore_does_not_bring_back_the_list_that_its_backup_had() {
     assert!(!cluster.sh("pactfs --json status").contains("nn1"));
     assert_eq!(cluster.sh("pactfs cat /kept"), "kept\n");
 }
+
+#[test]
+fn a_change_that_loses_its_coordinator_halfway_does_not_say_that_nothing_changed() {
+    let cluster = Cluster::with(small());
+    await_members(&cluster, &["nn1", "nn2", "nn3"]);
+    // With no arbiter it cannot take its last step.
+    cluster.sh("for node in arb1 arb2; do pactfs cluster kill --dir cluster $node; done");
+    std::thread::scope(|scope| {
+        let retiring = scope.spawn(|| cluster.try_sh("pactfs node retire --dir cluster --timeout 10s nn3"));
+        eventually("it has begun", || cluster.json("status")["advice"].to_string().contains("being added or retired"));
+        ["nn1", "nn2", "nn3"].into_iter().for_each(|name| cluster.kill(name).unwrap());
+        retiring.join().unwrap().failed(3, "run it again");
+    });
+}
