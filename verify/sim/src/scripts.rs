@@ -12,6 +12,7 @@ mod preemption;
 pub(crate) mod repair;
 mod rollbacks;
 mod sick;
+mod stream_sweep;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};

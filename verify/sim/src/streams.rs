@@ -348,7 +348,7 @@ fn holds_no_block(datanode: &Machine) -> bool {
 }
 
 /// Noise, with stretches that compress.
-fn content(dice: &Dice, bytes: u64) -> Bytes {
+pub fn content(dice: &Dice, bytes: u64) -> Bytes {
     let salt = dice.roll();
     let word =
         |place: u64| mix(salt ^ if (place / 10_000).is_multiple_of(8) { place / 100 } else { place }).to_le_bytes();

@@ -56,6 +56,8 @@ pub struct Censor {
     pub fate: Fate,
 }
 
+type Observer = Box<dyn FnMut(&Passage<'_>, Option<Moment>) + Send>;
+
 #[derive(Default)]
 pub struct Wiretap {
     /// Each epoch that has been proposed, and how many were before it.
@@ -64,6 +66,8 @@ pub struct Wiretap {
     pub view: Option<View>,
     decisions: Decisions,
     trap: Option<Trap>,
+    /// Is called as each message sets out. Unlike a task that awaits a moment, it acts before any other is sent.
+    pub observer: Option<Observer>,
     censors: Vec<Weak<Censor>>,
     /// The chance that a step of a view change fails between two processes.
     pub sabotage_percent: usize,
@@ -141,6 +145,7 @@ impl Wiretap {
             SHUFFLE_SERVICE => (Some(Moment::Fetch), None),
             _ => (Some(Moment::BlockCall), None),
         };
+        self.observer.iter_mut().for_each(|observer| observer(passage, moment));
         let Some(moment) = moment else { return Ok(Fate::Unharmed) };
         match self.trap.take_if(|trap| trap.moment == moment) {
             Some(Trap { to_skip: 0, sprung, .. }) => _ = sprung.send([passage.from, passage.to]),

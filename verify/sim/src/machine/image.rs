@@ -226,7 +226,11 @@ impl Image {
     }
 
     pub fn lose_power(&mut self, dice: &Dice) {
-        let keep_percent = dice.pick(&[0, 0, 50, 90]);
+        self.lose_power_keeping(dice.pick(&[0, 0, 50, 90]), dice);
+    }
+
+    /// Each change that was not synced has that chance of being kept.
+    pub fn lose_power_keeping(&mut self, keep_percent: usize, dice: &Dice) {
         for renaming in std::mem::take(&mut self.unsynced).iter().filter(|_| dice.percent(keep_percent)) {
             apply(&mut self.synced_names, renaming);
         }

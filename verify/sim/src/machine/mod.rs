@@ -9,5 +9,7 @@ mod process;
 pub use disk::SimDisk;
 pub use executor::{Executor, running_task};
 pub use image::Image;
+#[cfg(test)]
+pub use network::Severed;
 pub use network::{Fabric, Fate, LinkCut, Passage, Weather};
 pub use process::{Environment, Process};
