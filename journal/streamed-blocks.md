@@ -60,6 +60,10 @@ all datanodes but two. No transaction may fail, and the file must be in the fewe
 
 Its first 4,000 seeds had three failures. In each the coordinator lost power, and a session with a lease of 2.0 to 2.1 s expired before its client had found the next one. The other stories allow that. This one now uses the shortest lease that can be configured, 10 s.
 
+Seeds only sample the points, so [a sweep](../verify/sim/src/scripts/stream_sweep.rs) tries them all for one block of three stretches, each of one part. At each of its 65 messages, each holder in turn crashes, loses power, loses its disk or is cut off;
+or all datanodes lose power, or the coordinator or the writer is killed. The 975 runs take 35 core-seconds, and found no bug. A `Keep` without its fsync fails 19 of them, all with every datanode's power cut: no single failure shows it.
+The sweep has one schedule, and no stretch long enough to be passed from one datanode to another. Those, and faults between two writes to a disk, are left to the seeds.
+
 ## Waiting for holders, and paused ones
 
 **A task now waits for its block's holders,** if the coordinator has lost them too. Waiting for ever would hang a task whose three disks are gone, and the grace before a repair is shorter than a reboot.

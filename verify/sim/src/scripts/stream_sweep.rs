@@ -115,6 +115,27 @@ fn adjust(knobs: &mut Knobs) {
     // With no grace, a commit rests on the fewest copies that it may.
     knobs.options = Options { stretch_parts: 1, last_copies_grace: Duration::ZERO, ..Options::default() };
     (knobs.calm.latency_micros, knobs.disk_micros) = (200, 1000);
+    // Most of a run is the wait for space to come back, and most of its cost the namenodes' heartbeats meanwhile.
+    knobs.roster.namenodes.truncate(3);
+    knobs.roster.arbiters.truncate(1);
+    let (replica, tick) = (&mut knobs.namenode.replica, SECOND / 4);
+    replica.roster = knobs.roster.clone();
+    replica.settings = pactfs_replica::Settings {
+        tick,
+        heartbeat: 3 * tick,
+        silence: 9 * tick,
+        calm_silence: Some(9 * tick),
+        resend: 2 * tick,
+        stagger: tick,
+        round_timeout: 8 * tick,
+        vote_timeout: 16 * tick,
+        stall: 8 * tick,
+        lag_limit: 8 * tick,
+        ..Default::default()
+    };
+    let manager = &mut knobs.namenode.block_manager;
+    (manager.tick, manager.heartbeat, manager.silence_max) = (2 * tick, SECOND, 3 * SECOND);
+    knobs.namenode.upkeep_pause = SECOND;
     let datanode = |number| {
         let name = format!("dn{number}").parse().unwrap();
         pactfs_datanode::Config {
@@ -122,6 +143,7 @@ fn adjust(knobs: &mut Knobs) {
             addr: format!("{name}:{BLOCK_SERVICE}"),
             host: format!("host{number}"),
             receipt_key: knobs.namenode.key.for_receipts_of(name),
+            roster: knobs.roster.clone(),
             tunables: Tunables::default(),
             ..knobs.datanodes[0].clone()
         }
