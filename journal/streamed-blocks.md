@@ -62,7 +62,7 @@ Its first 4,000 seeds had three failures. In each the coordinator lost power, an
 
 Seeds only sample the points, so [a sweep](../verify/sim/src/scripts/stream_sweep.rs) tries them all for one block of three stretches, each of one part. At each of its 65 messages, each holder in turn crashes, loses power, loses its disk or is cut off;
 or all datanodes lose power, or the coordinator or the writer is killed. The 975 runs take 35 core-seconds, and found no bug. A `Keep` without its fsync fails 19 of them, all with every datanode's power cut: no single failure shows it.
-The sweep has one schedule, and no stretch long enough to be passed from one datanode to another. Those, and faults between two writes to a disk, are left to the seeds.
+A receipt without its fsync fails even the undisturbed run. The sweep has one schedule, though ten others passed by hand, and its writer sends to each holder itself. Stretches that datanodes pass on, and faults between two writes to a disk, are left to the seeds.
 
 ## Waiting for holders, and paused ones
 
