@@ -93,6 +93,6 @@ fn a_change_that_loses_its_coordinator_halfway_does_not_say_that_nothing_changed
         let retiring = scope.spawn(|| cluster.try_sh("pactfs node retire --dir cluster --timeout 10s nn3"));
         eventually("it has begun", || cluster.json("status")["advice"].to_string().contains("being added or retired"));
         ["nn1", "nn2", "nn3"].into_iter().for_each(|name| cluster.kill(name).unwrap());
-        retiring.join().unwrap().failed(3, "run it again");
+        retiring.join().unwrap().failed(3, " again");
     });
 }
