@@ -31,7 +31,7 @@ Before each point, 1,000 files at random places were replaced by 4 KiB. The othe
 | 1,010,000 | 1.8, 1.5, 2.1 s | 11.6 s | 40 s for 900,000 |
 | 4,010,000 | 1.8, 1.9, 1.9 s | 17.9 s | 104 s for 3,000,000 |
 
-The cost levels off once each change has a folder and a page of its own. No comparison found a change that the cluster had left out. Ten million files were not tried.
+The cost levels off once each change has a folder and a page of its own. No comparison found a change that the cluster had left out. Ten million files were tried [later](#on-a-quiet-machine).
 New names are saved at only 22,000 to 33,000 a second, since a round's steps run one after another. At that rate the first point of a billion files takes ten hours, besides its bytes.
 
 Asking needs the last point's snapshot, which holds removed files' space until the next point. It expires after a week, so that a backup which has stopped does not fill the disks.
@@ -75,5 +75,53 @@ Much of restic's time is the mount's cost for each file, so this is no measure o
 | without | 9.5, 9.1, 14.1 | 61, 78, 131 |
 | with | 8.3, 16.2, 13.5 | 76, 417, 108 |
 
-The median rose by 42%, but the runs of one side differ by more than that. **So the aim of at most a tenth is not shown**, and needs a quiet machine.
+The median rose by 42%, but the runs of one side differ by more than that. **So the aim of at most a tenth is not shown**, and needs [a quiet machine](#on-a-quiet-machine).
 The command used 28 to 40 CPU-seconds to send about 3 GiB of text, the night's input included. That is nearly as much as the night's tasks used. It was not profiled, but each block is decompressed and compressed again.
+
+## On a quiet machine
+
+These runs are of `c2530dfc`, profile `quick`, on a virtual machine of 32 AMD EPYC cores that ran nothing else. Every target was an encrypted folder on the cluster's one disk.
+
+### A night
+
+Each run had a new cluster from `cluster up --datanodes 8 --workers 4`. `bench night --cluster` ran alternately without and with `create --every 5s`, which started before the input was made. All outputs were right.
+
+| seed | backup | seconds | commit p99, ms | the machine's CPU-seconds during the night | MiB sent by the workers | MiB sent by the command | its CPU-seconds |
+|---|---|---|---|---|---|---|---|
+| 8263 | without | 11.15 | 139 | 254 | | | |
+| 8263 | with | 15.03 | 321 | 298 | 5,389 | 2,280 | 22.3 |
+| 8264 | without | 10.06 | 37 | 242 | | | |
+| 8264 | with | 12.70 | 49 | 300 | 5,389 | 1,608 | 17.3 |
+| 8265 | without | 10.05 | 39 | 243 | | | |
+| 8265 | with | 13.92 | 192 | 310 | 5,389 | 1,359 | 13.2 |
+
+The last three columns run until the first point that ended after the benchmark. It removes its files as it ends, so some output was never sent. The targets held 2.9 to 3.4 GiB.
+
+**The median rose by 38%, so the aim of at most a tenth is missed here.** The input is made in five seconds, so the workers sent all of it during the night's first 6 to 11 s.
+The machine used 17 to 28% more CPU, yet fewer of its cores were busy: 20 to 24, against 23 to 24. So the night also waited, probably for the disk that it shared with the target. That was not measured.
+
+One more pair, of seed 8263 and on another such machine, used `--start-at` to begin after the input had been sent. It took 9.88 s without and 9.12 s with, and commit p99 was 49 and 44 ms.
+Only 221 MiB were sent during that night, and the other 2,056 MiB just after it, for 21 CPU-seconds in all. One pair does not show that the aim is met, and there was no time for more.
+
+A point with nothing to send cost the command 0.01 to 0.02 CPU-seconds, and text cost it 9 to 11 a GiB. So a point every five minutes costs about what its new bytes do.
+By calculation, a night's 2.2 GiB of output cost 9% of the night's own 245 CPU-seconds, besides the datanodes' reading. No run had points five minutes apart.
+
+### Beside restic
+
+`verify/peers/compare-backups 3`, with restic 0.14.0. Every restored tree matched the original.
+
+| seconds | first | later | restore |
+|---|---|---|---|
+| pactfs | 0.73, 0.82, 0.85 | 0.09, 0.10, 0.10 | 1.76, 1.92, 1.96 |
+| restic | 9.36, 9.01, 7.45 | 5.50, 5.63, 4.75 | 32.2, 28.6, 28.0 |
+| ratio of the medians | 11 | 55 | 15 |
+
+### Ten million files
+
+A default cluster got a folder of 1,000 files of 100 bytes, which `cp -r` cloned, 20 folders at a time. A first try with 100 at a time was refused as too large for a transaction.
+Before each point, 1,000 files at random places were replaced by 4 KiB of noise. Each point sent exactly those bytes. After each that only asked, one changed file was restored and compared.
+
+| files | asking, three points | asking and then comparing, one point | the point that added the files |
+|---|---|---|---|
+| 1,000,000 | 1.08, 1.09, 0.97 s | 5.2 s | 18 s for 1,000,000 |
+| 10,000,000 | 1.55, 1.57, 1.67 s | 41 s | 247 s for 9,000,000 |
