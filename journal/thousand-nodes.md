@@ -33,3 +33,8 @@ Each is one run of `pactfs bench night --cluster keys/client.toml --spread`, wit
 | How long do 1,000 workers take to dial a new coordinator and replay, with cores of their own? | the same, with `--scale 4` and 24 slots |
 | Do resting connections and spread runs shorten the night on 494 machines? | `--scale 15.44` |
 | Can 494 machines read one cold reference of 64 MiB blocks, in every map of a night? | `--hold 'pactfs cat /ref ...'` |
+
+## 24,000 long tasks, on separate machines
+
+**The question:** with 1,000 datanodes and 1,000 workers, do 24,000 open transactions last through a failover while a night runs beside them, and what does that cost the coordinator, the scheduler and the night's guards?
+One machine cannot tell: [its run](runs/beside-the-peers.md#a-thousand-datanodes-and-a-thousand-workers) had process ids for only 2,000 tasks, and its stall may have come from sharing 32 cores.
