@@ -1,6 +1,6 @@
 # Towards 1,000 nodes and 24,000 long tasks
 
-**This size has not been run.** 2,000 nodes and 24,000 tasks need over 60,000 process ids, and our machine has 32,768. This page has what we found by reading, and by timing the scheduler's board alone.
+2,000 nodes and 24,000 tasks need over 60,000 process ids, and our machine has 32,768. So we began by reading, and by timing the scheduler's board alone. This size has since run [on 18 separate machines](#24000-long-tasks-on-separate-machines).
 
 ## What grows
 
@@ -38,3 +38,44 @@ Each is one run of `pactfs bench night --cluster keys/client.toml --spread`, wit
 
 **The question:** with 1,000 datanodes and 1,000 workers, do 24,000 open transactions last through a failover while a night runs beside them, and what does that cost the coordinator, the scheduler and the night's guards?
 One machine cannot tell: [its run](runs/beside-the-peers.md#a-thousand-datanodes-and-a-thousand-workers) had process ids for only 2,000 tasks, and its stall may have come from sharing 32 cores.
+
+**Every output was right, and three failovers cost no long task. But every night broke guards, and tasks that all ended at once lost attempts.**
+
+We ran a release build of `315db454` on 18 virtual machines. Twelve had 8 cores, one disk and 83 or 84 datanodes and workers each, with 26 slots and `--threads 2`. Three namenodes had 8 cores each, two schedulers 4, and the benchmark 8.
+Traffic goes through tunnels that use those cores, and speeds vary between runs. Blocks were 1 MiB.
+One user ran 40 jobs of 600 maps, with `duplicates = false`. Each map wrote 16 KiB in its transaction, waited for a file lock, and wrote a second file. We compared every byte. The script is not in the repository.
+
+| round | failovers while they waited | how they ended | from the gate until published, s | attempts | interrupted | workers suspected; given up |
+|---|---|---|---|---|---|---|
+| 1 | 2 | all at once | 63 | **24,574** | **52** | 33; **3** |
+| 2 | 1 | evenly over 120 s | 121 | 24,000 | 0 | 0; 0 |
+| 3 | 0 | all at once | 46 | **24,107** | **1** | 5; 0 |
+
+The last column counts from the gate's opening. Until then each task of rounds 1 and 2 had started once. All 24,000 were open 7 to 10 s after submission. At the end `fsck` found 436,035 copies sound.
+
+Each night is one run of `bench night --spread`, of 6,000 tasks. The coordinator was killed 5 s in. No night had a failed or interrupted attempt.
+
+| seed | beside | killed | seconds | a write after the kill, s | longest stall, s | commit p99, ms | analysts' p99, s | small jobs' p99, s |
+|---|---|---|---|---|---|---|---|---|
+| guard | | | | | 2 | 250 if quiet | 0.1 | 5 |
+| 4811 | round 1 | no | 17.0 | | **8.5** | 34 | **3.6** | **5.1** |
+| 4812 | round 1 | yes | 12.0 | 0.36 | **4.3** | 357 | **1.9** | 4.7 |
+| 4813 | round 1 | yes | 13.7 | 0.32 | **4.9** | 269 | **2.2** | **5.8** |
+| 4814 | nothing | no | 16.5 | | **6.6** | 33 | **2.9** | 3.4 |
+| 4815 | round 2 | yes | 16.1 | 0.24 | **6.3** | 166 | **4.0** | 4.0 |
+
+The new coordinator had 24,000 transactions open again 1.5 to 2.7 s after the kill, counting the night's. We did not time the orphans.
+
+| | idle | 24,000 waiting | a night beside them | all end at once | peak MiB |
+|---|---|---|---|---|---|
+| the coordinator's cores | 0.2 | 0.5 to 1.0 | 1.8 to 2.1 | 1.7, 2.6 | 1,142 |
+| the scheduler's cores | 0.4 | 0.5 | 0.6 | 0.5 | 471 |
+
+### What went wrong
+
+The night stalls as long with no long tasks and no failover, so those are not the cause. The three storage machines that we sampled in a night were 2 to 6% idle, and hundreds of healthy datanodes were taken to be down for a moment.
+
+In round 3 the two that we sampled were under 1% idle, with **about 100,000 TCP sockets each**. Workers' executors took 3.4 to 5.2 of the 8 cores, and datanodes up to 2.2.
+We suspect the handshakes: each worker's small blocks go to datanodes all over the cluster, so it dials anew for most copies. We took no profile. A real machine would have one worker's share of that, and not 83.
+Starved workers enrolled again, about 900 times in round 1 and 700 in round 3. Tasks of silent workers were started elsewhere, as they are even without duplicates, and some attempts were superseded after 35 to 40 s spent committing.
+In round 1 the jobs' counters gave 52 interrupted attempts, but their timelines gave 1, with 586 superseded and only 23,987 committed. We did not look into that difference.
