@@ -109,7 +109,7 @@ impl NamenodeMachine {
         let pasts = self.pasts().filter(|(_, past)| self.pasts().any(|(_, other)| other.is_foreign_to(*past)));
         let describe = |(name, Past { origin, position }): (NodeName, Past)| {
             let hours = (self.cx.wall_clock.as_millis() as u64).saturating_sub(origin.counter) / 3_600_000;
-            format!("{name} has {origin}, begun {hours} hours ago, with {} batches", position.0)
+            format!("{name} has {origin}, begun {hours} hours ago, up to batch {}", position.0)
         };
         let held: Vec<_> = pasts.map(describe).collect();
         (!held.is_empty()).then(|| {
