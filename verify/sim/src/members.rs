@@ -1,6 +1,7 @@
 //! Reconfiguration under faults: an operator adds and retires namenodes, and hands nobody a new file.
 //!
-//! Retired namenodes are never stopped for good. They keep their disks and their keys, and restart with all the others.
+//! Retired namenodes are stopped for good only at the very end. They keep their disks and their keys, and restart with
+//! all the others.
 
 use std::sync::Arc;
 use std::time::Duration;

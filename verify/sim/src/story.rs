@@ -76,6 +76,8 @@ pub async fn tell(world: Arc<World>) -> StoryVerdict {
     if world.dice.percent(10) {
         user.close().await;
         crate::rollback::drill(world).await?;
+    } else if !world.knobs.spare_namenodes.is_empty() {
+        story.restart_without_the_retired().await?;
     }
     Ok(())
 }
@@ -314,6 +316,19 @@ impl Story {
         host.timeout(RESUME_TIME, txn.commit(Vec::new())).await.map_err(|_| "a commit hangs")?.map_err(complain)?;
         self.world.count("open transactions that outlived every disk");
         Ok(())
+    }
+
+    /// A file may now name no namenode that runs, so that only the arbiters can show the way.
+    async fn restart_without_the_retired(&self) -> StoryVerdict {
+        let world = &self.world;
+        members::lose_power_everywhere(world);
+        let retired = world.unlisted.lock().clone();
+        retired.into_iter().for_each(|name| world.machine(name).kill());
+        let sequel =
+            Story { user: world.client(Role::User), operator: world.client(Role::Admin), world: world.clone() };
+        sequel.within(RESUME_TIME, "every namenode is a member", || sequel.has_full_view()).await?;
+        let order = sequel.within(RESUME_TIME, "everything can be read", || sequel.read_everything()).await?;
+        serial::check(&world.history.records(), &order)
     }
 
     async fn get_over(&self, name: NodeName) -> StoryVerdict {
