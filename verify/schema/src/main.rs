@@ -25,8 +25,8 @@ const EXEMPT: [&str; 8] = [
     "app/cli/src/batch",
     "app/cli/src/commands",
     "access/client/src/config.rs",
+    "access/transfer/src/facts.rs",
     "access/transfer/src/listing.rs",
-    "access/transfer/src/tree.rs",
     "jobs/worker/src/supervisor",
 ];
 
