@@ -32,7 +32,8 @@ The simulator's `--members` failed 10 of its first 71 seeds. None was a loss or 
 
 A later review, and 1,000 new seeds with 5,791 changes, found nothing in the election. The review found that a restore brought back its backup's list, with namenodes that had been retired since. That row is now left out.
 
-Of the two planted bugs, seed 2 caught `members_list_forgotten`. **`members_no_referral` was missed by 200 seeds**, perhaps because retired namenodes run on in the simulator, and refer callers themselves.
+Of the two planted bugs, seed 2 caught `members_list_forgotten`. `members_no_referral` was missed by 200 seeds, because retired namenodes ran on in the simulator, and referred callers themselves.
+Most runs now end with one more restart, without them, and new clients read everything. Then 24 of 50 seeds caught it, and 300 passed without it.
 
 On a local cluster of a development build, on a busy machine, 16 writers appended and small nights ran back to back, all with the first client file. Nine namenodes joined and nine were retired: three coordinators, three other members, and three just killed.
 The longest write took 0.23 s, against 0.10 s before the first change. None of 40,713 appends failed or was lost, six nights were right, and no other node restarted.
