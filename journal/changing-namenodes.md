@@ -38,6 +38,9 @@ Most runs now end with one more restart, without them, and new clients read ever
 On a local cluster of a development build, on a busy machine, 16 writers appended and small nights ran back to back, all with the first client file. Nine namenodes joined and nine were retired: three coordinators, three other members, and three just killed.
 The longest write took 0.23 s, against 0.10 s before the first change. None of 40,713 appends failed or was lost, six nights were right, and no other node restarted.
 
+The fault check's seed 17401 killed a `node retire` after it had saved the folder of keys. The namenode was retired, but each further try said that it "is not a namenode", and exited 1.
+The command now accepts a name that the folder has removed, and removes its file if that is left. The folder does not keep such a name's role, so a removed datanode's is accepted too, and no namenode leaves.
+
 ## Not done
 
 Arbiters and schedulers are still changed by files and restarts. The liveness of a change is checked by the simulator alone.

@@ -230,6 +230,11 @@ impl Blueprint {
         self.names().chain(&self.others.removed).any(|issued| *issued == name)
     }
 
+    /// Whether this name was in use, and no longer is.
+    pub fn has_removed(&self, name: NodeName) -> bool {
+        self.others.removed.contains(&name) && self.names().all(|taken| *taken != name)
+    }
+
     fn names(&self) -> impl Iterator<Item = &NodeName> {
         self.nodes.iter().flat_map(|node| node.gathered.iter().chain([&node.name])).chain(&self.others.mounts)
     }

@@ -55,13 +55,13 @@ pub fn retire(context: &Context, dir: &Path, names: &[NodeName]) -> Result<()> {
     as_administrator(context, dir, async |client| {
         let listed = client.find_namenodes().await;
         for name in names {
-            ensure!(planned.contains(name) || listed.iter().any(|it| it.name == *name), "{name} is not a namenode");
+            let is_namenode = planned.contains(name) || listed.iter().any(|it| it.name == *name);
+            ensure!(is_namenode || blueprint.has_removed(*name), "{name} is not a namenode");
         }
         see_through(client, NamenodeChange::Retire(names.to_vec())).await
     })?;
     let local = local_cluster(&blueprint, dir)?;
-    let retired = Vec::from_iter(planned.into_iter().filter(|name| names.contains(name)));
-    for name in &retired {
+    for name in planned.iter().filter(|name| names.contains(name)) {
         // `cluster down` would no longer know of it.
         if let Some(cluster) = &local
             && cluster.node(name)?.pid.is_some()
@@ -72,7 +72,8 @@ pub fn retire(context: &Context, dir: &Path, names: &[NodeName]) -> Result<()> {
     }
     blueprint.note_live_change();
     blueprint.save(dir)?;
-    retired.iter().try_for_each(|&name| std::fs::remove_file(Blueprint::node_file(dir, name)))?;
+    let files = names.iter().filter(|&&name| blueprint.has_removed(name)).map(|&name| Blueprint::node_file(dir, name));
+    files.filter(|file| file.exists()).try_for_each(std::fs::remove_file)?;
     context.announce(&json!({"retired": names}), || {
         let advice = if local.is_some() { "" } else { " Stop each, and destroy its file and its data folder." };
         format!("Retired {}.{advice}", output::list(names))

@@ -58,6 +58,19 @@ fn every_namenode_is_replaced_with_no_restart_and_no_new_file() {
 }
 
 #[test]
+fn a_retirement_that_was_killed_at_its_last_step_can_be_run_again() {
+    let cluster = Cluster::with(small());
+    let retire = "pactfs node retire --dir cluster --timeout 5m nn3";
+    // That step removes the namenode's file.
+    cluster.sh(&format!("cp cluster/nodes/nn3.toml .; {retire}; cp nn3.toml cluster/nodes"));
+    for _ in 0..2 {
+        cluster.sh(retire);
+        assert!(!cluster.dir().join("nodes/nn3.toml").exists());
+    }
+    await_members(&cluster, &["nn1", "nn2"]);
+}
+
+#[test]
 fn namenodes_are_not_changed_live_until_the_upgrade_is_finalized() {
     let cluster = Cluster::stopped(ClusterShape { datanodes: 2, ..small() });
     cluster.sh("PACTFS_NEWEST_FORMAT=3 pactfs cluster up --dir cluster");
