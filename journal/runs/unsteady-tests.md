@@ -28,3 +28,15 @@ Its disks now have 48 MiB, which fill in about a quarter of its rounds. The floo
 
 `others_commits_pass_a_users_queue_of_long_ones` failed in about one run of three at loads over 50. A request that has waited 2 s for its turn is told to come back, and the test's bare callers took that for a failure.
 Both users now ask again, as clients do. The bound on how many of the flood's commits may go first is the same.
+
+## An independent reading of five changes
+
+Nothing was run for these verdicts.
+
+| change | was the test wrong? | is it as strict? |
+|---|---|---|
+| The read that ends within an append | **No.** The second guarantee and B5 say that no reader sees part of a transaction, and the mount's design had a reader meet the end only between commits. That ext4 does likewise withdraws neither. [An earlier review](../reviews/mount.md#finds) had seen it too. | **No**: it allows the very answer that failed. The allowance is narrow, and every byte is still checked. The fault is back among the known issues, and needs a test that is expected to fail. |
+| The simulator's restart without retired namenodes | It was too weak, and missed a planted bug. | Stricter. It only adds a step after every old check. |
+| Either wording of an unknown outcome | Yes. A request that is in flight at the kill gives "ask again", also with exit 3. | Yes, for the promise: the old bug exits 1. But " again" would match almost any advice. |
+| `until_admitted` | In part. Turning a request away after 2 s is by design, so the test rested on the machine's speed. | **Not shown.** That refusal was also its only bound on the other user's wait, and refused commits counted towards the 900. Admission lets in as few as 256 at once, so without the mend her two requests might pass after about 770. It has not been run without the mend since. |
+| `Facts` is left out of the schema | Yes. The type had moved to another file. | Yes, and `tree.rs` is covered again. `Facts` is encoded only into a spool's unnamed temporary file, which the same process reads back. |
