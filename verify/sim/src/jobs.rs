@@ -61,6 +61,7 @@ pub struct Habits {
 pub struct Execution {
     pub job_id: String,
     pub task: (Stage, u32),
+    pub attempt: u32,
     pub fails: bool,
     pub changes: bool,
     pub stdout: Bytes,

@@ -166,10 +166,13 @@ impl Story {
                 let ended = self.world.job_client().wait(&plan.name, |_| {}).await;
                 self.world.note_status(&ended.map_err(|error| error.to_string())?);
                 let parts = self.world.look_at_output(&self.user, plan).await.map_err(|error| error.to_string())?;
-                Ok((parts, self.user.read(&plan.path("effects")).await.map_err(|error| error.to_string())?))
+                let effects = self.user.read(&plan.path("effects")).await.map_err(|error| error.to_string())?;
+                let timeline = self.world.job_client().attempts(&plan.name).await.map_err(|error| error.to_string())?;
+                Ok((parts, effects, timeline))
             };
-            let (parts, effects) = self.within(RESUME_TIME, "a job's end and its files can be read", read).await?;
-            let checked = jobs::check(plan, &self.world.jobs.lock(), parts.as_ref(), &effects);
+            let (parts, effects, timeline) =
+                self.within(RESUME_TIME, "a job's end and its files can be read", read).await?;
+            let checked = jobs::check(plan, &self.world.jobs.lock(), parts.as_ref(), &effects, &timeline);
             checked.map_err(|why| format!("{}: {why}", plan.name))?;
         }
         Ok(())

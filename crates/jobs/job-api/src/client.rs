@@ -202,9 +202,7 @@ impl JobClient {
                 return Err(unexpected());
             };
             for (id, report) in attempts {
-                // One given up for lost is reported again if its worker comes back.
-                let known = all.get(&id).map(|known: &AttemptReport| known.outcome);
-                if matches!(known, None | Some(AttemptOutcome::Running | AttemptOutcome::Interrupted)) {
+                if all.get(&id).is_none_or(|known| report.replaces(known)) {
                     all.insert(id, report);
                 }
             }

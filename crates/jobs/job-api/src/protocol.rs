@@ -491,3 +491,8 @@ pub enum AttemptVerdict {
     /// By trouble on the worker.
     Interrupted(String),
 }
+
+impl AttemptVerdict {
+    /// Begins the reason of an attempt whose worker cannot tell whether it committed.
+    pub const IN_DOUBT: &str = "may have committed, but";
+}

@@ -150,7 +150,7 @@ pub struct JobCounters {
     pub duplicate_attempts: u64,
     /// Attempts that count towards `max_attempts`.
     pub failed_attempts: u64,
-    /// Attempts undone by a conflict, an expiry or a lost node.
+    /// Attempts undone by a conflict, an expiry or a lost node. One stays counted if it proves to have ended otherwise.
     pub interrupted_attempts: u64,
     /// Maps that had committed, and were run again because their output was lost with a worker.
     pub recomputed_maps: u64,
@@ -173,17 +173,17 @@ pub struct Waste {
 }
 
 impl Waste {
-    pub fn note(&mut self, attempt: &AttemptReport) {
-        let total = match (attempt.outcome, attempt.cause) {
-            (AttemptOutcome::Running | AttemptOutcome::Committed, _) => return,
+    /// The total to which the attempt's slot time belongs, if that was wasted.
+    pub fn total_for(&mut self, attempt: &AttemptReport) -> Option<&mut u64> {
+        Some(match (attempt.outcome, attempt.cause) {
+            (AttemptOutcome::Running | AttemptOutcome::Committed, _) => return None,
             (_, Some(Interruption::Memory)) => &mut self.memory,
             (_, Some(Interruption::Conflict)) => &mut self.conflicts,
             (_, Some(Interruption::Filesystem)) => &mut self.filesystem,
             (AttemptOutcome::Failed, _) => &mut self.failures,
             (AttemptOutcome::Superseded, _) => &mut self.superseded,
             (AttemptOutcome::Interrupted | AttemptOutcome::Recomputed, _) => &mut self.workers,
-        };
-        *total = total.saturating_add(attempt.slot_ms());
+        })
     }
 }
 
@@ -218,7 +218,7 @@ pub struct AttemptReport {
     pub cause: Option<Interruption>,
     /// Set if the attempt lost a conflict.
     pub rival: Option<Rival>,
-    /// Why it did not commit, or nothing.
+    /// Why it did not commit. If it did, this is empty unless its worker could not say so.
     pub reason: String,
     /// The end of what its commands wrote there.
     pub stderr: String,
@@ -235,6 +235,19 @@ pub struct AttemptReport {
 impl AttemptReport {
     pub fn slot_ms(&self) -> u64 {
         self.duration_ms.saturating_mul(self.cores.into())
+    }
+
+    /// An attempt that was given up gets another line when more is known. Lines are saved in no order, so this tells the later.
+    pub fn replaces(&self, other: &Self) -> bool {
+        let certainty = |line: &Self| match line.outcome {
+            _ if line.cause == Some(Interruption::WorkerLost) => 0,
+            AttemptOutcome::Running => 1,
+            AttemptOutcome::Interrupted => 2,
+            AttemptOutcome::Recomputed | AttemptOutcome::Failed | AttemptOutcome::Superseded => 3,
+            AttemptOutcome::Committed if !line.reason.is_empty() => 4,
+            AttemptOutcome::Committed => 5,
+        };
+        certainty(self) > certainty(other)
     }
 
     /// An upper bound on its size when encoded.

@@ -3,6 +3,7 @@
 
 use std::io;
 
+use pactfs_job_api::protocol::AttemptVerdict;
 use pactfs_job_api::runs::Starved;
 use pactfs_types::{Error, ErrorKind, Writer};
 
@@ -36,9 +37,8 @@ impl From<Error> for AttemptError {
             ErrorKind::Conflict => {
                 Self::Conflicted(format!("lost a conflict: {error}"), error.conflict.and_then(|it| it.by))
             }
-            ErrorKind::Expired | ErrorKind::Unavailable | ErrorKind::Unknown => {
-                Self::CutShort(format!("was cut short: {error}"))
-            }
+            ErrorKind::Unknown => Self::CutShort(format!("{} was cut short: {error}", AttemptVerdict::IN_DOUBT)),
+            ErrorKind::Expired | ErrorKind::Unavailable => Self::CutShort(format!("was cut short: {error}")),
             _ if error.is_namenodes_full() => Self::CutShort(format!("was cut short: {error}")),
             _ if error.is_datanodes_full() => Self::NoRoom(format!("was cut short: {error}")),
             _ => Self::Failed(format!("met an error: {error}")),

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use pactfs_job_api::{JobState, JobStatus, Stage};
+use pactfs_job_api::{AttemptOutcome, AttemptReport, JobState, JobStatus, Stage};
 
 use crate::jobs::{Execution, JobPlan, JobRecord, MAX_ATTEMPTS, OutputParts};
 
@@ -13,7 +13,13 @@ type JobsVerdict<T = ()> = Result<T, String>;
 type StageAndTask = (Stage, u32);
 
 /// `effects` is the content of the file in which commands record themselves.
-pub fn check(plan: &JobPlan, record: &JobRecord, parts: Option<&OutputParts>, effects: &[u8]) -> JobsVerdict {
+pub fn check(
+    plan: &JobPlan,
+    record: &JobRecord,
+    parts: Option<&OutputParts>,
+    effects: &[u8],
+    timeline: &[AttemptReport],
+) -> JobsVerdict {
     let jobs = Vec::from_iter(record.told.values().filter(|job| job.name == plan.name));
     jobs.iter().try_for_each(|job| check_end(plan, job, &record.executions))?;
     if jobs.len() != 1 && plan.doomed.is_none() && plan.cancelled_after.is_none() {
@@ -32,7 +38,7 @@ pub fn check(plan: &JobPlan, record: &JobRecord, parts: Option<&OutputParts>, ef
     match (&Vec::from_iter(jobs.iter().filter(|job| job.state == JobState::Published))[..], parts) {
         ([], None) => Ok(()),
         ([job], Some(parts)) => {
-            Judge { plan, job_id: &job.id, executions: &record.executions, changed }.check_output(parts)
+            Judge { plan, job_id: &job.id, executions: &record.executions, changed, timeline }.check_output(parts)
         }
         (published, _) => Err(format!("it is published {} times, with the output {parts:?}", published.len())),
     }
@@ -54,6 +60,7 @@ struct Judge<'a> {
     executions: &'a [Execution],
     /// The execution of each task whose change is in the filesystem.
     changed: BTreeMap<(&'a str, StageAndTask), usize>,
+    timeline: &'a [AttemptReport],
 }
 
 impl Judge<'_> {
@@ -102,13 +109,44 @@ impl Judge<'_> {
     /// One execution must have printed what counted, and have made the task's only change, or none if there is none.
     fn check_winner(&self, task: StageAndTask, counted: impl Fn(&[u8]) -> bool) -> JobsVerdict {
         let changed = self.changed.get(&(self.job_id, task)).copied();
-        let is_winner = |(number, it): (usize, &Execution)| {
+        let is_winner = |&(number, it): &(usize, &Execution)| {
             let succeeded = it.job_id == self.job_id && it.task == task && !it.fails;
             succeeded && it.changes.then_some(number) == changed && counted(&it.stdout)
         };
-        match self.executions.iter().enumerate().any(is_winner) {
-            true => Ok(()),
-            false => Err(format!("no one execution of {task:?} gave both its output and its effect, {changed:?}")),
+        let winners = Vec::from_iter(self.executions.iter().enumerate().filter(is_winner).map(|(_, it)| it.attempt));
+        if winners.is_empty() {
+            return Err(format!("no one execution of {task:?} gave both its output and its effect, {changed:?}"));
+        }
+        // A map that feeds reduces may win with no transaction.
+        if task.0 == Stage::Map && self.plan.reduces > 0 { Ok(()) } else { self.check_timeline(task, &winners) }
+    }
+
+    /// The timeline must not call a loser committed, nor the winner a loser. The winner has one of the numbers in `winners`.
+    fn check_timeline(&self, task: StageAndTask, winners: &[u32]) -> JobsVerdict {
+        let lines = Vec::from_iter(self.timeline.iter().filter(|it| (it.stage, it.task) == task));
+        let committed = Vec::from_iter(lines.iter().filter(|it| it.outcome == AttemptOutcome::Committed));
+        let has_lost = |it: &AttemptReport| match it.outcome {
+            AttemptOutcome::Interrupted => it.rival.is_some(),
+            _ => !it.reason.contains("before its worker reported"),
+        };
+        // A line is lost if its scheduler and its worker both die, and its number may then be used again.
+        let is_denied = |&number: &u32| {
+            let ran =
+                self.executions.iter().filter(|it| (&*it.job_id, it.task, it.attempt) == (self.job_id, task, number));
+            lines.iter().filter(|it| it.attempt == number && it.duration_ms > 0 && has_lost(it)).count() >= ran.count()
+        };
+        // A job that falls back has reduces commit again.
+        let is_right = match committed.len() {
+            0 => !winners.iter().all(is_denied),
+            count => {
+                (count == 1 || task.0 == Stage::Reduce) && committed.iter().any(|it| winners.contains(&it.attempt))
+            }
+        };
+        let told = Vec::from_iter(lines.iter().map(|it| (it.attempt, it.outcome, &it.reason)));
+        if is_right {
+            Ok(())
+        } else {
+            Err(format!("one of attempts {winners:?} won {task:?}, but its timeline is {told:?}"))
         }
     }
 }

@@ -30,7 +30,8 @@ async fn run_and_check(world: &World, plan: &JobPlan, number: u32) -> u64 {
     assert_eq!(status.state, JobState::Published, "{:?}", status.error);
     world.note_status(&status);
     let (parts, effects) = (world.look_at_output(&client, plan).await, client.read(&plan.path("effects")).await);
-    crate::check::jobs::check(plan, &world.jobs.lock(), parts.unwrap().as_ref(), &effects.unwrap()).unwrap();
+    let timeline = world.job_client().attempts(&plan.name).await.unwrap();
+    crate::check::jobs::check(plan, &world.jobs.lock(), parts.unwrap().as_ref(), &effects.unwrap(), &timeline).unwrap();
     status.counters.preempted_attempts
 }
 

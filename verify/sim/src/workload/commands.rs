@@ -35,8 +35,8 @@ async fn execute(world: Arc<World>, host: Host, input: ScriptInput) -> Option<Sc
         let fails = plan.doomed == Some(task) || (failures + 1 < MAX_ATTEMPTS && dice.percent(habits.fails));
         let (number, changes) = (executions.len(), dice.percent(habits.changes));
         let stdout = print(dice, plan, &input, number);
-        let (job_id, running) = (input.job_id.clone(), Arc::downgrade(&alive));
-        executions.push(Execution { job_id, task, fails, changes, stdout: stdout.clone(), running });
+        let (job_id, attempt, running) = (input.job_id.clone(), input.attempt, Arc::downgrade(&alive));
+        executions.push(Execution { job_id, task, attempt, fails, changes, stdout: stdout.clone(), running });
         (number, fails, changes, stdout)
     };
     tracing::info!(job = plan.name, input.job_id, ?task, input.attempt, number, fails, changes, "EXECUTION");

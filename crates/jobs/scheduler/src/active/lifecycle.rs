@@ -214,10 +214,13 @@ impl Active {
         self.ledger.seal(job, wins).await
     }
 
-    /// A job that is found finished at a takeover would otherwise end before workers could hand in its timeline.
+    /// A job that is found finished at a takeover would otherwise end before workers could hand in its timeline. So would
+    /// one whose last win was reported by a loser.
     async fn await_workers_lines(&self, job: &Job) {
         let deadline = self.host.now() + WAIT_FOR_LINES_MAX;
-        while job.id.0 != self.ledger.term && self.host.now() < deadline && self.read(Board::awaits_workers) {
+        let is_inherited = job.id.0 != self.ledger.term;
+        let lacks_lines = |board: &Board| (is_inherited && board.awaits_workers()) || board.awaits_winner(job.id);
+        while self.host.now() < deadline && self.read(lacks_lines) {
             self.host.sleep(TICK).await;
         }
     }

@@ -127,8 +127,15 @@ impl Board {
             self.back_up(KeptLine { job: live.attempt.job, id, report: report.clone() });
         }
         let (now, job) = (self.now.instant, self.job(live.attempt.job));
-        job.log_feed.add(now, id, &report);
         job.record(id, report, now);
+    }
+
+    /// Whether a worker that is well may be about to report the commit of a task that is known to have won.
+    pub fn awaits_winner(&self, id: JobId) -> bool {
+        let mut attempts = self.live.values().filter(|live| live.attempt.job == id && !live.doubted);
+        self.jobs
+            .get(&id)
+            .is_some_and(|job| job.live_attempts > 0 && attempts.any(|live| job.is_unclaimed(live.attempt.task)))
     }
 
     pub(super) fn stop(&mut self, id: AttemptId) {

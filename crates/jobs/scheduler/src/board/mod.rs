@@ -255,7 +255,8 @@ impl Board {
             self.live.values().filter(|live| live.attempt.job == job).map(|l| l.attempt.id).collect();
         for id in attempts {
             self.stop(id);
-            self.close(id, AttemptFate::new(AttemptOutcome::Superseded, "its job ended"), None);
+            let reason = self.jobs[&job].reason_for_halt(self.live[&id].attempt.task);
+            self.close(id, AttemptFate::new(AttemptOutcome::Superseded, reason), None);
         }
         self.jobs.get(&job)
     }

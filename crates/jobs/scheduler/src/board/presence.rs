@@ -24,6 +24,7 @@ use pactfs_types::NodeName;
 use super::Board;
 use super::live::AttemptFate;
 use crate::fleet::EnrolledWorker;
+use crate::progress::doubt::WORKER_STOPPED;
 
 /// Stand-ins run on for this long after a suspect has spoken, since it may yet find that its transactions have expired.
 const PROBATION: Duration = Duration::from_secs(1);
@@ -123,7 +124,7 @@ impl Board {
     fn lose(&mut self, id: AttemptId) {
         let Attempt { job, task, .. } = self.live[&id].attempt;
         let fate = match self.fleet.workers[&self.live[&id].worker].is_leaving() {
-            true => AttemptFate::new(AttemptOutcome::Interrupted, "its worker was stopped"),
+            true => AttemptFate::new(AttemptOutcome::Interrupted, WORKER_STOPPED),
             false => AttemptFate::interrupted(Interruption::WorkerLost, "its worker was lost"),
         };
         self.close(id, fate, None);

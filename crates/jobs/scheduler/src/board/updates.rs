@@ -132,11 +132,13 @@ impl Board {
                     self.change_job(job, |job| job.note_made_again(task.index, is_recomputation));
                 }
             }
-            AttemptVerdict::Beaten(win) => self.job(job).note_win(task, win),
+            AttemptVerdict::Beaten(win) => self.job(job).note_found_win(task, win),
             AttemptVerdict::Clashed(why) => self.change_job(job, |job| job.fail_task(task, why)),
             AttemptVerdict::Mismatched(_) => self.change_job(job, |job| job.note_failed_recomputation(task.index)),
             _ => {}
         }
+        let now = self.now.instant;
+        self.job(job).deduce_winner(task, now);
     }
 
     /// Notes what an ending says of the attempt's worker, of its stage's pace, and of the whole cluster's.

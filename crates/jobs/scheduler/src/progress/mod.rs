@@ -18,14 +18,17 @@
 //! | `giving_up` | tasks that have failed for good, and a resumed job's fresh start |
 //! | `runs` | what a job does about runs that are lost or found |
 //! | `tally` | attempts' numbers, the counters, the timeline and the status |
+//! | `winners`, with `doubt` | which attempt committed, if its worker cannot say |
 //! | `log_feed` | recent stderr, for those who follow the job |
 
+pub(crate) mod doubt;
 mod giving_up;
 mod log_feed;
 pub(crate) mod queue;
 mod queueing;
 mod runs;
 mod tally;
+mod winners;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -34,7 +37,7 @@ use pactfs_host::Instant;
 use pactfs_job_api::job::{AttemptId, Job, TaskId};
 use pactfs_job_api::protocol::Input;
 use pactfs_job_api::win::{Seal, Win};
-use pactfs_job_api::{AttemptOutcome, AttemptReport, Interruption, JobCounters, JobStatus, Stage, Wait, Waste};
+use pactfs_job_api::{AttemptOutcome, AttemptReport, JobCounters, JobStatus, Stage, Wait, Waste};
 use rustc_hash::FxHashSet;
 use tokio::sync::watch;
 
@@ -103,6 +106,8 @@ pub(crate) struct JobProgress {
     restored: BTreeMap<AttemptId, AttemptReport>,
     /// The attempts whose ends are counted. A worker and the saved timeline may both tell of one.
     counted: FxHashSet<AttemptId>,
+    /// The lines of attempts that may have committed, whatever those say. A later line replaces such a one.
+    in_doubt: BTreeMap<(TaskId, AttemptId), AttemptReport>,
     started_ms: Option<u64>,
     waste: Waste,
     attempts: u64,
@@ -137,6 +142,8 @@ struct StageTasks {
 #[derive(Default)]
 pub(crate) struct TaskState {
     won: bool,
+    /// It has won, and the timeline does not say by which attempt.
+    is_unclaimed: bool,
     pub live: Vec<AttemptId>,
     /// Its attempts on suspect workers, which are not in `live`.
     pub doubted: Vec<AttemptId>,
@@ -173,6 +180,7 @@ impl JobProgress {
             verdict: watch::Sender::new(None),
             restored: BTreeMap::new(),
             counted: FxHashSet::default(),
+            in_doubt: BTreeMap::new(),
             started_ms: None,
             waste: Waste::default(),
             attempts: 0,
@@ -244,7 +252,7 @@ impl JobProgress {
         for (task, win) in wins {
             if self.may_have(task) {
                 self.note_number(task, 0);
-                self.note_win(task, &win);
+                self.note_found_win(task, &win);
             }
         }
         seal.into_iter().for_each(|seal| self.take_seal(seal));
@@ -258,7 +266,7 @@ impl JobProgress {
         self.forgive_attempts_before_resuming(&mut timeline);
         // Pages are in no order. A commit comes last, and so clears its task's retry history even if it has been revoked.
         timeline.sort_by_key(|(id, report)| {
-            (report.outcome == AttemptOutcome::Committed, *id, report.cause != Some(Interruption::WorkerLost))
+            (report.outcome == AttemptOutcome::Committed, *id, !doubt::is_in_doubt(report))
         });
         for (id, report) in timeline {
             let task = TaskId { stage: report.stage, index: report.task };

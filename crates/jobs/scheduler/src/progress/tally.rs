@@ -10,6 +10,7 @@ use pactfs_job_api::{
     AttemptOutcome, AttemptReport, Interruption, JobState, JobStatus, Rival, Stage, StageStatus, Wait,
 };
 
+use super::doubt::is_in_doubt;
 use super::{JobPhase, JobProgress};
 use crate::planning::inputs::both;
 use crate::policy::stragglers::StagePace;
@@ -42,8 +43,11 @@ impl JobProgress {
     pub fn record(&mut self, id: AttemptId, report: AttemptReport, now: Instant) {
         let task = TaskId { stage: report.stage, index: report.task };
         self.stop_waiting(task);
-        self.tally(id, &report);
-        self.unsaved.push((id, report));
+        let report = self.name_if_winner(task, id, report);
+        if self.tally(id, &report) {
+            self.log_feed.add(now, id, &report);
+            self.unsaved.push((id, report));
+        }
         self.last_ending = now;
         let task = self.task(task);
         // The end of one attempt does not cut short the wait that another has called for.
@@ -57,7 +61,8 @@ impl JobProgress {
     /// Takes a line that a worker has kept, and that may well be known already.
     pub fn restore(&mut self, id: AttemptId, report: AttemptReport) {
         let task = TaskId { stage: report.stage, index: report.task };
-        if self.counted.contains(&id) || !self.may_have(task) || Some(id) <= self.job.resumed_after {
+        let is_known = self.counted.contains(&id) || (is_in_doubt(&report) && self.in_doubt.contains_key(&(task, id)));
+        if is_known || !self.may_have(task) || Some(id) <= self.job.resumed_after {
             return;
         }
         if self.phase == JobPhase::Planning {
@@ -69,11 +74,21 @@ impl JobProgress {
         self.unsaved.push((id, report));
     }
 
-    pub(super) fn tally(&mut self, id: AttemptId, report: &AttemptReport) {
+    /// Returns false if the attempt's end was known already.
+    pub(super) fn tally(&mut self, id: AttemptId, report: &AttemptReport) -> bool {
         let task = TaskId { stage: report.stage, index: report.task };
+        if matches!(report.outcome, AttemptOutcome::Committed | AttemptOutcome::Recomputed) {
+            self.task(task).is_unclaimed = false;
+        }
+        let replaced = self.in_doubt.remove(&(task, id));
+        if replaced.is_none() && self.counted.contains(&id) {
+            return false;
+        }
         // A worker that was given up may yet tell how its attempt really ended.
-        if report.cause != Some(Interruption::WorkerLost) && !self.counted.insert(id) {
-            return;
+        if is_in_doubt(report) {
+            self.in_doubt.insert((task, id), report.clone());
+        } else {
+            self.counted.insert(id);
         }
         // A duplicate may fail after its task has won, which says nothing of an attempt to make a lost run again.
         if !self.is_done(task) || report.outcome != AttemptOutcome::Failed {
@@ -82,26 +97,35 @@ impl JobProgress {
         if report.cause == Some(Interruption::Conflict) {
             self.tally_conflict(task, report);
         }
-        self.counters.failed_attempts += u64::from(report.outcome == AttemptOutcome::Failed);
-        self.waste.note(report);
         self.note_start(report.started_ms);
+        self.peak_memory_bytes = self.peak_memory_bytes.max(report.peak_memory_bytes);
+        replaced.iter().for_each(|replaced| self.change_totals(replaced, u64::saturating_sub));
+        self.change_totals(report, u64::saturating_add);
+        let is_interrupted = |line: &AttemptReport| line.outcome == AttemptOutcome::Interrupted;
+        // This is never taken back, so that a worker which was given up by mistake leaves a trace.
+        self.counters.interrupted_attempts +=
+            u64::from(is_interrupted(report) && !replaced.as_ref().is_some_and(is_interrupted));
+        true
+    }
+
+    fn change_totals(&mut self, report: &AttemptReport, change: fn(u64, u64) -> u64) {
         let (wasted_cpu_ms, moved_bytes) =
             if report.outcome == AttemptOutcome::Committed { (0, report.moved_bytes) } else { (report.cpu_ms, 0) };
-        for (total, more) in [
+        let parts = [
             (&mut self.counters.cpu_ms, report.cpu_ms),
             (&mut self.counters.wasted_cpu_ms, wasted_cpu_ms),
             (&mut self.counters.slot_ms, report.slot_ms()),
             (&mut self.counters.moved_bytes, moved_bytes),
             (&mut self.counters.queued_ms, report.queued_ms),
-        ] {
-            *total = total.saturating_add(more);
+            (&mut self.counters.failed_attempts, (report.outcome == AttemptOutcome::Failed).into()),
+            (&mut self.counters.preempted_attempts, report.preempted.into()),
+            (&mut self.counters.local_attempts, report.local.into()),
+            (&mut self.counters.duplicate_attempts, report.duplicate.into()),
+            (&mut self.counters.recomputed_maps, (report.outcome == AttemptOutcome::Recomputed).into()),
+        ];
+        for (total, part) in parts.into_iter().chain(self.waste.total_for(report).zip(Some(report.slot_ms()))) {
+            *total = change(*total, part);
         }
-        self.peak_memory_bytes = self.peak_memory_bytes.max(report.peak_memory_bytes);
-        self.counters.preempted_attempts += u64::from(report.preempted);
-        self.counters.local_attempts += u64::from(report.local);
-        self.counters.duplicate_attempts += u64::from(report.duplicate);
-        self.counters.recomputed_maps += u64::from(report.outcome == AttemptOutcome::Recomputed);
-        self.counters.interrupted_attempts += u64::from(report.outcome == AttemptOutcome::Interrupted);
     }
 
     fn tally_conflict(&mut self, task: TaskId, report: &AttemptReport) {

@@ -12,6 +12,7 @@ mod scripts;
 mod sealing;
 mod silence;
 mod slowness;
+mod winners;
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -37,7 +37,7 @@ impl Scenario {
 }
 
 /// `w0` has the job's one task, and has just stopped polling.
-fn falling_silent() -> (Scenario, Attempt, (Enrolment, u64)) {
+pub(super) fn falling_silent() -> (Scenario, Attempt, (Enrolment, u64)) {
     let mut scenario = Scenario::new(&[1, 1]);
     scenario.submit(0, "ann", 1);
     let original = scenario.only(Stage::Map);

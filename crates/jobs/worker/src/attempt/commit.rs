@@ -127,6 +127,7 @@ impl RunningAttempt {
         let (job_id, job) = (attempt.job.to_string(), self.job.job.spec.name.clone());
         step.push(Op::Label(TaskLabel { job_id, job, task: format!("{} {}", attempt.task.stage, attempt.task.index) }));
         failpoint("task-committing").await;
+        let _unstoppable = self.commit_under_way.lock().await;
         txn.commit_with(step).await?;
         failpoint("task-committed").await;
         Ok(())

@@ -70,6 +70,8 @@ pub(crate) struct RunningAttempt {
     timeout: Timeout,
     /// If it has `outputs`, it takes this before it gives up its slot, and keeps it while it uploads them.
     upload_permit: Mutex<Option<OwnedSemaphorePermit>>,
+    /// Held while its commit is under way. Stopping would not undo that, and would only hide how it ends.
+    commit_under_way: tokio::sync::Mutex<()>,
 }
 
 /// What an attempt's commands have left, if all of them succeeded.
@@ -117,11 +119,16 @@ impl RunningAttempt {
             has_log: Mutex::new(false),
             timeout: Timeout::default(),
             upload_permit: Mutex::default(),
+            commit_under_way: Default::default(),
         }
     }
 
     /// Runs to an end, or until `stop` resolves, and reports that.
     pub async fn run(self, stop: impl Future<Output = ()>) {
+        let stop = async {
+            stop.await;
+            drop(self.commit_under_way.lock().await);
+        };
         let verdict = tokio::select! {
             biased;
             verdict = self.reach_verdict() => verdict,

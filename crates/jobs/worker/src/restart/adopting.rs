@@ -206,7 +206,8 @@ fn note<'a>(context: &'a WorkerContext, unfinished: &mut Unfinished<'a>, Update 
 }
 
 fn lost() -> AttemptProgress {
-    AttemptProgress::Ended(Arc::new(Ending::bare(AttemptVerdict::Interrupted("lost its executor".to_owned()))))
+    let why = format!("{} lost its executor", AttemptVerdict::IN_DOUBT);
+    AttemptProgress::Ended(Arc::new(Ending::bare(AttemptVerdict::Interrupted(why))))
 }
 
 impl Process {

@@ -50,3 +50,4 @@ mod tampering;
 mod wakeful;
 mod wholeness;
 mod why;
+mod winners;

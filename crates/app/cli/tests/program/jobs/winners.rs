@@ -1,0 +1,59 @@
+//! `job logs` names the attempt that committed, even if another is the first to tell the scheduler of that commit.
+
+use pactfs_job_api::AttemptOutcome::{Committed, Superseded};
+use pactfs_job_api::AttemptReport;
+
+use super::rig::{Rig, wait_for};
+
+/// Attempt 0 at the job's one task has committed, and is held before it can report. Also returns its worker.
+fn with_unreported_commit() -> (Rig, String) {
+    let rig = Rig::new(2, 1);
+    rig.put("/in", "x\n");
+    let stages = "duplicates = false\nmap.command = 'echo $PACTFS_ATTEMPT; echo log $PACTFS_ATTEMPT >&2'";
+    rig.arm("task-committed");
+    rig.sh(&format!("pactfs job submit {}", rig.spec("job", "/in", stages)));
+    rig.reach("task-committed");
+    let worker = rig.attempts("job")[0].worker.to_string();
+    (rig, worker)
+}
+
+/// The one committed attempt, which must be the one that made the output.
+fn winner(rig: &Rig) -> AttemptReport {
+    rig.sh("pactfs job wait job");
+    let attempts = rig.attempts("job");
+    let [winner] = Vec::from_iter(attempts.iter().filter(|it| it.outcome == Committed))[..] else {
+        panic!("not one attempt has committed: {attempts:?}");
+    };
+    assert_eq!(rig.output("job"), format!("{}\n", winner.attempt));
+    winner.clone()
+}
+
+#[test]
+fn an_attempt_that_is_told_to_stop_for_its_own_commit_is_the_winner() {
+    let (rig, worker) = with_unreported_commit();
+    rig.arm("publishing");
+    rig.pause(&worker).unwrap();
+    wait_for("beaten stand-in", || rig.attempts("job").into_iter().find(|it| it.outcome == Superseded));
+    rig.reach("publishing");
+    rig.resume(&worker).unwrap();
+    // Orders are obeyed in turn, so a worker that shows the log has had the order to stop.
+    wait_for("log", || rig.sh("pactfs job logs job --task 0").contains("log 0").then_some(()));
+    rig.release("task-committed");
+    wait_for("report", || rig.attempts("job").into_iter().find(|it| it.stderr == "log 0\n"));
+    rig.release("publishing");
+    assert_eq!(winner(&rig).stderr, "log 0\n");
+}
+
+#[test]
+fn an_attempt_whose_worker_dies_after_its_commit_is_the_winner() {
+    let (rig, worker) = with_unreported_commit();
+    rig.kill(&worker).unwrap();
+    assert_eq!(winner(&rig).attempt, 0);
+}
+
+#[test]
+fn an_attempt_whose_worker_is_silent_until_the_job_ends_is_the_winner() {
+    let (rig, worker) = with_unreported_commit();
+    rig.pause(&worker).unwrap();
+    assert_eq!(winner(&rig).attempt, 0);
+}
