@@ -78,4 +78,45 @@ The night stalls as long with no long tasks and no failover, so those are not th
 In round 3 the two that we sampled were under 1% idle, with **about 100,000 TCP sockets each**. Workers' executors took 3.4 to 5.2 of the 8 cores, and datanodes up to 2.2.
 We suspect the handshakes: each worker's small blocks go to datanodes all over the cluster, so it dials anew for most copies. We took no profile. A real machine would have one worker's share of that, and not 83.
 Starved workers enrolled again, about 900 times in round 1 and 700 in round 3. Tasks of silent workers were started elsewhere, as they are even without duplicates, and some attempts were superseded after 35 to 40 s spent committing.
-In round 1 the jobs' counters gave 52 interrupted attempts, but their timelines gave 1, with 586 superseded and only 23,987 committed. We did not look into that difference.
+In round 1 the jobs' counters gave 52 interrupted attempts, but their timelines gave 1, with 586 superseded and only 23,987 committed.
+
+## Thirteen tasks with no winner
+
+The logs were gone, so we cannot say which cause took which of the 13. By reading we found four, with one root: **a "won" record does not name its attempt, and a loser may report the win first.**
+The winner commits on a starved worker. Its stand-in reads the record and says that it was beaten. Then:
+
+| what happened to the winner | its line said | now |
+|---|---|---|
+| The scheduler stopped it as needless. Its worker obeyed, and never read the commit's answer. | superseded: another attempt won | A stop waits for a commit that is under way. It never could undo one. |
+| Its task was the last, so the job ended. | superseded: its job ended | The job waits up to 2 s for the report, unless the worker is suspect. |
+| Its worker was given up, or died. | interrupted | It is named by elimination, as is one that the job did not wait for. |
+| Its worker could not learn the outcome, or lost its executor. | interrupted | The same. |
+
+[Elimination](../crates/jobs/scheduler/src/progress/winners.rs) names an attempt only if all of the task's others are known to have lost. None of the four made a loser's line say "committed", or touched an output.
+
+**The 52 and the 1.** A worker that is given up has its attempts counted as interrupted. If it comes back, their true ends replace those lines, and the counter stays. Three workers of 26 slots could account for the other 51.
+We kept that, and documented it: fault tests assert that the counter is 0, and would no longer notice a worker that was given up by mistake.
+But such an attempt was also added twice to the slot time, the waiting time and the counts of local and duplicate attempts, and stayed in the waste. Its first line is now subtracted.
+
+The simulator now checks published jobs' timelines against the executions that took effect, except for maps that feed reduces. It lets a winner's line be missing or in doubt, but not say that it lost.
+
+| program | seeds with `--jobs` | failed |
+|---|---|---|
+| as it was | 300 | 8 |
+| the first mend | 1,800 | 1 |
+| now | 3,000 | 0 |
+
+The first mend remembered only in memory which lines were guesses. In seed 1752 a job fell back, closing a paused winner, and its scheduler died. The next one took that line for final, and dropped the worker's report. Now the line itself tells, by its reason.
+Three tests with real processes hold a winner just after its commit, and pause or kill its worker. All three failed on the old program.
+
+**What is left.** A task shows no winner if two of its attempts end unheard. Nor does it if one does, in a job that has changed scheduler, fallen back or been resumed, since the scheduler may not know every attempt.
+The attempt's id in the record would settle both, and replace elimination. That changes a stored format and the wire, so it waits for the next one.
+We rejected waiting for a suspect's report: one frozen machine would hold finished jobs up for 30 s.
+
+### Why starved workers enrolled again
+
+A worker enrols again whenever one poll or report takes over 1.2 s. The scheduler holds a poll for 0.3 s, so 0.9 s of delay can be enough. 900 enrolments are less than one for each worker.
+On one machine, five pauses of a worker for 0.7 s caused none, and five of 1.5 s caused three. Enrolling keeps every attempt, so we changed nothing.
+
+By reading, a busy worker's committing attempt is lost only if a rival commits first, if its session goes unrenewed for 40 s, or if storing and committing outlast the worker's `--timeout`. Being given up does not abort it.
+An attempt whose worker we paused for 33 s was given up, and still committed. Its stand-in ran on until then: stand-ins are called off when a suspect speaks, but not when a worker that was given up returns.
