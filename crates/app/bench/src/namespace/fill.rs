@@ -8,10 +8,10 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, bail};
 use pactfs_client::Client;
 use pactfs_types::coordinator::{Execute, Executed, Renewal, Request, Response, Start};
-use pactfs_types::op::{IfExists, Op, Piece, WriteAt};
-use pactfs_types::{BlockId, FsPath, TxnId};
+use pactfs_types::op::{Answer, IfExists, Op, Piece, WriteAt};
+use pactfs_types::{BlockId, FsPath, NodeName, TxnId};
 
-use super::phantoms::Notary;
+use super::phantoms::{COPIES, Notary};
 use crate::parallel::in_parallel;
 use crate::testbed::Testbed;
 
@@ -50,6 +50,19 @@ impl NumberedFiles {
     fn blocks_of(&self, file: usize) -> impl Iterator<Item = u32> {
         let last = self.block_bytes / 2 + scramble(file) % (self.block_bytes / 2);
         std::iter::repeat_n(self.block_bytes, if self.has_one_block { 0 } else { file % 2 }).chain([last])
+    }
+
+    /// A datanode whose loss calls for a repair. One that an earlier run has lost holds nothing.
+    pub async fn needed_datanode(&self, admin: &Client, files: usize) -> Result<NodeName> {
+        for file in 0..files {
+            let locate = Op::Locate { path: self.file(file)?, offset: 0, length: 1 };
+            if let Some(Answer::Located(located)) = admin.run(vec![locate]).await?.pop()
+                && let Some(block) = located.blocks.iter().find(|block| block.datanodes.len() == COPIES)
+            {
+                return Ok(block.datanodes[0]);
+            }
+        }
+        bail!("no file has exactly {COPIES} copies")
     }
 
     pub async fn fill(self: &Arc<Self>, testbed: &Testbed, files: Range<usize>) -> Result<()> {

@@ -99,6 +99,7 @@ pub(crate) async fn run(testbed: &Testbed, options: NamespaceArgs) -> Result<Ben
             let commit_per_s = rate_of(TrafficKind::Create).await?;
             let rename_per_s = rate_of(TrafficKind::Rename).await?;
             eprintln!("{stat_per_s:.0} stats and {commit_per_s:.0} commits a second");
+            eprintln!("{even_stat_per_s:.0} evenly drawn stats, {rename_per_s:.0} renames");
             let report = BenchReport::new("stat_per_s", stat_per_s)
                 .with("commit_per_s", commit_per_s)
                 .with("even_stat_per_s", even_stat_per_s)
@@ -124,7 +125,8 @@ pub(crate) async fn run(testbed: &Testbed, options: NamespaceArgs) -> Result<Ben
                 while Instant::now() < held_until {
                     eprintln!("{:.0} commits a second", traffic.rate(rate_time).await?);
                 }
-                drop(phantoms.pop());
+                let victim = tree.needed_datanode(&admin, files).await?;
+                drop(phantoms.remove(&victim).with_context(|| format!("{victim} has copies, though it was lost"))?);
                 until(&admin, |status| status.under_replicated_blocks > Some(0)).await?;
                 canary.take_longest_stall_s();
                 // This includes the grace.

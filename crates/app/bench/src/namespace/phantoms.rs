@@ -2,6 +2,7 @@
 //!
 //! They report and sign receipts as real ones do, and claim to hold whatever the rows list or the block manager has them fetch.
 
+use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -21,7 +22,7 @@ use pactfs_types::{BlockId, CopyId, Identity, Incarnation, NodeName, Role};
 pub const PHANTOMS: usize = 500;
 pub const ADDR_SUFFIX: &str = ".invalid:7003";
 const RACKS: usize = 25;
-const COPIES: usize = 3;
+pub const COPIES: usize = 3;
 const INCARNATION: Incarnation = Incarnation(1);
 const REPORT_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -29,26 +30,26 @@ const REPORT_TIMEOUT: Duration = Duration::from_secs(10);
 pub struct Notary(Vec<(NodeName, Key)>);
 
 /// `keys` is the cluster's own folder. Each phantom reports until its task is dropped, and has room until `are_closed` is set.
-pub fn start(keys: &Path, config: &ClientConfig, are_closed: &Arc<AtomicBool>) -> Result<(Notary, Vec<Task>)> {
+pub fn start(
+    keys: &Path,
+    config: &ClientConfig,
+    are_closed: &Arc<AtomicBool>,
+) -> Result<(Notary, BTreeMap<NodeName, Task>)> {
     let namenode = config.roster.namenodes.first().context("the cluster has no namenode")?.name;
     let Some(Secrets::Namenode { master_key }) = NodeConfig::load(&Blueprint::node_file(keys, namenode))?.secrets
     else {
         bail!("the file of {namenode} lacks its keys");
     };
     let authority = config.authority.as_ref().context("benchmarks need the administrator's client file")?;
-    let (host, mut signers, mut tasks) = (Host::current(), Vec::new(), Vec::new());
+    let (host, mut signers, mut tasks) = (Host::current(), Vec::new(), BTreeMap::new());
     for number in 0..PHANTOMS {
         let name: NodeName = format!("dn{number}").parse()?;
         let network: Arc<dyn Network> =
             Arc::new(TlsNetwork::new(&authority.issue(&Identity::new(Role::Datanode, &name))?)?);
         let rack = format!("rack{}", number % RACKS);
         let location = Location { addr: format!("{name}{ADDR_SUFFIX}"), host: name.to_string(), rack };
-        tasks.push(host.spawn(report(
-            host.clone(),
-            CoordinatorLink::new(&host, &network, &config.roster),
-            location,
-            are_closed.clone(),
-        )));
+        let link = CoordinatorLink::new(&host, &network, &config.roster);
+        tasks.insert(name, host.spawn(report(host.clone(), link, location, are_closed.clone())));
         signers.push((name, master_key.for_receipts_of(name)));
     }
     Ok((Notary(signers), tasks))
