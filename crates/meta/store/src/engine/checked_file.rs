@@ -29,6 +29,8 @@ use super::page::{PAGE, PAGES_PER_STRIPE, SUM_BYTES, Sum};
 use super::{Scrub, damage, is_damage};
 
 const RUN_BYTES: u64 = (PAGES_PER_STRIPE + 1) * PAGE;
+/// The kernel forgets only whole folios, each of which begins at a multiple of its size.
+const FOLIO_BYTES_MAX: u64 = 2 << 20;
 const SECTOR_BYTES: usize = 512;
 const HEADER_BYTES_MAX: usize = SECTOR_BYTES - SUM_BYTES;
 /// Nothing uses the checksum of page 0, so its place can mark the file as condemned. That takes no new disk space.
@@ -62,6 +64,8 @@ pub(super) struct CheckedFile {
 
 impl CheckedFile {
     pub fn over_empty(file: Arc<dyn File>) -> Self {
+        // Neighbouring pages have nothing to do with each other.
+        file.stop_reading_ahead();
         let (expected, changing, reads, unsynced, is_suspect, copies) = Default::default();
         Self { file, expected, changing, reads, unsynced, is_condemned: false, is_suspect, frozen: None, copies }
     }
@@ -188,10 +192,11 @@ impl CheckedFile {
         let Some(run) = self.expected.lock().next_run(scrub.run, is_due) else {
             return Ok((scrub.run > 0).then_some(Scrub { run: 0, has_swept: true }));
         };
-        let (start, mut content) = (run * RUN_BYTES, Vec::new());
-        // The kernel forgets only whole folios.
-        self.file.forget_cached(start.saturating_sub(RUN_BYTES), 3 * RUN_BYTES);
-        _ = self.file.read_onto(start, self.file.size()?.saturating_sub(start).min(RUN_BYTES) as usize, &mut content);
+        // All that the kernel forgets is read again, or a scrub would leave the whole store uncached.
+        let (start, mut content) = (run * RUN_BYTES / FOLIO_BYTES_MAX * FOLIO_BYTES_MAX, Vec::new());
+        let bytes = ((run + 1) * RUN_BYTES).next_multiple_of(FOLIO_BYTES_MAX) - start;
+        self.file.forget_cached(start, bytes);
+        _ = self.file.read_onto(start, self.file.size()?.saturating_sub(start).min(bytes) as usize, &mut content);
         let from_run = |offset: u64, out: &mut [u8]| {
             let held = content.get((offset - start) as usize..).and_then(|rest| rest.get(..out.len()));
             held.map(|held| out.copy_from_slice(held)).map_or_else(|| self.read_at(offset, out), Ok)

@@ -33,6 +33,8 @@ struct Content {
     synced: Vec<u8>,
     /// Written, and not yet given to the disk.
     dirty_pages: BTreeSet<u64>,
+    /// Each page that a cache would have dropped, and whether it has been read since.
+    forgotten_pages: BTreeMap<u64, bool>,
 }
 
 struct Handle(FaultyDisk, usize);
@@ -58,6 +60,12 @@ impl FaultyDisk {
     /// The most that one call has given the disk to write.
     pub fn longest_queue_bytes(&self) -> u64 {
         self.0.lock().most_pages_at_once as u64 * PAGE_BYTES
+    }
+
+    /// For each page that a cache would have dropped, whether it has been read since.
+    pub fn forgotten_pages(&self, name: &str) -> Vec<bool> {
+        let state = self.0.lock();
+        state.files[state.names[name]].forgotten_pages.values().copied().collect()
     }
 
     pub fn wreck(&self) -> Self {
@@ -173,8 +181,17 @@ impl File for Handle {
             *reads = reads.checked_sub(1).ok_or(io::Error::from_raw_os_error(EIO))?;
         }
         let range = offset as usize..offset as usize + buffer.len();
-        buffer.copy_from_slice(self.0.0.lock().files[self.1].latest.get(range).ok_or(io::ErrorKind::UnexpectedEof)?);
+        let content = &mut self.0.0.lock().files[self.1];
+        buffer.copy_from_slice(content.latest.get(range).ok_or(io::ErrorKind::UnexpectedEof)?);
+        let pages = offset / PAGE_BYTES..(offset + buffer.len() as u64).div_ceil(PAGE_BYTES);
+        content.forgotten_pages.range_mut(pages).for_each(|(_, is_read)| *is_read = true);
         Ok(())
+    }
+
+    fn forget_cached(&self, offset: u64, bytes: u64) {
+        let content = &mut self.0.0.lock().files[self.1];
+        let pages = offset.div_ceil(PAGE_BYTES)..(offset + bytes).min(content.latest.len() as u64) / PAGE_BYTES;
+        content.forgotten_pages.extend(pages.map(|page| (page, false)));
     }
 
     fn write_at(&self, offset: u64, data: &[u8]) -> io::Result<()> {

@@ -146,6 +146,17 @@ fn a_scrub_finds_rot_that_the_caches_hide_and_stops_nothing() {
 }
 
 #[test]
+fn a_scrub_leaves_the_store_in_the_kernels_cache() {
+    const STORE_BYTES: usize = 16 << 20;
+    let disk = FaultyDisk::default();
+    fill(&BTREE(disk.shared()).unwrap(), &"x".repeat(STORE_BYTES / 5000));
+    scrub(&BTREE(disk.shared()).unwrap()).unwrap();
+    let pages = disk.forgotten_pages("rows");
+    assert!(pages.len() >= STORE_BYTES / PAGE, "only {} pages came from the disk", pages.len());
+    assert_eq!(pages.iter().filter(|is_read| !**is_read).count(), 0, "of {} pages", pages.len());
+}
+
+#[test]
 fn a_scrub_beside_flushes_accuses_no_sound_page() {
     let disk = FaultyDisk::default();
     fill(&BTREE(disk.shared()).unwrap(), &"large".repeat(1000));
