@@ -86,8 +86,8 @@ pub async fn apply_decided(shared: Arc<ReplicaState>) {
             shared.wake_flusher.notify_one();
         }
         if unflushed >= config.flush_bytes {
-            let added = unflushed.saturating_sub(unflushed_before);
-            let pause = shared.with(|core| core.brake.pause(added, unflushed, config.unflushed_bytes_max));
+            let (added, now) = (unflushed.saturating_sub(unflushed_before), shared.host.now());
+            let pause = shared.with(|core| core.brake.pause(added, unflushed, config.unflushed_bytes_max, now));
             if !pause.is_zero() && !shared.with(|core| core.has_inherited(last)) {
                 shared.timed(&spent.braked_us, shared.host.sleep(pause)).await;
             }
@@ -97,10 +97,12 @@ pub async fn apply_decided(shared: Arc<ReplicaState>) {
 
 async fn await_room(shared: &ReplicaState) {
     let ReplicaState { host, config, store, .. } = shared;
+    let began = host.now();
     let room = || shared.until(|_| (store.unflushed_bytes() <= config.unflushed_bytes_max).then_some(()));
     while host.timeout(config.settings.vote_timeout, room()).await.is_err() {
         shared.with(|core| core.node.note_hung_store("flush"));
     }
+    tracing::info!(waited = ?(host.now() - began), "batches waited for a flush of the store");
 }
 
 pub async fn flush_and_trim(shared: Arc<ReplicaState>) {
@@ -119,17 +121,19 @@ pub async fn flush_and_trim(shared: Arc<ReplicaState>) {
             continue;
         }
         let others: Vec<_> = shared.with(|core| core.node.others_decided().map(|it| it.unwrap_or(first)).collect());
+        // A small flush is mostly its fsyncs, and says little of a large one.
+        if bytes >= config.flush_bytes {
+            shared.with(|core| core.brake.begin_flush(bytes, began));
+        }
         let flushing = shared.blocking(move |ReplicaState { store, log, .. }| {
             let flushed = if store.flushed() < store.applied() { store.flush().map(drop) } else { Ok(()) };
             log.trim(|| store.flushed(), &others, flushed.is_err())?;
             flushed
         });
-        match shared.timed(&spent.flushing_us, flushing).await {
+        let flushed = shared.timed(&spent.flushing_us, flushing).await;
+        shared.with(|core| core.brake.end_flush(flushed.is_ok(), host.now()));
+        match flushed {
             Ok(()) => {
-                // A small flush is mostly its fsyncs, and says little of a large one.
-                if bytes >= config.flush_bytes {
-                    shared.with(|core| core.brake.note_flush(bytes, host.now() - began));
-                }
                 shared.progress.notify_waiters();
             }
             Err(error) if is_full(&error) => {

@@ -63,7 +63,7 @@ impl Default for Config {
             ballast_bytes_max: 0,
             flush_interval: Duration::from_secs(5),
             flush_bytes: 64 << 20,
-            unflushed_bytes_max: 512 << 20,
+            unflushed_bytes_max: 1 << 30,
             unapplied_bytes_max: 16 << 20,
             fetch_bytes: 2 << 20,
             fetch_timeout: Duration::from_secs(30),

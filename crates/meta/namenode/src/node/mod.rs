@@ -194,6 +194,7 @@ impl NamenodeState {
     async fn reign_whenever_elected(self: Arc<Self>) {
         loop {
             let leadership = self.replica.next_leadership().await;
+            let began = self.host.now();
             let taking_over = Coordinator::take_over(
                 &self.host,
                 leadership.clone(),
@@ -203,7 +204,8 @@ impl NamenodeState {
                 self.config.clone(),
             );
             let Ok((coordinator, _upkeep)) = taking_over.await else { continue };
-            tracing::info!(reign = %leadership.reign(), position = %self.store.applied(), "serving as coordinator");
+            let (position, took) = (self.store.applied(), self.host.now() - began);
+            tracing::info!(reign = %leadership.reign(), %position, ?took, "serving as coordinator");
             *self.coordinator.write() = Some(coordinator);
             self.took_over.notify_waiters();
             leadership.deposed().await;
