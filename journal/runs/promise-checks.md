@@ -4,6 +4,45 @@ These are the runs behind [the list of promises](../../docs/internals/promise-li
 All were on one machine of 32 cores that was busy with builds and tests. *Load* is its load average over a minute, lowest and highest.
 Unless a note says so, no breach below was one that starvation explains.
 
+## Before 0.4.0 was released
+
+Five runs on `4255f82c` were **cut off by a restart of the machine, and have no verdict**: `verify/faults/run` on seeds 17401 and 16102, `outside` on 17403, `verify/upgrade` from 0.3.0, and planted bug 38 on 17303.
+Each is made again below. The acceptance checks of backups, restoring, disks and released folders were reported to have passed on that commit.
+
+The recorders had builds of the `quick` profile unless a row says otherwise. The simulator, the Python package and 0.3.0's program had `dev` builds.
+
+| commit | check | seed | length | load | result |
+|---|---|---|---|---|---|
+| `895322c1` | `verify/faults/run --namenodes --backups --snapshots --racks` | 17401 | 14.3 min, 86 faults, 201 points, 238 diffs | 56–113 | **Broke `progress`** (1) |
+| `895322c1` | `verify/faults/run --scripts --disks --block-size 256KiB`, which had lost blocks on `79311b0b` | 16102 | 14.3 min, 93 faults, 1,465 scripts | 56–113 | held |
+| `895322c1` | `outside --near` | 17403 | 5 min | | **stopped** to lighten the machine, with no verdict |
+| `895322c1` | `outside --near` | 17403 | 903 s, 286 faults, 279,660 operations | 38–107 | held |
+| `895322c1` | `verify/faults/run --racks --streams --restarts`, which had broken `progress` on `315db454` | 17101 | 9.5 min, 62 faults, 322 streams | 38–107 | held |
+| `895322c1` | `verify/faults/run --harsh --operations` | 17402 | 9.1 min, 48 faults | 39–107 | held |
+| `895322c1` | `verify/faults/run --python` | 18101 | 8 min, 69 faults | 48–88 | held |
+| `895322c1` | `verify/faults/run --racks --harsh --operations --streams` | 18102 | 2.2 min, 15 faults | 48–93 | held |
+| `895322c1` | `verify/upgrade` from 0.3.0's program | 1 | 1,206 tasks | 52–60 | passed, with no attempt lost |
+| `895322c1` | the simulator | 300 from 18110000; `--jobs` 200 from 18120000; `--members` 100 from 18100000; `--reads` 40 from 18130000; `--cramped` 60 from 18140000; `--streams` 100 from 18150000; `--scattered` 60 from 18160000; `--batch` 100 from 18170000; `--coding` 80 from 18180000; `--fragments` 200 from 18190000; ten that once failed | | | held |
+| a `dev` build with the mend of (1) | `verify/faults/run --scripts --disks --backups --snapshots --namenodes --restarts`, with only changes of namenodes, maintenance and a crash of four machines | 18103 | 8 namenodes replaced, 23 points | 46–107 | held |
+
+1. **A `node retire` that was killed could not be run again**, against O30. It had retired nn7 and saved the folder of keys, and 380 further tries said "nn7 is not a namenode".
+   The rig then added no successor, so it twice found the cluster not whole. Nothing was lost, and every other verdict held.
+   `17eb02da` [mends it](../changing-namenodes.md). The checker wrote that mend and its test, so those lines have had no independent check. Where a kill lands is chance, so only that test is sure to reach them.
+
+Seed 12502 of `outside` was not run again. The sections below have it on the new mount, and M6 held each time.
+
+### Planted bugs that had not been seen to fail
+
+Bug 38 had been missed, and we found no run of bug 26 in the journal. Both patches were applied together to `895322c1`, and had 4 minutes of `--backups` on seed 17303, at a load of 48–88.
+
+| planted bug | found as |
+|---|---|
+| `26-old-executor-leaves-early` | `restarts`, for all 4 tasks |
+| `38-backup-goes-by-size` | `backups`, 36 times |
+
+So each addition has now caught a bug: upgrades (24), users' quotas (22), revocation (23), the mount and its locks (25, 27 to 29), streams (30), supervisors (26), scripts (31 to 33), coding (34, 35), maintenance (36),
+several disks (37), backups (38), snapshots (39, 40) and changing namenodes (41). The other patches still apply, and were not run again. No recorder reaches folders' quotas, or a restore of the metadata.
+
 ## As the last features of 0.4.0 landed
 
 The records of these first runs were lost. They are here as they were reported, and we have not seen them.
@@ -43,7 +82,7 @@ Below, `315db454` was a release build for the recorders. All others were `dev` b
    The rig stopped them from a thread that waits for Python's lock at every call. It now uses a process. They then took 6.9 times as long, and the whole scene 13 s.
    That the two failures came of this is an inference, since their records have no times.
 
-But for 17204, the runs of `--backups` came before points were made by `snapshot diff`. Bug 38 has since been moved into that code, and has not been tried there.
+But for 17204, the runs of `--backups` came before points were made by `snapshot diff`. Bug 38 has since been moved into that code, and [found there](#planted-bugs-that-had-not-been-seen-to-fail).
 
 ### What `--backups`, `--snapshots` and `--namenodes` find
 
