@@ -167,7 +167,12 @@ impl AdminCommand {
                 (block_manager::Request::Undrain(datanode), format!("{datanode} is back in service"))
             }
             Self::Forget { datanode, force } => {
-                (block_manager::Request::Forget { datanode, force }, format!("{datanode} is forgotten"))
+                // It is no error, so that the command can be run again.
+                let done = match client.datanodes().await?.iter().any(|it| it.name == datanode) {
+                    true => format!("{datanode} is forgotten"),
+                    false => format!("no datanode is called {datanode}; `pactfs df` lists them"),
+                };
+                (block_manager::Request::Forget { datanode, force }, done)
             }
             Self::SetRack { host, rack } => {
                 let done = format!("{host} is in rack {rack}; restart any of its datanodes that names another");

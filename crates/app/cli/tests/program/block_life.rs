@@ -142,7 +142,8 @@ fn a_drain_under_load_fails_no_read_or_write() {
     let has_moved = |holders: Vec<String>| holders.len() >= 3 && !holders.contains(&"dn2".to_owned());
     assert!(extents(&cluster, "/old").iter().map(holders).all(has_moved));
     wait_until_whole(&cluster);
-    cluster.sh("pactfs admin forget dn2");
+    assert_eq!(cluster.sh("pactfs admin forget dn2 2>&1 | tail -n 1"), "dn2 is forgotten\n");
+    assert!(cluster.sh("pactfs admin forget dn2 2>&1").contains("no datanode is called dn2"));
     assert_eq!(cluster.json("status")["datanodes"]["dead"], 0);
     for nth in 0..written {
         assert!(cluster.cat(&format!("/new/{nth}")) == new);

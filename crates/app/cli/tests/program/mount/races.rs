@@ -63,11 +63,7 @@ fn a_log_that_both_mounts_keep_appending_to_can_always_be_opened_and_read() {
                 log.write(b"line\n")
         def read():
             for _ in range(400):
-                with open("here/f", "rb", 0) as file:
-                    log, deadline = file.read(), time.monotonic() + 60
-                    # A file that follows an append grows to its page's end first. The same descriptor must get the rest.
-                    while len(log) % 5 and len(log) % mmap.PAGESIZE == 0 and time.monotonic() < deadline:
-                        log += file.read()
+                log = open("here/f", "rb").read()
                 assert log == b"line\n" * (len(log) // 5), (len(log), log.replace(b"line\n", b""), log[-40:])
         beside(read, *[lambda folder=folder: append(folder) for folder in ("here", "here", "there")])"#,
     );
