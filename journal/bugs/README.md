@@ -34,7 +34,7 @@ One file for each bug that was found in `e9bd3a6` or in its fixes. Each ends wit
 | [burst-of-submissions-blocks-all-jobs](burst-of-submissions-blocks-all-jobs.md) | One user's burst of submissions passed the limit on his jobs, and nobody else could submit |
 | [busy-mapping-misses-truncation](busy-mapping-misses-truncation.md) | Under `run --mount`, a store was lost after `pactfs truncate` |
 | [cache-keeps-aborted-write](cache-keeps-aborted-write.md) | A cache kept the writes of an aborted transaction |
-| [cache-keeps-failed-runs-write](cache-keeps-failed-runs-write.md) | A cache can show writes that never committed (open) |
+| [cache-keeps-failed-runs-write](cache-keeps-failed-runs-write.md) | A cache can show writes that never committed |
 | [cache-keeps-older-download](cache-keeps-older-download.md) | A cache kept the older of two downloads |
 | [cache-late-download-undoes-write](cache-late-download-undoes-write.md) | A late download into a cache undid a write |
 | [cache-loses-overlapping-append](cache-loses-overlapping-append.md) | Of two overlapping appends through a cache, one was lost |
@@ -42,7 +42,7 @@ One file for each bug that was found in `e9bd3a6` or in its fixes. Each ends wit
 | [cache-refetch-fails-only-writer](cache-refetch-fails-only-writer.md) | A reader's download failed the only writer of a cached file |
 | [cache-shared-by-processes-loses-appends](cache-shared-by-processes-loses-appends.md) | Processes that shared a cache lost appends |
 | [cache-splices-dropped-file](cache-splices-dropped-file.md) | A cached file that was dropped was published within the next one for its path |
-| [cached-patch-undoes-own-transactions-write](cached-patch-undoes-own-transactions-write.md) | A patch through a cache can undo a write of its own transaction (open) |
+| [cached-patch-undoes-own-transactions-write](cached-patch-undoes-own-transactions-write.md) | A patch through a cache can undo a write of its own transaction |
 | [capital-m-means-months](capital-m-means-months.md) | `2M` was two months in a flag, and two minutes in a job's spec |
 | [cat-in-run-splices-put](cat-in-run-splices-put.md) | Under `run`, `cat` went on in what `put` had written over its file |
 | [cat-in-run-splices-two-files](cat-in-run-splices-two-files.md) | Under `run`, `cat` went on in whatever file took its name |
@@ -68,7 +68,7 @@ One file for each bug that was found in `e9bd3a6` or in its fixes. Each ends wit
 | [commit-publishes-file-that-a-library-holds](commit-publishes-file-that-a-library-holds.md) | A commit published a file that h5py had not finished |
 | [commit-refuses-finished-file](commit-refuses-finished-file.md) | A commit can refuse a finished file that was left open |
 | [compaction-leaves-old-data-on-one-machine](compaction-leaves-old-data-on-one-machine.md) | Compaction moved old data onto one machine |
-| [compressed-cache-keeps-aborted-write](compressed-cache-keeps-aborted-write.md) | A cache with `compression` keeps what was read in an aborted transaction (open) |
+| [compressed-cache-keeps-aborted-write](compressed-cache-keeps-aborted-write.md) | A cache with `compression` keeps what was read in an aborted transaction |
 | [copied-cluster-folder-drives-original](copied-cluster-folder-drives-original.md) | A copy of a local cluster's folder drove the original |
 | [copied-output-taken-for-move](copied-output-taken-for-move.md) | A task failed for a move that it had not made, or that could lose nothing |
 | [copied-samples-fill-the-scheduler](copied-samples-fill-the-scheduler.md) | Copies of one task's record filled the scheduler with samples of keys |
@@ -95,7 +95,7 @@ One file for each bug that was found in `e9bd3a6` or in its fixes. Each ends wit
 | [deposed-scheduler-shortens-workers-lease](deposed-scheduler-shortens-workers-lease.md) | A deposed scheduler could make a paused worker lose its attempts |
 | [deposed-sequencer-reads-successors-batches](deposed-sequencer-reads-successors-batches.md) | A coordinator that was deposed in the middle of a read stopped with "the queue has no gaps" |
 | [doomed-questions-stall-all-commits](doomed-questions-stall-all-commits.md) | Asking which transactions are doomed stalled everybody's commits |
-| [dotdot-after-link-loses-replaced-file](dotdot-after-link-loses-replaced-file.md) | Replacing an output destroys a file that the new one reaches by `..` after a link (open) |
+| [dotdot-after-link-loses-replaced-file](dotdot-after-link-loses-replaced-file.md) | Replacing an output destroys a file that the new one reaches by `..` after a link |
 | [drain-exits-1-and-drains](drain-exits-1-and-drains.md) | `admin drain` exited 1, and then drained the datanode |
 | [drain-passes-open-transactions-last-copies](drain-passes-open-transactions-last-copies.md) | A dead datanode was called drained though it had the last copies of an open transaction's blocks |
 | [drain-passes-written-off-datanode](drain-passes-written-off-datanode.md) | `drain` called a dead datanode drained though it had the last copies |
@@ -329,7 +329,7 @@ One file for each bug that was found in `e9bd3a6` or in its fixes. Each ends wit
 | [python-append-repeats-byte-order-mark](python-append-repeats-byte-order-mark.md) | Appending text put a byte order mark in the middle of a file, or none at its start |
 | [python-close-returns-unsaved](python-close-returns-unsaved.md) | A `close` that had failed succeeded when it was tried again |
 | [python-connect-acts-on-wrong-cluster](python-connect-acts-on-wrong-cluster.md) | Under `pactfs run`, Python ignored the cluster file that it was given |
-| [python-file-splices-put](python-file-splices-put.md) | In a transaction, a Python file goes on in what `put` has written over it (open) |
+| [python-file-splices-put](python-file-splices-put.md) | In a transaction, a Python file goes on in what `put` has written over it |
 | [python-lost-file-hidden-from-run](python-lost-file-hidden-from-run.md) | `pactfs run` and tasks committed without a file that a Python process had lost |
 | [python-missing-snapshot-looks-empty](python-missing-snapshot-looks-empty.md) | A snapshot that did not exist looked like an empty filesystem |
 | [python-reader-never-recovers](python-reader-never-recovers.md) | After one read had timed out, a Python reader raised the same error for ever |
@@ -339,7 +339,7 @@ One file for each bug that was found in `e9bd3a6` or in its fixes. Each ends wit
 | [queued-leases-outlast-the-right-to-write](queued-leases-outlast-the-right-to-write.md) | A user who had lost the right to write a file was still given its lease |
 | [queued-work-outlives-failed-transaction](queued-work-outlives-failed-transaction.md) | Work on a queue can commit after its transaction has failed |
 | [rack-returns-and-its-copies-are-deleted](rack-returns-and-its-copies-are-deleted.md) | A machine came back after 42 s, and its copies were deleted |
-| [read-into-a-mapping-is-lost](read-into-a-mapping-is-lost.md) | A `read` straight into a writable mapping can be lost |
+| [read-into-a-mapping-is-lost](read-into-a-mapping-is-lost.md) | A `read` straight into a writable mapping can be lost (open) |
 | [resumed-data-hides-change-to-replacement](resumed-data-hides-change-to-replacement.md) | A resumed job's `data` hides some changes to what the job put in another thing's place |
 | [read-into-write-only-mapping-fails](read-into-write-only-mapping-fails.md) | A `read` into a mapping that may only be written failed with `EFAULT` |
 | [read-of-changing-file-never-ends](read-of-changing-file-never-ends.md) | A read of a file that kept changing could go on for ever |
@@ -447,6 +447,7 @@ One file for each bug that was found in `e9bd3a6` or in its fixes. Each ends wit
 | [second-fsck-finds-the-same-copy](second-fsck-finds-the-same-copy.md) | `fsck` said to run it again, and then failed on the same copy |
 | [second-mount-of-transaction-loses-write](second-mount-of-transaction-loses-write.md) | Two mounts of one transaction missed each other's writes |
 | [second-restart-fails-renewing-put](second-restart-fails-renewing-put.md) | Two quick restarts of datanodes failed a large put at its commit |
+| [seek-stops-within-large-append](seek-stops-within-large-append.md) | A seek to the end can stop within another client's large append (open) |
 | [sendfile-can-copy-padding](sendfile-can-copy-padding.md) | `sendfile` can copy the padding of a file's last page |
 | [sendfile-from-data-hangs-worker](sendfile-from-data-hangs-worker.md) | Tasks that sent files of `data` to stdout with `sendfile` hung their worker past `kill -9` |
 | [sendfile-misses-growth](sendfile-misses-growth.md) | `sendfile` and mappings never saw a file grow that had had no pages |

@@ -1,4 +1,4 @@
-# A cache can show writes that never committed (open)
+# A cache can show writes that never committed
 
 **Showed.** A command under `pactfs run` wrote a file through a cache with a named folder, and failed. A later reader of that cache got the aborted bytes. By the code, so it is with a failed task attempt, a process that is killed in a transaction, and a cache's other users while one is open.
 
@@ -13,3 +13,5 @@
 **Attempt to break it.** There is no fix to break.
 
 **Found by.** An independent tester of recent fixes, from the code.
+
+It has since been settled by [Python's redesign](../python-without-guesses.md), which names its test.

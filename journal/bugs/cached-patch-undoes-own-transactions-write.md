@@ -1,4 +1,4 @@
-# A patch through a cache can undo a write of its own transaction (open)
+# A patch through a cache can undo a write of its own transaction
 
 **Showed.** Within one transaction, a write that came during the `close` of a cached file in mode `r+`, after its check, was gone, and neither raised an error.
 
@@ -13,3 +13,5 @@
 **Attempt to break it.** There is no fix to break.
 
 **Found by.** Reading that fix.
+
+It has since been settled by [Python's redesign](../python-without-guesses.md), which names its test.

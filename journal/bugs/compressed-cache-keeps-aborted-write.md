@@ -1,4 +1,4 @@
-# A cache with `compression` keeps what was read in an aborted transaction (open)
+# A cache with `compression` keeps what was read in an aborted transaction
 
 **Showed.** With `compression="gzip"`, both caches went on giving bytes that had been read within a `with spec.transaction` that failed.
 
@@ -13,3 +13,5 @@
 **Attempt to break it.** There is no fix to break.
 
 **Found by.** An independent tester of the fix before it.
+
+It has since been settled by [Python's redesign](../python-without-guesses.md), which names its test.

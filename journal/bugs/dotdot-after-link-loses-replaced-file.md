@@ -1,4 +1,4 @@
-# Replacing an output destroys a file that the new one reaches by `..` after a link (open)
+# Replacing an output destroys a file that the new one reaches by `..` after a link
 
 **Showed.** A task made `previous -> ../bam` and `s1.bam -> previous/../bam/s1.bam`. Publication removed the only copy, and the job exited 0.
 

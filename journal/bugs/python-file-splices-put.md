@@ -1,4 +1,4 @@
-# In a transaction, a Python file goes on in what `put` has written over it (open)
+# In a transaction, a Python file goes on in what `put` has written over it
 
 **Showed.** A file of 40 MiB was being read when its transaction `put` another over it. The reader got 1 MiB of the old bytes and 39 of the new, and no error. A rename is refused.
 
@@ -13,3 +13,5 @@
 **Attempt to break it.** There is no fix to break.
 
 **Found by.** A reading of what earlier fixes had left.
+
+It has since been mended by [Python's redesign](../python-without-guesses.md), which names its test.

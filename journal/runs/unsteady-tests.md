@@ -12,14 +12,13 @@ The 852 tests passed twice more, 32 at a time. Then we ran them four times, 96 a
 | `workers_that_are_stopped_for_good…` | 1 | Reasoned: it looked for `/proc/PID`, and ids were being used again within seconds. The same assertion also checks that nothing committed, and we cannot tell which half failed. | It also compares when the process began. |
 | `a_map_that_commits_while_its_job_is_being_sealed…` | 1, then 0 of 150 | Reasoned: the standby took over while the two schedulers were being paused, and sealed the job. The answer was consistent, but of the other attempt. | The standby is killed first. The assertion is the same. |
 | `a_namenode_keeps_commits_that_a_view_of_older_backups_lacks` | 1 of 9, later | By its logs, it killed a member 50 ms after the first view, before that could survive a loss. | It waits for three members and an arbiter. |
-| `a_log_that_both_mounts_keep_appending_to…` | 1, then 0 of 20, then 1 of 15 | A read ended at a page's end, within an append. See below. | The same descriptor must then get the rest of the line. |
+| `a_log_that_both_mounts_keep_appending_to…` | 1, then 0 of 20, then 1 of 15 | A read ended at a page's end, within an append. See below. | The mount hides that size. |
 
 For the last we guessed at a read that ends at a page's end, within an append. On ext4 that happened in 15 to 23% of such reads. On the mount 25,000 reads, in three kinds of
 race, showed neither that nor zeros. Then 14 copies of the test, held to six cores, failed once with the bytes printed: 12,288 right ones, which is three pages, ending in `lin`.
 
 The door grows a file by two writes, of which the first fills the last page. A reader can come between them. One that kept its descriptor did in 33 of 401,400 reads beside appends of 999 bytes. Each ended at a page's end, and none had a wrong byte.
-One write would hide the step, but would make every reader's mount fetch all that anybody appends. A read cannot wait for the second write, since it may hold the lock that the door needs.
-So the mount stays as it is, and its guide says so. The test asked for more than ext4 gives. Now a read that stops within a line must do so at a page's end, and go on to a whole line. Every byte is checked as before.
+We first called that harmless, since ext4 does the same, and loosened the test. The reading below refused that. The test is as it was, and the mount is [mended, but for one case](../bugs/seek-stops-within-large-append.md).
 
 Reading the code also showed that a folder lost its policy for coding if a rival's `mkdir -p` had made its parent first. Its files then stayed in copies. That is mended, with a test.
 

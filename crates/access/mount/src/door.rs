@@ -35,7 +35,7 @@ pub enum Errand {
     /// Has the kernel write back what was stored through mappings, and send an `FSYNC` between two writes. It also proves
     /// that an `unlink` which was under way has finished.
     Collect,
-    /// Writes the rest of the last page at the old `end`, and then the last byte of the new `size`. We discard both.
+    /// Writes `rest` at the old `end`, and then the last byte of the new `size` if that lies further on. We discard both.
     ///
     /// A file must grow only so. Given a new size in any answer, the kernel clears or drops pages that a reader may be about to
     /// copy up to a later size.

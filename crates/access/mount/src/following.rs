@@ -2,7 +2,7 @@
 //! kernel is never surprised.
 
 use std::sync::{Arc, Weak};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use fuser::INodeNo;
@@ -12,7 +12,7 @@ use pactfs_types::op::{Stat, StepResult};
 use rustc_hash::FxHashMap;
 use tokio::task::JoinHandle;
 
-use crate::door::Errand;
+use crate::door::{DOOR_TIME_MAX, Errand};
 use crate::fault::{FuseError, Result};
 use crate::nodes::Node;
 use crate::read_ahead::ReadSource;
@@ -24,6 +24,8 @@ use crate::tree::Tree;
 pub const POLL_GAP: Duration = Duration::from_millis(20);
 /// With more files than this to poll, each is polled less often.
 const POLLS_AT_ONCE_MAX: usize = 64;
+const ONE_STEP_BYTES_MAX: u64 = 1 << 20;
+const GROWTH_LOOK_GAP: Duration = Duration::from_millis(1);
 
 impl State {
     fn may_follow(&self, newest: &Stat) -> bool {
@@ -34,6 +36,22 @@ impl State {
     pub fn is_continued_by(&self, newest: &Stat) -> bool {
         let base = self.base.as_ref().filter(|base| self.spill.is_none() && self.is_version_of(&base.stat));
         base.is_some_and(|base| newest.continues(&base.stat))
+    }
+}
+
+impl Node {
+    /// Its size, once the door is not halfway to another. The wait is bounded, since a seek has the lock that the door needs.
+    pub async fn size_when_grown(&self) -> u64 {
+        let began = Instant::now();
+        loop {
+            {
+                let state = self.state.lock();
+                if state.shifting_to.is_none() || !state.is_half_grown || began.elapsed() > DOOR_TIME_MAX {
+                    return state.stat.size;
+                }
+            }
+            tokio::time::sleep(GROWTH_LOOK_GAP).await;
+        }
     }
 }
 
@@ -91,7 +109,7 @@ impl Tree {
         let _shifting = node.shifting.lock().await;
         let (newest, end) = (self.pin(grip).await.ok()?, node.state.lock().stat.size);
         node.state.lock().may_follow(&newest.stat).then_some(())?;
-        let (rest, size) = (rest_of_page(&newest, end).await.ok()?, newest.size());
+        let (rest, size) = (first_write(&newest, end).await.ok()?, newest.size());
         {
             let _turn = node.shared.turn.lock().await;
             let state = &mut *node.state.lock();
@@ -129,9 +147,11 @@ impl Tree {
     }
 }
 
-/// The kernel pads a file's last page with zeros, so the rest of that is written before the size moves past it.
-pub async fn rest_of_page(newest: &Base, end: u64) -> Result<Bytes> {
-    let page_end = end.next_multiple_of(rustix::param::page_size() as u64).min(newest.size());
-    let rest = if end < page_end { newest.read(end..page_end).await? } else { Bytes::new() };
-    if rest.len() as u64 == page_end.saturating_sub(end) { Ok(rest) } else { Err(FuseError::IO) }
+/// What the door first writes at the old `end`. The kernel takes a size once for each write, so that is all that is new, unless
+/// it is too much to fetch unasked. Then it is the rest of the last page, which the kernel has padded with zeros.
+pub async fn first_write(newest: &Base, end: u64) -> Result<Bytes> {
+    let is_small = newest.size().saturating_sub(end) <= ONE_STEP_BYTES_MAX;
+    let until = if is_small { newest.size() } else { end.next_multiple_of(rustix::param::page_size() as u64) };
+    let rest = if end < until { newest.read(end..until).await? } else { Bytes::new() };
+    if rest.len() as u64 == until.saturating_sub(end) { Ok(rest) } else { Err(FuseError::IO) }
 }

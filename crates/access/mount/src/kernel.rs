@@ -381,15 +381,19 @@ impl KernelRequests {
                 stat => Ok(self.attributes(&node, &self.answer(request, stat)?)),
             };
         }
+        if self.tree.door.is_visitor(request.thread) {
+            return Ok(self.attributes(&node, &self.kernels_stat(&node)));
+        }
         // With a handle it is for a read or a seek, which may hold the file's lock.
-        if handle.is_none() && !self.tree.door.is_visitor(request.thread) {
+        let mut has_true_links = false;
+        if handle.is_none() {
             self.tree.threads.end_path(request.thread);
             self.tree.refresh(self.caller(request), &node).await?;
-            if tokio::time::timeout(DOOR_TIME_MAX, node.unlinking.closed()).await.is_ok() {
-                return Ok(self.attributes(&node, &self.tree.shown(&node)));
-            }
+            has_true_links = tokio::time::timeout(DOOR_TIME_MAX, node.unlinking.closed()).await.is_ok();
         }
-        Ok(self.attributes(&node, &self.kernels_stat(&node)))
+        let size = node.size_when_grown().await;
+        let stat = if has_true_links { self.tree.shown(&node) } else { self.kernels_stat(&node) };
+        Ok(self.attributes(&node, &Stat { size, ..stat }))
     }
 
     pub async fn setattr(

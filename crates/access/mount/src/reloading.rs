@@ -8,7 +8,7 @@ use pactfs_types::ErrorKind;
 
 use crate::door::Errand;
 use crate::fault::{FuseError, Result};
-use crate::following::rest_of_page;
+use crate::following::first_write;
 use crate::nodes::Node;
 use crate::open_file::OpenFile;
 use crate::opener::Stance;
@@ -115,7 +115,7 @@ impl Tree {
                 Err(FuseError::STALE) => return Ok(Reload::Done),
                 pinned => pinned?,
             };
-            let rest = if reader.is_some() { rest_of_page(&newest, end).await? } else { Bytes::new() };
+            let rest = if reader.is_some() { first_write(&newest, end).await? } else { Bytes::new() };
             let mut state = node.state.lock();
             if (state.has_layers() && !is_lost) || state.stat.size != end {
                 return Ok(Reload::Overtaken);

@@ -84,6 +84,8 @@ pub struct State {
     pub is_secured: bool,
     /// While the door moves it on: the size that it is to have.
     pub shifting_to: Option<u64>,
+    /// Whether that move has given it a size short of that.
+    pub is_half_grown: bool,
     /// How often it has moved on to a version of another size.
     pub resizings: u64,
     /// Until when it keeps a lease that another wants.
@@ -136,6 +138,7 @@ impl State {
             is_log: false,
             is_secured: false,
             shifting_to: None,
+            is_half_grown: false,
             resizings: 0,
             busy_until: Instant::now(),
             files: Vec::new(),
@@ -197,6 +200,7 @@ impl State {
         (self.version, self.settled_size) = (base.stat.file_version(), base.stat.size);
         (self.stat, self.shifting_to) = (Stat { size, ..base.stat.clone() }, Some(base.stat.size));
         (self.base, self.spill, self.is_diverged) = (Some(Arc::new(base)), None, false);
+        self.is_half_grown = false;
         self.lineage.clear();
     }
 
@@ -204,7 +208,7 @@ impl State {
     pub fn shift_size(&mut self, size: u64) -> bool {
         let is_moving = self.shifting_to == Some(self.settled_size) && !self.has_layers();
         if is_moving {
-            self.stat.size = size;
+            (self.stat.size, self.is_half_grown) = (size, size < self.settled_size);
         }
         is_moving
     }

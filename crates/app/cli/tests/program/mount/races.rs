@@ -70,6 +70,26 @@ fn a_log_that_both_mounts_keep_appending_to_can_always_be_opened_and_read() {
 }
 
 #[test]
+fn a_reader_meets_the_end_only_between_appends() {
+    check(
+        r#"
+        line, count = b"l" * 4098 + b"\n", 250
+        if not os.fork():
+            for _ in range(count):
+                with open("there/f", "ab") as log:
+                    log.write(line)
+                time.sleep(0.02)
+            os._exit(0)
+        log = bytearray()
+        with open("here/f", "rb", 0) as file:
+            while len(log) < count * len(line):
+                log += (more := file.read(65536))
+                assert more or len(log) % len(line) == 0, len(log)
+        assert log == line * count and not os.wait()[1]"#,
+    );
+}
+
+#[test]
 fn a_link_is_made_beside_the_removal_of_another_and_stats() {
     check(
         r#"
