@@ -39,3 +39,5 @@ Nothing was run for these verdicts.
 | Either wording of an unknown outcome | Yes. A request that is in flight at the kill gives "ask again", also with exit 3. | Yes, for the promise: the old bug exits 1. But " again" would match almost any advice. |
 | `until_admitted` | In part. Turning a request away after 2 s is by design, so the test rested on the machine's speed. | **Not shown.** That refusal was also its only bound on the other user's wait, and refused commits counted towards the 900. Admission lets in as few as 256 at once, so without the mend her two requests might pass after about 770. It has not been run without the mend since. |
 | `Facts` is left out of the schema | Yes. The type had moved to another file. | Yes, and `tree.rs` is covered again. `Facts` is encoded only into a spool's unnamed temporary file, which the same process reads back. |
+
+We then ran the test of `until_admitted` three times each way. With the mend, one more of the flood's commits passed before hers. Without it the test failed each time, after two minutes; we did not keep which assertion that was.
