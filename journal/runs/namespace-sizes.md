@@ -58,7 +58,8 @@ These are the longest writes of such runs, up to the end of the failover. In eac
 The old throttle failed only when the replayed log was large, which we did not control. The clearest test of the new one was a longer run with an empty cache: a first flush of 514 MiB took 108 s, the store reached 935 MiB, and no write took over 0.64 s.
 With the old one, a flush of 499 MiB in 102 s put its namenode out of the view.
 
-**What it costs.** A namenode may use 512 MiB more, and replay that much more at a start. One whose flush hangs under full load now slows commits for longer before it reaches the limit and stands down; we reckon minutes, and did not measure it.
+**What it costs.** A namenode may use 512 MiB more, and replay that much more at a start. One whose flush hangs under full load would now slow commits for minutes, by our reckoning, before it reached the limit. So it also stands down if it is pausing for a flush that has lasted a minute, and is four times slower than the last.
+An independent reading found the throttle's two rewritten tests as strict: their bounds are still 512 and 256 MiB.
 A start that replays nearly the whole limit can still stall. Flushing before joining would cure that, but would add those 20 to 100 s to each cold start.
 
 ## A store that is not cached

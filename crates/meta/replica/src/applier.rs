@@ -89,6 +89,10 @@ pub async fn apply_decided(shared: Arc<ReplicaState>) {
             let (added, now) = (unflushed.saturating_sub(unflushed_before), shared.host.now());
             let pause = shared.with(|core| core.brake.pause(added, unflushed, config.unflushed_bytes_max, now));
             if !pause.is_zero() && !shared.with(|core| core.has_inherited(last)) {
+                // Pauses would put the limit off for minutes.
+                if shared.with(|core| core.brake.has_hung(2 * config.settings.vote_timeout, now)) {
+                    shared.with(|core| core.node.note_hung_store("flush"));
+                }
                 shared.timed(&spent.braked_us, shared.host.sleep(pause)).await;
             }
         }

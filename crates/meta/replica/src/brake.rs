@@ -13,6 +13,8 @@ use pactfs_host::Instant;
 const SLOWDOWN_MAX: f64 = 12.0;
 /// One flush that met a stalled disk must not stall commits afterwards.
 const PAUSE_MAX: Duration = Duration::from_millis(200);
+/// A flush that is this many times slower than the last has more than a slow disk behind it.
+const HUNG_SLOWDOWN: f64 = 4.0;
 
 #[derive(Default)]
 pub struct WriteThrottle {
@@ -36,6 +38,12 @@ impl WriteThrottle {
 
     fn seconds_per_byte_so_far(&self, now: Instant) -> f64 {
         self.flushing.map_or(0.0, |(bytes, began)| (now - began).as_secs_f64() / bytes.max(1) as f64)
+    }
+
+    /// Whether the flush in progress has outlasted `patience`, and is far slower than the last.
+    pub fn has_hung(&self, patience: Duration, now: Instant) -> bool {
+        self.flushing.is_some_and(|(_, began)| now - began > patience)
+            && self.seconds_per_byte_so_far(now) > HUNG_SLOWDOWN * self.flush_seconds_per_byte
     }
 
     /// The pause for adding `bytes` to a store that then holds `unflushed_bytes` of its `limit`.
@@ -86,6 +94,19 @@ mod tests {
             let added = overload(&mut brake, &mut now, flushing, bytes_per_second);
             assert!(flushing + added <= LIMIT, "{} and {} MiB", flushing >> 20, added >> 20);
             flushing = added;
+        }
+    }
+
+    #[test]
+    fn a_flush_has_hung_only_if_it_is_both_long_and_unusually_slow() {
+        let at = |seconds| Instant(Duration::from_secs(seconds));
+        for (usual, sound, hung) in [(1, 59, 61), (100, 399, 401)] {
+            let mut brake = WriteThrottle::default();
+            brake.begin_flush(LIMIT / 4, at(0));
+            brake.end_flush(true, at(usual));
+            brake.begin_flush(LIMIT / 4, at(usual));
+            let verdicts = [sound, hung].map(|lasted| brake.has_hung(Duration::from_secs(60), at(usual + lasted)));
+            assert_eq!(verdicts, [false, true]);
         }
     }
 
