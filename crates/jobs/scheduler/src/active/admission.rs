@@ -353,7 +353,9 @@ impl Active {
     }
 
     async fn join_published(&self, caller: &Submitter, named: &NameRecord) -> Result<JobStatus> {
-        let Some(difference) = self.compare(caller, named, false).await? else { return Ok(self.joined(named)) };
+        let Some(difference) = self.compare_with_chain(caller, named, false).await? else {
+            return Ok(self.joined(named));
+        };
         let name = &named.status.name;
         Err(Error::exists(format!(
             "nothing ran: job {name} was published earlier, but {difference}; \
@@ -371,18 +373,18 @@ impl Active {
     ) -> Result<Difference> {
         match self.settled(name).await? {
             Some(named) if named.status.id == id && named.status.state == JobState::Published => {
-                match self.compare(caller, &named, only_reads).await? {
-                    None if only_reads => self.compare_chain(caller, &named).await,
-                    difference => Ok(difference),
-                }
+                self.compare_with_chain(caller, &named, only_reads).await
             }
             _ => Ok(None),
         }
     }
 
-    /// Compares the reads of the jobs that `last` has waited for, directly or not. Whoever joined those with `submit`
-    /// could not be told of them.
-    async fn compare_chain(&self, caller: &Submitter, last: &NameRecord) -> Result<Difference> {
+    /// Compares `last`, and then the reads of the jobs that it has waited for, directly or not. Whoever joined those with
+    /// `submit` could not be told of them.
+    async fn compare_with_chain(&self, caller: &Submitter, last: &NameRecord, only_reads: bool) -> Result<Difference> {
+        if let Some(why) = self.compare(caller, last, only_reads).await? {
+            return Ok(Some(why));
+        }
         let (mut unseen, mut seen) = (last.predecessors.clone(), BTreeSet::new());
         while let Some(AwaitedJob { name, id }) = unseen.pop() {
             if !seen.insert(id.clone()) {

@@ -191,7 +191,10 @@ fn joining_the_end_of_a_running_chain_does_not_answer_with_an_old_reference() {
         rig.reach("holding-status");
         rig.release("publishing");
         rig.release("holding-status");
-        joined.wait_with_output().unwrap()
+        let joined = joined.wait_with_output().unwrap();
+        let repeated = rig.spawn(&format!("pactfs job run {spec}")).wait_with_output().unwrap();
+        assert_eq!(repeated.status.code(), joined.status.code(), "{repeated:?}");
+        joined
     };
     assert_eq!(join_chain(&["first", "second"], false).status.code(), Some(0));
     let joined = join_chain(&["index", "align", "call"], true);
