@@ -14,6 +14,6 @@ Filling that write with zeros would leave those in the kernel's pages.
 
 **Cost.** An open file fetches up to 1 MiB of what others append, each time that it follows, even if nobody reads that. We did not time it. The seek that meets the step now takes a second.
 
-**Attempt to break it.** None but the promise check.
+**Attempt to break it.** [An independent tester](../reviews/growth-and-winners.md) found that `sendfile` meets the size in between too, since it sends no `GETATTR`. So does an `fstat` beside such a seek.
 
 **Found by.** [A test that failed now and then](../runs/unsteady-tests.md).

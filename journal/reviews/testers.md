@@ -30,7 +30,7 @@ The testers had seen these once or twice, or suspected them from the code. Anoth
 
 | lead | how | verdict |
 |---|---|---|
-| After a joined `run` was refused for a stale predecessor, the next `run` called the job up to date | tried | **Still so.** Submit `a`, and `b` after it; replace a file that `a` has read; run `b` twice. The first exits 1, and the second 0, with the old result. `join_published` does not call `compare_chain`. If `a` is submitted again too, as a whole pipeline's script does, both are refused. |
+| After a joined `run` was refused for a stale predecessor, the next `run` called the job up to date | tried | **It was so, and is now mended.** Submit `a`, and `b` after it; replace a file that `a` has read; run `b` twice. The first exits 1, and the second 0, with the old result. `join_published` does not call `compare_chain`. If `a` is submitted again too, as a whole pipeline's script does, both are refused. |
 | A writer on a mount that started a child during an outage lost its unclosed writes | tried | Not seen. All namenodes were paused for 11 s, with `--timeout 3s`. Three files kept every byte, as they did with no child. Writes are given up only when the last writer's file is released. |
 | `sendfile` gave no bytes for its caller's own write, under faults and other mounts' removals | tried | Not seen in 9,062 calls over 30 s, through four kills and another mount's removals. That is too short to rule out a rare race. |
 | `fsck` may call new blocks missing if their datanodes return while it counts | read | **Still so.** It fixes the set of datanodes that it has read, and then counts the newest rows against that. Six tries with 65,536 blocks did not show it, but their datanodes most likely returned before the count began. |
@@ -44,4 +44,4 @@ The testers had seen these once or twice, or suspected them from the code. Anoth
 | A batch that takes over 30 s to cross a link can never be fetched | read | **Still so.** `fetch_timeout` takes no account of progress. A usual piece of 2 MiB needs 0.6 Mbit/s, and the largest batch 9 Mbit/s, before any repeats. |
 | Repair always picks the farthest rack, even if no datanode there can reach the source | read | **Still so.** `order_copies` chooses the distance without regard to failed fetches. |
 | A `put` with over 16,384 receipts is not run again after a conflict | read | **Still so from a pipe.** Its commit takes several requests, so the coordinator cannot run it again, and the client cannot read the pipe twice. It fails, and says so. |
-| `forget` of a name that no datanode has says that it is forgotten | neither | Left to a separate change. |
+| `forget` of a name that no datanode has says that it is forgotten | tried | Mended. It says that none has that name. |

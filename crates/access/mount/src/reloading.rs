@@ -131,10 +131,6 @@ impl Tree {
             state.move_to(newest);
             (state.is_secured, state.changed_at) = (false, self.tick());
             state.is_retired = true;
-            drop(state);
-            if has_asked {
-                self.make_current(node);
-            }
             (Errand::Move { end, rest, size, drops_pages }, reloading)
         };
         let moved = self.door.visit(node.number, errand).await;
@@ -143,10 +139,16 @@ impl Tree {
             _ = self.door.visit(node.number, Errand::Purge).await;
             return Ok(Reload::Overtaken);
         }
-        moved.map(|()| Reload::Done).map_err(|error| {
+        moved.map_err(|error| {
             tracing::warn!("cannot bring {} up to date for its lock: {error}", describe(node));
             self.lose(node, FuseError::IO);
             FuseError::IO
-        })
+        })?;
+        // Until now it had the old size, so a `stat` by name was not to find it.
+        let _turn = node.shared.turn.lock().await;
+        if has_asked && !node.state.lock().is_diverged {
+            self.make_current(node);
+        }
+        Ok(Reload::Done)
     }
 }

@@ -90,6 +90,27 @@ fn a_reader_meets_the_end_only_between_appends() {
 }
 
 #[test]
+fn a_stat_has_every_append_while_a_lock_reloads_the_file() {
+    check(
+        r#"
+        reader = open("here/f", "rb")
+        def lock():
+            fcntl.flock(reader, fcntl.LOCK_SH)
+            fcntl.flock(reader, fcntl.LOCK_UN)
+        committed = memoryview(mmap.mmap(-1, 8)).cast("q")
+        def look():
+            least = committed[0]
+            assert os.stat("here/f").st_size >= least
+        def append():
+            for _ in range(250):
+                with open("there/f", "ab") as log:
+                    log.write(b"x" * 300_000)
+                committed[0] += 300_000
+        beside(append, lock, look, look)"#,
+    );
+}
+
+#[test]
 fn a_link_is_made_beside_the_removal_of_another_and_stats() {
     check(
         r#"
