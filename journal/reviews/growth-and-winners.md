@@ -13,6 +13,9 @@ It used a debug build, with each node a process on one machine. Causes are from 
 4. **`job logs` can lack committed attempts of a job that is cancelled around a takeover.** With only schedulers paused, that befell 2 of 19 cancelled jobs, and none of 217 published ones.
    Only publishing waits for workers to hand in their lines. With workers also paused, stopped and killed, 10 of 220 published jobs lacked lines. We did not tell those faults apart.
 
+The first is mended: the node becomes current only after its move. The same trial then gave no old size in 32,612 calls. Waiting in `GETATTR` would have rested on a clock.
+The second and third are now part of [the known issue](../bugs/seek-stops-within-large-append.md). The fourth is not mended. We would not hold a job's end for a silent worker's lines, so the manual, which had promised more, now states it. Saving lines that come late would close it.
+
 ## Held
 
 No run lost data, gave wrong bytes or zeros, hung, or showed a loser as committed.
