@@ -120,3 +120,5 @@ On one machine, five pauses of a worker for 0.7 s caused none, and five of 1.5 s
 
 By reading, a busy worker's committing attempt is lost only if a rival commits first, if its session goes unrenewed for 40 s, or if storing and committing outlast the worker's `--timeout`. Being given up does not abort it.
 An attempt whose worker we paused for 33 s was given up, and still committed. Its stand-in ran on until then: stand-ins are called off when a suspect speaks, but not when a worker that was given up returns.
+
+Naming the winner costs the troubled night nothing that we can measure. Alternately on a quiet machine, `895322c1` took 9.4, 9.7, 10.6, 10.3 and 9.7 s, and `b1b5e2c7` took 9.5, 9.8, 9.5, 10.0 and 10.4 s. The later one has other mends too.
