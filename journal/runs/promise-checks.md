@@ -31,6 +31,21 @@ The recorders had builds of the `quick` profile unless a row says otherwise. The
 
 Seed 12502 of `outside` was not run again. The sections below have it on the new mount, and M6 held each time.
 
+### After the last change to the program
+
+| commit | check | seed | length | load | result |
+|---|---|---|---|---|---|
+| `b1b5e2c7` | `outside --near` | 18203 | 1,804 s, 470 faults, 529,454 operations | 23–144 | held |
+| `b1b5e2c7` | `verify/faults/run --racks --harsh --operations --streams` | 18201 | 29.8 min, 91 faults, 298,179 transactions | 23–144 | **Broke `progress`**, once (2). Every other verdict held |
+| `b1b5e2c7` | `verify/faults/run --scripts --disks --backups --snapshots --namenodes --restarts --python --block-size 256KiB` | 18202 | 2.5 min of faults, of the 30 that were meant | 23–144 | **Writes waited for 36 minutes** (3) |
+| `b1b5e2c7` | the simulator | as many of each kind as above, from 18200000 to 18290000; ten that once failed | | | held |
+
+2. **A user who had filled the namenodes could not remove his tree**, just after he had deleted his snapshot. The refusal said that a snapshot, job or open transaction still saw the files, and that nothing was changed.
+   `--streams` keeps transactions open for minutes, which may be why. That was not traced, and the run was not repeated.
+3. **The rig killed nn3 for good, and cut every node's power before `node retire nn3` had finished.** A cold start waits for a namenode that may hold commits, and `status` advised `admin declare-lost nn3`. The rig only repeats `node retire`.
+   When we gave that command by hand, the cluster was writable 4 s later, and `fsck` found nothing missing and the name-replicas in agreement. The rig was not changed, and the run was not repeated.
+   So these flags have not had half an hour on this program.
+
 ### Planted bugs that had not been seen to fail
 
 Bug 38 had been missed, and we found no run of bug 26 in the journal. Both patches were applied together to `895322c1`, and had 4 minutes of `--backups` on seed 17303, at a load of 48–88.
