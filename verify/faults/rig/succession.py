@@ -64,7 +64,14 @@ def _retire(scene: Any, node: Any, is_dead: bool) -> bool:
     if is_dead:
         cluster.nodes = others
         node.kill()
-    has_retired = _change(scene, ["retire", node.name])
+
+    def follow_advice() -> None:
+        """A cold start waits for a dead namenode that is still listed, until an operator declares it lost."""
+        if is_dead and any(f"declare-lost {node.name}`" in line for line in cluster.status().get("advice", [])):
+            scene.victims.append(f"declare-lost {node.name}")
+            scene.load.program.run("admin", "declare-lost", node.name, timeout=HANG_S)
+
+    has_retired = _change(scene, ["retire", node.name], follow_advice)
     cluster.nodes = others
     cluster.retired.append(node)
     return has_retired and _note_members(scene)
