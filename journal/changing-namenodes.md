@@ -40,6 +40,7 @@ The longest write took 0.23 s, against 0.10 s before the first change. None of 4
 
 The fault check's seed 17401 killed a `node retire` after it had saved the folder of keys. The namenode was retired, but each further try said that it "is not a namenode", and exited 1.
 The command now accepts a name that the folder has removed, and removes its file if that is left. The folder does not keep such a name's role, so a removed datanode's is accepted too, and no namenode leaves.
+An independent reading added that such a slip also marks the folder's list as kept by the cluster. Namenodes are then changed only by `node join` and `node retire`.
 
 ## Not done
 
