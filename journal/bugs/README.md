@@ -60,6 +60,7 @@ One file for each bug that was found in `e9bd3a6` or in its fixes. Each ends wit
 | [closed-stream-reopened-by-name](closed-stream-reopened-by-name.md) | `put /dev/stdin` with stdin closed emptied the file |
 | [cluster-up-obeys-planted-folder](cluster-up-obeys-planted-folder.md) | `cluster up` ran a cluster that another account had planted |
 | [collected-wrapper-publishes-half-a-file](collected-wrapper-publishes-half-a-file.md) | A wrapper that was collected published half a file |
+| [command-crashes-detaching-a-thread](command-crashes-detaching-a-thread.md) | A command can crash while it detaches a thread (open) |
 | [commit-crashes-beside-a-generator](commit-crashes-beside-a-generator.md) | A commit could crash Python 3.13.0 while another thread dropped a generator |
 | [commit-crashes-in-a-collection](commit-crashes-in-a-collection.md) | A commit could crash Python 3.11 if another thread ended during a collection |
 | [commit-crashes-in-a-finalizer](commit-crashes-in-a-finalizer.md) | A commit could crash Python 3.11 or 3.12 if a file was left open and another thread's function ended at that moment |

@@ -38,6 +38,8 @@ Seed 12502 of `outside` was not run again. The sections below have it on the new
 | `b1b5e2c7` | `outside --near` | 18203 | 1,804 s, 470 faults, 529,454 operations | 23–144 | held |
 | `b1b5e2c7` | `verify/faults/run --racks --harsh --operations --streams` | 18201 | 29.8 min, 91 faults, 298,179 transactions | 23–144 | **Broke `progress`**, once (2). Every other verdict held |
 | `b1b5e2c7` | `verify/faults/run --scripts --disks --backups --snapshots --namenodes --restarts --python --block-size 256KiB` | 18202 | 2.5 min of faults, of the 30 that were meant | 23–144 | **Writes waited for 36 minutes** (3). It was stopped before its last audit, and not judged |
+| `b1b5e2c7` | the same, once the rig followed that advice | 18202 | 25.1 min, 180 faults | about 70 | **Broke `backups` and `progress`**: one `backup verify` of 99 [died of `SIGSEGV`](../bugs/command-crashes-detaching-a-thread.md). Every other verdict held. Run by an author of the code |
+| `b1b5e2c7` | the same without `--namenodes` | 18204 | 29.8 min, 168 faults | about 70 | held. Run by an author of the code |
 | `b1b5e2c7` | the simulator | as many of each kind as above, from 18200000 to 18290000; ten that once failed | | | held |
 
 2. **A user who had filled the namenodes could not remove his tree**, just after he had deleted his snapshot. The refusal said that a snapshot, job or open transaction still saw the files, and that nothing was changed.
