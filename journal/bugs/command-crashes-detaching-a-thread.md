@@ -1,12 +1,13 @@
-# A command can crash while it detaches a thread (open)
+# A command could crash while it detached a thread
 
-**Showed.** One of 99 runs of `backup verify` died of `SIGSEGV`, in [a fault run](../runs/promise-checks.md) at a load of about 70.
+**Showed.** One of 99 runs of `backup verify` died of `SIGSEGV`, in [a fault run](../runs/promise-checks.md) at a load of about 70. Pausing the threads of `export` with ptrace repeats it.
 
-**Cause.** The instructions in the kernel's log are those of glibc's `pthread_detach`, on the main thread. It marks a thread as detached, and then reads that thread's flags. That read faulted.
-So we infer that the thread ended in between, and that its stack was unmapped. The likely caller is `shutdown_background` in `cli/src/context.rs`, which tells the runtime's threads to end, and drops their handles. We have no backtrace.
+**Cause.** Tokio's `shutdown_background` wakes a runtime's threads to end, and then drops their handles. glibc's `pthread_detach` marks a thread as detached, and then reads its flags, which lie in its stack (glibc's bug 19951). If the thread ends in between, and about 20 others end after it, that stack has been unmapped.
 
-**Fix.** None has been tried. A command could leave its runtime alone as it exits, or join its threads. The Slurm commands and `host/src/tokio_runtime.rs` make the same call.
+**Fix.** A command that is about to exit forgets its runtime, and `batch` its threads' handles. So do the Slurm commands and the benchmarks. The one runtime that is ended in a process that goes on, a spare of `vital_runtime`, is joined.
 
-**Test.** None yet. Pausing the main thread at that instruction should show it.
+**Cost.** None.
+
+**Test.** `exiting::a_command_detaches_no_thread`.
 
 **Found by.** The fault check, on seed 18202.

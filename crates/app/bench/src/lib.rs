@@ -132,7 +132,8 @@ impl Bench {
         };
         let runtime = tokio::runtime::Runtime::new()?;
         let report = runtime.block_on(testbed::until_interrupted(work));
-        runtime.shutdown_background();
+        // The process is about to exit, and need not wait for work that was interrupted.
+        std::mem::forget(runtime);
         Ok(report?.with("seed", seed))
     }
 }

@@ -129,10 +129,11 @@ pub fn block_on_sparingly(work: impl Future<Output = Result<()>>) -> Result<()> 
     }
 }
 
-fn run_on(mut builder: Builder, work: impl Future<Output = Result<()>>) -> Result<()> {
+pub fn run_on<T>(mut builder: Builder, work: impl Future<Output = Result<T>>) -> Result<T> {
     let runtime = builder.enable_all().build()?;
     let result = runtime.block_on(work);
-    runtime.shutdown_background();
+    // The process is about to exit. Joining the threads could wait for ever, and detaching them can crash glibc.
+    std::mem::forget(runtime);
     result
 }
 

@@ -7,6 +7,8 @@ use std::io::{self, IsTerminal, Write};
 use anyhow::{Context, Result};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 
+use crate::streams;
+
 /// Prints `text` as whole lines. A reader that has left, as `head` does, is no error.
 pub fn print(text: &str) -> Result<()> {
     write([&fit_for(io::stdout(), text), missing_newline(text)].concat().as_bytes())
@@ -23,7 +25,7 @@ pub fn print_exactly(content: &[u8]) -> Result<()> {
 }
 
 fn write(content: &[u8]) -> Result<()> {
-    match crate::streams::stdout().and_then(|mut stdout| stdout.write_all(content)) {
+    match streams::stdout().and_then(|mut stdout| stdout.write_all(content).and_then(|()| streams::close(stdout))) {
         Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(()),
         printed => printed.context("cannot write to stdout"),
     }

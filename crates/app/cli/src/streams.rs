@@ -5,7 +5,7 @@
 
 use std::fs::File;
 use std::io;
-use std::os::fd::AsFd;
+use std::os::fd::{AsFd, IntoRawFd};
 
 #[used]
 #[unsafe(link_section = ".init_array")]
@@ -33,4 +33,15 @@ pub fn stdin() -> io::Result<File> {
 /// Unlike the standard one, it has no buffer.
 pub fn stdout() -> io::Result<File> {
     Ok(io::stdout().as_fd().try_clone_to_owned()?.into())
+}
+
+/// Dropping a file hides the error of `close`, which is where the mount and NFS refuse what was written.
+pub fn close(file: File) -> io::Result<()> {
+    // SAFETY: the descriptor is ours, and is not used again.
+    if unsafe { libc::close(file.into_raw_fd()) } == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
+}
+
+/// Fails if stdout's filesystem refuses what has been written. It is asked whenever a copy of the descriptor closes.
+pub fn confirm_stdout() -> io::Result<()> {
+    close(stdout()?)
 }

@@ -31,7 +31,8 @@ pub fn vital_runtime() -> Handle {
     let mut started = lock();
     match started.as_ref().filter(|(started_in, _)| *started_in == process) {
         Some((_, rival)) => {
-            runtime.shutdown_background();
+            // Dropping it joins its thread, which an asynchronous caller may not do.
+            rival.spawn_blocking(move || drop(runtime));
             rival.clone()
         }
         None => started.insert((process, Box::leak(Box::new(runtime)).handle().clone())).1.clone(),

@@ -8,6 +8,7 @@ use crate::Buffer;
 const READ: usize = 0;
 const WRITE: usize = 1;
 const OPEN: usize = 2;
+const CLOSE: usize = 3;
 const STAT: usize = 4;
 const SIGACTION: usize = 13;
 const SOCKET: usize = 41;
@@ -118,7 +119,7 @@ pub fn fill(buffer: &mut Buffer, bytes: impl Iterator<Item = u8>) -> Option<&[u8
     Some(unsafe { core::slice::from_raw_parts(buffer.as_ptr().cast(), filled) })
 }
 
-/// It is never closed, but by exiting or becoming another program.
+/// Dropping it does not close it.
 pub struct Fd(pub usize);
 
 impl Fd {
@@ -170,6 +171,11 @@ impl Fd {
             bytes = bytes.get(written..).unwrap_or_default();
         }
         Ok(())
+    }
+
+    pub fn close(self) -> Option<()> {
+        // SAFETY: it touches no memory.
+        unsafe { call(CLOSE, [self.0, 0, 0, 0]) }.ok().map(drop)
     }
 
     /// Both in one call if possible, so that the other side wakes once.

@@ -29,6 +29,7 @@ enum End {
 }
 
 const OWNER_GONE: End = End::Fail("pactfs: the transaction that this process was started under has ended\n");
+const OUTPUT_LOST: End = End::Fail("pactfs: cannot write to stdout\n");
 
 fn main(arguments: Words, environment: Words) -> u8 {
     let mut buffer = [MaybeUninit::uninit(); wire::BODY_BYTES_MAX];
@@ -64,15 +65,18 @@ fn call_owner(arguments: Words, environment: Words, buffer: &mut Buffer) -> Opti
 }
 
 fn follow_orders(owner: &Fd, buffer: &mut Buffer) -> End {
-    let mut if_gone = End::HandOver;
+    let (mut if_gone, mut has_printed) = (End::HandOver, false);
     loop {
         let Some((kind, body)) = receive(owner, buffer) else { return if_gone };
         if_gone = OWNER_GONE;
+        has_printed |= kind == wire::PRINT;
         let followed = match (kind, body) {
             (wire::SEND_FILE, path) => send_file(owner, Fd::open_regular(path), buffer).ok_or(End::HandOver),
             (wire::SEND_STDIN, _) => send_input(owner, &STDIN, buffer),
             (wire::PRINT, text) => print(text),
             (wire::COMPLAIN, text) => STDERR.write_all(text).or(Ok(())),
+            // The mount and NFS may refuse what was written only as it is closed.
+            (wire::EXIT, &[0]) if has_printed && STDOUT.close().is_none() => Err(OUTPUT_LOST),
             (wire::EXIT, &[status]) => Err(End::Exit(status)),
             _ => Err(OWNER_GONE),
         };
@@ -104,7 +108,7 @@ fn print(text: &[u8]) -> Result<(), End> {
     linux::ignore_broken_pipes();
     STDOUT.write_all(text).map_err(|errno| match errno {
         linux::EPIPE => End::Exit(0),
-        _ => End::Fail("pactfs: cannot write to stdout\n"),
+        _ => OUTPUT_LOST,
     })
 }
 

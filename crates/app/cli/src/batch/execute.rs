@@ -77,6 +77,10 @@ impl BatchExecutor {
         }
     }
 
+    pub fn has_joined(&self) -> bool {
+        self.joined.is_some()
+    }
+
     /// Aborts the transactions that are still open.
     pub async fn close(&self) {
         if let Ok(client) = &self.client {

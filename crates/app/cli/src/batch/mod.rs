@@ -1,8 +1,9 @@
 //! `batch`: transactions from any language, as lines of JSON.
 //!
 //! One thread reads and parses requests, and another writes replies. Between them each label has a *lane*, whose
-//! requests run in order; lanes, and requests with no label, run side by side. A request holds a share of a fixed
-//! budget until its reply has been written, so a caller that outruns the cluster, or stops reading, is made to wait.
+//! requests run in order, and so has a transaction that this process has joined. Lanes, and requests that are
+//! transactions of their own, run side by side. A request holds a share of a fixed budget until its reply has been
+//! written, so a caller that outruns the cluster, or stops reading, is made to wait.
 
 mod execute;
 mod request;
@@ -42,7 +43,7 @@ const PIPE_BYTES: usize = 256 << 10;
 
 Requests with the same `txn` label run in order; others run side by side, and their replies may overtake.
 A request with no label is a transaction of its own. At the end of input, open transactions abort.
-Under `pactfs run` or in a task, a request with no label joins that transaction, and `begin` is refused.
+Under `pactfs run` or in a task, requests with no label join that transaction and run in order, and `begin` is refused.
 
   begin  commit  abort  flush  outcome(txid)
   stat(path)  list(path)  read(path, offset?, length?)
@@ -78,6 +79,7 @@ impl BatchArgs {
             let all_answered = async {
                 let unreadable_line = reading.await?.context("cannot read stdin")?;
                 drop(dispatcher.budget.acquire_many(BUDGET).await?);
+                crate::streams::confirm_stdout().map_err(|error| replies_lost(&error))?;
                 if let Some((line, why)) = unreadable_line {
                     anyhow::bail!(
                         "line {line} could not be read, so no transaction that it may have belonged to was committed: {why}"
@@ -101,8 +103,8 @@ struct Dispatcher {
     runtime: Handle,
     budget: Arc<Semaphore>,
     reads: Arc<Semaphore>,
-    /// Labels that have an open transaction or an unanswered request.
-    lanes: Mutex<FxHashMap<String, Lane>>,
+    /// Labels that have an open transaction or an unanswered request. The joined transaction's is `None`.
+    lanes: Mutex<FxHashMap<Option<String>, Lane>>,
     replies: mpsc::Sender<EncodedReply>,
 }
 
@@ -138,10 +140,10 @@ impl Dispatcher {
 
     fn dispatch(self: &Arc<Self>, label: Option<String>, pending: Pending) {
         let this = self.clone();
-        let Some(label) = label else {
+        if label.is_none() && !self.executor.has_joined() {
             self.runtime.spawn(async move { this.answer(pending, None).await });
             return;
-        };
+        }
         let txn = match self.lanes.lock().entry(label.clone()) {
             Entry::Vacant(lane) => {
                 lane.insert(Lane::Busy(VecDeque::new()));
@@ -159,9 +161,9 @@ impl Dispatcher {
         self.runtime.spawn(this.run_lane(label, txn, pending));
     }
 
-    async fn run_lane(self: Arc<Self>, label: String, mut txn: Option<Transaction>, mut pending: Pending) {
+    async fn run_lane(self: Arc<Self>, label: Option<String>, mut txn: Option<Transaction>, mut pending: Pending) {
         loop {
-            self.answer(pending, Some((&label, &mut txn))).await;
+            self.answer(pending, label.as_deref().map(|label| (label, &mut txn))).await;
             let mut lanes = self.lanes.lock();
             let Some(Lane::Busy(queue)) = lanes.get_mut(&label) else { unreachable!("only its task ends a busy lane") };
             match (queue.pop_front(), &txn) {
@@ -203,6 +205,7 @@ fn replies_lost(error: &io::Error) -> pactfs_types::Error {
 
 fn on_thread<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> oneshot::Receiver<T> {
     let (done, result) = oneshot::channel();
-    std::thread::spawn(move || done.send(work()));
+    // Dropping the handle would detach a thread that may be ending, which can crash glibc.
+    std::mem::forget(std::thread::spawn(move || done.send(work())));
     result
 }

@@ -48,7 +48,7 @@ impl AuditArgs {
         let search = AuditSearch { user: self.user, path: self.path, since_ms: self.since.unwrap_or(0), resume: None };
         let tail = |namenode| LogCursor { namenode, fetched: VecDeque::new(), search: Some(search.clone()) };
         let mut tails = Vec::from_iter(client.find_namenodes().await.iter().map(|namenode| tail(namenode.name)));
-        let (mut out, patience) = (BufWriter::new(io::stdout()), PATIENCE.min(context.timeout));
+        let (mut out, patience) = (BufWriter::new(crate::streams::stdout()?), PATIENCE.min(context.timeout));
         let answered = try_join_all(tails.iter_mut().map(|tail| tail.fill(client, patience))).await?;
         if !answered.contains(&true) {
             bail!("no namenode answers; is the cluster running?");
@@ -63,7 +63,8 @@ impl AuditArgs {
             }
             tail.fill(client, patience).await?;
         }
-        Ok(out.flush().or_else(|error| if error.kind() == io::ErrorKind::BrokenPipe { Ok(()) } else { Err(error) })?)
+        let saved = out.flush().and_then(|()| crate::streams::confirm_stdout());
+        Ok(saved.or_else(|error| if error.kind() == io::ErrorKind::BrokenPipe { Ok(()) } else { Err(error) })?)
     }
 }
 

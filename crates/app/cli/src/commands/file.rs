@@ -57,7 +57,7 @@ impl FileCommand {
                 context.with_files(One, async |files| output::print(&stat.describe(context, files).await?))
             }
             Self::Du(du) => context.with_files(One, async |files| du.run(context, files).await),
-            Self::Cat(cat) => context.with_files(Many, async |files| cat.run(files, &mut get::Stdout::new()?).await),
+            Self::Cat(cat) => context.with_files(Many, async |files| cat.print(files).await),
             Self::Get(get) => context.with_files(Many, async |files| get.run(files).await),
             Self::Put(put) => context.with_files(Many, async |files| put.run(files).await),
             Self::Write(write) => context.with_files(Many, async |files| write.run(files).await),

@@ -18,7 +18,7 @@ use rustix::fs::{AtFlags, FileType, Mode, OFlags, mknodat};
 
 use super::inspect::At;
 use crate::walk::walk;
-use crate::{output, units};
+use crate::{output, streams, units};
 
 const FILES_AT_ONCE: usize = 16;
 const PAGE_ENTRIES: usize = 1024;
@@ -43,6 +43,12 @@ pub struct CatArgs {
 }
 
 impl CatArgs {
+    pub async fn print(self, files: &Files) -> Result<()> {
+        let mut stdout = Stdout(streams::stdout()?);
+        self.run(files, &mut stdout).await?;
+        streams::close(stdout.0).context("cannot write to stdout")
+    }
+
     pub async fn run(self, files: &Files, sink: &mut impl Sink) -> Result<()> {
         let mut files = self.at.of(files);
         if self.paths.len() > 1 {
@@ -75,13 +81,7 @@ pub trait Sink {
 }
 
 /// Unlike the standard one, it does not search every byte for a newline.
-pub struct Stdout(File);
-
-impl Stdout {
-    pub fn new() -> io::Result<Self> {
-        crate::streams::stdout().map(Self)
-    }
-}
+struct Stdout(File);
 
 impl Sink for Stdout {
     async fn print(&mut self, bytes: &[u8]) -> io::Result<()> {
@@ -333,10 +333,10 @@ fn open_descriptor(descriptor: &Path, size: u64) -> Result<File> {
 
 impl GetArgs {
     pub async fn run(self, files: &Files) -> Result<()> {
-        let files = self.at.of(files).consistent().await?;
         if self.local == Path::new("-") {
-            return print(files.reader(&self.path, 0, TO_THE_END), &mut Stdout::new()?).await.map(drop);
+            return CatArgs { offset: None, length: None, at: self.at, paths: vec![self.path] }.print(files).await;
         }
+        let files = self.at.of(files).consistent().await?;
         let stat = files.stat(&self.path).await?;
         let got = match stat.kind {
             Kind::Dir => self.get_tree(&files, &stat).await,
@@ -350,7 +350,10 @@ impl GetArgs {
         let progress = output::byte_progress(Some(stat.size));
         let name = match Target::at(&self.local)? {
             Target::Name(name) => name,
-            Target::Stream(stream) => return download(files, &self.path, &stream, &progress).await,
+            Target::Stream(stream) => {
+                download(files, &self.path, &stream, &progress).await?;
+                return Ok(streams::close(stream)?);
+            }
         };
         let draft = draft_builder().tempfile_in(folder_of(&name))?;
         download(files, &self.path, draft.as_file(), &progress).await?;
@@ -379,7 +382,8 @@ impl GetArgs {
         let get_one = async |made: Result<(File, FsPath, Stat)>| {
             let (file, path, stat) = made?;
             download(files, &path, &file, &progress).await?;
-            anyhow::Ok(keep_attributes(&file, &stat)?)
+            keep_attributes(&file, &stat)?;
+            anyhow::Ok(streams::close(file)?)
         };
         futures::stream::iter(made).map(get_one).buffer_unordered(FILES_AT_ONCE).try_collect::<()>().await?;
         // Only now, since their modes may keep us from filling them.

@@ -43,13 +43,9 @@ pub fn run_if_called() -> Option<u8> {
     let mut words = std::env::args_os();
     let called = words.next()?;
     let name = COMMANDS.into_iter().find(|name| Path::new(&called).ends_with(name))?;
-    let run = || {
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-        let result = runtime.block_on(pactfs_slurm::run(name, &Vec::from_iter(words), &Caller(name)));
-        runtime.shutdown_background();
-        result
-    };
-    Some(run().unwrap_or_else(|error| {
+    let builder = tokio::runtime::Builder::new_current_thread();
+    let ran = crate::context::run_on(builder, pactfs_slurm::run(name, &Vec::from_iter(words), &Caller(name)));
+    Some(ran.unwrap_or_else(|error| {
         Caller(name).note(&format!("error: {error:#}"));
         failure::describe(&error).0
     }))

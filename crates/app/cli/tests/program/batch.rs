@@ -201,3 +201,18 @@ fn a_script_with_a_mistyped_line_removes_nothing() {
     finish(&mut cluster.command(["batch"]), mended.as_bytes()).succeeded();
     assert_eq!(cluster.sh("pactfs ls /"), "kept\n");
 }
+
+#[test]
+fn the_requests_of_a_joined_transaction_run_in_order() {
+    let cluster = Cluster::new();
+    let mut requests = Vec::new();
+    for number in 0..100 {
+        let (current, saved) = (format!("/current{number}"), format!("/saved{number}"));
+        requests.push(json!({"op": "write", "path": current, "offset": 0, "data": base64([b'x'; 20_000])}));
+        requests.push(json!({"op": "clone", "from": current, "to": saved}));
+        requests.push(json!({"op": "truncate", "path": current, "size": 0}));
+    }
+    let input = Vec::from_iter(requests.iter().map(Value::to_string)).join("\n");
+    finish(&mut cluster.command(["run", "--", "pactfs", "batch"]), input.as_bytes()).succeeded();
+    assert_eq!(cluster.sh("pactfs cat /saved{0..99} | wc -c; pactfs cat /current{0..99} | wc -c"), "2000000\n0\n");
+}

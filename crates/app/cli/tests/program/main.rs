@@ -11,6 +11,7 @@ mod changing_namenodes;
 mod coding;
 mod datanode_disks;
 mod documents;
+mod exiting;
 mod extremes;
 mod files;
 mod hostile;

@@ -80,3 +80,17 @@ fn a_courier_that_is_killed_before_its_input_ends_stores_nothing() {
     assert_eq!(run(&rig, "killed", script), "1\n");
     assert!(!rig.exists("/half"));
 }
+
+#[test]
+fn a_courier_fails_if_its_output_is_refused_as_it_closes() {
+    // A seccomp filter, under which `close(1)` gives `EDQUOT`.
+    let script = r#"python3 -c '
+import ctypes, os, struct
+steps = [(0x20, 0, 0, 0), (0x15, 0, 3, 3), (0x20, 0, 0, 16), (0x15, 0, 1, 1), (6, 0, 0, 0x5007A), (6, 0, 0, 0x7FFF0000)]
+code = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *step) for step in steps))
+prctl = ctypes.CDLL(None).prctl
+assert prctl(38, 1, 0, 0, 0) == prctl(22, 2, struct.pack("HP", len(steps), ctypes.addressof(code))) == 0
+os.execvp("pactfs", ["pactfs", "cat", "/in"])' > out; echo $?"#;
+    let said = run(&Rig::without_accounts(1, 1), "refused", script);
+    assert_eq!(said, "pactfs: cannot write to stdout\n1\n");
+}
