@@ -3,7 +3,7 @@
 //! It follows no link, and checks no permission. The rows may change meanwhile, and a file that is renamed just then can be missed.
 
 use pactfs_types::op::Kind;
-use pactfs_types::{BlockId, FsPath, InodeId};
+use pactfs_types::{BlockId, FsPath, InodeId, PATH_BYTES_MAX};
 use serde::{Deserialize, Serialize};
 
 use crate::rows::DirEntry;
@@ -12,7 +12,7 @@ use crate::rows::view::ReadView;
 /// Since format 4.
 #[derive(Serialize, Deserialize)]
 pub struct TreeWalk {
-    /// The folders that it is in, and last perhaps a file, each with its path.
+    /// The folders that it is in, and last perhaps a file, each with its name. The first has its whole path.
     stack: Vec<(String, Visit)>,
     /// How many it has come to the end of.
     pub files: u64,
@@ -51,7 +51,7 @@ impl TreeWalk {
     pub fn step(&mut self, view: ReadView, mut rows: usize) -> Vec<(String, Vec<BlockId>)> {
         let mut found = Vec::new();
         while rows > 0
-            && let Some((path, visit)) = self.stack.last_mut()
+            && let Some((_, visit)) = self.stack.last_mut()
         {
             match visit {
                 Visit::Folder { inode, after } => {
@@ -60,15 +60,14 @@ impl TreeWalk {
                         self.stack.pop();
                         continue;
                     };
-                    let child = format!("{path}/{}", after.insert(DirEntry::name(&key).to_owned()));
+                    let child = after.insert(DirEntry::name(&key).to_owned()).clone();
                     self.stack.extend(Visit::of(entry).map(|visit| (child, visit)));
                 }
                 Visit::File { inode, offset } => {
                     let extents = Vec::from_iter(view.extents(*inode, *offset..u64::MAX).take(rows));
-                    found.push((path.clone(), extents.iter().map(|extent| extent.block).collect()));
-                    if let Some(last) = extents.get(rows - 1) {
-                        *offset = last.end();
-                    } else {
+                    *offset = extents.last().map_or(*offset, |last| last.end());
+                    found.push((self.path(), extents.iter().map(|extent| extent.block).collect()));
+                    if extents.len() < rows {
                         self.files += 1;
                         self.stack.pop();
                     }
@@ -77,5 +76,19 @@ impl TreeWalk {
             }
         }
         found
+    }
+
+    /// Where it is. If renames have made that longer than a path may be, `...` stands for the folders that do not fit.
+    fn path(&self) -> String {
+        let [(top, _), between @ .., (name, _)] = &self.stack[..] else { return self.stack[0].0.clone() };
+        let mut path = top.clone();
+        for (folder, _) in between {
+            if path.len() > PATH_BYTES_MAX {
+                path += "/...";
+                break;
+            }
+            path.extend(["/", folder]);
+        }
+        format!("{path}/{name}")
     }
 }
