@@ -139,7 +139,9 @@ fn is_numbered(definition: &syn::ItemEnum) -> bool {
 }
 
 fn serde_options(attributes: &[Attribute]) -> String {
-    attributes.iter().filter(|it| it.path().is_ident("serde")).map(|it| format!(" {}", text(it))).collect()
+    let options = attributes.iter().filter(|it| it.path().is_ident("serde")).map(|it| format!(" {}", text(it)));
+    // That one says only where the derived code goes.
+    options.filter(|option| option != r#" #[serde(remote="Self")]"#).collect()
 }
 
 /// Tokens, with spaces only between words and after commas.

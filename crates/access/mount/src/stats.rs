@@ -1,14 +1,15 @@
 //! Asking the cluster what a path leads to, which every tree that a mount shows does alike.
 
-use pactfs_types::op::{Answer, Op, Stat, Step, StepResult};
+use pactfs_types::op::{Answer, Fields, Op, Stat, Step, StepResult};
 use pactfs_types::{ErrorKind, FsPath};
 
 use crate::fault::{FuseError, Result};
 
 pub const STICKY_AND_OPEN: u16 = 0o1002;
 
+/// The kernel is told no version, so a transaction that looks a file up does not conflict with those that overwrite it.
 pub fn stat_op(path: &FsPath) -> Op {
-    Op::Stat { path: path.clone(), follow: false }
+    Op::StatFields { path: path.clone(), follow: false, fields: Fields::Posix }
 }
 
 /// The kernel follows links itself, so it must not be shown one that the cluster would refuse to follow: a stranger's, in
@@ -16,7 +17,7 @@ pub fn stat_op(path: &FsPath) -> Op {
 pub fn planting_probes(link: &FsPath) -> Vec<Step> {
     vec![
         vec![stat_op(&link.parent().unwrap_or_else(FsPath::root))],
-        vec![Op::Stat { path: link.clone(), follow: true }],
+        vec![Op::StatFields { path: link.clone(), follow: true, fields: Fields::Basic }],
     ]
 }
 

@@ -4,6 +4,8 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
+use crate::format::{StandIn, encode_with_stand_ins};
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Conflict {
     /// As the transaction itself gave it. What changed may be a folder on the way there, or where a link led.
@@ -16,6 +18,7 @@ pub struct Conflict {
 /// What a transaction learnt about a path.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
+#[serde(remote = "Self")]
 pub enum Read {
     Name,
     Absence,
@@ -25,7 +28,26 @@ pub enum Read {
     Permissions,
     Note,
     Xattrs,
+    /// Since format 5.
+    Version,
+    /// Since format 5.
+    Links,
+    /// Since format 5.
+    AccessTime,
 }
+
+impl StandIn for Read {
+    fn stand_in(&self) -> Option<Self> {
+        match self {
+            Self::Version => Some(Self::Bytes),
+            Self::Links => Some(Self::Name),
+            Self::AccessTime => Some(Self::Permissions),
+            _ => None,
+        }
+    }
+}
+
+encode_with_stand_ins!(Read);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Writer {
@@ -54,6 +76,9 @@ impl fmt::Display for Conflict {
             Read::Permissions => ("relied on permissions at that path", "changed them"),
             Read::Note => ("read its note", "changed that"),
             Read::Xattrs => ("read or changed its extended attributes", "changed them"),
+            Read::Version => ("read that file's version", "changed its bytes"),
+            Read::Links => ("read that file's count of links", "made, moved or removed one of them"),
+            Read::AccessTime => ("read that file's time of access", "set it"),
         };
         write!(f, "{}: it {read}, and then ", self.path)?;
         match &self.by {

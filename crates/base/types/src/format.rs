@@ -104,6 +104,36 @@ impl Formats {
     }
 }
 
+/// An enum with variants of format 5 for which older ones can stand in. It derives its encoding with `#[serde(remote = "Self")]`,
+/// and [`encode_with_stand_ins`] wraps that.
+pub trait StandIn: Sized {
+    /// What an older peer is sent in place of this, if it would not know this.
+    fn stand_in(&self) -> Option<Self>;
+}
+
+/// Format 1 is not spoken. It is that of the sockets within a machine, which pass every variant on as it is.
+pub(crate) fn is_for_older_peer() -> bool {
+    (Format(2)..Format(5)).contains(&APPLIED.get())
+}
+
+macro_rules! encode_with_stand_ins {
+    ($name:ty) => {
+        impl serde::Serialize for $name {
+            fn serialize<S: serde::Serializer>(&self, encoder: S) -> std::result::Result<S::Ok, S::Error> {
+                let older = $crate::format::is_for_older_peer().then(|| $crate::format::StandIn::stand_in(self));
+                Self::serialize(older.flatten().as_ref().unwrap_or(self), encoder)
+            }
+        }
+
+        impl<'de> serde::Deserialize<'de> for $name {
+            fn deserialize<D: serde::Deserializer<'de>>(decoder: D) -> std::result::Result<Self, D::Error> {
+                Self::deserialize(decoder)
+            }
+        }
+    };
+}
+pub(crate) use encode_with_stand_ins;
+
 /// Marks a field that was added in format `N`. An earlier format leaves it out, and reads it as its default.
 pub struct Since<const N: u16>;
 

@@ -13,6 +13,7 @@ use smallvec::SmallVec;
 
 use crate::coding::Coding;
 use crate::file_ranges::FileRanges;
+use crate::format::{StandIn, encode_with_stand_ins};
 pub use crate::kind::Kind;
 use crate::open_files::{FileVersion, Guard, OpenAccess};
 use crate::quota::{FolderQuotaReport, Limit, QuotaSubject, TreeTotals};
@@ -56,8 +57,9 @@ pub type StepResult = Result<Vec<Answer>>;
 
 /// Symbolic links are followed, except in the last part of a path that is made, removed, renamed or cloned.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub enum Op {
-    /// Reads a file's size, but not a folder's listing.
+    /// Reads [all fields](Fields::All), but not a folder's listing.
     Stat {
         path: FsPath,
         follow: bool,
@@ -153,8 +155,8 @@ pub enum Op {
         path: FsPath,
         inode: InodeId,
     },
-    /// Makes the commit fail, as existing, unless it takes away the last link of what is now at `path`. Nothing
-    /// earlier can tell, since a count of links is not validated.
+    /// Makes the commit fail, as existing, unless it takes away the last link of what is now at `path`. It reads
+    /// no count of links, so a change to that causes no conflict.
     ExpectLastLink {
         path: FsPath,
     },
@@ -190,8 +192,7 @@ pub enum Op {
         path: FsPath,
     },
     /// Gives a path to a folder, or to a file that earlier transactions have moved or linked. It tells only what the user
-    /// could find out by listing folders, or by trying the names of `seen_at`, and otherwise fails as not found. That a
-    /// file was not found is not validated.
+    /// could find out by listing folders, or by trying the names of `seen_at`, and otherwise fails as not found.
     Find {
         inode: InodeId,
         seen_at: FsPath,
@@ -273,7 +274,7 @@ pub enum Op {
         leases: bool,
     },
     /// As `Expect`, and the rest of the step edits the file for the mount that has it open. Fails as existing if the file is
-    /// not at `version`, which through a handle holds at the commit too.
+    /// not at `version`, which holds at the commit too, unless `path` is a held one.
     ExpectOpen {
         path: FsPath,
         inode: InodeId,
@@ -312,8 +313,8 @@ pub enum Op {
         bytes: Option<Limit>,
         files: Option<Limit>,
     },
-    /// The snapshot's folders that have a quota, and that the user may list. Neither the list nor the usage is validated.
-    /// Since format 4.
+    /// The snapshot's folders that have a quota, and that the user may list. That cannot be validated, so the transaction
+    /// can no longer write. Since format 4.
     ListFolderQuotas,
     /// What a walk of a tree would add up to, if that is known without one. Since format 4.
     Totals {
@@ -326,7 +327,8 @@ pub enum Op {
     },
     /// Since format 4.
     ListSchedules,
-    /// One page of the inodes that have changed since an earlier named snapshot. It is not validated. Since format 4.
+    /// One page of the inodes that have changed since an earlier named snapshot. That cannot be validated, so the
+    /// transaction can no longer write. Since format 4.
     ChangedSince {
         snapshot: String,
         cursor: ChangeCursor,
@@ -341,7 +343,27 @@ pub enum Op {
         to: FsPath,
         offset: u64,
     },
+    /// As `Stat`, for a caller that uses only some of the answer. Changes to the rest cause no conflict. Since format 5.
+    StatFields {
+        path: FsPath,
+        follow: bool,
+        fields: Fields,
+    },
 }
+
+impl StandIn for Op {
+    fn stand_in(&self) -> Option<Self> {
+        match self {
+            Self::StatFields { path, follow, .. } => Some(Self::Stat { path: path.clone(), follow: *follow }),
+            Self::List { path, after, limit, detail: Detail::Fields(_) } => {
+                Some(Self::List { path: path.clone(), after: after.clone(), limit: *limit, detail: Detail::Stats })
+            }
+            _ => None,
+        }
+    }
+}
+
+encode_with_stand_ins!(Op);
 
 /// Nothing is stored below this.
 const HELD_FOLDER: &str = "/.pactfs/held/";
@@ -365,6 +387,7 @@ impl Op {
         matches!(
             self,
             Self::Stat { .. }
+                | Self::StatFields { .. }
                 | Self::List { .. }
                 | Self::Locate { .. }
                 | Self::ReadNote { .. }
@@ -432,6 +455,19 @@ pub enum Detail {
     Names,
     Stats,
     StatsAndNotes,
+    /// As `Stats`, for a caller that uses only these. Since format 5.
+    Fields(Fields),
+}
+
+/// How much of a [`Stat`] its caller uses, which is what the commit validates. Each includes those before it. Since format 5.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Fields {
+    /// All but what the others add.
+    Basic,
+    /// All that stat(2) tells: also the count of links, and the time of access.
+    Posix,
+    /// Also the version of a file's bytes, which every write changes.
+    All,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -568,7 +604,8 @@ pub struct Stat {
     pub copies: u8,
     /// What a symbolic link points at.
     pub target: Option<String>,
-    /// The snapshot's, as is `links`, but a change to either causes no conflict.
+    /// The snapshot's, but a change to it causes no conflict. The same goes for the other times of modification: `ctime_ns`,
+    /// and whatever a change of a folder's names sets, which is its `atime_ns` and the batches below.
     pub mtime_ns: i64,
     /// When its bytes, names, attributes or count of links last changed.
     pub ctime_ns: i64,
@@ -606,9 +643,12 @@ impl Stat {
         Occupant::new(self.inode, self.kind, &self.target, BytesVersion { changed, changed_by, changed_before_job })
     }
 
-    /// Text that differs whenever the bytes of a file may, whatever has been done to its size and its times.
+    /// Text that differs whenever the bytes of a file may, whatever has been done to its size and its times. A folder's
+    /// says nothing of its names, which only a listing reads.
     pub fn version(&self) -> String {
-        format!("{}-{}-{}", self.inode, self.changed.0, self.changed_by)
+        let (changed, by) =
+            if self.kind == Kind::Dir { (0, self.inode.txn) } else { (self.changed.0, self.changed_by) };
+        format!("{}-{changed}-{by}", self.inode)
     }
 }
 

@@ -167,6 +167,7 @@ impl Draft {
         }
         self.count_arrivals(&mut totals);
         self.count_on(&mut totals, rows.len() + self.thresholds.counted_names_max);
+        self.carry_up(&mut totals, self.thresholds.climbed_folders_max);
         totals.check_quotas(self.view())?;
         self.finish_totalling(totals);
         Ok(())
@@ -206,7 +207,8 @@ impl Draft {
         // Nobody can have read the rows of a new inode. But a rival's merge may meet a name in a new folder.
         let is_new = |key: &Key| key.is_in(Table::Inode) && transaction.made(key.parts().take());
         let rows = transaction.rows(merge).map(|(key, _)| key).filter(|key| !is_new(key));
-        let changed = transaction.touches(merge).filter(|(inode, touch)| touch.changed && !transaction.made(*inode));
+        let changed =
+            transaction.touches(merge).filter(|(inode, touch)| touch.can_spoil_a_read() && !transaction.made(*inode));
         rows.chain(changed.map(|(inode, _)| InodeActivity::key(inode)))
             .for_each(|key| self.authors.note(&key, &writer));
     }

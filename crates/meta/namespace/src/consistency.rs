@@ -150,6 +150,7 @@ fn recount_trees(view: ReadView<'_>) -> Result<(), String> {
             sums = sums + Sums::of_name(kind, view.size(inode));
             if kind == Kind::Dir {
                 sums = sums + trees.get(&inode).ok_or_else(|| format!("counted folder {inode} has no totals"))?.sums;
+                sums = sums + -view.carry(inode);
                 above.insert(inode, folder);
             } else if kind == Kind::File {
                 sums.linked += i64::from(view.counted_in(inode).take(2).map(|(_, names)| names).sum::<u64>() > 1);
@@ -169,7 +170,13 @@ fn recount_trees(view: ReadView<'_>) -> Result<(), String> {
             stalled.remove(&folder);
         }
     }
-    agree("a count that is not queued", stalled.iter().find(|(_, tree)| tree.counted != CountedNames::All), None)
+    agree(
+        "a count that is not queued",
+        stalled
+            .iter()
+            .find(|(folder, tree)| tree.counted != CountedNames::All || view.carry(**folder) != Sums::default()),
+        None,
+    )
 }
 
 fn check_folders(view: ReadView<'_>) -> Result<(), String> {

@@ -8,6 +8,7 @@ pub mod backend;
 pub mod change;
 pub mod client;
 pub mod diff;
+mod fields;
 pub mod files;
 pub mod looks;
 pub mod open_files;

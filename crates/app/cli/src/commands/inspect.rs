@@ -5,7 +5,7 @@ use std::fmt::Write;
 use anyhow::{Result, ensure};
 use clap::Args;
 use pactfs_client::{Files, Sorter};
-use pactfs_types::op::{self, Detail, Kind};
+use pactfs_types::op::{self, Detail, Fields, Kind};
 use pactfs_types::quota::TreeTotals;
 use pactfs_types::{Error, ErrorKind, FsPath};
 use rustc_hash::FxHashSet;
@@ -54,16 +54,17 @@ fn means_no_folder(error: &Error) -> bool {
 impl LsArgs {
     pub async fn run(self, context: &Context, files: &Files) -> Result<()> {
         let files = self.at.of(files);
+        let fields = if context.json { Fields::All } else { Fields::Basic };
         // Asking for names alone also keeps the files' sizes out of a transaction's read set.
-        let detail = if self.long || context.json { Detail::Stats } else { Detail::Names };
+        let detail = if self.long || context.json { Detail::Fields(fields) } else { Detail::Names };
         let no_lines = || Lines { is_json: context.json, is_long: self.long, ..Lines::default() };
         let mut lines = no_lines();
         match self.list(&files, detail, &mut lines).await {
             Err(error) if means_no_folder(&error) => {
-                let stat = files.lstat(&self.path).await?;
+                let stat = files.stat_fields(&self.path, false, fields).await?;
                 // A walk may have failed further down.
                 let is_folder = match stat.kind {
-                    Kind::Symlink => match files.stat(&self.path).await {
+                    Kind::Symlink => match files.stat_fields(&self.path, true, Fields::Basic).await {
                         Err(error) if means_no_folder(&error) => false,
                         end => end?.kind == Kind::Dir,
                     },
@@ -152,7 +153,8 @@ pub struct StatArgs {
 impl StatArgs {
     pub async fn describe(self, context: &Context, files: &Files) -> Result<String> {
         let files = self.at.of(files);
-        let stat = if self.follow { files.stat(&self.path).await? } else { files.lstat(&self.path).await? };
+        let stat =
+            files.stat_fields(&self.path, self.follow, if context.json { Fields::All } else { Fields::Posix }).await?;
         let it = Description::new(Some(self.path.to_string()), stat);
         context.render(&it, || {
             let after = it
@@ -203,13 +205,13 @@ async fn add_up(files: &Files, path: &FsPath) -> Result<TreeTotals> {
         }
         _ => {}
     };
-    let top = files.stat(path).await?;
+    let top = files.stat_fields(path, true, Fields::Basic).await?;
     add(&top);
     if top.kind == Kind::Dir {
         if let Some(known) = files.known_totals(path).await? {
             return Ok(known);
         }
-        walk(files, path, Detail::Stats, |_, entry| entry.stat.iter().for_each(&mut add)).await?;
+        walk(files, path, Detail::Fields(Fields::Posix), |_, entry| entry.stat.iter().for_each(&mut add)).await?;
     }
     Ok(totals)
 }

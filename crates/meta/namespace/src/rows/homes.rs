@@ -10,9 +10,9 @@
 use pactfs_types::InodeId;
 use pactfs_types::op::{REMOVED_FOLDER, SYSTEM_FOLDER};
 
-use crate::rows::DirEntry;
 use crate::rows::key::{Key, Table};
 use crate::rows::view::ReadView;
+use crate::rows::{DirEntry, Inode};
 
 /// What a transaction does to the names that one file has in one folder.
 #[derive(Clone, Copy, Debug)]
@@ -38,6 +38,11 @@ impl<'a> ReadView<'a> {
     pub(crate) fn homes(self, file: InodeId) -> impl Iterator<Item = (InodeId, u64)> + 'a {
         self.scan(Key::new(Table::Home).with(file).all())
             .map(|(key, names)| (key.parts().skip::<InodeId>().take(), names))
+    }
+
+    /// The folder that holds `folder`, unless that is the root or has lost its name.
+    pub(crate) fn holder(self, folder: InodeId) -> Option<InodeId> {
+        self.get::<Inode>(&Inode::key(folder))?.parent.filter(|_| self.activity(folder).links > 0)
     }
 
     /// The folder below which tasks' removals are kept.

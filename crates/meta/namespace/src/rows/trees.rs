@@ -12,6 +12,8 @@ use crate::rows::view::ReadView;
 
 const TOTALS: u8 = 0;
 const QUOTA: u8 = 1;
+/// Since format 5.
+const CARRY: u8 = 2;
 
 /// What some names add up to, or a change to that. Since format 4.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -33,8 +35,9 @@ impl Sums {
         Self { bytes: size.into(), names: 1, files, folders, ..Self::default() }
     }
 
+    /// A sum can be below zero for a moment, when a removal overtakes a [carry](carry_key).
     pub fn usage(self) -> QuotaUsage {
-        QuotaUsage { bytes: self.bytes.unsigned_abs(), files: self.names.unsigned_abs() }
+        QuotaUsage { bytes: self.bytes.max(0).unsigned_abs(), files: self.names.max(0).unsigned_abs() }
     }
 
     fn zip(self, other: Self, bytes: i128, count: impl Fn(i64, i64) -> i64) -> Self {
@@ -123,6 +126,11 @@ pub(crate) fn folder_of(key: &Key) -> InodeId {
     key.parts().skip::<u8>().take()
 }
 
+/// The row of a *carry*: the [`Sums`] that a folder's totals include, and those of the folders above it do not yet.
+pub(crate) fn carry_key(folder: InodeId) -> Key {
+    Key::new(Table::Tree).with(CARRY).with(folder)
+}
+
 pub(crate) fn counted_key(file: InodeId, folder: InodeId) -> Key {
     Key::new(Table::Counted).with((file, folder))
 }
@@ -130,6 +138,14 @@ pub(crate) fn counted_key(file: InodeId, folder: InodeId) -> Key {
 impl<'a> ReadView<'a> {
     pub(crate) fn tree(self, folder: InodeId) -> Option<TreeRow> {
         self.get(&TreeRow::key(folder))
+    }
+
+    pub(crate) fn carry(self, folder: InodeId) -> Sums {
+        self.get(&carry_key(folder)).unwrap_or_default()
+    }
+
+    pub(crate) fn has_carries(self) -> bool {
+        self.rows_expecting(1, Key::new(Table::Tree).with(CARRY).all()).next().is_some()
     }
 
     /// The folders that count `file`, each with the number of its counted names there.

@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use crate::rows::extents::{ExtentRow, StoredExtent};
 use crate::rows::homes::Shift;
 use crate::rows::key::{Key, Table};
-use crate::rows::trees::{FolderQuota, TreeRow};
+use crate::rows::trees::{FolderQuota, TreeRow, carry_key};
 use crate::rows::{DirEntry, Inode, InodeActivity, attachment_keys, size_key};
 use crate::sequencer::Draft;
 use crate::sequencer::balances::Charges;
@@ -54,7 +54,7 @@ pub(crate) enum DeferredWork {
     },
     /// Adds the inodes of format 1 to the usage. Since format 2.
     CountUsage,
-    /// Adds more of a folder's names to its totals. Since format 4.
+    /// Adds more of a folder's names to its totals, and takes its carry further up. Since format 4.
     CountFolder {
         folder: InodeId,
     },
@@ -131,9 +131,19 @@ impl Draft {
     fn count_folder(&mut self, folder: InodeId, budget: usize) -> usize {
         let mut totals = Totalling::default();
         totals.unfinished.push(folder);
-        let spent = self.count_on(&mut totals, budget);
+        if let Some(carry) = self.view().get(&carry_key(folder)) {
+            self.remove(carry_key(folder));
+            totals.add_carry(folder, carry);
+        }
+        self.count_on(&mut totals, budget) + self.finish_deferred_totalling(totals)
+    }
+
+    /// Returns how many folders it has looked at.
+    fn finish_deferred_totalling(&mut self, mut totals: Totalling) -> usize {
+        self.carry_up(&mut totals, self.thresholds.counted_names_max.max(1));
+        let folders = totals.folders();
         self.finish_totalling(totals);
-        spent
+        folders
     }
 
     pub(crate) fn finish_totalling(&mut self, totals: Totalling) {
@@ -185,9 +195,8 @@ impl Draft {
             }
         }
         self.charge(refunds);
-        self.finish_totalling(totals);
+        let mut spent = entries.len() + self.finish_deferred_totalling(totals);
         let after = entries.get(budget - 1).map(|(last, _)| DirEntry::name(last).to_owned());
-        let mut spent = entries.len();
         if after.is_none() {
             spent += self.remove_inode(folder);
             self.count_removed_folders(-1);

@@ -64,8 +64,11 @@ pub struct Thresholds {
     pub unstaged_bytes_max: usize,
     /// Bounds one round of staging, for which other commits wait. A copy with more extents is large, and borrows them.
     pub round_extents_max: usize,
-    /// The most names that a commit adds to folders' totals, besides its own. It leaves any more to deferred work.
+    /// The most names that a commit adds to folders' totals, besides its own. It leaves any more to deferred work,
+    /// each step of which climbs through at most as many folders.
     pub counted_names_max: usize,
+    /// The most folders whose totals a commit changes, besides those that hold its names and files.
+    pub climbed_folders_max: usize,
 }
 
 impl Thresholds {
@@ -74,11 +77,12 @@ impl Thresholds {
         unstaged_bytes_max: COMMIT_BYTES_MAX,
         round_extents_max: PAGE_MAX as usize,
         counted_names_max: 16_384,
+        climbed_folders_max: 100_000,
     };
 
     /// Lets tests take the paths of huge files with small ones.
     pub const LEAST: Self =
-        Self { cut_extents_max: 0, unstaged_bytes_max: 0, round_extents_max: 1, counted_names_max: 0 };
+        Self { cut_extents_max: 0, unstaged_bytes_max: 0, round_extents_max: 1, counted_names_max: 0, ..Self::USUAL };
 }
 
 pub struct Sequencer {

@@ -8,6 +8,11 @@
 //! A folder's names become counted in order, behind a cursor. A commit counts what it brings, up to a bound, and deferred
 //! work does the rest. The cursor is in the row of the sums, so a failover keeps both or neither.
 //!
+//! A change is first added to the folders that it touches, and then carried up from each once, however many names it has. So it
+//! costs its names plus its depth. Renames can nest folders without limit, so that climb is bounded too. What is left is
+//! stored as a *carry*, which deferred work takes further. Only a change that adds nothing may leave one, since no quota
+//! above it has been checked.
+//!
 //! A file is written by handle, with no path. So each counted file has a row that leads back to its folder.
 
 use std::collections::BTreeMap;
@@ -15,10 +20,10 @@ use std::collections::btree_map::Entry;
 
 use pactfs_types::batch::RowValue;
 use pactfs_types::op::Kind;
-use pactfs_types::{Error, InodeId, Result};
+use pactfs_types::{Error, Format, InodeId, Result};
 
 use crate::rows::key::Key;
-use crate::rows::trees::{CountedNames, FolderQuota, Sums, TreeRow, counted_key};
+use crate::rows::trees::{CountedNames, FolderQuota, Sums, TreeRow, carry_key, counted_key};
 use crate::rows::view::{ReadView, decode};
 use crate::rows::{DirEntry, add};
 use crate::sequencer::Draft;
@@ -28,6 +33,8 @@ use crate::sequencer::Draft;
 pub(crate) struct Totalling {
     /// Each folder that was looked up: its row before the change, and now.
     trees: BTreeMap<InodeId, (Option<TreeRow>, Option<TreeRow>)>,
+    /// By folder: what this change has added to its sums, and not yet to those above it.
+    carries: BTreeMap<InodeId, Sums>,
     /// The counted names that a commit gives, each after its folder.
     arrivals: Vec<(InodeId, DirEntry)>,
     /// The folders whose count this change must finish or defer.
@@ -45,6 +52,10 @@ impl Totalling {
         }
     }
 
+    pub fn folders(&self) -> usize {
+        self.trees.len()
+    }
+
     pub fn counts(&mut self, view: ReadView<'_>, folder: InodeId, name: &str) -> bool {
         self.row(view, folder).as_ref().is_some_and(|tree| tree.counts(name))
     }
@@ -59,10 +70,47 @@ impl Totalling {
     }
 
     fn add(&mut self, view: ReadView<'_>, folder: InodeId, more: Sums) {
-        let mut next = Some(folder);
-        while let Some(folder) = next {
-            let tree = self.row(view, folder).as_mut().expect("a folder that counts a name has totals");
-            (tree.sums, next) = (tree.sums + more, tree.above);
+        let tree = self.row(view, folder).as_mut().expect("a folder that counts a name has totals");
+        tree.sums = tree.sums + more;
+        self.add_carry(folder, more);
+    }
+
+    pub fn add_carry(&mut self, folder: InodeId, more: Sums) {
+        let carry = self.carries.entry(folder).or_default();
+        *carry = *carry + more;
+    }
+
+    fn above(&mut self, view: ReadView<'_>, folder: InodeId) -> Option<InodeId> {
+        self.row(view, folder).as_ref()?.above
+    }
+
+    /// Adds the carries to up to `budget` further folders, in topological order: each after all of those below it.
+    fn carry_up(&mut self, view: ReadView<'_>, mut budget: usize) {
+        self.carries.retain(|_, carry| *carry != Sums::default());
+        // Each folder to be visited, with how many of its subfolders come first.
+        let mut waiting = BTreeMap::from_iter(self.carries.keys().map(|&folder| (folder, 0_usize)));
+        let mut unclimbed = Vec::from_iter(self.carries.keys().copied());
+        while let Some(folder) = unclimbed.pop() {
+            match self.above(view, folder).map(|above| waiting.entry(above)) {
+                Some(Entry::Occupied(mut known)) => *known.get_mut() += 1,
+                Some(Entry::Vacant(new)) if budget > 0 => {
+                    budget -= 1;
+                    unclimbed.push(*new.insert_entry(1).key());
+                }
+                _ => {}
+            }
+        }
+        let mut ready = Vec::from_iter(waiting.iter().filter(|(_, below)| **below == 0).map(|(&folder, _)| folder));
+        while let Some(folder) = ready.pop() {
+            let Some(above) = self.above(view, folder) else {
+                self.carries.remove(&folder);
+                continue;
+            };
+            let Some(below) = waiting.get_mut(&above) else { continue };
+            let carry = self.carries.remove(&folder).unwrap_or_default();
+            self.add(view, above, carry);
+            *below -= 1;
+            ready.extend((*below == 0).then_some(above));
         }
     }
 
@@ -75,6 +123,12 @@ impl Totalling {
     /// Only growth is refused, and a folder's first count is none. A tree that is not yet counted may be any size, so a
     /// full folder takes none.
     pub fn check_quotas(&self, view: ReadView<'_>) -> Result<()> {
+        if self.carries.values().any(|carry| carry.bytes > 0 || carry.names > 0) {
+            return Err(Error::no_space(
+                "this would add to the totals of too many folders at once, as a file does that renames have nested very \
+                 deep below a quota. Nothing was changed. Move it up, or split the work into several transactions.",
+            ));
+        }
         for (&folder, rows) in &self.trees {
             let (Some(before), Some(after)) = rows else { continue };
             let Some(FolderQuota { quota, set_at }) = view.get(&FolderQuota::key(folder)) else { continue };
@@ -136,9 +190,11 @@ impl Draft {
         let DirEntry { inode, kind } = entry;
         let sums = match kind {
             Kind::Dir => {
+                // What it has yet to carry will go to whichever folder holds it by then.
+                let carry = totals.carries.get(&inode).copied().unwrap_or_default() + self.view().carry(inode);
                 let below = totals.begin(self.view(), inode);
                 below.above = (change > 0).then_some(folder);
-                below.sums + Sums::of_name(kind, 0)
+                below.sums + -carry + Sums::of_name(kind, 0)
             }
             Kind::File => {
                 let linked = self.index_name(totals, folder, inode, change).into();
@@ -193,9 +249,20 @@ impl Draft {
         spent
     }
 
-    /// Returns the folders whose count the caller must defer.
+    /// Call this once, when all of a change has been counted.
+    pub(crate) fn carry_up(&self, totals: &mut Totalling, folders_max: usize) {
+        // Earlier formats cannot store a carry.
+        totals.carry_up(self.view(), if self.format >= Format(5) { folders_max } else { usize::MAX });
+    }
+
+    /// Returns the folders whose count or carry the caller must defer.
     #[must_use]
-    pub(crate) fn write_totals(&mut self, totals: Totalling) -> Vec<InodeId> {
+    pub(crate) fn write_totals(&mut self, mut totals: Totalling) -> Vec<InodeId> {
+        for (folder, more) in totals.carries {
+            let stored = self.view().get::<Sums>(&carry_key(folder));
+            self.set(carry_key(folder), &(stored.unwrap_or_default() + more));
+            totals.unfinished.extend(stored.is_none().then_some(folder));
+        }
         for (folder, (_, after)) in totals.trees.into_iter().filter(|(_, (before, after))| before != after) {
             self.write(TreeRow::key(folder), after.map(|tree| RowValue::encoding(&tree)));
             self.may_have_totals = true;

@@ -1,13 +1,15 @@
 //! Counting a file's links, without those in removed trees. [`crate::rows::homes`] has the rows.
 //!
-//! Counts are not validated, so nothing here is noted as read.
+//! A count holds while the file gains no name, loses none, and every folder above its names stays where it is. Only a
+//! transaction that writes needs those [facts](super::facts), so only that one pays for finding them.
 
-use pactfs_types::InodeId;
-use rustc_hash::FxHashMap;
+use pactfs_types::{InodeId, Result};
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::rows::view::ReadView;
 use crate::rows::{DirEntry, Inode};
 use crate::transaction::Transaction;
+use crate::transaction::facts::Fact;
 
 /// Counting so few takes no longer than finding out that there is no need.
 const ALWAYS_COUNTED_MAX: u64 = 8;
@@ -100,5 +102,40 @@ impl Census {
     fn spend(&mut self, work_max: usize) -> Option<()> {
         self.work += 1;
         (self.work <= work_max).then_some(())
+    }
+}
+
+impl Transaction {
+    /// Notes what the counts of links that it has been told rest on. Names in removed trees are left out, since nothing brings
+    /// those back, and taking them apart must cause no conflict.
+    pub(super) fn read_homes(&mut self) -> Result<()> {
+        let (snapshot, mut removed) = (self.snapshot.clone(), FxHashSet::default());
+        while let Some((file, subject)) = self.reads.counted.last().cloned() {
+            self.reads.about(&subject);
+            for (folder, _) in snapshot.view().homes(file) {
+                self.spend(1)?;
+                if self.read_way_to_root(folder, &mut removed)? {
+                    self.reads.fact(Fact::Home { file, folder });
+                }
+            }
+            self.reads.counted.pop();
+        }
+        Ok(())
+    }
+
+    /// Returns false, and notes nothing, if `folder` is in a removed tree. `removed` has the folders that are known to be.
+    fn read_way_to_root(&mut self, mut folder: InodeId, removed: &mut FxHashSet<InodeId>) -> Result<bool> {
+        let mut climbed = Vec::new();
+        while folder != InodeId::ROOT && !self.reads.has_fact(Fact::Parent(folder)) && !self.reads.overflowed() {
+            self.spend(1)?;
+            climbed.push(folder);
+            let Some(holder) = self.snapshot.view().holder(folder).filter(|_| !removed.contains(&folder)) else {
+                removed.extend(climbed);
+                return Ok(false);
+            };
+            folder = holder;
+        }
+        climbed.into_iter().for_each(|folder| _ = self.reads.fact(Fact::Parent(folder)));
+        Ok(true)
     }
 }

@@ -10,6 +10,7 @@ use super::Transaction;
 impl Transaction {
     pub(super) fn changed_since(&mut self, name: &str, cursor: &ChangeCursor) -> Result<ChangedInodes> {
         check_name(name)?;
+        self.reads.unverifiable = Some("the changes since a snapshot");
         let missing = || Error::not_found(format!("no snapshot is named {name}"));
         let since = self.snapshot.newest().named_pin(name).ok_or_else(missing)?;
         since.check_open_to(&self.user)?;

@@ -3,7 +3,7 @@
 //! Numbers can be guessed, so having one gives no right. The user must be allowed to search every folder on the way, and to
 //! list each in which the name is not known already. Every failure reads the same.
 
-use pactfs_types::op::PAGE_MAX;
+use pactfs_types::op::{Fields, PAGE_MAX};
 use pactfs_types::{Error, FsPath, InodeId, Result};
 
 use crate::rows::{DirEntry, Inode};
@@ -23,6 +23,10 @@ impl Transaction {
             return Ok(FsPath::root());
         }
         let parent = self.read::<Inode>(Inode::key(id)).and_then(|inode| inode.parent);
+        if parent.is_none() {
+            // A file that is not found would be, if it gained a name.
+            self.read_activity(id, Fields::Posix);
+        }
         let homes = Vec::from_iter(self.view().homes(id).map(|(folder, _)| folder).take(HOMES_TRIED_MAX).chain(parent));
         homes.into_iter().find_map(|home| self.find_in(home, id, seen_at).ok()).ok_or_else(|| lost(seen_at))
     }

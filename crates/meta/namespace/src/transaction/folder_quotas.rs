@@ -5,6 +5,7 @@ use pactfs_types::quota::{FolderQuotaReport, Limit, Quota, TreeTotals};
 use pactfs_types::{Error, ErrorKind, Format, FsPath, InodeId, Result};
 
 use super::Transaction;
+use super::facts::Fact;
 use super::resolve::{READ, Resolution, not_a_folder};
 use crate::rows::DirEntry;
 use crate::rows::trees::{FolderQuota, Sums, TreeRow, folder_of};
@@ -41,8 +42,10 @@ impl Transaction {
     }
 
     pub(super) fn list_folder_quotas(&mut self) -> Result<Vec<FolderQuotaReport>> {
+        self.reads.unverifiable = Some("the usage of all folders' quotas");
         let mut reports = Vec::new();
         let snapshot = self.snapshot.clone();
+        let has_carries = snapshot.view().has_carries();
         for (key, FolderQuota { quota, set_at }) in snapshot.view().scan(FolderQuota::keys()) {
             self.spend(1)?;
             let folder = folder_of(&key);
@@ -56,7 +59,12 @@ impl Transaction {
                 path => path?,
             };
             let sums = snapshot.view().tree(folder).ok_or_else(|| self.snapshot_lost())?.sums;
-            reports.push(FolderQuotaReport { path, quota, usage: sums.usage(), is_counting: sums.unfinished > 0 });
+            reports.push(FolderQuotaReport {
+                path,
+                quota,
+                usage: sums.usage(),
+                is_counting: sums.unfinished > 0 || has_carries,
+            });
         }
         reports.sort_unstable_by(|a, b| a.path.cmp(&b.path));
         Ok(reports)
@@ -67,7 +75,7 @@ impl Transaction {
         let place = self.resolve(path, Resolution::ThroughLinks)?;
         let DirEntry { inode: folder, kind: Kind::Dir } = place.found()? else { return Ok(None) };
         let may_be_misled = self.user.superuser && place.link_owners.iter().any(|owner| *owner != self.user.name);
-        if self.has_writes() || may_be_misled {
+        if self.has_writes() || may_be_misled || self.snapshot.view().has_carries() {
             return Ok(None);
         }
         let inode = self.read_inode(folder)?;
@@ -79,6 +87,7 @@ impl Transaction {
         else {
             return Ok(None);
         };
+        self.reads.fact(Fact::TotalsAreSettled(folder));
         let (files, folders) = (sums.files.unsigned_abs(), sums.folders.unsigned_abs() + 1);
         Ok(Some(TreeTotals { bytes: sums.usage().bytes_saturated(), files, folders }))
     }

@@ -2,7 +2,7 @@
 //!
 //! The way to one was read when it was first held, and so is validated at commit like any other.
 
-use pactfs_types::op::{Kind, Stat};
+use pactfs_types::op::{Fields, Kind, Stat};
 use pactfs_types::open_files::is_handle;
 use pactfs_types::{Error, FsPath, InodeId, Result};
 use smallvec::smallvec;
@@ -36,7 +36,7 @@ impl Transaction {
             path: self.trace.resolved(path).to_owned(),
             link_owners: place.link_owners,
         });
-        self.read_inode(id).and_then(|inode| self.describe(id, inode, &mut Census::default()))
+        self.read_inode(id).and_then(|inode| self.describe(id, inode, Fields::All, &mut Census::default()))
     }
 
     /// As `reach`, but also at and below a held folder. There the place lacks the ancestors of that folder, which a

@@ -1,10 +1,11 @@
 //! The operations that describe what is there: stats, listings and rights.
 
-use pactfs_types::op::{self, Answer, Detail, Kind, Listing, PAGE_MAX, Rights, Stat};
+use pactfs_types::op::{self, Answer, Detail, Fields, Kind, Listing, PAGE_MAX, Rights, Stat};
 use pactfs_types::used_rows::{BytesVersion, NameRow, ReadRow};
 use pactfs_types::{Error, FsPath, InodeId, NAME_BYTES_MAX, Result};
 
 use super::Transaction;
+use super::facts::Fact;
 use super::resolve::{READ, Resolution, SEARCH, WRITE, is_system_folder, not_a_folder};
 use super::xattrs::xattr_bytes;
 use crate::rows::{DirEntry, Inode, InodeActivity};
@@ -17,11 +18,11 @@ const PAGE_BYTES_MAX: usize = 4 << 20;
 const PAGE_CENSUS_WORK_MAX: usize = 1 << 16;
 
 impl Transaction {
-    pub(super) fn stat(&mut self, path: &FsPath, follow: bool) -> Result<Stat> {
+    pub(super) fn stat(&mut self, path: &FsPath, follow: bool, fields: Fields) -> Result<Stat> {
         let id =
             self.reach(path, if follow { Resolution::ThroughLinks } else { Resolution::to_read(path) })?.found()?.inode;
         let inode = self.read_inode(id)?;
-        self.describe(id, inode, &mut Census::default())
+        self.describe(id, inode, fields, &mut Census::default())
     }
 
     pub(super) fn check_rights(&mut self, path: &FsPath, Rights { read, write, execute, own }: Rights) -> Result<()> {
@@ -37,8 +38,9 @@ impl Transaction {
         self.require_still(id, access, path)
     }
 
-    pub(super) fn describe(&mut self, id: InodeId, inode: Inode, census: &mut Census) -> Result<Stat> {
-        let activity = self.activity(id);
+    pub(super) fn describe(&mut self, id: InodeId, inode: Inode, fields: Fields, census: &mut Census) -> Result<Stat> {
+        // All that a folder's activity tells is when it was modified.
+        let activity = self.read_activity(id, if inode.kind == Kind::Dir { Fields::Basic } else { fields });
         let mtime_ns = self.mtime_ns(id, &inode, &activity);
         let Inode { kind, mode, owner, group, copies, target, created_ns, coding, .. } = inode;
         let size = if kind == Kind::File { self.read_size(id) } else { target.as_ref().map_or(0, String::len) as u64 };
@@ -72,6 +74,16 @@ impl Transaction {
         })
     }
 
+    /// An inode's activity, for a caller that tells these `fields` of it.
+    pub(super) fn read_activity(&mut self, id: InodeId, fields: Fields) -> InodeActivity {
+        let activity = self.activity(id);
+        if fields > Fields::Basic && !self.made(id) && self.reads.fact(Fact::Stat(id, fields)) && activity.links > 1 {
+            self.reads.counts_links(id);
+        }
+        activity
+    }
+
+    /// This notes nothing, so no answer may tell more of it than its times of modification.
     pub(super) fn activity(&self, id: InodeId) -> InodeActivity {
         if self.made(id) { InodeActivity::default() } else { self.view().activity(id) }
     }
@@ -120,7 +132,8 @@ impl Transaction {
                 {
                     listed.note = Some(self.note_of(entry.inode));
                 }
-                listed.stat = Some(self.describe(entry.inode, inode, &mut census)?);
+                let fields = if let Detail::Fields(fields) = detail { fields } else { Fields::All };
+                listed.stat = Some(self.describe(entry.inode, inode, fields, &mut census)?);
             }
             bytes += entry_bytes(&listed);
             listing.entries.push(listed);

@@ -2,8 +2,8 @@
 //!
 //! Serializability rests on one rule, which every operation must keep. Each answer, errors included, must follow from
 //! the transaction's own writes and from what its read set records. Then, if those reads still hold at commit, running
-//! the transaction at that moment would have given the same answers. Only times and link counts are exempt:
-//! they are the snapshot's too, but are not validated.
+//! the transaction at that moment would have given the same answers. Only times of modification are exempt:
+//! they are the snapshot's too, but are not validated. A transaction that is told what cannot be validated can no longer write.
 //!
 //! [`run`] carries out its steps, with the operations in [`names`], [`files`], [`attributes`], [`xattrs`] and
 //! [`inspect`]. [`validate`] checks the read set at commit.
@@ -12,6 +12,7 @@ mod attributes;
 pub(crate) mod census;
 mod changes;
 mod content;
+mod facts;
 mod files;
 mod finding;
 mod folder_quotas;

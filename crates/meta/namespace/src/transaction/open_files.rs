@@ -7,7 +7,7 @@
 //!
 //! [`Op::Guard`]: pactfs_types::op::Op::Guard
 
-use pactfs_types::op::{Kind, held_path};
+use pactfs_types::op::{Fields, Kind, held_path};
 use pactfs_types::open_files::{FileVersion, Guard, Handle, OpenAccess};
 use pactfs_types::ticket::Key;
 use pactfs_types::{Error, FsPath, InodeId, Result};
@@ -81,7 +81,9 @@ impl Transaction {
     }
 
     pub(super) fn expect_version(&mut self, path: &FsPath, file: InodeId, version: Option<FileVersion>) -> Result<()> {
-        let by = self.activity(file).changed_by.unwrap_or(file.txn);
+        // A transaction's mount holds its files. It asks only whether commands have edited one, and tells no program a version.
+        let fields = if version.is_none() || self.held.has(file) { Fields::Basic } else { Fields::All };
+        let by = self.read_activity(file, fields).changed_by.unwrap_or(file.txn);
         if version.is_some_and(|version| version != FileVersion { by, edits: self.commands_edits(file) }) {
             return Err(Error::exists(format!("{} has a newer version", self.trace.resolved(path))));
         }

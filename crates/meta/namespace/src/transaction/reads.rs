@@ -12,6 +12,7 @@ use std::sync::Arc;
 use pactfs_types::{InodeId, Position, Read};
 use rustc_hash::FxHashMap;
 
+use super::facts::Fact;
 use super::merge::Merge;
 use crate::rows::extents::{FileExtent, StoredExtent};
 use crate::rows::key::{Key, Table};
@@ -24,6 +25,7 @@ pub(super) const READS_MAX: usize = 1 << 20;
 
 /// About what one of them takes to remember.
 const READ_BYTES: usize = 128;
+const FACT_BYTES: usize = size_of::<(Fact, Subject)>();
 
 /// Enough for a path five folders deep, so that most transactions never grow their map.
 const USUAL_ROWS: usize = 14;
@@ -63,8 +65,13 @@ pub(super) struct ReadSet {
     rows: FxHashMap<Key, RowRead>,
     listings: FxHashMap<InodeId, Subject>,
     files: FxHashMap<InodeId, FileReads>,
+    facts: FxHashMap<Fact, Subject>,
+    /// Files of several names whose count was read, and whose homes are not yet among the facts.
+    pub counted: Vec<(InodeId, Subject)>,
     count: usize,
     subject_bytes: usize,
+    /// What it has been told that no commit could validate, if anything.
+    pub unverifiable: Option<&'static str>,
     /// Whether the running operation tells its caller what it finds. A write that succeeds does not.
     pub is_looking: bool,
     /// The names that the running step has read without looking.
@@ -125,7 +132,7 @@ impl ReadSet {
     }
 
     pub fn bytes(&self) -> usize {
-        if self.overflowed() { 0 } else { self.count * READ_BYTES + self.subject_bytes }
+        if self.overflowed() { 0 } else { self.count * READ_BYTES + self.facts.len() * FACT_BYTES + self.subject_bytes }
     }
 
     /// Whether there were too many reads to remember.
@@ -205,6 +212,27 @@ impl ReadSet {
         }
     }
 
+    /// Returns whether it is new.
+    pub fn fact(&mut self, fact: Fact) -> bool {
+        if self.overflowed() || self.has_fact(fact) {
+            return false;
+        }
+        self.facts.insert(fact, self.subject.clone());
+        // A stat has read the inode's row too, which bounds the number of those.
+        if !matches!(fact, Fact::Stat(..)) {
+            self.counted();
+        }
+        true
+    }
+
+    pub fn has_fact(&self, fact: Fact) -> bool {
+        self.facts.contains_key(&fact)
+    }
+
+    pub fn counts_links(&mut self, file: InodeId) {
+        self.counted.push((file, self.subject.clone()));
+    }
+
     pub fn size_at_least(&mut self, file: InodeId, size: u64) {
         let reads = self.file(file);
         reads.size_at_least = reads.size_at_least.max(size);
@@ -282,6 +310,9 @@ impl ReadSet {
             };
             Some(Stale { what: Contested::Row(key), how, subject: &read.subject })
         });
+        let facts = self.facts.iter().filter_map(move |(fact, subject)| {
+            Some(Stale { what: Contested::Inode(fact.inode()), how: fact.changed(latest, pinned)?, subject })
+        });
         let inode_changed = move |inode| has_changed(inode, latest, snapshot);
         let stale = |inode: &InodeId, how, subject: &'a Subject| Stale { what: Contested::Inode(*inode), how, subject };
         let listings = self.listings.iter().filter(move |(folder, _)| inode_changed(**folder));
@@ -289,6 +320,7 @@ impl ReadSet {
         let files = files.filter(move |(file, reads)| !reads.hold(**file, latest, pinned));
         rows.chain(listings.map(move |(folder, subject)| stale(folder, Read::Listing, subject)))
             .chain(files.map(move |(file, reads)| stale(file, Read::Bytes, &reads.subject)))
+            .chain(facts)
     }
 }
 

@@ -5,7 +5,7 @@ use std::hash::BuildHasher;
 use super::reads::READS_MAX;
 use super::trace::OpEffect;
 use crate::limits::too_large;
-use pactfs_types::op::{Answer, Op, StepResult};
+use pactfs_types::op::{Answer, Fields, Op, StepResult};
 use pactfs_types::{Error, InodeId, NAME_BYTES_MAX, Result, TaskLabel};
 use rustc_hash::FxBuildHasher;
 
@@ -34,6 +34,9 @@ impl Transaction {
         let run_one = |op| {
             self.spend(1)?;
             let answer = self.run_traced(op)?;
+            if !self.reads.counted.is_empty() && self.has_writes() {
+                self.read_homes()?;
+            }
             let bytes = inspect::answer_bytes(&answer);
             self.owe(bytes / ANSWER_BYTES_PER_ROW);
             answer_bytes += bytes;
@@ -99,7 +102,8 @@ impl Transaction {
 
     fn run_op(&mut self, op: &Op) -> Result<Answer> {
         match op {
-            Op::Stat { path, follow } => return self.stat(path, *follow).map(Answer::Stat),
+            Op::Stat { path, follow } => return self.stat(path, *follow, Fields::All).map(Answer::Stat),
+            Op::StatFields { path, follow, fields } => return self.stat(path, *follow, *fields).map(Answer::Stat),
             Op::List { path, after, limit, detail } => {
                 return self.list(path, after.as_deref(), *limit, *detail).map(Answer::Listing);
             }
@@ -178,6 +182,11 @@ impl Transaction {
             Err(Error::invalid(format!(
                 "transaction {} has read more than {READS_MAX} names and ranges, and so cannot write; \
                  split the work into several transactions",
+                self.id
+            )))
+        } else if let Some(what) = self.reads.unverifiable {
+            Err(Error::invalid(format!(
+                "transaction {} has read {what}, and so cannot write; read that outside it",
                 self.id
             )))
         } else {

@@ -177,6 +177,7 @@ impl Trace {
         match op {
             Op::Locate { path, .. } | Op::HasRead { path, .. } | Op::Revalidate { path, .. } => on(Action::Read, path),
             Op::Stat { path, .. }
+            | Op::StatFields { path, .. }
             | Op::List { path, .. }
             | Op::ReadNote { path }
             | Op::Totals { path }

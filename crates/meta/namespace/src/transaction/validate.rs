@@ -107,7 +107,7 @@ impl Transaction {
         match contested {
             Contested::Row(key) if is_size_key(key) => self.writes.contents.contains_key(&key.parts().take()),
             Contested::Row(key) => self.writes.rows.rows.contains_key(key),
-            Contested::Inode(inode) => self.writes.touches.get(inode).is_some_and(|touch| touch.changed),
+            Contested::Inode(inode) => self.writes.touches.get(inode).is_some_and(|touch| touch.can_spoil_a_read()),
         }
     }
 

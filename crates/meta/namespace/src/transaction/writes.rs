@@ -55,6 +55,13 @@ pub(crate) struct Touch {
     pub only_keeps: bool,
 }
 
+impl Touch {
+    /// Whether it changes more than times of modification.
+    pub fn can_spoil_a_read(&self) -> bool {
+        self.changed || self.links != 0 || self.atime_ns.is_some()
+    }
+}
+
 #[derive(Clone)]
 pub(super) struct Removed {
     pub entry: DirEntry,

@@ -34,6 +34,10 @@ fn a_conflict_says_which_path_was_read_and_how_and_who_changed_it() {
         ("cat /d/f", "chmod /d 711", Read::Permissions),
         ("note /d/f", "note /d/f x", Read::Note),
         ("xattrs /d/f", "xattr /d/f user.a x", Read::Xattrs),
+        ("stat /d/f", "write /d/f 2 x", Read::Version),
+        ("ll /d", "put /d/f abcdef", Read::Version),
+        ("posix-stat /d/f", "ln /d/f /g", Read::Links),
+        ("posix-stat /d/f", "atime /d/f 7", Read::AccessTime),
     ] {
         let (path, by) = (read.split(' ').nth(1).unwrap().into(), Writer { user: "ann".into(), task: Some(label()) });
         assert_eq!(lose("ann", read, change), Conflict { path, read: how, by: Some(by) });

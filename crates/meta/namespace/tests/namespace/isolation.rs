@@ -216,8 +216,8 @@ fn a_read_that_meets_the_end_reads_the_size() {
         "
         now put /f abc
         a read /f 2 5; create /a
-        b stat /f; create /b
-        c stat /f; create /c
+        b size /f; create /b
+        c size /f; create /c
         now write /f 0 x
         c commit
         now append /f d
@@ -263,12 +263,12 @@ fn reading_back_a_write_reads_nothing_but_reading_back_an_append_reads_the_size(
 }
 
 #[test]
-fn times_and_link_counts_never_conflict() {
+fn times_of_modification_never_conflict() {
     check(
         "
         now mkdir /d; put /d/f abc
         a stat /d; ll /d; cat /d/f; create /a
-        now touch /d 5; touch /d/f 5; ln /d/f /other; chmod /d 755
+        now touch /d 5; touch /d/f 5; chmod /d 755
         a commit
     ",
     );

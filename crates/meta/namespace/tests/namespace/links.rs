@@ -58,13 +58,13 @@ fn links_moves_and_missing_parents_still_merge_and_are_counted() {
          b mkdirs /new; ln /d/f /new/b
          c ln /d/f /e/f
          a commit \n b commit \n c commit
-         a stat /d/f; ln /d/f /e/g
+         a size /d/f; ln /d/f /e/g
          b mv /new/b /d/b
          c rm-r /new/a
          b commit \n c commit \n a commit",
     );
     assert_eq!(script.fs.stat("/d/f").unwrap().links, 4);
-    assert_eq!(script.play("a stat /d/f; create /x \n now rm-r /e \n a commit").fs.stat("/d/f").unwrap().links, 2);
+    assert_eq!(script.play("a size /d/f; create /x \n now rm-r /e \n a commit").fs.stat("/d/f").unwrap().links, 2);
 }
 
 #[test]

@@ -7,6 +7,8 @@ mod changes;
 mod coding;
 mod conflicts;
 mod costs;
+mod depth;
+mod fields;
 mod finding;
 mod folder_quotas;
 mod harness;

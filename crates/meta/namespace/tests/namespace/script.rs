@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 
 use pactfs_namespace::{Snapshot, Transaction};
 use pactfs_types::coding::Coding;
-use pactfs_types::op::{AttributeChange, Detail, IfExists, Kind, Op, Removal, Rights, WriteAt, XattrChange};
+use pactfs_types::op::{AttributeChange, Detail, Fields, IfExists, Kind, Op, Removal, Rights, WriteAt, XattrChange};
 use pactfs_types::quota::{Limit, QuotaSubject};
 use pactfs_types::{Format, FsPath, Position};
 
@@ -143,6 +143,10 @@ pub fn parse(text: &str) -> Vec<Action> {
             Op::CheckRights { path: path(1), rights: Rights { read, write, execute, own } }
         }
         "stat" | "lstat" => Op::Stat { path: path(1), follow: words[0] == "stat" },
+        "size" => Op::StatFields { path: path(1), follow: true, fields: Fields::Basic },
+        "posix-stat" => Op::StatFields { path: path(1), follow: false, fields: Fields::Posix },
+        "sizes" => Op::List { path: path(1), after: None, limit: u32::MAX, detail: Detail::Fields(Fields::Basic) },
+        "atime" => set(AttributeChange { atime_ns: Some(number(2) as i64), ..unset }),
         "ls" => Op::List { path: path(1), after: None, limit: u32::MAX, detail: Detail::Names },
         "ll" => Op::List { path: path(1), after: None, limit: u32::MAX, detail: Detail::StatsAndNotes },
         "cat" => Op::Locate { path: path(1), offset: 0, length: u64::MAX },
