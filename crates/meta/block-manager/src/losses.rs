@@ -8,11 +8,11 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use pactfs_namespace::{Block, ReadView, TreeWalk};
+use pactfs_namespace::{Block, FileScan, ReadView, TreeWalk};
 use pactfs_types::batch::RowKey;
 use pactfs_types::coordinator::Refusal;
 use pactfs_types::metadata_backup::{BackupResponse, RestoreLosses};
-use pactfs_types::{BlockId, Error, FsPath, NodeName, Position, wire};
+use pactfs_types::{BlockId, Error, NodeName, Position, wire};
 use serde::{Deserialize, Serialize};
 
 use crate::bad_copies::BadCopies;
@@ -24,9 +24,19 @@ const STEP_PAGES: usize = 8;
 /// Since format 4.
 #[derive(Serialize, Deserialize)]
 enum LossSearch {
-    Blocks { after: Option<BlockId>, in_files: bool, in_snapshots: bool },
-    Snapshots { after: Option<(Position, RowKey)>, in_files: bool },
+    Blocks {
+        after: Option<BlockId>,
+        in_files: bool,
+        in_snapshots: bool,
+    },
+    Snapshots {
+        after: Option<(Position, RowKey)>,
+        in_files: bool,
+    },
+    /// Only release 0.4.0 gives this out.
     Files(TreeWalk),
+    /// Since format 5.
+    Names(FileScan),
 }
 
 pub struct LossFinder {
@@ -63,7 +73,7 @@ impl LossFinder {
         let (view, rows) = (self.context.view(), self.context.config.page * STEP_PAGES);
         let is_lost = |id, block: &Block| self.bad_copies.redundancy(id, block, |name| up.contains(&name)) == 0;
         let lost = |id| view.block(id).filter(|block| is_lost(id, block));
-        let then_files = |in_files| TreeWalk::of(view, &FsPath::root()).filter(|_| in_files).map(LossSearch::Files);
+        let then_files = |in_files: bool| in_files.then(|| LossSearch::Names(FileScan::default()));
         match search {
             LossSearch::Blocks { after, mut in_files, mut in_snapshots } => {
                 let blocks = Vec::from_iter(view.blocks(after).take(rows));
@@ -92,12 +102,9 @@ impl LossFinder {
                     None => then_files(in_files),
                 }
             }
-            LossSearch::Files(mut walk) => {
-                // One page, since its paths must fit in an answer.
-                let files = walk.step(view, self.context.config.page).into_iter();
-                let damaged = files.filter(|(_, blocks)| blocks.iter().any(|&id| lost(id).is_some()));
-                found.files.extend(damaged.map(|(path, _)| path));
-                (!walk.is_done()).then_some(LossSearch::Files(walk))
+            LossSearch::Files(_) => then_files(true),
+            LossSearch::Names(scan) => {
+                scan.step(view, rows, |id| lost(id).is_some(), &mut found.files).map(LossSearch::Names)
             }
         }
     }

@@ -22,6 +22,7 @@
 mod charges;
 mod commit;
 mod consistency;
+mod file_scan;
 mod limits;
 mod named_pins;
 mod path_search;
@@ -33,6 +34,7 @@ mod transaction;
 mod tree_walk;
 
 pub use consistency::{ExtentCheck, ExtentCursor, recount};
+pub use file_scan::FileScan;
 pub use limits::COMMIT_BYTES_MAX;
 pub use path_search::PathSearch;
 pub use rows::Counters;

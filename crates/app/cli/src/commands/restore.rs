@@ -38,7 +38,7 @@ pub struct RestoreArgs {
     finish: bool,
     // Lets a restore end with files lost; there is no gain to measure. Off, since a datanode that is down, or another
     // backup, may still make them whole. Turn it on when neither can. See journal/metadata-backup.md.
-    /// Finish although files are lost, or snapshots need datanodes that are down
+    /// Finish although files are lost, or snapshots need datanodes that are down. It then deletes no snapshot
     #[arg(long, conflicts_with = "file")]
     force: bool,
 }
@@ -68,7 +68,7 @@ async fn restore(context: &Context, client: &Client, file: &Path) -> Result<()> 
     await_coordinator(client).await.context("the backup is loaded; mend this, and run the command again")?;
     await_datanodes(client, namenode.holding().await?.datanodes).await?;
 
-    let damage = Damage::assess(context, client).await?;
+    let damage = Damage::assess(context, client, Duration::MAX).await?;
     let warning = format!(
         "Every change since {} is undone. Keys that were revoked since then work again: repeat those revocations now.",
         units::date(manifest.created_ms)
@@ -94,22 +94,29 @@ async fn finish(context: &Context, client: &Client, force: bool) -> Result<()> {
     if restore.stage == RestoreStage::Finished {
         return context.report(&backup::describe(&manifest), || format!("the restore of {words} is finished already"));
     }
-    let damage = Damage::assess(context, client).await?;
-    if !force {
+    let damage = match Damage::assess(context, client, if force { client.timeout() } else { Duration::MAX }).await {
+        Err(error) if force => {
+            output::note(format!("pactfs: cannot tell what is lost, so run `pactfs fsck` afterwards: {error:#}"));
+            None
+        }
+        damage => Some(damage?),
+    };
+    let mut first = pactfs_job_api::restore::fence_lost_history(client, Host::current().wall_clock()).await?;
+    if let Some(damage) = damage.as_ref().filter(|_| !force) {
         damage.require_no_lost_files().context("nothing has changed; to finish all the same, add --force")?;
         ensure!(
             damage.snapshots.is_empty() || damage.datanodes_down.is_empty(),
-            "{}Start those datanodes, or add --force",
+            "{}Start those datanodes, or add --force, which keeps the snapshots",
             damage.in_words("Finishing would delete")
         );
+        first.extend(damage.snapshots.iter().map(|name| Op::DeleteSnapshot { name: name.clone() }));
     }
-    let mut first = pactfs_job_api::restore::fence_lost_history(client, Host::current().wall_clock()).await?;
-    first.extend(damage.snapshots.iter().map(|name| Op::DeleteSnapshot { name: name.clone() }));
     // The backup's own snapshot was made after its rows were read. With this one its file is good for another restore.
     first.push(Op::CreateSnapshot { name: manifest.snapshot_name() });
     ask(client, BackupRequest::Finish { manifest: manifest.clone(), first }).await?;
-    context.announce(&damage.describe(&manifest), || {
-        let deleted = damage.in_words("Deleted");
+    context.announce(&damage.as_ref().map_or(backup::describe(&manifest), |it| it.describe(&manifest)), || {
+        let fate = if force { "If no datanode will return, `pactfs snapshot delete`" } else { "Deleted" };
+        let deleted = damage.map(|it| it.in_words(fate)).unwrap_or_default();
         format!("finished the restore of {words}\n{deleted}Writes go on, and what was written after the backup is being deleted.")
     })
 }
@@ -191,13 +198,15 @@ struct Damage {
 
 impl Damage {
     /// Waits for the datanodes' inventories, and prints each lost file as it is found, since they may be millions.
-    async fn assess(context: &Context, client: &Client) -> Result<Self> {
+    async fn assess(context: &Context, client: &Client, patience: Duration) -> Result<Self> {
+        let began = Instant::now();
         let (mut damage, mut cursor, mut last) = (Self::default(), None, String::new());
         let progress = output::progress(None, "{spinner} looking for lost files; {msg}");
         loop {
             let (found, next) = match ask(client, BackupRequest::FindLosses { cursor: cursor.clone() }).await? {
                 BackupResponse::Losses { found, next } => (found, next),
                 BackupResponse::Waiting(why) => {
+                    ensure!(began.elapsed() < patience, "{why}");
                     progress.set_message(why);
                     tokio::time::sleep(POLL_PAUSE).await;
                     continue;

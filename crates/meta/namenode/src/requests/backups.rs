@@ -1,5 +1,6 @@
 //! The coordinator's answers to `admin backup`, and to the part of `admin restore` that follows the loading.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use pactfs_namespace::{Draft, ReadView, Transaction};
@@ -32,7 +33,7 @@ impl Coordinator {
                 return Ok(BackupResponse::Rows(rows.await));
             }
             BackupRequest::Keep { id, manifest } => self.keep_backup(id, manifest, user).await?,
-            BackupRequest::FindLosses { cursor } => return self.block_manager.find_losses(cursor).await,
+            BackupRequest::FindLosses { cursor } => return self.find_losses(cursor).await,
             BackupRequest::Finish { manifest, first } => {
                 self.check_writable()?;
                 let this = self.clone();
@@ -45,6 +46,18 @@ impl Coordinator {
             }
         }
         Ok(BackupResponse::Done)
+    }
+
+    /// A datanode that was added after the backup, and has not joined yet, is known only from this namenode's file.
+    async fn find_losses(&self, cursor: Option<bytes::Bytes>) -> Result<BackupResponse, Refusal> {
+        let known = self.block_manager.datanodes().into_iter().map(|it| it.name.adder().unwrap_or(it.name));
+        let known = BTreeSet::from_iter(known);
+        let mut response = self.block_manager.find_losses(cursor).await?;
+        if let BackupResponse::Losses { found, .. } = &mut response {
+            let expected = self.config.replica.settings.datanodes.iter().flatten();
+            found.datanodes_down.extend(expected.filter(|name| !known.contains(name)));
+        }
+        Ok(response)
     }
 
     async fn begin_backup(self: &Arc<Self>, id: u64, name: String) -> Result<BackupManifest, Refusal> {
