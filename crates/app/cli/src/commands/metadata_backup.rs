@@ -1,5 +1,7 @@
 //! `admin backup`: streaming a checkpoint of the metadata into a file, and listing, checking and deleting backups.
 
+use std::cmp::Reverse;
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::{BufReader, Read};
 use std::num::NonZeroUsize;
@@ -11,7 +13,7 @@ use clap::{Args, Subcommand};
 use futures::future::join;
 use pactfs_client::Client;
 use pactfs_types::coordinator::{Request, Response};
-use pactfs_types::metadata_backup::{BackupManifest, BackupRequest, BackupResponse, backup_of};
+use pactfs_types::metadata_backup::{BACKUP_SNAPSHOT_PREFIX, BackupManifest, BackupRequest, BackupResponse, backup_of};
 use pactfs_types::op::NamedSnapshot;
 use pactfs_types::{Error, ErrorKind};
 use serde_json::{Value, json};
@@ -51,7 +53,10 @@ enum MetadataBackupCommand {
     List,
     /// Stop keeping a backup's blocks. Its file is then of little use, and is yours to remove
     #[command(after_help = "Example:\n  pactfs admin backup delete 2027-01-05")]
-    Delete { name: String },
+    Delete {
+        /// Its name. If several have that, its NAME@POSITION, as `backup list` shows it
+        name: String,
+    },
     /// Read a backup's file, and say whether it is whole. It needs no cluster
     #[command(after_help = "Example:\n  pactfs admin backup check /backups/2027-01-05")]
     Check { file: PathBuf },
@@ -64,9 +69,7 @@ impl MetadataBackupArgs {
             Some(MetadataBackupCommand::List) => context.with_client(One, async |client| list(context, client).await),
             Some(MetadataBackupCommand::Delete { name }) => context.with_client(One, async |client| {
                 refuse_under_transaction("deleting a backup")?;
-                let missing = Error::not_found(format!("no backup is named {name}; see `pactfs admin backup list`"));
-                ensure!(delete_where(client, |it| it == name).await? > 0, missing);
-                Ok(())
+                delete(client, name).await
             }),
             Some(MetadataBackupCommand::Check { file }) => {
                 let manifest = check(file)?;
@@ -94,15 +97,20 @@ impl MetadataBackupArgs {
             output::note("the backup was interrupted by a failover or a long pause; starting again");
         };
         if let Some(keep) = self.keep {
-            let pruned = prune(client, &path, series, name, keep).await;
-            pruned.with_context(|| format!("{} is written, but older backups were not deleted", file.display()))?;
+            prune(client, &path, series, &manifest, keep).await.map_err(|error| {
+                Error::unknown(format!(
+                    "{} is written, but not all older backups were deleted: {error:#}",
+                    file.display()
+                ))
+            })?;
         }
         context.announce(&describe(&manifest), || {
             format!(
                 "wrote backup {name}, of {} files, to {}\nIt holds no file's bytes: the datanodes keep those until \
-                 `pactfs admin backup delete {name}`.",
+                 `pactfs admin backup delete {name}@{}`.",
                 manifest.files,
-                file.display()
+                file.display(),
+                manifest.position
             )
         })
     }
@@ -136,32 +144,76 @@ async fn write(client: &Client, file: &Path, name: &str) -> Result<BackupManifes
     Ok(manifest)
 }
 
-/// Leaves `newest`, whatever the clock has done, and the latest others of its series. What killed commands have left goes too.
-async fn prune(client: &Client, folder: &Path, series: &str, newest: &str, keep: NonZeroUsize) -> Result<()> {
-    let is_older = |name: &str| {
+/// Leaves the `keep` newest of the series that the cluster lists, wherever their files are, and also the `keep` newest that
+/// lie whole in the folder. What killed commands have left goes too.
+async fn prune(
+    client: &Client,
+    folder: &Path,
+    series: &str,
+    newest: &BackupManifest,
+    keep: NonZeroUsize,
+) -> Result<()> {
+    let is_of_series = |name: &str| {
         let time = name.strip_prefix(series).and_then(|rest| rest.strip_prefix('-'));
-        name < newest && time.is_some_and(|time| time.ends_with('Z') && humantime::parse_rfc3339(time).is_ok())
+        time.is_some_and(|time| time.ends_with('Z') && humantime::parse_rfc3339(time).is_ok())
     };
-    let names = fs::read_dir(folder)?.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned()));
-    let mut names = names.collect::<Result<Vec<_>>>()?;
-    names.retain(|name| is_older(name.rsplit_once(PARTIAL).map_or(name, |(meant, _)| meant)));
-    names.sort_unstable();
-    let kept = Vec::from_iter(names.iter().map(String::as_str).rev().filter(|it| is_older(it)).take(keep.get() - 1));
-    // Files first, so that none is left whose blocks are not kept.
-    for name in names.iter().filter(|name| !kept.contains(&name.as_str())) {
-        fs::remove_file(folder.join(name))?;
+    check(&folder.join(&newest.name))?;
+    let files = fs::read_dir(folder)?.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned()));
+    let files = files.collect::<Result<BTreeSet<_>>>()?;
+    let mut snapshots = client.snapshots().await?;
+    snapshots.sort_by_key(|it| Reverse(it.position));
+    let listed = Vec::from_iter(snapshots.iter().filter_map(|it| Some((backup_of(&it.name)?, it))));
+
+    let (mut finished, mut whole, mut doomed) = (1, 1, Vec::new());
+    for &(name, snapshot) in listed.iter().filter(|(name, it)| is_of_series(name) && it.position < newest.position) {
+        let was_killed = !files.contains(name) && files.iter().any(|file| meant_name(file) == Some(name));
+        let is_whole =
+            whole < keep.get() && check(&folder.join(name)).is_ok_and(|it| it.snapshot_name() == snapshot.name);
+        if was_killed || (finished >= keep.get() && !is_whole) {
+            doomed.push((name, &snapshot.name));
+        }
+        (finished, whole) = (finished + usize::from(!was_killed), whole + usize::from(is_whole));
     }
-    delete_where(client, |name| is_older(name) && !kept.contains(&name)).await.map(drop)
+
+    let is_older = |name: &str| is_of_series(name) && *name < *newest.name;
+    let is_ours = |file: &str| open(&folder.join(file)).is_ok_and(|(_, it)| it.filesystem == newest.filesystem);
+    let goes = |file: &str| match meant_name(file) {
+        Some(name) => is_older(name),
+        None if listed.iter().any(|(name, _)| *name == file) => doomed.iter().any(|(name, _)| *name == file),
+        None => is_older(file) && whole >= keep.get() && is_ours(file),
+    };
+    // Files first, so that none is left whose blocks are not kept.
+    for file in files.iter().filter(|file| goes(file)) {
+        fs::remove_file(folder.join(file))?;
+    }
+    for (_, snapshot) in doomed {
+        client.delete_snapshot(snapshot).await?;
+    }
+    Ok(())
 }
 
-/// Returns how many backups it has deleted.
-async fn delete_where(client: &Client, goes: impl Fn(&str) -> bool) -> Result<usize> {
-    let mut snapshots = client.snapshots().await?;
-    snapshots.retain(|snapshot| backup_of(&snapshot.name).is_some_and(&goes));
-    for snapshot in &snapshots {
-        client.delete_snapshot(&snapshot.name).await?;
+/// The name that a partial file was to have.
+fn meant_name(file: &str) -> Option<&str> {
+    Some(file.rsplit_once(PARTIAL)?.0)
+}
+
+/// `NAME@POSITION`, which no two backups share.
+fn identity(snapshot: &NamedSnapshot) -> &str {
+    &snapshot.name[BACKUP_SNAPSHOT_PREFIX.len()..]
+}
+
+async fn delete(client: &Client, name: &str) -> Result<()> {
+    let mut meant = client.snapshots().await?;
+    meant.retain(|it| backup_of(&it.name).is_some_and(|backup| backup == name || identity(it) == name));
+    meant.sort_by_key(|it| it.position);
+    match &meant[..] {
+        [] => bail!(Error::not_found(format!("no backup is named {name}; see `pactfs admin backup list`"))),
+        [only] => Ok(client.delete_snapshot(&only.name).await?),
+        several => {
+            let each = several.iter().map(|it| format!("{} (made at {})", identity(it), units::date(it.created_ms)));
+            bail!("{} backups are named {name}; give one of {}", several.len(), Vec::from_iter(each).join(", "))
+        }
     }
-    Ok(snapshots.len())
 }
 
 async fn list(context: &Context, client: &Client) -> Result<()> {
@@ -170,7 +222,7 @@ async fn list(context: &Context, client: &Client) -> Result<()> {
     let backups = snapshots.iter().filter_map(|snapshot| Some((backup_of(&snapshot.name)?, snapshot)));
     let describe = |(name, it): (&str, &NamedSnapshot)| json!({"name": name, "position": it.position, "created_ms": it.created_ms, "snapshot": it.name});
     context.report(&Vec::from_iter(backups.clone().map(describe)), || {
-        table(backups.map(|(name, it)| row![name, units::date(it.created_ms)]))
+        table(backups.map(|(name, it)| row![name, units::date(it.created_ms), identity(it)]))
     })
 }
 
