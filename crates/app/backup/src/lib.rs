@@ -27,5 +27,5 @@ pub use restore::{Restored, restore};
 pub use stored::catalog::{Point, PointTables};
 pub use stored::cipher::BackupKey;
 pub use stored::objects::{PointId, Target};
-pub use stored::store::{Store, TargetAddress};
+pub use stored::store::{Patience, Store, TargetAddress};
 pub use upkeep::{Pruned, Verified, prune, verify};

@@ -3,6 +3,7 @@
 //! A run makes a *witness*, a folder, after it has taken its snapshot. A filesystem that has the witness therefore has all the
 //! history up to that snapshot, and means the same bytes by a block's id. One that is foreign or was rolled back lacks it.
 
+use std::cmp::Reverse;
 use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
@@ -22,54 +23,125 @@ const GRACE_MS: u64 = 3_600_000;
 pub struct TargetHealth {
     pub target: String,
     pub(crate) target_id: String,
-    /// When the snapshot of its newest point was taken, or else when the first was begun.
+    /// When the snapshot of its newest point was taken, or zero if it has no point of this cluster.
     pub saved_ms: u64,
     pub every_ms: Option<u64>,
     pub trouble: Option<String>,
 }
 
 impl TargetHealth {
-    pub fn age(&self) -> Duration {
-        Duration::from_secs(now_ms().saturating_sub(self.saved_ms) / 1000)
+    /// That of its newest point, if it has one.
+    pub fn age(&self) -> Option<Duration> {
+        (self.saved_ms != 0).then(|| Duration::from_secs(now_ms().saturating_sub(self.saved_ms) / 1000))
     }
 
     /// What an operator should be told, if anything.
     pub fn advice(&self) -> Option<String> {
+        let (target, why) =
+            (&self.target, self.trouble.as_deref().unwrap_or("see that `pactfs backup create` is running"));
+        let Some(age) = self.age() else { return Some(format!("The backup to {target} has no point yet: {why}.")) };
         let is_overdue =
-            self.every_ms.is_some_and(|every| self.age().as_millis() > 2 * u128::from(every) + u128::from(GRACE_MS));
-        let why = self.trouble.as_deref().or(is_overdue.then_some("see that `pactfs backup create` is running"))?;
-        Some(format!("The backup to {} is {} behind: {why}.", self.target, humantime::format_duration(self.age())))
+            self.every_ms.is_some_and(|every| age.as_millis() > 2 * u128::from(every) + u128::from(GRACE_MS));
+        (is_overdue || self.trouble.is_some())
+            .then(|| format!("The backup to {target} is {} behind: {why}.", humantime::format_duration(age)))
     }
 
-    pub(crate) async fn load(files: &Files, address: &TargetAddress) -> Result<Option<Self>> {
-        Ok(health_of_targets(files).await?.into_iter().find(|it| it.target == address.to_string()))
+    /// A second target with one address is told apart by its host.
+    fn has_address(&self, address: &TargetAddress) -> bool {
+        self.target.strip_prefix(&address.to_string()).is_some_and(|rest| rest.is_empty() || rest.starts_with(" on "))
+    }
+}
+
+/// A target's health, and the file that holds it. That is named after the address and the host by which it was last reached.
+#[derive(Clone)]
+pub struct HealthRecord {
+    file: FsPath,
+    pub health: TargetHealth,
+}
+
+impl HealthRecord {
+    /// The most recently saved target comes first.
+    async fn all(files: &Files) -> Result<Vec<Self>> {
+        let entries = or_nothing(files.list(&path("targets"), Detail::StatsAndNotes).await)?;
+        let mut all = Vec::from_iter(entries.iter().filter_map(|entry| {
+            let health = serde_json::from_slice(entry.note.as_ref()?).ok()?;
+            Some(Self { file: path("targets").join(&entry.name).ok()?, health })
+        }));
+        all.sort_by_key(|it| Reverse(it.health.saved_ms));
+        Ok(all)
     }
 
-    pub(crate) async fn save(&self, files: &Files) -> Result<()> {
-        let (path, mut step) = (health_file(&self.target), make_folders());
-        step.push(Op::Create { path: path.clone(), if_exists: IfExists::Keep, mode: Some(0o600) });
-        step.push(Op::WriteNote { path, note: serde_json::to_vec(self)?.into() });
+    /// Release 0.4.0 left the host out.
+    fn was_reached_by(&self, address: &TargetAddress) -> bool {
+        [on_host(address), address.to_string()].iter().any(|name| self.file == health_file(name))
+    }
+
+    /// That of the target which should be at `address`. A folder may be one that other machines have mounted too.
+    pub async fn expected(files: &Files, address: &TargetAddress) -> Result<Option<Self>> {
+        let (all, is_folder) = (Self::all(files).await?, matches!(address, TargetAddress::Folder(_)));
+        let shared = all.iter().find(|it| is_folder && it.health.has_address(address));
+        Ok(all.iter().find(|it| it.was_reached_by(address)).or(shared).cloned())
+    }
+
+    /// Updates or makes that of a target which has been opened.
+    pub async fn open(files: &Files, target: &Target, saved_ms: u64, every_ms: Option<u64>) -> Result<Self> {
+        let address = &target.store.address;
+        let is_its = |it: &Self| {
+            it.was_reached_by(address) || (it.health.has_address(address) && it.health.target_id == target.id())
+        };
+        let (earlier, others): (Vec<_>, Vec<_>) = Self::all(files).await?.into_iter().partition(is_its);
+        let has_namesake = others.iter().any(|it| it.health.target == address.to_string());
+        let name = if has_namesake { on_host(address) } else { address.to_string() };
+        let known = earlier.first().map_or(TargetHealth { target: name, ..Default::default() }, |it| it.health.clone());
+        let health = TargetHealth {
+            target_id: target.id().to_owned(),
+            saved_ms,
+            every_ms: every_ms.or(known.every_ms),
+            ..known
+        };
+        let record = Self { file: health_file(&on_host(address)), health };
+        record.save(files).await?;
+        for moved in earlier.iter().filter(|it| it.file != record.file) {
+            or_nothing(files.remove(&moved.file).await)?;
+        }
+        Ok(record)
+    }
+
+    pub async fn save(&self, files: &Files) -> Result<()> {
+        let mut step = make_folders();
+        step.push(Op::Create { path: self.file.clone(), if_exists: IfExists::Keep, mode: Some(0o600) });
+        step.push(Op::WriteNote { path: self.file.clone(), note: serde_json::to_vec(&self.health)?.into() });
         Ok(files.run(step).await.map(drop)?)
     }
 }
 
+fn on_host(address: &TargetAddress) -> String {
+    format!("{address} on {}", address.host())
+}
+
 /// Every target to which this cluster has been backed up. For administrators.
 pub async fn health_of_targets(files: &Files) -> Result<Vec<TargetHealth>> {
-    let entries = or_nothing(files.list(&path("targets"), Detail::StatsAndNotes).await)?;
-    Ok(entries.iter().filter_map(|entry| serde_json::from_slice(entry.note.as_ref()?).ok()).collect())
+    let mut all = Vec::from_iter(HealthRecord::all(files).await?.into_iter().map(|it| it.health));
+    // Two machines that use one folder at once leave a record each.
+    all.sort_by(|a, b| a.target.cmp(&b.target));
+    all.dedup_by(|a, b| (&a.target, &a.target_id) == (&b.target, &b.target_id));
+    Ok(all)
 }
 
 /// Has the cluster stop watching a target, and drop the snapshot that it kept for it. The target is not touched.
 pub async fn forget(files: &Files, target: &str) -> Result<()> {
-    let known = health_of_targets(files).await?;
-    let Some(health) = known.iter().find(|it| it.target.trim_end_matches('/') == target.trim_end_matches('/')) else {
-        let known = Vec::from_iter(known.iter().map(|it| &it.target));
-        anyhow::bail!("the cluster knows no target {target}, but only these: {known:?}");
-    };
-    for pin in pins_for(files, &health.target_id).await? {
-        or_nothing(files.delete_snapshot(&pin).await)?;
+    let absolute = TargetAddress::parse(target, []).map_or(target.to_owned(), |address| address.to_string());
+    let is_meant = |it: &HealthRecord| it.health.target.trim_end_matches('/') == absolute.trim_end_matches('/');
+    let (meant, others): (Vec<_>, Vec<_>) = HealthRecord::all(files).await?.into_iter().partition(is_meant);
+    let known = Vec::from_iter(others.iter().map(|it| &it.health.target));
+    anyhow::ensure!(!meant.is_empty(), "the cluster knows no target {target}, but only these: {known:?}");
+    for HealthRecord { file, health } in meant {
+        for pin in pins_for(files, &health.target_id).await? {
+            or_nothing(files.delete_snapshot(&pin).await)?;
+        }
+        files.remove(&file).await?;
     }
-    Ok(files.remove(&health_file(&health.target)).await?)
+    Ok(())
 }
 
 pub fn pin_name(target: &Target, run: PointId) -> String {
@@ -86,12 +158,19 @@ pub async fn make_witness(files: &Files, target: &Target, run: PointId) -> Resul
     Ok(files.run(step).await.map(drop)?)
 }
 
+/// Its note is the queue of the commands that want the target.
+pub async fn make_queue_file(files: &Files, target: &Target) -> Result<FsPath> {
+    let (path, mut step) = (path(&format!("queue-{}", target.id())), make_folders());
+    step.push(Op::Create { path: path.clone(), if_exists: IfExists::Keep, mode: Some(0o600) });
+    Ok(files.run(step).await.map(|_| path)?)
+}
+
 pub async fn witnesses(files: &Files, target: &Target) -> Result<Vec<PointId>> {
     let entries = or_nothing(files.list_starting(&path("runs"), target.id(), Detail::Names).await)?;
     Ok(entries.iter().filter_map(|entry| run_in(&entry.name)).collect())
 }
 
-/// Drops the snapshots and witnesses of runs that are over, but for the newest point's, on which the next builds.
+/// Drops the snapshots and witnesses of runs that are over, but for what the next needs to build on the newest point and the draft.
 pub async fn release(files: &Files, target: &Target) -> Result<()> {
     // These come first. A run is in the catalog before it has either.
     let (pins, witnesses) = (pins_for(files, target.id()).await?, witnesses(files, target).await?);
@@ -100,7 +179,7 @@ pub async fn release(files: &Files, target: &Target) -> Result<()> {
     for pin in pins.iter().filter(|pin| run_in(pin).as_ref().is_some_and(is_over)) {
         or_nothing(files.delete_snapshot(pin).await)?;
     }
-    for run in witnesses.into_iter().filter(is_over) {
+    for run in witnesses.into_iter().filter(|run| is_over(run) && catalog.draft.is_none_or(|it| it.run != *run)) {
         or_nothing(files.remove_tree(&witness(target, run)).await)?;
     }
     Ok(())

@@ -38,9 +38,13 @@ impl BackupWatch {
             return;
         }
         let label = |it: &TargetHealth| format!("{{target=\"{}\"}}", it.target.replace(['"', '\\', '\n'], "?"));
-        let ages = targets.iter().map(|it| (label(it), it.age().as_secs()));
+        let ages = targets.iter().filter_map(|it| Some((label(it), it.age()?.as_secs())));
         metrics.gauges("backup_age_seconds", "The age of a target's newest point.", ages);
         let failing = targets.iter().map(|it| (label(it), it.advice().is_some().into()));
-        metrics.gauges("backup_failing", "1 while backups to a target wait, fail or are overdue.", failing);
+        metrics.gauges(
+            "backup_failing",
+            "1 while backups to a target wait, fail, are overdue or have made no point.",
+            failing,
+        );
     }
 }

@@ -53,6 +53,7 @@ pub struct SnapshotDiff {
     found: Vec<Difference>,
     unvisited: Vec<Visit>,
     closed_folders: u64,
+    folder_path_bytes_max: usize,
 }
 
 /// What is left to compare of the folders at one path.
@@ -75,7 +76,7 @@ struct Folder {
 
 impl Client {
     /// Begins to compare what two named snapshots have at and below `top`. A tree that was moved shows as all its names removed
-    /// and added. Notes and the system folder are left out.
+    /// and added. Notes and the system folder are left out. If `top` is a link, it is followed.
     pub async fn diff_snapshots(&self, old: &str, new: &str, top: &FsPath, method: Method) -> Result<SnapshotDiff> {
         let all = self.snapshots().await?;
         let named = |name: &str| all.iter().find(|it| it.name == name).cloned().ok_or_else(|| missing(name));
@@ -87,9 +88,12 @@ impl Client {
             found: Vec::new(),
             unvisited: Vec::new(),
             closed_folders: 0,
+            folder_path_bytes_max: usize::MAX,
         };
         let sides = [self.at(old), self.at(new)];
-        let stats = <[_; 2]>::from(try_join(stat_if_any(&sides[0], top), stat_if_any(&sides[1], top)).await?);
+        let links = <[_; 2]>::from(try_join(if_any(sides[0].lstat(top)), if_any(sides[1].lstat(top))).await?);
+        let ends = <[_; 2]>::from(try_join(if_any(sides[0].stat(top)), if_any(sides[1].stat(top))).await?);
+        let stats = [0, 1].map(|side| ends[side].clone().or(links[side].clone()));
         if stats == [None, None] {
             return Err(Error::not_found(format!("neither {old} nor {new} has {top}")));
         }
@@ -101,12 +105,17 @@ impl Client {
             Some(Folder { files: sides[side].clone(), inode, holds: Vec::new(), path: top.clone() })
         });
         diff.unvisited.push(Visit { path: top.as_str().trim_end_matches('/').to_owned(), folders, after: None });
-        diff.found.extend(difference(top.to_string(), stats));
+        diff.found.extend(difference(top.to_string(), stats).or(difference(top.to_string(), links)));
         Ok(diff)
     }
 }
 
 impl SnapshotDiff {
+    /// A folder whose path is longer than this is compared, but nothing in it.
+    pub fn not_below_paths_over(self, bytes: usize) -> Self {
+        Self { folder_path_bytes_max: bytes, ..self }
+    }
+
     /// Some more differences, or `None` after the last. A folder comes before what is in it, and there is no other order.
     /// The call can be repeated after an error.
     pub async fn next_page(&mut self) -> Result<Option<Vec<Difference>>> {
@@ -185,7 +194,7 @@ impl SnapshotDiff {
         for name in places.into_keys() {
             let (path, stats) = (format!("{}/{name}", visit.path), fetched.each_mut().map(|stats| stats.remove(name)));
             let folders = [0, 1].map(|side| visit.folders[side].as_ref()?.child(name, stats[side].as_ref()?));
-            if folders.iter().any(Option::is_some) {
+            if folders.iter().any(Option::is_some) && path.len() <= self.folder_path_bytes_max {
                 visits.push(Visit { path: path.clone(), folders, after: None });
             }
             found.extend(difference(path, stats));
@@ -246,8 +255,8 @@ impl Folder {
     }
 }
 
-async fn stat_if_any(files: &Files, path: &FsPath) -> Result<Option<Stat>> {
-    match files.lstat(path).await {
+async fn if_any(stat: impl Future<Output = Result<Stat>>) -> Result<Option<Stat>> {
+    match stat.await {
         Err(error) if matches!(error.kind, ErrorKind::NotFound | ErrorKind::NotADirectory) => Ok(None),
         stat => stat.map(Some),
     }

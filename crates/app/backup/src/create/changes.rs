@@ -8,11 +8,11 @@ use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use pactfs_client::{Client, Difference, Files, Method};
 use pactfs_types::FsPath;
-use pactfs_types::op::{Detail, Entry, Kind, Listing};
+use pactfs_types::op::{Detail, Entry, Kind, Listing, REMOVED_FOLDER, SYSTEM_FOLDER, Stat};
 
 use crate::stored::objects::{Target, decode};
 use crate::stored::rows::{SavedName, SavedStat, name_key, offset_in, tree_at};
-use crate::stored::table::PagedTable;
+use crate::stored::table::{PagedTable, Row};
 
 /// It leaves room for the folder in which a restore builds its tree.
 pub const SAVED_PATH_BYTES_MAX: usize = pactfs_types::PATH_BYTES_MAX - 48;
@@ -37,6 +37,7 @@ type Walk = BoxStream<'static, Result<(Bytes, SavedStat)>>;
 /// What the cluster says has changed between two snapshots. Its cost follows the change.
 pub async fn by_asking(client: &Client, old: &str, new: &str) -> Result<NameChanges> {
     let diff = client.diff_snapshots(old, new, &FsPath::root(), Method::Quick).await?;
+    let diff = diff.not_below_paths_over(SAVED_PATH_BYTES_MAX);
     let pages = stream::try_unfold(diff, |mut diff| async move {
         let page = diff.next_page().await?;
         anyhow::ensure!(diff.closed_folders() == 0, "some folders could not be listed");
@@ -50,12 +51,32 @@ pub async fn by_asking(client: &Client, old: &str, new: &str) -> Result<NameChan
     Ok(pages.try_flatten().map_ok(change).boxed())
 }
 
-/// A merge join of the whole snapshot with the whole table.
+/// Compares every name outside the system folder.
 pub async fn by_comparing(snapshot: &Files, target: &Target, names: PagedTable) -> Result<NameChanges> {
     let root = (name_key("/"), snapshot.stat(&FsPath::root()).await?.into());
     let first_page = snapshot.list_page(&FsPath::root(), None, Detail::Stats).await?;
-    let mut news: Walk = stream::iter([Ok(root)]).chain(walk(snapshot.clone(), FsPath::root(), first_page)).boxed();
-    let rows = names.scan(target, tree_at(b"")).await?;
+    let news = stream::iter([Ok(root)]).chain(walk(snapshot.clone(), FsPath::root(), first_page)).boxed();
+    let (all, system) = (tree_at(b""), tree_at(&name_key(&format!("/{SYSTEM_FOLDER}"))));
+    let rows = names.scan(target, all.start..system.start).await?.chain(names.scan(target, system.end..all.end).await?);
+    merge_join(rows.boxed(), news).await
+}
+
+/// Compares the files that jobs have removed and that the cluster keeps. It reports no changes to those.
+pub async fn among_kept_files(snapshot: &Files, target: &Target, names: PagedTable) -> Result<NameChanges> {
+    let system = FsPath::root().join(SYSTEM_FOLDER)?;
+    let (removed, users) = (system.join(REMOVED_FOLDER)?, pactfs_transfer::folders_of_kept_files(snapshot).await?);
+    let mut above = Vec::new();
+    for folder in [&system, &removed].into_iter().filter(|_| !users.is_empty()) {
+        above.push(Ok((name_key(folder.as_str()), snapshot.stat(folder).await?.into())));
+    }
+    let entry =
+        |(name, stat): (String, Stat)| Entry { name, inode: stat.inode, kind: stat.kind, stat: Some(stat), note: None };
+    let users = Listing { entries: users.into_iter().map(entry).collect(), more: false };
+    let news = stream::iter(above).chain(walk(snapshot.clone(), removed, users)).boxed();
+    merge_join(names.scan(target, tree_at(&name_key(system.as_str()))).await?, news).await
+}
+
+async fn merge_join(rows: BoxStream<'static, Result<Row>>, mut news: Walk) -> Result<NameChanges> {
     let mut olds = rows.try_filter(|(key, _)| std::future::ready(offset_in(key).is_none())).boxed();
     let heads = (olds.try_next().await?, news.try_next().await?);
     let changes = stream::try_unfold((olds, news, heads), |(mut olds, mut news, (mut old, mut new))| async move {

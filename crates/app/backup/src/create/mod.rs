@@ -1,6 +1,7 @@
 //! Making points, and telling the cluster how that is going.
 
 mod changes;
+mod queue;
 mod round;
 mod run;
 mod sending;
@@ -8,20 +9,20 @@ mod sending;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use pactfs_client::Client;
 use pactfs_job_api::JobClient;
 
-use self::run::Run;
+use self::run::{InsideTheCluster, Run};
 use self::sending::Sender;
 pub use self::sending::send_order;
-use crate::register::{TargetHealth, now_ms, or_nothing, pin_name, release};
+use crate::register::{HealthRecord, now_ms, or_nothing, pin_name, release, witnesses};
 use crate::stored::catalog::Point;
 use crate::stored::cipher::BackupKey;
 use crate::stored::objects::{PointId, Target};
-use crate::stored::store::{LABEL, Store, TargetAddress};
+use crate::stored::store::{Damaged, LABEL, Store, TargetAddress};
 
-/// How often a run begins again because another has published first.
+/// How often a run begins again because another has dismissed it.
 const RESTARTS_MAX: usize = 20;
 
 /// The backups of one cluster to one target.
@@ -50,27 +51,30 @@ impl Backup {
     /// Makes one point. It waits without limit for a target that is full or out of reach, and tells `warn` and the cluster.
     pub async fn create(&self, warn: impl Fn(&str)) -> Result<Created> {
         ensure!(self.client.whoami().await?.superuser, "only an administrator may make a backup");
-        let store = Store::new(self.address.clone(), Duration::MAX)?;
+        let store = Store::open(self.address.clone(), Duration::MAX.into()).await?;
         let (health, mut troubles) =
-            (TargetHealth::load(&self.client, &self.address).await?, store.trouble.subscribe());
+            (HealthRecord::expected(&self.client, &self.address).await?, store.trouble.subscribe());
         let (is_known, health) = (health.is_some(), tokio::sync::Mutex::new(health));
         // A place counts as a target once it has been opened, so that a mistyped one leaves no alert.
         let record = async |trouble: Option<String>, saved_ms: Option<u64>| {
-            let Some(health) = &mut *health.lock().await else { return Ok(()) };
-            health.trouble = trouble.map(|why| format!("{why:.500}"));
-            health.saved_ms = saved_ms.unwrap_or(health.saved_ms);
-            health.save(&self.client).await
+            let Some(record) = &mut *health.lock().await else { return Ok(()) };
+            record.health.trouble = trouble.map(|why| format!("{why:.500}"));
+            record.health.saved_ms = saved_ms.unwrap_or(record.health.saved_ms);
+            record.save(&self.client).await
         };
         let work = async {
             let target = self.open(store.clone(), is_known).await?;
-            let mut health = health.lock().await;
-            let first = TargetHealth { target: self.address.to_string(), saved_ms: now_ms(), ..Default::default() };
-            let known = health.get_or_insert(first);
-            known.target_id = target.id().to_owned();
-            known.every_ms = self.every.map(|every| every.as_millis() as u64).or(known.every_ms);
-            known.save(&self.client).await?;
-            drop(health);
-            self.run_until_published(&target, &warn).await
+            let saved_ms = self.newest_own_point(&target).await?.map_or(0, |point| point.created_ms);
+            let every_ms = self.every.map(|every| every.as_millis() as u64);
+            let mut record = health.lock().await;
+            *record = Some(HealthRecord::open(&self.client, &target, saved_ms, every_ms).await?);
+            drop(record);
+            for _ in 0..=RESTARTS_MAX {
+                if let Some(created) = queue::in_turn(&self.client, &target, &warn, self.run(&target, &warn)).await? {
+                    return Ok(created);
+                }
+            }
+            bail!("other commands keep overtaking this one; stop every other `backup create` to {}", self.address)
         };
         let report_waits = async {
             while troubles.changed().await.is_ok() {
@@ -92,14 +96,15 @@ impl Backup {
                 Ok(created)
             }
             Err(error) => {
-                _ = record(Some(format!("{error:#}")), None).await;
+                _ = record(Some(format!("{error:#}")), error.is::<InsideTheCluster>().then_some(0)).await;
                 Err(error)
             }
         }
     }
 
     async fn open(&self, store: Arc<Store>, is_known: bool) -> Result<Target> {
-        if store.get(LABEL).await?.is_none() {
+        let is_new = store.get(LABEL).await?.is_none();
+        if is_new {
             ensure!(
                 self.is_afresh || !is_known,
                 "{} has held a backup, and now has no {LABEL}; mount its disk, or give --afresh to begin a new one there",
@@ -107,48 +112,62 @@ impl Backup {
             );
             Target::found(&store, self.key.clone()).await?;
         }
-        if !is_known && let Some(label) = store.get(LABEL).await? {
+        if (is_new || !is_known)
+            && let Some(label) = store.get(LABEL).await?
+        {
             store.check_refuses_to_overwrite(LABEL, label).await?;
         }
         Target::open(store, self.key.clone()).await
     }
 
-    async fn run_until_published(&self, target: &Target, warn: impl Fn(&str)) -> Result<Created> {
-        let (client, mut restarts) = (&self.client, 0);
-        loop {
-            let predecessor = target.catalog().await?.points.pop();
-            let id = PointId((now_ms() / 1000) << 32 | u64::from(rand::random::<u32>()));
-            let sender = Sender {
-                files: client.files(),
-                target: target.clone(),
-                run: id,
-                jobs: self.jobs.clone(),
-                bytes_sent: 0,
-                bytes_sent_by_workers: 0,
-                why_not_by_workers: None,
-            };
-            let Self { is_afresh, compares_all, .. } = *self;
-            let mut run = Run { client, sender, is_afresh, compares_all, lacks_deep_paths: false, names_missed: 0 };
-            let point = match run.make_point(predecessor).await {
-                Ok(point) => point,
-                Err(error) => {
-                    _ = or_nothing(client.delete_snapshot(&pin_name(target, id)).await);
-                    restarts += 1;
-                    let has_lost = target.catalog().await.is_ok_and(|mut it| it.points.pop() != predecessor);
-                    if has_lost && restarts <= RESTARTS_MAX { continue } else { return Err(error) }
-                }
-            };
-            if let Err(error) = release(client, target).await {
-                warn(&format!("the point is made, but an older snapshot stays until the next: {error:#}"));
-            }
-            if let missed @ 1.. = run.names_missed {
-                warn(&format!(
-                    "{missed} changes were found only by comparing every name, which is a bug. Earlier points may lack them"
-                ));
-            }
-            let Sender { bytes_sent, bytes_sent_by_workers, why_not_by_workers, .. } = run.sender;
-            why_not_by_workers.iter().for_each(|why| warn(&format!("this command sent the bytes itself, since {why}")));
-            return Ok(Created { point, bytes_sent, bytes_sent_by_workers });
+    async fn newest_own_point(&self, target: &Target) -> Result<Option<Point>> {
+        let (own, points) = (witnesses(&self.client, target).await?, target.catalog().await?.points);
+        let Some(newest) = points.into_iter().rfind(|point| own.contains(point)) else { return Ok(None) };
+        match target.manifest(newest).await {
+            Err(error) if error.is::<Damaged>() => Ok(None),
+            point => point.map(Some),
         }
+    }
+
+    /// `None` if another run has dismissed this one.
+    async fn run(&self, target: &Target, warn: impl Fn(&str)) -> Result<Option<Created>> {
+        let (client, before) = (&self.client, target.catalog().await?);
+        let id = PointId((now_ms() / 1000) << 32 | u64::from(rand::random::<u32>()));
+        let sender = Sender {
+            files: client.files(),
+            target: target.clone(),
+            run: id,
+            jobs: self.jobs.clone(),
+            bytes_sent: 0,
+            bytes_sent_by_workers: 0,
+            why_not_by_workers: None,
+        };
+        let Self { is_afresh, compares_all, .. } = *self;
+        let mut run = Run { client, sender, is_afresh, compares_all, lacks_deep_paths: false, names_missed: 0 };
+        let point = match run.make_point(&before, &warn).await {
+            Ok(point) => point,
+            Err(error) => {
+                _ = or_nothing(client.delete_snapshot(&pin_name(target, id)).await);
+                let is_rival = |run: &PointId| *run != id && !before.runs.contains(run);
+                let now = target.catalog().await;
+                let has_lost =
+                    now.is_ok_and(|it| it.points.last() != before.points.last() || it.runs.iter().any(is_rival));
+                if let Err(error) = run.withdraw(&before).await {
+                    warn(&format!("what this run has sent stays for now: {error:#}"));
+                }
+                return if has_lost { Ok(None) } else { Err(error) };
+            }
+        };
+        if let Err(error) = release(client, target).await {
+            warn(&format!("the point is made, but an older snapshot stays until the next: {error:#}"));
+        }
+        if let missed @ 1.. = run.names_missed {
+            warn(&format!(
+                "{missed} changes were found only by comparing every name, which is a bug. Earlier points may lack them"
+            ));
+        }
+        let Sender { bytes_sent, bytes_sent_by_workers, why_not_by_workers, .. } = run.sender;
+        why_not_by_workers.iter().for_each(|why| warn(&format!("this command sent the bytes itself, since {why}")));
+        Ok(Some(Created { point, bytes_sent, bytes_sent_by_workers }))
     }
 }

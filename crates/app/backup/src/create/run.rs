@@ -1,5 +1,8 @@
 //! One try at making a point: enter the catalog, take a snapshot, bring the last point's tables up to it in rounds, and publish.
 
+use std::collections::HashSet;
+use std::fmt;
+
 use anyhow::{Context, Result, bail, ensure};
 use futures::TryStreamExt;
 use pactfs_client::Client;
@@ -9,15 +12,32 @@ use pactfs_types::quota::{Quota, QuotaSubject};
 use super::changes::{self, NameChanges, SAVED_PATH_BYTES_MAX};
 use super::round::run_round;
 use super::sending::Sender;
-use crate::register::{make_witness, pin_name, witnesses};
+use crate::register::{make_witness, pin_name, release, witnesses};
 use crate::stored::catalog::{Catalog, Point, PointDraft, PointTables, manifest_name};
-use crate::stored::objects::PointId;
+use crate::stored::objects::{PackId, PointId};
+use crate::stored::rows::name_key;
+use crate::stored::store::Damaged;
 use crate::stored::table::PagedTable;
+use crate::upkeep::{delete_packs, needed_packs};
 
 /// These bound a round's memory, and the work that a kill can waste.
 const ROUND_NAMES_MAX: usize = 50_000;
 const ROUND_BYTES_MAX: u64 = 256 << 30;
 const DAY_MS: u64 = 86_400_000;
+
+const DISMISSED: &str = "another `backup create` or `backup prune` has dismissed this run; run it again";
+
+/// The snapshot has the folder that the run has just made in its target.
+#[derive(Debug)]
+pub struct InsideTheCluster;
+
+impl fmt::Display for InsideTheCluster {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("the target is stored in this very cluster, and would be lost with it; use another, and `pactfs backup forget` this one")
+    }
+}
+
+impl std::error::Error for InsideTheCluster {}
 
 pub struct Run<'r> {
     pub client: &'r Client,
@@ -30,8 +50,9 @@ pub struct Run<'r> {
 }
 
 impl Run<'_> {
-    /// It fails if `predecessor` does not stay the newest point.
-    pub async fn make_point(&mut self, predecessor: Option<PointId>) -> Result<Point> {
+    /// It fails if another run has entered the catalog since that was as `before`.
+    pub async fn make_point(&mut self, before: &Catalog, warn: impl Fn(&str)) -> Result<Point> {
+        let predecessor = before.points.last().copied();
         let (client, target, id) = (self.client, &self.sender.target.clone(), self.sender.run);
         let witnesses = witnesses(client, target).await?;
         let base = match predecessor.filter(|_| !self.is_afresh) {
@@ -48,8 +69,9 @@ impl Run<'_> {
             ),
             None => None,
         };
-        let catalog = target.change_catalog(|it| it.runs.extend((!it.runs.contains(&id)).then_some(id))).await?;
-        ensure!(catalog.points.last() == predecessor.as_ref(), "another point was made meanwhile");
+        // A draft is of use only to a run that trusts all that it was built on.
+        let draft = before.draft.filter(|it| witnesses.contains(&it.run) && it.has_base == base.is_some());
+        let draft = self.enter(before, draft, warn).await?;
 
         let pin = pin_name(target, id);
         client.create_snapshot(&pin).await?;
@@ -59,8 +81,6 @@ impl Run<'_> {
         let quotas = quotas(client).await?;
 
         let published = base.as_ref().map(|base| base.tables).unwrap_or_default();
-        // A draft is of use only to a run that trusts all that it was built on.
-        let draft = catalog.draft.filter(|it| witnesses.contains(&it.run) && it.has_base == base.is_some());
         let mut tables = draft.map_or(published, |draft| draft.tables);
         let (snapshot, pieces) = (self.sender.snapshot(), base.as_ref().map(|base| base.tables.pieces));
         // The cluster can say what has changed only if the tables show the whole of a snapshot that it still has.
@@ -77,6 +97,11 @@ impl Run<'_> {
             let names = self.apply(changes, &mut tables, pieces).await?;
             self.names_missed = if last_pin.is_some() { names } else { 0 };
         }
+        self.apply(changes::among_kept_files(&snapshot, target, tables.names).await?, &mut tables, pieces).await?;
+        if draft.is_some() {
+            // The `prune` of release 0.4.0 deletes the packs of a draft whose run has been dismissed.
+            needed_packs(target, tables).await?;
+        }
 
         let folder_quotas = snapshot.folder_quotas().await?.into_iter().map(|it| (it.path.to_string(), it.quota));
         let point = Point {
@@ -92,10 +117,65 @@ impl Run<'_> {
         };
         // Each request has found the snapshot by its name.
         ensure!(client.snapshots().await?.contains(taken), "the backup's snapshot was deleted or replaced meanwhile");
-        target.put_record(&manifest_name(id), &point).await?;
+        let name = manifest_name(id);
+        target.store.put_if_absent(&name, target.seal_record(&name, &point)).await?;
         let catalog = target.change_catalog(|it| it.publish(id)).await?;
-        ensure!(catalog.points.contains(&id), "another point was made meanwhile");
+        ensure!(catalog.points.contains(&id), DISMISSED);
         Ok(point)
+    }
+
+    /// Takes the place of all earlier runs, and frees what they hold outside `draft`. Gives that, unless it is damaged.
+    async fn enter(
+        &self,
+        before: &Catalog,
+        draft: Option<PointDraft>,
+        warn: impl Fn(&str),
+    ) -> Result<Option<PointDraft>> {
+        let (target, id) = (&self.sender.target, self.sender.run);
+        let (draft, needed) = match needed_packs(target, draft.map(|it| it.tables).unwrap_or_default()).await {
+            Err(error) if error.is::<Damaged>() => (None, HashSet::new()),
+            needed => (draft, needed?),
+        };
+        let enter = |it: &mut Catalog| {
+            if (it.points.last(), &it.runs, it.draft) == (before.points.last(), &before.runs, before.draft) {
+                (it.runs, it.draft) = (vec![id], draft);
+            }
+        };
+        let catalog = target.change_catalog(enter).await?;
+        ensure!(catalog.runs == [id], DISMISSED);
+        if let Err(error) = self.clear_away(&before.runs, &needed).await {
+            warn(&format!("what an earlier run has left stays until `pactfs backup prune`: {error:#}"));
+        }
+        target.store.keep_spare_room(catalog.spare_bytes()).await?;
+        target.store.make_shared_folder(&id.packs()).await?;
+        Ok(draft)
+    }
+
+    /// After a failure, leaves the catalog and frees what the run holds outside the draft.
+    pub async fn withdraw(&self, before: &Catalog) -> Result<()> {
+        let (target, id) = (&self.sender.target, self.sender.run);
+        let leave = |it: &mut Catalog| {
+            if it.runs == [id] {
+                it.runs.clear();
+            }
+        };
+        let catalog = target.change_catalog(leave).await?;
+        // A later point may have been built on this run's draft.
+        if catalog.runs.contains(&id) || catalog.points.last() != before.points.last() {
+            return Ok(());
+        }
+        let needed = needed_packs(target, catalog.draft.map(|it| it.tables).unwrap_or_default()).await?;
+        self.clear_away(&[id], &needed).await
+    }
+
+    /// The `runs` must have left the catalog, with no point made since they entered it.
+    async fn clear_away(&self, runs: &[PointId], needed: &HashSet<PackId>) -> Result<()> {
+        let target = &self.sender.target;
+        for &run in runs {
+            delete_packs(target, run, needed).await?;
+            target.store.sweep(&run.packs()).await?;
+        }
+        release(self.client, target).await
     }
 
     /// Gives how many names it has changed.
@@ -105,11 +185,12 @@ impl Run<'_> {
         tables: &mut PointTables,
         base: Option<PagedTable>,
     ) -> Result<u64> {
-        let (mut is_last, mut names) = (false, 0);
+        let (mut is_last, mut names, own_folder) = (false, 0, name_key(&self.sender.run.packs()));
         while !is_last {
             let (mut round, mut bytes) = (Vec::new(), 0_u64);
             while !is_last && round.len() < ROUND_NAMES_MAX && bytes < ROUND_BYTES_MAX {
                 match changes.try_next().await? {
+                    Some(change) if change.key.ends_with(&own_folder) => bail!(InsideTheCluster),
                     Some(change) if change.key.len() > SAVED_PATH_BYTES_MAX => {
                         self.lacks_deep_paths |= change.now.is_some()
                     }
@@ -124,15 +205,13 @@ impl Run<'_> {
             *tables = run_round(&mut self.sender, *tables, base.unwrap_or_default(), round).await?;
             if !is_last {
                 let draft = PointDraft { run: self.sender.run, has_base: base.is_some(), tables: *tables };
-                let mut is_first_try = true;
-                // A rival's draft is as good as ours, so we do not insist.
                 let save = |it: &mut Catalog| {
-                    if std::mem::take(&mut is_first_try) && it.runs.contains(&draft.run) {
+                    if it.runs == [draft.run] {
                         it.draft = Some(draft);
                     }
                 };
                 let catalog = self.sender.target.change_catalog(save).await?;
-                ensure!(catalog.runs.contains(&draft.run), "another point was made meanwhile");
+                ensure!(catalog.runs.contains(&draft.run), DISMISSED);
             }
         }
         Ok(names)

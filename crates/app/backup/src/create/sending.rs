@@ -3,9 +3,10 @@
 //! A task's *order* holds the target's keys. It is a file in the run's witness, which only administrators can enter, and the
 //! job's spec and logs hold only its path.
 
+use std::os::unix::fs::MetadataExt;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use pactfs_client::{FileRange, Files};
 use pactfs_job_api::{JobClient, JobState, Submission};
 use pactfs_types::FsPath;
@@ -14,14 +15,15 @@ use serde::{Deserialize, Serialize};
 use crate::register::{or_nothing, pin_name, witness};
 use crate::stored::cipher::BackupKey;
 use crate::stored::objects::{Blob, PACK_BYTES, Pack, PointId, Target, decode, encode};
-use crate::stored::store::{Store, TargetAddress};
+use crate::stored::store::{LABEL, Patience, Store, TargetAddress};
+use crate::upkeep::{check_blobs, delete_packs, stored_packs};
 
 const PIECES_PER_PACK_MAX: usize = 1024;
 const PACKS_AT_ONCE: usize = 12;
 const PACKS_AT_ONCE_IN_A_TASK: usize = 2;
 const PACKS_PER_TASK_MAX: usize = 64;
-/// After this a task fails, and the command waits for the target instead.
-const TASKS_PATIENCE: Duration = Duration::from_secs(30);
+/// After this a task fails, and the command waits for the target instead. An upload is silent, and many may share one link.
+const TASKS_PATIENCE: Patience = Patience { failing: Duration::from_secs(30), silent: Duration::from_secs(900) };
 /// A job that has no task running for this long, as on a cluster that is full, is given up.
 const QUEUEING_MAX: Duration = Duration::from_secs(30);
 
@@ -72,6 +74,7 @@ impl Sender {
         }
         self.bytes_sent += bytes;
         if let Some((jobs, _)) = self.jobs.as_ref().filter(|(_, bytes_min)| bytes >= *bytes_min.max(&1)) {
+            let earlier = stored_packs(&self.target, [self.run]).await?;
             match self.send_by_job(jobs, &packs).await {
                 Ok(blobs) => {
                     self.bytes_sent_by_workers += bytes;
@@ -79,6 +82,8 @@ impl Sender {
                 }
                 Err(error) => (self.jobs, self.why_not_by_workers) = (None, Some(format!("{error:#}"))),
             }
+            // The target may have no room for these bytes twice. If they stay, pruning finds them.
+            _ = delete_packs(&self.target, self.run, &earlier).await;
         }
         send_packs(&self.files, &self.target, self.run, packs, PACKS_AT_ONCE).await
     }
@@ -95,13 +100,15 @@ impl Sender {
                 self.files.put(&folder.join(&format!("orders/{task:08}"))?, encode(&order)).await?;
             }
             self.run_job(jobs, &folder).await?;
-            let mut blobs = Vec::new();
+            let (mut blobs, mut samples) = (Vec::new(), Vec::<Blob>::new());
             for (task, packs) in shares.enumerate() {
                 let part = self.files.read(&folder.join(&format!("sent/part-{task:05}"))?).await?;
                 let sent: Vec<Blob> = decode(&hex::decode(part.trim_ascii())?)?;
                 ensure!(sent.len() == packs.iter().map(Vec::len).sum::<usize>(), "task {task} answered another order");
+                samples.extend(sent.last());
                 blobs.extend(sent);
             }
+            check_blobs(&self.target, &samples).await.context("it cannot read what the workers have sent")?;
             Ok(blobs)
         };
         let sent = sent.await;
@@ -132,7 +139,12 @@ impl Sender {
 /// One task's work. It gives the line that the task prints.
 pub async fn send_order(files: &Files, order: &[u8]) -> Result<String> {
     let SendingOrder { address, key, run, packs } = decode(order)?;
-    let target = Target::open(Store::new(address, TASKS_PATIENCE)?, key).await?;
+    let target = Target::open(Store::open(address, TASKS_PATIENCE).await?, key).await?;
+    if let TargetAddress::Folder(folder) = &target.store.address {
+        // A task has an account of its own, and whoever may read the label must be able to read its packs.
+        let readers = folder.join(LABEL).metadata()?.mode() & 0o044;
+        rustix::process::umask(rustix::fs::Mode::from_raw_mode(0o077 & !readers));
+    }
     ensure!(target.catalog().await?.runs.contains(&run), "the run is over, or this machine sees another target there");
     Ok(hex::encode(encode(&send_packs(files, &target, run, packs, PACKS_AT_ONCE_IN_A_TASK).await?)))
 }

@@ -79,7 +79,7 @@ impl<'c> Draft<'c> {
     }
 
     /// Commits the operations that lead to `stage`, unless an earlier run has.
-    pub async fn reach(&mut self, stage: u64, ops: &[Op]) -> Result<()> {
+    pub async fn reach(&mut self, stage: u64, ops: &[Op], linked_symlinks: &[(FsPath, FsPath)]) -> Result<()> {
         if self.note.stage < stage {
             let next = Note { stage, ..self.note.clone() };
             let advance = async |txn: Transaction| {
@@ -87,6 +87,11 @@ impl<'c> Draft<'c> {
                     return Err(pactfs_types::Error::exists("another restore to the same name has taken over"));
                 }
                 run_in_parts(&txn, ops).await?;
+                for (link, path) in linked_symlinks {
+                    // A link that is expected is not followed.
+                    let expect = Op::Expect { path: link.clone(), inode: txn.lstat(link).await?.inode };
+                    txn.run(vec![expect, Op::Link { target: link.clone(), path: path.clone() }]).await?;
+                }
                 txn.write_note(&self.folder, next.to_bytes()).await
             };
             self.client.transact(advance).await?;

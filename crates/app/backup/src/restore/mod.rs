@@ -9,9 +9,9 @@ use std::future::ready;
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
-use pactfs_client::Client;
+use pactfs_client::{Client, Transaction};
 use pactfs_types::coordinator::{Request, Response};
-use pactfs_types::op::{Detail, Kind, Op, Removal};
+use pactfs_types::op::{Detail, Kind, Op, Removal, SYSTEM_FOLDER};
 use pactfs_types::quota::Quota;
 use pactfs_types::{Error, ErrorKind, FsPath};
 
@@ -21,6 +21,9 @@ use crate::stored::catalog::Point;
 use crate::stored::objects::{PointId, Target, decode};
 use crate::stored::rows::{SavedName, name_and_spans, name_key, path_in, tree_at};
 use crate::stored::table::Row;
+
+/// The note of a folder that was made above a restored tree. It gets its quota when the first tree in it is published.
+const AWAITS_QUOTA: &str = "restored, and awaits its quota";
 
 pub struct Restored {
     pub point: Point,
@@ -41,7 +44,11 @@ pub async fn restore(
     tell: impl Fn(&str),
 ) -> Result<Restored> {
     ensure!(client.whoami().await?.superuser, "only an administrator may restore a backup");
-    let to = &to.clone().without_final_slash();
+    let (from, to) = (&from.clone().without_final_slash(), &to.clone().without_final_slash());
+    ensure!(
+        to.names().next() != Some(SYSTEM_FOLDER),
+        "nothing can be restored into /{SYSTEM_FOLDER}, which the cluster keeps for itself; restore to another name"
+    );
     let plan = |point: PointId| {
         let plan = format!("{} {point} {from} {ROUND_ROW_BYTES} {ROUND_FILE_BYTES}", target.id());
         blake3::hash(plan.as_bytes()).to_string()
@@ -66,8 +73,14 @@ pub async fn restore(
     let old_draft = to.is_root().then(|| draft_folder(to)).transpose()?;
     published.retain(|name| old_draft.as_ref().is_none_or(|draft| draft.name() != Some(name.trim_start_matches('/'))));
     let old_draft = old_draft.map(|draft| tree_at(&[top.clone(), name_key(draft.as_str())].concat()));
+    let (system, kept) =
+        (FsPath::root().join(SYSTEM_FOLDER)?, FsPath::root().join(&format!("kept-by-jobs-{}", point.id))?);
+    let destination = |name: &str| to.join(name).map(|path| if path == system { kept.clone() } else { path });
     for name in &published {
-        let path = to.join(name)?;
+        let path = destination(name)?;
+        if path == kept {
+            tell(&format!("What jobs had removed, and the cluster had kept in {system}, comes back in {kept}."));
+        }
         ensure!(!client.exists(&path).await?, "{path} exists already, and nothing is replaced; restore to a new name");
     }
 
@@ -81,18 +94,18 @@ pub async fn restore(
     let mut planner = Planner::new(rows, &top, draft.top.clone())?;
     let (mut stage, mut bytes_written) = (0, 0);
     while let Some(round) = planner.next_round().await? {
-        draft.reach(stage + 1, &round.before).await?;
+        draft.reach(stage + 1, &round.before, &round.linked_symlinks).await?;
         stage += 2;
         if draft.note.stage < stage {
             bytes_written += round.writes.iter().map(|write| u64::from(write.span.bytes)).sum::<u64>();
             writing::write_spans(client, target, round.writes).await?;
         }
-        draft.reach(stage, &round.after).await?;
+        draft.reach(stage, &round.after, &[]).await?;
     }
 
     let mut last = Vec::new();
     for name in &published {
-        last.push(Op::Rename { from: draft.top.join(name)?, to: to.join(name)?, replace: false });
+        last.push(Op::Rename { from: draft.top.join(name)?, to: destination(name)?, replace: false });
     }
     last.extend(to.is_root().then(|| Op::Remove { path: draft.top.clone(), what: Removal::EmptyFolder }));
     last.push(Op::Remove { path: draft.folder.clone(), what: Removal::EmptyFolder });
@@ -103,9 +116,21 @@ pub async fn restore(
         last.extend(missing_quotas(client, point).await?);
     }
     if from == to {
-        last.extend(folder_quotas(point, to)?);
+        // No sooner, since the tree may be over them.
+        let quotas = folder_quotas(point, |folder| folder.below(to).is_some() && folder.below(&system).is_none())?;
+        last.extend(quotas.into_iter().map(|(_, set_quota)| set_quota));
     }
-    client.transact(async |txn| run_in_parts(&txn, &last).await).await?;
+    let above = folder_quotas(point, |folder| folder != to && to.below(folder).is_some())?;
+    let publish = async |txn: Transaction| {
+        run_in_parts(&txn, &last).await?;
+        for (folder, set_quota) in &above {
+            if txn.read_note(folder).await? == AWAITS_QUOTA {
+                txn.run(vec![Op::WriteNote { path: folder.clone(), note: Bytes::new() }, set_quota.clone()]).await?;
+            }
+        }
+        Ok(())
+    };
+    client.transact(publish).await?;
     Ok(Restored { point: point.clone(), files: planner.files, bytes_written })
 }
 
@@ -116,31 +141,42 @@ async fn saved_name(target: &Target, point: &Point, path: &FsPath) -> Result<Sav
 
 /// Makes the missing folders above `path` as they were, since their owners and modes may be all that keeps it private.
 async fn make_parents(client: &Client, target: &Target, point: &Point, path: &FsPath) -> Result<()> {
-    let (mut above, mut makes, mut sets) = (path.parent(), Vec::new(), Vec::new());
-    while let Some(folder) = above {
+    let mut missing = Vec::new();
+    for folder in std::iter::successors(path.parent(), FsPath::parent) {
         if client.exists(&folder).await? {
             break;
         }
         let SavedName { stat, xattrs } = saved_name(target, point, &folder).await?;
-        makes.insert(0, Op::Mkdir { path: folder.clone(), parents: false, mode: Some(PRIVATE) });
+        let has_quota = point.folder_quotas.iter().any(|(path, _)| path == folder.as_str());
+        let mut sets =
+            Vec::from_iter(has_quota.then(|| Op::WriteNote { path: folder.clone(), note: AWAITS_QUOTA.into() }));
         sets.extend(set_xattrs(&folder, xattrs).chain([set_attributes(folder.clone(), stat)]));
-        above = folder.parent();
+        missing.push((folder, sets));
     }
-    makes.extend(sets);
-    Ok(client.transact(async |txn| run_in_parts(&txn, &makes).await).await?)
+    let make = async |txn: Transaction| {
+        let mut sets = Vec::new();
+        for (folder, its_sets) in missing.iter().rev() {
+            // Another restore may have made it meanwhile.
+            if !txn.exists(folder).await? {
+                txn.run(vec![Op::Mkdir { path: folder.clone(), parents: false, mode: Some(PRIVATE) }]).await?;
+                sets.extend_from_slice(its_sets);
+            }
+        }
+        run_in_parts(&txn, &sets).await
+    };
+    Ok(client.transact(make).await?)
 }
 
 fn unless_absent(error: Error) -> Result<Bytes, Error> {
     if matches!(error.kind, ErrorKind::NotFound | ErrorKind::NotADirectory) { Ok(Bytes::new()) } else { Err(error) }
 }
 
-/// They are set as the tree is published and no sooner, since it may be over them.
-fn folder_quotas(point: &Point, top: &FsPath) -> Result<Vec<Op>> {
+fn folder_quotas(point: &Point, is_wanted: impl Fn(&FsPath) -> bool) -> Result<Vec<(FsPath, Op)>> {
     let mut ops = Vec::new();
     for (folder, Quota { bytes, files }) in &point.folder_quotas {
         let path: FsPath = folder.parse()?;
-        if path.below(top).is_some() {
-            ops.push(Op::SetFolderQuota { path, bytes: Some(*bytes), files: Some(*files) });
+        if is_wanted(&path) {
+            ops.push((path.clone(), Op::SetFolderQuota { path, bytes: Some(*bytes), files: Some(*files) }));
         }
     }
     Ok(ops)

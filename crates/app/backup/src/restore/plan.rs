@@ -1,15 +1,17 @@
 //! Turning a point's rows into rounds of operations. The same rows always give the same rounds, which is what resuming rests on.
 
+use std::ops::Range;
+
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use futures::TryStreamExt;
 use futures::stream::BoxStream;
 use pactfs_types::FsPath;
-use pactfs_types::op::{AttributeChange, IfExists, Kind, Op, XattrChange};
+use pactfs_types::op::{AttributeChange, IfExists, Kind, Op, SYSTEM_FOLDER, XattrChange};
 
 use crate::scratch::Scratch;
 use crate::stored::objects::decode;
-use crate::stored::rows::{SavedName, SavedSpan, SavedStat, offset_in, path_in, tree_at};
+use crate::stored::rows::{SavedName, SavedSpan, SavedStat, name_key, offset_in, path_in, tree_at};
 use crate::stored::table::Row;
 
 /// Far below the 24 MiB that a transaction may change.
@@ -20,6 +22,8 @@ pub const ROUND_FILE_BYTES: u64 = 8 << 30;
 pub struct Round {
     /// Makes the names.
     pub before: Vec<Op>,
+    /// Symbolic links, each with a further name to be given with those.
+    pub linked_symlinks: Vec<(FsPath, FsPath)>,
     pub writes: Vec<SpanWrite>,
     /// Shares the bytes that are there by then, and gives finished files and folders their attributes.
     pub after: Vec<Op>,
@@ -36,6 +40,8 @@ pub struct Planner {
     /// `None` once they have ended.
     rows: Option<BoxStream<'static, Result<Row>>>,
     top_key_bytes: usize,
+    /// The keys of what jobs had removed.
+    kept: Range<Bytes>,
     draft: FsPath,
     /// The latest name and its ancestors. A further name of a file has no attributes to be given.
     open: Vec<(Bytes, FsPath, Option<SavedStat>)>,
@@ -47,7 +53,8 @@ pub struct Planner {
 impl Planner {
     pub fn new(rows: BoxStream<'static, Result<Row>>, top: &[u8], draft: FsPath) -> Result<Self> {
         let (inodes, spans) = (Scratch::new()?, Scratch::new()?);
-        Ok(Self { rows: Some(rows), top_key_bytes: top.len(), draft, open: Vec::new(), inodes, spans, files: 0 })
+        let kept = tree_at(&name_key(&format!("/{SYSTEM_FOLDER}")));
+        Ok(Self { rows: Some(rows), top_key_bytes: top.len(), kept, draft, open: Vec::new(), inodes, spans, files: 0 })
     }
 
     pub async fn next_round(&mut self) -> Result<Option<Round>> {
@@ -77,10 +84,15 @@ impl Planner {
         self.close(round, |open| !tree_at(open).contains(&key));
         let path = self.draft.join(&path_in(&key[self.top_key_bytes..])?)?;
         self.files += u64::from(stat.kind != Kind::Dir);
-        if !matches!(stat.kind, Kind::Dir | Kind::Symlink)
-            && let Some(target) = self.inodes.first(&stat.inode, &path)?
+        // A name that is only kept does not count among a file's links.
+        let is_kept = self.kept.contains(&key);
+        if stat.kind != Kind::Dir
+            && let Some(target) = self.inodes.first(&(is_kept, stat.inode), &path)?
         {
-            round.before.push(Op::Link { target, path: path.clone() });
+            match stat.kind {
+                Kind::Symlink => round.linked_symlinks.push((target, path.clone())),
+                _ => round.before.push(Op::Link { target, path: path.clone() }),
+            }
             self.open.push((key, path, None));
             return Ok(());
         }

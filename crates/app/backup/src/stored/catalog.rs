@@ -1,14 +1,15 @@
-//! The catalog says which points exist and which runs may still make one. It changes by compare-and-swap, so there are no locks.
+//! The catalog says which points exist and which run may still make one. It changes by compare-and-swap, so there are no locks.
 //!
-//! A run enters the catalog before it writes anything, and builds only on the newest point and on the packs of listed runs.
-//! Pruning keeps those. Publishing a point dismisses all other runs, which can then publish nothing, and begin again.
+//! A run enters the catalog before it writes anything, and by that dismisses all earlier runs, which can then publish nothing.
+//! It builds only on the newest point, the draft and its own packs. Pruning keeps those.
 
 use anyhow::{Context, Result, ensure};
 use pactfs_types::Position;
 use pactfs_types::quota::{Quota, QuotaSubject};
 use serde::{Deserialize, Serialize};
 
-use super::objects::{PointId, Target};
+use super::objects::{PACKS, PointId, Target};
+use super::store::LABEL;
 use super::table::PagedTable;
 
 const CATALOGS: &str = "catalog";
@@ -20,11 +21,17 @@ const RACES_MAX: usize = 100;
 pub struct Catalog {
     /// Oldest first.
     pub points: Vec<PointId>,
+    /// Only release 0.4.0 lists more than one.
     pub runs: Vec<PointId>,
     pub draft: Option<PointDraft>,
 }
 
 impl Catalog {
+    /// Enough to store its successor, with some to spare.
+    pub fn spare_bytes(&self) -> usize {
+        (16 * self.points.len()).max(16 << 10).next_power_of_two()
+    }
+
     pub fn publish(&mut self, run: PointId) {
         if self.runs.contains(&run) {
             self.points.push(run);
@@ -33,7 +40,7 @@ impl Catalog {
     }
 }
 
-/// How far one of the runs has got, for the next to go on from. Since format 4.
+/// How far a run has got, for the next to go on from. Since format 4.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub struct PointDraft {
     pub run: PointId,
@@ -82,7 +89,17 @@ impl Target {
             numbers.sort_unstable();
             let catalog = match numbers.last() {
                 Some(&newest) => self.record(&catalog_name(newest)).await?,
-                None => self.store.list(POINTS).await?.objects.is_empty().then(Catalog::default),
+                None => {
+                    let is_new = self.store.list(POINTS).await?.objects.is_empty()
+                        && self.store.list(PACKS).await?.folders.is_empty();
+                    // A disk that has been unmounted looks the same.
+                    ensure!(
+                        self.store.get(LABEL).await?.is_some(),
+                        "{} now has no {LABEL}; mount its disk",
+                        self.store.address
+                    );
+                    is_new.then(Catalog::default)
+                }
             };
             if let Some(catalog) = catalog {
                 return Ok((numbers, catalog));
@@ -105,7 +122,8 @@ impl Target {
                 }
                 return Ok(new);
             }
-            self.put_record(&catalog_name(newest + 1), &new).await?;
+            let name = catalog_name(newest + 1);
+            self.store.put_in_spare_room(&name, self.seal_record(&name, &new)).await?;
         }
         anyhow::bail!("the catalog of {} keeps changing; try again", self.store.address)
     }

@@ -126,9 +126,9 @@ impl Target {
         &self.cipher.salt
     }
 
-    pub(crate) async fn put_record(&self, name: &str, record: &impl Serialize) -> Result<()> {
+    pub(crate) fn seal_record(&self, name: &str, record: &impl Serialize) -> object_store::PutPayload {
         let stored = self.cipher.seal(name, &encode(record));
-        self.store.put_if_absent(name, [&stored[..], &sum(&stored)].concat().into()).await
+        [&stored[..], &sum(&stored)].concat().into()
     }
 
     pub(crate) async fn record<T: DeserializeOwned>(&self, name: &str) -> Result<Option<T>> {

@@ -3,26 +3,63 @@
 use std::collections::BTreeMap;
 use std::fmt;
 use std::ops::Range;
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
+use futures::TryStreamExt;
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
-use object_store::{ClientOptions, Error, ObjectStore, ObjectStoreExt, PutMode, PutPayload, RetryConfig};
+use object_store::{
+    ClientOptions, Error, GetOptions, GetResultPayload, ObjectStore, ObjectStoreExt, PutMode, PutPayload, RetryConfig,
+};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Semaphore, watch};
 
 /// The object that makes a folder or a prefix a target.
 pub const LABEL: &str = "pactfs-backup.json";
+/// Random bytes that are deleted when a full target must take a new catalog.
+const SPARE_ROOM: &str = "spare-room";
+/// The library has this in the name of a file that it is writing.
+const UNFINISHED: char = '#';
 const REQUESTS_MAX: usize = 32;
 const REQUEST_TIME_MAX: Duration = Duration::from_secs(3600);
 /// A request that has taken this long is reported, and goes on.
 const SLOW: Duration = Duration::from_secs(60);
 const PAUSE_MAX: Duration = Duration::from_secs(10);
+const SET_GROUP_ID: u32 = 0o2000;
+
+/// How long a request may go on.
+#[derive(Clone, Copy)]
+pub struct Patience {
+    /// It is tried again until this has passed.
+    pub failing: Duration,
+    /// It is given up once the target has sent nothing for this long.
+    pub silent: Duration,
+}
+
+impl From<Duration> for Patience {
+    fn from(time: Duration) -> Self {
+        Self { failing: time, silent: time.max(Duration::from_secs(1)) }
+    }
+}
+
+/// The target has answered, and an object is not what was stored.
+#[derive(Debug)]
+pub struct Damaged(String);
+
+impl fmt::Display for Damaged {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
+impl std::error::Error for Damaged {}
 
 /// Where a target is, with what it takes to get in. Since format 4.
 #[derive(Clone, Serialize, Deserialize)]
@@ -47,6 +84,17 @@ impl TargetAddress {
         }
         Ok(Self::S3 { bucket: bucket.to_owned(), prefix: prefix.trim_matches('/').to_owned(), variables })
     }
+
+    /// The machine or the server on which the address means this target.
+    pub(crate) fn host(&self) -> String {
+        let Self::S3 { variables, .. } = self else {
+            return rustix::system::uname().nodename().to_string_lossy().into_owned();
+        };
+        let url =
+            ["AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL", "AWS_ENDPOINT"].iter().find_map(|name| variables.get(*name));
+        let without_password = url.and_then(|url| url.trim_end_matches('/').rsplit('@').next());
+        without_password.unwrap_or("Amazon").to_owned()
+    }
 }
 
 impl fmt::Display for TargetAddress {
@@ -64,23 +112,29 @@ pub struct Store {
     pub trouble: watch::Sender<Option<String>>,
     objects: Box<dyn ObjectStore>,
     top: Path,
-    patience: Duration,
+    patience: Patience,
+    last_heard: Mutex<Instant>,
     requests: Semaphore,
 }
 
 /// The last parts of the names directly below a prefix.
+#[derive(Default)]
 pub struct Children {
     pub objects: Vec<String>,
     pub folders: Vec<String>,
 }
 
 impl Store {
-    /// A request is tried again until `patience` has passed.
-    pub fn new(address: TargetAddress, patience: Duration) -> Result<Arc<Self>> {
+    pub async fn open(address: TargetAddress, patience: Patience) -> Result<Arc<Self>> {
         let (objects, top): (Box<dyn ObjectStore>, _) = match &address {
             TargetAddress::Folder(folder) => {
-                let existing = folder.ancestors().find(|it| it.exists()).context("there is no root folder")?;
-                let top = existing.canonicalize()?.join(folder.strip_prefix(existing)?);
+                let folder = folder.clone();
+                let resolving = tokio::task::spawn_blocking(move || {
+                    let existing = folder.ancestors().find(|it| it.exists()).context("there is no root folder")?;
+                    anyhow::Ok(existing.canonicalize()?.join(folder.strip_prefix(existing)?))
+                });
+                let resolved = tokio::time::timeout(patience.silent, resolving).await;
+                let top = resolved.map_err(|_| silent(&address, patience))???;
                 (Box::new(LocalFileSystem::new().with_fsync(true)), Path::from_absolute_path(top)?)
             }
             TargetAddress::S3 { bucket, prefix, variables } => {
@@ -99,19 +153,27 @@ impl Store {
             }
         };
         let (trouble, requests) = (watch::Sender::new(None), Semaphore::new(REQUESTS_MAX));
-        Ok(Arc::new(Self { address, trouble, objects, top, patience, requests }))
+        Ok(Arc::new(Self {
+            address,
+            trouble,
+            objects,
+            top,
+            patience,
+            last_heard: Mutex::new(Instant::now()),
+            requests,
+        }))
     }
 
     pub async fn get(&self, name: &str) -> Result<Option<Bytes>> {
         let path = self.path(name);
-        self.persist(|| async { if_found(async { self.objects.get(&path).await?.bytes().await }.await) }).await
+        self.persist(|| async { if_found(self.fetch(&path, None).await) }).await
     }
 
     /// Gives fewer bytes if the object ends early.
     pub async fn get_range(&self, name: &str, range: Range<u64>) -> Result<Option<Bytes>> {
         let path = self.path(name);
         self.persist(|| async {
-            match if_found(self.objects.get_range(&path, range.clone()).await) {
+            match if_found(self.fetch(&path, Some(range.clone())).await) {
                 Err(_) if self.objects.head(&path).await?.size < range.end => Ok(Some(Bytes::new())),
                 read => read,
             }
@@ -119,17 +181,75 @@ impl Store {
         .await
     }
 
+    async fn fetch(&self, path: &Path, range: Option<Range<u64>>) -> Result<Bytes, Error> {
+        let found = self.objects.get_opts(path, GetOptions::new().with_range(range)).await?;
+        let GetResultPayload::Stream(parts) = found.payload else { return found.bytes().await };
+        let parts: Vec<Bytes> = parts.inspect_ok(|_| *self.last_heard.lock() = Instant::now()).try_collect().await?;
+        Ok(parts.concat().into())
+    }
+
     /// Stores an object durably and whole, unless there is one of that name. Nothing is ever overwritten.
     pub async fn put_if_absent(&self, name: &str, content: PutPayload) -> Result<()> {
-        let path = self.path(name);
+        self.persist(|| self.try_put(name, content.clone())).await
+    }
+
+    /// The same, but a refusal costs the spare room. Not every server says when it is full, so any refusal does.
+    pub async fn put_in_spare_room(&self, name: &str, content: PutPayload) -> Result<()> {
         self.persist(|| async {
-            self.check_mounted(name).await?;
-            match self.objects.put_opts(&path, content.clone(), PutMode::Create.into()).await {
-                // S3 also says this of a rival's request that may yet fail.
-                Err(Error::AlreadyExists { .. }) => self.confirm(name).await?,
-                result => drop(result?),
+            if self.try_put(name, content.clone()).await.is_ok() {
+                return Ok(());
             }
-            self.check_mounted(name).await
+            _ = self.objects.delete(&self.path(SPARE_ROOM)).await;
+            self.try_put(name, content.clone()).await
+        })
+        .await
+    }
+
+    pub async fn keep_spare_room(&self, bytes: usize) -> Result<()> {
+        let path = self.path(SPARE_ROOM);
+        let kept = self.persist(|| async { if_found(self.objects.head(&path).await) }).await?;
+        match kept {
+            Some(kept) if kept.size >= bytes as u64 => return Ok(()),
+            Some(_) => self.delete(SPARE_ROOM).await?,
+            None => {}
+        }
+        let mut noise = vec![0_u8; bytes];
+        rand::fill(&mut noise[..]);
+        self.put_if_absent(SPARE_ROOM, noise.into()).await
+    }
+
+    async fn try_put(&self, name: &str, content: PutPayload) -> Result<(), Error> {
+        self.check_mounted(name).await?;
+        match self.objects.put_opts(&self.path(name), content, PutMode::Create.into()).await {
+            // S3 also says this of a rival's request that may yet fail.
+            Err(Error::AlreadyExists { .. }) => {
+                self.objects.head(&self.path(name)).await.map_err(passing)?;
+                // An earlier try of ours may have linked the file, and then failed to sync its folders.
+                self.sync_way_to(name).await?;
+            }
+            result => drop(result?),
+        }
+        self.check_mounted(name).await
+    }
+
+    /// Makes a folder durably, for every account that may write to the target's own folder or to the one above this.
+    pub async fn make_shared_folder(&self, prefix: &str) -> Result<()> {
+        let TargetAddress::Folder(top) = &self.address else { return Ok(()) };
+        let make = |top: PathBuf, folder: PathBuf| {
+            std::fs::create_dir_all(&folder)?;
+            let above = [top.metadata()?, folder.join("..").metadata()?];
+            let model = above.iter().max_by_key(|it| (it.mode() & 0o002, it.mode() & 0o020)).expect("there are two");
+            // Some filesystems have neither groups nor modes.
+            _ = std::os::unix::fs::chown(&folder, Some(model.uid()), None);
+            _ = std::os::unix::fs::chown(&folder, None, Some(model.gid()));
+            _ = std::fs::set_permissions(&folder, PermissionsExt::from_mode(model.mode() | SET_GROUP_ID | 0o700));
+            std::io::Result::Ok(())
+        };
+        self.persist(|| async {
+            self.check_mounted(prefix).await?;
+            let (top, folder) = (top.clone(), top.join(prefix));
+            tokio::task::spawn_blocking(move || make(top, folder)).await.map_err(passing)?.map_err(passing)?;
+            self.sync_way_to(prefix).await
         })
         .await
     }
@@ -147,9 +267,7 @@ impl Store {
         Ok(())
     }
 
-    /// An earlier try of ours may have linked the file, and then failed to sync its folders.
-    async fn confirm(&self, name: &str) -> Result<(), Error> {
-        self.objects.head(&self.path(name)).await.map_err(passing)?;
+    async fn sync_way_to(&self, name: &str) -> Result<(), Error> {
         if let TargetAddress::Folder(top) = &self.address {
             for folder in top.join(name).ancestors().take_while(|it| it.starts_with(top)) {
                 tokio::fs::File::open(folder).await.map_err(passing)?.sync_all().await.map_err(passing)?;
@@ -167,6 +285,13 @@ impl Store {
     }
 
     pub async fn list(&self, prefix: &str) -> Result<Children> {
+        if let TargetAddress::Folder(top) = &self.address {
+            let list = || async {
+                let folder = top.join(prefix);
+                tokio::task::spawn_blocking(move || list_folder(folder)).await.map_err(passing)?.map_err(passing)
+            };
+            return self.persist(list).await;
+        }
         let path = self.path(prefix);
         let found = self.persist(|| self.objects.list_with_delimiter(Some(&path))).await?;
         let name = |path: &Path| path.filename().map(str::to_owned);
@@ -182,14 +307,21 @@ impl Store {
     }
 
     /// Removes what killed writers have left in a folder, which no listing shows, and then the folder if it is empty.
-    pub fn sweep(&self, prefix: &str) {
-        let TargetAddress::Folder(top) = &self.address else { return };
-        for file in std::fs::read_dir(top.join(prefix)).into_iter().flatten().flatten() {
-            if file.file_name().to_string_lossy().contains('#') {
-                _ = std::fs::remove_file(file.path());
+    pub async fn sweep(&self, prefix: &str) -> Result<()> {
+        let TargetAddress::Folder(top) = &self.address else { return Ok(()) };
+        let sweep = |folder: PathBuf| {
+            for file in std::fs::read_dir(&folder).into_iter().flatten().flatten() {
+                if file.file_name().to_string_lossy().contains(UNFINISHED) {
+                    _ = std::fs::remove_file(file.path());
+                }
             }
-        }
-        _ = std::fs::remove_dir(top.join(prefix));
+            _ = std::fs::remove_dir(folder);
+        };
+        self.persist(|| async {
+            let folder = top.join(prefix);
+            tokio::task::spawn_blocking(move || sweep(folder)).await.map_err(passing)
+        })
+        .await
     }
 
     fn path(&self, name: &str) -> Path {
@@ -200,20 +332,26 @@ impl Store {
         let _turn = self.requests.acquire().await?;
         let (began, mut pause, mut has_waited) = (Instant::now(), Duration::from_millis(100), false);
         loop {
-            let mut answer = std::pin::pin!(request());
+            let (mut answer, sent) = (std::pin::pin!(request()), Instant::now());
+            let silence = || sent.max(*self.last_heard.lock()).elapsed();
             let answer = loop {
-                match tokio::time::timeout(SLOW, &mut answer).await {
-                    Ok(answer) => break answer,
-                    Err(_) => self.trouble.send_replace(Some("the target is slow to answer".to_owned())),
-                };
-                has_waited = true;
+                let wait = SLOW.min(self.patience.silent.saturating_sub(silence()));
+                if let Ok(answer) = tokio::time::timeout(wait, &mut answer).await {
+                    break answer;
+                }
+                ensure!(silence() < self.patience.silent, silent(&self.address, self.patience));
+                if sent.elapsed() >= SLOW {
+                    self.trouble.send_replace(Some("the target is slow to answer".to_owned()));
+                    has_waited = true;
+                }
             };
+            *self.last_heard.lock() = Instant::now();
             match answer {
                 Ok(value) => {
                     self.trouble.send_if_modified(|trouble| has_waited && trouble.take().is_some());
                     return Ok(value);
                 }
-                Err(error) if may_pass(&error) && began.elapsed() < self.patience => {
+                Err(error) if may_pass(&error) && began.elapsed() < self.patience.failing => {
                     self.trouble.send_replace(Some(format!("waiting for the target: {error}")));
                 }
                 Err(error) => bail!("cannot use {}: {error}", self.address),
@@ -224,8 +362,37 @@ impl Store {
     }
 
     pub fn damaged(&self, name: &str, how: &str) -> anyhow::Error {
-        anyhow!("the backup in {} is damaged: {name} {how}", self.address)
+        Damaged(format!("the backup in {} is damaged: {name} {how}", self.address)).into()
     }
+}
+
+/// The library's listing leaves out each name that it fails to look at, and so takes a failing disk for an empty one.
+fn list_folder(folder: PathBuf) -> std::io::Result<Children> {
+    let mut children = Children::default();
+    let entries = match std::fs::read_dir(folder) {
+        Err(error) if error.kind() == std::io::ErrorKind::NotFound => return Ok(children),
+        entries => entries?,
+    };
+    for entry in entries {
+        let entry = entry?;
+        let name = entry.file_name().to_string_lossy().into_owned();
+        if entry.file_type()?.is_dir() {
+            children.folders.push(name);
+        } else if !name.contains(UNFINISHED) {
+            children.objects.push(name);
+        }
+    }
+    Ok(children)
+}
+
+fn silent(address: &TargetAddress, patience: Patience) -> anyhow::Error {
+    anyhow::anyhow!("cannot use {address}: it has not answered for {}", humantime::format_duration(patience.silent))
+}
+
+/// Whether a write was refused for lack of room, by the words of Linux and of the usual S3 servers.
+pub fn is_full(error: &anyhow::Error) -> bool {
+    let words = ["No space left", "quota exceeded", "QuotaExceeded", "StorageFull", "Insufficient Storage"];
+    words.iter().any(|words| error.to_string().contains(words))
 }
 
 /// The library sorts a listing's errors into no kinds, so those are known by S3's codes.

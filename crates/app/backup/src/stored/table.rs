@@ -191,15 +191,18 @@ impl PageWriter<'_> {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use rand::{Rng, SeedableRng};
 
     use super::*;
-    use crate::stored::store::{Store, TargetAddress};
+    use crate::stored::store::{Patience, Store, TargetAddress};
 
     #[tokio::test]
     async fn every_version_of_a_table_matches_a_map() {
         let folder = tempfile::tempdir().unwrap();
-        let store = Store::new(TargetAddress::Folder(folder.path().into()), std::time::Duration::ZERO).unwrap();
+        let patience = Patience { failing: Duration::ZERO, silent: Duration::MAX };
+        let store = Store::open(TargetAddress::Folder(folder.path().into()), patience).await.unwrap();
         Target::found(&store, None).await.unwrap();
         let target = Target::open(store, None).await.unwrap();
         let (mut random, key) = (rand::rngs::StdRng::seed_from_u64(1), |n: u32| Bytes::from(format!("{n:05}")));

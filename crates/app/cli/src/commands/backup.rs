@@ -31,7 +31,7 @@ pub enum BackupCommand {
     /// Read all that the points need, and check it. Exits 1 if anything is damaged. It needs no cluster
     #[command(after_help = "Example:\n  pactfs backup verify /mnt/vault")]
     Verify(TargetArgs),
-    /// Delete all but the newest points. It needs no cluster
+    /// Delete all but the newest points, once those have been verified. It needs no cluster
     #[command(after_help = "Example:\n  pactfs backup prune --keep 2000 /mnt/vault")]
     Prune {
         #[command(flatten)]
@@ -83,7 +83,7 @@ impl TargetArgs {
 
     async fn open(&self, context: &Context) -> Result<Target> {
         let (address, key) = self.load()?;
-        let store = Store::new(address, context.timeout)?;
+        let store = Store::open(address, context.timeout.into()).await?;
         let mut troubles = store.trouble.subscribe();
         tokio::spawn(async move {
             while troubles.changed().await.is_ok() {

@@ -117,7 +117,7 @@ async fn status(context: &Context, client: &Client) -> Result<()> {
         "block_size": status.layout.block_bytes,
         "copies": status.layout.copies,
         "backups": Vec::from_iter(backups.iter().map(|it| {
-            json!({"target": it.target, "age_seconds": it.age().as_secs(), "trouble": it.trouble})
+            json!({"target": it.target, "age_seconds": it.age().map(|age| age.as_secs()), "trouble": it.trouble})
         })),
         "advice": status.advice,
         "dashboard": dashboard,
@@ -153,9 +153,10 @@ async fn status(context: &Context, client: &Client) -> Result<()> {
             row!["workers", format!("{} live, {busy_slots} of {slots} slots busy, {jobs} jobs", workers.len())],
             row!["dashboard", or_dash(dashboard.map(|url| format!("{url}; `pactfs dashboard` lets you in")))],
         ];
-        let backups = backups
-            .iter()
-            .map(|it| row!["backup", format!("{}, {} behind", it.target, humantime::format_duration(it.age()))]);
+        let backups = backups.iter().map(|it| match it.age() {
+            Some(age) => row!["backup", format!("{}, {} behind", it.target, humantime::format_duration(age))],
+            None => row!["backup", format!("{}, no point yet", it.target)],
+        });
         table(rows.into_iter().chain(backups).chain(status.advice.iter().map(|advice| row!["to do", advice])))
     })
 }

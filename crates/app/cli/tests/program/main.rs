@@ -34,6 +34,7 @@ mod namenode_jobs;
 mod namenode_room;
 mod namesakes;
 mod offsite;
+mod offsite_faults;
 mod old_folders;
 mod operations;
 mod quotas;

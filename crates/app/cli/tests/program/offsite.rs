@@ -2,7 +2,8 @@
 
 use pactfs_client::{Client, Options};
 use pactfs_cluster::ClusterShape;
-use pactfs_types::op::XattrChange;
+use pactfs_types::FsPath;
+use pactfs_types::op::{Op, XattrChange};
 
 use crate::support::{Cluster, small};
 
@@ -142,6 +143,66 @@ fn a_file_comes_back_below_folders_that_are_as_private_as_they_were() {
     let survey = || ["/home", "/home/ada"].map(|path| cluster.json(&format!("stat {path}")));
     let rights = || survey().map(|it| [it["mode"].clone(), it["owner"].clone(), it["group"].clone()]);
     let before = rights();
-    cluster.sh("pactfs backup create vault; pactfs rm -r /home; pactfs backup restore vault /home/ada/secret");
-    assert_eq!(rights(), before);
+    cluster.sh("pactfs mkdir /home/ada/project; pactfs backup create vault");
+    for path in ["secret", "project/"] {
+        cluster.sh(&format!("pactfs rm -r /home; pactfs backup restore vault /home/ada/{path}"));
+        assert_eq!(rights(), before);
+    }
+}
+
+#[test]
+fn a_folder_above_a_restored_tree_gets_its_quota_even_if_the_tree_exceeds_it() {
+    let cluster = Cluster::new();
+    cluster.sh("echo ACGT | pactfs put - /lab/run/reads; pactfs quota set --folder /lab --bytes 2
+        pactfs backup create vault; pactfs rm -r /lab; pactfs backup restore vault /lab/run");
+    let quotas = cluster.json("quota list");
+    assert!(quotas.as_array().unwrap().iter().any(|it| it["name"] == "/lab" && it["bytes_max"] == 2), "{quotas}");
+}
+
+#[test]
+fn a_point_holds_what_a_failed_job_has_removed_for_as_long_as_the_cluster_does() {
+    let cluster = Cluster::with(ClusterShape { schedulers: 1, workers: 1, ..small() });
+    let spec = "name = 'pack'\ninput = ['/reads']\noutput = '/packed'\nmax_attempts = 1\n\
+        [map]\ncommand = 'cat; pactfs rm /reads/a; pactfs rm -r /tree'\n[reduce]\ncommand = 'false'\ntasks = 1\n";
+    std::fs::write(cluster.scratch().join("job.toml"), spec).unwrap();
+    cluster.sh("echo one | pactfs put - /reads/a; echo two | pactfs put - /tree/b; pactfs backup create vault");
+    assert_eq!(cluster.try_sh("pactfs job run job.toml").code, Some(1));
+    cluster.try_sh("pactfs stat /tree").failed(1, "/tree");
+    assert_eq!(cluster.json("backup create vault")["files"], 2);
+    assert!(!cluster.sh("pactfs backup create vault --compare-all 2>&1").contains("only by comparing"));
+    cluster.try_sh("pactfs backup restore vault /.pactfs/removed").failed(1, "restore to another name");
+    cluster
+        .sh("pactfs rm -r /reads; pactfs backup restore vault; pactfs get -r /$(pactfs ls / | grep kept-by-jobs) back");
+    assert_eq!(cluster.sh("find back -type f | xargs cat | sort"), "one\ntwo\n");
+    cluster.sh("pactfs rm -r /.pactfs/removed/admin/$(pactfs ls /.pactfs/removed/admin)");
+    assert_eq!(cluster.json("backup create vault")["files"], 2);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn two_names_of_one_symbolic_link_come_back_as_one() {
+    let cluster = Cluster::new();
+    let client = Client::connect(&cluster.client_config().unwrap(), Options::default()).unwrap();
+    cluster.sh("pactfs mkdir /t; pactfs ln -s nowhere /t/a");
+    let [a, b, new_a, new_b] = ["/t/a", "/t/b", "/new/a", "/new/b"].map(|path| path.parse::<FsPath>().unwrap());
+    let expect = Op::Expect { path: a.clone(), inode: client.lstat(&a).await.unwrap().inode };
+    client.run(vec![expect, Op::Link { target: a, path: b }]).await.unwrap();
+    cluster.sh("pactfs backup create vault; pactfs backup restore vault /t /new");
+    assert_eq!(client.lstat(&new_a).await.unwrap().inode, client.lstat(&new_b).await.unwrap().inode);
+}
+
+/// Moves `/deep/0` down to the bottom of `times` chains of folders.
+pub fn bury(cluster: &Cluster, chain: &str, times: usize) {
+    cluster.sh(&format!(
+        "for n in $(seq {times}); do pactfs mkdir -p /deep/$n/{chain}; pactfs mv /deep/$((n - 1)) /deep/$n/{chain}d; done"
+    ));
+}
+
+#[test]
+fn a_tree_of_any_depth_delays_no_point() {
+    let cluster = Cluster::new();
+    cluster.sh("pactfs mkdir -p /deep/0; pactfs backup create vault");
+    bury(&cluster, &"d/".repeat(1900), 15);
+    let chain = format!("{}/", "d".repeat(250)).repeat(16);
+    cluster.sh(&format!("pactfs mkdir -p /{chain}; pactfs mv /deep /{chain}d"));
+    assert!(cluster.sh("timeout 100 pactfs backup create vault 2>&1").contains("lacks the paths of over"));
 }

@@ -124,3 +124,52 @@ fn a_series_keeps_its_newest_and_clears_what_killed_commands_have_left() {
         format!("by-hand\n{}\n{}\n", names[1], names[2])
     );
 }
+
+#[test]
+fn of_two_backups_with_one_name_only_the_one_that_is_meant_is_deleted() {
+    let cluster = Cluster::new();
+    cluster.sh("mkdir monday tuesday");
+    let [monday, tuesday] =
+        ["monday", "tuesday"].map(|day| cluster.json(&format!("admin backup {day}/meta"))["position"].take());
+    cluster.try_sh("pactfs admin backup delete meta").failed(1, &format!("give one of meta@{monday}"));
+    cluster.sh(&format!("pactfs admin backup delete meta@{monday}"));
+    assert_eq!(cluster.json("admin backup list")[0]["position"], tuesday);
+}
+
+#[test]
+fn a_series_keeps_its_newest_wherever_they_are_and_counts_no_damaged_file_nor_deletes_a_foreign_one() {
+    let cluster = Cluster::new();
+    let add = || cluster.json("admin backup daily --keep 2")["name"].as_str().unwrap().to_owned();
+    let listed = || cluster.sh("pactfs admin backup list | cut -d' ' -f1");
+    cluster.sh("mkdir daily safe");
+    let foreign = add();
+    cluster.sh("pactfs cluster down --dir cluster; rm -r cluster/nn? cluster/dn?");
+    cluster.up().unwrap();
+    let moved = add();
+    cluster.sh(&format!("mv daily/{moved} safe"));
+    let sound = add();
+    assert_eq!(listed(), format!("{moved}\n{sound}\n"));
+    let damaged = add();
+    cluster.sh(&format!("truncate --size -1 daily/{damaged}"));
+    let newest = add();
+    assert_eq!(listed(), format!("{sound}\n{damaged}\n{newest}\n"));
+    assert_eq!(cluster.sh("ls daily"), format!("{foreign}\n{}", listed()));
+}
+
+#[test]
+fn a_forced_finish_names_files_of_any_depth_and_spares_snapshots_whose_datanodes_may_return() {
+    let cluster = Cluster::new();
+    cluster.sh("echo ACGT | pactfs put - /old; pactfs admin wait-safe; pactfs snapshot create sunday");
+    let down: Vec<String> = serde_json::from_value(cluster.json("blocks /old")[0]["datanodes"].take()).unwrap();
+    let other = ["dn1", "dn2", "dn3", "dn4"].into_iter().find(|name| !down.iter().any(|it| it == name)).unwrap();
+    cluster.kill(other).unwrap();
+    cluster.sh("pactfs truncate --size 0 /old; echo TGCA | pactfs put - /deep/0/bottom");
+    crate::offsite::bury(&cluster, &format!("{}/", "d".repeat(250)).repeat(15), 70);
+    cluster.sh("pactfs admin backup monday; pactfs cluster down --dir cluster; rm -r cluster/nn?");
+    start_all_but(&cluster, &Vec::from_iter(down.iter().map(String::as_str)));
+    let restored = cluster.try_sh(&format!("{RESTORE} monday"));
+    assert!(String::from_utf8_lossy(&restored.stdout).contains("/.../bottom\n"), "{}", restored.stderr);
+    cluster.sh(&format!("{RESTORE} --finish --force"));
+    cluster.up().unwrap();
+    assert_eq!(cluster.sh("pactfs cat --at sunday /old"), "ACGT\n");
+}

@@ -126,3 +126,11 @@ fn a_user_is_shown_no_name_that_a_listing_would_not_show() {
     cluster.try_sh("pactfs snapshot diff old other").failed(1, "no snapshot named");
     cluster.try_sh("pactfs snapshot diff old new /nowhere").failed(1, "neither old nor new has /nowhere");
 }
+
+#[test]
+fn a_link_to_a_folder_is_followed() {
+    let cluster = Cluster::new();
+    cluster.sh("echo 1 | pactfs put - /run7/calls; pactfs ln -s run7 /latest; pactfs snapshot create old
+        pactfs rm /run7/calls; pactfs snapshot create new");
+    assert_eq!(cluster.sh("pactfs snapshot diff old new /latest"), "changed  /latest/\nremoved  /latest/calls\n");
+}

@@ -1,0 +1,195 @@
+//! Backups whose target is damaged, full, silent or shared, and whose commands are killed, paused or run side by side.
+
+use std::process::{Child, Stdio};
+
+use pactfs_cluster::ClusterShape;
+use pactfs_types::config::Layout;
+
+use crate::support::{Cluster, can_mount, eventually, fresh_accounts, skip, small};
+
+fn with_large_blocks() -> Cluster {
+    Cluster::with(ClusterShape { layout: Layout { block_bytes: 4 << 20, copies: 2 }, ..small() })
+}
+
+/// Whatever is mounted at `disk`, until this is dropped.
+struct Mounted<'c>(&'c Cluster);
+
+impl<'c> Mounted<'c> {
+    fn small_disk(cluster: &'c Cluster, size: &str) -> Option<Self> {
+        let mounting = cluster.try_sh(&format!("mkdir disk; mount -t tmpfs -o size={size} tmpfs disk"));
+        if mounting.code != Some(0) {
+            skip(&format!("it takes the right to mount: {}", mounting.stderr));
+        }
+        (mounting.code == Some(0)).then(|| Self(cluster))
+    }
+}
+
+impl Drop for Mounted<'_> {
+    fn drop(&mut self) {
+        self.0.try_sh("umount --lazy disk || fusermount3 -uz disk");
+    }
+}
+
+/// A command that is killed when this is dropped.
+struct Background(Child);
+
+impl Background {
+    /// Starts `backup create`, and returns once it has said `words`.
+    fn create_until(cluster: &Cluster, flags: &[&str], words: &str) -> Self {
+        let said = tempfile::NamedTempFile::new().unwrap();
+        let mut command = cluster.command(["backup", "create", "disk/vault"]);
+        let creating = Self(command.args(flags).stdout(Stdio::null()).stderr(said.reopen().unwrap()).spawn().unwrap());
+        eventually(words, || std::fs::read_to_string(&said).unwrap().contains(words));
+        creating
+    }
+}
+
+impl Drop for Background {
+    fn drop(&mut self) {
+        _ = self.0.kill();
+        _ = self.0.wait();
+    }
+}
+
+/// Has a command stall with one of two packs stored, on a disk of 34 MiB that `disk/ballast` keeps from holding both.
+fn stalled_create(cluster: &Cluster, flags: &[&str]) -> Background {
+    cluster.sh("head -c 28M /dev/urandom | pactfs put - /reads; head -c 34M /dev/zero > disk/ballast || true
+        truncate --size -1M disk/ballast");
+    let creating = Background::create_until(cluster, flags, "waiting for the target");
+    cluster.sh("truncate --size 7M disk/ballast");
+    eventually("a pack is stored", || !cluster.sh("find disk/vault -size +8M ! -name '*#*' || true").is_empty());
+    creating
+}
+
+#[test]
+fn no_point_is_pruned_unless_those_that_stay_are_sound() {
+    let cluster = Cluster::new();
+    cluster.sh("for day in 1 2 3; do head -c 9999 /dev/urandom | pactfs put - /$day; pactfs backup create vault; done");
+    let points = cluster.json("backup list vault");
+    let [older, newest] = [1, 2].map(|nth| points[nth]["point"].as_str().unwrap().to_owned());
+    for victim in [format!("spoilt/points/{newest}"), format!("$(find spoilt/packs/{newest} -type f -size +9000c)")] {
+        cluster
+            .sh(&format!("rm -rf spoilt; cp -r vault spoilt; echo rotten | dd of={victim} bs=1 seek=20 conv=notrunc"));
+        cluster.try_sh("pactfs backup prune --keep 1 spoilt").failed(1, "nothing was deleted");
+        cluster.sh(&format!("pactfs backup restore spoilt --point {older} /2 /again; pactfs rm /again"));
+    }
+}
+
+#[test]
+fn a_killed_first_run_is_no_point_and_leaves_its_room_to_the_next() {
+    let cluster = with_large_blocks();
+    let Some(_disk) = Mounted::small_disk(&cluster, "34m") else { return };
+    drop(stalled_create(&cluster, &[]));
+    let shown = cluster.sh("until pactfs status | grep '^backup'; do sleep 1; done");
+    cluster.sh("rm disk/ballast; timeout 100 pactfs backup create disk/vault; pactfs backup verify disk/vault");
+    assert!(shown.contains("no point yet"), "{shown}");
+}
+
+#[test]
+fn a_run_is_waited_for_while_it_lives_and_dismissed_once_it_is_silent() {
+    let cluster = with_large_blocks();
+    let Some(_disk) = Mounted::small_disk(&cluster, "34m") else { return };
+    let mut first = stalled_create(&cluster, &["--afresh"]);
+    let mut second = Background::create_until(&cluster, &[], "waiting for another");
+    cluster.sh(&format!("kill -STOP {}; mount -o remount,size=200m disk", first.0.id()));
+    assert!(second.0.wait().unwrap().success());
+    cluster.sh(&format!("pactfs backup prune --keep 1 disk/vault; kill -CONT {}", first.0.id()));
+    assert!(first.0.wait().unwrap().success());
+    assert_eq!(cluster.json("backup verify disk/vault")["points"], 2);
+}
+
+#[test]
+fn a_draft_outlasts_its_run_and_pruning_but_is_not_used_once_a_pack_has_gone() {
+    let cluster = Cluster::new();
+    let Some(_disk) = Mounted::small_disk(&cluster, "2m") else { return };
+    cluster.sh("head -c 100K /dev/urandom | pactfs put - /a; pactfs truncate --size 300GiB /a
+        head -c 1M /dev/urandom | pactfs put - /b");
+    for (loss, sent_kib) in [("true", 1024), ("find disk/vault/packs -size +99k -delete", 1124)] {
+        cluster.sh("rm -rf disk/vault; head -c 1M /dev/zero > disk/ballast");
+        for _ in 0..2 {
+            drop(Background::create_until(&cluster, &["--afresh"], "waiting for the target"));
+        }
+        cluster.sh(&format!("pactfs backup prune --keep 1 disk/vault; rm disk/ballast; {loss}"));
+        assert_eq!(cluster.json("backup create disk/vault")["bytes_sent"], sent_kib << 10);
+        cluster.sh("pactfs backup prune --keep 1 disk/vault; pactfs backup verify disk/vault");
+    }
+}
+
+#[test]
+fn a_target_with_no_byte_free_can_be_pruned_with_or_without_its_spare_room() {
+    let cluster = Cluster::new();
+    let Some(_disk) = Mounted::small_disk(&cluster, "1m") else { return };
+    for loss in ["true", "rm disk/vault/spare-room"] {
+        cluster.sh(&format!(
+            "for day in 1 2; do echo $day | pactfs put - /notes; pactfs backup create disk/vault; done; {loss}
+            cat /dev/zero > disk/ballast || pactfs backup prune --keep 1 disk/vault --timeout 5s; rm disk/ballast"
+        ));
+        assert_eq!(cluster.json("backup verify disk/vault")["points"], 1);
+    }
+}
+
+#[test]
+fn a_silent_server_is_given_up_after_the_timeout() {
+    let server = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let listing = Cluster::stopped(small()).try_sh(&format!(
+        "env -i PATH=$PATH AWS_ACCESS_KEY_ID=a AWS_SECRET_ACCESS_KEY=b AWS_ENDPOINT_URL=http://{} \
+         timeout 100 pactfs backup list s3://vault --timeout 1s",
+        server.local_addr().unwrap()
+    ));
+    listing.failed(1, "has not answered for 1s");
+}
+
+#[test]
+fn a_service_can_read_and_prune_what_tasks_of_other_accounts_have_sent() {
+    if !rustix::process::geteuid().is_root() {
+        return skip("it takes root to change accounts");
+    }
+    let cluster =
+        Cluster::stopped(ClusterShape { schedulers: 1, workers: 1, task_accounts: Some(fresh_accounts()), ..small() });
+    cluster.sh("chmod 711 .; install $(which pactfs) program; install -d -m 777 -o 65534 vault");
+    cluster.up().unwrap();
+    let said = cluster.sh("install -o 65534 $PACTFS_CLUSTER service.toml; umask 022
+        service() { setpriv --reuid 65534 --regid 65534 --clear-groups ./program --cluster service.toml backup $* --json; }
+        for day in 1 2; do echo $day | pactfs put - /notes; service create vault --workers-above 1; done
+        service prune --keep 1 vault; service verify vault");
+    assert_eq!(said.replace(' ', "").matches(r#""bytes_sent_by_workers":2"#).count(), 2, "{said}");
+}
+
+#[test]
+fn a_target_on_the_clusters_own_mount_is_refused() {
+    if !can_mount() {
+        return;
+    }
+    let cluster = Cluster::new();
+    cluster.sh("mkdir disk");
+    let _mount =
+        (Mounted(&cluster), Background(cluster.command(["mount", "disk"]).stdout(Stdio::null()).spawn().unwrap()));
+    eventually("it is mounted", || cluster.try_sh("mountpoint disk").code == Some(0));
+    cluster.try_sh("pactfs backup create disk/vault").failed(1, "in this very cluster");
+}
+
+#[test]
+fn a_target_whose_files_cannot_be_examined_does_not_pass_for_empty() {
+    let cluster = Cluster::new();
+    cluster.sh("pactfs backup create vault; chmod 400 vault/catalog vault/points");
+    let is_root = rustix::process::geteuid().is_root();
+    let obeying_modes = if is_root { "setpriv --bounding-set -dac_override,-dac_read_search" } else { "" };
+    let listing = cluster.try_sh(&format!("{obeying_modes} pactfs backup list vault"));
+    cluster.sh("chmod 700 vault/catalog vault/points");
+    listing.failed(1, "Permission denied");
+}
+
+#[test]
+fn targets_with_one_address_on_two_machines_are_watched_apart() {
+    if !rustix::process::geteuid().is_root() {
+        return skip("it takes root to name a machine");
+    }
+    let cluster = Cluster::new();
+    let create =
+        |machine, flags| format!("unshare --uts sh -c 'hostname {machine}; pactfs backup create vault {flags}'");
+    cluster.sh(&format!("{}; mv vault near; {}; mv vault far", create("near", ""), create("far", "--afresh")));
+    cluster.try_sh(&create("far", "")).failed(1, "mount its disk");
+    cluster.sh(&format!("mv near vault; {}; {}", create("near", ""), create("sharing-with-near", "")));
+    let shown = cluster.sh("until pactfs status | grep /vault; do sleep 1; done");
+    assert!(shown.lines().count() == 3 && shown.contains("/vault on far is"), "{shown}");
+}
