@@ -99,7 +99,7 @@ macro_rules! requests {
             $(let $copied = $copied.to_owned();)*
             self.serve(async move {
                 interrupts.lock().insert(id, $call.interrupt.clone());
-                match kernel.$name($($argument),*).await {
+                match kernel.tree.watch(stringify!($name), kernel.$name($($argument),*)).await {
                     Ok($answer) => $send,
                     Err(errno) => $reply.error(errno),
                 }
@@ -174,9 +174,9 @@ impl Filesystem for Dispatch {
                     file => tree.read(&*file?, range).await,
                 }
             };
-            match read.await {
+            match tree.watch("read", read).await {
                 Ok(parts) => reply.data_vectored(&Vec::from_iter(parts.iter().map(|part| IoSlice::new(part)))),
-                Err(fault) => reply.error(fault.into()),
+                Err(errno) => reply.error(errno),
             }
         });
     }
@@ -205,9 +205,9 @@ impl Filesystem for Dispatch {
         };
         let is_streaming = self.written_at.lock().elapsed() < STREAM_LINGER_TIME;
         let has_ended = self.begin(async move {
-            match async { tree.edit(&*file?, edit).await }.await {
+            match tree.watch("write", async { tree.edit(&*file?, edit).await }).await {
                 Ok(()) => reply.written(bytes),
-                Err(fault) => reply.error(fault.into()),
+                Err(errno) => reply.error(errno),
             }
         });
         if has_ended {

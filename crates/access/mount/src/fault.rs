@@ -41,6 +41,7 @@ impl From<Error> for FuseError {
             | ErrorKind::Unknown => Errno::EIO,
         };
         tracing::warn!("{error}");
+        crate::trouble::note_cause(error);
         Self(errno)
     }
 }

@@ -48,9 +48,15 @@ impl HostedMount {
         self.served.settle_for_participants(socket).await
     }
 
-    /// Commits what is left. It fails if any write has been lost since the mount began, whether or not its writer noticed.
-    pub async fn finish(self) -> Result<()> {
-        self.served.finish().await
+    /// Resolves once a call has failed for a reason that may pass, such as an outage. That is known before the caller is told.
+    pub async fn interruption(&self) -> pactfs_types::Error {
+        self.served.tree.trouble.interruption.wait().await.clone()
+    }
+
+    /// Commits what is left. It fails if any write has been lost or refused since the mount began, or any call has met
+    /// trouble, whether or not its program noticed.
+    pub async fn finish(&self) -> Result<()> {
+        self.served.finish().await.and_then(|()| self.served.check_no_trouble())
     }
 }
 

@@ -18,6 +18,7 @@
 //! | `snapshots` | `/.snapshots`, which is read-only |
 //! | `data` | a second, read-only filesystem, which a worker serves to its tasks |
 //! | `attributes`, `fault` | stats, owners and errors as POSIX has them |
+//! | `trouble` | calls that have failed through no fault of their program's |
 
 mod attributes;
 mod call;
@@ -64,6 +65,7 @@ mod tenants;
 mod tenure;
 mod threads;
 mod tree;
+mod trouble;
 mod upkeep;
 mod writing;
 

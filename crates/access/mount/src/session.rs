@@ -43,7 +43,7 @@ pub struct Mount {
 
 /// A tree whose requests are being answered, whoever has mounted it.
 pub struct Served {
-    tree: Arc<Tree>,
+    pub tree: Arc<Tree>,
     /// Closes when the kernel has ended the session.
     serving: watch::Receiver<()>,
 }
@@ -107,8 +107,9 @@ impl Mount {
     pub async fn finish(self) -> Result<()> {
         if !self.served.tree.is_transaction {
             self.served.tree.take_failure();
+            return self.served.finish().await;
         }
-        self.served.finish().await
+        self.served.finish().await.and_then(|()| self.served.check_no_trouble())
     }
 }
 
@@ -148,6 +149,10 @@ impl Served {
             }
         }));
         Ok(())
+    }
+
+    pub fn check_no_trouble(&self) -> Result<()> {
+        self.tree.trouble.first.get().map_or(Ok(()), |error| bail!("a call on the mount has failed: {error}"))
     }
 
     pub async fn finish(&self) -> Result<()> {

@@ -31,6 +31,7 @@ use crate::snapshots::{READ_ONLY, Snapshots, is_past};
 use crate::state::bare_stat;
 use crate::tenants::{Tenant, Tenants};
 use crate::threads::Threads;
+use crate::trouble::Trouble;
 
 pub struct Tree {
     pub tenants: Tenants,
@@ -59,6 +60,7 @@ pub struct Tree {
     pub door: Door,
     pub site_links: SiteLinks,
     pub snapshots: Snapshots,
+    pub trouble: Trouble,
     pub buffers: Buffers,
     pub read_ahead_budget: ReadAheadBudget,
     pub has_ended: AtomicBool,
@@ -95,6 +97,7 @@ impl Tree {
             holding: Holding::default(),
             site_links: SiteLinks::new(door.mounted_on.clone()),
             snapshots: Snapshots::default(),
+            trouble: Trouble::default(),
             door,
             buffers: Buffers::default(),
             read_ahead_budget: ReadAheadBudget::default(),

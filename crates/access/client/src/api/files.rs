@@ -109,6 +109,15 @@ impl Files {
         }
     }
 
+    /// For a participant whose work has gone wrong, perhaps unnoticed: the owner will not commit. For anybody else it does
+    /// nothing.
+    pub async fn doom(&self, why: pactfs_types::Error) -> Result<()> {
+        match &self.0 {
+            Backend::Joined(participant) => participant.doom(why).await,
+            _ => Ok(()),
+        }
+    }
+
     /// The file has been written, or whoever wanted it knows that it has not.
     pub async fn settle(&self, name: &str) -> Result<()> {
         match &self.0 {

@@ -124,7 +124,7 @@ impl ParticipantBudget {
             JoinAction::Apply { ops, .. } => ops.len(),
             JoinAction::Read(ranges) => ranges.len(),
             JoinAction::Describe | JoinAction::Store { .. } | JoinAction::Flush | JoinAction::Enlist => return Ok(()),
-            JoinAction::Owe(_) | JoinAction::Settle(_) | JoinAction::Append(_) => return Ok(()),
+            JoinAction::Owe(_) | JoinAction::Settle(_) | JoinAction::Append(_) | JoinAction::Doom(_) => return Ok(()),
         };
         let bytes = ops * size_of::<Op>() + wire::encode(action).len();
         let (before, after) = {

@@ -116,6 +116,10 @@ impl Participant {
         self.call(JoinAction::Flush, &[]).await.map(drop)
     }
 
+    pub async fn doom(&self, why: Error) -> Result<()> {
+        self.call(JoinAction::Doom(why), &[]).await.map(drop)
+    }
+
     pub async fn owe(&self, name: &str) -> Result<()> {
         self.call(JoinAction::Owe(name.to_owned()), &[]).await.map(drop)
     }

@@ -69,6 +69,8 @@ pub enum JoinAction {
     Settle(String),
     /// Since format 3. The body is one part of a stream.
     Append(StreamPlace),
+    /// Since format 5. The transaction must never commit, for this reason.
+    Doom(pactfs_types::Error),
 }
 
 impl JoinAction {

@@ -11,7 +11,7 @@ use pactfs_types::op::{Answer, Op};
 use pactfs_types::used_rows::ReadRow;
 use pactfs_types::{Error, Result};
 use parking_lot::Mutex;
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, SetOnce};
 
 use super::budget::ParticipantBudget;
 use super::protocol::{JoinAction, Request, Response, TxnDescription, take};
@@ -33,6 +33,7 @@ pub struct JoinService {
     pub places_to_stay: Semaphore,
     pub settlers: Settlers,
     pub unfinished: Unfinished,
+    pub doom: SetOnce<Error>,
     /// A transaction for each named snapshot being read, so that a name cannot change its meaning in mid-file.
     snapshots: Mutex<BTreeMap<String, Arc<OwnedTxn>>>,
     activity: Mutex<ParticipantActivity>,
@@ -79,6 +80,7 @@ impl JoinService {
             places_to_stay: Semaphore::new(places_to_stay),
             settlers: Settlers::default(),
             unfinished: Unfinished::default(),
+            doom: SetOnce::new(),
             snapshots: Mutex::default(),
             activity: Mutex::default(),
             missed_snapshots: Mutex::default(),
@@ -147,6 +149,10 @@ impl JoinService {
                 Response::Description(self.describe())
             }
             JoinAction::Enlist => return Err(Error::invalid("only a process with a connection of its own can enlist")),
+            JoinAction::Doom(why) => {
+                _ = self.doom.set(Error::new(why.kind, format!("{:.1000}", why.message)));
+                Response::Done
+            }
             JoinAction::Owe(name) => {
                 self.unfinished.add(&name);
                 Response::Done

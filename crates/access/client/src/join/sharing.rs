@@ -77,10 +77,15 @@ impl Sharing {
         self.service.snapshots_read()
     }
 
-    /// Fails if a participant still [owes](crate::Files::owe) a file. Call it when their work has ended, before the
-    /// commit.
+    /// Fails if a participant still [owes](crate::Files::owe) a file, or has [doomed](crate::Files::doom) the
+    /// transaction. Call it when their work has ended, before the commit.
     pub fn check_finished(&self) -> Result<()> {
-        self.service.unfinished.check()
+        self.service.doom.get().map_or_else(|| self.service.unfinished.check(), |why| Err(why.clone()))
+    }
+
+    /// Resolves once a participant has [doomed](crate::Files::doom) the transaction.
+    pub async fn doomed(&self) -> Error {
+        self.service.doom.wait().await.clone()
     }
 
     /// Cuts the participants off, and says whether any of them made a request. If none did, none will be acted on.

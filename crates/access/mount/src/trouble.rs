@@ -1,0 +1,70 @@
+//! Calls that have failed for want of room, or through the system's trouble.
+//!
+//! A program may take a failed read for the end of its file, and a shell goes on after a failed `echo`. So after such a call its
+//! exit status proves nothing, and whoever would commit its work, or report it complete, must know. Every answer to the kernel
+//! passes through here, and the failure is on record before the program hears of it.
+
+use std::cell::Cell;
+
+use fuser::Errno;
+use pactfs_types::{Error, ErrorKind};
+use tokio::sync::SetOnce;
+
+use crate::tenants::Tenants;
+use crate::tree::Tree;
+
+tokio::task_local! {
+    /// The last error that this request has turned into a mere number.
+    static CAUSE: Cell<Option<Error>>;
+}
+
+#[derive(Default)]
+pub struct Trouble {
+    pub first: SetOnce<Error>,
+    /// The first that another try might not meet, such as an outage or a lost lock.
+    pub interruption: SetOnce<Error>,
+}
+
+pub fn note_cause(error: Error) {
+    _ = CAUSE.try_with(|cause| cause.set(Some(error)));
+}
+
+impl Tree {
+    /// Gives the `answer` to the FUSE request of this name.
+    pub async fn watch<T, E: Into<Errno>>(
+        &self,
+        request: &str,
+        answer: impl Future<Output = Result<T, E>>,
+    ) -> Result<T, Errno> {
+        let answer = async { answer.await.map_err(|fault| (fault.into(), CAUSE.with(Cell::take))) };
+        let (errno, cause) = match CAUSE.scope(Cell::new(None), answer).await {
+            Ok(answer) => return Ok(answer),
+            Err(failure) => failure,
+        };
+        if let Some(error) = trouble_of(request, errno, cause) {
+            if !matches!(error.kind, ErrorKind::NoSpace | ErrorKind::Corrupt | ErrorKind::Invalid) {
+                _ = self.trouble.interruption.set(error.clone());
+            }
+            if let (Ok(()), Tenants::One(tenant)) = (self.trouble.first.set(error.clone()), &self.tenants) {
+                _ = Box::pin(tenant.files.doom(error)).await;
+            }
+        }
+        Err(errno)
+    }
+}
+
+/// Nothing if `errno` is a true answer, as "no such file" is.
+fn trouble_of(request: &str, errno: Errno, cause: Option<Error>) -> Option<Error> {
+    let kind = match (errno, request) {
+        // That is one file's limit, which `cp -a` may meet.
+        (Errno::ENOSPC, "setxattr") | (_, "statfs") => return None,
+        (Errno::ENOSPC | Errno::EDQUOT, _) => ErrorKind::NoSpace,
+        (Errno::EIO | Errno::ENOLCK | Errno::EBUSY, _) | (Errno::ESTALE, "read") => ErrorKind::Unavailable,
+        (Errno::ESTALE, "write") => ErrorKind::Invalid,
+        _ => return None,
+    };
+    let bare = || Error::new(kind, std::io::Error::from_raw_os_error(errno.code()).to_string());
+    let cause = cause.filter(|cause| cause.kind != ErrorKind::Invalid).unwrap_or_else(bare);
+    // No commit of the caller's is in doubt.
+    Some(if cause.kind == ErrorKind::Unknown { Error::unavailable(cause.message) } else { cause })
+}
