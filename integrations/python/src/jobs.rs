@@ -1,11 +1,8 @@
 //! Bindings for submitting jobs and watching them.
 
 use std::path::PathBuf;
-use std::sync::Arc;
 
-use pactfs_host::{Host, Network};
 use pactfs_job_api::{JobClient, Submission};
-use pactfs_net::TlsNetwork;
 use pactfs_types::{Error, Result};
 use pyo3::prelude::*;
 
@@ -20,13 +17,7 @@ pub struct Jobs(Local<JobClient>);
 impl Jobs {
     #[new]
     fn new(cluster: Option<PathBuf>, timeout_s: f64) -> PyResult<Self> {
-        Local::make(|| {
-            let config = config(cluster)?;
-            let network = TlsNetwork::new(&config.credentials).map_err(|error| Error::invalid(error.to_string()))?;
-            let network: Arc<dyn Network> = Arc::new(network);
-            Ok(JobClient::new(&Host::current(), &network, &config.roster, timeout(timeout_s)?))
-        })
-        .map(Self)
+        Local::make(|| Ok(JobClient::connect(&config(cluster)?, timeout(timeout_s)?)?)).map(Self)
     }
 
     fn submit_file(&self, py: Python, spec: PathBuf, again: bool) -> PyResult<String> {

@@ -63,6 +63,7 @@ mod config;
 mod data;
 mod join;
 mod link;
+mod run_fence;
 mod sorting;
 mod spool;
 mod txn;
@@ -93,5 +94,6 @@ pub use join::{
     descriptors::WaryListener,
     protocol::{JoinConnection, ShortPath},
 };
+pub use run_fence::{RUN_VARIABLE, run_fence};
 pub use sorting::{Sorted, Sorter};
 pub use spool::{Spool, SpooledPage};

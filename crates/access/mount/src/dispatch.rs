@@ -199,6 +199,7 @@ impl Filesystem for Dispatch {
             return if is_moving { reply.written(bytes) } else { reply.error(Errno::ESTALE) };
         }
         let (file, data) = (tree.file(handle), Bytes::copy_from_slice(data));
+        file.iter().for_each(|file| tree.log_copies.add(file.node.inode, &data));
         let edit = match how.contains(WriteFlags::FUSE_WRITE_CACHE) {
             true => Edit::WriteBack { offset, data },
             false => Edit::Write { offset, data, appends: flags.0 & O_APPEND != 0, thread },

@@ -48,6 +48,16 @@ impl HostedMount {
         self.served.settle_for_participants(socket).await
     }
 
+    /// Has it keep a copy in `folder` of the first `bytes_max` that are written to each log.
+    pub fn copy_logs(&self, folder: std::path::PathBuf, bytes_max: u64) {
+        _ = self.served.tree.log_copies.room.set((folder, bytes_max));
+    }
+
+    /// Each comes with the path by which its log was opened.
+    pub fn take_log_copies(&self) -> Vec<(pactfs_types::FsPath, std::fs::File)> {
+        self.served.tree.log_copies.take()
+    }
+
     /// Resolves once a call has failed for a reason that may pass, such as an outage. That is known before the caller is told.
     pub async fn interruption(&self) -> pactfs_types::Error {
         self.served.tree.trouble.interruption.wait().await.clone()

@@ -12,7 +12,7 @@
 //! | `tree`, `nodes`, `state`, `stats` | what the mount holds, and the numbers by which the kernel knows it |
 //! | `names`, `changes`, `recall`, `listing_cache`, `site_links` | names, attributes, and what is remembered of them |
 //! | `opening`, `open_file`, `opener`, `reading`, `read_ahead`, `spill` | open files, and what they read |
-//! | `writing`, `layer`, `commits`, `copying`, `upkeep`, `logs` | what has yet to commit, and committing it |
+//! | `writing`, `layer`, `commits`, `copying`, `upkeep`, `logs`, `log_copies` | what has yet to commit, and committing it |
 //! | `leases`, `tenure`, `locks`, `lock_table`, `fences` | keeping other clients out |
 //! | `door`, `following`, `reloading`, `holding` | system calls on our own mount, and moving a node on to a newer version |
 //! | `snapshots` | `/.snapshots`, which is read-only |
@@ -42,6 +42,7 @@ mod listing_cache;
 mod listings;
 mod lock_table;
 mod locks;
+mod log_copies;
 mod logs;
 mod long_listing;
 mod names;

@@ -16,8 +16,12 @@ pub const LOG_FLAGS: i32 = O_WRONLY | O_APPEND | O_NONBLOCK | O_ASYNC;
 
 impl Tree {
     pub fn note_if_log(&self, node: &Node, flags: OpenFlags) {
+        if flags.0 & LOG_FLAGS != LOG_FLAGS {
+            return;
+        }
+        self.log_copies.begin(node);
         // On other mounts, a file can seem to have gone that has not.
-        if flags.0 & LOG_FLAGS == LOG_FLAGS && !self.is_transaction && self.max_age.is_zero() {
+        if !self.is_transaction && self.max_age.is_zero() {
             node.state.lock().is_log = true;
         }
     }

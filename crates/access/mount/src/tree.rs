@@ -22,6 +22,7 @@ use crate::fences::Fences;
 use crate::holding::Holding;
 use crate::layer::Buffers;
 use crate::listing_cache::ListingCache;
+use crate::log_copies::LogCopies;
 use crate::nodes::{Link, Node, Nodes};
 use crate::open_file::OpenFile;
 use crate::opener::Opener;
@@ -61,6 +62,7 @@ pub struct Tree {
     pub site_links: SiteLinks,
     pub snapshots: Snapshots,
     pub trouble: Trouble,
+    pub log_copies: LogCopies,
     pub buffers: Buffers,
     pub read_ahead_budget: ReadAheadBudget,
     pub has_ended: AtomicBool,
@@ -98,6 +100,7 @@ impl Tree {
             site_links: SiteLinks::new(door.mounted_on.clone()),
             snapshots: Snapshots::default(),
             trouble: Trouble::default(),
+            log_copies: LogCopies::default(),
             door,
             buffers: Buffers::default(),
             read_ahead_budget: ReadAheadBudget::default(),

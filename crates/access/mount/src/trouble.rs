@@ -63,7 +63,7 @@ fn trouble_of(request: &str, errno: Errno, cause: Option<Error>) -> Option<Error
         (Errno::ESTALE, "write") => ErrorKind::Invalid,
         _ => return None,
     };
-    let bare = || Error::new(kind, std::io::Error::from_raw_os_error(errno.code()).to_string());
+    let bare = || Error { kind, message: std::io::Error::from_raw_os_error(errno.code()).to_string(), conflict: None };
     let cause = cause.filter(|cause| cause.kind != ErrorKind::Invalid).unwrap_or_else(bare);
     // No commit of the caller's is in doubt.
     Some(if cause.kind == ErrorKind::Unknown { Error::unavailable(cause.message) } else { cause })

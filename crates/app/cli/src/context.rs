@@ -5,15 +5,12 @@
 //! the command itself is free to block on stdin, stdout and local files.
 
 use std::path::PathBuf;
-use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
 use clap::Args;
 use pactfs_client::{CLUSTER_VARIABLE, Client, ClientConfig, Files, Options, TRANSACTION_VARIABLE, check_joinable};
-use pactfs_host::{Host, Network};
 use pactfs_job_api::JobClient;
-use pactfs_net::TlsNetwork;
 use pactfs_types::Error;
 use pactfs_worker::RunLink;
 use serde::Serialize;
@@ -59,9 +56,7 @@ impl Context {
     }
 
     pub fn jobs(&self, timeout: Duration) -> Result<JobClient> {
-        let config = self.config()?;
-        let network: Arc<dyn Network> = Arc::new(TlsNetwork::new(&config.credentials)?);
-        Ok(JobClient::new(&Host::current(), &network, &config.roster, timeout))
+        Ok(JobClient::connect(&self.config()?, timeout)?)
     }
 
     /// The way to the worker of the batch script that this process runs in, unless `--cluster` names another file.

@@ -10,7 +10,7 @@
 //! | `flags`, `selection`, `environment` | what several commands' flags share |
 //! | `login` | what the program provides |
 
-#![forbid(unsafe_code)]
+#![deny(unsafe_code)]
 
 mod environment;
 mod flags;

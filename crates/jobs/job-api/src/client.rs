@@ -7,7 +7,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use pactfs_client::{Client, ClientConfig, Options, RUN_VARIABLE};
 use pactfs_host::{Host, Network};
+use pactfs_net::TlsNetwork;
 use pactfs_types::config::Roster;
 use pactfs_types::{Error, ErrorKind, FsPath, NodeName, Result};
 
@@ -27,11 +29,29 @@ pub struct JobClient {
     link: Arc<SchedulerLink>,
     timeout: Duration,
     user: Option<String>,
+    /// In a batch script, it knows whether that run has ended.
+    fence: Option<Client>,
 }
 
 impl JobClient {
     pub fn new(host: &Host, network: &Arc<dyn Network>, roster: &Roster, timeout: Duration) -> Self {
-        Self { host: host.clone(), link: Arc::new(SchedulerLink::new(host, network, roster)), timeout, user: None }
+        Self {
+            host: host.clone(),
+            link: Arc::new(SchedulerLink::new(host, network, roster)),
+            timeout,
+            user: None,
+            fence: None,
+        }
+    }
+
+    /// A client on the caller's tokio runtime. In a batch script of the same user's, it changes nothing once that run has ended.
+    pub fn connect(config: &ClientConfig, timeout: Duration) -> Result<Self> {
+        let network = TlsNetwork::new(&config.credentials)
+            .map_err(|error| Error::invalid(format!("the credentials are unusable: {error}")))?;
+        let network: Arc<dyn Network> = Arc::new(network);
+        let fence =
+            std::env::var_os(RUN_VARIABLE).map(|_| Client::connect(config, Options { timeout, ..Options::default() }));
+        Ok(Self { fence: fence.transpose()?, ..Self::new(&Host::current(), &network, &config.roster, timeout) })
     }
 
     /// A client for which names are those of this user's jobs, and not the caller's. That is for administrators.
@@ -278,6 +298,7 @@ impl JobClient {
     ) -> Result<Response, Refusal> {
         let mut holder = None;
         loop {
+            self.check_run_lasts().await?;
             match self.link.call(&request(holder), body.clone(), self.timeout).await {
                 Err(Refusal::HeldBy(job)) => holder = Some(job),
                 answer => return answer,
@@ -285,7 +306,14 @@ impl JobClient {
         }
     }
 
+    async fn check_run_lasts(&self) -> Result<()> {
+        if let Some(fence) = &self.fence { Box::pin(fence.check_run_lasts()).await } else { Ok(()) }
+    }
+
     async fn call(&self, request: Request) -> Result<Response> {
+        if matches!(request, Request::SetQueue { .. } | Request::SetDrained { .. }) {
+            self.check_run_lasts().await?;
+        }
         self.link.call(&request, Bytes::new(), self.timeout).await.map_err(error_in)
     }
 }

@@ -24,8 +24,9 @@ use crate::config::WorkerConfig;
 use crate::leftovers;
 
 pub(super) const TABLE: &str = "/var/lib/pactfs-accounts";
-/// A bit in the mode of an account's file, whose content earlier releases compare.
-const WORKS_IN_TMP: u32 = 0o1000;
+/// The shared folders in which an account may have results. Each has a bit in the mode of the account's file, whose content
+/// earlier releases compare.
+const WORK_FOLDERS: [(&str, u32); 2] = [("/tmp", 0o1000), ("/dev/shm", 0o2000)];
 
 pub(super) struct Accounts {
     host: Host,
@@ -60,7 +61,7 @@ impl Accounts {
         let entry = File::open(entry_path(id))?;
         // The operator may have freed it, after a worker was killed that nobody has tidied after.
         if entry.try_lock().is_ok() {
-            leftovers::remove(id, has_work_in_tmp(&entry));
+            leftovers::remove(id, &spared_folders(&entry));
         }
         entry.lock_shared()?;
         Ok(Tenancy { host: self.host.clone(), id, entry })
@@ -98,9 +99,7 @@ impl Accounts {
             let mut entry = File::options().append(true).create(true).open(entry_path(id))?;
             if entry.metadata()?.len() == 0 {
                 // An operator may have emptied it. Its next user must not inherit what the last one has in `/tmp`.
-                entry.set_permissions(fs::Permissions::from_mode(
-                    entry.metadata()?.permissions().mode() & !WORKS_IN_TMP,
-                ))?;
+                entry.set_permissions(fs::Permissions::from_mode(entry.metadata()?.permissions().mode() & 0o777))?;
                 return entry.write_all(self.owner(user).as_bytes()).map(|()| id);
             }
         }
@@ -130,19 +129,19 @@ fn announce(cluster: &str, hides_processes: bool) -> io::Result<File> {
 }
 
 impl Tenancy {
-    /// A script's folder and logs hold its results. If one lies in `/tmp`, the account's files there are never again taken for
-    /// leftovers.
+    /// A script's folder and logs hold its results. If one lies in `/tmp` or `/dev/shm`, the account's files there are never again
+    /// taken for leftovers.
     pub fn spare(&self, local: &Path) -> io::Result<()> {
-        if !local.starts_with(leftovers::TMP) || has_work_in_tmp(&self.entry) {
-            return Ok(());
-        }
-        self.entry
-            .set_permissions(fs::Permissions::from_mode(self.entry.metadata()?.permissions().mode() | WORKS_IN_TMP))
+        let Some((_, bit)) = WORK_FOLDERS.iter().find(|(folder, _)| local.starts_with(folder)) else { return Ok(()) };
+        with_table_locked(|| {
+            self.entry.set_permissions(fs::Permissions::from_mode(self.entry.metadata()?.permissions().mode() | bit))
+        })
     }
 }
 
-fn has_work_in_tmp(entry: &File) -> bool {
-    entry.metadata().is_ok_and(|it| it.permissions().mode() & WORKS_IN_TMP != 0)
+fn spared_folders(entry: &File) -> Vec<&'static str> {
+    let mode = entry.metadata().map_or(0, |it| it.permissions().mode());
+    WORK_FOLDERS.iter().filter(|(_, bit)| mode & bit != 0).map(|&(folder, _)| folder).collect()
 }
 
 impl Drop for Tenancy {
@@ -169,7 +168,7 @@ fn tidy_unused(host: &Host, ids: Range<u32>) {
     drop(host.blocking(move || {
         for id in leftovers::owners().into_iter().filter(|id| ids.contains(id)) {
             if let Some(entry) = File::open(entry_path(id)).ok().filter(|entry| entry.try_lock().is_ok()) {
-                leftovers::remove(id, has_work_in_tmp(&entry));
+                leftovers::remove(id, &spared_folders(&entry));
                 _ = entry.unlock();
             }
         }

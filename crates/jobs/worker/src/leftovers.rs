@@ -11,8 +11,7 @@ use rustix::fs::{AtFlags, CWD, StatxFlags};
 use crate::trees;
 
 /// Anyone may make a name in these, and only its owner may then move it.
-const FOLDERS: [&str; 4] = [TMP, "/dev/shm", "/dev/mqueue", "/run/lock"];
-pub(super) const TMP: &str = "/tmp";
+const FOLDERS: [&str; 4] = ["/tmp", "/dev/shm", "/dev/mqueue", "/run/lock"];
 
 enum Leftover {
     Name(PathBuf),
@@ -26,8 +25,8 @@ pub(super) fn owners() -> BTreeSet<u32> {
     all().map(|(owner, _)| owner).collect()
 }
 
-pub(super) fn remove(account: u32, spares_tmp: bool) {
-    let is_spared = |it: &Leftover| spares_tmp && matches!(it, Leftover::Name(path) if path.starts_with(TMP));
+pub(super) fn remove(account: u32, spared: &[&str]) {
+    let is_spared = |it: &Leftover| matches!(it, Leftover::Name(path) if spared.iter().any(|it| path.starts_with(it)));
     for (_, leftover) in all().filter(|(owner, it)| *owner == account && !is_spared(it)) {
         if let Err(error) = leftover.remove(account) {
             tracing::warn!(account, %error, "cannot remove something that a task has left");

@@ -43,10 +43,14 @@ use crate::trees;
 
 /// All that a task under another account inherits, since the rest may hold secrets.
 const HARMLESS_VARIABLES: [&str; 3] = ["LANG", "LC_ALL", "TZ"];
+/// Beside a batch script. It counts that run's steps.
+pub(crate) const STEPS_FILE: &str = "steps";
 
 pub(crate) struct WorkDirectory {
     host: Host,
     folder: PathBuf,
+    /// The cluster's id.
+    pub cluster: String,
     pub bash: PathBuf,
     /// The whole program, and not the courier.
     pub pactfs: PathBuf,
@@ -135,6 +139,7 @@ impl WorkDirectory {
             cgroups: config.owns_cgroup.then(cgroup::take_own).and_then(|own| own.inspect_err(without).ok()),
             hides_processes: config.hides_processes,
             slots: config.slots,
+            cluster: config.cluster.clone(),
             folder,
             bash,
             pactfs,
@@ -241,6 +246,7 @@ impl JobFolder {
     pub fn script_folder(&self, run: impl Display, script: &[u8]) -> io::Result<(Scratch, PathBuf)> {
         let folder = Scratch::create(&self.folder.host, self.folder.path.join(format!("{run}.script")))?;
         fs::set_permissions(&folder.path, Permissions::from_mode(0o711))?;
+        write_for(self.account, &folder.path.join(STEPS_FILE), io::empty(), false)?;
         let path = folder.path.join("slurm_script");
         write_for(self.account, &path, script, true).map(|()| (folder, path))
     }

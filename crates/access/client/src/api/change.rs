@@ -7,7 +7,7 @@ use bytes::{Bytes, BytesMut};
 use pactfs_types::config::BLOCK_BYTES_MIN;
 use pactfs_types::datanode::PART_BYTES;
 use pactfs_types::op::{Op, Piece, WriteAt};
-use pactfs_types::{Error, FsPath, Result};
+use pactfs_types::{Error, ErrorKind, FsPath, Result};
 
 use super::backend::{Backend, Power};
 use crate::data::own_blocks::StreamPlace;
@@ -77,7 +77,15 @@ impl Change {
 
     /// Makes the change: within the transaction that it came from, or else as a transaction of its own.
     pub async fn apply(self) -> Result<()> {
-        if self.alone { self.commit().await } else { self.backend.apply(self.step).await }
+        let (Backend::Owned(owner, _), true) = (&self.backend, self.alone) else {
+            return self.backend.apply(self.step).await;
+        };
+        let (session, committed) = (owner.session.clone(), self.commit().await);
+        if committed.as_ref().is_err_and(|error| error.kind == ErrorKind::Expired) {
+            // Or the next try would begin in the same session, whose end only its next renewal would show.
+            session.has_expired().await;
+        }
+        committed
     }
 
     /// Makes the change and commits its transaction in the same request, as

@@ -10,7 +10,7 @@ use pactfs_types::config::{Layout, NamenodeAddress, Roster};
 use pactfs_types::coordinator::{Comparison, OpenTransaction, Outcome, Request, Response, Status};
 use pactfs_types::datanode::DatanodeInfo;
 use pactfs_types::delegation::{Delegation, Warrant};
-use pactfs_types::{Error, ErrorKind, NodeName, Result, TxnId, User, accounts, block_manager};
+use pactfs_types::{Error, ErrorKind, FsPath, NodeName, Result, TxnId, User, accounts, block_manager};
 
 use super::backend::{Autocommit, Backend};
 use super::files::Files;
@@ -20,6 +20,7 @@ use crate::config::{ClientConfig, Options, check_joinable};
 use crate::data::plane::DataPlane;
 use crate::link::cluster::ClusterLink;
 use crate::link::errors::{link_error, unexpected};
+use crate::run_fence;
 use crate::txn::login::Login;
 use crate::txn::owned::OwnedTxn;
 
@@ -33,11 +34,22 @@ pub struct Client {
 }
 
 impl Client {
-    /// A client on the caller's tokio runtime. It dials nobody until it is first used.
+    /// A client on the caller's tokio runtime. It dials nobody until it is first used. In a batch script of the same user's, it
+    /// works only for as long as that run lasts.
     pub fn connect(config: &ClientConfig, options: Options) -> Result<Self> {
         let network = TlsNetwork::new(&config.credentials)
             .map_err(|error| Error::invalid(format!("the credentials are unusable: {error}")))?;
-        Ok(Self::new(Host::current(), Arc::new(network), &config.roster, options))
+        let client = Self::new(Host::current(), Arc::new(network), &config.roster, options);
+        run_fence::inherited_by(config)?.into_iter().for_each(|warrant| client.login.fence_by(warrant));
+        Ok(client)
+    }
+
+    /// Fails if it was made in a batch script whose run has ended. Call it before a change that is no transaction.
+    pub async fn check_run_lasts(&self) -> Result<()> {
+        if self.login.fence().is_some() {
+            self.transact(|txn| async move { txn.stat(&FsPath::root()).await }).await?;
+        }
+        Ok(())
     }
 
     /// A client on any host and network, such as a node's own or the simulator's.
@@ -170,8 +182,15 @@ impl Client {
                 | SetDraining { .. }
                 | StartMaintenance(_)
                 | EndMaintenance(_),
-            ) => self.login.cluster.order(request).await,
-            Request::ChangeNamenodes(_) => self.login.cluster.order(request).await,
+            )
+            | Request::ChangeNamenodes(_) => {
+                self.check_run_lasts().await?;
+                self.login.cluster.order(request).await
+            }
+            Request::Accounts(_) | Request::Finalize(_) => {
+                self.check_run_lasts().await?;
+                self.login.cluster.ask(request).await
+            }
             _ => self.login.cluster.ask(request).await,
         }
     }

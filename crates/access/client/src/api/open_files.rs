@@ -1,7 +1,7 @@
 //! Leases and locks, which a mount takes for the files that it has open.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use pactfs_types::coordinator::{FileLease, Occupant, Request, Response, Standing, Start};
@@ -14,6 +14,7 @@ use super::change::Change;
 use super::client::Client;
 use super::files::Files;
 use crate::link::errors::unexpected;
+use crate::txn::lock_claims::LockClaim;
 use crate::txn::login::Login;
 use crate::txn::owned::OwnedTxn;
 use crate::txn::session::ClientSession;
@@ -68,7 +69,18 @@ impl Client {
     }
 
     pub async fn lock_holder(&self) -> Result<LockHolder> {
-        Ok(LockHolder { client: self.clone(), session: self.login.session().await? })
+        Ok(LockHolder { client: self.clone(), session: self.login.session().await?, claim: Arc::default() })
+    }
+
+    /// Once it has lost any lock, all of its transactions fail as expired, for good.
+    pub fn following_its_locks(self) -> Self {
+        self.login.follow_locks();
+        self
+    }
+
+    /// As far as it has heard, and only if it [follows them](Self::following_its_locks).
+    pub fn has_lost_locks(&self) -> bool {
+        self.login.claimed_session().is_some_and(|session| session.has_ended())
     }
 }
 
@@ -84,12 +96,21 @@ impl Files {
 pub struct LockHolder {
     client: Client,
     session: Arc<ClientSession>,
+    /// Set with its first lock.
+    claim: Arc<OnceLock<Option<LockClaim>>>,
 }
 
 impl LockHolder {
     /// Replaces all its locks on the file that `handle` opens, or else gives another's lock that is in the way.
     pub async fn set_locks(&self, handle: &FsPath, locks: Vec<Lock>) -> Result<Option<Lock>> {
-        self.ask(handle, locks, false).await
+        let (has_locks, answer) = (!locks.is_empty(), self.ask(handle, locks, false).await);
+        match &answer {
+            Ok(None) if has_locks => _ = self.claim.get_or_init(|| self.client.login.claim(&self.session)),
+            // Its claim must know.
+            Err(error) if error.kind == ErrorKind::Expired => _ = self.has_expired().await,
+            _ => {}
+        }
+        answer
     }
 
     /// Another's lock that would be in the way of this one.

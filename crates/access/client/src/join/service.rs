@@ -150,7 +150,7 @@ impl JoinService {
             }
             JoinAction::Enlist => return Err(Error::invalid("only a process with a connection of its own can enlist")),
             JoinAction::Doom(why) => {
-                _ = self.doom.set(Error::new(why.kind, format!("{:.1000}", why.message)));
+                _ = self.doom.set(Error { kind: why.kind, message: format!("{:.1000}", why.message), conflict: None });
                 Response::Done
             }
             JoinAction::Owe(name) => {

@@ -9,6 +9,7 @@ use pactfs_types::delegation::{Delegation, Warrant};
 use pactfs_types::{Error, Result, SessionId};
 use parking_lot::Mutex;
 
+use super::lock_claims::{LockClaim, LockClaims};
 use super::session::ClientSession;
 use crate::data::plane::DataPlane;
 use crate::link::cluster::ClusterLink;
@@ -33,6 +34,10 @@ struct SessionSlot {
     opening: tokio::sync::Mutex<()>,
     /// If there is one, no other takes its place.
     only: Option<Arc<ClientSession>>,
+    /// Set if it follows its locks.
+    claims: OnceLock<Arc<LockClaims>>,
+    /// That of the batch script's run which this process is part of.
+    fence: OnceLock<Warrant>,
 }
 
 impl Login {
@@ -53,7 +58,11 @@ impl Login {
             cluster,
             plane,
             delegation,
-            slot: Arc::new(SessionSlot { only: Some(session), ..SessionSlot::default() }),
+            slot: Arc::new(SessionSlot {
+                only: Some(session),
+                fence: self.slot.fence.clone(),
+                ..SessionSlot::default()
+            }),
         })
     }
 
@@ -68,13 +77,34 @@ impl Login {
     }
 
     pub fn warrant(&self) -> Option<&Warrant> {
-        if let Some(Delegation::Job(warrant)) = &self.delegation { Some(warrant) } else { None }
+        if let Some(Delegation::Job(warrant)) = &self.delegation { Some(warrant) } else { self.fence() }
+    }
+
+    pub fn fence(&self) -> Option<&Warrant> {
+        self.slot.fence.get()
+    }
+
+    /// Its transactions keep its own rights, but commit only while this warrant is good.
+    pub fn fence_by(&self, warrant: Warrant) {
+        _ = self.slot.fence.set(warrant);
+    }
+
+    pub fn follow_locks(&self) {
+        _ = self.slot.claims.set(Arc::default());
+    }
+
+    pub fn claimed_session(&self) -> Option<Arc<ClientSession>> {
+        self.slot.claims.get()?.session()
+    }
+
+    pub fn claim(&self, session: &Arc<ClientSession>) -> Option<LockClaim> {
+        self.slot.claims.get().map(|claims| claims.add(session.clone()))
     }
 
     pub async fn session(&self) -> Result<Arc<ClientSession>> {
-        if let Some(only) = &self.slot.only {
+        if let Some(only) = self.slot.only.clone().or_else(|| self.claimed_session()) {
             let ended = || Error::expired(format!("session {} has expired, and its locks with it", only.id));
-            return if only.has_ended() { Err(ended()) } else { Ok(only.clone()) };
+            return if only.has_ended() { Err(ended()) } else { Ok(only) };
         }
         let usable = || self.slot.current.lock().clone().filter(|session| session.is_usable());
         if let Some(session) = usable() {

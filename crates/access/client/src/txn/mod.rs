@@ -14,6 +14,7 @@
 pub mod deferred_writes;
 pub mod driver;
 pub mod footprint;
+pub mod lock_claims;
 pub mod login;
 pub mod new_folders;
 pub mod owned;

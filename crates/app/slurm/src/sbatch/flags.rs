@@ -48,9 +48,9 @@ pub struct Flags {
     /// The file for stderr
     #[arg(short, long, value_name = "PATTERN")]
     pub error: Option<String>,
-    /// What becomes of those files if they exist
-    #[arg(long, value_name = "MODE", value_parser = ["append", "truncate"], default_value = "truncate")]
-    pub open_mode: String,
+    /// What becomes of those files if they exist, and of its steps' [default: truncate]
+    #[arg(long, value_name = "MODE", value_parser = ["append", "truncate"])]
+    pub open_mode: Option<String>,
     /// Which variables it gets: ALL, NONE, or a list of NAME and NAME=VALUE, which may have ALL in it
     #[arg(long, value_name = "LIST", default_value = "ALL")]
     pub export: String,

@@ -5,14 +5,15 @@ mod needs;
 mod script;
 mod waiting;
 
-use std::ffi::OsString;
+use std::collections::BTreeSet;
+use std::ffi::{OsStr, OsString};
 use std::fs::File;
 use std::io::{self, Read};
 use std::os::unix::ffi::OsStringExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use pactfs_job_api::scripts::{SCRIPT_BYTES_MAX, ScriptBody, ScriptSpec};
+use pactfs_job_api::scripts::{LOGIN_MOUNTS_VARIABLE, SCRIPT_BYTES_MAX, ScriptBody, ScriptSpec};
 use pactfs_types::NodeName;
 use rustix::fs::Mode;
 use rustix::process::umask;
@@ -106,7 +107,7 @@ fn spec(flags: &Flags, here: &Path, needs: Needs) -> Result<ScriptSpec> {
         command: path.unwrap_or_default().to_string_lossy().into_owned(),
         stdout: flags.output.clone().unwrap_or_default(),
         stderr: flags.error.clone().unwrap_or_default(),
-        append: flags.open_mode == "append",
+        append: flags.open_mode.as_deref() == Some("append"),
     })
 }
 
@@ -124,7 +125,9 @@ fn body(flags: &Flags, script: Vec<u8>, mut own: Environment, here: &Path, needs
         ("SLURM_SUBMIT_DIR".into(), here.into()),
         ("SLURM_SUBMIT_HOST".into(), OsString::from_vec(rustix::system::uname().nodename().to_bytes().into())),
         ("SLURM_CLUSTER_NAME".into(), CLUSTER_NAME.into()),
+        (LOGIN_MOUNTS_VARIABLE.into(), login_mounts(&own)),
     ]);
+    passed.extend(flags.open_mode.iter().map(|mode| ("SLURM_OPEN_MODE".into(), mode[..1].into())));
     let assignment = |(name, value): (OsString, OsString)| [name.into_vec(), value.into_vec()].join(&b'=').into();
     Ok(ScriptBody {
         script: script.into(),
@@ -133,4 +136,17 @@ fn body(flags: &Flags, script: Vec<u8>, mut own: Environment, here: &Path, needs
         // It can be read only by setting it, and we make no file.
         umask: umask(Mode::RWXG | Mode::RWXO).bits(),
     })
+}
+
+/// This machine's writable mounts of pactfs, and those that the script which we run in was told of.
+fn login_mounts(own: &Environment) -> OsString {
+    let table = std::fs::read("/proc/self/mounts").unwrap_or_default();
+    let is_space = |byte: &u8| *byte == b' ';
+    let here = table.split(|&byte| byte == b'\n').filter_map(|line| match Vec::from_iter(line.split(is_space))[..] {
+        [b"pactfs", path, _, [b'r', b'w', ..], ..] => Some(path),
+        _ => None,
+    });
+    let inherited = own.get(OsStr::new(LOGIN_MOUNTS_VARIABLE)).map(|paths| paths.as_encoded_bytes().split(is_space));
+    let all = BTreeSet::from_iter(here.chain(inherited.into_iter().flatten()));
+    OsString::from_vec(Vec::from_iter(all).join(&b' '))
 }

@@ -24,6 +24,11 @@ use super::status::{ScriptExit, ScriptStatus};
 /// Slurm's `KillWait`: the time between TERM and KILL.
 pub const KILL_WAIT: Duration = Duration::from_secs(30);
 
+/// Names a file of the run's own, to which each `srun` appends one byte. That byte's offset is the step's number.
+pub const STEPS_VARIABLE: &str = "PACTFS_STEPS";
+/// Where pactfs was mounted as the script was submitted: paths as `mountinfo` escapes them, with spaces between.
+pub const LOGIN_MOUNTS_VARIABLE: &str = "PACTFS_LOGIN_MOUNTS";
+
 /// Since format 4.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct ScriptRunId {

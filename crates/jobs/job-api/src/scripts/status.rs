@@ -121,18 +121,22 @@ impl ScriptStatus {
 
     /// Absolute, with Slurm's `%j`, `%x`, `%A`, `%a`, `%u`, `%N` and so on filled in.
     pub fn stdout_path(&self) -> String {
-        self.path_from(match self.spec.stdout.as_str() {
-            "" if self.task.is_some() => "slurm-%A_%a.out",
-            "" => "slurm-%j.out",
-            pattern => pattern,
-        })
+        self.path_from(
+            match self.spec.stdout.as_str() {
+                "" if self.task.is_some() => "slurm-%A_%a.out",
+                "" => "slurm-%j.out",
+                pattern => pattern,
+            },
+            None,
+        )
     }
 
     pub fn stderr_path(&self) -> String {
-        if self.spec.stderr.is_empty() { self.stdout_path() } else { self.path_from(&self.spec.stderr) }
+        if self.spec.stderr.is_empty() { self.stdout_path() } else { self.path_from(&self.spec.stderr, None) }
     }
 
-    fn path_from(&self, pattern: &str) -> String {
+    /// The file that `pattern` names for one of its steps, or else for the script itself.
+    pub fn path_from(&self, pattern: &str, step: Option<u64>) -> String {
         let mut path = match pattern.starts_with('/') {
             true => String::new(),
             false => format!("{}/", self.spec.folder.trim_end_matches('/')),
@@ -145,23 +149,24 @@ impl ScriptStatus {
         while let Some((before, after)) = rest.split_once('%') {
             let (digits, from_letter) = after.split_at(after.bytes().take_while(u8::is_ascii_digit).count());
             let width = digits.parse().unwrap_or(0).min(10);
-            let field = from_letter.chars().next().and_then(|letter| self.field(letter, width));
+            let field = from_letter.chars().next().and_then(|letter| self.field(letter, width, step));
             path.extend([before, field.as_deref().unwrap_or("%")]);
             rest = if field.is_some() { &from_letter[1..] } else { after };
         }
         path + rest
     }
 
-    fn field(&self, letter: char, width: usize) -> Option<String> {
+    fn field(&self, letter: char, width: usize, step: Option<u64>) -> Option<String> {
         const NO_INDEX: u32 = u32::MAX - 1;
         let padded = |number: u64| format!("{number:0width$}");
         Some(match letter {
             '%' => "%".into(),
+            'J' if let Some(step) = step => format!("{}.{step}", padded(self.id.0)),
             'j' | 'J' => padded(self.id.0),
             'A' => padded(self.reference().id.0),
             'a' => padded(self.reference().index.unwrap_or(NO_INDEX).into()),
             'n' | 't' => padded(0),
-            's' => "batch".into(),
+            's' => step.map_or("batch".into(), padded),
             'u' => self.user.clone(),
             'x' => self.spec.name.clone(),
             'N' => self.worker?.to_string(),

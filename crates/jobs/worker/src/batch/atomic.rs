@@ -2,46 +2,59 @@
 //! even if this worker never reports it. So it takes effect once.
 //!
 //! Its logs must stay if it fails, and be readable meanwhile. So its stdout and stderr are pipes, and for each file a *scribe*
-//! copies one of them: a `cat` under the same account, whose supervisor has an everyday mount. A script that looks at its own log,
-//! as `ls -l` does, conflicts with its scribe. So in the next run the scribes hold the logs back until the transaction has ended.
+//! copies one of them: a `cat` under the same account, whose supervisor has an everyday mount.
+//!
+//! A script that looks at its own log, as `ls -l` does, conflicts with its scribe. So the next run writes its logs within the
+//! transaction, where it reads what it has printed. The mount keeps a copy, which is stored if that does not commit.
+//!
+//! Either way the commit comes last, so a run that has won has all of its output.
 
-use std::io::{self, PipeReader};
+use std::fs::File;
+use std::io::{self, PipeReader, Seek};
 use std::os::fd::OwnedFd;
 
 use futures::FutureExt;
 use futures::future::try_join_all;
-use pactfs_client::{CLUSTER_VARIABLE, TRANSACTION_CLUSTER_VARIABLE, TRANSACTION_VARIABLE, Transaction};
+use pactfs_client::{CLUSTER_VARIABLE, RUN_VARIABLE, TRANSACTION_CLUSTER_VARIABLE, TRANSACTION_VARIABLE, Transaction};
 use pactfs_job_api::failpoint::failpoint;
 use pactfs_job_api::scripts::{ScriptEnding, ScriptExit, ScriptVerdict};
 use pactfs_mount::Scope;
 use pactfs_types::coordinator::Watch;
 use pactfs_types::op::{IfExists, Op};
+use pactfs_types::{ErrorKind, FsPath};
+use tokio::io::AsyncReadExt;
 use tokio::sync::SetOnce;
 use tokio::sync::mpsc::UnboundedReceiver;
 
+use super::home;
 use super::process::{PreparedRun, finish, nothing};
 use crate::error::{AttemptError, AttemptResult};
 use crate::supervisor::Exit;
-use crate::supervisor::launch::{Launch, mount_variables};
+use crate::supervisor::launch::mount_variables;
 use crate::supervisor::messages::Interruption;
 
-const COPY: &str = "exec cat";
-const COPY_AT_END: &str = r#"kept=$(mktemp) && exec 3> "$kept" 4< "$kept" && rm "$kept" && cat >&3 && exec cat <&4"#;
+const PIECE_BYTES: u64 = 8 << 20;
 
 pub(super) async fn run(
     run: &PreparedRun,
     ordered: UnboundedReceiver<Interruption>,
     ending: &mut ScriptEnding,
 ) -> AttemptResult<()> {
-    let mut paths = vec![run.run.status.stdout_path(), run.run.status.stderr_path()];
+    let mut paths = run.logs().to_vec();
     paths.dedup();
-    let holds_logs = paths.iter().any(|path| is_conflict_on(&run.run.status.message, path));
+    let writes_own_logs = paths.iter().any(|path| is_conflict_on(&run.run.status.message, path));
     let opened = Vec::from_iter(paths.iter().map(|_| SetOnce::new()));
     let (mut scribes, mut pipes) = (Vec::new(), Vec::new());
     for (path, opened) in paths.into_iter().zip(&opened) {
         let (reading, writing) = io::pipe()?;
-        scribes.push(copy_log(run, if holds_logs { COPY_AT_END } else { COPY }, reading, path, opened));
+        scribes.push(copy_log(run, reading, path, opened));
         pipes.push(OwnedFd::from(writing));
+    }
+    if writes_own_logs {
+        // The scribes only make the files, or empty them.
+        drop(pipes);
+        try_join_all(scribes).await?;
+        return run_with_own_logs(run, ordered, ending).await;
     }
     let streams = [nothing()?, pipes[0].try_clone()?, pipes[pipes.len() - 1].try_clone()?];
     let working = async {
@@ -50,10 +63,7 @@ pub(super) async fn run(
             opened.wait().await;
         }
         // Its error must not cut the scribes short.
-        let worked = match work(run, streams, ordered, ending).await {
-            Ok(Some(txn)) if holds_logs => commit(run, txn).await.map(|()| None),
-            worked => worked,
-        };
+        let worked = work(run, streams, None, ordered, ending).await;
         drop(pipes);
         Ok(worked)
     };
@@ -64,43 +74,77 @@ pub(super) async fn run(
     Ok(())
 }
 
+async fn run_with_own_logs(
+    run: &PreparedRun,
+    ordered: UnboundedReceiver<Interruption>,
+    ending: &mut ScriptEnding,
+) -> AttemptResult<()> {
+    let (streams, mut copies) = ([nothing()?, nothing()?, nothing()?], Vec::new());
+    let aborted = match work(run, streams, Some(&mut copies), ordered, ending).await {
+        Ok(Some(txn)) => match commit(run, txn).await {
+            Err(error) if error.kind != ErrorKind::Unknown => Err(error.into()),
+            committed => return Ok(committed?),
+        },
+        worked => worked.map(drop),
+    };
+    aborted.and(store_copies(run, copies).await)
+}
+
+async fn store_copies(run: &PreparedRun, copies: Vec<(FsPath, File)>) -> AttemptResult<()> {
+    for (path, mut copy) in copies {
+        copy.rewind()?;
+        let (mut copy, mut piece) = (tokio::fs::File::from_std(copy), Vec::new());
+        while (&mut copy).take(PIECE_BYTES).read_to_end(&mut piece).await? > 0 {
+            run.client.append(&path, std::mem::take(&mut piece).into()).await?;
+        }
+    }
+    Ok(())
+}
+
 /// `message` says how the last run ended. Only the log's name is compared, since the way to it may have links.
 fn is_conflict_on(message: &str, log: &str) -> bool {
     let name = log.rsplit('/').next().unwrap_or(log);
     message.split_once("lost a conflict on ").is_some_and(|(_, conflict)| conflict.contains(&format!("/{name}: ")))
 }
 
-async fn commit(run: &PreparedRun, txn: Transaction) -> AttemptResult<()> {
+async fn commit(run: &PreparedRun, txn: Transaction) -> pactfs_types::Result<()> {
     failpoint("script-committing").await;
     txn.commit_with(vec![Op::Create { path: run.run.won_path(), if_exists: IfExists::Refuse, mode: None }]).await?;
     failpoint("script-committed").await;
     Ok(())
 }
 
-/// Gives the transaction if it is to commit.
+/// Gives the transaction if it is to commit. With `copies` the logs are written within it, and their copies are left there.
 async fn work(
     run: &PreparedRun,
     streams: [OwnedFd; 3],
+    copies: Option<&mut Vec<(FsPath, File)>>,
     ordered: UnboundedReceiver<Interruption>,
     ending: &mut ScriptEnding,
 ) -> AttemptResult<Option<Transaction>> {
     let (txn, socket) = (run.client.begin().await?, &run.home.socket);
     txn.watch(Watch::WillWrite);
     let sharing = run.processes.share(&txn, socket, run.home.account)?;
+    let mut mounted = None;
     let running = async {
         let (supervisor, mount) = run.mount(Scope::Transaction(txn.files())).await?;
+        let (mount, work_directory) = (&*mounted.insert(mount), &run.processes.work_directory);
+        if copies.is_some() {
+            mount.copy_logs(work_directory.scratch(), work_directory.limits.scratch_bytes / 2);
+        }
         mount.settle_for_participants(socket).await.map_err(io::Error::other)?;
-        let mut launch = run.launch(None);
-        launch.environment.retain(|(name, _)| name != CLUSTER_VARIABLE);
+        let mut launch = run.launch(copies.is_some().then(|| run.logs()));
+        launch.environment.retain(|(name, _)| name != CLUSTER_VARIABLE && name != RUN_VARIABLE);
         let joining = [(TRANSACTION_VARIABLE, socket.into()), (TRANSACTION_CLUSTER_VARIABLE, "".into())];
         let variables = joining.into_iter().chain(mount_variables(socket, run.site.path.as_str().as_ref()));
         launch.environment.extend(variables.map(|(name, value)| (name.into(), value)));
-        *ending = run.supervise(supervisor, launch, streams, ordered).await?;
+        *ending = run.supervise(supervisor, mount, launch, streams, ordered).await?;
         if ending.verdict != ScriptVerdict::Exited || ending.exit != ScriptExit::default() {
             return Ok(None);
         }
         finish(mount).await?;
         sharing.check_finished()?;
+        home::check_has_no_results(run).await?;
         Ok(Some(txn.clone()))
     };
     let ran = tokio::select! {
@@ -108,31 +152,18 @@ async fn work(
         Err(error) = txn.ended() => Err(error.into()),
         ran = running => ran,
     };
+    if let Some((copies, mount)) = copies.zip(mounted) {
+        *copies = mount.take_log_copies();
+    }
     // When a transaction ends under a script, the script fails too, and is not to blame.
     txn.ended().now_or_never().transpose()?;
     ran
 }
 
 /// Sets `opened` when the file exists. Returns once the pipe has closed, and all that came through it has committed.
-async fn copy_log(
-    run: &PreparedRun,
-    command: &str,
-    pipe: PipeReader,
-    path: String,
-    opened: &SetOnce<()>,
-) -> AttemptResult<()> {
-    let (supervisor, mount) = run.mount(Scope::Everyday(run.client.clone())).await?;
-    let launch = Launch {
-        arguments: vec!["-c".into(), command.into()],
-        environment: run.processes.work_directory.environment.clone(),
-        batch: run.launch(Some([path.clone(), "/dev/null".to_owned()])).batch,
-        ..run.processes.work_directory.launch(&run.home, 0)
-    };
-    let (streams, needed) = ([pipe.into(), nothing()?, nothing()?], run.home.tenancy.clone());
-    let (exit, _) =
-        run.processes.supervisors.run(supervisor, launch, streams, needed, |_| _ = opened.set(()), None).await?;
-    finish(mount).await?;
-    match exit {
+async fn copy_log(run: &PreparedRun, pipe: PipeReader, path: String, opened: &SetOnce<()>) -> AttemptResult<()> {
+    let logs = Some([path.clone(), "/dev/null".to_owned()]);
+    match run.run_helper(&["exec cat".as_ref()], pipe.into(), logs, || _ = opened.set(())).await? {
         Exit::Code(0) => Ok(()),
         Exit::NotStarted(why) => Err(AttemptError::Failed(why)),
         _ => Err(AttemptError::Failed(format!("could not write to {path}"))),

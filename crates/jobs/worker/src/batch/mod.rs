@@ -9,11 +9,13 @@
 //! | `runner` | what all runs share, and one run from its order to its report |
 //! | `atomic` | a run that is one transaction |
 //! | `process` | a run's folder, environment, mount and process |
+//! | `home` | results that it has left in its temporary home |
 //! | `alarms` | its time limit and its signals |
 //! | `socket`, `link` | the two ends of the socket by which its commands act with its rights |
 
 mod alarms;
 mod atomic;
+mod home;
 pub(crate) mod link;
 mod process;
 pub(crate) mod runner;

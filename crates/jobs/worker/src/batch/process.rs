@@ -8,16 +8,19 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
 
-use pactfs_client::{Client, SCRIPT_VARIABLE};
+use futures::FutureExt;
+use pactfs_client::{Client, RUN_VARIABLE, SCRIPT_VARIABLE, run_fence};
 use pactfs_host::Host;
-use pactfs_job_api::scripts::{KILL_WAIT, ScriptEnding, ScriptExit, ScriptRun, ScriptSpec, ScriptVerdict};
+use pactfs_job_api::scripts::{
+    KILL_WAIT, LOGIN_MOUNTS_VARIABLE, STEPS_VARIABLE, ScriptEnding, ScriptExit, ScriptRun, ScriptSpec, ScriptVerdict,
+};
 use pactfs_job_api::{Counted, ScriptClient};
 use pactfs_mount::{HostedMount, Scope};
 use pactfs_types::site::Site;
 use tokio::sync::mpsc::{self, UnboundedReceiver};
 
-use super::alarms;
 use super::socket::{RunRights, RunSocket};
+use super::{alarms, home};
 use crate::context::{Processes, WorkerContext};
 use crate::devices::HeldDevices;
 use crate::error::{AttemptError, AttemptResult};
@@ -26,7 +29,7 @@ use crate::supervisor::launch::{BatchStart, Launch};
 use crate::supervisor::limits::Excess;
 use crate::supervisor::messages::Interruption;
 use crate::supervisor::pool::Supervisor;
-use crate::work_directory::{AttemptFolder, JobFolder, Scratch};
+use crate::work_directory::{AttemptFolder, JobFolder, STEPS_FILE, Scratch};
 
 /// These describe the place from which a script was submitted, and would mislead it.
 const UNINHERITED: [&str; 7] = [
@@ -50,6 +53,7 @@ pub(super) struct PreparedRun {
     pub home: AttemptFolder,
     devices: Arc<HeldDevices>,
     script: PathBuf,
+    fence: String,
     socket: RunSocket,
     /// Holds the script and the sockets.
     _control: Scratch,
@@ -83,7 +87,8 @@ impl PreparedRun {
             account: home.account,
         };
         let socket = RunSocket::serve(&host, rights)?;
-        Ok(Self { host, processes, run, client, site, home, devices, script, socket, _control: control })
+        let fence = run_fence(&processes.work_directory.cluster, &run.warrant);
+        Ok(Self { host, processes, run, client, site, home, devices, script, fence, socket, _control: control })
     }
 
     pub fn spec(&self) -> &ScriptSpec {
@@ -96,10 +101,44 @@ impl PreparedRun {
         ending: &mut ScriptEnding,
     ) -> AttemptResult<()> {
         let (supervisor, mount) = self.mount(Scope::Everyday(self.client.clone())).await?;
-        let launch = self.launch(Some([self.run.status.stdout_path(), self.run.status.stderr_path()]));
-        let ran = self.supervise(supervisor, launch, [nothing()?, nothing()?, nothing()?], ordered).await;
+        let launch = self.launch(Some(self.logs()));
+        let ran = self.supervise(supervisor, &mount, launch, [nothing()?, nothing()?, nothing()?], ordered).await;
         let ran = ran.map(|ended| *ending = ended);
-        ran.and(finish(mount).await)
+        let ran = ran.and(finish(&mount).await);
+        if self.client.has_lost_locks() {
+            return Err(AttemptError::CutShort("lost its locks, since its session had ended".to_owned()));
+        }
+        ran.and(home::check_has_no_results(self).await)
+    }
+
+    /// The files for its stdout and its stderr.
+    pub fn logs(&self) -> [String; 2] {
+        match [self.run.status.stdout_path(), self.run.status.stderr_path()] {
+            [log, other] if other == "/dev/stdout" => [log.clone(), log],
+            [other, log] if other == "/dev/stderr" => [log.clone(), log],
+            logs => logs,
+        }
+    }
+
+    /// Runs `bash -c` with these `words` as the script would be, on an everyday mount. Returns once its writes have committed.
+    pub async fn run_helper(
+        &self,
+        words: &[&OsStr],
+        stdin: OwnedFd,
+        logs: Option<[String; 2]>,
+        has_started: impl Fn(),
+    ) -> AttemptResult<Exit> {
+        let (supervisor, mount) = self.mount(Scope::Everyday(self.client.clone())).await?;
+        let launch = Launch {
+            arguments: ["-c".into()].into_iter().chain(words.iter().map(OsString::from)).collect(),
+            environment: self.processes.work_directory.environment.clone(),
+            batch: self.launch(logs).batch,
+            ..self.processes.work_directory.launch(&self.home, 0)
+        };
+        let (streams, needed) = ([stdin, nothing()?, nothing()?], self.home.tenancy.clone());
+        let (exit, _) =
+            self.processes.supervisors.run(supervisor, launch, streams, needed, |_| has_started(), None).await?;
+        finish(&mount).await.map(|()| exit)
     }
 
     /// A supervisor whose next command finds `scope` at the site path.
@@ -112,6 +151,8 @@ impl PreparedRun {
     /// `logs` are the files for its stdout and stderr, if it is to write those itself.
     pub fn launch(&self, logs: Option<[String; 2]>) -> Launch {
         let (body, spec) = (&self.run.body, self.spec());
+        let environment = self.environment();
+        let login_mounts = environment.iter().rfind(|(name, _)| name == LOGIN_MOUNTS_VARIABLE);
         let batch = BatchStart {
             site: self.site.to_string(),
             folder: spec.folder.clone(),
@@ -119,11 +160,12 @@ impl PreparedRun {
             logs,
             empties_logs: !spec.append,
             is_atomic: spec.atomic,
+            login_mounts: login_mounts.map(|(_, paths)| paths.clone()).unwrap_or_default(),
         };
         Launch {
             program: self.script.clone().into(),
             arguments: body.arguments.iter().map(|word| OsStr::from_bytes(word).into()).collect(),
-            environment: self.environment(),
+            environment,
             batch: Some(batch),
             ..self.processes.work_directory.launch(&self.home, spec.needs.memory_bytes)
         }
@@ -145,6 +187,8 @@ impl PreparedRun {
         let mut set = |name: &str, value: OsString| all.push((name.into(), value));
         set("PATH", path);
         set(SCRIPT_VARIABLE, self.socket.path.clone().into());
+        set(RUN_VARIABLE, self.fence.clone().into());
+        set(STEPS_VARIABLE, self.script.with_file_name(STEPS_FILE).into());
         self.run.variables().into_iter().for_each(|(name, value)| set(name, value.into()));
         for (name, numbers) in self.devices.variables() {
             set(name, numbers.into());
@@ -155,10 +199,12 @@ impl PreparedRun {
         all
     }
 
-    /// Returns when none of the script's processes is left.
+    /// Returns when none of the script's processes is left. If its mount is interrupted they are killed, since what they did
+    /// next would rest on a call that should not have failed.
     pub async fn supervise(
         &self,
         supervisor: Supervisor,
+        mount: &HostedMount,
         launch: Launch,
         streams: [OwnedFd; 3],
         ordered: UnboundedReceiver<Interruption>,
@@ -167,8 +213,10 @@ impl PreparedRun {
         let needed = (self.home.tenancy.clone(), self.devices.clone());
         let running =
             self.processes.supervisors.run(supervisor, launch, streams, needed, drop, Some(&mut interruptions));
+        let interrupted = async { Some(mount.interruption().await).filter(|_| stopped_as.get().is_none()) };
         let (exit, usage) = tokio::select! {
             biased;
+            Some(error) = interrupted => return Err(cut_short(&error)),
             ran = running => ran?,
             never = alarms::sound(&self.host, self.spec(), ordered, interrupt, &stopped_as) => match never {},
         };
@@ -200,8 +248,15 @@ async fn take_devices(context: &WorkerContext, spec: &ScriptSpec) -> AttemptResu
 }
 
 /// Returns once all that was written to the mount has committed, or is in its transaction.
-pub(super) async fn finish(mount: HostedMount) -> AttemptResult<()> {
-    mount.finish().await.map_err(|error| AttemptError::Failed(error.to_string()))
+pub(super) async fn finish(mount: &HostedMount) -> AttemptResult<()> {
+    mount.finish().await.map_err(|error| match mount.interruption().now_or_never() {
+        Some(interruption) => cut_short(&interruption),
+        None => AttemptError::Failed(error.to_string()),
+    })
+}
+
+fn cut_short(interruption: &pactfs_types::Error) -> AttemptError {
+    AttemptError::CutShort(format!("was cut short, since a call on its mount failed: {interruption}"))
 }
 
 pub(super) fn nothing() -> io::Result<OwnedFd> {

@@ -20,6 +20,8 @@ use super::limits::Limits;
 pub const MOUNT_VARIABLE: &str = "PACTFS_MOUNT";
 /// A job's `env` is for its command and not for a wrapper, which gets those variables under names with this prefix.
 const WITHHELD: &str = "PACTFS_ENV_";
+/// In a batch script's home. It is hidden, so what is left there is not taken for results.
+const SCRIPTS_TMP: &str = ".tmp";
 
 /// A command to run.
 #[derive(Serialize, Deserialize)]
@@ -53,6 +55,8 @@ pub(crate) struct BatchStart {
     pub empties_logs: bool,
     /// Whether its exit with 0 commits a transaction. It has then ended only when its descendants have, as a task has.
     pub is_atomic: bool,
+    /// As [`LOGIN_MOUNTS_VARIABLE`](pactfs_job_api::scripts::LOGIN_MOUNTS_VARIABLE) has them.
+    pub login_mounts: OsString,
 }
 
 /// The account that a command runs under, in place of the worker's own.
@@ -102,9 +106,10 @@ impl Launch {
         let runs_in = self.batch.as_ref().map_or(&*self.folder, |batch| batch.folder.as_ref());
         command.env_clear().envs(environment).env("PWD", runs_in).current_dir(&self.folder);
         // A script's come from another machine and another account. A home that can only be read may hold its programs.
-        for (variable, bits) in [("HOME", libc::S_IXOTH), ("TMPDIR", libc::S_IXOTH | libc::S_IWOTH)] {
+        let (home, tmp) = (PathBuf::from(&self.folder), Path::new(&self.folder).join(SCRIPTS_TMP));
+        for (variable, bits, own) in [("HOME", libc::S_IXOTH, home), ("TMPDIR", libc::S_IXOTH | libc::S_IWOTH, tmp)] {
             if self.batch.is_some() && !self.may_use(variable, bits) {
-                command.env(variable, &self.folder);
+                command.env(variable, own);
             }
         }
         let [stdin, stdout, stderr] = streams;
@@ -161,6 +166,7 @@ impl BatchStart {
     }
 
     fn enter(&self, is_unprivileged: bool) -> Result<(), String> {
+        _ = rustix::fs::mkdir(SCRIPTS_TMP, Mode::RWXU);
         rustix::process::umask(Mode::from_bits_truncate(self.umask));
         if is_unprivileged {
             // Until someone asks, the kernel takes the top folder to be root's, and in a user namespace lets nobody change it.

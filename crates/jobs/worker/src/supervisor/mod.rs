@@ -14,11 +14,12 @@
 //! | `pool` | the worker's side: starting supervisors and talking to them |
 //! | `messages` | what the two say to each other |
 //! | `launch` | the fork and exec of a command |
-//! | `namespace`, `passwd` | the mounts that only its commands see: the site path, and their account's entry |
+//! | `namespace`, `passwd`, `covers` | the mounts that only its commands see: the site path, and their account's entry |
 //! | `descendants`, `strays` | deciding when a command has ended, and killing what is left |
 //! | `meter`, with `limits`, `cgroup` and `procfs` | measuring what it uses, and enforcing its limits |
 
 pub(crate) mod cgroup;
+mod covers;
 pub(crate) mod descendants;
 pub(crate) mod launch;
 pub(crate) mod limits;
@@ -176,6 +177,7 @@ impl Supervision {
             let files = self.account_files.take().map_or_else(|| AccountFiles::new(&namespace.private), Ok)?;
             self.account_files.insert(files).enter(account.id, &account.name, launch.folder.as_ref())?;
         }
+        launch.batch.iter().try_for_each(|batch| self.namespace()?.cover_login_mounts(batch))?;
         launch.shown_at_site.iter().try_for_each(|folder| self.namespace()?.bind(folder.as_ref()))
     }
 }

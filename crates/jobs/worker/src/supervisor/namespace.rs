@@ -15,6 +15,9 @@ use rustix::mount::{MountFlags, MountPropagationFlags, UnmountFlags, mount, moun
 use rustix::process::{getegid, geteuid};
 use serde::{Deserialize, Serialize};
 
+use super::covers::{self, Cover};
+use super::launch::BatchStart;
+
 const LOCKS: &str = "/run/lock";
 const HARMLESS: MountFlags = MountFlags::NOSUID.union(MountFlags::NODEV);
 
@@ -35,6 +38,7 @@ pub(super) struct Namespace {
     site: Option<PathBuf>,
     is_site_covered: bool,
     are_locks_read_only: bool,
+    covers: Vec<Cover>,
 }
 
 impl Namespace {
@@ -48,7 +52,7 @@ impl Namespace {
         let (private, site) = (PathBuf::from(plan.private), plan.site.map(PathBuf::from));
         mount("tmpfs", &private, "tmpfs", HARMLESS, c"mode=700")?;
         site.iter().try_for_each(|site| make_mount_point(site, &private))?;
-        Ok(Self { private, site, is_site_covered: false, are_locks_read_only: false })
+        Ok(Self { private, site, is_site_covered: false, are_locks_read_only: false, covers: Vec::new() })
     }
 
     pub fn site(&self) -> io::Result<&Path> {
@@ -91,8 +95,27 @@ impl Namespace {
         Ok(())
     }
 
+    /// Closes each folder on which a script's submitter had pactfs mounted, and which is bare here.
+    pub fn cover_login_mounts(&mut self, batch: &BatchStart) -> io::Result<()> {
+        for path in covers::paths_in(&batch.login_mounts).filter(|path| Some(path) != self.site.as_ref()) {
+            if is_in_pactfs_mount(&path)? {
+                continue;
+            }
+            self.covers.extend(Cover::if_empty(&path)?);
+            if Path::new(&batch.folder).starts_with(&path) {
+                return Err(io::Error::other(format!(
+                    "its folder is in the mount on {}, but scripts find pactfs only at {}; submit it from there",
+                    path.display(),
+                    batch.site
+                )));
+            }
+        }
+        Ok(())
+    }
+
     /// Takes away what the last command was shown.
     pub fn uncover(&mut self) -> io::Result<()> {
+        self.covers.clear();
         if std::mem::take(&mut self.is_site_covered) {
             unmount(self.site()?, UnmountFlags::DETACH)?;
         }

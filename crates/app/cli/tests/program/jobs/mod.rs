@@ -40,6 +40,7 @@ mod rig;
 mod rights;
 mod scheduling;
 mod script_log;
+mod script_output;
 mod script_runs;
 mod sealing;
 mod site_path;

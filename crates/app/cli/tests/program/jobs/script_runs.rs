@@ -7,20 +7,20 @@ use super::rig::{FAILPOINT, Rig, check_says, wait_for};
 use super::site_path::can_mount_as_root;
 use crate::support::eventually;
 
-const AS_ADA: &str = "export PATH=$PWD/bin:$PATH PACTFS_CLUSTER=$PWD/ada.toml";
+pub const AS_ADA: &str = "export PATH=$PWD/bin:$PATH PACTFS_CLUSTER=$PWD/ada.toml";
 
-fn rig(slots: u32) -> Option<Rig> {
+pub fn rig(slots: u32) -> Option<Rig> {
     can_mount_as_root().then(|| with_ada(Rig::new(1, slots)))
 }
 
-fn with_ada(rig: Rig) -> Rig {
+pub fn with_ada(rig: Rig) -> Rig {
     rig.add_user("ada", "lab");
     rig.sh("pactfs mkdir /ada; pactfs chown ada /ada; pactfs slurm-commands bin");
     rig
 }
 
 /// It runs in ada's folder. Returns its id.
-fn submit(rig: &Rig, flags: &str, commands: &str) -> String {
+pub fn submit(rig: &Rig, flags: &str, commands: &str) -> String {
     let script = format!("#!/bin/bash\nLOCAL={}; {FAILPOINT}\n{commands}\n", rig.local.display());
     fs::write(rig.scratch().join("script"), script).unwrap();
     rig.sh(&format!("{AS_ADA}; sbatch --parsable -D /pactfs/ada {flags} script")).trim().to_owned()
@@ -31,12 +31,12 @@ fn record(rig: &Rig, id: &str) -> String {
 }
 
 #[track_caller]
-fn check_ends(rig: &Rig, id: &str, phrases: &[&str]) {
+pub fn check_ends(rig: &Rig, id: &str, phrases: &[&str]) {
     let has_ended = |record: &String| !["PENDING", "RUNNING", "COMPLETING"].iter().any(|it| record.contains(it));
     check_says(&wait_for("script's end", || Some(record(rig, id)).filter(has_ended)), phrases);
 }
 
-fn read(rig: &Rig, name: &str) -> String {
+pub fn read(rig: &Rig, name: &str) -> String {
     String::from_utf8(rig.try_sh(&format!("pactfs cat /ada/{name}")).stdout).unwrap()
 }
 
@@ -132,7 +132,8 @@ fn a_script_inherits_no_folder_that_it_could_not_use() {
         check_ends(&rig, read(&rig, "id").trim(), &["JobState=COMPLETED"]);
         let (outer, inner) = (read(&rig, "outer"), read(&rig, "inner"));
         let [outer, inner] = [&outer, &inner].map(|seen| Vec::from_iter(seen.split(' ')));
-        assert_eq!([outer[1], inner[1], inner[2]], [outer[0], inner[0], outer[2]]);
+        let tmp = |seen: &[&str]| format!("{}/.tmp", seen[0]);
+        assert_eq!([outer[1], inner[1], inner[2]], [&tmp(&outer), &tmp(&inner), outer[2]]);
         assert_ne!(outer[0], inner[0]);
     }
 }

@@ -1,10 +1,13 @@
-//! `srun`: one task, within the job that calls it. It becomes its command, so streams, signals and the exit code need no relay.
+//! `srun`: one task, within the job that calls it. Each call is a *step*, with a number and streams of its own.
+
+mod relay;
 
 use std::ffi::OsString;
 use std::fs::File;
+use std::io::{Seek, Write};
+use std::os::fd::AsFd;
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{SocketAddr, UnixDatagram};
-use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::process::Command;
 use std::str::FromStr;
@@ -14,7 +17,8 @@ use std::{env, io};
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::{ArgAction, Parser};
-use pactfs_job_api::scripts::{ArrayTask, ScriptId, ScriptSpec, ScriptStatus};
+use pactfs_job_api::scripts::{ArrayTask, STEPS_VARIABLE, ScriptId, ScriptSpec, ScriptStatus};
+use rustix::fs::{Mode, OFlags};
 use rustix::io::{FdFlags, fcntl_setfd};
 
 use crate::environment::{Environment, exported, starts_with};
@@ -24,6 +28,9 @@ use crate::syntax::{gres, memory};
 
 const CORES_POLL: Duration = Duration::from_millis(50);
 const CANNOT_START: u8 = 2;
+/// In Slurm these change what a step reads or prints, or where it runs.
+const REFUSED_VARIABLES: [&str; 5] =
+    ["SLURM_LABELIO", "SLURM_STDINMODE", "SLURM_REMOTE_CWD", "SLURM_TASK_PROLOG", "SLURM_TASK_EPILOG"];
 
 /// Run one task within a batch script
 #[derive(Parser)]
@@ -54,14 +61,17 @@ pub struct Flags {
     #[arg(long, value_name = "LIST")]
     gres: Option<String>,
     /// The folder to run in
-    #[arg(short = 'D', long, value_name = "DIR")]
+    #[arg(short = 'D', long, value_name = "DIR", env = "SLURM_WORKING_DIR")]
     chdir: Option<PathBuf>,
     /// The file for stdout, and for stderr too without --error
-    #[arg(short, long, value_name = "PATTERN")]
+    #[arg(short, long, value_name = "PATTERN", env = "SLURM_STDOUTMODE")]
     output: Option<String>,
     /// The file for stderr
-    #[arg(short, long, value_name = "PATTERN")]
+    #[arg(short, long, value_name = "PATTERN", env = "SLURM_STDERRMODE")]
     error: Option<String>,
+    /// Whether to append to those files, or truncate them [default: as the job does]
+    #[arg(long, value_name = "MODE", env = "SLURM_OPEN_MODE", value_parser = ["append", "truncate", "a", "t"], hide_possible_values = true)]
+    open_mode: Option<String>,
     /// Which variables it gets
     #[arg(long, value_name = "LIST", default_value = "ALL")]
     export: String,
@@ -87,12 +97,12 @@ pub struct Flags {
     command: Vec<OsString>,
 }
 
-/// It returns only if the command cannot be started.
 pub fn run(flags: Flags, login: &dyn Login) -> Result<u8> {
     let job = variable("SLURM_JOB_ID").map(ScriptId);
     let job = job.context("srun works only within a batch script; use `sbatch --wait --wrap COMMAND`")?;
     let [program, arguments @ ..] = &flags.command[..] else { bail!("no command was given") };
     flags.check()?;
+    let step = next_step().context("cannot number this step")?;
 
     let own = Environment::from_iter(env::vars_os());
     let mut command = Command::new(program);
@@ -100,21 +110,41 @@ pub fn run(flags: Flags, login: &dyn Login) -> Result<u8> {
     // They carry the job's rights.
     command.envs(own.iter().filter(|(name, _)| starts_with(name, "PACTFS_")));
     // By the first, the worker tells steps from the rest of the script.
-    command.envs([("SLURM_STEP_ID", "0"), ("SLURM_STEPID", "0"), ("SLURM_PROCID", "0"), ("SLURM_LOCALID", "0")]);
-    command.envs(["SLURM_NTASKS", "SLURM_NPROCS", "SLURM_STEP_NUM_TASKS"].map(|name| (name, "1")));
+    command.envs(["SLURM_STEP_ID", "SLURM_STEPID"].map(|name| (name, step.to_string())));
+    command.envs([("SLURM_PROCID", "0"), ("SLURM_LOCALID", "0"), ("SLURM_JOB_NAME", &flags.job_name)]);
+    command.envs(variable::<String>("SLURM_JOB_NODELIST").map(|worker| ("SLURM_STEP_NODELIST", worker)));
+    command
+        .envs(["SLURM_NTASKS", "SLURM_NPROCS", "SLURM_STEP_NUM_TASKS", "SLURM_STEP_NUM_NODES"].map(|name| (name, "1")));
     command.envs(flags.cpus_per_task.map(|cores| ("SLURM_CPUS_PER_TASK", cores.to_string())));
+    let streams = flags.streams(job, step)?;
     if let Some(folder) = &flags.chdir {
         env::set_current_dir(folder).with_context(|| format!("cannot enter {}", folder.display()))?;
+        command.env("PWD", env::current_dir()?);
     }
-    flags.redirect(job, &mut command)?;
     let _cores =
         (flags.exclusive && !flags.overlap).then(|| take_cores(job, flags.cpus_per_task.unwrap_or(1))).transpose()?;
-    login.note(&format!("error: cannot start {}: {}", program.display(), command.exec()));
-    Ok(CANNOT_START)
+    match relay::Step::start(command, streams) {
+        Ok(step) => step.finish().context("cannot write the step's output"),
+        Err(error) => {
+            login.note(&format!("error: cannot start {}: {error}", program.display()));
+            Ok(CANNOT_START)
+        }
+    }
+}
+
+fn next_step() -> io::Result<u64> {
+    // A worker of release 0.4.0 keeps no count.
+    let Some(path) = env::var_os(STEPS_VARIABLE) else { return Ok(std::process::id().into()) };
+    let mut steps = File::options().append(true).open(path)?;
+    steps.write_all(b".")?;
+    Ok(steps.stream_position()? - 1)
 }
 
 impl Flags {
     fn check(&self) -> Result<()> {
+        if let Some(name) = REFUSED_VARIABLES.into_iter().find(|name| env::var_os(name).is_some()) {
+            bail!("{name} is not supported by pactfs; unset it");
+        }
         ensure!(self.ntasks == 1, "--ntasks is {}, but srun runs only one task; give it -n1", self.ntasks);
         let (cores, memory_mib) =
             (variable("SLURM_CPUS_ON_NODE"), variable("SLURM_MEM_PER_NODE").filter(|&mib| mib > 0));
@@ -133,26 +163,41 @@ impl Flags {
         Ok(())
     }
 
-    fn redirect(&self, id: ScriptId, command: &mut Command) -> Result<()> {
-        let path = |pattern: &String| -> Result<String> {
+    /// Where the step's stdout and stderr go.
+    fn streams(&self, id: ScriptId, step: u64) -> Result<[File; 2]> {
+        let path = |pattern: &str| -> Result<Option<String>> {
+            // A number names the task whose output is wanted.
+            match (pattern.to_ascii_lowercase().as_str(), pattern.parse::<u32>()) {
+                ("all" | "-", _) | (_, Ok(0)) => return Ok(None),
+                ("none", _) => return Ok(Some("/dev/null".to_owned())),
+                _ => {}
+            }
             let folder = env::current_dir()?.to_string_lossy().into_owned();
-            let spec =
-                ScriptSpec { name: self.job_name.clone(), folder, stdout: pattern.clone(), ..Default::default() };
+            let spec = Arc::new(ScriptSpec { name: self.job_name.clone(), folder, ..Default::default() });
             let task = variable("SLURM_ARRAY_JOB_ID").map(ScriptId).zip(variable("SLURM_ARRAY_TASK_ID"));
             let task =
                 task.map(|(array, index)| ArrayTask { array, index, count: 1, index_min: index, index_max: index });
             let (user, worker) = (variable("SLURM_JOB_USER").unwrap_or_default(), variable("SLURMD_NODENAME"));
-            Ok(ScriptStatus { id, task, user, worker, spec: Arc::new(spec), ..Default::default() }.stdout_path())
+            Ok(Some(ScriptStatus { id, task, user, worker, spec, ..Default::default() }.path_from(pattern, Some(step))))
         };
-        let create = |path: &String| File::create(path).with_context(|| format!("cannot write {path}"));
-        let (output, error) = (self.output.as_ref().map(path).transpose()?, self.error.as_ref().map(path).transpose()?);
-        if let Some(file) = output.as_ref().map(create).transpose()? {
-            command.stderr(file.try_clone()?).stdout(file);
-        }
-        if let Some(path) = error.filter(|path| Some(path) != output.as_ref()) {
-            command.stderr(create(&path)?);
-        }
-        Ok(())
+        let open = |path: &str| {
+            // A name such as `/dev/stdout` leads to the job's own log.
+            let keeps = self.open_mode.as_ref().is_some_and(|mode| mode.starts_with('a'))
+                || ["/dev/std", "/dev/fd/", "/proc/"].iter().any(|start| path.starts_with(start));
+            let emptying = if keeps { OFlags::empty() } else { OFlags::TRUNC };
+            let flags = OFlags::WRONLY | OFlags::APPEND | OFlags::CREATE | OFlags::CLOEXEC | emptying;
+            rustix::fs::open(path, flags, Mode::from_bits_truncate(0o666))
+                .with_context(|| format!("cannot write {path}"))
+        };
+        let output = self.output.as_deref().unwrap_or("all");
+        let (output, error) = (path(output)?, path(self.error.as_deref().unwrap_or(output))?);
+        let stdout = if let Some(path) = &output { open(path)? } else { io::stdout().as_fd().try_clone_to_owned()? };
+        let stderr = match &error {
+            None => io::stderr().as_fd().try_clone_to_owned()?,
+            Some(_) if error == output => stdout.try_clone()?,
+            Some(path) => open(path)?,
+        };
+        Ok([stdout.into(), stderr.into()])
     }
 }
 

@@ -1,0 +1,29 @@
+//! Fencing the clients that a batch script makes with its submitter's own key.
+//!
+//! Its worker puts the run's warrant in its environment. Such a client shows that with each transaction, and the coordinator
+//! commits none once the run has ended. The warrant gives a user's key no rights that it lacks.
+
+use pactfs_types::delegation::Warrant;
+use pactfs_types::{Error, Format, Result};
+
+use crate::config::ClientConfig;
+
+/// The environment variable that holds a [`run_fence`].
+pub const RUN_VARIABLE: &str = "PACTFS_RUN";
+/// A script's libraries may be of another release than its worker.
+const ENCODING: Format = Format(4);
+
+/// The value of [`RUN_VARIABLE`] for a run in the cluster with this id.
+pub fn run_fence(cluster: &str, warrant: &Warrant) -> String {
+    hex::encode(ENCODING.encode(&(cluster, warrant)))
+}
+
+/// The warrant of the run that this process is part of, if `config` is its submitter's, in the same cluster.
+pub(crate) fn inherited_by(config: &ClientConfig) -> Result<Option<Warrant>> {
+    let Some(text) = std::env::var_os(RUN_VARIABLE).filter(|text| !text.is_empty()) else { return Ok(None) };
+    let decoded = hex::decode(text.as_encoded_bytes()).ok().and_then(|bytes| ENCODING.decode(&bytes).ok());
+    let (cluster, warrant): (String, Warrant) =
+        decoded.ok_or_else(|| Error::invalid(format!("{RUN_VARIABLE} was not set by a worker; unset it")))?;
+    let is_submitters = config.credentials.identity().is_ok_and(|own| own.name == warrant.submitter.name);
+    Ok((is_submitters && config.credentials.cluster_id() == cluster).then_some(warrant))
+}

@@ -1,0 +1,204 @@
+//! A script that is `COMPLETED` has all of its output, and a run that was given up writes nothing.
+
+use std::fs;
+
+use super::rig::{Rig, check_says};
+use super::script_runs::{AS_ADA, check_ends, read, rig, submit, with_ada};
+use super::site_path::can_mount_as_root;
+use crate::limits::shrink_two_datanodes;
+use crate::support::{eventually, random_bytes};
+
+fn rig_without_accounts() -> Option<Rig> {
+    can_mount_as_root().then(|| with_ada(Rig::without_accounts(1, 1)))
+}
+
+/// Slurm 22.05.8 gives these names and contents.
+#[test]
+fn steps_have_their_own_numbers_and_files() {
+    let Some(rig) = rig(1) else { return };
+    let commands = "set -e; mkdir sub
+        srun -o part-%J echo a; srun -o part-%j.%2s echo b; srun -D sub -o relative echo c
+        for n in $(seq 6); do srun sh -c 'echo $SLURM_STEP_ID' & done | sort | xargs
+        srun -o none echo dropped; srun -o all echo kept; srun -o none -e all sh -c 'echo why >&2'";
+    check_ends(&rig, &submit(&rig, "-o log", commands), &["JobState=COMPLETED"]);
+    assert_eq!(rig.sh("pactfs ls /ada | tr -d / | xargs"), "log part-1.0 part-1.01 relative sub\n");
+    assert_eq!(read(&rig, "log"), "3 4 5 6 7 8\nkept\nwhy\n");
+}
+
+#[test]
+fn a_step_that_opens_its_streams_by_name_empties_no_log() {
+    let Some(rig) = rig(1) else { return };
+    let commands = "set -e; echo 1; srun sh -c 'echo 2 > /dev/stdout; echo 3 > /dev/stderr; seq 4 100000'
+        srun -o /dev/stdout echo 100001; echo 100002 >&2
+        srun sh -c '(until test -e go; do sleep 0.1; done; echo 100003) &'; touch go
+        until grep -q 100003 log; do sleep 0.1; done";
+    check_ends(&rig, &submit(&rig, "-o log -e /dev/stdout", commands), &["JobState=COMPLETED"]);
+    assert!(read(&rig, "log") == rig.sh("seq 100003"));
+}
+
+#[test]
+fn steps_inherit_the_open_mode() {
+    let Some(rig) = rig(1) else { return };
+    let commands =
+        "srun -o kept echo a; srun -o kept echo b; srun -o cut echo a; srun --open-mode=truncate -o cut echo b";
+    check_ends(&rig, &submit(&rig, "--open-mode=append", commands), &[]);
+    assert_eq!([read(&rig, "kept"), read(&rig, "cut")], ["a\nb\n", "b\n"]);
+}
+
+#[test]
+fn a_step_gets_each_signal_once_and_what_its_trap_prints_is_kept() {
+    let Some(rig) = rig(1) else { return };
+    let step = r#"trap "echo usr1; touch heard" USR1; trap "sleep 1; echo term; exit" TERM; touch ready
+        while :; do sleep 0.1; done"#;
+    let commands = format!("srun bash -c '{step}' & until test -e ready; do sleep 0.1; done; kill -USR1 $!; wait");
+    let id = submit(&rig, "-o log -e /dev/null", &commands);
+    eventually("the step had its signal", || rig.exists("/ada/heard"));
+    rig.sh(&format!("{AS_ADA}; scancel {id}"));
+    check_ends(&rig, &id, &["JobState=CANCELLED"]);
+    assert_eq!(read(&rig, "log"), "usr1\nterm\n");
+}
+
+#[test]
+fn an_atomic_script_reads_what_it_has_printed() {
+    let Some(rig) = rig(1) else { return };
+    let id = submit(&rig, "--atomic -o counts -e err", "set -e; seq 1000; wc -l < counts > total; gzip counts");
+    check_ends(&rig, &id, &["JobState=COMPLETED"]);
+    assert_eq!([read(&rig, "total"), rig.sh("pactfs cat /ada/counts.gz | zcat | wc -l")], ["1000\n"; 2]);
+}
+
+/// The first run of this conflicts with its log, and only the second goes on.
+const AFTER_A_LOOK: &str = "echo first; ls -l > /dev/null; test \"$SLURM_RESTART_COUNT\" || exit 0; touch result";
+
+#[test]
+fn an_atomic_script_that_fails_after_looking_at_its_log_keeps_only_that() {
+    let Some(rig) = rig(1) else { return };
+    let id = submit(&rig, "--atomic -o out -e err", &format!("{AFTER_A_LOOK}; echo why >&2; rm out; exit 3"));
+    check_ends(&rig, &id, &["ExitCode=3:0"]);
+    assert_eq!([read(&rig, "out"), read(&rig, "err"), rig.sh("pactfs ls /ada")], ["first\n", "why\n", "err\nout\n"]);
+}
+
+#[test]
+fn an_atomic_script_whose_log_does_not_fit_commits_nothing() {
+    let Some(rig) = rig(1) else { return };
+    rig.sh("pactfs quota set --user ada --bytes 1MiB");
+    let id = submit(&rig, "--atomic -o out", &format!("{AFTER_A_LOOK}; seq 500000; true"));
+    check_ends(&rig, &id, &["JobState=FAILED", "quota"]);
+    assert!(!rig.exists("/ada/result"));
+}
+
+#[test]
+fn a_script_that_ignores_a_refused_write_has_not_completed() {
+    if !can_mount_as_root() {
+        return;
+    }
+    let mut shape = Rig::settings(1, 1);
+    (shape.datanodes, shape.layout.copies) = (2, 2);
+    let rig = with_ada(Rig::with(shape));
+    let _datanodes = shrink_two_datanodes(&rig);
+    ["begun", "refused"].iter().for_each(|name| rig.arm(name));
+    let commands = "failpoint begun; exec 3>> results
+        while echo line >&3; do head -c 200K /dev/urandom >&3; done; exec 3>&-; failpoint refused; true";
+    let id = submit(&rig, "-o /dev/null", commands);
+    rig.reach("begun");
+    rig.put("/filler", random_bytes(3 << 20));
+    rig.release("begun");
+    rig.reach("refused");
+    rig.sh("pactfs rm /filler");
+    eventually("there was room", || rig.try_sh("head -c 1M /dev/urandom | pactfs put - /small").code == Some(0));
+    rig.release("refused");
+    check_ends(&rig, &id, &["JobState=FAILED", "room"]);
+}
+
+#[test]
+fn results_in_a_temporary_home_are_saved_and_fail_their_script() {
+    let Some(rig) = rig(1) else { return };
+    let harmless = "set -e; mkdir ~/empty ~/.cache; touch ~/.cache/x $TMPDIR/x";
+    check_ends(&rig, &submit(&rig, "--export=HOME=/missing", harmless), &["JobState=COMPLETED"]);
+    let moving = "set -e; echo work > calls; mkdir ~/results; mv calls ~/results";
+    let id = submit(&rig, "--export=HOME=/missing", moving);
+    check_ends(&rig, &id, &["JobState=FAILED", "now in /pactfs/ada/slurm-2.0.home"]);
+    assert_eq!(read(&rig, "slurm-2.0.home/results/calls"), "work\n");
+    let id = submit(&rig, "--atomic --export=HOME=/missing", "mv slurm-2.0.home ~");
+    check_ends(&rig, &id, &["JobState=FAILED", "left files in a home"]);
+    assert_eq!(read(&rig, "slurm-2.0.home/results/calls"), "work\n");
+}
+
+#[test]
+fn the_log_of_a_script_that_works_in_shared_memory_is_not_taken_for_a_leftover() {
+    let Some(rig) = rig(1) else { return };
+    let name = format!("pactfs-test-{}", rand::random::<u64>());
+    let id = submit(&rig, &format!("-D /dev/shm -o {name}"), "ipcmk -Q | grep -o '[0-9]*$'");
+    check_ends(&rig, &id, &["JobState=COMPLETED"]);
+    // Queues are removed last.
+    let queue = format!("ipcs -q -i {}", fs::read_to_string(format!("/dev/shm/{name}")).unwrap());
+    eventually("its leftovers were removed", || rig.try_sh(&queue).stdout.is_empty());
+    fs::remove_file(format!("/dev/shm/{name}")).expect("its log is still there");
+}
+
+#[test]
+fn a_script_writes_nothing_beneath_its_submitters_mount() {
+    let Some(rig) = rig_without_accounts() else { return };
+    let submitting = r#"pactfs mount "my files" & until mountpoint -q "my files"; do sleep 0.1; done
+        (cd "my files"; sbatch -o /dev/null --wrap true); sbatch -o /dev/null --wrap "echo x > my\ files/result"
+        umount "my files"; wait"#;
+    rig.sh(&format!("{AS_ADA}; mkdir 'my files'; unshare --mount --propagation private sh -c '{submitting}'"));
+    check_ends(&rig, "1", &["JobState=FAILED", "scripts find pactfs only at /pactfs"]);
+    check_ends(&rig, "2", &["JobState=FAILED"]);
+    assert_eq!(rig.sh("ls 'my files'"), "");
+    rig.sh(&format!("{AS_ADA}; cd 'my files'; sbatch --wait --wrap 'touch local'; test -e local"));
+}
+
+#[test]
+fn a_run_that_has_lost_its_lock_writes_no_more_and_runs_again() {
+    let Some(rig) = rig(2) else { return };
+    for (table, store) in [("mounted", "cat > mounted"), ("put", "pactfs put - /ada/put")] {
+        rig.sh(&format!(
+            "pactfs user set ada --group lab --group choir; {AS_ADA}; echo head | pactfs put - /ada/{table}"
+        ));
+        let adding = |name: &str, pause: &str| {
+            format!(
+                "export LOCAL; export -f failpoint; flock lock bash -c 'old=$(cat {table}); {pause}; echo $old {name} | {store}'"
+            )
+        };
+        rig.arm(table);
+        let first = submit(&rig, "", &adding("first", &format!("failpoint {table}")));
+        rig.reach(table);
+        rig.sh("pactfs user set ada --group lab");
+        check_ends(&rig, &submit(&rig, "", &adding("second", "true")), &["JobState=COMPLETED"]);
+        rig.release(table);
+        check_ends(&rig, &first, &["JobState=COMPLETED", "Restarts=1 "]);
+        check_says(&read(&rig, table), &["head", "first", "second"]);
+    }
+}
+
+#[test]
+fn leaving_a_group_costs_a_script_no_line() {
+    let Some(rig) = rig(1) else { return };
+    let commands = "set -e; n=0; until test -e $LOCAL/enough; do echo $((++n)); sleep 0.01; done; echo $n > count";
+    let id = submit(&rig, "-o out -e /dev/null", commands);
+    for _ in 0..4 {
+        let before = read(&rig, "out");
+        eventually("it went on", || read(&rig, "out") != before);
+        rig.sh("pactfs user set ada --group lab --group choir; pactfs user set ada --group choir");
+        rig.sh("pactfs user set ada --group lab");
+    }
+    fs::write(rig.local.join("enough"), "").unwrap();
+    check_ends(&rig, &id, &["JobState=COMPLETED"]);
+    assert_eq!(read(&rig, "out"), rig.sh(&format!("seq {}", read(&rig, "count"))));
+}
+
+#[test]
+fn what_a_script_does_with_its_submitters_key_ends_with_its_run() {
+    let Some(rig) = rig_without_accounts() else { return };
+    rig.put("/in", "x\n");
+    rig.sh("mkdir results; echo first > results/result; pactfs chmod 777 /");
+    let (here, spec) = (rig.scratch().display().to_string(), rig.spec("late", "/in", "map.command = 'cat'"));
+    let import = "pactfs import results /ada/results";
+    let id = submit(&rig, "", &format!("cd {here}; export -p | grep PACTFS_ > variables; {import}"));
+    check_ends(&rig, &id, &["JobState=COMPLETED"]);
+    rig.sh("echo too late > results/result");
+    for late in [import, &format!("pactfs job submit {spec}"), "PACTFS_SCRIPT= pactfs rm /ada/results/result"] {
+        rig.try_sh(&format!("bash -c '. ./variables; {late}'")).failed(1, "has ended or was given up");
+    }
+    assert_eq!(read(&rig, "results/result"), "first\n");
+}

@@ -1,0 +1,109 @@
+//! A step's process. As in Slurm it writes to pipes, so by opening `/dev/stdout` again it cannot empty a log. We copy those to
+//! their files, and pass on the signals that we are sent.
+
+use std::fs::File;
+use std::io::{self, PipeReader, Read, Write};
+use std::os::fd::{AsFd, OwnedFd};
+use std::os::unix::fs::MetadataExt;
+use std::os::unix::process::{CommandExt, ExitStatusExt};
+use std::process::{Child, Command};
+
+use nix::sys::signal::Signal::{self, SIGALRM, SIGCHLD, SIGCONT, SIGHUP, SIGINT, SIGQUIT, SIGTERM, SIGUSR1, SIGUSR2};
+use nix::sys::signal::{SigSet, kill};
+use nix::sys::signalfd::{SfdFlags, SignalFd};
+use nix::unistd::{Pid, getsid};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::io::retry_on_intr;
+
+const PASSED_ON: [Signal; 8] = [SIGHUP, SIGINT, SIGQUIT, SIGTERM, SIGUSR1, SIGUSR2, SIGALRM, SIGCONT];
+/// The most that a pipe can hold. A read that empties it splits no line that was written whole.
+const PIPE_BYTES_MAX: usize = 1 << 20;
+
+pub struct Step {
+    process: Child,
+    signals: SignalFd,
+    relays: Vec<(PipeReader, File)>,
+}
+
+impl Step {
+    pub fn start(mut command: Command, [stdout, stderr]: [File; 2]) -> io::Result<Self> {
+        let identity = |file: &File| file.metadata().map(|it| (it.dev(), it.ino())).ok();
+        let (are_one, mut relays) = (identity(&stdout).is_some_and(|it| Some(it) == identity(&stderr)), Vec::new());
+        let mut relayed = |file: File| -> io::Result<OwnedFd> {
+            if file.metadata().is_ok_and(|it| !it.is_file()) {
+                return Ok(file.into());
+            }
+            let (reading, writing) = io::pipe()?;
+            relays.push((reading, file));
+            Ok(writing.into())
+        };
+        let stdout = relayed(stdout)?;
+        // One pipe keeps their order.
+        command.stderr(if are_one { stdout.try_clone()? } else { relayed(stderr)? }).stdout(stdout);
+
+        let (awaited, before) = (SigSet::from_iter(PASSED_ON) | SIGCHLD, SigSet::thread_get_mask()?);
+        awaited.thread_block()?;
+        let signals = SignalFd::with_flags(&awaited, SfdFlags::SFD_CLOEXEC | SfdFlags::SFD_NONBLOCK)?;
+        #[expect(unsafe_code, reason = "the child must set these for itself")]
+        // SAFETY: both are bare system calls, and the default disposition runs no code of ours.
+        unsafe {
+            nix::sys::signal::signal(SIGCHLD, nix::sys::signal::SigHandler::SigDfl)?;
+            command.pre_exec(move || {
+                rustix::process::set_parent_process_death_signal(Some(rustix::process::Signal::KILL))?;
+                Ok(before.thread_set_mask()?)
+            });
+        }
+        Ok(Self { process: command.spawn()?, signals, relays })
+    }
+
+    /// Gives its exit code as a shell would, once all that it printed has been written.
+    pub fn finish(mut self) -> io::Result<u8> {
+        let mut buffer = vec![0; PIPE_BYTES_MAX];
+        let status = loop {
+            self.pass_on_signals()?;
+            let status = self.process.try_wait()?;
+            self.copy(&mut buffer)?;
+            if let Some(status) = status {
+                break status;
+            }
+            let watched = self.relays.iter().map(|(pipe, _)| pipe.as_fd()).chain([self.signals.as_fd()]);
+            let mut watched = Vec::from_iter(watched.map(|it| PollFd::from_borrowed_fd(it, PollFlags::IN)));
+            retry_on_intr(|| poll(&mut watched, None))?;
+        };
+        // This finds the pipes' ends, unless it has left a process behind. What that prints is wanted too.
+        self.copy(&mut buffer)?;
+        for (pipe, file) in self.relays {
+            Command::new("/bin/cat").stdin(pipe).stdout(file).stderr(std::process::Stdio::null()).spawn()?;
+        }
+        Ok(status.code().unwrap_or_else(|| 128 + status.signal().unwrap_or(0)) as u8)
+    }
+
+    fn pass_on_signals(&self) -> io::Result<()> {
+        // The worker's supervisor leads our session, and signals the step itself.
+        let supervisor = getsid(None)?.as_raw() as u32;
+        while let Some(received) = self.signals.read_signal()? {
+            let signal = Signal::try_from(received.ssi_signo as i32)?;
+            if signal != SIGCHLD && received.ssi_pid != supervisor {
+                _ = kill(Pid::from_raw(self.process.id() as i32), signal);
+            }
+        }
+        Ok(())
+    }
+
+    /// Copies what each pipe holds now, and closes the files of those that have ended.
+    fn copy(&mut self, buffer: &mut [u8]) -> io::Result<()> {
+        for (mut pipe, mut file) in std::mem::take(&mut self.relays) {
+            if retry_on_intr(|| poll(&mut [PollFd::new(&pipe, PollFlags::IN)], Some(&Timespec::default())))? > 0 {
+                let bytes = pipe.read(buffer)?;
+                if bytes == 0 {
+                    // Dropping it would hide that its writes did not commit.
+                    nix::unistd::close(file)?;
+                    continue;
+                }
+                file.write_all(&buffer[..bytes])?;
+            }
+            self.relays.push((pipe, file));
+        }
+        Ok(())
+    }
+}
