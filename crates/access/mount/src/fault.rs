@@ -3,6 +3,11 @@
 use fuser::Errno;
 use pactfs_types::{Error, ErrorKind};
 
+tokio::task_local! {
+    /// The last error that this request has turned into a mere number.
+    pub static CAUSE: std::cell::Cell<Option<Error>>;
+}
+
 pub type Result<T> = std::result::Result<T, FuseError>;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -41,7 +46,7 @@ impl From<Error> for FuseError {
             | ErrorKind::Unknown => Errno::EIO,
         };
         tracing::warn!("{error}");
-        crate::trouble::note_cause(error);
+        _ = CAUSE.try_with(|cause| cause.set(Some(error)));
         Self(errno)
     }
 }

@@ -10,23 +10,15 @@ use fuser::Errno;
 use pactfs_types::{Error, ErrorKind};
 use tokio::sync::SetOnce;
 
+use crate::fault::CAUSE;
 use crate::tenants::Tenants;
 use crate::tree::Tree;
-
-tokio::task_local! {
-    /// The last error that this request has turned into a mere number.
-    static CAUSE: Cell<Option<Error>>;
-}
 
 #[derive(Default)]
 pub struct Trouble {
     pub first: SetOnce<Error>,
     /// The first that another try might not meet, such as an outage or a lost lock.
     pub interruption: SetOnce<Error>,
-}
-
-pub fn note_cause(error: Error) {
-    _ = CAUSE.try_with(|cause| cause.set(Some(error)));
 }
 
 impl Tree {

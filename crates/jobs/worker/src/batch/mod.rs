@@ -7,7 +7,7 @@
 //! | module | owns |
 //! |---|---|
 //! | `runner` | what all runs share, and one run from its order to its report |
-//! | `atomic` | a run that is one transaction |
+//! | `everyday`, `atomic` | an ordinary run, and one that is one transaction |
 //! | `process` | a run's folder, environment, mount and process |
 //! | `home` | results that it has left in its temporary home |
 //! | `alarms` | its time limit and its signals |
@@ -15,6 +15,7 @@
 
 mod alarms;
 mod atomic;
+mod everyday;
 mod home;
 pub(crate) mod link;
 mod process;

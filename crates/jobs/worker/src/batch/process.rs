@@ -19,8 +19,8 @@ use pactfs_mount::{HostedMount, Scope};
 use pactfs_types::site::Site;
 use tokio::sync::mpsc::{self, UnboundedReceiver};
 
+use super::alarms;
 use super::socket::{RunRights, RunSocket};
-use super::{alarms, home};
 use crate::context::{Processes, WorkerContext};
 use crate::devices::HeldDevices;
 use crate::error::{AttemptError, AttemptResult};
@@ -93,22 +93,6 @@ impl PreparedRun {
 
     pub fn spec(&self) -> &ScriptSpec {
         &self.run.status.spec
-    }
-
-    pub async fn run_everyday(
-        &self,
-        ordered: UnboundedReceiver<Interruption>,
-        ending: &mut ScriptEnding,
-    ) -> AttemptResult<()> {
-        let (supervisor, mount) = self.mount(Scope::Everyday(self.client.clone())).await?;
-        let launch = self.launch(Some(self.logs()));
-        let ran = self.supervise(supervisor, &mount, launch, [nothing()?, nothing()?, nothing()?], ordered).await;
-        let ran = ran.map(|ended| *ending = ended);
-        let ran = ran.and(finish(&mount).await);
-        if self.client.has_lost_locks() {
-            return Err(AttemptError::CutShort("lost its locks, since its session had ended".to_owned()));
-        }
-        ran.and(home::check_has_no_results(self).await)
     }
 
     /// The files for its stdout and its stderr.

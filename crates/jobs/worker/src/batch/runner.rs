@@ -12,8 +12,8 @@ use rustc_hash::FxHashMap;
 use tokio::sync::OnceCell;
 use tokio::sync::mpsc::UnboundedReceiver;
 
-use super::atomic;
 use super::process::PreparedRun;
+use super::{atomic, everyday};
 use crate::context::{Processes, WorkerContext};
 use crate::error::{AttemptError, AttemptResult};
 use crate::supervisor::messages::Interruption;
@@ -116,7 +116,7 @@ async fn run_to_end(
     ordered: UnboundedReceiver<Interruption>,
     ending: &mut ScriptEnding,
 ) -> AttemptResult<()> {
-    if run.spec().atomic { atomic::run(run, ordered, ending).await } else { run.run_everyday(ordered, ending).await }
+    if run.spec().atomic { atomic::run(run, ordered, ending).await } else { everyday::run(run, ordered, ending).await }
 }
 
 /// `so_far` is how its process ended. One that has had its time, or too much memory, must not be run again.

@@ -1,0 +1,27 @@
+//! An ordinary run, whose writes commit as it goes.
+
+use pactfs_job_api::scripts::ScriptEnding;
+use pactfs_mount::Scope;
+use tokio::sync::mpsc::UnboundedReceiver;
+
+use super::home;
+use super::process::{PreparedRun, finish, nothing};
+use crate::error::{AttemptError, AttemptResult};
+use crate::supervisor::messages::Interruption;
+
+pub(super) async fn run(
+    run: &PreparedRun,
+    ordered: UnboundedReceiver<Interruption>,
+    ending: &mut ScriptEnding,
+) -> AttemptResult<()> {
+    let (supervisor, mount) = run.mount(Scope::Everyday(run.client.clone())).await?;
+    let (launch, streams) = (run.launch(Some(run.logs())), [nothing()?, nothing()?, nothing()?]);
+    let ran = run.supervise(supervisor, &mount, launch, streams, ordered).await;
+    let ran = ran.map(|ended| *ending = ended);
+    let finished = finish(&mount).await;
+    let saved = home::check_has_no_results(run).await;
+    if run.client.has_lost_locks() {
+        return Err(AttemptError::CutShort("lost its locks, since its session had ended".to_owned()));
+    }
+    ran.and(finished).and(saved)
+}
