@@ -26,6 +26,7 @@ use pactfs_types::{Error, Format, FsPath, Identity, KeyGeneration, Result};
 use pactfs_net::formats;
 
 use super::{Active, now};
+use crate::board::queue_passes::QueuePass;
 use crate::clock::TICK;
 use crate::ledger::name_record::{NameRecord, Remains};
 use crate::ledger::publication::{self, Inherited};
@@ -60,6 +61,7 @@ struct Checked {
     inherited: Inherited,
     /// Names the files that its input leaves out.
     left_out: Option<String>,
+    pass: QueuePass,
 }
 
 struct Place<'a> {
@@ -118,7 +120,7 @@ impl Active {
                 check_meant(holder, it.holder)?;
             }
             let holder_id = holder.as_ref().map(NameRecord::holder);
-            let Checked { predecessors, awaited, inherited, left_out } =
+            let Checked { predecessors, awaited, inherited, left_out, pass: _pass } =
                 match self.check(&submitter, &spec, &lines).await {
                     Ok(checked) => checked,
                     // The same job, submitted at the same moment, may have published the output that is in the way.
@@ -203,7 +205,7 @@ impl Active {
                 );
             }
             job.skips_failed = skip_failed;
-            self.read(|board| board.check_queue(&caller.user, job.spec.queue()))?;
+            let pass = self.step(|board| board.enter_queue(&caller.user, job.spec.queue()))?;
             check_meant(&named, holder)?;
             // Joining a group, or getting a new key, may be just what the submitter has done about the failure.
             if caller.user.name == job.user.name {
@@ -213,12 +215,12 @@ impl Active {
             job.accepted = self.accepted_paths(&job).await?;
             // The latest are enough to warn whoever reads the status.
             job.accepted.drain(..job.accepted.len().saturating_sub(ACCEPTED_LISTED_MAX));
-            self.revive(&named, job, nonce).await?;
+            self.revive(&named, job, nonce, pass).await?;
         }
     }
 
     /// Does nothing if the job's folder is no longer kept.
-    pub async fn revive(self: &Arc<Self>, failed: &NameRecord, job: Job, nonce: u64) -> Result<()> {
+    pub async fn revive(self: &Arc<Self>, failed: &NameRecord, job: Job, nonce: u64, _pass: QueuePass) -> Result<()> {
         let job = job.resumed(self.host.random(), self.read(|board| board.last_attempt_id()));
         let _place = self.take_place(&job.user.name)?;
         self.ledger.resume(failed, &job, nonce).await?.into_iter().for_each(|job| self.admit(job));
@@ -496,7 +498,7 @@ impl Active {
                 false => Refusal::Mistake(Mistake { line, message: error.message }),
             }
         };
-        self.read(|board| board.check_queue(user, spec.queue())).map_err(blame(lines.queue))?;
+        let pass = self.step(|board| board.enter_queue(user, spec.queue())).map_err(blame(lines.queue))?;
         let (mut predecessors, mut awaited) = (Vec::new(), Vec::new());
         for name in &spec.after {
             let name = JobName { user: user.name.clone(), name: name.clone() };
@@ -519,7 +521,7 @@ impl Active {
             }
         }
         let inherited = publication::rehearse(&submitter, spec).await.map_err(blame(lines.output))?;
-        Ok(Checked { predecessors, awaited, inherited, left_out: gathering.finish().1 })
+        Ok(Checked { predecessors, awaited, inherited, left_out: gathering.finish().1, pass })
     }
 
     /// Counts a job against the limits until it is on the board, so that those which arrive together cannot all pass.

@@ -11,6 +11,7 @@ use pactfs_job_api::job::{AwaitedJob, Job};
 use pactfs_types::{ErrorKind, Result};
 
 use super::Active;
+use crate::board::queue_passes::QueuePass;
 use crate::clock::TICK;
 use crate::ledger::publication::{Inherited, rehearse};
 use crate::ledger::{await_room, persist};
@@ -68,8 +69,9 @@ impl Active {
                 && let Some(job) = self.ledger.kept_job(&named.name()).await?.filter(|job| !job.awaited.is_empty())
                 && self.blocker(&job).await?.is_none()
                 && self.compare_predecessors(&named).await?.is_none()
+                && let Some(pass) = self.pass_for(&job).await?
             {
-                match self.revive(&named, job, named.nonce).await {
+                match self.revive(&named, job, named.nonce, pass).await {
                     // Its user has too many jobs, or the namenodes no room. It stays failed, and can be resumed by hand.
                     Err(error) if error.kind == ErrorKind::Denied || error.is_namenodes_full() => break,
                     revived => revived?,
@@ -77,6 +79,15 @@ impl Active {
             }
         }
         Ok(())
+    }
+
+    /// Nothing if its submitter may no longer use its queue.
+    async fn pass_for(self: &Arc<Self>, job: &Job) -> Result<Option<QueuePass>> {
+        let user = match self.ledger.client.acting_for(job.user.clone()).whoami().await {
+            Err(error) if error.kind == ErrorKind::Denied => return Ok(None),
+            user => user?,
+        };
+        Ok(self.step(|board| board.enter_queue(&user, job.spec.queue())).ok())
     }
 
     /// Why it is no use for this job to wait, if so.

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use pactfs_job_api::queues::{DEFAULT_QUEUE, Queue, QueueChange};
+use pactfs_job_api::queues::{Queue, QueueChange};
 use pactfs_types::{Error, Format, Result, User};
 
 use super::Active;
@@ -21,18 +21,20 @@ impl Active {
         Queue::check_name(&name)?;
         self.await_format(Format(4), "a queue").await?;
         self.change_setting(move |active| async move {
-            let (former, has_work) =
-                active.read(|board| (board.shares.queue(&name).cloned(), board.shares.has_work(&name)));
+            let former = active.read(|board| board.shares.queue(&name).cloned());
             let settings = change.map(|change| former.unwrap_or_default().changed(change)).transpose()?;
-            if settings.is_none() && has_work && name != DEFAULT_QUEUE {
-                return Err(Error::invalid(format!("the queue {name} still has work; wait for that, or cancel it")));
+            if settings.is_none() {
+                active.await_scripts().await?;
+                active.step(|board| board.close_queue(&name))?;
             }
-            active.ledger.set_queue(&name, settings.as_ref()).await?;
-            active.step(|board| match settings {
-                Some(settings) => board.shares.set_queue(&name, settings),
-                None => board.shares.remove_queue(&name),
-            });
-            Ok(())
+            let recorded = active.ledger.set_queue(&name, settings.as_ref()).await;
+            active.step(|board| {
+                board.queue_door.closed = None;
+                recorded.map(|()| match settings {
+                    Some(settings) => board.shares.set_queue(&name, settings),
+                    None => board.shares.remove_queue(&name),
+                })
+            })
         })
         .await
     }

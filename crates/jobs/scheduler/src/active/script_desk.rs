@@ -9,6 +9,7 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::{Semaphore, SetOnce, oneshot};
 
+use crate::board::queue_passes::QueuePass;
 use crate::scripts::events::BodyPlace;
 use crate::scripts::history::HistoryIndex;
 use crate::scripts::requests::CheckedSpec;
@@ -42,7 +43,7 @@ pub(crate) struct WaitingChange {
 }
 
 pub(crate) enum ScriptChange {
-    Submit(CheckedSpec, Bytes),
+    Submit(CheckedSpec, Bytes, QueuePass),
     Act(Selection, ScriptAction),
 }
 
@@ -71,7 +72,7 @@ impl ScriptDesk {
         self.check_no_trouble()?;
         let mut changes = self.changes.lock();
         changes.retain(|waiting| !waiting.answer.is_closed());
-        let bytes = |it: &WaitingChange| if let ScriptChange::Submit(_, body) = &it.change { body.len() } else { 0 };
+        let bytes = |it: &WaitingChange| if let ScriptChange::Submit(_, body, _) = &it.change { body.len() } else { 0 };
         if changes.len() >= CHANGES_WAITING_MAX || changes.iter().map(bytes).sum::<usize>() > BODIES_WAITING_BYTES_MAX {
             return Err(Error::unknown("the scheduler has too many requests about scripts waiting"));
         }

@@ -30,6 +30,8 @@ use crate::scripts::selection::Selection;
 use crate::scripts::shape::counted_of;
 
 const NAMED_AT_ONCE_MAX: usize = 250_000;
+/// How long a submission waits for its user's ended scripts to be archived, before it is refused.
+const ARCHIVE_WAIT_MAX: Duration = Duration::from_secs(30);
 
 impl Active {
     pub(super) async fn answer_script(
@@ -38,9 +40,7 @@ impl Active {
         run: Option<&Warrant>,
         request: ScriptRequest,
     ) -> Result<ScriptResponse, Refusal> {
-        while self.host.timeout(TICK, self.desk.loaded.wait()).await.is_err() {
-            self.desk.check_no_trouble()?;
-        }
+        self.await_scripts().await?;
         let answer = self.serve_script(peer, run, request).await;
         // Any other answer may rest on a table that a successor has changed, and an engine takes an unknown job for dead.
         let is_of_a_commit = matches!(answer, Ok(ScriptResponse::Submitted(_) | ScriptResponse::Acted(_)));
@@ -48,6 +48,14 @@ impl Active {
             true => Ok(answer?),
             false => Err(Refusal::Standby),
         }
+    }
+
+    /// Returns once the board has the table.
+    pub(super) async fn await_scripts(&self) -> Result<()> {
+        while self.host.timeout(TICK, self.desk.loaded.wait()).await.is_err() {
+            self.desk.check_no_trouble()?;
+        }
+        Ok(())
     }
 
     async fn serve_script(
@@ -122,7 +130,7 @@ impl Active {
     }
 
     async fn check_submission(
-        &self,
+        self: &Arc<Self>,
         caller: &Identity,
         mut spec: ScriptSpec,
         body: &ScriptBody,
@@ -137,10 +145,13 @@ impl Active {
         };
         let (body, counted) = (encode(body), counted_of(&spec)?);
         let checked = CheckedSpec::new(spec, body.len())?;
-        self.read(|board| {
-            board.check_queue(&user, &checked.spec.queue).and(check_fit(board, &checked.spec, &counted))
-        })?;
-        Ok(ScriptChange::Submit(checked, body))
+        let pass = self.step(|board| board.enter_queue(&user, &checked.spec.queue))?;
+        self.read(|board| check_fit(board, &checked.spec, &counted))?;
+        let deadline = self.host.now() + ARCHIVE_WAIT_MAX;
+        while self.read(|board| board.scripts.table.is_crowded_by(&caller.name)) && self.host.now() < deadline {
+            self.host.sleep(TICK).await;
+        }
+        Ok(ScriptChange::Submit(checked, body, pass))
     }
 
     fn find_body(&self, caller: &Identity, script: ScriptRef) -> Result<BodyPlace> {

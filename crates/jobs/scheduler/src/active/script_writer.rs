@@ -13,6 +13,7 @@ use tokio::sync::{Mutex, OwnedMutexGuard, oneshot};
 use super::script_desk::{ScriptChange, WaitingChange};
 use super::{Active, now};
 use crate::board::Board;
+use crate::board::queue_passes::QueuePass;
 use crate::config::SchedulerConfig;
 use crate::ledger::script_checkpoints::ScriptCheckpoint;
 use crate::ledger::script_log::{DraftBatch, LogEnd};
@@ -27,7 +28,7 @@ const BODIES_PER_BATCH_BYTES: usize = 8 << 20;
 const CHECKPOINT_COST_BYTES: u64 = 16 << 20;
 const SCRIPT_COST_BYTES: u64 = 512;
 
-type Askers = Vec<(u64, oneshot::Sender<Result<u64>>)>;
+type Askers = Vec<(u64, oneshot::Sender<Result<u64>>, Option<QueuePass>)>;
 
 impl Active {
     /// Jobs do not wait for the log to be read.
@@ -53,7 +54,8 @@ impl Active {
             if self.read(|board| wants_checkpoint(board, end, is_overdue))
                 && let Ok(only_one) = checkpointing.clone().try_lock_owned()
             {
-                end = LogEnd::start_of(end.segment + 1);
+                // The number between is for the bodies that the checkpoint moves.
+                end = LogEnd::start_of(end.segment + 2);
                 let before = std::mem::replace(&mut checkpointed, now(&self.host));
                 // By the earlier of two readings, so that a clock which leaps ahead for a moment prunes nothing.
                 self.begin_checkpoint(end.segment, before.wall_ms.min(checkpointed.wall_ms), config.history, only_one);
@@ -88,7 +90,7 @@ impl Active {
         *self.desk.trouble.lock() = None;
         self.step(|board| {
             board.apply_script_batch(&batch);
-            for (nonce, asker) in askers {
+            for (nonce, asker, _pass) in askers {
                 let refused = || refusal.clone().expect("its event was left out");
                 _ = asker.send(board.scripts.table.answer(nonce).ok_or_else(refused));
             }
@@ -112,10 +114,11 @@ impl Active {
                     _ = answer.send(Ok(earlier));
                     continue;
                 }
+                let pass = if let ScriptChange::Submit(.., pass) = &change { Some(pass.clone()) } else { None };
                 let event = match change {
                     _ if nonces.contains(&nonce) => Ok(None),
                     ScriptChange::Act(which, action) => admission.act(&caller, &which, action, nonce).map(Some),
-                    ScriptChange::Submit(spec, body) => {
+                    ScriptChange::Submit(spec, body, _) => {
                         let offset = end.bodies_bytes + bodies.len() as u64;
                         let place = BodyPlace { segment: end.segment, offset, bytes: body.len() as u64 };
                         admission.submit(&caller, spec, place, nonce, at_ms).map(Some).inspect(|_| {
@@ -128,7 +131,7 @@ impl Active {
                     Ok(event) => {
                         events.extend(event.map(Into::into));
                         nonces.insert(nonce);
-                        askers.push((nonce, answer));
+                        askers.push((nonce, answer, pass));
                     }
                     Err(refusal) => _ = answer.send(Err(refusal)),
                 }
@@ -147,13 +150,15 @@ impl Active {
     ) {
         let (table, archived) = self.read(|board| board.scripts.table.checkpoint(now(&self.host).wall_ms));
         let mut checkpoint = ScriptCheckpoint { table, history: self.desk.history.lock().clone() };
-        let encoding = self.host.blocking(move || {
-            let writes = checkpoint.history.archive(&archived, pruning_ms, kept.as_millis() as u64);
-            (encode(&checkpoint), checkpoint, writes, Vec::from_iter(archived.iter().map(|script| script.id)))
-        });
-        self.spawn(|active| async move {
+        self.spawn(move |active| async move {
+            let moved = active.ledger.gather_bodies(&checkpoint.table, segment - 1).await.unwrap_or_default();
+            checkpoint.table.move_bodies(&moved.places);
+            let encoding = active.host.blocking(move || {
+                let writes = checkpoint.history.archive(&archived, pruning_ms, kept.as_millis() as u64);
+                (encode(&checkpoint), checkpoint, writes, Vec::from_iter(archived.iter().map(|script| script.id)))
+            });
             let (record, checkpoint, writes, archived) = encoding.await;
-            while let Err(error) = active.ledger.save_checkpoint(segment, &checkpoint, &record, &writes).await {
+            while let Err(error) = active.ledger.save_checkpoint(segment, &checkpoint, &record, &writes, &moved).await {
                 tracing::warn!(%error, "cannot save a checkpoint of the scripts");
                 active.host.sleep(TROUBLE_GAP * 10).await;
             }
@@ -162,6 +167,8 @@ impl Active {
             for some in archived.chunks(1024) {
                 active.step(|board| some.iter().for_each(|&id| board.forget_script(id)));
             }
+            active.step(|board| board.scripts.table.move_bodies(&moved.places));
+            _ = active.ledger.remove_old_bodies(&moved).await;
             drop(only_one);
         });
     }

@@ -17,6 +17,7 @@
 //! | `placing`, with `bid` and `eligibility` | which task goes to which worker |
 //! | `reserving`, with `reservations` | keeping room for a task of many cores or much memory |
 //! | `preempting`, `waits`, with `demand` | making room for a higher queue, and saying why work waits |
+//! | `queue_door`, with `queue_passes` | who may put work in a queue, and when one may be removed |
 //! | `spare_slots`, `duplicates` | attempts beyond a worker's slots, and beside a slow one |
 //! | `updates` | what workers report of their attempts |
 //! | `script_placing`, with `script_state` | which batch script goes to which worker |
@@ -38,6 +39,8 @@ mod log_tails;
 mod placing;
 mod preempting;
 mod presence;
+mod queue_door;
+pub(crate) mod queue_passes;
 mod reservations;
 mod reserving;
 mod runs;
@@ -62,6 +65,7 @@ use pactfs_types::NodeName;
 use rustc_hash::FxHashMap;
 
 use self::live::{AttemptFate, Live};
+use self::queue_passes::QueueDoor;
 use self::reservations::WorkerReservations;
 use self::script_state::Scripts;
 use crate::clock::Now;
@@ -87,6 +91,7 @@ pub(crate) struct Board {
     names: FxHashMap<JobName, JobId>,
     pub scripts: Scripts,
     pub shares: Shares,
+    pub queue_door: QueueDoor,
     vacancies: Vacancies,
     reservations: WorkerReservations,
     /// The workers and jobs whose place in `vacancies` or `shares` may be out of date. Each tick lists them all, since
@@ -131,6 +136,7 @@ impl Board {
             names: FxHashMap::default(),
             scripts: Scripts::default(),
             shares: Shares::default(),
+            queue_door: QueueDoor::default(),
             vacancies: Vacancies::default(),
             reservations: WorkerReservations::default(),
             changed_workers: Vec::new(),

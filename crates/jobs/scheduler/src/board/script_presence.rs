@@ -92,7 +92,7 @@ impl Board {
         }
     }
 
-    pub fn deliver_script(&mut self, Delivery { run, to, .. }: Delivery, body: Result<ScriptBody>) {
+    pub fn deliver_script(&mut self, Delivery { run, to, body: place }: Delivery, body: Result<ScriptBody>) {
         let id = run.script;
         let is_wanted = self.fleet.enrolled(to).is_some() && self.scripts.is_current(run, to.worker);
         match body {
@@ -100,6 +100,8 @@ impl Board {
             _ if self.is_to_stop(id) || self.worker(to.worker).is_leaving() => {
                 self.give_up_run(id, ScriptVerdict::Undelivered)
             }
+            // A checkpoint has just moved it.
+            Err(_) if place != self.scripts.table.submission(id).body => self.ask_for_delivery(id),
             Err(error) => self.give_up_run(id, ScriptVerdict::Failed(format!("the script cannot be read: {error}"))),
             Ok(body) => {
                 self.scripts.run(id).may_be_known = true;

@@ -1,24 +1,12 @@
-//! Why work waits, and who may put work in a queue.
+//! Why work waits.
 
 use pactfs_job_api::Wait;
-use pactfs_types::{Error, Result, User};
 use rustc_hash::FxHashSet;
 
 use super::Board;
 use crate::policy::shares::Claimant;
 
 impl Board {
-    pub fn check_queue(&self, user: &User, name: &str) -> Result<()> {
-        match self.shares.queue(name) {
-            None => Err(Error::not_found(format!("there is no queue called {name:.64}; see `pactfs queue list`"))),
-            Some(queue) if queue.admits(user) => Ok(()),
-            Some(queue) => {
-                let group = queue.group.as_deref().unwrap_or_default();
-                Err(Error::denied(format!("only members of the group {group} may use the queue {name}")))
-            }
-        }
-    }
-
     /// Why its next task has not started, if it has one.
     pub fn why_waits(&self, claimant: Claimant) -> Wait {
         let is_outranked = || Some(self.shares.priority(claimant)) < self.top_priority;

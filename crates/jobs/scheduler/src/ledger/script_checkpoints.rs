@@ -1,17 +1,24 @@
 //! Checkpoints of the [log of scripts](super::script_log). One commit stores the table, moves the scripts that it leaves out into
 //! the history, and removes all that is then no longer needed. So each script is in exactly one of the two.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
 use pactfs_job_api::failpoint::failpoint;
 use pactfs_job_api::record::decode;
 use pactfs_types::Result;
-use pactfs_types::op::{Op, Removal, WriteAt};
+use pactfs_types::op::{Detail, Op, Removal, WriteAt};
 use serde::{Deserialize, Serialize};
 
 use super::script_log::{LogEnd, ensure_folder, new_file, numbered, numbers_in, replay, scripts_path};
 use super::{Ledger, absent_as_none, stat};
+use crate::scripts::compaction::{BodyMoves, bodies_to_move};
+use crate::scripts::events::BodyPlace;
 use crate::scripts::history::{HistoryIndex, HistorySegment, HistoryWrite};
 use crate::scripts::table::{ScriptTable, TableCheckpoint};
+
+const BODIES_READ_AT_ONCE: usize = 32;
 
 /// Since format 4.
 #[derive(Default, Serialize, Deserialize)]
@@ -20,7 +27,42 @@ pub(crate) struct ScriptCheckpoint {
     pub history: HistoryIndex,
 }
 
+/// Bodies that a checkpoint copies to a segment of their own, which has no batches.
+#[derive(Default)]
+pub(crate) struct MovedBodies {
+    pub places: BodyMoves,
+    segment: u64,
+    data: Bytes,
+}
+
 impl Ledger {
+    /// Reads the bodies that are worth moving to `segment`. A file that is damaged stays as it is.
+    pub async fn gather_bodies(&self, table: &TableCheckpoint, segment: u64) -> Result<MovedBodies> {
+        let files = absent_as_none(self.client.list(&scripts_path("private/bodies"), Detail::Stats).await)?;
+        let sizes = files.into_iter().flatten().filter_map(|file| Some((file.name.parse().ok()?, file.stat?.size)));
+        let (mut places, mut data) = (BodyMoves::default(), Vec::new());
+        for old in bodies_to_move(table.bodies_needed(), &BTreeMap::from_iter(sizes)) {
+            let reads = stream::iter(old.clone()).map(|place| self.script_body(place));
+            let bodies: Vec<Bytes> = match reads.buffered(BODIES_READ_AT_ONCE).try_collect().await {
+                Err(error) if !error.kind.ends_transaction() => continue,
+                read => read?,
+            };
+            for (old, body) in old.into_iter().zip(bodies) {
+                places.insert(old, BodyPlace { segment, offset: data.len() as u64, bytes: body.len() as u64 });
+                data.extend(body);
+            }
+        }
+        Ok(MovedBodies { places, segment, data: data.into() })
+    }
+
+    /// Call it once nobody is told of their old places any more. If it fails, the next checkpoint removes those.
+    pub async fn remove_old_bodies(&self, moved: &MovedBodies) -> Result<()> {
+        for segment in BTreeSet::from_iter(moved.places.keys().map(|old| old.segment)) {
+            self.client.remove(&numbered("bodies", segment)).await?;
+        }
+        Ok(())
+    }
+
     pub async fn load_scripts(&self) -> Result<(ScriptTable, HistoryIndex, LogEnd)> {
         let txn = self.client.begin().await?;
         let (segment, (mut table, history)) = match numbers_in(&txn, "checkpoints").await?.pop() {
@@ -44,8 +86,11 @@ impl Ledger {
         checkpoint: &ScriptCheckpoint,
         record: &Bytes,
         writes: &[HistoryWrite],
+        moved: &MovedBodies,
     ) -> Result<()> {
-        let (path, bodies_needed) = (&numbered("checkpoints", segment), &checkpoint.table.segments_needed());
+        let bodies = checkpoint.table.bodies_needed().chain(moved.places.keys().copied());
+        let (path, bodies_needed) =
+            (&numbered("checkpoints", segment), &BTreeSet::from_iter(bodies.map(|it| it.segment)));
         let is_needed = &|folder, number| match folder {
             "history" => number >= checkpoint.history.first_number(),
             _ => number >= segment || (folder == "bodies" && bodies_needed.contains(&number)),
@@ -65,6 +110,11 @@ impl Ledger {
                 let path = numbered("history", segment);
                 change.extend((offset == 0).then(|| new_file(path.clone())));
                 change.write(&path, WriteAt::Offset(offset), data.clone().into()).await?;
+            }
+            if !moved.places.is_empty() {
+                let path = numbered("bodies", moved.segment);
+                change.push(new_file(path.clone()));
+                change.write(&path, WriteAt::Offset(0), moved.data.clone()).await?;
             }
             change.push(new_file(path.clone()));
             change.write(path, WriteAt::Offset(0), record.clone()).await?;

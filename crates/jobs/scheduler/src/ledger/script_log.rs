@@ -5,7 +5,7 @@
 //!     running/ID.RUN-HASH/      a run's warrant is good while this exists
 //!         won                   made by an atomic run's own commit
 //!     private/                  closed to users
-//!         log/SEGMENT/NUMBER    a batch: in its note, or in the file if it is large
+//!         log/SEGMENT/NUMBER    a batch, or a part of a large one: in its note, or in the file if it is one large submission
 //!         bodies/SEGMENT        the scripts and environments that were submitted in that segment, end to end
 //!         checkpoints/SEGMENT   the table as it was before that segment, which replaces all earlier ones
 //!         history/NUMBER        the statuses of archived scripts
@@ -27,6 +27,8 @@ use crate::scripts::events::{BodyPlace, DraftEvent, RunFence, ScriptBatch, Scrip
 use crate::scripts::table::ScriptTable;
 
 const NOTE_BYTES_MAX: usize = 64 << 10;
+/// So many fit in a note.
+const SCRIPTS_PER_ACTION_MAX: usize = 4096;
 /// What a batch adds to a segment's cost beside its own bytes.
 const BATCH_COST_BYTES: u64 = 16 << 10;
 
@@ -56,9 +58,13 @@ impl LogEnd {
         scripts_path(&format!("private/log/{:012}/{:012}", self.segment, self.batches))
     }
 
-    fn after(self, record: &[u8], bodies: &[u8]) -> Self {
-        let cost_bytes = self.cost_bytes + BATCH_COST_BYTES + (record.len() + bodies.len()) as u64;
-        Self { batches: self.batches + 1, bodies_bytes: self.bodies_bytes + bodies.len() as u64, cost_bytes, ..self }
+    fn after(self, record: &[u8]) -> Self {
+        Self { batches: self.batches + 1, cost_bytes: self.cost_bytes + BATCH_COST_BYTES + record.len() as u64, ..self }
+    }
+
+    fn with_bodies(self, bodies: &[u8]) -> Self {
+        let bytes = bodies.len() as u64;
+        Self { bodies_bytes: self.bodies_bytes + bytes, cost_bytes: self.cost_bytes + bytes, ..self }
     }
 }
 
@@ -73,11 +79,10 @@ impl Ledger {
     ) -> Result<(ScriptBatch, LogEnd)> {
         let work = |txn: Transaction| async move {
             if is_repeat && let [Some(_)] = self.look(&txn, [stat(end.path())]).await? {
-                let record = read_batch(&txn, end, txn.read_note(&end.path()).await?).await?;
-                return Ok((decode(&record)?, end.after(&record, &draft.bodies)));
+                return self.read_parts(&txn, end, draft).await;
             }
             let batch = with_wins(&txn, draft).await?;
-            let (record, mut change) = (encode(&batch), txn.change().await?);
+            let (mut after, mut change) = (end.with_bodies(&draft.bodies), txn.change().await?);
             change.push(stat(job::lease(self.term)));
             if end.batches == 0 {
                 let folders = [("", 0o711), ("running", 0o711), ("private", 0o700), ("private/bodies", 0o700)];
@@ -87,11 +92,14 @@ impl Ledger {
                     new_file(numbered("bodies", end.segment)),
                 ]);
             }
-            change.push(new_file(end.path()));
-            if record.len() <= NOTE_BYTES_MAX {
-                change.push(Op::WriteNote { path: end.path(), note: record.clone() });
-            } else {
-                change.write(&end.path(), WriteAt::Offset(0), record.clone()).await?;
+            for record in parts_of(&batch) {
+                change.push(new_file(after.path()));
+                if record.len() <= NOTE_BYTES_MAX {
+                    change.push(Op::WriteNote { path: after.path(), note: record.clone() });
+                } else {
+                    change.write(&after.path(), WriteAt::Offset(0), record.clone()).await?;
+                }
+                after = after.after(&record);
             }
             if !draft.bodies.is_empty() {
                 change
@@ -102,14 +110,51 @@ impl Ledger {
             failpoints("recording", &batch).await;
             change.commit().await?;
             failpoints("recorded", &batch).await;
-            Ok((batch, end.after(&record, &draft.bodies)))
+            Ok((batch, after))
         };
         self.client.transact(work).await
+    }
+
+    /// The batch that we have committed at `end`. Nobody else has written to the log, or `look` would fail.
+    async fn read_parts(&self, txn: &Transaction, end: LogEnd, draft: &DraftBatch) -> Result<(ScriptBatch, LogEnd)> {
+        let (mut end, mut events) = (end.with_bodies(&draft.bodies), Vec::new());
+        while let [Some(_)] = self.look(txn, [stat(end.path())]).await? {
+            let record = read_batch(txn, end, txn.read_note(&end.path()).await?).await?;
+            events.extend(decode::<ScriptBatch>(&record)?.events);
+            end = end.after(&record);
+        }
+        Ok((ScriptBatch { at_ms: draft.at_ms, events }, end))
     }
 
     pub async fn script_body(&self, BodyPlace { segment, offset, bytes }: BodyPlace) -> Result<Bytes> {
         self.client.read_range(&numbered("bodies", segment), offset, bytes).await
     }
+}
+
+/// Encodes a batch as several that together have its effect. Each fits in a note, unless it is one submission.
+fn parts_of(batch: &ScriptBatch) -> Vec<Bytes> {
+    let events = batch.events.iter().flat_map(|event| match *event {
+        ScriptEvent::Acted { nonce, action, ref scripts } if !scripts.is_empty() => {
+            let some = |scripts: &[_]| ScriptEvent::Acted { nonce, action, scripts: scripts.to_vec() };
+            scripts.chunks(SCRIPTS_PER_ACTION_MAX).map(some).collect()
+        }
+        _ => vec![event.clone()],
+    });
+    // One with no events takes its place in the log too.
+    let (mut parts, mut last_bytes) = (vec![ScriptBatch { at_ms: batch.at_ms, events: Vec::new() }], 0);
+    for event in events {
+        let alone = ScriptBatch { at_ms: batch.at_ms, events: vec![event] };
+        let bytes = encode(&alone).len();
+        last_bytes += bytes;
+        match parts.last_mut() {
+            Some(last) if last_bytes <= NOTE_BYTES_MAX => last.events.extend(alone.events),
+            _ => {
+                parts.push(alone);
+                last_bytes = bytes;
+            }
+        }
+    }
+    parts.iter().map(encode).collect()
 }
 
 /// Applies all batches from the start of `segment` on.
@@ -126,7 +171,7 @@ pub(super) async fn replay(files: &Files, table: &mut ScriptTable, segment: u64)
             }
             let record = read_batch(files, end, entry.note.unwrap_or_default()).await?;
             table.apply(&decode(&record)?);
-            end = end.after(&record, &[]);
+            end = end.after(&record);
         }
     }
     Ok(end)

@@ -19,7 +19,9 @@ impl Answers {
         self.by_nonce.get(&nonce).copied()
     }
 
+    /// An action on many scripts is logged in parts, one after another, whose counts add up.
     pub fn add(&mut self, nonce: u64, answer: u64) {
+        let answer = answer + self.in_order.pop_back_if(|(last, _)| *last == nonce).map_or(0, |(_, count)| count);
         if self.in_order.len() == ANSWERS_MAX
             && let Some((oldest, _)) = self.in_order.pop_front()
         {

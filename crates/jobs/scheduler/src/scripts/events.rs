@@ -42,8 +42,8 @@ pub(crate) enum ScriptEvent {
     SkippedThrough(ScriptId),
 }
 
-/// One script, or one array of them. It never changes. Since format 4.
-#[derive(Debug, Serialize, Deserialize)]
+/// One script, or one array of them. Only the place of its body ever changes. Since format 4.
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct ScriptSubmission {
     /// That of its first script. The others follow on.
     pub id: ScriptId,

@@ -12,11 +12,13 @@
 //! | `dependencies` | what a submission waits for |
 //! | `table`, with `answers` | all scripts that have not been archived, and checkpoints of them |
 //! | `history` | the scripts that have been archived |
+//! | `compaction` | which bodies to move, so that ended scripts' can be freed |
 //! | `selection` | filters |
 //! | `requests` | turning a user's request into an event, or refusing it |
 //! | `lines` | the scripts that could start now, in order |
 
 mod answers;
+pub(crate) mod compaction;
 mod dependencies;
 pub(crate) mod events;
 pub(crate) mod history;

@@ -183,6 +183,9 @@ impl<'a> Admission<'a> {
     }
 
     fn make_room(&mut self, submitter: &Identity, weight: u64) -> Result<()> {
+        if self.table.is_crowded_by(&submitter.name) {
+            return Err(Error::unavailable("too many of your ended scripts have yet to be archived; try again later"));
+        }
         let all = || self.table.backlogs.iter().map(|(key, backlog)| (key, &backlog.weight)).chain(&self.weights);
         let own: u64 = all().filter(|(key, _)| key.name == submitter.name).map(|(_, weight)| weight).sum();
         let total: u64 = all().map(|(_, weight)| weight).sum();

@@ -14,12 +14,17 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use super::answers::Answers;
+use super::compaction::BodyMoves;
 use super::dependencies::{Awaited, Milestones};
-use super::events::{RunGrant, ScriptBatch, ScriptEvent, ScriptSubmission};
+use super::events::{BodyPlace, RunGrant, ScriptBatch, ScriptEvent, ScriptSubmission};
 use super::script::ScriptRecord;
 
 /// Beyond this, ended scripts are archived before [`MIN_JOB_AGE`].
 const ENDED_WEIGHT_MAX: u64 = 500_000;
+/// In one checkpoint. Its history is built in memory, at about 1 KiB for each unit of weight at most.
+const ARCHIVED_WEIGHT_MAX: u64 = 200_000;
+/// While the table is crowded, a user with more than this of the ended scripts may add no others.
+const USER_ENDED_WEIGHT_MAX: u64 = 50_000;
 
 #[derive(Default)]
 pub(crate) struct ScriptTable {
@@ -34,6 +39,8 @@ pub(crate) struct ScriptTable {
     /// With the time of each end.
     ended: BTreeSet<(u64, ScriptId)>,
     ended_weight: u64,
+    /// The same, by user.
+    ended_weights: FxHashMap<String, u64>,
 }
 
 /// One key's scripts that have not ended.
@@ -113,6 +120,10 @@ impl ScriptTable {
 
     pub(super) fn unended_submissions(&self) -> impl Iterator<Item = &Arc<ScriptSubmission>> {
         self.submissions.values().filter(|it| it.ended < it.submission.count()).map(|it| &it.submission)
+    }
+
+    pub fn has_work_in(&self, queue: &str) -> bool {
+        self.unended_submissions().any(|submission| submission.spec.queue == queue)
     }
 
     pub fn latest_ended(&self) -> impl Iterator<Item = ScriptId> {
@@ -216,6 +227,7 @@ impl ScriptTable {
             Some(at_ms) => {
                 self.ended.insert((at_ms, id));
                 self.ended_weight += submission.weight;
+                *self.ended_weights.entry(submission.submitter.name.clone()).or_default() += submission.weight;
             }
             None => {
                 let backlog = self.backlogs.entry(submission.submitter.clone()).or_default();
@@ -252,6 +264,7 @@ impl ScriptTable {
             script.ended_ms = Some(at_ms);
             self.ended.insert((at_ms, id));
             self.ended_weight += submission.weight;
+            *self.ended_weights.entry(submission.submitter.name.clone()).or_default() += submission.weight;
             let backlog = self.backlogs.get_mut(&submission.submitter).expect("it was counted");
             backlog.weight -= submission.weight;
             let others = backlog.shapes.remove(&submission.shape).expect("it was counted") - 1;
@@ -298,13 +311,18 @@ impl ScriptTable {
         self.ended_weight > ENDED_WEIGHT_MAX + ENDED_WEIGHT_MAX / 4
     }
 
+    /// Whether this user's scripts end faster than they are archived.
+    pub fn is_crowded_by(&self, user: &str) -> bool {
+        self.is_crowded() && self.ended_weights.get(user).is_some_and(|&weight| weight > USER_ENDED_WEIGHT_MAX)
+    }
+
     /// Divides the table into a checkpoint, and the scripts that are to be archived. [Forget](Self::forget) those once they are.
     pub fn checkpoint(&self, now_ms: u64) -> (TableCheckpoint, Vec<ScriptStatus>) {
         let mut weight = self.ended_weight;
         let is_due = |&(at_ms, id): &(u64, ScriptId)| {
-            let is_excess = weight > ENDED_WEIGHT_MAX;
+            let (is_excess, fits) = (weight > ENDED_WEIGHT_MAX, self.ended_weight - weight < ARCHIVED_WEIGHT_MAX);
             weight -= self.submission(id).weight;
-            is_excess || is_old(at_ms, now_ms)
+            fits && (is_excess || is_old(at_ms, now_ms))
         };
         let archived = Vec::from_iter(self.ended.iter().copied().take_while(is_due));
         let stays = |(id, script): &(&ScriptId, &ScriptRecord)| {
@@ -318,11 +336,16 @@ impl ScriptTable {
         (TableCheckpoint { scripts, submissions, last_id, counts, answers }, archived)
     }
 
+    pub fn move_bodies(&mut self, moves: &BodyMoves) {
+        self.submissions.values_mut().for_each(|progress| progress.move_body(moves));
+    }
+
     pub fn forget(&mut self, id: ScriptId) {
         let submission = self.submission(id).clone();
         let at_ms = self.scripts.remove(&id).and_then(|script| script.ended_ms).expect("it has ended");
         self.ended.remove(&(at_ms, id));
         self.ended_weight -= submission.weight;
+        *self.ended_weights.get_mut(&submission.submitter.name).expect("it was counted") -= submission.weight;
         if self.scripts.range(submission.range()).next().is_none() {
             self.submissions.remove(&submission.id);
             for &dependency in &submission.spec.dependencies.list {
@@ -332,11 +355,23 @@ impl ScriptTable {
     }
 }
 
+impl SubmissionProgress {
+    fn move_body(&mut self, moves: &BodyMoves) {
+        if let Some(&place) = moves.get(&self.submission.body) {
+            Arc::make_mut(&mut self.submission).body = place;
+        }
+    }
+}
+
 impl TableCheckpoint {
-    /// The segments of the log that hold the body of a script which may yet run.
-    pub fn segments_needed(&self) -> BTreeSet<u64> {
+    /// Those of the scripts that may yet run.
+    pub fn bodies_needed(&self) -> impl Iterator<Item = BodyPlace> {
         let unended = self.submissions.iter().filter(|progress| progress.ended < progress.submission.count());
-        unended.map(|progress| progress.submission.body.segment).collect()
+        unended.map(|progress| progress.submission.body)
+    }
+
+    pub fn move_bodies(&mut self, moves: &BodyMoves) {
+        self.submissions.iter_mut().for_each(|progress| progress.move_body(moves));
     }
 }
 

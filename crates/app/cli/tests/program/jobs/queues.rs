@@ -96,3 +96,29 @@ fn no_gpu_is_given_twice_through_a_workers_restart_and_a_change_of_scheduler() {
     rig.run("none", "/in", "map.command = 'echo ${PACTFS_GPU-unset},${CUDA_VISIBLE_DEVICES-unset}'");
     assert_eq!(rig.output("none"), ",\n");
 }
+
+#[test]
+fn a_dependent_is_not_resumed_into_a_queue_that_has_been_closed_to_its_user() {
+    let rig = Rig::without_accounts(1, 2);
+    rig.add_user("ada", "lab");
+    rig.put("/in", "x\n");
+    rig.sh("pactfs mkdir -p /out; pactfs chmod 777 /out; pactfs queue set clinical");
+    let ada = "pactfs --cluster ada.toml job";
+    rig.sh(&format!(
+        "{ada} submit {}",
+        rig.spec(
+            "first",
+            "/in",
+            "keep_going = true\nmap.command = 'until test -e $LOCAL/go; do sleep 0.1; done; pactfs cat /reference'"
+        )
+    ));
+    for queue in ["clinical", "default"] {
+        let spec = rig.spec(queue, "/in", &format!("queue = '{queue}'\nafter = ['first']\nmap.command = 'cat'"));
+        rig.sh(&format!("{ada} submit {spec}"));
+    }
+    std::fs::write(rig.local.join("go"), "").unwrap();
+    ["clinical", "default"].iter().for_each(|name| _ = rig.refused(&format!("{ada} wait {name}")));
+    rig.sh(&format!("pactfs queue set clinical --group clinic; echo x | pactfs put - /reference; {ada} resume first"));
+    crate::support::eventually("the later dependent has published", || rig.exists("/out/default"));
+    check_says(&rig.refused(&format!("{ada} wait clinical")), &["waited for the job first"]);
+}

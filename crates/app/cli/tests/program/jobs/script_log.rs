@@ -323,3 +323,53 @@ async fn a_restore_starts_no_script_or_job_again_and_uses_no_id_again() {
     let files = connect(&rig, Role::Worker, "played").1.acting_on(warrant);
     assert_eq!(files.mkdir(&"/late".parse().unwrap()).await.unwrap_err().kind, ErrorKind::Denied);
 }
+
+fn held_array(tasks: u32) -> ScriptSpec {
+    let array = Some(ArraySpec { indexes: (0..tasks).collect(), running_max: None });
+    ScriptSpec { hold: true, array, ..ScriptSpec::default() }
+}
+
+#[tokio::test]
+async fn a_large_array_is_cancelled_with_no_datanode() {
+    let rig = Rig::without_accounts(0, 1);
+    let (ada, datanodes) = (scripts_of(&rig, "ada"), rig.nodes(Role::Datanode));
+    let id = ada.submit(held_array(100_000), body("")).await.unwrap();
+    datanodes.iter().for_each(|name| rig.kill(name).unwrap());
+    assert_eq!(ada.act(&only(id), ScriptAction::Cancel).await, Ok(100_000));
+    rig.kill(&rig.holder_of("scheduler")).unwrap();
+    let cancelled = ScriptFilter { states: vec![ScriptState::Cancelled], ..only(id) };
+    assert_eq!(ada.list(&cancelled).await.unwrap().len(), 100_000);
+}
+
+#[tokio::test]
+async fn a_waiting_script_does_not_keep_the_texts_of_ended_ones() {
+    let rig = Rig::without_accounts(0, 1);
+    let (ada, mut worker, mut waiting) = (scripts_of(&rig, "ada"), PlayedWorker::new(&rig), Vec::new());
+    for nth in 0..14 {
+        let large = ScriptBody { script: random_bytes(3 << 20).into(), ..ScriptBody::default() };
+        ada.act(&only(ada.submit(held_array(1), large).await.unwrap()), ScriptAction::Cancel).await.unwrap();
+        waiting.push((ada.submit(held_array(1), body(&nth.to_string())).await.unwrap(), nth));
+    }
+    let kept_bytes = || rig.sh("pactfs du /.pactfs/jobs/scripts | cut -f1").trim().parse::<u64>().unwrap();
+    eventually("their texts were freed", || kept_bytes() < 20 << 20);
+    for (id, nth) in waiting {
+        if nth == 3 {
+            rig.kill(&rig.holder_of("scheduler")).unwrap();
+        }
+        ada.act(&only(id), ScriptAction::Release).await.unwrap();
+        assert_eq!(worker.take_run().await.body, body(&nth.to_string()));
+        worker.finish(ScriptVerdict::Exited).await;
+    }
+}
+
+#[tokio::test]
+async fn a_queue_with_a_held_script_is_not_removed() {
+    let rig = Rig::without_accounts(0, 1);
+    rig.sh("pactfs queue set licensed --cores-max 1");
+    let (ada, spec) = (scripts_of(&rig, "ada"), ScriptSpec { queue: "licensed".into(), ..held_array(1) });
+    let id = ada.submit(spec.clone(), body("")).await.unwrap();
+    check_says(&rig.refused("pactfs queue remove licensed"), &["still has work"]);
+    ada.act(&only(id), ScriptAction::Cancel).await.unwrap();
+    rig.sh("pactfs queue remove licensed");
+    check_says(&ada.submit(spec, body("")).await.unwrap_err().message, &["no queue called licensed"]);
+}

@@ -1,5 +1,6 @@
 //! Batch scripts, on a board whose log is in memory and whose workers are models.
 
+mod archiving;
 mod beside_jobs;
 mod faults;
 mod ordering;
