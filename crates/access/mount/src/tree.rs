@@ -140,7 +140,16 @@ impl Tree {
         let failure =
             format!("could not {verb} {}: {}", describe(node), std::io::Error::from_raw_os_error(errno.code()));
         tracing::warn!("{failure}");
+        self.trouble.note_loss(errno, &failure);
         self.first_failure.lock().get_or_insert(failure);
+    }
+
+    pub fn watch<T, E: Into<Errno>>(
+        &self,
+        request: &str,
+        answer: impl Future<Output = std::result::Result<T, E>>,
+    ) -> impl Future<Output = std::result::Result<T, Errno>> {
+        self.trouble.watch(&self.tenants, request, answer)
     }
 
     pub fn take_failure(&self) -> Option<String> {

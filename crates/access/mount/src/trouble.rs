@@ -7,12 +7,12 @@
 use std::cell::Cell;
 
 use fuser::Errno;
+use futures::{FutureExt, TryFutureExt};
 use pactfs_types::{Error, ErrorKind};
 use tokio::sync::SetOnce;
 
 use crate::fault::CAUSE;
 use crate::tenants::Tenants;
-use crate::tree::Tree;
 
 #[derive(Default)]
 pub struct Trouble {
@@ -21,27 +21,35 @@ pub struct Trouble {
     pub interruption: SetOnce<Error>,
 }
 
-impl Tree {
+impl Trouble {
+    /// For writes that were accepted, and will never commit.
+    pub fn note_loss(&self, errno: Errno, what: &str) {
+        if errno == Errno::EIO {
+            _ = self.interruption.set(Error::unavailable(what));
+        }
+    }
+
     /// Gives the `answer` to the FUSE request of this name.
-    pub async fn watch<T, E: Into<Errno>>(
+    pub fn watch<T, E: Into<Errno>>(
         &self,
+        tenants: &Tenants,
         request: &str,
         answer: impl Future<Output = Result<T, E>>,
-    ) -> Result<T, Errno> {
-        let answer = async { answer.await.map_err(|fault| (fault.into(), CAUSE.with(Cell::take))) };
-        let (errno, cause) = match CAUSE.scope(Cell::new(None), answer).await {
-            Ok(answer) => return Ok(answer),
-            Err(failure) => failure,
-        };
+    ) -> impl Future<Output = Result<T, Errno>> {
+        // An `async fn` would hold `answer` twice, and that is large.
+        let answer = CAUSE.scope(Cell::new(None), answer.map_err(|fault| (fault.into(), CAUSE.with(Cell::take))));
+        answer.or_else(move |(errno, cause)| self.note(tenants, request, errno, cause).map(move |()| Err(errno)))
+    }
+
+    async fn note(&self, tenants: &Tenants, request: &str, errno: Errno, cause: Option<Error>) {
         if let Some(error) = trouble_of(request, errno, cause) {
             if !matches!(error.kind, ErrorKind::NoSpace | ErrorKind::Corrupt | ErrorKind::Invalid) {
-                _ = self.trouble.interruption.set(error.clone());
+                _ = self.interruption.set(error.clone());
             }
-            if let (Ok(()), Tenants::One(tenant)) = (self.trouble.first.set(error.clone()), &self.tenants) {
+            if let (Ok(()), Tenants::One(tenant)) = (self.first.set(error.clone()), tenants) {
                 _ = Box::pin(tenant.files.doom(error)).await;
             }
         }
-        Err(errno)
     }
 }
 

@@ -20,7 +20,7 @@ use pactfs_types::site::Site;
 use tokio::sync::mpsc::{self, UnboundedReceiver};
 
 use super::alarms;
-use super::socket::{RunRights, RunSocket};
+use super::socket::{CommandTrouble, RunRights, RunSocket};
 use crate::context::{Processes, WorkerContext};
 use crate::devices::HeldDevices;
 use crate::error::{AttemptError, AttemptResult};
@@ -51,6 +51,7 @@ pub(super) struct PreparedRun {
     pub client: Client,
     pub site: Site,
     pub home: AttemptFolder,
+    pub trouble: Arc<CommandTrouble>,
     devices: Arc<HeldDevices>,
     script: PathBuf,
     fence: String,
@@ -79,16 +80,31 @@ impl PreparedRun {
             }
         }
         let devices = Arc::new(take_devices(context, &run.status.spec).await?);
+        let trouble = Arc::<CommandTrouble>::default();
         let rights = RunRights {
             scheduler,
             client: (!run.status.spec.atomic).then(|| client.clone()),
             processes: processes.clone(),
             folder: control.path.clone(),
             account: home.account,
+            trouble: trouble.clone(),
         };
         let socket = RunSocket::serve(&host, rights)?;
         let fence = run_fence(&processes.work_directory.cluster, &run.warrant);
-        Ok(Self { host, processes, run, client, site, home, devices, script, fence, socket, _control: control })
+        Ok(Self {
+            host,
+            processes,
+            run,
+            client,
+            site,
+            home,
+            trouble,
+            devices,
+            script,
+            fence,
+            socket,
+            _control: control,
+        })
     }
 
     pub fn spec(&self) -> &ScriptSpec {
@@ -183,7 +199,7 @@ impl PreparedRun {
         all
     }
 
-    /// Returns when none of the script's processes is left. If its mount is interrupted they are killed, since what they did
+    /// Returns when none of the script's processes is left. If its mount or a command is interrupted they are killed, since what they did
     /// next would rest on a call that should not have failed.
     pub async fn supervise(
         &self,
@@ -197,7 +213,14 @@ impl PreparedRun {
         let needed = (self.home.tenancy.clone(), self.devices.clone());
         let running =
             self.processes.supervisors.run(supervisor, launch, streams, needed, drop, Some(&mut interruptions));
-        let interrupted = async { Some(mount.interruption().await).filter(|_| stopped_as.get().is_none()) };
+        let interrupted = async {
+            let error = tokio::select! {
+                biased;
+                error = mount.interruption() => error,
+                error = self.trouble.interruption.wait() => error.clone(),
+            };
+            stopped_as.get().is_none().then_some(error)
+        };
         let (exit, usage) = tokio::select! {
             biased;
             Some(error) = interrupted => return Err(cut_short(&error)),
@@ -240,7 +263,7 @@ pub(super) async fn finish(mount: &HostedMount) -> AttemptResult<()> {
 }
 
 fn cut_short(interruption: &pactfs_types::Error) -> AttemptError {
-    AttemptError::CutShort(format!("was cut short, since a call on its mount failed: {interruption}"))
+    AttemptError::CutShort(format!("was cut short: {interruption}"))
 }
 
 pub(super) fn nothing() -> io::Result<OwnedFd> {

@@ -1,5 +1,6 @@
 //! The worker's end of a run's socket. Its callers are other people's programs, so nothing that they send is trusted.
 
+use std::convert::Infallible;
 use std::ffi::OsStr;
 use std::io;
 use std::os::unix::ffi::OsStrExt;
@@ -13,9 +14,9 @@ use pactfs_client::{Client, JoinConnection, Sharing, ShortPath, Transaction, War
 use pactfs_host::{Host, Task};
 use pactfs_job_api::ScriptClient;
 use pactfs_job_api::scripts::{SCRIPT_BYTES_MAX, ScriptRequest};
-use pactfs_types::{Error, Result, TxnId, wire};
+use pactfs_types::{Error, ErrorKind, Result, TxnId, wire};
 use tokio::net::UnixListener;
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, SetOnce};
 use tokio::task::JoinSet;
 
 use super::link::{ENCODING, RunRequest, RunResponse};
@@ -38,6 +39,27 @@ pub(super) struct RunRights {
     /// For the sockets. The run cannot change it.
     pub folder: PathBuf,
     pub account: Option<u32>,
+    pub trouble: Arc<CommandTrouble>,
+}
+
+/// The first errors that the run's commands have met, and that the script may have ignored.
+#[derive(Default)]
+pub(super) struct CommandTrouble {
+    /// Another run might not meet it.
+    pub interruption: SetOnce<Error>,
+    pub lack_of_room: SetOnce<Error>,
+}
+
+impl CommandTrouble {
+    fn note(&self, error: &Error) {
+        match error.kind {
+            ErrorKind::Unavailable | ErrorKind::Expired | ErrorKind::Unknown => {
+                _ = self.interruption.set(error.clone())
+            }
+            ErrorKind::NoSpace => _ = self.lack_of_room.set(error.clone()),
+            _ => {}
+        }
+    }
 }
 
 /// Dropping it cuts the commands off, and aborts their transactions.
@@ -83,7 +105,11 @@ async fn accept(listener: WaryListener, rights: Arc<RunRights>) {
 impl Caller {
     async fn serve(mut self, mut connection: JoinConnection, turns: Arc<Semaphore>) -> io::Result<()> {
         loop {
-            let size = connection.receive_prefix(REQUEST_BYTES_MAX).await?;
+            let size = tokio::select! {
+                biased;
+                never = self.watch_transaction() => match never {},
+                size = connection.receive_prefix(REQUEST_BYTES_MAX) => size?,
+            };
             if size.message_bytes > 0 {
                 return Err(io::ErrorKind::InvalidData.into());
             }
@@ -97,6 +123,13 @@ impl Caller {
         }
     }
 
+    async fn watch_transaction(&self) -> Infallible {
+        if let Some((txn, _)) = &self.open {
+            _ = txn.ended().await.inspect_err(|error| self.rights.trouble.note(error));
+        }
+        std::future::pending().await
+    }
+
     async fn answer(&mut self, request: RunRequest) -> Result<RunResponse> {
         match request {
             RunRequest::Scheduler(mut request) => {
@@ -106,12 +139,14 @@ impl Caller {
                 }
                 self.rights.scheduler.call(*request).await.map(RunResponse::Scheduler)
             }
-            RunRequest::Begin => self.begin().await.map(RunResponse::Begun),
+            RunRequest::Begin => {
+                self.begin().await.inspect_err(|error| self.rights.trouble.note(error)).map(RunResponse::Begun)
+            }
             RunRequest::Commit => {
                 let (txn, sharing) = self.open.take().ok_or_else(|| Error::invalid("no transaction has begun"))?;
                 sharing.check_finished()?;
                 sharing.close();
-                txn.commit().await.map(|()| RunResponse::Committed)
+                txn.commit().await.inspect_err(|error| self.rights.trouble.note(error)).map(|()| RunResponse::Committed)
             }
         }
     }

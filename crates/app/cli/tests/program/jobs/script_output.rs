@@ -202,3 +202,27 @@ fn what_a_script_does_with_its_submitters_key_ends_with_its_run() {
     }
     assert_eq!(read(&rig, "results/result"), "first\n");
 }
+
+#[test]
+fn a_script_that_ignores_a_refused_command_has_not_completed() {
+    let Some(rig) = rig(1) else { return };
+    rig.sh("pactfs quota set --user ada --bytes 1000");
+    let id = submit(&rig, "-o /dev/null", "seq 10000 | pactfs put - /ada/large; true");
+    check_ends(&rig, &id, &["JobState=FAILED", "quota"]);
+}
+
+#[test]
+fn a_script_whose_writes_meet_an_outage_runs_again() {
+    let Some(rig) = rig_without_accounts() else { return };
+    let (_worker, datanodes) = (rig.impatient_worker("2s"), rig.nodes(pactfs_types::Role::Datanode));
+    rig.arm("begun");
+    let id = submit(&rig, "-o out", "failpoint begun; echo result");
+    rig.reach("begun");
+    datanodes.iter().for_each(|name| rig.kill(name).unwrap());
+    rig.release("begun");
+    let record = || rig.sh(&format!("{AS_ADA}; scontrol show job {id}"));
+    eventually("its run has ended", || !["RUNNING", "Restarts=0"].iter().all(|it| record().contains(it)));
+    datanodes.iter().for_each(|name| rig.restart(name));
+    check_ends(&rig, &id, &["JobState=COMPLETED"]);
+    assert_eq!(read(&rig, "out"), "result\n");
+}
