@@ -8,6 +8,6 @@
 
 **Cost.** None.
 
-**Test.** `a_script_whose_writes_meet_an_outage_runs_again`.
+**Test.** `a_script_that_is_cut_off_from_the_datanodes_runs_again`.
 
 **Found by.** An independent test with cut links.

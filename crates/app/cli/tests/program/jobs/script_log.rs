@@ -336,6 +336,7 @@ async fn a_large_array_is_cancelled_with_no_datanode() {
     let id = ada.submit(held_array(100_000), body("")).await.unwrap();
     datanodes.iter().for_each(|name| rig.kill(name).unwrap());
     assert_eq!(ada.act(&only(id), ScriptAction::Cancel).await, Ok(100_000));
+    datanodes.iter().for_each(|name| rig.restart(name));
     rig.kill(&rig.holder_of("scheduler")).unwrap();
     let cancelled = ScriptFilter { states: vec![ScriptState::Cancelled], ..only(id) };
     assert_eq!(ada.list(&cancelled).await.unwrap().len(), 100_000);

@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use super::rig::{Rig, check_says};
+use super::rig::{Killed, Rig, check_says};
 use super::script_runs::{AS_ADA, check_ends, read, rig, submit, with_ada};
 use super::site_path::can_mount_as_root;
 use crate::limits::shrink_two_datanodes;
@@ -97,14 +97,14 @@ fn a_script_that_ignores_a_refused_write_has_not_completed() {
     let _datanodes = shrink_two_datanodes(&rig);
     ["begun", "refused"].iter().for_each(|name| rig.arm(name));
     let commands = "failpoint begun; exec 3>> results
-        while echo line >&3; do head -c 200K /dev/urandom >&3; done; exec 3>&-; failpoint refused; true";
+        while echo line >&3; do head -c 50K /dev/urandom >&3; done; failpoint refused
+        until /bin/echo last >&3; do sleep 0.1; done";
     let id = submit(&rig, "-o /dev/null", commands);
     rig.reach("begun");
     rig.put("/filler", random_bytes(3 << 20));
     rig.release("begun");
     rig.reach("refused");
     rig.sh("pactfs rm /filler");
-    eventually("there was room", || rig.try_sh("head -c 1M /dev/urandom | pactfs put - /small").code == Some(0));
     rig.release("refused");
     check_ends(&rig, &id, &["JobState=FAILED", "room"]);
 }
@@ -212,16 +212,26 @@ fn a_script_that_ignores_a_refused_command_has_not_completed() {
 }
 
 #[test]
-fn a_script_whose_writes_meet_an_outage_runs_again() {
+fn a_script_that_is_cut_off_from_the_datanodes_runs_again() {
     let Some(rig) = rig_without_accounts() else { return };
     let (_worker, datanodes) = (rig.impatient_worker("2s"), rig.nodes(pactfs_types::Role::Datanode));
     rig.arm("begun");
     let id = submit(&rig, "-o out", "failpoint begun; echo result");
     rig.reach("begun");
-    datanodes.iter().for_each(|name| rig.kill(name).unwrap());
+    // They go on reporting, so the worker does not wait as it would if they were down.
+    let dead_end = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let cut_off = Vec::from_iter(datanodes.iter().map(|name| {
+        rig.kill(name).unwrap();
+        let (addr, dead_end) = (rig.node(name).unwrap().addr, dead_end.local_addr().unwrap());
+        let files = format!("--config cluster/nodes/{name}.toml --data cluster/{name}");
+        Killed(
+            rig.spawn(&format!("exec pactfs datanode {files} --listen {addr} --advertise {dead_end} &>> cut-off.log")),
+        )
+    }));
     rig.release("begun");
     let record = || rig.sh(&format!("{AS_ADA}; scontrol show job {id}"));
     eventually("its run has ended", || !["RUNNING", "Restarts=0"].iter().all(|it| record().contains(it)));
+    drop(cut_off);
     datanodes.iter().for_each(|name| rig.restart(name));
     check_ends(&rig, &id, &["JobState=COMPLETED"]);
     assert_eq!(read(&rig, "out"), "result\n");
