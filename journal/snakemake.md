@@ -40,7 +40,7 @@ working folder in every job. The plugin warns of it.
   mount namespace `$PACTFS_DATA` is therefore replaced by a link to `/`.
 - **Logs of a killed job.** An attempt that runs out of memory commits nothing. So `tail` copies the logs to stderr as they grow, and the executor writes what the scheduler kept of that into the log.
 - **`update()` outputs.** Snakemake backs one up inside the job, and after a failure removes an output whose backup it cannot find. That backup went with the overlay, so we would have deleted a file that the job
-  had never changed. The executor now makes the backup before it reports the failure.
+  had never changed. The executor now [keeps Snakemake from touching any output of a failed job](bugs/snakemake-failed-update-undoes-others-writes.md).
 - **Jobs that a killed Snakemake left.** A job's name is a function of its working folder and outputs. The next run cancels the job of that name, after which it cannot commit.
 
 ## What it costs

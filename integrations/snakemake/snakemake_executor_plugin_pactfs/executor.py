@@ -1,6 +1,7 @@
 """The executor: one pactfs job of one task for each Snakemake job, or group of jobs."""
 
 import asyncio
+import contextlib
 import json
 import os
 import secrets
@@ -25,6 +26,7 @@ from snakemake_interface_executor_plugins.jobs import JobExecutorInterface as Jo
 from snakemake_interface_executor_plugins.settings import ExecutorSettingsBase, SharedFSUsage
 
 from .cluster import Cluster, Mount
+from .task import RUN_AGAIN
 
 HERE = Path(__file__).parent
 # Added to a rule's memory, which is for its command: a task also holds Snakemake and task.py.
@@ -52,10 +54,22 @@ class Executor(RemoteExecutor):
         self.folder = Path.cwd() / ".snakemake" / "pactfs"
         self.folder.mkdir(parents=True, exist_ok=True)
         self.waiters: dict[str, subprocess.Popen[str]] = {}
+        self.specs: dict[str, dict[str, Any]] = {}
+        self.left_behind = self.find_jobs_left_behind()
         self.umask = os.umask(0o022)
         os.umask(self.umask)
         # That cache is in the submitter's home, which workers need not have.
         self.workflow.storage_settings.shared_fs_usage -= {SharedFSUsage.SOURCE_CACHE}
+
+    def find_jobs_left_behind(self) -> dict[str, set[str]]:
+        """The jobs that earlier runs of Snakemake did not see to their end, by each of their outputs."""
+        names: dict[str, set[str]] = {}
+        for description in self.folder.glob("*.json"):
+            # A run for other outputs may be writing or removing it, or it may be another user's.
+            with contextlib.suppress(FileNotFoundError, PermissionError, json.JSONDecodeError):
+                for output in json.loads(description.read_text()).get("outputs", []):
+                    names.setdefault(output, set()).add(description.stem)
+        return names
 
     def get_job_exec_prefix(self, job: Job) -> str:
         return f"cd {shlex.quote(self.workflow.workdir_init)}"
@@ -66,13 +80,38 @@ class Executor(RemoteExecutor):
 
     def run_job(self, job: Job) -> None:
         info = SubmittedJobInfo(job, external_jobid=self.name_of(job))
+        for member in members_of(job):
+            self.spare_outputs(member)
         try:
             self.submit(job, info.external_jobid)
         except (WorkflowError, OSError) as error:
             self.fail(info, str(error))
             return
-        self.waiters[info.external_jobid] = self.cluster.start_waiting(info.external_jobid)
         self.report_job_submission(info)
+
+    def spare_outputs(self, job: Any) -> None:
+        """After a failure Snakemake would remove or restore the outputs, and record them as this job's work.
+
+        But a failed job has not touched them, and somebody else may have. Executors have no hook for saying so.
+        """
+        usual, workflow = type(job).postprocess, self.workflow
+        was_incomplete = workflow.async_run(workflow.persistence.incomplete(job))
+
+        async def postprocess(error: bool = False, **options: Any) -> None:
+            if not error:
+                await usual(job, **options)
+                return
+            await workflow.dag.handle_log(job)
+            if not was_incomplete:
+                # Without `keep_metadata`, this only takes back the marks that said that the job was running.
+                settings = workflow.execution_settings
+                kept, settings.keep_metadata = settings.keep_metadata, False
+                try:
+                    await workflow.persistence.finished(job)
+                finally:
+                    settings.keep_metadata = kept
+
+        job.postprocess = postprocess
 
     def name_of(self, job: Job) -> str:
         """It is the same in every run of Snakemake, so that a run can cancel what a killed one left."""
@@ -83,7 +122,11 @@ class Executor(RemoteExecutor):
         for file in [*outputs_of(job), *job.log]:
             if not any(is_flagged(file, flag) for flag in TRANSIENT):
                 self.prepare(file)
+        outputs = list(filter(None, map(self.mount.path_of, outputs_of(job))))
+        for rival in {rival for output in outputs for rival in self.left_behind.pop(output, ())}:
+            self.cluster.cancel(rival)
         description = {
+            "outputs": outputs,
             "command": self.format_job_exec(job),
             "environment": {name: os.environ[name] for name in INHERITED if name in os.environ},
             "umask": self.umask,
@@ -94,9 +137,16 @@ class Executor(RemoteExecutor):
         # The command holds the values of --envvars, which may be secret.
         with open(self.folder / f"{name}.json", "w", opener=lambda path, flags: os.open(path, flags, 0o600)) as file:
             json.dump(description, file)
+        self.specs[name] = self.spec(job, name)
+        self.start(name)
+
+    def start(self, name: str) -> None:
+        # A submission with the same spec would join an earlier job, which has an older snapshot.
+        unique = {"env": {"SNAKEMAKE_PACTFS_SUBMISSION": secrets.token_hex(8)}}
         with tempfile.NamedTemporaryFile(suffix=".toml", buffering=0) as spec:
-            spec.write(tomli_w.dumps(self.spec(job, name)).encode())
+            spec.write(tomli_w.dumps(self.specs[name] | unique).encode())
             self.cluster.submit(name, Path(spec.name))
+        self.waiters[name] = self.cluster.start_waiting(name)
 
     def prepare(self, file: Any) -> None:
         """Refuses an output that could not be atomic, and makes the folder that its job may share with others."""
@@ -121,8 +171,6 @@ class Executor(RemoteExecutor):
             # Faults of the cluster do not count. The rule's own are for `--retries`, which can raise its resources.
             "max_attempts": 1,
             "duplicates": False,
-            # A submission with the same spec would join an earlier run's job, which has an older snapshot.
-            "env": {"SNAKEMAKE_PACTFS_SUBMISSION": secrets.token_hex(8)},
             "map": stage,
         }
         if isinstance(megabytes := job.resources.get("mem_mb"), int | float):
@@ -142,8 +190,22 @@ class Executor(RemoteExecutor):
                     yield info
                 case 0:
                     self.conclude_published(info)
+                case _ if self.start_again_if_asked(info.external_jobid):
+                    yield info
                 case _:
                     self.conclude_unpublished(info)
+
+    def start_again_if_asked(self, name: str) -> bool:
+        last_words = self.cluster.last_stderr(name).rstrip().rpartition("\n")[2]
+        if not last_words.endswith(RUN_AGAIN):
+            return False
+        self.logger.info(last_words)
+        try:
+            self.start(name)
+        except (WorkflowError, OSError) as error:
+            self.logger.error(str(error))
+            return False
+        return True
 
     def conclude_published(self, info: SubmittedJobInfo) -> None:
         """The rule has run to its end, and its changes or else its logs have committed."""
@@ -174,15 +236,10 @@ class Executor(RemoteExecutor):
         self.fail(info, epitaph)
 
     def fail(self, info: SubmittedJobInfo, message: str) -> None:
-        # Snakemake removes an `update` output that it cannot restore, and the job's own backup went with its overlay.
-        for file in outputs_of(info.job):
-            if is_flagged(file, "update") and os.path.exists(file):
-                self.workflow.persistence.cleanup_backup(Path(file))
-                self.workflow.persistence.backup_output(Path(file))
         self.report_job_error(info, msg=message.rstrip() + "\n")
 
     def forget(self, name: str) -> None:
-        del self.waiters[name]
+        del self.waiters[name], self.specs[name]
         shutil.rmtree(self.folder / name, ignore_errors=True)
         (self.folder / f"{name}.json").unlink(missing_ok=True)
 
@@ -192,7 +249,10 @@ class Executor(RemoteExecutor):
             self.cluster.cancel(name)
 
 
+def members_of(job: Job) -> list[Any]:
+    return list(job.jobs) if job.is_group() else [job]
+
+
 def outputs_of(job: Job) -> list[Any]:
     """A group's own `output` leaves out what its members read from each other."""
-    members = job.jobs if job.is_group() else [job]
-    return [file for member in members for file in [*member.output, *filter(None, [member.benchmark])]]
+    return [file for member in members_of(job) for file in [*member.output, *filter(None, [member.benchmark])]]

@@ -5,22 +5,28 @@ since only an attempt that commits can leave logs. This file is run by its path,
 """
 
 import ctypes
+import errno
 import filecmp
+import functools
 import json
 import os
 import stat
 import subprocess
 import sys
 import time
+import uuid
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
-from typing import Any
+from typing import IO, Any, NoReturn
 
 UPLOADS_AT_ONCE = 8
 REMOVALS_AT_ONCE = 200
 PR_SET_CHILD_SUBREAPER = 36
+VERSION = "user.pactfs.version"
+# The executor submits a job again if these are its last words.
+RUN_AGAIN = ", so the job has changed nothing, and must run again"
 
 
 def main() -> None:
@@ -47,7 +53,7 @@ def main() -> None:
         return is_log(path) or (path in spared and is_folder("upper" / path))
 
     # Snakemake removes a rule's logs before it runs, so on a disk too the last job to write one wins.
-    Changes(is_kept, may_replace=is_log, spared=spared).store()
+    Changes(is_kept, may_replace=is_log, spared=spared).store(parking=Path(os.environ["PACTFS_INPUT"]).parent.relative_to("/"))
     json.dump({"succeeded": succeeded}, sys.stdout)
 
 
@@ -118,22 +124,38 @@ class Entry:
     is_merged: bool
     """Whether it is a folder that also shows the snapshot's names."""
 
-    def is_only_copied_up(self) -> bool:
-        """The overlay copies a file up as soon as it is opened for writing, linked to, or given another mode."""
-        if not self.old or summary(self.old) != summary(self.new) or not stat.S_ISREG(self.new.st_mode):
-            return False
-        return filecmp.cmp("lower" / self.path, "upper" / self.path, shallow=False)
+    origin: str | None
+    """For a file that came from the snapshot, its version there."""
 
-    def clashes_with(self, found: Any) -> bool:
-        """Whether storing it in place of what is there now would undo what somebody has done since the snapshot."""
+    def is_copied_up(self) -> bool:
+        """Whether it is that very file, perhaps renamed, and not a copy such as `cp -a` makes."""
+        return bool(self.origin) and attribute("upper" / self.path, "user.overlay.origin") is not None
+
+    def is_in_place(self) -> bool:
+        return bool(self.old and self.origin) and self.origin == attribute("lower" / self.path, VERSION)
+
+    def has_bytes_of(self, source: Path) -> bool:
+        lower = "lower" / source
+        return not lower.is_symlink() and filecmp.cmp(lower, "upper" / self.path, shallow=False)
+
+    def is_unchanged_from(self, source: Path) -> bool:
+        """The overlay copies a file up as soon as it is opened for writing, renamed, linked to, or given another mode."""
+        return summary(("lower" / source).lstat()) == summary(self.new) and self.has_bytes_of(source)
+
+    def check_against(self, found: Any) -> None:
+        """Exits if storing it in place of what is there now would undo what somebody has done since the snapshot."""
+        is_file, is_link = stat.S_ISREG(self.new.st_mode), stat.S_ISLNK(self.new.st_mode)
         if not found:
-            return bool(self.old) and (stat.S_ISREG(self.new.st_mode) or stat.S_ISLNK(self.new.st_mode))
-        if found["type"] == "dir" or (self.old and is_as_seen(found, self.path)):
-            return False
-        # Rules often make the same index of a reference, side by side.
-        if found["type"] == "file" and stat.S_ISREG(self.new.st_mode):
-            return found["size"] != self.new.st_size or not has_same_bytes(self.path)
-        return not (stat.S_ISLNK(self.new.st_mode) and found.get("target") == target_of(self.path))
+            if self.old and (is_file or is_link):
+                clash(self.path)
+        elif found["type"] == "dir" or (self.old and is_as_seen(found, self.path)):
+            pass
+        elif is_file and found["type"] == "file" and found["size"] == self.new.st_size and has_same_bytes(self.path):
+            # Two rules may have made one index, or have each added the same line. Only running after the other can tell.
+            if not (self.has_bytes_of(self.path) if self.old else self.new.st_size == 0):
+                sys.exit(f"pactfs: somebody else wrote the same bytes to /{self.path} meanwhile{RUN_AGAIN}")
+        elif not (is_link and found.get("target") == target_of(self.path)):
+            clash(self.path)
 
 
 class Changes:
@@ -144,7 +166,7 @@ class Changes:
         self.may_replace = may_replace
         self.spared = spared
         """Folders whose removal is ignored."""
-        self.entries = list(self.walk(Path(), is_new=False))
+        self.entries = {entry.path: entry for entry in self.walk(Path(), is_new=False)}
 
     def walk(self, folder: Path, is_new: bool) -> Iterator[Entry]:
         """Yields each folder before what it holds."""
@@ -153,47 +175,178 @@ class Changes:
             old = ("lower" / path).lstat() if not is_new and os.path.lexists("lower" / path) else None
             are_folders = stat.S_ISDIR(new.st_mode) and old is not None and stat.S_ISDIR(old.st_mode)
             is_merged = are_folders and (path in self.spared or not is_opaque("upper" / path))
-            yield Entry(path, new, old, is_merged)
+            yield Entry(path, new, old, is_merged, attribute("upper" / path, VERSION))
             if stat.S_ISDIR(new.st_mode):
                 yield from self.walk(path, is_new=not is_merged)
 
-    def store(self) -> None:
-        for entry in self.entries:
-            if stat.S_ISDIR(entry.new.st_mode) and not entry.is_merged:
-                self.store_folder(entry)
-        with ThreadPoolExecutor(UPLOADS_AT_ONCE) as pool:
-            list(pool.map(self.store_leaf, (entry for entry in self.entries if not stat.S_ISDIR(entry.new.st_mode))))
+    def store(self, parking: Path) -> None:
+        """`parking` is a folder in which renamed files can wait, since their old and new folders may both be replaced."""
+        names: dict[int, list[Path]] = {}
+        for entry in sorted(self.entries.values(), key=Entry.is_in_place, reverse=True):
+            if stat.S_ISREG(entry.new.st_mode):
+                names.setdefault(entry.new.st_ino, []).append(entry.path)
+        files = [self.entries[paths[0]] for paths in names.values()]
+        sources = self.find_renamed(files)
+        self.check_links_agree(files, sources)
+        folders = [entry.path for entry in self.entries.values() if stat.S_ISDIR(entry.new.st_mode) and not entry.is_merged]
+        models = {folder: self.model_of(folder) for folder in folders}
+        parked = {path: self.park(source, parking) for path, source in sources.items()}
+        for folder in folders:
+            self.store_folder(self.entries[folder], models[folder])
 
-    def store_folder(self, entry: Entry) -> None:
+        def store_names(paths: list[Path]) -> None:
+            first, *others = (self.entries[path] for path in paths)
+            if first.path in parked:
+                self.make_way(first)
+                pactfs("mv", f"/{parked[first.path]}", f"/{first.path}")
+            self.store_file(first, sources.get(first.path))
+            for other in others:
+                self.make_way(other)
+                pactfs("ln", f"/{first.path}", f"/{other.path}")
+
+        rest = (entry for entry in self.entries.values() if stat.S_IFMT(entry.new.st_mode) not in (stat.S_IFDIR, stat.S_IFREG))
+        with ThreadPoolExecutor(UPLOADS_AT_ONCE) as pool:
+            list(pool.map(store_names, names.values()))
+            list(pool.map(self.store_other, rest))
+
+    def find_renamed(self, files: list[Entry]) -> dict[Path, Path]:
+        """The old name of each file that has a new one. `mv` moves a folder by copying it, so copies count too."""
+        strays = sorted((file for file in files if file.origin and not file.is_in_place()), key=Entry.is_copied_up, reverse=True)
+        vacated: dict[str | None, list[Path]] = {}
+        for entry in self.entries.values() if strays else []:
+            if entry.old and not entry.is_merged and not entry.is_in_place() and entry.path not in self.spared:
+                for path in leaves_in_snapshot(entry.path):
+                    vacated.setdefault(attribute("lower" / path, VERSION), []).append(path)
+        return {file.path: vacated[file.origin].pop() for file in strays if vacated.get(file.origin)}
+
+    @staticmethod
+    def check_links_agree(files: list[Entry], sources: dict[Path, Path]) -> None:
+        """The overlay makes a separate copy for each name of a file that has several."""
+        changed: dict[str | None, list[Entry]] = {}
+        for file in files:
+            has_source = file.is_copied_up() and (file.is_in_place() or file.path in sources)
+            if has_source and not file.is_unchanged_from(sources.get(file.path, file.path)):
+                changed.setdefault(file.origin, []).append(file)
+        for copies in changed.values():
+            if len(copies) > 1 and not all(file.has_bytes_of(sources.get(file.path, file.path)) for file in copies):
+                sys.exit(f"pactfs: the rule changed /{copies[0].path} by two of its hard links, so the job has changed nothing")
+
+    def model_of(self, folder: Path) -> Any:
+        """The folder that a new one was moved from, or else the one that it replaces."""
+        if origin := attribute("upper" / folder, "user.pactfs.path"):
+            source = Path(origin).relative_to("/")
+            if any(path in self.entries and not self.entries[path].is_merged for path in [source, *source.parents]):
+                return current(source)
+        return current(folder) if self.entries[folder].old else None
+
+    def park(self, source: Path, parking: Path) -> Path:
+        if not (found := current(source)) or not is_as_seen(found, source):
+            clash(source)
+        place = parking / uuid.uuid4().hex
+        pactfs("mv", f"/{source}", f"/{place}")
+        if source in self.entries:
+            self.entries[source] = replace(self.entries[source], old=None)
+        return place
+
+    def store_folder(self, entry: Entry, model: Any) -> None:
         if entry.old and entry.path not in self.spared:
             self.make_way(entry)
         # With -p, two jobs that make the same folder do not conflict.
         pactfs("mkdir", "-p", f"/{entry.path}")
-        if entry.new.st_mode & 0o777 != 0o755:
-            pactfs("chmod", f"{stat.S_IMODE(entry.new.st_mode) | 0o700:o}", f"/{entry.path}")
+        mode = stat.S_IMODE(entry.new.st_mode) | 0o700
+        if mode & 0o777 != 0o755:
+            chmod(entry.path, mode)
+        if model and model["type"] == "dir":
+            take_after(model, entry.path)
 
-    def store_leaf(self, entry: Entry) -> None:
-        path, mode = entry.path, entry.new.st_mode
-        if entry.old and entry.is_only_copied_up():
-            if mode != entry.old.st_mode and (current(path) or {}).get("type") == "file":
-                pactfs("chmod", f"{stat.S_IMODE(mode):o}", f"/{path}")
+    def store_file(self, entry: Entry, renamed_from: Path | None) -> None:
+        path, upper, mode = entry.path, "upper" / entry.path, stat.S_IMODE(entry.new.st_mode)
+        source = renamed_from or (path if entry.old else None)
+        keeps_mode = source is not None and ("lower" / source).lstat().st_mode == entry.new.st_mode
+        if source and entry.is_unchanged_from(source):
+            if entry.new.st_nlink > 1 and not renamed_from:
+                entry.check_against(current(path))
+            if not keeps_mode and (current(path) or {}).get("type") == "file":
+                chmod(path, mode)
             return
+        found = current(path) if renamed_from else self.check(entry)
+        if not found or found["type"] != "file":
+            self.remove(entry, found)
+            pactfs("put", str(upper), f"/{path}")
+            return
+        is_same_file = entry.is_copied_up() and (renamed_from or entry.is_in_place())
+        # Writing into the file that is there keeps its owner, group, copies, coding and other names.
+        if found["owner"] == submitter() and (is_same_file or found["links"] == 1):
+            if not found["mode"] & stat.S_IWUSR:
+                chmod(path, found["mode"] | stat.S_IWUSR)
+            pactfs("put", str(upper), f"/{path}")
+        elif is_same_file:
+            with upper.open("rb") as content:
+                pactfs("put", "-", f"/{path}", stdin=content)
+            if not keeps_mode:
+                chmod(path, mode)
+            return
+        else:
+            self.remove(entry, found)
+            pactfs("put", str(upper), f"/{path}")
+        if keeps_mode and found["mode"] != mode:
+            chmod(path, found["mode"] & 0o777)
+        take_after(found, path)
+
+    def store_other(self, entry: Entry) -> None:
         self.make_way(entry)
-        # What is neither is a pipe, a socket, or the overlay's mark for a removal.
-        if stat.S_ISREG(mode):
-            pactfs("put", str("upper" / path), f"/{path}")
-        elif stat.S_ISLNK(mode):
-            pactfs("ln", "-s", "--", target_of(path), f"/{path}")
+        # What is no link is a pipe, a socket, or the overlay's mark for a removal.
+        if stat.S_ISLNK(entry.new.st_mode):
+            pactfs("ln", "-s", "--", target_of(entry.path), f"/{entry.path}")
 
     def make_way(self, entry: Entry) -> None:
-        """Removes what is there now, except a folder that holds others' work. Storing a file in its place then fails."""
+        self.remove(entry, self.check(entry))
+
+    def check(self, entry: Entry) -> Any:
+        """What is there now, which the entry may replace."""
         found = current(entry.path)
-        if not self.may_replace(entry.path) and entry.clashes_with(found):
-            sys.exit(f"pactfs: somebody else changed /{entry.path} while this rule ran, so the job has changed nothing")
+        if not self.may_replace(entry.path):
+            entry.check_against(found)
+        return found
+
+    @staticmethod
+    def remove(entry: Entry, found: Any) -> None:
+        """It leaves a folder that holds others' work. Storing a file in its place then fails."""
         if not found:
             return
         if found["type"] != "dir" or (entry.old and stat.S_ISDIR(entry.old.st_mode) and remove_seen_entries(entry.path)):
             pactfs("rm", f"/{entry.path}")
+
+
+def clash(path: Path) -> NoReturn:
+    sys.exit(f"pactfs: somebody else changed /{path} while this rule ran, so the job has changed nothing")
+
+
+def take_after(model: Any, path: Path) -> None:
+    """Gives what is at `path` the group and copies of `model`. If it cannot have that group, its own gains no rights."""
+    made = current(path) or clash(path)
+    if made["copies"] != model["copies"]:
+        pactfs("set-copies", str(model["copies"]), f"/{path}")
+    chown = ["pactfs", "chown", f":{model['group']}", f"/{path}"]
+    if made["group"] != model["group"] and subprocess.run(chown, capture_output=True).returncode != 0:
+        chmod(path, made["mode"] & (~0o070 | (made["mode"] & 0o007) << 3))
+
+
+def chmod(path: Path, mode: int) -> None:
+    pactfs("chmod", f"{mode:o}", f"/{path}")
+
+
+@functools.cache
+def submitter() -> str:
+    return str(json.loads(pactfs("stat", "--json", os.environ["PACTFS_OUT"]))["owner"])
+
+
+def leaves_in_snapshot(path: Path) -> Iterator[Path]:
+    if is_folder("lower" / path):
+        for name in os.listdir("lower" / path):
+            yield from leaves_in_snapshot(path / name)
+    else:
+        yield path
 
 
 def remove_seen_entries(folder: Path) -> bool:
@@ -221,11 +374,17 @@ def is_as_seen(found: Any, path: Path) -> bool:
         return bool(found.get("target") == target_of(path, "lower"))
     if not lower.is_file():
         return bool(found["type"] == {stat.S_IFIFO: "fifo", stat.S_IFSOCK: "socket"}.get(stat.S_IFMT(lower.lstat().st_mode)))
+    return bool(found["version"] == attribute(lower, VERSION))
+
+
+def attribute(path: Path, name: str) -> str | None:
+    """The snapshot tells no version of a file that the submitter may not read."""
     try:
-        return bool(found["version"] == os.getxattr(lower, "user.pactfs.version").decode())
-    except PermissionError:
-        # The snapshot tells no version of a file that the submitter may not read.
-        return False
+        return os.fsdecode(os.getxattr(path, name, follow_symlinks=False))
+    except OSError as error:
+        if error.errno not in (errno.ENODATA, errno.EACCES):
+            raise
+        return None
 
 
 def has_same_bytes(path: Path) -> bool:
@@ -249,7 +408,7 @@ def summary(file: os.stat_result) -> tuple[int, int, int]:
 
 def is_opaque(folder: Path) -> bool:
     """Whether it hides the lower layer's folder of that name, as it does when that was removed and made again."""
-    return "user.overlay.opaque" in os.listxattr(folder) and os.getxattr(folder, "user.overlay.opaque") == b"y"
+    return attribute(folder, "user.overlay.opaque") == "y"
 
 
 def current(path: Path) -> Any:
@@ -258,8 +417,8 @@ def current(path: Path) -> Any:
     return json.loads(found.stdout) if found.returncode == 0 else None
 
 
-def pactfs(*arguments: str) -> bytes:
-    done = subprocess.run(["pactfs", *arguments], stdout=subprocess.PIPE)
+def pactfs(*arguments: str, stdin: IO[bytes] | None = None) -> bytes:
+    done = subprocess.run(["pactfs", *arguments], stdin=stdin, stdout=subprocess.PIPE)
     if done.returncode != 0:
         sys.exit(f"pactfs: cannot store {arguments[-1]}, so the job has changed nothing")
     return done.stdout

@@ -16,7 +16,7 @@ ACCOUNT = 1_000_000 + 100 * random.randrange(1_000_000)
 EXAMPLE = REPOSITORY / "examples/snakemake"
 RESULTS = ["calls/genotypes.tsv", "calls/reads.tsv"]
 # A rule calls `hold NAME` to wait until the test lets it go on.
-HOLD = 'shell.prefix("set -euo pipefail; hold() {{{{ touch {0}/$1.held; until [ -e {0}/$1.free ]; do sleep 0.05; done; }}}}; ")\n'
+HOLD = 'shell.prefix("set -euo pipefail; hold() {{{{ mkdir -p {0}/$1.held; until [ -e {0}/$1.free ]; do sleep 0.05; done; }}}}; ")\n'
 
 
 def accounts_can_run_python():
@@ -74,6 +74,9 @@ class Workflow:
 
     def attempts(self):
         return [attempt for job in self.jobs() for attempt in self.cluster.json("job", "logs", job["name"])]
+
+    def stat(self, name):
+        return self.cluster.json("stat", f"/{self.folder.name}/{name}")
 
     def names(self):
         return sorted(set(os.listdir(self.folder)) - {"Snakefile", ".snakemake"})
@@ -387,3 +390,106 @@ def test_what_could_not_be_atomic_or_could_never_run_is_refused(workflow, tmp_pa
     assert "would not appear atomically" in workflow.run("away", code=1)
     assert "999 cores" in workflow.run("wide", code=1)
     assert "is not in pactfs" in workflow.run("wide", "--directory", tmp_path, code=1)
+
+
+@pytest.mark.parametrize("before", [None, "verdict\n"])
+def test_jobs_that_append_the_same_line_each_add_it(workflow, before):
+    workflow.write("""
+rule all:
+    input: "a.done", "b.done", "c.done"
+rule check:
+    output: "{sample}.done"
+    shell: "hold {wildcards.sample}; echo PASS >> verdicts; echo same > index; touch {output}"
+""")
+    if before:
+        (workflow / "verdicts").write_text(before)
+    snakemake = workflow.start()
+    workflow.await_held(snakemake, *"abc")
+    workflow.free(*"abc")
+    finish(snakemake)
+    assert (workflow / "verdicts").read_text() == (before or "") + "PASS\n" * 3
+
+
+@pytest.mark.parametrize("output", ['update("ledger")', '"ledger"'])
+def test_a_job_that_clashes_on_its_output_leaves_that_file_alone(workflow, output):
+    workflow.write(f'rule enter:\n    output: {output}\n    shell: "hold enter; echo rule >> ledger"\n')
+    (workflow / "ledger").write_text("old\n")
+    snakemake = workflow.start("--force")
+    workflow.await_held(snakemake, "enter")
+    (workflow / "ledger").write_text("theirs\n")
+    theirs = workflow.stat("ledger")
+    workflow.free("enter")
+    assert "somebody else changed" in finish(snakemake, code=1)
+    assert workflow.stat("ledger") == theirs
+
+
+def test_the_old_output_of_a_failed_job_stays_and_is_still_out_of_date(workflow):
+    rule = 'rule make:\n    output: "out"\n    shell: "echo {} > out; test ! -e broken"\n'
+    workflow.write(rule.format("old"))
+    workflow.run()
+    workflow.write(rule.format("new"))
+    (workflow / "broken").touch()
+    workflow.run(code=1)
+    assert (workflow / "out").read_text() == "old\n"
+    (workflow / "broken").unlink()
+    workflow.run()
+    assert (workflow / "out").read_text() == "new\n"
+
+
+def test_files_that_a_rule_changes_or_moves_keep_their_owners_groups_copies_and_coding(workflow):
+    cluster, top = workflow.cluster, f"/{workflow.folder.name}"
+    workflow.write("""
+rule change:
+    output: "out"
+    shell: '''echo more >> appended; echo more >> linked; touch touched out; sed -i s/e/E/ edited; mv tree moved-tree
+        mv renamed moved; echo more >> moved; mv left spare; mv right left; mv spare right
+        cp -a parted spare; echo more >> spare; mv spare parted'''
+""")
+    (workflow / "tree").mkdir()
+    fates = {name: name for name in ("appended", "linked", "touched", "edited", "parted")}
+    fates |= {"renamed": "moved", "left": "right", "right": "left", "tree/leaf": "moved-tree/leaf", "tree": "moved-tree"}
+    for number, name in enumerate(fates):
+        if name != "tree":
+            (workflow / name).write_text(f"{name}\n")
+        if name not in ("tree", "parted"):
+            cluster.run("pactfs", "set-coding", "8+4", f"{top}/{name}")
+        owner = "" if name in ("edited", "parted", "tree") else "carol"
+        cluster.run("pactfs", "chown", f"{owner}:group{number}", f"{top}/{name}")
+        cluster.run("pactfs", "set-copies", 2, f"{top}/{name}")
+    for name in "linked", "parted":
+        os.link(workflow / name, workflow / f"{name}-too")
+
+    def kept(names):
+        return [[found.get(key) for key in ("owner", "group", "copies", "coding")] for found in map(workflow.stat, names)]
+
+    before = kept(fates)
+    workflow.run()
+    assert kept(fates.values()) == before
+    texts = [(workflow / name).read_text() for name in ("moved", "left", "right", "edited", "linked-too", "parted", "parted-too")]
+    assert texts == ["renamed\nmore\n", "right\n", "left\n", "Edited\n", "linked\nmore\n", "parted\nmore\n", "parted\n"]
+    assert not {"renamed", "spare", "tree"} & set(workflow.names())
+
+
+def test_an_append_does_not_undo_anothers_chmod(workflow):
+    workflow.write('rule add:\n    output: "out"\n    shell: "hold add; echo more >> table; touch out"\n')
+    (workflow / "table").write_text("old\n")
+    snakemake = workflow.start()
+    workflow.await_held(snakemake, "add")
+    (workflow / "table").chmod(0o600)
+    workflow.free("add")
+    finish(snakemake)
+    assert workflow.stat("table")["mode"] == 0o600
+
+
+def test_a_job_that_a_killed_snakemake_left_is_cancelled_though_its_rule_was_renamed(workflow):
+    rule = 'rule {0}:\n    output: "out"\n    shell: "hold {0}; echo {0} > out"\n'
+    workflow.write(rule.format("first"))
+    first = workflow.start(process_group=0)
+    workflow.await_held(first, "first")
+    os.killpg(first.pid, signal.SIGKILL)
+    workflow.write(rule.format("second"))
+    workflow.free("second")
+    workflow.run("--nolock", "--rerun-incomplete")
+    states = sorted(job["state"] for job in workflow.jobs())
+    workflow.free("first")
+    assert states == ["cancelled", "published"]

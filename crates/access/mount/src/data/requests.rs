@@ -30,9 +30,6 @@ const BACKGROUND_REQUESTS_MAX: u16 = 4096;
 /// For each view. Each holds a page of names in the worker's memory.
 const OPEN_FOLDERS_MAX: usize = 1024;
 
-/// Lets a task tell whether a file of its snapshot has changed since, by comparing with what `pactfs stat` gives.
-const VERSION_ATTRIBUTE: &str = "user.pactfs.version";
-
 type Listing = Arc<tokio::sync::Mutex<ListingPage>>;
 
 /// The part of an open folder that was read last. No more is kept, since a task could open a huge folder many times.
@@ -87,6 +84,14 @@ impl DataRequests {
     fn file(&self, number: INodeNo) -> Result<Arc<SharedFile>> {
         let NodeBody::File(file) = self.table.lock().body(number)? else { return Err(FuseError(Errno::EISDIR)) };
         Ok(file)
+    }
+}
+
+fn reply_within(size: u32, text: &str, reply: ReplyXattr) {
+    match size as usize {
+        0 => reply.size(text.len() as u32),
+        room if room < text.len() => reply.error(Errno::ERANGE),
+        _ => reply.data(text.as_bytes()),
     }
 }
 
@@ -166,12 +171,16 @@ impl Filesystem for DataRequests {
     }
 
     fn getxattr(&self, _: &Request, number: INodeNo, name: &OsStr, size: u32, reply: ReplyXattr) {
-        match (name == VERSION_ATTRIBUTE).then(|| self.table.lock().version(number)).flatten() {
+        let attribute = self.table.lock().extended_attribute(number);
+        match attribute.filter(|(its_name, _)| name == *its_name) {
             None => reply.error(Errno::ENODATA),
-            Some(version) if size == 0 => reply.size(version.len() as u32),
-            Some(version) if version.len() > size as usize => reply.error(Errno::ERANGE),
-            Some(version) => reply.data(version.as_bytes()),
+            Some((_, value)) => reply_within(size, &value, reply),
         }
+    }
+
+    fn listxattr(&self, _: &Request, number: INodeNo, size: u32, reply: ReplyXattr) {
+        let attribute = self.table.lock().extended_attribute(number);
+        reply_within(size, &attribute.map(|(name, _)| format!("{name}\0")).unwrap_or_default(), reply);
     }
 
     fn readlink(&self, _: &Request, number: INodeNo, reply: ReplyData) {

@@ -109,8 +109,12 @@ impl ViewNodes {
             // A task's account is its group too.
             let gid = if uid == Uid::effective().as_raw() { Gid::effective().as_raw() } else { uid };
             let blksize = PREFERRED_READ_BYTES;
-            let attributes =
+            let mut attributes =
                 FileAttr { uid, gid, perm, blksize, ..OwnerIds::new(ShownOwners::AllOurs).attributes(number, &stat) };
+            if view.owns_all && stat.kind == Kind::File {
+                // An overlay does not mark its copy of a file that has several names.
+                attributes.nlink = 1;
+            }
             let body = match attributes.kind {
                 FileType::Directory => NodeBody::Folder(view.clone(), path),
                 FileType::Symlink => NodeBody::Link(view.clone(), path, Box::new(stat)),
@@ -144,11 +148,16 @@ impl ViewNodes {
         }
     }
 
-    /// Only a view that owns all tells a file's version. The others share one node among all versions with the same bytes.
-    pub fn version(&self, number: INodeNo) -> Option<String> {
-        match &self.nodes.get(&number)?.identity {
-            NodeIdentity::Shared { version, .. } => version.clone(),
-            NodeIdentity::Own { .. } => None,
+    /// Its name and value. By a file's version a task can tell whether the file has changed since its snapshot. An overlay
+    /// and `mv` keep the attribute, so it also tells where a file or folder came from.
+    ///
+    /// Only a view that owns all has any. The others share one node among all versions with the same bytes.
+    pub fn extended_attribute(&self, number: INodeNo) -> Option<(&'static str, String)> {
+        let node = self.nodes.get(&number)?;
+        match (&node.identity, &node.body) {
+            (NodeIdentity::Shared { version, .. }, _) => Some(("user.pactfs.version", version.clone()?)),
+            (_, NodeBody::Folder(view, path)) if view.owns_all => Some(("user.pactfs.path", path.to_string())),
+            _ => None,
         }
     }
 
