@@ -15,7 +15,7 @@
     <!-- Spark brings Hadoop and Jackson with it, so the jar needs nothing else. -->
     <dependency>
       <groupId>org.apache.spark</groupId>
-      <artifactId>spark-core_2.13</artifactId>
+      <artifactId>spark-sql_2.13</artifactId>
       <version>4.3.0</version>
       <scope>provided</scope>
     </dependency>

@@ -33,6 +33,8 @@ def test_a_folder_that_cannot_be_listed_is_not_read_as_empty(cluster):
     try:
         eventually(files.is_mount)
         assert finish(start_listing(cluster, files / "private")).split() == ["AccessDeniedException"]
+        (cluster.folder / "link").symlink_to(files)
+        assert finish(start_listing(cluster, cluster.folder / "link/private")).split() == ["AccessDeniedException"]
     finally:
         mount.terminate()
         mount.wait(PATIENCE_S)

@@ -7,8 +7,10 @@ import org.apache.hadoop.mapreduce.JobContext;
 import org.apache.hadoop.mapreduce.TaskAttemptContext;
 import org.apache.spark.internal.io.FileCommitProtocol;
 import org.apache.spark.internal.io.FileNameSpec;
+import org.apache.spark.sql.classic.SparkSession;
 import scala.Option;
 import scala.collection.immutable.Seq;
+import scala.jdk.javaapi.OptionConverters;
 
 /**
  * The class to name in {@code spark.sql.sources.commitProtocolClass}. An output below a pactfs mount gets a
@@ -20,6 +22,7 @@ public final class CommitProtocol extends FileCommitProtocol implements Serializ
   private final FileCommitProtocol chosen;
 
   public CommitProtocol(String jobId, String output, boolean overwritesPartitions) {
+    OptionConverters.toJava(SparkSession.getActiveSession()).ifPresent(Extensions::ensureIn);
     chosen = MountedPath.of(new Path(output))
         .<FileCommitProtocol>map(path -> new ManifestCommit(jobId, path, overwritesPartitions))
         .orElseGet(() -> instantiate(USUAL, jobId, output, overwritesPartitions));

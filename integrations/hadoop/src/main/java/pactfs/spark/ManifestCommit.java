@@ -6,6 +6,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.UUID;
@@ -43,6 +44,9 @@ final class ManifestCommit extends FileCommitProtocol implements Serializable {
   // Only the driver has these.
   private final transient Set<String> overwritten = new TreeSet<>();
   private final transient boolean isNew;
+  private final transient Optional<StaticPartition> partition = StaticPartition.beingOverwritten();
+  /** Whether the job runs only because its partition is missing, and so must fail if another makes that. */
+  private final transient boolean claimsPartition;
 
   // Only an attempt has these.
   private transient MountedPath attemptFolder;
@@ -54,7 +58,8 @@ final class ManifestCommit extends FileCommitProtocol implements Serializable {
     this.overwritesPartitions = overwritesPartitions;
     // Beside the output, which must stay absent. Spark's readers skip a name that starts with a dot.
     staging = output.parent().resolve(".spark-staging-" + jobId);
-    isNew = Files.notExists(output.local());
+    isNew = !output.exists();
+    claimsPartition = !isNew && partition.filter(it -> it.mustBeNew() && !output.resolve(it.folder()).exists()).isPresent();
   }
 
   /** Spark calls this before the job starts, for what it overwrites. */
@@ -91,9 +96,7 @@ final class ManifestCommit extends FileCommitProtocol implements Serializable {
 
   @Override
   public String newTaskTempFileAbsPath(TaskAttemptContext attempt, String folder, FileNameSpec name) {
-    // Several partitions may have been given the same folder.
-    FileNameSpec unique = new FileNameSpec(name.prefix(), "-" + manifest.size() + name.suffix());
-    return stage(attempt, output.onSameMount(new Path(folder)), unique);
+    return stage(attempt, output.onSameMount(new Path(folder)), name);
   }
 
   private String stage(TaskAttemptContext attempt, MountedPath folder, FileNameSpec name) {
@@ -107,7 +110,8 @@ final class ManifestCommit extends FileCommitProtocol implements Serializable {
     }
     int task = attempt.getTaskAttemptID().getTaskID().getId();
     MountedPath staged = attemptFolder.resolve(manifest.size() + name.suffix());
-    String finalName = String.format("%spart-%05d-%s%s", name.prefix(), task, jobId, name.suffix());
+    // Spark's own count starts again for each partition, and several partitions may have one folder.
+    String finalName = String.format("%spart-%05d-%s-%05d%s", name.prefix(), task, jobId, manifest.size(), name.suffix());
     manifest.add(new Move(staged.inPactfs(), folder.inPactfs(), finalName));
     return StagedFileSystem.pathOf(staged);
   }
@@ -130,9 +134,15 @@ final class ManifestCommit extends FileCommitProtocol implements Serializable {
     moves.forEach(move -> folders.add(move.folder()));
     if (overwritesPartitions) {
       overwritten.addAll(folders);
+    } else {
+      partition.ifPresent(named -> overwritten.add(output.resolve(named.folder()).inPactfs()));
     }
 
     List<Request> requests = new ArrayList<>();
+    if (claimsPartition) {
+      MountedPath folder = output.resolve(partition.get().folder());
+      requests.addAll(List.of(Request.mkdirs(folder.parent().inPactfs()), Request.mkdir(folder.inPactfs())));
+    }
     overwritten.forEach(path -> requests.add(Request.removeIfPresent(path)));
     // If another job has made the output meanwhile, this one fails, and their files are not mixed.
     requests.add(isNew ? Request.mkdir(output.inPactfs()) : Request.mkdirs(output.inPactfs()));

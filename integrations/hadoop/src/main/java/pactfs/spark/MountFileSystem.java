@@ -3,15 +3,19 @@ package pactfs.spark;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.NotDirectoryException;
 import java.nio.file.attribute.FileTime;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FSDataInputStream;
 import org.apache.hadoop.fs.FileStatus;
+import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.LocalFileSystem;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.fs.RawLocalFileSystem;
@@ -36,15 +40,54 @@ public final class MountFileSystem extends LocalFileSystem {
     return raw.isMounted(path) ? raw.open(path, bufferBytes) : super.open(path, bufferBytes);
   }
 
+  /** A double collect, as in {@link Listings}. */
+  @Override
+  public FileStatus[] globStatus(Path pattern) throws IOException {
+    FileStatus[] before = super.globStatus(pattern);
+    if (before == null || before.length == 0 || !((Raw) getRaw()).isMounted(before[0].getPath())) {
+      return before;
+    }
+    for (int tries = 0; tries < Listings.TRIES_MAX; tries++) {
+      FileStatus[] after = super.globStatus(pattern);
+      if (Arrays.equals(before, after)) {
+        return after;
+      }
+      before = after;
+    }
+    throw new IOException("what matches " + pattern + " changed during each of " + Listings.TRIES_MAX + " listings");
+  }
+
+  /** Hadoop's own class takes a folder that it cannot list for empty. */
+  static void require(Configuration settings) {
+    try {
+      if (!(FileSystem.get(URI.create("file:///"), settings) instanceof MountFileSystem)) {
+        throw new IllegalStateException("to read from pactfs, set spark.hadoop.fs.file.impl=" + MountFileSystem.class.getName());
+      }
+    } catch (IOException error) {
+      throw new UncheckedIOException(error);
+    }
+  }
+
   private static final class Raw extends RawLocalFileSystem {
     private static final String ATTRIBUTES = "unix:size,isDirectory,lastModifiedTime,mode,owner,group";
     private static final int LISTINGS_MAX = 5;
 
-    private final List<java.nio.file.Path> mounts = MountedPath.mountPoints();
+    private final List<MountedPath> mounts = MountedPath.mounts();
 
-    /** It goes by the name alone. A path that comes through a link is left to Hadoop's code. */
+    /** Most paths show it by their names, which spares the mount a request for each of their parts. */
     boolean isMounted(Path path) {
-      return mounts.stream().anyMatch(pathToFile(path).toPath()::startsWith);
+      return mounts.stream().map(MountedPath::mount).anyMatch(pathToFile(path).toPath()::startsWith)
+          || MountedPath.of(makeQualified(path)).isPresent();
+    }
+
+    /** Hadoop's takes an outage for an answer. */
+    @Override
+    public boolean exists(Path path) throws IOException {
+      try {
+        return isMounted(path) ? getFileStatus(path) != null : super.exists(path);
+      } catch (FileNotFoundException missing) {
+        return false;
+      }
     }
 
     @Override

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.Serializable;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
@@ -11,8 +12,12 @@ import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** A path in pactfs, with the folder on which the driver and every executor have pactfs mounted. */
-record MountedPath(String mount, String inPactfs) implements Serializable {
+/**
+ * A path in pactfs, with the folder on which the driver and every executor have pactfs mounted. {@code top} is the
+ * folder of pactfs that shows there, which is the root except in a bind mount.
+ */
+record MountedPath(String mount, String top, String inPactfs) implements Serializable {
+  private static final int LINKS_MAX = 40;
   private static final Path MOUNTS = Path.of("/proc/self/mountinfo");
   /** A line of that table: which folder of the filesystem is mounted, where, and from what source. */
   private static final Pattern MOUNT = Pattern.compile("\\S+ \\S+ \\S+ (\\S+) (\\S+) .* - \\S+ (\\S+) .*");
@@ -20,35 +25,45 @@ record MountedPath(String mount, String inPactfs) implements Serializable {
 
   /** Empty unless the path is below a mount. It need not exist. */
   static Optional<MountedPath> of(org.apache.hadoop.fs.Path path) {
+    return of(path, mounts());
+  }
+
+  static Optional<MountedPath> of(org.apache.hadoop.fs.Path path, List<MountedPath> mounts) {
     if (!"file".equals(path.toUri().getScheme())) {
       return Optional.empty();
     }
-    try {
-      Path real = withoutLinks(Path.of(path.toUri().getPath()));
-      return mountPoints().stream()
-          .filter(real::startsWith)
-          .max(Comparator.comparingInt(Path::getNameCount))
-          .map(point -> new MountedPath(point.toString(), "/" + point.relativize(real)));
-    } catch (IOException error) {
-      throw new UncheckedIOException(error);
-    }
+    Path real = withoutLinks(Path.of(path.toUri().getPath()), LINKS_MAX);
+    return mounts.stream()
+        .filter(top -> real.startsWith(top.mount))
+        .max(Comparator.comparingInt(top -> top.mount.length()))
+        .map(top -> top.resolve(Path.of(top.mount).relativize(real).toString()));
   }
 
-  /** The folders on which this machine has the whole of a pactfs mounted. */
-  static List<Path> mountPoints() {
+  /** The top of each mount of pactfs on this machine. */
+  static List<MountedPath> mounts() {
     try {
       return (Files.exists(MOUNTS) ? Files.readAllLines(MOUNTS) : List.<String>of()).stream()
           .map(MOUNT::matcher)
-          .filter(mount -> mount.matches() && mount.group(1).equals("/") && mount.group(3).equals("pactfs"))
-          .map(mount -> Path.of(unescape(mount.group(2))))
+          .filter(mount -> mount.matches() && mount.group(3).equals("pactfs"))
+          .map(mount -> new MountedPath(unescape(mount.group(2)), unescape(mount.group(1)), unescape(mount.group(1))))
           .toList();
     } catch (IOException error) {
       throw new UncheckedIOException(error);
     }
   }
 
-  private static Path withoutLinks(Path path) throws IOException {
-    return Files.exists(path) ? path.toRealPath() : withoutLinks(path.getParent()).resolve(path.getFileName());
+  /** It follows links as far as it can, so a path leads into a mount even while that does not answer. */
+  private static Path withoutLinks(Path path, int linksLeft) {
+    try {
+      return path.toRealPath();
+    } catch (IOException unreachable) {
+      Path name = withoutLinks(path.getParent(), linksLeft).resolve(path.getFileName()).normalize();
+      try {
+        return linksLeft == 0 ? name : withoutLinks(name.resolveSibling(Files.readSymbolicLink(name)), linksLeft - 1);
+      } catch (IOException noLink) {
+        return name;
+      }
+    }
   }
 
   private static String unescape(String field) {
@@ -62,18 +77,29 @@ record MountedPath(String mount, String inPactfs) implements Serializable {
   }
 
   MountedPath resolve(String below) {
-    return new MountedPath(mount, Path.of(inPactfs, below).toString());
+    return new MountedPath(mount, top, Path.of(inPactfs, below).toString());
   }
 
   MountedPath parent() {
-    Path parent = Path.of(inPactfs).getParent();
-    if (parent == null) {
-      throw new IllegalArgumentException(mount + " is the top of pactfs; write to a folder below it");
+    if (inPactfs.equals(top)) {
+      throw new IllegalArgumentException(mount + " is the top of a mount; write to a folder below it");
     }
-    return new MountedPath(mount, parent.toString());
+    return new MountedPath(mount, top, Path.of(inPactfs).getParent().toString());
   }
 
   Path local() {
-    return Path.of(mount, inPactfs);
+    return Path.of(mount, inPactfs.substring(top.length()));
+  }
+
+  /** {@code Files.exists} takes an outage for an answer. */
+  boolean exists() {
+    try {
+      Files.size(local());
+      return true;
+    } catch (NoSuchFileException missing) {
+      return false;
+    } catch (IOException error) {
+      throw new UncheckedIOException(error);
+    }
   }
 }

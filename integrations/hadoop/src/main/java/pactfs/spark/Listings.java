@@ -1,0 +1,94 @@
+package pactfs.spark;
+
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.apache.commons.collections4.map.AbstractReferenceMap.ReferenceStrength;
+import org.apache.commons.collections4.map.ReferenceIdentityMap;
+import org.apache.hadoop.fs.Path;
+import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
+import org.apache.spark.sql.execution.datasources.CatalogFileIndex;
+import org.apache.spark.sql.execution.datasources.FileIndex;
+import org.apache.spark.sql.execution.datasources.HadoopFsRelation;
+import org.apache.spark.sql.execution.datasources.InMemoryFileIndex;
+import org.apache.spark.sql.execution.datasources.LogicalRelation;
+import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation;
+import org.apache.spark.sql.execution.datasources.v2.FileTable;
+import scala.PartialFunction;
+import scala.collection.immutable.List$;
+import scala.jdk.javaapi.CollectionConverters;
+
+/**
+ * A double collect, which gives a reader the files that its table had at one moment.
+ *
+ * <p>Spark lists each folder at a moment of its own, perhaps on an executor, so a commit can fall between two. If two
+ * listings in a row find the same files, the table had just those at the moment between them.
+ */
+final class Listings {
+  static final int TRIES_MAX = 10;
+  /** An index makes a new map of its files whenever it lists them. These are the maps that have been confirmed. */
+  private static final Set<Object> SETTLED = Collections.synchronizedSet(
+      Collections.newSetFromMap(new ReferenceIdentityMap<>(ReferenceStrength.WEAK, ReferenceStrength.HARD)));
+
+  private Listings() {}
+
+  /** Spark would list a catalog's partitions only as the query runs. */
+  static LogicalPlan listCatalogTables(LogicalPlan plan) {
+    return plan.transformUp(PartialFunction.<LogicalPlan, LogicalPlan>fromFunction(node -> {
+      if (node instanceof LogicalRelation table && table.relation() instanceof HadoopFsRelation files
+          && files.location() instanceof CatalogFileIndex index && isMounted(index)) {
+        HadoopFsRelation listed = files.copy(index.filterPartitions(List$.MODULE$.empty()), files.partitionSchema(),
+            files.dataSchema(), files.bucketSpec(), files.fileFormat(), files.options(), files.sparkSession());
+        return table.copy(listed, table.output(), table.catalogTable(), table.isStreaming(), table.stream());
+      }
+      return node;
+    }));
+  }
+
+  static void settle(LogicalPlan plan) {
+    for (LogicalPlan leaf : CollectionConverters.asJava(plan.collectLeaves())) {
+      if (indexOf(leaf) instanceof InMemoryFileIndex index && !SETTLED.contains(index.leafFiles())) {
+        synchronized (index) {
+          if (isMounted(index)) {
+            listUntilSteady(index);
+          }
+          SETTLED.add(index.leafFiles());
+        }
+      }
+    }
+  }
+
+  private static void listUntilSteady(InMemoryFileIndex index) {
+    Path table = index.rootPaths().head();
+    MountFileSystem.require(index.hadoopConf());
+    Object partitioning = index.partitionSchema();
+    Set<String> before = new HashSet<>(List.of(index.inputFiles()));
+    for (int tries = 0; tries < TRIES_MAX; tries++) {
+      index.refresh();
+      Set<String> after = new HashSet<>(List.of(index.inputFiles()));
+      if (after.equals(before)) {
+        return;
+      }
+      // The reader's schema may have come from the first listing.
+      if (!after.containsAll(before) || !index.partitionSchema().equals(partitioning)) {
+        throw new IllegalStateException(table + " was overwritten while it was being listed; read it again");
+      }
+      before = after;
+    }
+    throw new IllegalStateException(table + " changed during each of " + TRIES_MAX + " listings; read it again");
+  }
+
+  private static FileIndex indexOf(LogicalPlan leaf) {
+    if (leaf instanceof LogicalRelation table && table.relation() instanceof HadoopFsRelation files) {
+      return files.location();
+    }
+    return leaf instanceof DataSourceV2Relation table && table.table() instanceof FileTable files ? files.fileIndex() : null;
+  }
+
+  private static boolean isMounted(FileIndex index) {
+    List<MountedPath> mounts = MountedPath.mounts();
+    return !mounts.isEmpty()
+        && CollectionConverters.asJava(index.rootPaths()).stream().anyMatch(root -> MountedPath.of(root, mounts).isPresent());
+  }
+}

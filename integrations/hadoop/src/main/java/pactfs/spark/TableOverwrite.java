@@ -1,0 +1,96 @@
+package pactfs.spark;
+
+import java.net.URI;
+import java.util.Optional;
+import java.util.UUID;
+import org.apache.hadoop.fs.Path;
+import org.apache.spark.sql.SaveMode;
+import org.apache.spark.sql.SparkSession;
+import org.apache.spark.sql.catalyst.TableIdentifier;
+import org.apache.spark.sql.catalyst.catalog.CatalogStorageFormat;
+import org.apache.spark.sql.catalyst.catalog.CatalogTable;
+import org.apache.spark.sql.catalyst.catalog.CatalogTablePartition;
+import org.apache.spark.sql.catalyst.catalog.CatalogTableType;
+import org.apache.spark.sql.catalyst.catalog.SessionCatalog;
+import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
+import org.apache.spark.sql.connector.ExternalCommandRunner;
+import org.apache.spark.sql.execution.command.ExternalCommandExecutor;
+import org.apache.spark.sql.execution.command.RunnableCommand;
+import org.apache.spark.sql.execution.command.SaveAsV1TableCommand;
+import org.apache.spark.sql.util.CaseInsensitiveStringMap;
+import scala.Option;
+import scala.collection.immutable.Map$;
+import scala.collection.immutable.Seq;
+
+/**
+ * {@code saveAsTable}, which leaves an old table alone until the new one has committed.
+ *
+ * <p>Spark's own drops the table first, and a catalog removes a managed table's folder as it drops it. This one writes
+ * an external table of another name to the final folder, and then gives it the old one's place in the catalog.
+ */
+record TableOverwrite(SparkSession session, SaveAsV1TableCommand save) implements ExternalCommandRunner {
+  /** Empty unless the command replaces a table in pactfs. Java cannot subclass a command, so this poses as an external one. */
+  static Optional<RunnableCommand> inPlaceOf(LogicalPlan plan) {
+    SaveAsV1TableCommand save = (SaveAsV1TableCommand) plan;
+    SparkSession session = org.apache.spark.sql.classic.SparkSession.active();
+    SessionCatalog catalog = session.sessionState().catalog();
+    TableIdentifier name = catalog.qualifyIdentifier(save.tableDesc().identifier());
+    if (save.mode() != SaveMode.Overwrite || !catalog.tableExists(name) || folderOf(describe(catalog, name)).isEmpty()) {
+      return Optional.empty();
+    }
+    if (save.tableDesc().provider().exists("hive"::equalsIgnoreCase)) {
+      throw new IllegalArgumentException("Hive's own writers would lose " + name + " if they failed; use another format, or drop it");
+    }
+    return Optional.of(new ExternalCommandExecutor(new TableOverwrite(session, save), "overwrite " + name, Map$.MODULE$.empty()));
+  }
+
+  @Override
+  public String[] executeCommand(String description, CaseInsensitiveStringMap options) {
+    SessionCatalog catalog = session.sessionState().catalog();
+    CatalogTable wanted = save.tableDesc();
+    TableIdentifier name = catalog.qualifyIdentifier(wanted.identifier());
+    CatalogTable old = describe(catalog, name);
+    URI folder = wanted.storage().locationUri().getOrElse(() -> catalog.defaultTablePath(name));
+    String unique = "pactfs_draft_" + UUID.randomUUID().toString().replace("-", "");
+    TableIdentifier draftName = new TableIdentifier(unique, name.database(), name.catalog());
+    new SaveAsV1TableCommand(copy(wanted, draftName, CatalogTableType.EXTERNAL(), folder), save.mode(), save.query()).run(session);
+    CatalogTable draft = describe(catalog, draftName);
+    Seq<CatalogTablePartition> partitions = draft.tracksPartitionsInCatalog() && draft.partitionColumnNames().nonEmpty()
+        ? catalog.listPartitions(draftName, Option.empty()) : null;
+
+    if (folderOf(draft).filter(made -> made.local().startsWith(folderOf(old).get().local())).isPresent()) {
+      catalog.alterTable(copy(old, name, CatalogTableType.EXTERNAL(), old.location()));
+      if (!describe(catalog, name).tableType().equals(CatalogTableType.EXTERNAL())) {
+        throw new IllegalStateException("the new table is " + draftName + "; dropping " + name + " would remove its files");
+      }
+    }
+    catalog.refreshTable(name);
+    catalog.dropTable(name, true, false);
+    catalog.createTable(copy(draft, name, wanted.tableType(), draft.location()), false, false);
+    if (partitions != null) {
+      catalog.createPartitions(name, partitions, true);
+    }
+    catalog.dropTable(draftName, true, false);
+    catalog.refreshTable(name);
+    return new String[0];
+  }
+
+  private static Optional<MountedPath> folderOf(CatalogTable table) {
+    return table.storage().locationUri().isEmpty() ? Optional.empty() : MountedPath.of(new Path(table.location()));
+  }
+
+  private static CatalogTable describe(SessionCatalog catalog, TableIdentifier name) {
+    return catalog.externalCatalog().getTable(name.database().get(), name.table());
+  }
+
+  private static CatalogTable copy(CatalogTable table, TableIdentifier name, CatalogTableType type, URI folder) {
+    CatalogStorageFormat storage = table.withNewStorage(Option.apply(folder), table.withNewStorage$default$2(),
+        table.withNewStorage$default$3(), table.withNewStorage$default$4(), table.withNewStorage$default$5(),
+        table.withNewStorage$default$6(), table.withNewStorage$default$7()).storage();
+    return table.copy(name, type, storage, table.copy$default$4(), table.copy$default$5(), table.copy$default$6(),
+        table.copy$default$7(), table.copy$default$8(), table.copy$default$9(), table.copy$default$10(),
+        table.copy$default$11(), table.copy$default$12(), table.copy$default$13(), table.copy$default$14(),
+        table.copy$default$15(), table.copy$default$16(), table.copy$default$17(), table.copy$default$18(),
+        table.copy$default$19(), table.copy$default$20(), table.copy$default$21(), table.copy$default$22());
+  }
+}

@@ -1,0 +1,153 @@
+"""Spark in this process, on a real mount: rival writers, readers beside commits, and tables in a catalog."""
+
+import os
+import subprocess
+import uuid
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+from mounted_cluster import MountedCluster, eventually
+from pyspark.sql import SparkSession
+
+JAR = Path(__file__).parent.parent / "target/pactfs-spark.jar"
+
+
+@pytest.fixture(scope="session")
+def cluster():
+    with MountedCluster("--workers", "1") as cluster:
+        yield cluster
+
+
+@pytest.fixture(params=["in-memory", "hive"])
+def catalog(request):
+    return request.param
+
+
+@pytest.fixture
+def spark(cluster, catalog):
+    os.environ["SPARK_LOCAL_IP"] = "127.0.0.1"
+    settings = {
+        "spark.driver.extraClassPath": JAR,
+        "spark.driver.extraJavaOptions": f"-Dderby.system.home={cluster.folder}",
+        "spark.sql.sources.commitProtocolClass": "pactfs.spark.CommitProtocol",
+        "spark.hadoop.fs.file.impl": "pactfs.spark.MountFileSystem",
+        "spark.hadoop.pactfs.cluster": cluster.environment["PACTFS_CLUSTER"],
+        "spark.hadoop.javax.jdo.option.ConnectionURL": f"jdbc:derby:memory:{uuid.uuid4().hex};create=true",
+        "spark.sql.catalogImplementation": catalog,
+        "spark.sql.warehouse.dir": f"file://{cluster.files}/{uuid.uuid4().hex}",
+        "spark.sql.session.timeZone": "Europe/Berlin",
+        "spark.ui.enabled": "false",
+    }
+    with SparkSession.builder.master("local[2]").config(map=settings).getOrCreate() as session:
+        yield session
+
+
+@pytest.fixture
+def table(cluster):
+    return cluster.files / uuid.uuid4().hex
+
+
+one_catalog = pytest.mark.parametrize("catalog", ["in-memory"])
+
+
+@one_catalog
+def test_two_partitions_with_one_folder_keep_their_files(spark, table):
+    """02:00 comes twice on that night."""
+    hours = spark.range(0, 6, numPartitions=1).selectExpr("id", "timestampadd(HOUR, id, timestamp'2026-10-24 22:00:00Z') as at")
+    hours.write.partitionBy("at").parquet(f"file://{table}")
+    assert spark.read.parquet(f"file://{table}").count() == 6
+
+
+def test_save_as_table_keeps_the_old_table_until_the_new_one_commits(spark):
+    spark.range(100).selectExpr("id", "id % 2 as shop").write.partitionBy("shop").saveAsTable("sales")
+    failing = spark.range(100).selectExpr("id div (id - 50) as id")
+    for rows in failing, failing.distinct(), spark.range(1).selectExpr("id", "id"):
+        with pytest.raises(Exception, match="DIVIDE_BY_ZERO|COLUMN_ALREADY_EXISTS"):
+            rows.write.mode("overwrite").saveAsTable("sales")
+        assert spark.table("sales").count() == 100
+    for columns in ["day"], []:
+        spark.range(9).selectExpr("'new' as text", "id % 3 as day").write.saveAsTable("sales", "orc", "overwrite", columns)
+        assert sorted(spark.table("sales").collect()) == [("new", day // 3) for day in range(9)]
+        assert [(it.name, it.tableType) for it in spark.catalog.listTables()] == [("sales", "MANAGED")]
+    spark.sql("drop table sales")
+    assert os.listdir(spark.conf.get("spark.sql.warehouse.dir").removeprefix("file:")) == []
+
+
+def test_two_overwrites_of_a_new_partition_leave_the_rows_of_one(spark):
+    warehouse = Path(spark.conf.get("spark.sql.warehouse.dir").removeprefix("file:"))
+    spark.sql("create table sales (id long, day int) using parquet partitioned by (day)")
+    spark.sql("insert into sales values (0, 1)")
+    go = warehouse / "go"
+    wait = ["sh", "-c", f"until [ -e {go} ]; do sleep 0.05; done"]
+    spark.udf.register("held", lambda id: id + subprocess.call(wait), "long")
+    load = "insert overwrite sales partition (day = 2) select held(id) from range(0, 5, 1, 1)"
+    with ThreadPoolExecutor() as pool:
+        jobs = [pool.submit(spark.sql, load) for _ in range(2)]
+        eventually(lambda: len(list(warehouse.glob(".spark-staging-*"))) == 2 or any(job.done() for job in jobs))
+        go.touch()
+    # A metastore may refuse to add one partition twice at once.
+    assert not all(job.exception() for job in jobs), jobs[0].exception()
+    spark.catalog.refreshTable("sales")
+    assert spark.table("sales").where("day = 2").count() == 5
+
+
+def append_to_each_shop(cluster, table, shops):
+    top, name = table.relative_to(cluster.files), uuid.uuid4().hex
+    script = f"for shop in $(seq {shops}); do echo 1 | pactfs put - /{top}/shop=$shop/{name}.csv; done"
+    cluster.run("pactfs", "run", "--", "sh", "-ec", script)
+
+
+@one_catalog
+@pytest.mark.parametrize(("shops", "pattern"), [(30, ""), (40, ""), (10, "/*/*.csv")])
+def test_a_reader_beside_appends_gets_whole_ones(spark, cluster, table, shops, pattern):
+    """Executors list a table that has over 32 folders."""
+    append_to_each_shop(cluster, table, shops)
+    with ThreadPoolExecutor() as pool:
+        for _ in range(6):
+            appending = pool.submit(append_to_each_shop, cluster, table, shops)
+            while not appending.done():
+                assert len(spark.read.schema("id long").csv(f"file://{table}{pattern}").inputFiles()) % shops == 0
+            appending.result()
+
+
+@one_catalog
+def test_a_reader_keeps_the_files_of_the_moment_when_it_was_made(spark, cluster, table):
+    append_to_each_shop(cluster, table, 2)
+    rows = spark.read.schema("id long").csv(f"file://{table}")
+    append_to_each_shop(cluster, table, 2)
+    assert rows.count() == 2
+
+
+def make_sales(spark, cluster, table):
+    append_to_each_shop(cluster, table, 2)
+    spark.sql(f"create table sales (id long, shop int) using csv partitioned by (shop) location 'file://{table}'")
+    spark.sql("repair table sales")
+
+
+def test_a_catalogs_partitions_are_not_listed_at_different_times(spark, cluster, table):
+    make_sales(spark, cluster, table)
+    assert spark.table("sales").where("shop = 1").count() == 1
+    append_to_each_shop(cluster, table, 2)
+    assert spark.table("sales").count() == 4
+
+
+@one_catalog
+def test_a_failed_overwrite_through_a_bind_mount_leaves_the_old_table(spark, cluster, table, tmp_path):
+    table.mkdir()
+    cluster.run("mount", "--bind", table, tmp_path)
+    try:
+        spark.range(100).write.parquet(f"file://{tmp_path}/sales")
+        with pytest.raises(Exception, match="DIVIDE_BY_ZERO"):
+            spark.range(100).selectExpr("id div (id - 50) as id").write.parquet(f"file://{tmp_path}/sales", "overwrite")
+        assert spark.read.parquet(f"file://{tmp_path}/sales").count() == 100
+    finally:
+        cluster.run("umount", "--lazy", tmp_path)
+
+
+@one_catalog
+@pytest.mark.xfail(reason="spark-reader-misses-new-partitions", raises=AssertionError, strict=True)
+def test_a_query_has_the_partitions_that_a_commit_has_just_added(spark, cluster, table):
+    make_sales(spark, cluster, table)
+    append_to_each_shop(cluster, table, 3)
+    assert spark.table("sales").count() in (2, 5)

@@ -1,0 +1,13 @@
+# A failed `saveAsTable` lost the old table
+
+**Showed.** A task failed in an overwrite, and the old table's files were gone.
+
+**Cause.** Spark drops the table before the job starts, and the catalog removes its folder.
+
+**Fix.** `TableOverwrite` takes that command's place. It writes an external table of another name to the same folder, whose commit replaces the files, and then swaps the entries in the catalog. Putting off `MountFileSystem.delete` was weighed, but would lose the catalog's entry, and a remote metastore removes folders by itself.
+
+**Cost.** An overwrite in the format `hive` is refused, since its writers do not use the commit protocol.
+
+**Test.** `test_save_as_table_keeps_the_old_table_until_the_new_one_commits`, with Spark's own catalog and an embedded Hive metastore.
+
+**Found by.** An independent test of the clients.
