@@ -2,13 +2,14 @@
 
 use std::collections::BTreeMap;
 use std::fs::File;
-use std::io::Read;
+use std::io::{Read, Seek};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use indicatif::ProgressBar;
 use pactfs_client::{Change, Files, Staged};
-use pactfs_types::op::{AttributeChange, IfExists, Kind, NamedSnapshot, Op, Removal, Stat, WriteAt};
+use pactfs_types::coding::Coding;
+use pactfs_types::op::{AttributeChange, IfExists, Kind, NamedSnapshot, Op, Removal, Stat, WriteAt, XattrChange};
 use pactfs_types::{Error, FsPath, User};
 
 use crate::compare::have_same_bytes;
@@ -93,8 +94,11 @@ impl DestinationTree for StoredDestination {
 
     async fn stamp_folders(&self, folders: Vec<(Seen, CopyAttributes)>) -> Result<()> {
         let mut step = Vec::new();
-        for (Seen { path, id }, stamp) in folders {
+        let extras =
+            futures::future::try_join_all(folders.iter().map(|(folder, _)| self.extras_of(&folder.path))).await?;
+        for ((Seen { path, id }, stamp), extras) in folders.into_iter().zip(extras) {
             step.push(self.tree.expect(&path, id)?);
+            step.extend(extras);
             step.push(Op::SetAttributes { path: self.tree.path(&path)?, change: attribute_change(stamp) });
         }
         Ok(self.tree.files.run(step).await.map(drop)?)
@@ -106,6 +110,18 @@ impl StoredDestination {
     pub async fn snapshot(&self) -> Result<Option<NamedSnapshot>> {
         let Origin::Snapshot { name, .. } = &self.origin else { return Ok(None) };
         Ok(self.tree.files.snapshots().await?.into_iter().find(|snapshot| snapshot.name == *name))
+    }
+
+    /// What gives a folder its original's coding and extended attributes, which only a snapshot has. It changes the mode.
+    pub async fn extras_of(&self, below: &str) -> Result<Vec<Op>> {
+        let Origin::Snapshot { name, top } = &self.origin else { return Ok(Vec::new()) };
+        let source = StoredTree::new(&self.tree.files.at(name), top.clone());
+        let (from, path) = (source.path(below)?, self.tree.path(below)?);
+        let (stat, xattrs) = futures::try_join!(source.files.stat(&from), source.files.xattrs(&from))?;
+        let coding = Some(stat.coding).filter(|&coding| coding != Coding::None);
+        let change = AttributeChange { mode: Some(0o700), coding, ..Default::default() };
+        let set = |(name, value)| Op::ChangeXattr { path: path.clone(), name, change: XattrChange::Set(value) };
+        Ok([Op::SetAttributes { path: path.clone(), change }].into_iter().chain(xattrs.into_iter().map(set)).collect())
     }
 
     async fn add(
@@ -189,10 +205,18 @@ impl StoredDestination {
         let opening = local
             .with(|local| Ok((local.open_file(&local.open_folder(split(&path).0)?, &path, &listed)?, path, listed)));
         let mut reading = opening.await.map_err(unreadable)?;
+        let mut hasher = blake3::Hasher::new();
         loop {
             let chunk;
-            let next = local.with(|local| Ok((read_chunk(local, &reading.0, &reading.1, &reading.2)?, reading)));
-            (chunk, reading) = next.await.map_err(unreadable)?;
+            let next = local.with(move |local| {
+                let chunk = read_chunk(local, &reading.0, &reading.1, &reading.2)?;
+                hasher.update(&chunk);
+                if (chunk.len() as u64) < CHUNK_BYTES {
+                    check_by_reading_again(local, &reading.0, &reading.1, hasher.finalize())?;
+                }
+                Ok((chunk, reading, hasher))
+            });
+            (chunk, reading, hasher) = next.await.map_err(unreadable)?;
             self.progress.inc(chunk.len() as u64);
             if (chunk.len() as u64) < CHUNK_BYTES {
                 return stager.finish_with(chunk).await;
@@ -208,7 +232,10 @@ async fn read_small_files(local: &LocalTree, path: String, tasks: Vec<NameChange
         for NameChange { name, deed, .. } in tasks {
             if let Deed::Copy(listed @ Facts { kind: Kind::File, size: ..CHUNK_BYTES, .. }) = deed {
                 let path = join(&path, &name);
-                files.insert(name, read_chunk(local, &local.open_file(&folder, &path, &listed)?, &path, &listed)?);
+                let file = local.open_file(&folder, &path, &listed)?;
+                let bytes = read_chunk(local, &file, &path, &listed)?;
+                check_by_reading_again(local, &file, &path, blake3::hash(&bytes))?;
+                files.insert(name, bytes);
             }
         }
         Ok(files)
@@ -220,4 +247,12 @@ fn read_chunk(local: &LocalTree, file: &File, path: &str, listed: &Facts) -> Res
     let mut chunk = Vec::with_capacity(listed.size.min(CHUNK_BYTES) as usize);
     file.take(CHUNK_BYTES).read_to_end(&mut chunk).with_context(|| format!("cannot read {}", local.shown(path)))?;
     local.check_unchanged(file, path, listed).map(|()| chunk.into())
+}
+
+/// A store through a shared mapping need not change any of a file's times.
+fn check_by_reading_again(local: &LocalTree, mut file: &File, path: &str, first: blake3::Hash) -> Result<()> {
+    let again = file.rewind().and_then(|()| Ok(blake3::Hasher::new().update_reader(file)?.finalize()));
+    let again = again.with_context(|| format!("cannot read {}", local.shown(path)))?;
+    ensure!(again == first, "{} changed while it was being copied; run the command again to go on", local.shown(path));
+    Ok(())
 }

@@ -142,6 +142,10 @@ async fn stage(
     let inbound = StoredDestination { tree, copies_min, ..inbound };
     let stopped = || format!("the copy stopped, and its draft stays in {} for the next run", staging.folder);
     let tally = mirror(source, &inbound, true, unchanged, progress).await.with_context(stopped)?;
+    let extras = inbound.extras_of("").await?;
+    if !extras.is_empty() {
+        inbound.tree.files.run(extras).await.with_context(stopped)?;
+    }
     // Each request has found the snapshot by its name, so the draft may be a mixture of two.
     ensure!(inbound.snapshot().await? == snapshot, "the snapshot was deleted or replaced meanwhile; run this again");
     staging.publish(attribute_change(inbound.stamp_for(&top))).await?;

@@ -64,6 +64,8 @@ struct Comparison {
 struct FirstName {
     folder: Seen,
     name: String,
+    /// The original's size and times. A file that is removed meanwhile may pass its inode number on to another.
+    state: (u64, i64, i64),
     /// The destination's file, if that needed no copying.
     kept: Option<FileId>,
 }
@@ -170,21 +172,20 @@ impl<S: SourceTree, D: DestinationTree> Mirror<'_, S, D> {
                 ensure!(self.is_draft, "{path} is a folder in the copy, but not in the original; remove one of them");
             }
             let same = copy.as_ref().filter(|copy| copy.looks_like(&original) && !differing.contains(&name));
-            tasks.extend(self.decide(folder, &name, original, same).map(|deed| NameChange {
+            tasks.extend(self.decide(folder, &name, original, same)?.map(|deed| NameChange {
                 name,
                 copies: copy.as_ref().filter(has_extra_copies).map(|copy| copy.copies),
                 replaces: copy.map(|copy| copy.kind).filter(|_| !matches!(deed, Deed::Restamp(..))),
                 deed,
             }));
         }
-        if self.is_draft {
-            tasks.extend(copies.into_iter().map(|(name, copy)| NameChange {
-                name,
-                replaces: Some(copy.kind),
-                copies: None,
-                deed: Deed::Remove,
-            }));
-        }
+        copies.retain(|name, copy| self.is_draft || self.destination.is_left_over(name, copy.kind));
+        tasks.extend(copies.into_iter().map(|(name, copy)| NameChange {
+            name,
+            replaces: Some(copy.kind),
+            copies: None,
+            deed: Deed::Remove,
+        }));
 
         if !tasks.is_empty() && copy.mode & OWNERS_RIGHTS != OWNERS_RIGHTS {
             copy.mode |= OWNERS_RIGHTS;
@@ -243,7 +244,7 @@ impl<S: SourceTree, D: DestinationTree> Mirror<'_, S, D> {
     }
 
     /// `copy` is what has the name in the destination, if that has the original's content.
-    fn decide(&self, folder: &Seen, name: &str, original: Facts, copy: Option<&Facts>) -> Option<Deed> {
+    fn decide(&self, folder: &Seen, name: &str, original: Facts, copy: Option<&Facts>) -> Result<Option<Deed>> {
         let is_stamped = copy.is_some_and(|copy| self.destination.stamp_for(&original).is_on(copy));
         let findings = &mut *self.findings.lock();
         // Stamping a copy would stamp its other names too. And two files must not stay one, though their bytes are equal.
@@ -253,14 +254,20 @@ impl<S: SourceTree, D: DestinationTree> Mirror<'_, S, D> {
         };
         let kept = copy.filter(may_keep).map(|copy| copy.id);
         let is_linked = original.kind == Kind::File && original.may_have_other_names;
+        let state = (original.size, original.mtime_ns, original.ctime_ns);
         let deed = match is_linked.then(|| findings.first_names.entry(original.id)) {
             Some(Entry::Occupied(first)) => {
                 let first = first.get();
+                ensure!(
+                    first.state == state,
+                    "{} changed while it was being copied; run the command again to go on",
+                    join(&first.folder.path, &first.name)
+                );
                 (kept.is_none() || kept != first.kept).then(|| Deed::Link(first.folder.clone(), first.name.clone()))
             }
             entry => {
                 if let Some(Entry::Vacant(first)) = entry {
-                    first.insert(FirstName { folder: folder.clone(), name: name.to_owned(), kept });
+                    first.insert(FirstName { folder: folder.clone(), name: name.to_owned(), state, kept });
                 }
                 match kept {
                     Some(id) => (!is_stamped).then_some(Deed::Restamp(original, id)),
@@ -272,7 +279,7 @@ impl<S: SourceTree, D: DestinationTree> Mirror<'_, S, D> {
         self.progress.inc_length(bytes);
         findings.tally.copied_bytes = findings.tally.copied_bytes.saturating_add(bytes);
         *(if deed.is_some() { &mut findings.tally.copied } else { &mut findings.tally.unchanged }) += 1;
-        deed
+        Ok(deed)
     }
 }
 

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::Write;
 use std::os::fd::{AsRawFd, OwnedFd};
+use std::sync::LazyLock;
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
@@ -25,6 +26,8 @@ use crate::tree::{
 
 /// A file up to this long is fetched in one request with the others of its batch.
 const SMALL_FILE_BYTES_MAX: u64 = 4 << 20;
+const DRAFT_PREFIX: &str = ".pactfs-draft-";
+const DRAFT_DIGITS: usize = 16;
 const PRIVATE: Mode = Mode::RUSR.union(Mode::WUSR);
 
 pub struct LocalDestination {
@@ -49,6 +52,11 @@ impl DestinationTree for LocalDestination {
         have_same_bytes(&self.tree, &self.source, folder, files).await
     }
 
+    fn is_left_over(&self, name: &str, kind: Kind) -> bool {
+        let is_hash = |rest: &str| rest.len() == DRAFT_DIGITS && rest.bytes().all(|digit| digit.is_ascii_hexdigit());
+        kind != Kind::Dir && name.strip_prefix(DRAFT_PREFIX).is_some_and(is_hash)
+    }
+
     async fn perform(&self, folder: &Seen, tasks: Vec<NameChange>) -> Result<()> {
         let (mut ranges, mut contents) = (Vec::new(), Vec::new());
         for task in &tasks {
@@ -58,7 +66,7 @@ impl DestinationTree for LocalDestination {
                     ranges.push(FileRange { path: self.source.path(&path)?, offset: 0, length: SMALL_FILE_BYTES_MAX });
                     contents.push(task.name.clone());
                 }
-                Deed::Copy(Facts { kind: Kind::File, .. }) => self.download(path).await?,
+                Deed::Copy(Facts { kind: Kind::File, .. }) => self.download(path, task.clone()).await?,
                 _ => {}
             }
         }
@@ -92,7 +100,7 @@ impl DestinationTree for LocalDestination {
 
 impl LocalDestination {
     /// Leaves a large file under its temporary name.
-    async fn download(&self, path: String) -> Result<()> {
+    async fn download(&self, path: String, task: NameChange) -> Result<()> {
         let mut reader = self.source.files.reader(&self.source.path(&path)?, 0, TO_THE_END);
         let cannot = format!("cannot write {}", self.tree.shown(&path));
         let create = move |tree: &LocalTree| create_draft(&tree.open_folder(split(&path).0)?, split(&path).1);
@@ -102,7 +110,7 @@ impl LocalDestination {
             let write = move |_: &LocalTree| Ok(file.write_all(&bytes).map(|()| file)?);
             file = self.tree.with(write).await.context(cannot.clone())?;
         }
-        Ok(())
+        self.tree.with(move |_| close_draft(file, &task)).await.context(cannot)
     }
 }
 
@@ -115,7 +123,13 @@ fn perform_one(
 ) -> Result<()> {
     let (name, draft) = (task.name.as_str(), draft_name(&task.name));
     match &task.deed {
-        Deed::Remove => unreachable!("a local tree is never a draft"),
+        Deed::Remove => {
+            // Its run may have renamed it since.
+            return match fs::unlinkat(folder, name, AtFlags::empty()) {
+                Err(Errno::NOENT) => Ok(()),
+                removed => Ok(removed?),
+            };
+        }
         Deed::Restamp(original, _) => {
             return stamp.map_or(Ok(()), |it| set_stamp(tree, folder, name, original.kind, &it));
         }
@@ -126,7 +140,11 @@ fn perform_one(
             return Ok(fs::mkdirat(folder, name, Mode::RWXU)?);
         }
         Deed::Copy(Facts { kind: Kind::File, .. }) => {
-            bytes.map_or(Ok(()), |bytes| anyhow::Ok(create_draft(folder, name)?.write_all(&bytes)?))?
+            if let Some(bytes) = bytes {
+                let mut file = create_draft(folder, name)?;
+                file.write_all(&bytes)?;
+                close_draft(file, task)?;
+            }
         }
         Deed::Copy(Facts { target: Some(target), .. }) => {
             afresh(folder, &draft, || fs::symlinkat(target, folder, &draft))?
@@ -141,7 +159,10 @@ fn perform_one(
         }
     }
     if let Some((original, stamp)) = task.deed.original().zip(stamp) {
-        set_stamp(tree, folder, &draft, original.kind, &stamp)?;
+        set_stamp(tree, folder, &draft, original.kind, &stamp).map_err(|error| match error.downcast_ref() {
+            Some(&Errno::NOENT) => anyhow::anyhow!("its draft was removed, as another export to this folder would do"),
+            _ => error,
+        })?;
     }
     fs::renameat(folder, &draft, folder, name)?;
     if matches!(task.deed, Deed::Link(..)) {
@@ -151,9 +172,18 @@ fn perform_one(
     Ok(())
 }
 
-/// It is the same each time, so that the next run replaces what a killed one has left.
+/// No other run has it, so none can publish what another is still writing.
 fn draft_name(name: &str) -> String {
-    format!(".pactfs-draft-{:.16}", blake3::hash(name.as_bytes()).to_hex())
+    static RUN: LazyLock<[u8; 32]> = LazyLock::new(rand::random);
+    format!("{DRAFT_PREFIX}{:.DRAFT_DIGITS$}", blake3::keyed_hash(&RUN, name.as_bytes()).to_hex())
+}
+
+/// The mount and NFS may refuse bytes only now. A power cut must not leave a short file in place of a whole one.
+fn close_draft(file: File, task: &NameChange) -> Result<()> {
+    if task.replaces.is_some() {
+        file.sync_data()?;
+    }
+    Ok(nix::unistd::close(file)?)
 }
 
 fn create_draft(folder: &OwnedFd, name: &str) -> Result<File> {

@@ -114,6 +114,10 @@ pub trait DestinationTree {
     fn stamp_for(&self, original: &Facts) -> CopyAttributes;
     /// For each of these files in `folder`, whether it is known to have its original's bytes.
     async fn have_same_bytes(&self, folder: &str, files: Vec<Lookalike>) -> Result<Vec<bool>>;
+    /// Whether a name that the original lacks is another run's unfinished file, and so is to be removed.
+    fn is_left_over(&self, _name: &str, _kind: Kind) -> bool {
+        false
+    }
     /// Each file must appear whole and stamped, or not at all.
     async fn perform(&self, folder: &Seen, tasks: Vec<NameChange>) -> Result<()>;
     /// In the order given.

@@ -94,7 +94,7 @@ fn report(context: &Context, tally: &Tally) -> Result<()> {
         ));
     }
     let Tally { copied, copied_bytes, unchanged, .. } = tally;
-    context.report(tally, || format!("{copied} copied ({}), {unchanged} unchanged", HumanBytes(*copied_bytes)))
+    context.announce(tally, || format!("{copied} copied ({}), {unchanged} unchanged", HumanBytes(*copied_bytes)))
 }
 
 pub async fn revive(client: &Client, snapshot: String, from: FsPath, to: FsPath, recursive: bool) -> Result<()> {

@@ -3,7 +3,7 @@
 use crate::support::{Cluster, random_bytes};
 
 /// Builds a library, and gives the words that make a command use its functions in place of the C library's.
-fn preload(cluster: &Cluster, source: &str) -> &'static str {
+pub fn preload(cluster: &Cluster, source: &str) -> &'static str {
     std::fs::write(cluster.scratch().join("preload.c"), source).unwrap();
     cluster.sh("cc -shared -fPIC -o preload.so preload.c");
     "LD_PRELOAD=$PWD/preload.so"
@@ -41,7 +41,7 @@ fn a_command_fails_if_its_output_is_refused_as_it_closes() {
     let refused = preload(&cluster, CLOSE_FAILS);
     cluster.put("/tree/file", &random_bytes(100_000));
     let printing = ["cat /tree/file", "get /tree/file -", "get /tree/file /dev/stdout", "ls -R /", "stat /", "status"];
-    for command in printing.into_iter().chain(["get -r /tree copy"]) {
+    for command in printing.into_iter().chain(["get -r /tree copy", "export /tree exported"]) {
         cluster.try_sh(&format!("{refused} pactfs {command} > out")).failed(1, "uota exceeded");
     }
     assert!(!cluster.scratch().join("copy").exists());

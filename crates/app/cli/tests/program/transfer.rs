@@ -1,5 +1,6 @@
 //! `import`, `export` and `cp --at`.
 
+use crate::exiting::preload;
 use crate::support::{Cluster, random_bytes};
 
 /// A tree with one of everything, and a function that lists all that a copy must keep.
@@ -237,4 +238,72 @@ fn a_folder_of_several_windows_of_names_is_copied_and_mended_in_all_of_them() {
         pactfs import tree /data; pactfs export /data back; same tree back"
     ));
     assert_eq!(printed, "3 copied (12 B), 9613 unchanged\n".repeat(2));
+}
+
+/// Words that make a command wait for `script` to run, once, just after the first `call` that moves many bytes of a file.
+fn midway(cluster: &Cluster, call: &str, script: &str) -> &'static str {
+    std::fs::write(cluster.scratch().join("midway.sh"), script).unwrap();
+    let source = r#"
+        #include <stdlib.h>
+        #include <sys/stat.h>
+        #include <sys/syscall.h>
+        long syscall(long, ...);
+        long CALL(int file, void *bytes, unsigned long count) {
+            static int calls;
+            struct stat about;
+            long moved = syscall(SYS_CALL, file, bytes, count);
+            if (moved > 30000 && !fstat(file, &about) && S_ISREG(about.st_mode) && !__sync_fetch_and_add(&calls, 1))
+                system("LD_PRELOAD= bash -e midway.sh >&2");
+            return moved;
+        }"#;
+    preload(cluster, &source.replace("CALL", call))
+}
+
+#[test]
+fn an_export_never_publishes_the_draft_of_another() {
+    let cluster = cluster();
+    cluster.sh("echo old | pactfs put - /tree/reads; pactfs export /tree copy; pactfs put large /tree/reads");
+    let beside = midway(&cluster, "write", "ulimit -c 0 -f 100; pactfs export /tree copy");
+    cluster.try_sh(&format!("{beside} pactfs export /tree copy")).failed(1, "another export");
+    let after = "cat copy/reads; pactfs export /tree copy > /dev/null; cmp large copy/reads; ls -A copy";
+    assert_eq!(cluster.sh(after), "old\nreads\n");
+}
+
+#[test]
+fn an_import_stops_at_a_file_that_is_changed_through_a_mapping() {
+    let cluster = cluster();
+    let beside = midway(&cluster, "read", "echo > go; cat done");
+    let writer = r#"import mmap; file = open("tree/large", "r+b"); pages = mmap.mmap(file.fileno(), 0)
+pages[0] = pages[-1] = 1; open("done", "w").close(); open("go").read()
+pages[0] = pages[-1] = 2; open("done", "w").close()"#;
+    let start = format!("mkdir tree; mv large tree; mkfifo go done; timeout 120 python3 -c '{writer}' & cat done");
+    cluster.try_sh(&format!("{start}; {beside} pactfs import tree /tree")).failed(1, "large changed while");
+}
+
+/// So it is when a new file has the inode number of one that was removed.
+#[test]
+fn an_import_links_no_name_to_a_copy_of_other_bytes() {
+    let cluster = cluster();
+    cluster.sh("mkdir -p tree/later; head -c 40000 large > tree/first; ln tree/first tree/later/second
+        head -c 10 large > tree/early; ln tree/early tree/later/late");
+    let beside = midway(&cluster, "read", "rm tree/early; echo another > tree/later/late; ln tree/later/late spare");
+    cluster.try_sh(&format!("{beside} pactfs import tree /tree")).failed(1, "early changed while");
+    assert_eq!(cluster.sh("pactfs import tree /tree > /dev/full; pactfs cat /tree/later/late"), "another\n");
+}
+
+#[test]
+fn folders_from_a_snapshot_keep_their_coding_and_extended_attributes() {
+    if !crate::support::can_mount() {
+        return;
+    }
+    let cluster = Cluster::new();
+    let on_each = |call: &str| {
+        let folders = r#"[os.environ["PACTFS_MOUNT"] + path for path in ("/tree", "/tree/sub")]"#;
+        cluster.sh(&format!("pactfs run --mount -- python3 -c 'import os; print(*(os.{call} for it in {folders}))'"))
+    };
+    cluster.sh("pactfs mkdir -p /tree/sub; pactfs set-coding 8+4 /tree; pactfs set-coding 8+4 /tree/sub");
+    on_each(r#"setxattr(it, "user.study", b"7")"#);
+    cluster.sh("pactfs snapshot create then; pactfs rm -r /tree; pactfs cp --at then -r /tree /tree");
+    assert_eq!([&cluster.json("stat /tree")["coding"], &cluster.json("stat /tree/sub")["coding"]], ["8+4"; 2]);
+    assert_eq!(on_each(r#"getxattr(it, "user.study")"#), "b'7' b'7'\n");
 }
