@@ -107,3 +107,9 @@ Three of the 13 older reproductions of Python's bugs assert withdrawn behaviour.
 | `fsspec-commit-publishes-half-a-file` | its control leaves a file for the commit to close | `test_a_commit_refuses_an_open_file_whatever_holds_it`, `test_a_commit_refuses_a_file_that_was_abandoned` |
 | `python-run-commits-without-a-file` | its control leaves a file for `transact` to close | `test_run_never_commits_without_a_file_that_was_lost_in_silence`, `test_so_does_transact_under_run` |
 | `pyarrow-publishes-half-a-file` | Arrow's destructors, and a stack's failed clean-up above `fsspec.open`, publish nothing | `test_a_destructor_of_pyarrows_publishes_nothing_of_a_transaction_that_fails`, the two tests of an `ExitStack` in `test_whole_files.py` |
+
+## What was won back
+
+Several of those losses can be told from the caller's own stack, with no scan and no patch. `_callers.py` has all that looks at it, and `_layers.py` all that knows fsspec's layers. See
+[half a file](bugs/python-publishes-half-a-file.md), [compressors](bugs/closed-compressor-saves-nothing.md), [caches](bugs/writes-through-fsspec-caches.md),
+[Ctrl-C](bugs/ctrl-c-swallows-later-writes.md) and [queued work](bugs/queued-work-outlives-failed-transaction.md).

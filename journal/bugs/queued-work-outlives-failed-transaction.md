@@ -25,3 +25,5 @@ transaction. A child that cannot read its parent's descriptors, or outlives it w
 Another looked for a fix for other queues, by reading, and found none.
 
 **Found by.** An independent review; see [python-fixes](../reviews/python-fixes.md).
+
+**Mended again, with no patch.** An independent test of the clients showed it once more. A filesystem whose transaction has failed now refuses changes outside a transaction, except from the context that saw the failure, and leaves fsspec's cache of instances. So threads need a new filesystem for new work. `test_work_that_a_failed_block_left_in_a_pool_is_refused` shows it. [Work that names a URL is left](queued-url-outlives-failed-transaction.md).

@@ -22,7 +22,7 @@ from fsspec.core import get_compression
 from fsspec.transaction import Transaction
 from fsspec.utils import isfilelike, stringify_path
 
-from . import _io, errors
+from . import _io, _layers, errors
 from ._copying import Local, check_may_name_file, check_removable, named, places, stopping_at
 from ._files import Files
 from ._records import Stat
@@ -61,6 +61,7 @@ class Backend(AbstractFileSystem):
     @classmethod
     def _strip_protocol(cls, path: Any) -> Any:
         """`pactfs://a/b` and `pactfs:///a/b` are both `/a/b`."""
+        _layers.check_cache_may_open()
         if isinstance(path, list):
             return [cls._strip_protocol(each) for each in path]
         return "/" + re.sub(r"^(fsspec\+)?pactfs://", "", stringify_path(path)).strip("/")
@@ -160,7 +161,7 @@ class Backend(AbstractFileSystem):
         return super().glob(path, maxdepth, _enters=may_match, _prefix_in=literal_start, **options)
 
     def expand_path(
-        self, path: Any, recursive: bool = False, maxdepth: int | None = None, follow_links: bool = True, **_: Any
+        self, path: Any, recursive: bool = False, maxdepth: int | None = None, follow_links: bool = True, **more: Any
     ) -> list[str]:
         """What a call on many files acts on. A recursive copy takes what links lead to, and a pattern never does.
 
@@ -170,15 +171,16 @@ class Backend(AbstractFileSystem):
         if maxdepth is not None and maxdepth < 1:
             raise ValueError("maxdepth must be at least 1")
         found: set[str] = set()
+        withdirs = more.get("withdirs", True)
         for each in map(stringify_path, [path] if isinstance(path, (str, os.PathLike)) else path):
             is_one = self._is_one(each)
             tops = [named(self, each)] if is_one else self.glob(each, maxdepth)
             depth = maxdepth if is_one or maxdepth is None else maxdepth - 1
-            found.update(tops)
+            found.update(top for top in tops if withdirs or not recursive or not self.isdir(top))
             for top in tops if recursive and depth != 0 else []:
                 info = self.info(top)
                 if info["type"] == "directory" and (follow_links or not info["islink"]):
-                    found.update(self.find(top, depth, withdirs=True, follow_links=follow_links))
+                    found.update(self.find(top, depth, withdirs=withdirs, follow_links=follow_links))
         if not found:
             raise errors._of("not_found", f"nothing matches {path}")
         return sorted(found)
@@ -196,7 +198,7 @@ class Backend(AbstractFileSystem):
 
     def ukey(self, path: str) -> str:
         """Equal only for equal bytes, so `filecache` with `check_files=True` never gives old or aborted ones."""
-        return self._files._version(self._strip_protocol(path))
+        return _layers.key_for_cache(self._strip_protocol(path), self._files._version)
 
     def get_mapper(
         self, root: str = "", check: bool = False, create: bool = False, missing_exceptions: Any = None
@@ -205,14 +207,18 @@ class Backend(AbstractFileSystem):
 
     def mkdir(self, path: str, create_parents: bool = True, **_: Any) -> None:
         if create_parents:
-            self._files_to_change.mkdir(self._parent(path), parents=True)
+            self.makedirs(self._parent(path), exist_ok=True)
         self._files_to_change.mkdir(self._strip_protocol(path))
 
     def makedirs(self, path: str, exist_ok: bool = False) -> None:
-        if exist_ok:
+        if not exist_ok:
+            return self.mkdir(path)
+        try:
             self._files_to_change.mkdir(self._strip_protocol(path), parents=True)
-        else:
-            self.mkdir(path)
+        except errors.OutcomeUnknown:
+            # Libraries do this before they write a file, and its outcome must not pass for the file's.
+            message = f"contact was lost while making the folder {path}, which may now exist; repeat the call"
+            raise errors._of("unavailable", message) from None
 
     def rmdir(self, path: str) -> None:
         if self.isfile(path) or self._is_link(path):
@@ -250,8 +256,8 @@ class Backend(AbstractFileSystem):
             return self.makedirs(path2, exist_ok=True)
         check_may_name_file(path2)
         source = self._files._resolve(info["name"])[0] if info["islink"] and info["type"] == "file" else info["name"]
-        self.makedirs(self._parent(path2), exist_ok=True)
-        self._files_to_change.copy(source, self._strip_protocol(path2), recursive=info["type"] != "file")
+        target = self._strip_protocol(path2)
+        self._files_to_change._to_change().copy(source, target, info["type"] != "file", self._parent(target))
 
     def mv(self, path1: Any, path2: Any, recursive: bool = False, maxdepth: int | None = None, **_: Any) -> None:
         """One name moves to another atomically, whatever it holds. Globs, lists and merged folders move name by name.
@@ -302,12 +308,13 @@ class Backend(AbstractFileSystem):
         return len(filled) < len(moved) or not taken.isdisjoint(filled) or any(map(self.exists, brought))
 
     def _rename(self, source: str, target: str) -> None:
-        self.makedirs(self._parent(target), exist_ok=True)
-        self._files_to_change.rename(source, target)
+        self._files_to_change._to_change().rename(source, target, True, self._parent(target))
 
     def cat(self, path: Any, recursive: bool = False, on_error: str = "raise", **options: Any) -> Any:
         """Only a missing file can be omitted, or returned as an error: callers take either for an absence."""
-        found = super().cat(path, recursive, "raise" if on_error == "raise" else "return", **options)
+        if recursive and not (self._is_one(path) and self.isfile(path)):
+            path = self.expand_path(path, recursive, options.pop("maxdepth", None), withdirs=False)
+        found = super().cat(path, False, "raise" if on_error == "raise" else "return", **options)
         if not isinstance(found, dict):
             return found
         for each in found.values():
@@ -331,7 +338,9 @@ class Backend(AbstractFileSystem):
         maxdepth: int | None = None,
         **options: Any,
     ) -> None:
-        super().get(*places(self, rpath, Local(), lpath, recursive, maxdepth), callback=callback, **options)
+        sources, targets = places(self, rpath, Local(), lpath, recursive, maxdepth)
+        _layers.note_download(map(self._strip_protocol, sources), self._files._version)
+        super().get(sources, targets, callback=callback, **options)
 
     def get_file(self, rpath: str, lpath: Any = None, *args: Any, **options: Any) -> None:
         """fsspec's own empties the local file first, and leaves half of one after an error."""
@@ -369,7 +378,8 @@ class Backend(AbstractFileSystem):
             for path in set(sources) - set(map(os.path.dirname, sources)):
                 if os.path.isdir(path) and os.listdir(path):
                     raise errors._of("invalid", f"{path} is a link to a folder, whose files would be left out")
-        super().put(sources, targets, callback=callback, **options)
+        with _layers.checking_upload(self._files._in_transaction) as more:
+            super().put(sources, targets, callback=callback, **options | more)
 
     def put_file(
         self, lpath: str, rpath: str, callback: Any = DEFAULT_CALLBACK, mode: str = "overwrite", **_: Any
@@ -423,7 +433,12 @@ class Backend(AbstractFileSystem):
             return _io.text(file, options.get("encoding"), options.get("errors"), options.get("newline"))
 
         check_may_name_file(path)
-        files = self._files if "r" in mode and "+" not in mode else self._files_to_change
+        if "r" in mode and "+" not in mode:
+            if (files := self._files)._in_transaction:
+                _layers.check_may_cache(path, getattr(files, "joined", False))
+        else:
+            files = self._files_to_change
+            _layers.check_will_be_closed(path)
         file = files._open(self._strip_protocol(path), mode, True, layers)
         # Libraries take their files this way, and may drop one that the program never sees, and so cannot close.
         if "b" in mode and file.writable() and not files._in_transaction:

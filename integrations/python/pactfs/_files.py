@@ -104,11 +104,11 @@ class Files:
 
     def rename(self, source: Path, target: Path, *, replace: bool = True) -> None:
         """As rename(2). Without `replace`, fails if `target` exists."""
-        self._to_change().rename(os.fspath(source), os.fspath(target), replace)
+        self._to_change().rename(os.fspath(source), os.fspath(target), replace, None)
 
     def copy(self, source: Path, target: Path, *, recursive: bool = False) -> None:
         """Shares blocks, and copies no bytes. Replaces a file, never a folder. Follows a link, unless `recursive`."""
-        self._to_change().copy(os.fspath(source), os.fspath(target), recursive)
+        self._to_change().copy(os.fspath(source), os.fspath(target), recursive, None)
 
     def remove(self, path: Path, *, recursive: bool = False) -> None:
         """Removes a file, a link or an empty folder; or with `recursive`, anything."""

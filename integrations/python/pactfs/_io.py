@@ -4,8 +4,8 @@ A file that is only written takes effect all at once, when it closes. One that i
 transaction: the caller's, or one of its own that commits when it closes.
 
 Python has one `close` for "done" and for "clean up", and libraries call it for both. The rule here goes only by what
-Python states. A file is discarded if an exception leaves its block, if it is closed while this thread handles a newer
-exception or runs a `__del__`, or if it is never closed. Any other `close` saves it.
+Python states. A file is discarded if an exception leaves its block, if it is closed while this thread or the one that
+opened it handles a newer exception, if a finalizer closes it, or if it is never closed. Any other `close` saves it.
 
 No exception tells the program of the last two. So the file's transaction refuses to commit. Outside one, a
 binary file of fsspec's, which a library may hold, fails the process's next change or its exit (src/unsaved.rs).
@@ -21,12 +21,11 @@ import operator
 import os
 import sys
 import threading
-import traceback
 import warnings
 from collections.abc import Callable, Iterator
 from typing import IO, TYPE_CHECKING, Any, TypeVar, cast
 
-from . import _native, errors
+from . import _callers, _native, errors
 
 if TYPE_CHECKING:
     from _typeshed import ReadableBuffer, WriteableBuffer
@@ -41,12 +40,8 @@ _QUIET = (GeneratorExit, StopIteration, StopAsyncIteration)
 def _failure() -> BaseException | None:
     """The exception that this thread is cleaning up after. At exit, that is the one that ended the script."""
     is_exiting = threading.current_thread() is threading.main_thread() and not threading.main_thread().is_alive()
-    return sys.exc_info()[1] or (getattr(sys, "last_value", None) if is_exiting else None)
-
-
-def _in_finalizer() -> bool:
-    """pyarrow's `ParquetWriter`, for one, completes and closes its file when it is dropped halfway."""
-    return any(caller.f_code.co_name == "__del__" for caller, _ in traceback.walk_stack(None))
+    handled = sys.exc_info()[1] or _callers.leaving_failure()
+    return handled or (getattr(sys, "last_value", None) if is_exiting else None)
 
 
 def report_losses() -> None:
@@ -96,7 +91,8 @@ class Raw(io.RawIOBase):
         self.is_buffered = self._has_lost_place = False
         # A file that is opened in an `except` block or a finalizer, as to write a report, may be closed there too.
         self.allow_failure_here()
-        self._finalizer_allowed = self._unsaved and _in_finalizer()
+        self._finalizer_allowed = self._unsaved and _callers.in_finalizer()
+        self._opener = _callers.Opener() if self._unsaved else None
 
     def size(self) -> int:
         raise NotImplementedError
@@ -153,6 +149,11 @@ class Raw(io.RawIOBase):
                 raise failure
             if not finish:
                 raise errors._of("invalid", f"{self.name} was discarded, or failed to close; write it again")
+            if self._opener and (elsewhere := self._opener.failure()):
+                # Nobody may be waiting for this thread's error.
+                self.spoils = True
+                message = f"{self.name} is discarded, since the thread that opened it is handling {elsewhere!r}"
+                raise errors._of("invalid", message)
             if self.writes_begun:
                 raise errors._of("invalid", f"a write to {self.name} did not finish; write the file again")
             finish()
@@ -205,6 +206,7 @@ class Raw(io.RawIOBase):
             warnings.warn(message, RuntimeWarning)
 
     def allow_failure_here(self) -> None:
+        self._opener = None
         self._failure_allowed = _failure() if self._unsaved else None
 
     def owe_to(self, joined: _native.Files) -> None:
@@ -218,7 +220,7 @@ class Raw(io.RawIOBase):
         _native.note_unsaved(id(self), f"{self.name} was left unfinished, so it is not saved; {advice}")
 
     def _is_closed_by_finalizer(self) -> bool:
-        return not self._finalizer_allowed and _in_finalizer()
+        return not self._finalizer_allowed and _callers.in_finalizer()
 
     def _if_new(self, failure: BaseException | None) -> BaseException | None:
         return None if failure is self._failure_allowed else failure
@@ -269,7 +271,7 @@ class Raw(io.RawIOBase):
 
 
 class Blind(Raw):
-    """Modes `w`, `x` and `a`. Until an appender has asked for the file's size it counts from 0, and cannot seek."""
+    """Modes `w`, `x` and `a`. An appender reads the file's size only if it is asked its position, and then can seek."""
 
     def __init__(self, writer: _native.Writer, name: str, mode: str, ask_size: Callable[[], int]) -> None:
         super().__init__(name, mode, writer.finish)
@@ -279,10 +281,17 @@ class Blind(Raw):
         self._ask_size = ask_size
         self._size = 0
 
+    @_locked
     def find_end(self) -> None:
         if not self._seekable:
             self._position = self._size = self._size + self._ask_size()
             self._seekable = True
+
+    def tell(self) -> int:
+        # A buffer asks as it is made, and does not use the answer. `_Writer` sees to the program's own question.
+        if not self.is_buffered:
+            self.find_end()
+        return self._position
 
     def size(self) -> int:
         return self._size
@@ -306,6 +315,8 @@ class Blind(Raw):
         size = self._position if size is None else size
         self._writer.truncate(size)
         self._size = size
+        if not self._seekable:
+            self._position, self._seekable = size, True
         return size
 
     def _release(self) -> None:
@@ -542,6 +553,10 @@ class _Writer(_Layer):
     def flush(self) -> None:
         self.raw.check_close_has_not_failed()
         self._inner.flush()
+
+    def tell(self) -> int:
+        self.raw.find_end()
+        return self._inner.tell()
 
     def seekable(self) -> bool:
         """Another's text layer asks this as it is made, and its encoding may have a byte order mark."""

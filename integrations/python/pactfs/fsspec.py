@@ -21,15 +21,21 @@ import fsspec.transaction
 from fsspec import AbstractFileSystem
 from fsspec.config import apply_config
 
-from . import _native, _open_blocks, errors
+from . import _callers, _native, _open_blocks, errors
 from ._backend import Backend
 from ._client import Transaction, cluster_file, connect
 from ._files import Files
 
 # Libraries that are given a URL make instances of their own, as zarr does on its own threads. Those must take part too.
 _begun_here: contextvars.ContextVar[tuple[_RealTransaction, ...]] = contextvars.ContextVar("begun_here", default=())
+# The failed transactions that this work has seen the end of, and so is no part of.
+_outlived: contextvars.ContextVar[tuple[weakref.ref[_Failure], ...]] = contextvars.ContextVar("outlived", default=())
 # A forked process of `multiprocessing` never returns into the block. It is treated like a spawned one.
 multiprocessing.util.register_after_fork(sys.modules[__name__], lambda _: _begun_here.set(()))
+
+
+class _Failure:
+    """Stands for the last failed transaction of a filesystem."""
 
 
 class _SureExit:
@@ -62,7 +68,9 @@ class _RealTransaction(fsspec.transaction.Transaction):
 
     def start(self) -> None:
         if self.is_open:
+            self.check_attended()
             raise errors._of("invalid", "transactions do not nest")
+        self._beginners = _callers.Beginners()
         self.identity: str = self.fs._identity
         self.txn: Transaction = self.fs.client.transaction()
         self._must_leave = self.is_open = True
@@ -76,9 +84,18 @@ class _RealTransaction(fsspec.transaction.Transaction):
                 # The wrapper of one that was abandoned is cleaning up at last.
                 return self.abandon()
             raise errors._of("invalid", "no transaction is open")
+        fs, earlier = self.fs, self.fs._failure
         self._leave()
         self.txn.commit() if commit else self.txn.abort()
-        self.failed = not commit
+        if commit:
+            self.failed, fs._failure = False, earlier
+
+    def check_attended(self) -> None:
+        """Ctrl-C can skip `end_transaction`, or a wrapper's `__exit__`. Then nothing would commit later writes."""
+        if self.is_open and self._beginners.have_failed():
+            self.complete(commit=False)
+            message = "an exception left an fsspec transaction open, which is now aborted; this call changed nothing"
+            raise errors._of("invalid", message)
 
     def abandon(self) -> None:
         if self._must_leave and not self.awaits_block:
@@ -88,7 +105,11 @@ class _RealTransaction(fsspec.transaction.Transaction):
 
     def _leave(self) -> None:
         """After an interrupt it can be done again."""
+        if self.fs:
+            self.fs._failure = _Failure()
+            _outlived.set((weakref.ref(self.fs._failure), *(each for each in _outlived.get() if each())))
         self.failed, self.is_open = True, False
+        self._beginners.forget()
         _open_blocks.remove(self)
         _begun_here.set(tuple(each for each in _begun_here.get() if each is not self))
         if self.fs:
@@ -132,6 +153,9 @@ class _CachedByCluster(type(AbstractFileSystem)):  # type: ignore[misc]
         begun = _begun_for(identity)
         if not begun or not begun.is_open:
             cached = super().__call__(**options)
+            if cached._failure and not cached._intrans:
+                cls._cache.pop(cached._fs_token, None)
+                cached = super().__call__(**options)
             # Tasks share their thread's. To join another's transaction unawares would lose this work at its abort.
             return super().__call__(**options | {"skip_instance_cache": True}) if cached._intrans else cached
         # It must take part on every thread, as on pyarrow's. The cached one may be in use for other work.
@@ -156,6 +180,7 @@ class PactFileSystem(Backend, metaclass=_CachedByCluster):
         self._snapshot = None if at is None else self.client.at(at)
         self._made_within: _RealTransaction | None = None
         self._stands_apart = not join
+        self._failure: _Failure | None = None
 
     @property
     def _files(self) -> Files:
@@ -175,11 +200,19 @@ class PactFileSystem(Backend, metaclass=_CachedByCluster):
                 "outside"
             )
             raise errors._of("invalid", message)
+        if files is self.client and (failure := self._failure) and weakref.ref(failure) not in _outlived.get():
+            message = (
+                "a transaction of this filesystem has failed on another thread, and this may be left of its work; "
+                'for new work, call fsspec.filesystem("pactfs") again'
+            )
+            raise errors._of("invalid", message)
         return files
 
     def _current_transaction(self) -> Transaction | None:
         # Either may end at any moment, on another thread.
         own, here = self._transaction, _begun_for(self._identity)
+        for each in filter(None, (own, here, self._made_within)):
+            each.check_attended()
         if own and own.is_open and not (here and here.failed):
             return cast(Transaction, own.txn)
         if here:

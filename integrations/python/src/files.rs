@@ -45,7 +45,13 @@ impl Files {
     }
 
     fn perform(&self, py: Python, op: Op) -> PyResult<()> {
-        self.files.call(py, |files| files.run(vec![op])).map(drop)
+        self.perform_below(py, None, op)
+    }
+
+    /// In the same step it makes `parent`, so that a failure leaves no new folder.
+    fn perform_below(&self, py: Python, parent: Option<&str>, op: Op) -> PyResult<()> {
+        let make = parent.map(parse).transpose()?.map(|path| Op::Mkdir { path, parents: true, mode: None });
+        self.files.call(py, |files| files.run(make.into_iter().chain([op]).collect())).map(drop)
     }
 }
 
@@ -221,12 +227,12 @@ impl Files {
         self.perform(py, Op::Mkdir { path: parse(path)?, parents, mode: None })
     }
 
-    fn rename(&self, py: Python, source: &str, target: &str, replace: bool) -> PyResult<()> {
-        self.perform(py, Op::Rename { from: parse(source)?, to: parse(target)?, replace })
+    fn rename(&self, py: Python, source: &str, target: &str, replace: bool, parent: Option<&str>) -> PyResult<()> {
+        self.perform_below(py, parent, Op::Rename { from: parse(source)?, to: parse(target)?, replace })
     }
 
-    fn copy(&self, py: Python, source: &str, target: &str, recursive: bool) -> PyResult<()> {
-        self.perform(py, Op::Clone { from: parse(source)?, to: parse(target)?, recursive })
+    fn copy(&self, py: Python, source: &str, target: &str, recursive: bool, parent: Option<&str>) -> PyResult<()> {
+        self.perform_below(py, parent, Op::Clone { from: parse(source)?, to: parse(target)?, recursive })
     }
 
     fn remove(&self, py: Python, path: &str, recursive: bool) -> PyResult<()> {

@@ -34,7 +34,7 @@ def pytest_make_collect_report():
 
 
 def _failed_if_skipped(report):
-    if report.skipped and os.environ.get("CI") == "true":
+    if report.skipped and not hasattr(report, "wasxfail") and os.environ.get("CI") == "true":
         report.outcome, report.longrepr = "failed", f"no test may be skipped in CI: {report.longrepr}"
     return report
 

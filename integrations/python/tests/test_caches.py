@@ -128,3 +128,72 @@ def test_a_caches_upload_belongs_to_the_transaction_beneath(client, path, tmp_pa
             1 / (not fails)
         assert txn.read(path) == b"new"
     assert client.read(path) == (b"old" if fails else b"new")
+
+
+KINDS = pytest.mark.parametrize("kind", ["simplecache", "filecache"])
+
+
+def read_url(url):
+    with fsspec.open(url) as file:
+        return file.read()
+
+
+@KINDS
+@pytest.mark.parametrize("mode", ["ab", "r+b", "a"])
+def test_a_cache_neither_appends_nor_patches(client, path, kind, mode):
+    url = f"{kind}::pactfs://{path}"
+    read_url(url)
+    client.append(path, b"er")
+    with pytest.raises(errors.Invalid, match="with no cache"), fsspec.open(url, mode) as file:
+        file.write(b"!" if "b" in mode else "!")
+    assert client.read(path) == b"older" and b"!" not in read_url(url)
+
+
+@KINDS
+@pytest.mark.parametrize("many", [False, True])
+def test_a_cache_uploads_nothing_of_a_block_that_fails(client, path, kind, many):
+    url = f"{kind}::pactfs://{path}"
+    opener = fsspec.open_files if many else fsspec.open
+    for data in b"new", b"half":
+        with contextlib.suppress(ZeroDivisionError), opener(url, "wb", expand=False) as opened:
+            (opened[0] if many else opened).write(data)
+            1 / (data == b"new")
+        assert client.read(path) == read_url(url) == b"new"
+
+
+@KINDS
+def test_an_unchecked_cache_is_not_filled_in_a_transaction(spec, path, kind):
+    url = f"{kind}::pactfs://{path}"
+    with pytest.raises(errors.Invalid, match="check_files=True"), spec.transaction:
+        spec.pipe(path, b"bad")
+        read_url(url)
+    assert read_url(url) == b"old"
+
+
+def test_a_cache_does_not_store_plain_bytes_as_a_compressed_file(client, home):
+    url = f"simplecache::pactfs://{home}/*.gz"
+    with pytest.raises(errors.Invalid, match="compress"), fsspec.open_files(url, "wb", compression="gzip") as files:
+        files[0].write(b"plain")
+    assert client.listdir(home) == []
+
+
+def test_a_file_that_is_replaced_as_many_are_downloaded_is_fetched_again(client, spec, path, tmp_path, monkeypatch):
+    def download_and_replace(*arguments, **options):
+        download(*arguments, **options)
+        client.put(path, b"new")
+
+    download, options = type(spec).get_file, {"cache_storage": str(tmp_path), "check_files": True}
+    monkeypatch.setattr(type(spec), "get_file", download_and_replace)
+    for expected in b"old", b"new":
+        with fsspec.open_files(f"filecache::pactfs://{path}", filecache=options) as [file], file:
+            assert file.read() == expected
+
+
+def test_a_download_that_fails_leaves_no_old_bytes_under_the_new_key(client, spec, path, tmp_path, monkeypatch):
+    cache = checked(spec, tmp_path)
+    read(cache, path)
+    client.put(path, b"new")
+    with monkeypatch.context() as outage, pytest.raises(ZeroDivisionError):
+        outage.setattr(type(spec), "get_file", lambda *_, **__: 1 / 0)
+        read(cache, path)
+    assert read(cache, path) == b"new"

@@ -177,9 +177,12 @@ def test_a_finalizer_may_write_a_whole_file(client, home):
     assert client.read(f"{home}/f") == b"half"
 
 
-def test_a_close_by_weakref_is_a_close_like_any_other(client, home):
-    weakref.finalize(set(), begun(client.open(f"{home}/f", "w")).close)
-    assert client.read(f"{home}/f") == b"half"
+def test_a_close_by_weakref_saves_a_file_only_if_the_program_calls_it(client, home):
+    with pytest.warns(RuntimeWarning, match="never closed"):
+        weakref.finalize(set(), begun(client.open(f"{home}/dropped", "w")).close)
+    owner = set()
+    weakref.finalize(owner, begun(client.open(f"{home}/called", "w")).close)()
+    assert client.listdir(home) == ["called"]
 
 
 def test_a_mappers_key_is_never_a_pattern(client, spec, home):

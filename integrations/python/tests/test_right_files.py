@@ -354,3 +354,8 @@ def test_patchers_of_different_ranges_do_not_conflict(client, home):
         file.write(file.read(2))
         client.write(f"{home}/f", 0, b"ab")
     assert client.read(f"{home}/f") == b"ab23454589"
+
+
+def test_cat_of_a_tree_gives_its_files(client, spec, home):
+    client.put(f"{home}/sub/a", b"reads")
+    assert spec.cat(home, recursive=True) == {f"{home}/sub/a": b"reads"}

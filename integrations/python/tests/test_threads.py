@@ -184,13 +184,15 @@ def test_a_pool_that_forks_its_workers_in_a_block_serves_later_work(client, spec
     assert isinstance(refusal, errors.Invalid) and client.listdir(home) == ["afterwards", "before"]
 
 
-def test_a_call_after_the_block_is_a_transaction_of_its_own(client, spec, home):
-    """That is fsspec's meaning. `Transaction.filesystem` refuses such a call."""
+def test_work_that_a_failed_block_left_in_a_pool_is_refused(client, spec, home):
     ended = threading.Event()
     with ThreadPoolExecutor(1) as pool:
         with pytest.raises(ZeroDivisionError), spec.transaction:
             pool.submit(spec.touch, f"{home}/within").result()
-            pool.submit(lambda: ended.wait(PATIENCE_S) and spec.touch(f"{home}/late"))
+            late = pool.submit(lambda: ended.wait(PATIENCE_S) and spec.touch(f"{home}/late"))
             1 / 0
         ended.set()
-    assert client.listdir(home) == ["late"]
+        assert isinstance(late.exception(), errors.Invalid)
+        spec.touch(f"{home}/own")
+        pool.submit(fsspec.filesystem("pactfs").touch, f"{home}/new").result()
+    assert client.listdir(home) == ["new", "own"]

@@ -18,15 +18,18 @@ from pactfs import errors
 pytestmark = pytest.mark.filterwarnings("ignore:.*never closed")
 
 ARCHIVE = "archive = fsspec.filesystem('zip', fo=url, mode='w'); archive.pipe('a', b'new'); archive.close()\n"
-COMPRESSOR = "file = fsspec.open(url, 'wb', compression='gzip').open(); file.write(b'new'); file.close()\n"
+COMPRESSOR = "import gzip; file = gzip.open(spec.open(path, 'wb'), 'wb'); file.write(b'new'); file.close()\n"
 # From then on, closing fsspec's zip filesystem closes its file.
 ARCHIVE_IS_SAVED = int(fsspec.__version__.split(".")[0]) >= 2027
 LOSING = {
     "compressor": COMPRESSOR,
-    "text": "file = fsspec.open(url, 'w', compression='bz2').open(); file.write('new'); file.close(); del file\n",
-    "zip://": "with fsspec.open(f'zip://a::{url}', 'wb', zip={'mode': 'w'}) as file: file.write(b'new')\ndel file\n",
+    "text": "import bz2; file = bz2.open(spec.open(path, 'wb'), 'wt'); file.write('new'); file.close(); del file\n",
     "dropped": "spec.open(path, 'wb').write(b'new')\n",
-    **({} if ARCHIVE_IS_SAVED else {"archive": ARCHIVE + "del archive\n"}),
+}
+REFUSED = {
+    "compressor": "fsspec.open(url, 'wb', compression='gzip').open()",
+    "text": "fsspec.open(url, 'w', compression='bz2').open()",
+    "zip://": "fsspec.open(f'zip://a::{url}', 'wb', zip={'mode': 'w'})",
 }
 START = """
 import atexit, gc, os, sys, fsspec, pactfs
@@ -38,6 +41,12 @@ url = f"pactfs://{path}"
 def run(script, path):
     command = [sys.executable, "-W", "ignore", "-c", START + script, path]
     return subprocess.run(command, capture_output=True, text=True, timeout=PATIENCE_S, check=False)
+
+
+@pytest.mark.parametrize("way", REFUSED)
+def test_a_file_that_fsspec_would_not_close_is_not_opened(client, home, way):
+    ended = run(REFUSED[way] + "; os._exit(0)", f"{home}/f")
+    assert ended.returncode == 1 and "would not be saved" in ended.stderr and client.listdir(home) == []
 
 
 @pytest.mark.parametrize("way", LOSING)
@@ -62,7 +71,7 @@ def test_a_zip_filesystem_on_a_url_saves_its_archive_or_fails_the_program(client
     if ARCHIVE_IS_SAVED:
         assert ended.returncode == 0 and zipfile.ZipFile(io.BytesIO(client.read(f"{home}/f"))).read("a") == b"new"
     else:
-        assert ended.returncode == 1 and "left unfinished" in ended.stderr and client.listdir(home) == []
+        assert ended.returncode == 1 and "would not be saved" in ended.stderr and client.listdir(home) == []
 
 
 @pytest.mark.parametrize(

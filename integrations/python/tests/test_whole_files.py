@@ -102,6 +102,17 @@ def test_appenders_in_transactions_do_not_conflict(client, spec, home, opener):
     assert client.read(f"{home}/log") == b"12"
 
 
+@pytest.mark.parametrize("buffering", [0, -1])
+def test_an_appender_in_a_transaction_tells_its_true_position(client, home, buffering):
+    client.put(f"{home}/log", b"kept")
+    with client.transaction() as txn, txn.open(f"{home}/log", "ab", buffering=buffering) as file:
+        file.write(b"!")
+        start = file.tell()
+        file.write(b"taken back")
+        file.truncate(start)
+    assert client.read(f"{home}/log") == b"kept!"
+
+
 def test_an_appender_beneath_anothers_text_layer_has_read_the_size(client, spec, home):
     client.put(f"{home}/log", b"")
     with pytest.raises(errors.Conflict), spec.transaction, fsspec.open(f"pactfs://{home}/log", "a") as file:
@@ -222,17 +233,12 @@ def profiled(profiler, call):
 
 
 @pytest.mark.parametrize("mode, data", [("wb", b"whole"), ("w", "whole")])
-def test_a_compressor_of_fsspecs_is_saved_by_closing_what_fsspec_open_gave(client, home, mode, data):
+def test_a_compressor_of_fsspecs_is_saved_by_its_block_and_refused_without_one(client, home, mode, data):
     opened = fsspec.open(f"pactfs://{home}/f", mode, compression="gzip")
-    opened.open().write(data)
-    opened.close()
-    assert gzip.decompress(client.read(f"{home}/f")) == b"whole"
-
-    # A compressor leaves its file open.
-    with pytest.warns(RuntimeWarning, match="never closed"):
-        fsspec.open(f"pactfs://{home}/f", mode, compression="gzip").open().close()
-        gc.collect()
-    expect_loss(client, f"{home}/f")
+    with opened as file:
+        file.write(data)
+    with pytest.raises(errors.Invalid, match="`with` statement"):
+        opened.open()
     assert gzip.decompress(client.read(f"{home}/f")) == b"whole"
 
 
@@ -261,6 +267,21 @@ def test_a_destructor_of_pyarrows_publishes_nothing_of_a_transaction_that_fails(
     assert arrow(spec).open_input_stream(f"{home}/f", **options).read() == b"whole"
 
 
+@pytest.mark.parametrize("options", [dict(compression="gzip"), dict(buffer_size=4096)])
+def test_nor_does_one_that_runs_as_a_failure_is_forgotten(client, spec, home, options):
+    def write():
+        stream = arrow(spec).open_output_stream(f"{home}/f", **options)
+        stream.write(b"half")
+        1 / 0
+
+    try:
+        write()
+    except ZeroDivisionError:
+        pass
+    expect_loss(client, f"{home}/f")
+    assert client.listdir(home) == []
+
+
 def test_an_exit_stack_that_fails_publishes_nothing(client, spec, home):
     with pytest.raises(ZeroDivisionError), contextlib.ExitStack() as stack:
         stack.enter_context(fsspec.open(f"pactfs://{home}/a", "wb")).write(b"half")
@@ -275,6 +296,7 @@ def test_a_failure_in_the_clean_up_of_a_stack_reaches_the_files_that_it_entered(
     with pytest.raises(ZeroDivisionError), contextlib.ExitStack() as stack:
         stack.enter_context(spec.open(f"{home}/a", "wb")).write(b"half")
         stack.enter_context(client.open(f"{home}/b", "w")).write("half")
+        stack.enter_context(fsspec.open(f"pactfs://{home}/c", "wb")).write(b"half")
         stack.callback(lambda: 1 / 0)
     assert client.listdir(home) == []
 
@@ -312,7 +334,7 @@ def test_run_never_commits_without_a_file_that_was_lost_in_silence(cluster, clie
 
 
 @pytest.mark.parametrize("fails", [True, False])
-def test_a_close_heeds_only_its_own_threads_failure(client, home, fails):
+def test_a_close_heeds_the_failure_of_its_own_thread_and_of_the_opener(client, home, fails):
     def close():
         try:
             1 / (not fails)
@@ -327,7 +349,7 @@ def test_a_close_heeds_only_its_own_threads_failure(client, home, fails):
             raise KeyError
         finally:
             told = pool.submit(close).exception()
-    assert (client.read(f"{home}/f"), bool(told)) == (b"old" if fails else b"new", fails)
+    assert (client.read(f"{home}/f"), bool(told)) == (b"old", True)
 
 
 def test_a_close_on_another_thread_ignores_failures_of_other_work(client, home):

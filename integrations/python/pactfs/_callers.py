@@ -1,0 +1,107 @@
+"""What a thread's own call stack shows of why a call is made. Python states these things nowhere else."""
+
+from __future__ import annotations
+
+import dis
+import inspect
+import sys
+import threading
+import weakref
+from collections.abc import Callable, Iterator
+from types import FrameType
+from typing import Any
+
+# These instructions call nothing. They only drop references.
+_DROPPING = ("POP_TOP", "POP_EXCEPT", "STORE_FAST", "DELETE_FAST", "STORE_DEREF", "DELETE_DEREF")
+_DROPPING_GLOBALS = ("STORE_NAME", "DELETE_NAME", "STORE_GLOBAL", "DELETE_GLOBAL")
+
+
+def frames() -> Iterator[FrameType]:
+    """Those outside this package, innermost first."""
+    frame: FrameType | None = sys._getframe(1)
+    while frame:
+        if frame.f_globals.get("__package__") != __package__:
+            yield frame
+        frame = frame.f_back
+
+
+def call_of(function: Callable[..., Any]) -> FrameType | None:
+    return next((frame for frame in frames() if frame.f_code is function.__code__), None)
+
+
+def in_finalizer() -> bool:
+    """pyarrow's `ParquetWriter`, for one, completes and closes its file when it is dropped halfway."""
+    for depth, frame in enumerate(frames()):
+        # A destructor in C or C++ has no frame of its own.
+        if frame.f_code.co_name == "__del__" or (depth == 0 and _is_dropping(frame)):
+            return True
+        # It is given the dead reference, unless the program itself has called it.
+        if frame.f_code is weakref.finalize.__call__.__code__ and _arguments(frame)[-1] is not None:
+            return True
+    return False
+
+
+def leaving_failure() -> BaseException | None:
+    """What a calling `__exit__` was given. An `ExitStack` passes on a failure of its clean-up without handling it."""
+    given = (each for frame in frames() if frame.f_code.co_name == "__exit__" for each in _arguments(frame))
+    return next((each for each in given if isinstance(each, BaseException)), None)
+
+
+class Opener:
+    """The thread that opened a file, and the functions that it was in."""
+
+    def __init__(self) -> None:
+        self._thread, self._handled = threading.get_ident(), sys.exc_info()[1]
+        self._calls = {(id(frame), frame.f_code) for frame in frames()}
+
+    def failure(self) -> BaseException | None:
+        """Seen from another thread: a newer exception that one of those functions is handling."""
+        if self._thread == threading.get_ident():
+            return None
+        found: Any = sys._current_exceptions().get(self._thread)
+        failure: BaseException | None = found[1] if isinstance(found, tuple) else found
+        if failure is None or failure is self._handled or not (trace := failure.__traceback__):
+            return None
+        return failure if (id(trace.tb_frame), trace.tb_frame.f_code) in self._calls else None
+
+
+class Beginners:
+    """The functions that were running when a transaction began, as far out as its coroutine."""
+
+    def __init__(self) -> None:
+        self._running: set[FrameType] = set()
+        for frame in frames():
+            if frame.f_code.co_flags & (inspect.CO_COROUTINE | inspect.CO_ASYNC_GENERATOR):
+                break
+            if not frame.f_code.co_flags & inspect.CO_GENERATOR:
+                self._running.add(frame)
+
+    def have_failed(self) -> bool:
+        """Whether an exception has ended one of them."""
+        for frame in self._running.copy():
+            try:
+                frame.clear()
+            except RuntimeError:
+                # It is still running.
+                continue
+            if not _instruction(frame).startswith("RETURN_"):
+                return True
+            self._running.discard(frame)
+        return False
+
+    def forget(self) -> None:
+        self._running.clear()
+
+
+def _is_dropping(frame: FrameType) -> bool:
+    return _instruction(frame).startswith(_DROPPING + _DROPPING_GLOBALS)
+
+
+def _instruction(frame: FrameType) -> str:
+    return dis.opname[frame.f_code.co_code[frame.f_lasti]]
+
+
+def _arguments(frame: FrameType) -> list[object]:
+    names, rest, _, values = inspect.getargvalues(frame)
+    more = values.get(rest) if rest else None
+    return [*map(values.get, names), *(more if isinstance(more, tuple) else ())]

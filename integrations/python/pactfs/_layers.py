@@ -1,0 +1,126 @@
+"""Guards against the ways in which fsspec's compressors, archives and caches would lose data, or give old bytes.
+
+Those layers make the same calls as a sound program does, so only the call stack tells them apart.
+"""
+
+from __future__ import annotations
+
+import contextlib
+import itertools
+import os
+import sys
+import threading
+from collections.abc import Callable, Iterable, Iterator
+from typing import Any
+
+import fsspec
+from fsspec.core import OpenFile, OpenFiles, open_files
+from fsspec.implementations.cached import (
+    CachingFileSystem,
+    LocalTempFile,
+    WholeFileCacheFileSystem,
+    WriteCachedTransaction,
+)
+from fsspec.implementations.zip import ZipFileSystem
+
+from . import _callers, errors
+
+_ARCHIVES_CLOSE_THEIR_FILES = int(fsspec.__version__.split(".")[0]) >= 2027
+_last_download = threading.local()
+
+
+def check_will_be_closed(path: str) -> None:
+    """Raises if this file is being opened for a layer whose own `close` would return and leave it unsaved."""
+    if (call := _callers.call_of(OpenFile.open)) and call.f_locals["self"].compression:
+        advice = "use fsspec.open(...) in a `with` statement, or the filesystem's own open(..., compression=...)"
+    elif not _ARCHIVES_CLOSE_THEIR_FILES and _callers.call_of(ZipFileSystem.__init__):
+        advice = "open the file yourself, in a `with` statement, and give it to the zip filesystem as `fo`"
+    elif _callers.call_of(open_files):
+        advice = 'in place of the URL, use fsspec.filesystem("zip", fo=..., mode="w") and close that'
+    else:
+        return
+    raise errors._of("invalid", f"fsspec would not close {path}, so it would not be saved; {advice}")
+
+
+def check_cache_may_open() -> None:
+    """A cache that has a copy makes no call on us as it opens it, except to have the path spelt."""
+    for frame in itertools.islice(_callers.frames(), 2):
+        if frame.f_code.co_name == "_open" and isinstance(frame.f_locals.get("self"), WholeFileCacheFileSystem):
+            if "a" in (mode := frame.f_locals["mode"]) or {"r", "+"} <= set(mode):
+                message = f"a cache would change its own copy of {frame.f_locals['path']}, which may be old"
+                raise errors._of("invalid", f"{message}; append to it or patch it with no cache")
+
+
+def check_may_cache(path: str, is_joined: bool) -> None:
+    """For a read in a transaction. Raises if a cache could give these bytes after that has failed."""
+    for frame in _callers.frames():
+        if frame.f_globals.get("__name__") != CachingFileSystem.__module__:
+            continue
+        cache = frame.f_locals.get("self")
+        if isinstance(cache, CachingFileSystem) and not cache.check_files:
+            # A joined transaction outlasts the process, and so outlasts a temporary cache.
+            if not (is_joined and cache.storage_options.get("cache_storage", "TMP") == "TMP"):
+                advice = "read it with no cache, or through filecache with check_files=True"
+                raise errors._of("invalid", f"this cache would keep {path} even if the transaction failed; {advice}")
+
+
+def note_download(paths: Iterable[str], version: Callable[[str], str]) -> None:
+    """`open_many` asks for its files' keys only after it has downloaded them, by when they may have changed."""
+    if _callers.call_of(WholeFileCacheFileSystem.open_many):
+        _last_download.keys = {path: version(path) for path in paths}
+
+
+def key_for_cache(path: str, version: Callable[[str], str]) -> str:
+    """A cache must never file old bytes under a new key."""
+    if _callers.call_of(WholeFileCacheFileSystem.open_many) and not _callers.call_of(CachingFileSystem._check_file):
+        return str(_last_download.keys[path])
+    # This records the key before a download that may fail.
+    if (call := _callers.call_of(WholeFileCacheFileSystem._make_local_details)) and "fn" in call.f_locals:
+        with contextlib.suppress(FileNotFoundError):
+            os.remove(call.f_locals["fn"])
+    return version(path)
+
+
+@contextlib.contextmanager
+def checking_upload(in_transaction: bool) -> Iterator[dict[str, str]]:
+    """Surrounds a `put`, and gives it more options. A cache keeps a copy that it uploads only if that has committed."""
+    copies, is_committed = _copies_being_uploaded(), False
+    try:
+        for copy in copies:
+            _check_whole(copy)
+        yield {"mode": "create"} if any("x" in copy.mode for copy in copies) else {}
+        is_committed = not in_transaction
+    finally:
+        # `commit_many` uploads each file again as it closes it.
+        if not is_committed:
+            for copy in copies:
+                copy.autocommit = False
+                with contextlib.suppress(FileNotFoundError):
+                    os.remove(copy.fn)
+
+
+def _copies_being_uploaded() -> list[Any]:
+    if call := _callers.call_of(LocalTempFile.commit):
+        return [call.f_locals["self"]]
+    if call := _callers.call_of(WholeFileCacheFileSystem.commit_many):
+        return list(call.f_locals["open_files"])
+    if call := _callers.call_of(WriteCachedTransaction.complete):
+        return list(call.f_locals["self"].files)
+    return []
+
+
+def _check_whole(copy: Any) -> None:
+    in_block = any(_callers.call_of(layer.__exit__) for layer in (LocalTempFile, OpenFile, OpenFiles))
+    failure = _callers.leaving_failure() if in_block else sys.exc_info()[1]
+    many = _callers.call_of(OpenFiles.__exit__)
+    if isinstance(failure, (Exception, KeyboardInterrupt)) and not isinstance(failure, StopIteration):
+        raise failure
+    if failure or _callers.in_finalizer():
+        why = "it was left unfinished"
+    elif many and any(file.compression for file in many.f_locals["self"]):
+        why = "`open_files` does not compress what it writes through a cache"
+    else:
+        if not copy.fh.closed:
+            copy.fh.flush()
+        return
+    raise errors._of("invalid", f"{copy.path} is not saved, since {why}; write it with no cache")

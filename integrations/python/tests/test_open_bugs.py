@@ -1,0 +1,75 @@
+"""The bugs that are open. Each has a page of its name in journal/bugs."""
+
+import contextlib
+import subprocess
+import sys
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import fsspec
+import pandas
+import pyarrow.dataset
+import pyarrow.fs
+import pytest
+from conftest import PATIENCE_S
+
+
+def open_bug(name):
+    return pytest.mark.xfail(reason=name, raises=AssertionError, strict=True)
+
+
+@pytest.fixture
+def spec(cluster):
+    return fsspec.filesystem("pactfs", skip_instance_cache=True)
+
+
+@open_bug("arrows-destructor-within-a-call-saves-half-a-file")
+def test_a_stream_that_is_dropped_within_a_call_publishes_nothing(client, spec, home):
+    client.put(f"{home}/f", b"old")
+    arrow = pyarrow.fs.PyFileSystem(pyarrow.fs.FSSpecHandler(spec))
+    streams = [arrow.open_output_stream(f"{home}/f", buffer_size=4096)]
+    with contextlib.suppress(ZeroDivisionError):
+        streams[0].write(b"half")
+        1 / 0
+    streams.clear()
+    assert client.read(f"{home}/f") == b"old"
+
+
+@open_bug("unended-transaction-swallows-later-writes")
+def test_a_write_is_saved_after_its_own_function_has_caught_an_interrupt(client, spec, home):
+    with contextlib.suppress(KeyboardInterrupt):
+        spec.start_transaction()
+        raise KeyboardInterrupt
+    spec.touch(f"{home}/later")
+    spec.transaction.complete(commit=False)
+    assert client.exists(f"{home}/later")
+
+
+@open_bug("queued-url-outlives-failed-transaction")
+def test_a_url_that_a_failed_block_left_in_a_pool_is_refused(client, spec, home):
+    ended = threading.Event()
+    with ThreadPoolExecutor(1) as pool:
+        with contextlib.suppress(ZeroDivisionError), spec.transaction:
+            pool.submit(lambda: ended.wait(PATIENCE_S) and pandas.Series([1]).to_csv(f"pactfs://{home}/late"))
+            1 / 0
+        ended.set()
+    assert client.listdir(home) == []
+
+
+@open_bug("unclosed-file-is-lost-unheard-at-os-exit")
+def test_a_process_that_skips_its_exit_hears_of_a_file_that_it_left_open(client, home):
+    script = f"""import fsspec, gzip, os
+with gzip.open(fsspec.filesystem("pactfs").open("{home}/f", "wb"), "wb") as file: file.write(b"reads")
+os._exit(0)"""
+    ended = subprocess.run([sys.executable, "-c", script], timeout=PATIENCE_S, check=False)
+    assert ended.returncode != 0 or client.exists(f"{home}/f")
+
+
+@open_bug("read-parquet-mixes-two-versions")
+def test_pyarrow_reads_one_version_of_a_file_that_is_replaced(client, spec, home):
+    tables = [{"tumour": [1], "normal": [2]}, {"normal": [20], "tumour": [10]}]
+    client.put(f"{home}/f", pandas.DataFrame(tables[0]).to_parquet())
+    dataset = pyarrow.dataset.dataset(f"{home}/f", filesystem=spec)
+    next(dataset.get_fragments()).ensure_complete_metadata()
+    client.put(f"{home}/f", pandas.DataFrame(tables[1]).to_parquet())
+    assert dataset.to_table().to_pydict() in tables
