@@ -69,7 +69,7 @@ class Backend(AbstractFileSystem):
     def info(self, path: str, **_: Any) -> dict[str, Any]:
         path = self._strip_protocol(path)
         try:
-            return _describe(self._files, path, self._files.stat(path, follow_symlinks=False))
+            return _describe(self._files, path, self._files._basic_stat(path, follow_symlinks=False))
         except errors.NotADirectory as error:
             raise errors._of("not_found", str(error)) from None
 
@@ -326,7 +326,7 @@ class Backend(AbstractFileSystem):
         path, files, start = self._strip_protocol(path), self._files, start or 0
         if start < 0 or (end or 0) < 0:
             files = files._consistent()
-            start, end, _step = slice(start, end).indices(files.stat(path).size)
+            start, end, _step = slice(start, end).indices(files._basic_stat(path).size)
         return files.read(path, start, None if end is None else max(end - start, 0))
 
     def get(
@@ -550,7 +550,7 @@ def _describe(files: Files, path: str, stat: Stat) -> dict[str, Any]:
     link = stat.target
     if link is not None:
         try:
-            stat = files.stat(path)
+            stat = files._basic_stat(path)
         except (errors.NotFound, errors.NotADirectory, errors.Invalid, errors.Denied):
             pass
     return {

@@ -50,7 +50,11 @@ class Files:
         return BoundFileSystem(self)
 
     def stat(self, path: Path, *, follow_symlinks: bool = True) -> Stat:
-        return record(Stat, json.loads(self._native.stat(os.fspath(path), follow_symlinks)))
+        return record(Stat, json.loads(self._native.stat(os.fspath(path), follow_symlinks, "posix")))
+
+    def _basic_stat(self, path: str, *, follow_symlinks: bool = True) -> Stat:
+        """For a caller that does not use the count of links, and so need not conflict with a change to it."""
+        return record(Stat, json.loads(self._native.stat(path, follow_symlinks)))
 
     def exists(self, path: Path) -> bool:
         """True for a symbolic link too, wherever it points."""
@@ -200,11 +204,11 @@ class Files:
         if letter == "x" and self.exists(path):
             raise errors._of("exists", f"{path} exists")
         if not parents:
-            self.stat(posixpath.dirname(path) or path)
+            self._basic_stat(posixpath.dirname(path) or path)
 
         def ask_size() -> int:
             with contextlib.suppress(errors.NotFound):
-                return self.stat(path).size
+                return self._basic_stat(path).size
             return 0
 
         return _io.Blind(_native.Writer(self._native, path, letter, parents), path, letter + "b", ask_size)
@@ -224,7 +228,7 @@ class Files:
         stat = json.loads(self._native.stat(path, False))
         if stat["target"] is None:
             return path, json.dumps(stat["inode"])
-        self.stat(path)
+        self._basic_stat(path)
         return self._resolve(self._real_path(path))
 
     def _real_path(self, path: str) -> str:
@@ -233,7 +237,7 @@ class Files:
         while names:
             real = posixpath.normpath(posixpath.join(real, names.pop(0)))
             try:
-                target = self.stat(real, follow_symlinks=False).target
+                target = self._basic_stat(real, follow_symlinks=False).target
             except (errors.NotFound, errors.NotADirectory):
                 continue
             if target is not None:
@@ -246,7 +250,7 @@ class Files:
 
     def _version(self, path: str) -> str:
         """Equal only for equal bytes, whether or not their transaction commits."""
-        stat = json.loads(self._native.stat(path, True))
+        stat = json.loads(self._native.stat(path, True, "all"))
         parts = [stat["inode"], stat["changed"], stat["changed_by"], stat["size"]]
         # `changed` tells only of commits, and this transaction may have written the file since.
         if self._in_transaction and stat["kind"] == "file":

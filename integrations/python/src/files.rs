@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use bytes::Bytes;
 use pactfs_client::{TO_THE_END, check_joinable};
-use pactfs_types::op::{Answer, AttributeChange, Detail, Op, Removal, WriteAt};
+use pactfs_types::op::{Answer, AttributeChange, Detail, Fields, Op, Removal, WriteAt};
 use pactfs_types::{Error, ErrorKind, FsPath, Result};
 use pyo3::prelude::*;
 use pyo3::types::PyBytes;
@@ -94,9 +94,16 @@ impl Files {
         self.files.call(py, |files| files.settle(name))
     }
 
-    fn stat(&self, py: Python, path: &str, follow: bool) -> PyResult<String> {
+    /// A transaction conflicts with a change to any of the `fields` that it asks for.
+    #[pyo3(signature = (path, follow, fields = "basic"))]
+    fn stat(&self, py: Python, path: &str, follow: bool, fields: &str) -> PyResult<String> {
         let path = parse(path)?;
-        self.look(py, async |files| if follow { files.stat(&path).await } else { files.lstat(&path).await }).map(json)
+        let fields = match fields {
+            "basic" => Fields::Basic,
+            "posix" => Fields::Posix,
+            _ => Fields::All,
+        };
+        self.look(py, async |files| files.stat_fields(&path, follow, fields).await).map(json)
     }
 
     fn link_destination(&self, py: Python, target: &str) -> PyResult<String> {
@@ -106,15 +113,19 @@ impl Files {
 
     fn list(&self, py: Python, path: &str, prefix: &str, stats: bool) -> PyResult<String> {
         let path = parse(path)?;
-        self.look(py, |files| files.list_starting(&path, prefix, if stats { Detail::Stats } else { Detail::Names }))
-            .map(json)
+        self.look(py, |files| {
+            files.list_starting(&path, prefix, if stats { Detail::Fields(Fields::Posix) } else { Detail::Names })
+        })
+        .map(json)
     }
 
     #[pyo3(signature = (path, prefix, after))]
     fn list_page(&self, py: Python, path: &str, prefix: &str, after: Option<&str>) -> PyResult<String> {
         let path = parse(path)?;
-        self.look(py, |files| files.list_page_starting(&path, prefix, after.map(str::to_owned), Detail::Stats))
-            .map(json)
+        self.look(py, |files| {
+            files.list_page_starting(&path, prefix, after.map(str::to_owned), Detail::Fields(Fields::Posix))
+        })
+        .map(json)
     }
 
     /// Which version of the file this transaction has now. It counts as no read.

@@ -130,3 +130,14 @@ def test_a_close_that_returns_has_saved_the_file(client, home):
         report.write("it failed")
         report.close()
     assert client.listdir(home) == ["committed", "report"]
+
+
+def test_two_transactions_that_patch_different_parts_of_a_file_both_commit(client, home):
+    client.put(f"{home}/f", b"....")
+    with client.transaction() as first, client.transaction() as second:
+        for txn, offset in (first, -4), (second, -1):
+            assert txn.exists(f"{home}/f") and txn.filesystem().isfile(f"{home}/f")
+            with txn.open(f"{home}/f", "r+b", buffering=0) as file:
+                file.seek(offset, 2)
+                file.write(b"x")
+    assert client.read(f"{home}/f") == b"x..x"

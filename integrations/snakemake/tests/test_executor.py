@@ -16,7 +16,9 @@ ACCOUNT = 1_000_000 + 100 * random.randrange(1_000_000)
 EXAMPLE = REPOSITORY / "examples/snakemake"
 RESULTS = ["calls/genotypes.tsv", "calls/reads.tsv"]
 # A rule calls `hold NAME` to wait until the test lets it go on.
-HOLD = 'shell.prefix("set -euo pipefail; hold() {{{{ mkdir -p {0}/$1.held; until [ -e {0}/$1.free ]; do sleep 0.05; done; }}}}; ")\n'
+HOLD = (
+    'shell.prefix("set -euo pipefail; hold() {{{{ mkdir -p {0}/$1.held; until [ -e {0}/$1.free ]; do sleep 0.05; done; }}}}; ")\n'
+)
 
 
 def accounts_can_run_python():

@@ -4,7 +4,7 @@ use anyhow::{Result, bail};
 use clap::Subcommand;
 use pactfs_client::Files;
 use pactfs_types::FsPath;
-use pactfs_types::op::{AttributeChange, Detail, Kind, Op, Removal};
+use pactfs_types::op::{AttributeChange, Detail, Fields, Kind, Op, Removal};
 
 use crate::units;
 use crate::walk::walk;
@@ -134,7 +134,7 @@ impl EditCommand {
 /// `files` must be one transaction, or the tree's owner could put a link in a folder's place between listing and changing.
 async fn change_tree(files: Files, root: &FsPath, change: &AttributeChange) -> pactfs_types::Result<()> {
     let mut paths = vec![Ok(root.clone())];
-    if files.lstat(root).await?.kind == Kind::Dir {
+    if files.stat_fields(root, false, Fields::Basic).await?.kind == Kind::Dir {
         walk(&files, root, Detail::Names, |folder, entry| paths.push(folder.path.join(&entry.name))).await?;
     }
     for paths in paths.chunks(CHANGES_AT_ONCE) {

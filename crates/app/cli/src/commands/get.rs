@@ -12,7 +12,7 @@ use clap::Args;
 use futures::{StreamExt, TryStreamExt};
 use indicatif::ProgressBar;
 use pactfs_client::{Files, Reader, Spool, SpooledPage, TO_THE_END};
-use pactfs_types::op::{Detail, Kind, REMOVED_FOLDER, SYSTEM_FOLDER, Stat};
+use pactfs_types::op::{Detail, Fields, Kind, REMOVED_FOLDER, SYSTEM_FOLDER, Stat};
 use pactfs_types::{FsPath, InodeId};
 use rustix::fs::{AtFlags, FileType, Mode, OFlags, mknodat};
 
@@ -128,7 +128,7 @@ impl Tree {
     async fn list(&mut self, files: &Files, root: &FsPath) -> Result<usize> {
         let top = self.add_folder();
         let (mut holder, mut page) = (top, Vec::new());
-        walk(files, root, Detail::Stats, |folder, entry| {
+        walk(files, root, Detail::Fields(Fields::Basic), |folder, entry| {
             if holder != top + folder.number || page.len() == PAGE_ENTRIES {
                 self.add_page(holder, std::mem::take(&mut page));
             }
@@ -337,7 +337,7 @@ impl GetArgs {
             return CatArgs { offset: None, length: None, at: self.at, paths: vec![self.path] }.print(files).await;
         }
         let files = self.at.of(files).consistent().await?;
-        let stat = files.stat(&self.path).await?;
+        let stat = files.stat_fields(&self.path, true, Fields::Basic).await?;
         let got = match stat.kind {
             Kind::Dir => self.get_tree(&files, &stat).await,
             _ => self.get_file(&files, &stat).await,
