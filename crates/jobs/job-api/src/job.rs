@@ -51,7 +51,7 @@ use std::fmt;
 use pactfs_types::delegation::{JobSecret, Warrant};
 use pactfs_types::format::Since;
 use pactfs_types::op::{JOB_SNAPSHOT_PREFIX, JOBS_FOLDER, REMOVED_FOLDER, SYSTEM_FOLDER};
-use pactfs_types::{Error, FsPath, Identity, KeyGeneration, Position, Result, Role, TxnId, User, check_name};
+use pactfs_types::{Error, Format, FsPath, Identity, KeyGeneration, Position, Result, Role, TxnId, User, check_name};
 use serde::{Deserialize, Serialize};
 
 use crate::report::Stage;
@@ -127,7 +127,7 @@ pub struct Job {
 }
 
 /// How a job's input becomes its tasks, and how their parts are named. Finished tasks are known by number, so a job keeps
-/// the rules under which it was submitted. Format 1 can store only the first, which the first release may have to go on with.
+/// the rules under which its input was fixed. Format 1 can store only the first, which the first release may have to go on with.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum InputRules {
     /// Takes a folder's hidden files, a file once for each of its paths, and lines with their white space. Splits files
@@ -138,6 +138,16 @@ pub enum InputRules {
     Current,
     /// Leaves out files called [`SKIPPED`] too. Since format 4.
     WithoutSkipped,
+}
+
+impl InputRules {
+    pub fn newest_in(format: Format) -> Self {
+        match format.0 {
+            ..2 => Self::FirstRelease,
+            2..4 => Self::Current,
+            4.. => Self::WithoutSkipped,
+        }
+    }
 }
 
 /// Whose jobs may share a session. One that was opened with other groups may lack rights, and one from before a

@@ -98,8 +98,8 @@ impl Win {
     pub fn abridged(&self) -> Self {
         match self.is_recorded() {
             true => {
-                let (reads, rows) = Default::default();
-                Self { run: self.run.clone(), reads, rows, ..*self }.without_sample()
+                let reads = if self.has_rows() { Reads::elsewhere() } else { Reads::default() };
+                Self { run: self.run.clone(), reads, rows: TaskRows::None, ..*self }.without_sample()
             }
             false => self.clone(),
         }
@@ -124,7 +124,9 @@ impl Seal {
     /// `wins` are in the order of their maps. It blocks.
     pub fn new(partitioning: pactfs_records::Partitioning, wins: &[Arc<Win>]) -> Self {
         let partitions = partitioning.partitions(wins.iter().filter_map(|win| Some(&win.run.as_ref()?.sample)));
-        Self { partitions: partitions.into(), wins: wins.iter().map(|win| win.abridged().without_sample()).collect() }
+        // A recorded map's rows are taken from its record alone.
+        let sealed = |win: &Win| if win.is_recorded() { win.abridged().with_rows(TaskRows::None) } else { win.clone() };
+        Self { partitions: partitions.into(), wins: wins.iter().map(|win| sealed(win).without_sample()).collect() }
     }
 
     /// The maps' rows follow the seal itself, where release 0.1.0 does not read.

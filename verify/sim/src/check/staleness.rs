@@ -4,7 +4,8 @@
 //! product. Every answer that a task got must be the model's. The verdict on the job is bounded from both sides:
 //!
 //! - It must be stale if a row that a task looked at has, or was met with, a value that the job neither saw nor wrote.
-//! - It must be current if others wrote no row that a task so much as passed.
+//! - It must be stale if a task missed a name, the job then made a folder there, and others have added to that.
+//! - It must be current if others wrote no row that a task so much as passed, nor any below a folder that the job put in place.
 //!
 //! Between those either is right, as when others undo their change.
 
@@ -103,6 +104,7 @@ struct Model {
     tree: Tree,
     inodes: usize,
     is_job_acting: bool,
+    made_by_job: BTreeSet<Inode>,
     /// For each round, its snapshot.
     pins: Vec<Tree>,
     /// For each round, what happened in it. What `data` has shown of its snapshot comes first.
@@ -244,6 +246,7 @@ impl Model {
 
     fn make(&mut self, path: &[&'static str], kind: fn(Inode) -> Value) {
         self.inodes += 1;
+        self.made_by_job.extend(self.is_job_acting.then_some(self.inodes));
         self.name(path, kind(self.inodes));
     }
 
@@ -437,6 +440,7 @@ impl Model {
 
     fn staleness(&self) -> Staleness {
         let (mut known, mut seen, mut is_disturbed) = (Tree::default(), BTreeSet::new(), false);
+        let (mut placed, mut missed) = (BTreeSet::new(), Vec::new());
         for uses in &self.uses {
             for (row, what) in uses {
                 let (value, is_certain) = match what {
@@ -444,6 +448,11 @@ impl Model {
                     Use::Neared(value) => (value, false),
                     Use::Passed(value) | Use::Seen(value) | Use::Written(value) => (value, true),
                 };
+                if let Use::Written(value @ Value::Folder(folder)) = what {
+                    placed.extend(self.tree.rows_of(value));
+                    let was_missed = seen.contains(row) && known.get(*row) == Value::Nothing;
+                    missed.extend((was_missed && self.made_by_job.contains(folder)).then_some(*folder));
+                }
                 let has_changed = !matches!(what, Use::Written(_)) && !known.get(*row).is_like(value);
                 if has_changed && seen.remove(row) && is_certain {
                     return Staleness::Stale(format!("{row:?} was {:?}, and a task met {value:?}", known.get(*row)));
@@ -451,9 +460,16 @@ impl Model {
                 seen.extend(matches!(what, Use::Seen(_)).then_some(*row));
                 known.0.insert(*row, value.clone());
             }
-            is_disturbed |=
-                uses.iter().any(|(row, what)| matches!(what, Use::WrittenByOthers) && known.0.contains_key(row));
+            is_disturbed |= uses.iter().any(|(row, what)| {
+                matches!(what, Use::WrittenByOthers) && (known.0.contains_key(row) || placed.contains(row))
+            });
         }
+        seen.extend(
+            missed
+                .into_iter()
+                .flat_map(|folder| NAMES.map(|name| Row::Kind(folder, name)))
+                .filter(|row| !known.0.contains_key(row)),
+        );
         match self.difference(&known, &seen, TOP, &Value::Folder(TOP)) {
             Some(why) => Staleness::Stale(why),
             None if is_disturbed => Staleness::Either,

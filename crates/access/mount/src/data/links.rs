@@ -21,9 +21,10 @@ pub struct LinkRules {
 impl LinkRules {
     /// The target of `link` as the kernel must be told it, in the view whose folder is `top`.
     pub(super) fn shown_target(&self, top: &Path, link: &FsPath, target: &str) -> Vec<u8> {
+        // Programs store the text that they read, and only the site path means the same everywhere.
+        let top = self.site.as_ref().filter(|_| self.is_at_site).map_or(top, |site| site.path.as_str().as_ref());
         match self.site.as_ref().and_then(|site| Some((site, site.within(target)?))) {
             Some((_, within)) if climbs_out(within) => target_within(top, link, &format!("{NOWHERE}{within}")),
-            Some((site, within)) if self.is_at_site => target_within(site.path.as_str().as_ref(), link, within),
             Some((_, within)) => target_within(top, link, within),
             None if leads_to_machine(&self.machine_folders, target.as_ref()) => target.into(),
             None => target_within(top, link, target),

@@ -212,7 +212,7 @@ async fn sum_tree(files: &impl Ask, top: &FsPath, output: Option<&FsPath>) -> Re
 }
 
 /// Gives the digest of one folder's listing, and calls `visit` with each entry.
-async fn list(
+pub(super) async fn list(
     files: &impl Ask,
     folder: &FsPath,
     aspect: Aspect,

@@ -35,7 +35,7 @@ async fn settle(history: History, output: Option<&FsPath>) -> Settled {
     // Only rows that are in a file, or of release 0.1.0, would be looked up.
     let (job, unused) = (crate::job::JobId(crate::job::Term(1), 1), Files::join("unused"));
     let mut rows = history.fold(job, &unused, &Empty, vec![EarlierRound::default()]).await.unwrap();
-    rows.settle(&Empty, Ending { output, pinned_at: Position(0), accepted: &[] }).await.unwrap()
+    rows.settle(&Empty, &Empty, Ending { output, pinned_at: Position(0), accepted: &[] }).await.unwrap()
 }
 
 fn several<T>(rng: &mut StdRng, draw: impl Fn(&mut StdRng) -> T) -> Vec<T> {

@@ -14,6 +14,7 @@
 //! the present takes only the submitter's rights, and serves "up to date", resuming and chains.
 
 mod digests;
+mod exploring;
 #[cfg(test)]
 mod forged;
 mod history;

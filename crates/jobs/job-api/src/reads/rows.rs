@@ -44,6 +44,8 @@ pub struct JobRows {
     pub(super) transactions: HashSet<TxnId>,
     /// The job's own folders that some task has found under a name.
     pub(super) found_folders: HashSet<InodeId>,
+    /// The files and folders whose changes the user has accepted.
+    pub(super) accepted: HashSet<InodeId>,
     /// Some task's record is missing, so neither all reads nor all writes are known.
     pub(super) lacks_tasks: bool,
     pub(super) lacks_reads: bool,
@@ -80,6 +82,10 @@ pub(super) struct Slot {
     pub written: Option<Occupant>,
     /// The occupant is a parent that `mkdir -p` made. If its commit merged it with another, the next read will tell.
     may_be_merged: bool,
+    /// When the job first wrote it after a task had looked at it or listed its folder. See [`exploring`](super::exploring).
+    pub unexplored_since: Option<Position>,
+    /// Whether nothing had the name before such a write.
+    pub was_missed: bool,
 }
 
 #[derive(Default)]
@@ -231,7 +237,10 @@ impl JobRows {
                     let (name, is_look) = (moved(&merged, name), matches!(**row, ReadRow::Name(_)));
                     // Missing a name came before another task made a parent there.
                     if name.occupant == Occupant::Nothing && made.contains(&(name.folder, name.name.clone())) {
-                        self.slot_mut(&name).is_looked_at |= is_look;
+                        let slot = self.slot_mut(&name);
+                        (slot.is_looked_at, slot.was_missed) =
+                            (slot.is_looked_at || is_look, slot.was_missed || is_look);
+                        slot.unexplored_since = slot.unexplored_since.or(is_look.then_some(task.commit.position));
                     } else {
                         self.see_name(&name, is_look, task.commit.position);
                     }
@@ -308,6 +317,7 @@ impl JobRows {
     pub(super) fn accept(&mut self, row: &ReadRow) {
         match row {
             ReadRow::Name(row) => {
+                self.accepted.extend(row.occupant.inode());
                 if let Occupant::File(inode, version) = row.occupant {
                     self.files.entry(inode).or_default().versions = [version].into();
                 }
@@ -380,7 +390,12 @@ impl JobRows {
         }
         self.folders.entry(row.folder).or_default().has_lost_name_to_job |=
             share(row, before) != NOTHING && before.kind() != row.occupant.kind();
+        let is_listed = self.folders[&row.folder].rest.is_some();
         let slot = self.set(row);
+        if slot.is_looked_at || is_listed {
+            slot.unexplored_since.get_or_insert(task.commit.position);
+            slot.was_missed |= before == Occupant::Nothing;
+        }
         (slot.is_own, slot.written) = (true, Some(row.occupant));
         slot
     }
@@ -462,6 +477,8 @@ impl JobRows {
             is_own: false,
             written: None,
             may_be_merged: false,
+            unexplored_since: None,
+            was_missed: false,
         };
         self.folders.entry(row.folder).or_default().names.entry(row.name.clone()).or_insert(unknown)
     }

@@ -11,6 +11,11 @@ use serde::{Deserialize, Serialize};
 use super::digests::{Ask, Digest, Thing, answers, find, is_listing};
 use super::redirecting::Redirecting;
 
+/// The most memory for the paths in one record.
+pub(super) const BYTES_MAX: usize = 128 << 20;
+/// What a path takes in memory beside its text.
+pub(super) const PATH_OVERHEAD_BYTES: usize = 96;
+
 /// Release 0.1.0 stores and reads the same.
 #[derive(Default, Serialize, Deserialize)]
 pub struct Settled {

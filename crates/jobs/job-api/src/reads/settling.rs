@@ -13,13 +13,9 @@ use pactfs_types::used_rows::{NameRow, Occupant};
 use pactfs_types::{FsPath, InodeId, Position, Result};
 
 use super::digests::{Ask, NOTHING, Thing, each, find, hash, way_to};
+use super::exploring::{Exploration, new_parents};
 use super::rows::{Folder, JobRows, Slot};
-use super::settled::{Settled, is_accepted};
-
-/// The most memory for the paths in one record.
-const BYTES_MAX: usize = 128 << 20;
-/// What a path takes in memory beside its text.
-const PATH_OVERHEAD_BYTES: usize = 96;
+use super::settled::{BYTES_MAX, PATH_OVERHEAD_BYTES, Settled, is_accepted};
 
 pub struct Ending<'a> {
     /// If the job is about to publish it.
@@ -36,13 +32,15 @@ struct Tree {
     record: Settled,
     mixed: Vec<Look>,
     inodes: HashSet<InodeId>,
+    unexplored: Vec<(FsPath, Position)>,
 }
 
 impl JobRows {
-    /// `now` must show one snapshot, with the submitter's rights.
+    /// `now` must show one snapshot and `pinned` the job's own, both with the submitter's rights.
     pub async fn settle(
         &mut self,
         now: &impl Ask,
+        pinned: &impl Ask,
         Ending { output, pinned_at, accepted }: Ending<'_>,
     ) -> Result<Settled> {
         let partial = || Ok(Settled { is_partial: true, ..Settled::default() });
@@ -55,7 +53,7 @@ impl JobRows {
         };
         let (root, mut bytes) = (Occupant::Folder(InodeId::ROOT), 0);
         let live = self.tree(root, &FsPath::root(), output.as_ref(), now, &mut bytes).await?;
-        let Some(Tree { mut record, mut mixed, inodes }) = live else { return partial() };
+        let Some(Tree { mut record, mut mixed, inodes, unexplored }) = live else { return partial() };
         let Some(removed) = self.changes_in_removed(&inodes, pinned_at, now, &mut bytes).await? else {
             return partial();
         };
@@ -68,6 +66,10 @@ impl JobRows {
             // Nothing tells what tasks reached through a link, or what a new one leads to.
             mixed.extend((!matches!(occupant, Occupant::Folder(_))).then(|| Look::At(path.clone(), Aspect::Name)));
         }
+        let exploration = Exploration::new(self, now, (pinned, pinned_at), output.as_ref(), bytes);
+        let Some(explored) = exploration.run(unexplored).await? else { return partial() };
+        record.expected.extend(explored.expected);
+        mixed.extend(explored.mixed);
         let replaced = match &output {
             Some(output) => record.split_off(output).changed(now).await?.into_iter().cloned().collect(),
             None => Vec::new(),
@@ -149,7 +151,15 @@ impl JobRows {
                 let Some(path) = above.join(name).ok().filter(|_| *bytes <= BYTES_MAX) else { return Ok(None) };
                 // Publishing will make it.
                 if occupant == Occupant::Nothing && way_to(output, &path).is_some() {
+                    if slot.is_looked_at || folder.listing().is_some() {
+                        tree.record.expected.extend(new_parents(&path, output));
+                    }
                     continue;
+                }
+                if let (Occupant::Folder(_) | Occupant::Link(_), Some(since)) = (occupant, slot.unexplored_since)
+                    && (output.is_some() || slot.was_missed)
+                {
+                    tree.unexplored.push((path.clone(), since));
                 }
                 let below = occupant.inode().and_then(|inode| self.folders.get(&inode));
                 let place = below.and_then(|below| below.place.as_ref());

@@ -9,7 +9,7 @@ use pactfs_namespace::{Sequencer, Snapshot, Transaction};
 use pactfs_store::Store;
 use pactfs_types::op::{Answer, AttributeChange, Detail, IfExists, Op, Removal, Stat, Step, StepResult};
 use pactfs_types::used_rows::{ReadRow, UsedRows};
-use pactfs_types::{FilesystemId, FsPath, InodeId, Position, Result, SessionId, TaskLabel, TxnId, User};
+use pactfs_types::{FilesystemId, FsPath, Position, Result, SessionId, TaskLabel, TxnId, User};
 use parking_lot::Mutex;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
@@ -25,7 +25,6 @@ const START: &str = "put a 1; put b 2; put d/a 3; put d/b 4; put e/a 5; put d/s/
 const FILES: [&str; 14] =
     ["a", "b", "d/a", "d/b", "l/a", "e/a", "h", "k", "e/k", "d/c", "d/s/a", "f/a", "f/s/a", "d/h"];
 const KEPT: &str = "/.pactfs/removed/admin/job";
-const LINKS_MAX: usize = 8;
 const FOLDERS: [&str; 6] = ["d", "e", "l", "d/s", "f", "e/s"];
 
 struct Open(Mutex<Transaction>);
@@ -45,13 +44,7 @@ struct World {
 /// Commands that are run in one transaction.
 struct Shell {
     txn: Open,
-    printed: Vec<Line>,
-}
-
-struct Line {
-    text: String,
-    /// The folder that it lists, or that has or lacks the name in which its path ends.
-    folder: Option<InodeId>,
+    printed: Vec<String>,
 }
 
 #[derive(Clone, Debug)]
@@ -63,8 +56,9 @@ enum Event {
     Other(String),
     /// The job is resumed, and nothing is compared, so any change that matters must show when it ends.
     Resume,
-    /// The job is published, or fails.
+    /// The job is published.
     End,
+    Fail,
 }
 
 fn path(name: &str) -> FsPath {
@@ -81,28 +75,8 @@ impl Shell {
         rows
     }
 
-    fn stat(&mut self, path: &FsPath, follow: bool) -> Option<Stat> {
-        let answer = self.step(vec![Op::Stat { path: path.clone(), follow }]).ok()?.remove(0);
-        if let Answer::Stat(stat) = answer { Some(stat) } else { None }
-    }
-
-    /// It looks at no name that `op` does not.
-    fn folder_of(&mut self, op: &Op) -> Option<InodeId> {
-        let (mut path, follow) = match op {
-            Op::Stat { path, follow } => (path.clone(), *follow),
-            Op::List { path, .. } => return Some(self.stat(path, true)?.inode),
-            _ => unreachable!(),
-        };
-        for _ in 0..LINKS_MAX {
-            let Some(target) = self.stat(&path, false).and_then(|stat| stat.target).filter(|_| follow) else { break };
-            path = if target.starts_with('/') { target.parse().ok()? } else { path.parent()?.join(&target).ok()? };
-        }
-        Some(self.stat(&path.parent()?, true)?.inode)
-    }
-
     fn print(&mut self, op: Op) {
         let describe = |stat: &Stat| format!("{:?} {} {:?}", stat.kind, stat.size, stat.target);
-        let folder = self.folder_of(&op);
         let text = match self.step(vec![op]).map(|mut answers| answers.remove(0)) {
             Ok(Answer::Stat(stat)) => describe(&stat),
             Ok(Answer::Listing(page)) => {
@@ -110,7 +84,7 @@ impl Shell {
             }
             _ => "fails".to_owned(),
         };
-        self.printed.push(Line { text, folder });
+        self.printed.push(text);
     }
 
     fn run(&mut self, script: &str) {
@@ -190,7 +164,7 @@ impl World {
         shell
     }
 
-    fn run(&mut self, script: &str) -> Vec<Line> {
+    fn run(&mut self, script: &str) -> Vec<String> {
         let shell = self.start(self.store.applied(), script);
         self.sequencer.draft(0).commit(&shell.txn.0.lock(), &[]).unwrap();
         self.decide();
@@ -262,10 +236,12 @@ async fn judge(before: &str, events: &[Event]) -> (Option<String>, Vec<Event>) {
                 let found = fold(&tasks, &swaps, &world.now()).await.swaps(&world.now()).await.unwrap();
                 swaps.extend(found.into_iter().map(|row| (world.store.applied(), ReadRow::Passed(row))));
             }
-            Event::End => {
+            Event::End | Event::Fail => {
                 let mut rows = fold(&tasks, &swaps, &world.now()).await;
-                let ending = Ending { output: None, pinned_at: pin, accepted: &[] };
-                settled = Some(rows.settle(&world.now(), ending).await.unwrap());
+                let output: FsPath = "/out".parse().unwrap();
+                let ending =
+                    Ending { output: matches!(event, Event::End).then_some(&output), pinned_at: pin, accepted: &[] };
+                settled = Some(rows.settle(&world.now(), &world.at(pin), ending).await.unwrap());
                 world.commit(Op::Remove { path: KEPT.parse().unwrap(), what: Removal::Tree });
             }
         }
@@ -275,33 +251,30 @@ async fn judge(before: &str, events: &[Event]) -> (Option<String>, Vec<Event>) {
 }
 
 /// The lines that the job's tasks print.
-fn play<'a>(world: &mut World, events: impl IntoIterator<Item = &'a Event>) -> Vec<Line> {
+fn play<'a>(world: &mut World, events: impl IntoIterator<Item = &'a Event>) -> Vec<String> {
     let (pin, mut printed) = (world.store.applied(), Vec::new());
     for event in events {
         match event {
             Event::Tasks(scripts) => printed.extend(world.run(&scripts[0])),
             Event::Data(script) => printed.extend(world.start(pin, script).printed),
             Event::Other(script) => _ = world.run(script),
-            Event::Resume | Event::End => {}
+            Event::Resume | Event::End | Event::Fail => {}
         }
     }
     printed
 }
 
 /// Whether a fresh run prints some line otherwise because of the other's change, as the job would have had that come first.
-/// Either alone may be the job's own doing, since it changes what paths lead to. A line does not count if the job has put
-/// another folder where it looked, since no task has seen what is in that one.
-///
-/// This asks more than the rule if a step has failed for want of a folder or a link that the job then makes, as in 3 of 8,000 seeds.
+/// Either alone may be the job's own doing, since it changes what paths lead to.
 fn must_be_stale(before: &str, order: &[Event]) -> bool {
     let (other, job): (Vec<_>, Vec<_>) = order.iter().partition(|event| matches!(event, Event::Other(_)));
     let [mut real, mut alone, mut late] = [(); 3].map(|()| World::new(before));
     let printed = play(&mut real, order);
-    let first = play(&mut alone, job.clone());
+    play(&mut alone, job.clone());
     play(&mut late, other);
     let [fresh, alone, late] = [real, alone, late].map(|mut world| play(&mut world, job.clone()));
-    (0..printed.len()).filter(|&it| first[it].folder == alone[it].folder).any(|it| {
-        let [printed, fresh, alone, late] = [&printed, &fresh, &alone, &late].map(|lines| &lines[it].text);
+    (0..printed.len()).any(|it| {
+        let [printed, fresh, alone, late] = [&printed, &fresh, &alone, &late].map(|lines| &lines[it]);
         fresh != printed && fresh != alone && late != printed
     })
 }
@@ -403,7 +376,7 @@ async fn a_random_job_that_nobody_disturbs_can_be_resumed() {
         let mut dice = Dice { random: StdRng::seed_from_u64(!seed), files: FILES.to_vec() };
         let mut tidying = || format!("{}; rm-r {}", dice.script(3, 0.3), dice.pick(&FOLDERS));
         story.pop();
-        story.extend([Event::Tasks(vec![tidying(), tidying()]), Event::End]);
+        story.extend([Event::Tasks(vec![tidying(), tidying()]), Event::Fail]);
         wrong.extend(judge(&before, &story).await.0.map(|why| format!("{before}, {story:?}: {why}")));
     }
     wrong.sort_by_key(String::len);
@@ -420,10 +393,9 @@ async fn a_random_job_is_not_resumed_if_others_changed_what_it_had_read_before_i
         let [one, two] = [(); 2].map(|()| dice.pick(&FOLDERS));
         let removing = format!("{}; rm-r {one}; rm-r {two}; rm-r d", dice.script(2, 0.7));
         let mut world = World::new(&first);
-        let [then, _, now] = [&reading, &other, &reading]
-            .map(|script| Vec::from_iter(world.run(script).into_iter().map(|line| line.text)));
+        let [then, _, now] = [&reading, &other, &reading].map(|script| world.run(script));
         let task = |script| Event::Tasks(vec![script]);
-        let story = [task(first), task(reading), Event::Other(other), task(removing), Event::End];
+        let story = [task(first), task(reading), Event::Other(other), task(removing), Event::Fail];
         let is_resumed = judge("", &story).await.0.is_none();
         (changed, resumed) = (changed + u64::from(then != now), resumed + u64::from(is_resumed));
         wrong.extend((is_resumed && then != now).then(|| format!("{story:?}")));
@@ -584,16 +556,23 @@ async fn no_task_of_a_batch_has_seen_what_another_wrote_in_a_parent_that_both_ma
     }
 }
 
-/// These are the three stories in which [`must_be_stale`] asks more than the rule.
 #[tokio::test]
-async fn a_name_behind_a_missing_one_counts_only_if_a_task_has_got_as_far_as_that() {
-    for (way, story) in [
-        ("symlink e f", "cat f/c | symlink e f | !put f/c 7"),
-        ("mkdir f", "cp f/a c; cat c | put f/s/a 6 | !put f/a 7"),
-        ("mkdir f; mkdir f/s", "mv f/s/a c; cat c | stat f/s/a; put f/s/a 6; cat f/s/a | !put f/s/a 7"),
+async fn a_name_behind_a_missing_one_counts_once_the_job_has_made_a_way_to_it() {
+    for (job, other) in [
+        ("cat f/c | symlink e f", "put f/c 7"),
+        ("cat f | symlink e/a f", "put e/a 7"),
+        ("cat f | symlink e/c f", "put e/c 7"),
+        ("cat f/k | mv e f", "put b 7"),
+        ("cat d/c | mv d t; mv e d", "put d/c 7"),
+        ("ls e | put e/new/a 6", "put e/new/b 7"),
+        ("cp f/a c; cat c | put f/s/a 6", "put f/a 7"),
+        ("mv f/s/a c; cat c | stat f/s/a; put f/s/a 6; cat f/s/a", "put f/s/a 7"),
     ] {
-        assert!(!is_stale(story).await, "{story}");
-        assert!(is_stale(&format!("{way} | {story}")).await, "{story}");
+        assert!(!is_stale(&format!("{job} | !put unrelated 7")).await, "{job}");
+        assert!(is_stale(&format!("{job} | !{other}")).await, "{job}");
+        let tasks = job.split('|').map(|task| Event::Tasks(vec![task.to_owned()]));
+        let later = Vec::from_iter(tasks.chain([Event::End, Event::Other(other.to_owned())]));
+        assert!(judge("", &later).await.0.is_some(), "{job}");
     }
 }
 

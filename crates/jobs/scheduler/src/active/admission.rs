@@ -9,18 +9,15 @@
 //! | failed only by waiting | makes a new one | makes a new one | resumes it | cancels it |
 //! | failed, or was cancelled | makes a new one | makes a new one | is refused | changes nothing |
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use pactfs_client::Files;
 use pactfs_job_api::failpoint::failpoint;
 use pactfs_job_api::job::{AwaitedJob, InputRules, Job, JobId, JobName, SKIPPED_MAPS, Submitter};
 use pactfs_job_api::protocol::{HOLD_TIME, Holder, Refusal};
-use pactfs_job_api::reads::Settled;
 use pactfs_job_api::spec::{Lines, Mistake, Spec};
-use pactfs_job_api::{JobState, JobStatus, Stage};
+use pactfs_job_api::{JobState, JobStatus, Stage, StageStatus};
 use pactfs_types::{Error, Format, FsPath, Identity, KeyGeneration, Result};
 
 use pactfs_net::formats;
@@ -31,8 +28,8 @@ use crate::clock::TICK;
 use crate::ledger::name_record::{NameRecord, Remains};
 use crate::ledger::publication::{self, Inherited};
 use crate::ledger::registry::JobContents;
-use crate::planning::inputs::{Gathering, InputFiles};
-use crate::planning::provenance::{self, Difference, compare_inputs};
+use crate::planning::inputs::Gathering;
+use crate::planning::provenance::{self, compare_inputs};
 use crate::progress::JobProgress;
 
 const JOBS_PER_USER_MAX: usize = 1000;
@@ -286,11 +283,7 @@ impl Active {
     }
 
     async fn newest_storable_rules(&self) -> Result<InputRules> {
-        Ok(match self.has_format_2().await? {
-            true if formats::in_force() >= Format(4) => InputRules::WithoutSkipped,
-            true => InputRules::Current,
-            false => InputRules::FirstRelease,
-        })
+        self.has_format_2().await.map(|_| InputRules::newest_in(formats::in_force()))
     }
 
     pub(super) async fn has_format_2(&self) -> Result<bool> {
@@ -365,128 +358,6 @@ impl Active {
         )))
     }
 
-    /// Why the job with this `id` is stale, if it is published and still has its name.
-    pub async fn staleness(
-        self: &Arc<Self>,
-        caller: &Submitter,
-        name: &JobName,
-        id: &str,
-        only_reads: bool,
-    ) -> Result<Difference> {
-        match self.settled(name).await? {
-            Some(named) if named.status.id == id && named.status.state == JobState::Published => {
-                self.compare_with_chain(caller, &named, only_reads).await
-            }
-            _ => Ok(None),
-        }
-    }
-
-    /// Compares `last`, and then the reads of the jobs that it has waited for, directly or not. Whoever joined those with
-    /// `submit` could not be told of them.
-    async fn compare_with_chain(&self, caller: &Submitter, last: &NameRecord, only_reads: bool) -> Result<Difference> {
-        if let Some(why) = self.compare(caller, last, only_reads).await? {
-            return Ok(Some(why));
-        }
-        let (mut unseen, mut seen) = (last.predecessors.clone(), BTreeSet::new());
-        while let Some(AwaitedJob { name, id }) = unseen.pop() {
-            if !seen.insert(id.clone()) {
-                continue;
-            }
-            let Some(named) = self.ledger.named(&JobName { name: name.clone(), ..last.name() }).await? else {
-                continue;
-            };
-            if named.status.id != id || named.status.ended_ms < Some(last.status.submitted_ms) {
-                continue;
-            }
-            if let Some(why) = self.compare(caller, &named, true).await? {
-                return Ok(Some(format!("the job {name}, which it comes after, must run again first: {why}")));
-            }
-            unseen.extend(named.predecessors);
-        }
-        Ok(None)
-    }
-
-    /// Why no job may start after `predecessor`, which has published. Whoever joined that while it ran was told that it would
-    /// do, though what it had read was not known yet.
-    pub(super) async fn compare_joined(&self, caller: &Submitter, predecessor: &AwaitedJob) -> Result<Difference> {
-        let name = JobName { user: caller.user.name.clone(), name: predecessor.name.clone() };
-        if self.ledger.load::<()>(&name.joined()).await?.is_none() {
-            return Ok(None);
-        }
-        let Some(named) = self.ledger.named(&name).await?.filter(|named| named.status.id == predecessor.id) else {
-            return Ok(None);
-        };
-        let Some(why) = self.compare(caller, &named, true).await? else {
-            return self.ledger.unmark_joined(&named).await.map(|()| None);
-        };
-        let name = name.name;
-        Ok(Some(format!(
-            "the job {name}, which it comes after, was running already when it was last submitted, and {why}; submit both with --again"
-        )))
-    }
-
-    async fn compare(&self, caller: &Submitter, named: &NameRecord, only_reads: bool) -> Result<Difference> {
-        let no_record = || Ok(Some("there is no record of what it read".to_owned()));
-        let Remains::Published(provenance) = &named.remains else { return no_record() };
-        let (files, publication) = (self.submitter(caller).consistent().await?, &provenance.publication);
-        if !only_reads {
-            let mut difference = provenance.compare_output(&files, &named.status.output).await?;
-            if difference.is_none() {
-                let compare = |found| compare_inputs(&found, publication.digest, provenance.pinned_at);
-                let under = |rules| self.with_inputs(caller, &files, &publication.input, rules, compare);
-                difference = under(InputRules::WithoutSkipped).await?.unwrap_or_else(Some);
-                // Its record does not say which rules it had. If any give the very files that it read, it is up to date.
-                for rules in [InputRules::Current, InputRules::FirstRelease] {
-                    if difference.is_some() && under(rules).await? == Ok(None) {
-                        difference = None;
-                    }
-                }
-            }
-            if let Some(difference) = difference.or(self.compare_predecessors(named).await?) {
-                return Ok(Some(difference));
-            }
-        }
-        if !publication.read_data {
-            return Ok(None);
-        }
-        let Some(reads) = self.ledger.load::<Settled>(&named.name().reads()).await? else { return no_record() };
-        reads.compare(&files, &[]).await
-    }
-
-    /// A job of the same spec that was submitted now would wait for whichever jobs have those names now.
-    pub async fn compare_predecessors(&self, named: &NameRecord) -> Result<Difference> {
-        for AwaitedJob { name, id } in &named.predecessors {
-            let holder = self.ledger.named(&JobName { name: name.clone(), ..named.name() }).await?;
-            if holder.is_some_and(|holder| holder.status.id != *id) {
-                return Ok(Some(format!("the job {name}, which it comes after, has been submitted again")));
-            }
-        }
-        Ok(None)
-    }
-
-    /// Gives what `judge` makes of the files that `input` matches, or else why they cannot be matched.
-    async fn with_inputs<T>(
-        &self,
-        caller: &Submitter,
-        files: &Files,
-        input: &[FsPath],
-        rules: InputRules,
-        judge: impl FnOnce(InputFiles) -> T,
-    ) -> Result<Result<T, String>> {
-        let (mut gathering, mut room) = (Gathering::new(rules), self.budget.reserve(&caller.user.name).await);
-        for input in input {
-            match gathering.add(files, input, &mut room).await {
-                Err(error) if error.kind.ends_transaction() => return Err(Error::unavailable(error.message)),
-                Err(error) if room.was_turned_down() => {
-                    return Ok(Err(format!("its input may have changed, and cannot be checked now: {error}")));
-                }
-                Err(error) => return Ok(Err(error.message)),
-                Ok(()) => {}
-            }
-        }
-        Ok(Ok(judge(gathering.finish().0)))
-    }
-
     /// Finds what can be known to be wrong with a job before it is made.
     async fn check(self: &Arc<Self>, submitter: &Submitter, spec: &Spec, lines: &Lines) -> Result<Checked, Refusal> {
         let user = &submitter.user;
@@ -546,7 +417,13 @@ impl Active {
 fn lacks_only_failed_maps(job: &JobStatus) -> bool {
     let mut maps = job.stages.iter().filter(|stage| stage.stage == Stage::Map);
     let is_set_up = job.stages.iter().all(|stage| stage.stage != Stage::Setup || stage.tasks_done == stage.tasks);
-    is_set_up && job.tasks_failed > 0 && maps.any(|maps| maps.tasks_done + job.tasks_failed == maps.tasks)
+    let have_failed = |maps: &StageStatus| {
+        let unfinished = maps.tasks.saturating_sub(maps.tasks_done);
+        // Before format 4 only the error had the count.
+        let told = format!("{unfinished} of {} map tasks failed", maps.tasks);
+        unfinished > 0 && (job.tasks_failed == unfinished || job.error.as_ref().is_some_and(|it| it.starts_with(&told)))
+    };
+    is_set_up && maps.any(have_failed)
 }
 
 fn keeps_work(name: &str) -> Error {

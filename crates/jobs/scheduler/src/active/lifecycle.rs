@@ -17,6 +17,7 @@ use pactfs_types::{Error, Result};
 use super::{Active, Planned, now};
 use crate::board::Board;
 use crate::clock::TICK;
+use crate::ledger::publication::check_no_link_dangles;
 use crate::ledger::{await_room, persist};
 use crate::planning::budget::TaskReservation;
 use crate::planning::inputs::{InputFiles, both};
@@ -237,6 +238,9 @@ impl Active {
         if job.resumed_after.is_some() && job.spec.reads_data() {
             persist(&self.host, || self.check_no_own_change_shown(job)).await?;
         }
+        let machine_folders = || self.read(|board| board.fleet.machine_folders.clone());
+        let check_links = || persist(&self.host, || check_no_link_dangles(&submitter, job, machine_folders()));
+        await_room(&self.host, check_links).await?;
         // Without it, nobody can join the job later. That is no reason to fail it.
         _ = persist(&self.host, || self.store_reads(job, true)).await;
         // All of its work would be thrown away. If it is cancelled meanwhile, the next try finds that out.

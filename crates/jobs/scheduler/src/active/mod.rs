@@ -26,6 +26,7 @@ mod script_listing;
 mod script_service;
 mod script_writer;
 mod service;
+mod staleness;
 mod why;
 
 use std::sync::Arc;

@@ -71,7 +71,7 @@ impl Active {
         let output = is_publishing.then_some(&job.spec.output);
         let ending = Ending { output, pinned_at: job.pinned_at.unwrap_or_default(), accepted: &[] };
         let submitter = self.submitter(&job.submitter());
-        let mut reads = rows.settle(&submitter.consistent().await?, ending).await?;
+        let mut reads = rows.settle(&submitter.consistent().await?, &submitter.at(&job.pin), ending).await?;
         reads.note_new_site(&submitter.at(&job.pin)).await?;
         if is_publishing {
             return self.ledger.store(job, &job.name().reads(), &reads).await;
@@ -131,7 +131,11 @@ impl Active {
             Some((finished, reads)) if finished == wins.len() && !reads.may_hide_others(accepted) => reads,
             _ => {
                 let ending = Ending { output: None, pinned_at: old.pinned_at, accepted };
-                self.rows_of(job, old.maps()).await?.1.settle(&submitter.consistent().await?, ending).await?
+                self.rows_of(job, old.maps())
+                    .await?
+                    .1
+                    .settle(&submitter.consistent().await?, &submitter.at(&job.pin), ending)
+                    .await?
             }
         };
         // A snapshot cannot tell when a file changed that has been removed since, so the present is asked too.

@@ -100,8 +100,10 @@ impl Board {
         if has_first_attempts_waiting && needs.memory_bytes > 0 {
             return None;
         }
-        let able =
-            self.fleet.healthy(self.now.instant).filter(|it| it.has_memory_for(needs) && eligibility.allows(it.name()));
+        let able = self
+            .fleet
+            .healthy(self.now.instant)
+            .filter(|it| it.has_memory_for(needs, eligibility.counted) && eligibility.allows(it.name()));
         able.min_by_key(|worker| (is_rivals(worker.name()), worker.attempts_per_slot()))
             .map(|worker| (worker.name(), true))
     }

@@ -58,15 +58,11 @@ impl Board {
             confined_to: None,
         };
         let Some(task) = task else { return eligibility };
-        // A task that freezes its workers gets a stand-in long before they are given up.
-        let mut risked = task.history.lost_workers();
-        risked.extend(task.doubted.iter().map(|attempt| self.live[attempt].worker));
-        risked.sort_unstable();
-        risked.dedup();
-        let confined_to = Some(risked).filter(|risked| risked.len() >= WORKERS_RISKED_MAX);
+        let confined_to = self.confinement(task);
         if !task.history.is_empty() {
             let is_permitted = |name| confined_to.as_ref().is_none_or(|workers| workers.contains(&name));
-            let able = self.fleet.working().filter(|worker| worker.could_run(needs) && is_permitted(worker.name()));
+            let able =
+                self.fleet.working().filter(|worker| worker.could_run(needs, counted) && is_permitted(worker.name()));
             for worker in able {
                 eligibility.aversion_max = eligibility.aversion_max.min(eligibility.aversion(worker.name()));
                 if eligibility.aversion_max == Aversion::None {
@@ -77,17 +73,25 @@ impl Board {
         Eligibility { confined_to, ..eligibility }
     }
 
-    /// What the spec asks, or more memory if the task has run out, up to the most that a worker has.
+    /// The only workers that a task may use, once it has endangered too many.
+    fn confinement(&self, task: &TaskState) -> Option<Vec<NodeName>> {
+        // A task that freezes its workers gets a stand-in long before they are given up.
+        let mut risked = task.history.lost_workers();
+        risked.extend(task.doubted.iter().map(|attempt| self.live[attempt].worker));
+        risked.sort_unstable();
+        risked.dedup();
+        Some(risked).filter(|risked| risked.len() >= WORKERS_RISKED_MAX)
+    }
+
+    /// What the spec asks, or more memory if the task has run out, up to the most that a worker has on which it may run.
     pub(super) fn allowance(&self, job: &JobProgress, task: TaskId) -> Resources {
-        let asked = job.job.spec.needs(task.stage);
-        match job.known_task(task).map_or(0, |task| task.history.memory_bytes) {
-            0 => asked,
-            wanted => {
-                let able = self.fleet.workers.values().filter(|worker| worker.capacity.holds(asked));
-                let most = able.map(|worker| worker.capacity.memory_bytes).max().unwrap_or_default();
-                asked.max(Resources { cores: 1, memory_bytes: wanted.min(most) })
-            }
-        }
+        let (asked, counted) = (job.job.spec.needs(task.stage), job.job.spec.counted(task.stage));
+        let Some(task) = job.known_task(task).filter(|task| task.history.memory_bytes > 0) else { return asked };
+        let confined_to = self.confinement(task);
+        let is_permitted = |name| confined_to.as_ref().is_none_or(|workers| workers.contains(&name));
+        let able = self.fleet.workers.values().filter(|it| it.fits(asked, counted) && is_permitted(it.name()));
+        let most = able.map(|worker| worker.capacity.memory_bytes).max().unwrap_or_default();
+        asked.max(Resources { cores: 1, memory_bytes: task.history.memory_bytes.min(most) })
     }
 
     /// Fails the tasks whose lost workers stay away, rather than let them try the rest of the cluster.

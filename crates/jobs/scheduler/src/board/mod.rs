@@ -60,7 +60,7 @@ use std::time::Duration;
 use pactfs_host::Instant;
 use pactfs_job_api::job::{AttemptId, Job, JobId, JobName, TaskId, Term};
 use pactfs_job_api::protocol::{Backup, SchedulerTimeouts};
-use pactfs_job_api::{AttemptOutcome, Counted, Resources, UserStatus};
+use pactfs_job_api::{AttemptOutcome, UserStatus};
 use pactfs_types::NodeName;
 use rustc_hash::FxHashMap;
 
@@ -105,8 +105,8 @@ pub(crate) struct Board {
     /// Since the live attempts were last searched for stragglers.
     ticks_since_review: usize,
     next_review: Instant,
-    /// As of the last tick: the different capacities of the workers in service, and the highest priority that lacks only room.
-    worker_sizes: Vec<(Resources, Counted)>,
+    /// As of the last tick: a worker in service for each different capacity, and the highest priority that lacks only room.
+    worker_of_each_size: Vec<NodeName>,
     top_priority: Option<i32>,
     congestion: Congestion,
     /// Those of all workers, at the last tick.
@@ -129,7 +129,7 @@ impl Board {
             serial: 0,
             ticks_since_review: 0,
             next_review: now.instant,
-            worker_sizes: Vec::new(),
+            worker_of_each_size: Vec::new(),
             top_priority: None,
             fleet: Fleet::new(timeouts),
             jobs: BTreeMap::new(),

@@ -42,8 +42,7 @@ impl Board {
                 worker.capacity.holds(all_needs) && worker.counted.holds(&all_counted)
             };
             self.reservations.on(name).is_none()
-                && worker.could_run(needs)
-                && worker.counted.holds(counted)
+                && worker.could_run(needs, counted)
                 && eligibility.tolerates(name)
                 && (!is_like_its_peers
                     || own().next().is_none()

@@ -50,8 +50,7 @@ impl Board {
         let ((id, needs), shape) = (self.head(line)?, &self.scripts.lines.all[&line].shape);
         let is_able = move |worker: &EnrolledWorker| {
             worker.runs_scripts
-                && worker.could_run(needs)
-                && worker.counted.holds(&shape.counted)
+                && worker.could_run(needs, &shape.counted)
                 && worker.health.rest_from_scripts.is_over(self.now.instant)
                 && shape.allows(worker.name())
         };

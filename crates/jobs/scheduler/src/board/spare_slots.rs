@@ -65,8 +65,9 @@ impl Board {
             return None;
         }
         let eligibility = self.eligibility(job, next);
-        let suits =
-            |name: &NodeName| self.fleet.workers[name].can_stretch_to(eligibility.needs) && eligibility.allows(*name);
+        let suits = |name: &NodeName| {
+            self.fleet.workers[name].can_stretch_to(eligibility.needs, eligibility.counted) && eligibility.allows(*name)
+        };
         let worker = hosts.remove(hosts.iter().position(suits)?);
         let task = job.pick(next, &self.fleet.workers[&worker].host)?;
         self.assign(id, task, worker, AttemptRole { duplicate: false, spare: true });

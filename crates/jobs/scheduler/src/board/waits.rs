@@ -1,7 +1,7 @@
 //! Why work waits.
 
 use pactfs_job_api::Wait;
-use rustc_hash::FxHashSet;
+use rustc_hash::FxHashMap;
 
 use super::Board;
 use crate::policy::shares::Claimant;
@@ -16,7 +16,8 @@ impl Board {
     /// What would keep it waiting even if all workers were idle.
     pub(super) fn hindrance(&self, claimant: Claimant) -> Option<Wait> {
         let (needs, counted) = self.next_needs(claimant)?;
-        if !self.worker_sizes.iter().any(|(capacity, offered)| capacity.holds(needs) && offered.holds(counted)) {
+        let mut workers = self.worker_of_each_size.iter().filter_map(|name| self.fleet.workers.get(name));
+        if !workers.any(|worker| worker.fits(needs, counted)) {
             Some(Wait::NoSuchWorker)
         } else if !self.shares.is_within_cap(claimant, needs) {
             Some(Wait::QueueFull)
@@ -28,8 +29,8 @@ impl Board {
     /// Call it while there are no reservations, since those hide what their owners want.
     pub(super) fn review_waits(&mut self) {
         let in_service = self.fleet.workers.values().filter(|worker| !worker.is_drained);
-        let sizes = FxHashSet::from_iter(in_service.map(|worker| (worker.capacity, &worker.counted)));
-        self.worker_sizes = sizes.into_iter().map(|(capacity, counted)| (capacity, counted.clone())).collect();
+        let sizes = FxHashMap::from_iter(in_service.map(|it| ((it.capacity, &it.counted), it.name())));
+        self.worker_of_each_size = sizes.into_values().collect();
         let first = self.shares.claims().find(|claim| self.hindrance(claim.claimant).is_none());
         self.top_priority = first.map(|claim| claim.priority);
     }

@@ -1,6 +1,9 @@
 //! Atomic output commit: a job is *published* by one transaction, with the submitter's rights, that renames its output
 //! into place and marks it published. Readers see all of the output or none of it.
 
+use std::collections::BTreeSet;
+use std::path::Path;
+
 use pactfs_client::{Client, Files};
 use pactfs_job_api::JobState;
 use pactfs_job_api::failpoint::failpoint;
@@ -12,7 +15,6 @@ use pactfs_types::{Error, ErrorKind, Result};
 
 use super::win_records::require_records;
 use super::{Ledger, encode, folder, replaced, stat};
-use crate::ledger::persist;
 use crate::planning::inputs::is_absence;
 use crate::planning::provenance::{InputDigest, Publication};
 
@@ -43,9 +45,6 @@ impl Ledger {
         inputs: InputDigest,
         read_data: bool,
     ) -> Result<JobState> {
-        if job.spec.replace {
-            persist(&self.host, || check_no_link_is_broken(submitter, job)).await?;
-        }
         self.transact(submitter, |txn| async move {
             let (id, output) = (job.id, &job.spec.output);
             let looks = [id.work(), job.published(), id.cancelled(), id.out(), output.clone()].map(stat);
@@ -104,14 +103,15 @@ pub(crate) async fn rehearse(submitter: &Client, spec: &Spec) -> Result<Inherite
     Ok(Inherited { group, copies, coding })
 }
 
-/// A link in the new output may lead to the only copy of a file, in the old one. Whether the new one has a file of that name is
-/// known only once all tasks have finished. So if it has links, this publishes it in a transaction that it never commits, and
-/// asks where each that dangles there stops. It is refused if something is at that path now.
-async fn check_no_link_is_broken(submitter: &Client, job: &Job) -> Result<()> {
+/// Fails if a link in the output would dangle, since it may stand for a result. Its target may be another task's file, or one
+/// in the old output, so that is known only once all tasks have finished. If the output has links, this publishes it in a
+/// transaction that it never commits, and asks where each stops. One may lead into the `machine_folders`.
+pub(crate) async fn check_no_link_dangles(
+    submitter: &Client,
+    job: &Job,
+    machine_folders: Option<BTreeSet<String>>,
+) -> Result<()> {
     let (now, output) = (submitter.consistent().await?, &job.spec.output);
-    if unless_refused(now.lstat(output).await)?.is_none() {
-        return Ok(());
-    }
     let (mut unlisted, mut rehearsal) = (vec![(job.id.out(), output.clone(), None)], None);
     let opening = submitter.begin().await?;
     while let Some((folder, published, after)) = unlisted.pop() {
@@ -141,7 +141,8 @@ async fn check_no_link_is_broken(submitter: &Client, job: &Job) -> Result<()> {
         let txn = match &mut rehearsal {
             Some(txn) => txn,
             None => {
-                let (txn, mut step) = (submitter.begin().await?, make_way(&job.spec, true)?);
+                let is_occupied = unless_refused(now.lstat(output).await)?.is_some();
+                let (txn, mut step) = (submitter.begin().await?, make_way(&job.spec, is_occupied)?);
                 step.push(Op::Rename { from: job.id.out(), to: output.clone(), replace: false });
                 // Publication itself will say why not.
                 let Some(_) = unless_refused(txn.run(step).await)? else { return Ok(()) };
@@ -151,11 +152,19 @@ async fn check_no_link_is_broken(submitter: &Client, job: &Job) -> Result<()> {
         let ends = txn.run_steps(links.iter().map(|(_, link)| vec![Op::DeadEnd { path: link.clone() }]).collect());
         for ((unpublished, link), end) in links.iter().zip(ends.await?) {
             let Some(Answer::Path(end)) = unless_refused(end)?.and_then(|mut answers| answers.pop()) else { continue };
-            if unless_refused(now.stat(&end).await)?.is_some() || unless_refused(now.stat(unpublished).await)?.is_some()
-            {
+            let is_there_now = unless_refused(now.stat(&end).await)?.is_some()
+                || unless_refused(now.stat(unpublished).await)?.is_some();
+            if is_there_now && job.spec.replace {
                 return Err(Error::invalid(format!(
                     "{link:.200} is a link to {end:.200}, which publication replaces, so it would lead nowhere; \
                      copy what is to be kept of the old output"
+                )));
+            }
+            let folders = machine_folders.as_ref().ok_or_else(|| Error::unavailable("no worker has enrolled yet"))?;
+            if !folders.iter().any(|folder| Path::new(end.as_str()).starts_with(folder)) {
+                return Err(Error::invalid(format!(
+                    "{link:.200} is a link to {end:.200}, which you cannot reach in pactfs, so it would lead nowhere; \
+                     copy the file, leave the link out, or have its folder added to the workers' --machine-folders"
                 )));
             }
         }

@@ -7,9 +7,10 @@
 use bytes::Bytes;
 use pactfs_client::{Client, Transaction};
 use pactfs_job_api::failpoint::{barrier, failpoint};
-use pactfs_job_api::job::{self, Job, JobName};
+use pactfs_job_api::job::{self, InputRules, Job, JobName};
 use pactfs_job_api::protocol::Holder;
 use pactfs_job_api::{JobState, JobStatus};
+use pactfs_net::formats;
 use pactfs_types::config::COPIES_MIN;
 use pactfs_types::op::{Answer, AttributeChange, IfExists, Kind, Op, Removal, WriteAt};
 use pactfs_types::{Error, FsPath, Result};
@@ -145,6 +146,8 @@ impl Ledger {
                 return Ok(Some(job));
             }
             job.awaited.retain(|awaited| awaited.id != published);
+            // It has no tasks yet, and the jobs before it may have used a newer format than it was submitted in.
+            job.rules = InputRules::newest_in(formats::in_force());
             let (job, pinning) = pin_unless_waiting(&txn, job)?;
             // The submitter could have put something else in its place.
             let is_own = matches!(out, Some(Answer::Stat(out)) if out.kind == Kind::Dir && out.owner == job.user.name);

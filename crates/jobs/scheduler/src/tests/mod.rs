@@ -107,6 +107,7 @@ impl Scenario {
             addr,
             capacity: capacity(slots),
             term_seen: TERM,
+            machine_folders: None,
             held,
             held_runs,
             scripts: None,

@@ -34,7 +34,8 @@ const ALL_SEALED_READS_BYTES_MAX: usize = 16 << 20;
 
 impl RunningAttempt {
     /// Commits what the commands did and printed, together with the task's "won" record.
-    pub(super) async fn commit(&self, ran: CommandResults) -> AttemptResult<Win> {
+    pub(super) async fn commit(&self, mut ran: CommandResults) -> AttemptResult<Win> {
+        self.check_writeback(&mut ran).await?;
         let CommandResults { txn, used_txn, input_bytes, printed, rows, output_bytes, mut last_ops, folder, .. } = ran;
         let rows = self.file_if_many(rows, &txn, &mut last_ops).await?;
         let (attempt, mut win) =
@@ -57,6 +58,11 @@ impl RunningAttempt {
             }
         }
         self.commit_record(txn, &win, last_ops).await.map(|()| win)
+    }
+
+    async fn check_writeback(&self, ran: &mut CommandResults) -> AttemptResult<()> {
+        let Some(writeback) = ran.writeback.take() else { return Ok(()) };
+        Ok(self.context.host.blocking(|| writeback.finish()).await?)
     }
 
     /// Gives what the task's note is to hold.
@@ -149,7 +155,9 @@ impl RunningAttempt {
             return Ok(AttemptVerdict::Beaten(win));
         }
         let failed = |why: &str| AttemptError::Failed(why.to_owned());
-        let CommandResults { used_txn, input_bytes, printed, rows, .. } = self.run_task(wanted.attempt).await?;
+        let mut ran = self.run_task(wanted.attempt).await?;
+        self.check_writeback(&mut ran).await?;
+        let CommandResults { used_txn, input_bytes, printed, rows, .. } = ran;
         let Printed::ForReduces(sorter) = printed else { return Err(failed("has no reduces to print for")) };
         let run = self.sort_into_run(sorter).await?.map_err(|_| failed("found no room for its output"))?;
         let (recipe, id) =

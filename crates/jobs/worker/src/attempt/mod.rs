@@ -20,6 +20,7 @@ mod commit;
 mod logs;
 mod processes;
 mod scripted;
+mod writeback;
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -39,6 +40,7 @@ use pactfs_types::{ErrorKind, FsPath, Writer};
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, SemaphorePermit};
 
+use self::writeback::WritebackCheck;
 use crate::context::{LocalJob, Runner, WorkerContext};
 use crate::error::{AttemptError, AttemptResult};
 use crate::machine_lock;
@@ -91,6 +93,7 @@ struct CommandResults {
     /// What `$PACTFS_DATA` was.
     data_folder: Option<PathBuf>,
     write_behind: WriteBehind,
+    writeback: Option<WritebackCheck>,
 }
 
 /// What an attempt's last command printed.

@@ -21,6 +21,7 @@ use pactfs_mount::DataView;
 use pactfs_records::{Partitioning, Reading};
 use pactfs_shuffle::ReduceInput;
 
+use super::writeback::WritebackCheck;
 use super::{CommandResults, Printed, RunningAttempt};
 use crate::context::Processes;
 use crate::data;
@@ -73,7 +74,8 @@ impl RunningAttempt {
     /// Prepares the attempt, waits for a slot, and runs its commands. The slot is free again when it returns.
     pub(super) async fn run_processes(&self, processes: &Arc<Processes>, number: u32) -> AttemptResult<CommandResults> {
         let txn = self.begin().await?;
-        let (folder, input) = tokio::try_join!(self.prepare_folder(processes), self.prefetch(processes, &txn))?;
+        let ((folder, writeback), input) =
+            tokio::try_join!(self.prepare_folder(processes), self.prefetch(processes, &txn))?;
         let account = folder.account;
         let sharing = processes.share(&txn, &folder.socket, account)?;
         let placement = self.job.placement(processes).await?;
@@ -145,6 +147,7 @@ impl RunningAttempt {
             last_ops: Vec::new(),
             folder: Some(folder),
             write_behind,
+            writeback: Some(writeback),
             data_folder,
         })
     }
@@ -156,10 +159,14 @@ impl RunningAttempt {
         }
     }
 
-    async fn prepare_folder(&self, processes: &Arc<Processes>) -> AttemptResult<AttemptFolder> {
+    async fn prepare_folder(&self, processes: &Arc<Processes>) -> AttemptResult<(AttemptFolder, WritebackCheck)> {
         let (job_folder, id) = (self.job.folder(&self.context.host, processes).await?, self.assignment.attempt.id);
         let mounts = self.job.job.spec.mounts();
-        Ok(self.context.host.blocking(move || job_folder.attempt_folder(id, mounts)).await?)
+        let prepare = move || {
+            let folder = job_folder.attempt_folder(id, mounts)?;
+            WritebackCheck::begin(&folder.folder.path).map(|writeback| (folder, writeback))
+        };
+        Ok(self.context.host.blocking(prepare).await?)
     }
 
     async fn prefetch(&self, processes: &Processes, txn: &Transaction) -> AttemptResult<Prefetched<'_>> {
@@ -297,6 +304,7 @@ impl RunningAttempt {
             Exit::Code(code) => Err(AttemptError::Failed(format!("exited with status {code}"))),
             Exit::Signal(signal) => Err(AttemptError::Failed(format!("was killed by signal {signal}"))),
             Exit::Excess(Excess::Memory(why)) => Err(AttemptError::OutOfMemory(why)),
+            Exit::Excess(Excess::FullDisk(why)) => Err(AttemptError::Interrupted(why)),
             Exit::Excess(Excess::Other(why)) => Err(AttemptError::Failed(why)),
             Exit::NotStarted(why) => Err(std::io::Error::other(format!("cannot start bash: {why}")).into()),
         }

@@ -60,6 +60,7 @@ impl RunningAttempt {
             output_bytes: 0,
             last_ops: Vec::new(),
             folder: None,
+            writeback: None,
             data_folder: None,
             write_behind: Default::default(),
         })

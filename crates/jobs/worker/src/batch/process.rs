@@ -232,7 +232,7 @@ impl PreparedRun {
             Exit::Code(code) => (ScriptVerdict::Exited, ScriptExit { code: code as u8, signal: 0 }),
             Exit::Signal(signal) => (ScriptVerdict::Exited, ScriptExit { code: 0, signal: signal as u8 }),
             Exit::Excess(Excess::Memory(_)) => (ScriptVerdict::OutOfMemory, killed),
-            Exit::Excess(Excess::Other(why)) => (ScriptVerdict::Failed(why), killed),
+            Exit::Excess(Excess::FullDisk(why) | Excess::Other(why)) => (ScriptVerdict::Failed(why), killed),
             Exit::NotStarted(why) => (ScriptVerdict::Failed(why), ScriptExit { code: 1, signal: 0 }),
         };
         let verdict = stopped_as.into_inner().unwrap_or(verdict);

@@ -1,7 +1,7 @@
 //! Starting a command: the message that a worker sends to a supervisor, and the fork, privilege drop and exec that
 //! follow.
 
-use std::ffi::OsString;
+use std::ffi::{OsStr, OsString};
 use std::fs::Metadata;
 use std::io::{self, Read, Write};
 use std::os::fd::{AsRawFd, OwnedFd};
@@ -90,6 +90,12 @@ pub fn restore_withheld(command: &mut Command) {
 }
 
 impl Launch {
+    /// As the command gets it, even through a wrapper.
+    pub(super) fn variable(&self, wanted: &str) -> Option<&OsStr> {
+        let withheld = withhold(wanted);
+        self.environment.iter().rfind(|(name, _)| name == wanted || *name == *withheld).map(|(_, value)| &**value)
+    }
+
     /// Whether a variable names a folder on which its account has these bits of a mode.
     fn may_use(&self, variable: &str, bits: u32) -> bool {
         let is_open = |it: &Metadata| {

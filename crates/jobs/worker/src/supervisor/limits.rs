@@ -15,5 +15,7 @@ pub(crate) struct Limits {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Excess {
     Memory(String),
+    /// It need not be the command that filled it.
+    FullDisk(String),
     Other(String),
 }

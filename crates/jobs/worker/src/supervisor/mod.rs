@@ -17,10 +17,12 @@
 //! | `namespace`, `passwd`, `covers` | the mounts that only its commands see: the site path, and their account's entry |
 //! | `descendants`, `strays` | deciding when a command has ended, and killing what is left |
 //! | `meter`, with `limits`, `cgroup` and `procfs` | measuring what it uses, and enforcing its limits |
+//! | `disk_watch` | noticing that a disk was full under it |
 
 pub(crate) mod cgroup;
 mod covers;
 pub(crate) mod descendants;
+mod disk_watch;
 pub(crate) mod launch;
 pub(crate) mod limits;
 pub(crate) mod messages;
@@ -49,6 +51,7 @@ use rustix::process::{Pid, PidfdFlags, Signal};
 
 use self::cgroup::Cgroup;
 use self::descendants::{Descendants, name_leaves};
+use self::disk_watch::DiskWatch;
 use self::launch::Launch;
 use self::limits::Excess;
 use self::messages::{Interruption, SupervisorMessage, SupervisorOrder, frame, receive_with, send_with};
@@ -133,6 +136,7 @@ impl Supervision {
     }
 
     fn run(&mut self, launch: &Launch, streams: Vec<OwnedFd>) -> io::Result<()> {
+        let disks = DiskWatch::new(launch);
         let ended = match self.start(launch, streams) {
             Ok((command, descendants, cgroup)) => {
                 self.tripwire.aim_at(command);
@@ -144,6 +148,7 @@ impl Supervision {
                     command,
                     descendants,
                     meter: UsageMeter::new(launch.limits, launch.folder.as_ref(), cgroup.as_ref()),
+                    disks,
                     started,
                     cpu_before: reaped_cpu(),
                     moved_before: reaped_moved_bytes(),
@@ -219,6 +224,7 @@ struct WatchedCommand<'a> {
     command: Pid,
     descendants: Descendants,
     meter: UsageMeter<'a>,
+    disks: DiskWatch,
     started: Instant,
     /// The CPU time of this supervisor's earlier commands.
     cpu_before: Duration,
@@ -234,8 +240,10 @@ impl WatchedCommand<'_> {
         let exit = self.await_end();
         self.descendants.kill_all();
         let exit = match exit? {
+            // It is the command's own fault if it has passed its limit too.
+            Exit::Excess(full @ Excess::FullDisk(_)) => Exit::Excess(self.meter.last_look().err().unwrap_or(full)),
             exceeded @ Exit::Excess(_) => exceeded,
-            exit => self.meter.last_look().map_or_else(Exit::Excess, |()| exit),
+            exit => self.meter.last_look().and_then(|()| self.disks.look()).map_or_else(Exit::Excess, |()| exit),
         };
         (self.meter.cpu, self.meter.moved_bytes) = (Duration::ZERO, 0);
         Ok(SupervisorMessage::Ended(exit, self.usage()))
@@ -249,6 +257,7 @@ impl WatchedCommand<'_> {
         let (mut status, mut next_look) = (None, self.started + self.look_gap());
         loop {
             let pause = self.kill_at.unwrap_or(next_look).min(next_look).saturating_duration_since(Instant::now());
+            let pause = pause.min(self.disks.gap);
             match status {
                 None => self.sleep(pause, Some(&process))?,
                 Some(_) => self.sleep(pause.min(self.descendants.pause()), None)?,
@@ -258,6 +267,9 @@ impl WatchedCommand<'_> {
             let end = if self.launch.batch.is_some() { self.end_of_script(status) } else { self.end_of_task(status) };
             if let Some(exit) = end {
                 return Ok(exit);
+            }
+            if let Err(full) = self.disks.look() {
+                return Ok(Exit::Excess(full));
             }
             if Instant::now() >= next_look {
                 let wrapper = self.launch.is_wrapped.then_some(self.command);

@@ -334,7 +334,7 @@ fn a_job_that_has_walked_a_tree_too_deep_to_name_is_not_called_up_to_date_in_err
 }
 
 #[test]
-fn a_folder_that_a_job_has_added_to_one_that_it_listed_counts_by_its_name_alone() {
+fn what_others_put_in_a_folder_that_a_job_has_added_to_one_that_it_listed_makes_it_stale() {
     let rig = Rig::new(1, 1);
     rig.put("/in", "x\n");
     rig.sh("pactfs mkdir /out");
@@ -350,7 +350,8 @@ fn a_folder_that_a_job_has_added_to_one_that_it_listed_counts_by_its_name_alone(
         rig.sh(&format!("pactfs mkdir -p /{name}/old /{name}-aside"));
         check_says(&rig.sh("pactfs job run job.toml; pactfs job run job.toml"), &["up to date"]);
         rig.put(&format!("/{name}/new/sample"), "x\n");
-        check_says(&rig.sh("pactfs job run job.toml"), &["up to date"]);
+        check_says(&rig.refused("pactfs job run job.toml"), &[&format!("/{name}"), "has changed"]);
+        check_says(&rig.sh(&format!("pactfs rm /{name}/new/sample; pactfs job run job.toml")), &["up to date"]);
         rig.put(&format!("/{name}/old/sample"), "x\n");
         check_says(&rig.refused("pactfs job run job.toml"), &[&format!("/{name}/old has changed")]);
     }

@@ -190,3 +190,14 @@ fn a_link_into_the_machines_own_folders_leads_there_whatever_folders_users_make(
     let command = "cd $PACTFS_DATA/env; cmp tool /usr/bin/env && cat beside out ../usr/bin/env";
     assert_eq!(rig.run("job", "/in", &format!("map = {{ data = true, command = '{command}' }}")), "pactfs\n".repeat(3));
 }
+
+#[test]
+fn the_text_of_a_link_in_data_means_the_same_everywhere() {
+    if !can_mount() {
+        return;
+    }
+    let rig = Rig::new(1, 1);
+    rig.sh("echo x | pactfs put - /in; pactfs ln -s /in /link");
+    let map = "map = { data = true, command = 'readlink $PACTFS_DATA/link; cat $PACTFS_DATA/link' }";
+    assert_eq!(rig.run("job", "/in", map), "/pactfs/in\nx\n");
+}

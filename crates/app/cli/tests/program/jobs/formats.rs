@@ -44,3 +44,19 @@ fn a_first_site_path_outdates_only_the_jobs_that_met_a_link_which_it_redirects()
     check_says(&cluster.sh("pactfs job run plain"), &["nothing ran"]);
     cluster.try_sh("pactfs job run redirected").failed(1, "/redirected has changed");
 }
+
+#[test]
+fn a_chain_from_before_format_4_can_skip_maps_and_leaves_their_list_out() {
+    let cluster = Cluster::stopped(Rig::settings(1, 1));
+    cluster.sh("PACTFS_NEWEST_FORMAT=3 pactfs cluster up --dir cluster; pactfs cluster down --dir cluster
+        pactfs cluster up --dir cluster; printf 'a\nbad\n' | pactfs put - /in");
+    for (name, rest) in [
+        ("first", "input = ['/in']\nformat = 'each-line'\nkeep_going = true\nmap.command = 'grep -v bad'"),
+        ("second", "input = ['/first']\nafter = ['first']\nmap.command = 'cat'"),
+    ] {
+        std::fs::write(cluster.scratch().join(name), format!("name = '{name}'\noutput = '/{name}'\n{rest}")).unwrap();
+    }
+    cluster.try_sh("pactfs job submit first; pactfs job run second").failed(1, "first");
+    cluster.sh("pactfs admin upgrade finalize; pactfs job resume first --skip-failed; pactfs job wait second");
+    assert_eq!(cluster.sh("pactfs ls /second; pactfs cat /second/part-00000"), "part-00000\na\n");
+}

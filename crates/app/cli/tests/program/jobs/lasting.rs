@@ -66,7 +66,7 @@ fn replacing_an_output_destroys_nothing_that_the_new_one_links_to() {
         check_says(&rig.refused(&format!("pactfs job run {spec}")), &["is a link to", "publication replaces"]);
         assert_eq!(rig.cat("/out/job/a"), b"only copy");
     }
-    let sound = stages("echo new > a; ln -s /out/job/a latest; ln -s /in source; ln -s /out/job/never later");
+    let sound = stages("echo new > a; ln -s /out/job/a latest; ln -s /in source");
     rig.sh(&format!("pactfs job run {}", rig.spec("job", "/in", &sound)));
     assert_eq!(rig.sh("pactfs cat /out/job/latest /out/job/source"), "new\nx\n");
 }
@@ -91,7 +91,7 @@ fn nor_what_it_reaches_through_a_relative_link_of_its_own() {
         let spec = rig.spec("job", "/in", &stages(command));
         check_says(&rig.refused(&format!("pactfs job run {spec}")), &["is a link to", "publication replaces"]);
     }
-    let sound = stages("mkdir d; echo new > d/a; ln -s d e; ln -s e/a b; ln -s e/never c; ln -s loop/x loop");
+    let sound = stages("mkdir d; echo new > d/a; ln -s d e; ln -s e/a b");
     rig.sh(&format!("pactfs job run {}", rig.spec("job", "/in", &sound)));
 }
 
@@ -118,9 +118,8 @@ fn nor_what_it_reaches_by_climbing_out_of_a_link_or_through_a_name_that_is_now_a
         check_says(&rig.refused(&format!("pactfs job run {spec}")), &["/out/job/a is a link to /out/job/d/a"]);
         assert_eq!(rig.cat("/out/job/d/a"), b"only copy");
     }
-    // Links that dangled in the old output too lose nothing.
-    let sound = rig.spec("job", "/in", &stages("mkdir f; ln -s f e; ln -s e/never c; ln -s /out/job/d/never b"));
-    rig.sh(&format!("pactfs job run {sound}; pactfs job run --again {sound}"));
+    let dangling = rig.spec("job", "/in", &stages("mkdir f; ln -s f e; ln -s e/never c; ln -s /out/job/d/never b"));
+    check_says(&rig.refused(&format!("pactfs job run {dangling}")), &["is a link to", "cannot reach"]);
 }
 
 #[test]
@@ -152,4 +151,25 @@ fn a_replaced_output_can_be_brought_back_by_its_submitter_until_its_time_is_up()
     crate::support::eventually("the brief one went", || kept() == folder);
     rig.sh(&format!("pactfs --cluster bob.toml mv {old} /out/back"));
     assert_eq!(rig.cat("/out/back/a"), b"old\n");
+}
+
+#[test]
+fn no_link_that_would_dangle_is_published() {
+    let rig = Rig::new(1, 1);
+    rig.put("/in", "x\n");
+    let run = |command: &str| {
+        let stages = format!("map = {{ outputs = ['*'], command = 'touch done; {command}' }}");
+        format!("pactfs job run {}", rig.spec("job", "/in", &stages))
+    };
+    for command in [
+        "cat > $LOCAL/sorted; ln -s $LOCAL/sorted result",
+        "cat > a; ln -s a result; gzip a",
+        "pactfs ln -s $LOCAL/sorted $PACTFS_OUT/result",
+        "ln -s /out/job/never result",
+        "ln -s result/x result",
+    ] {
+        check_says(&rig.refused(&run(command)), &["/out/job/result is a link", "lead nowhere"]);
+        assert!(!rig.exists("/out/job"));
+    }
+    rig.sh(&run("ln -s /usr/bin/env a; ln -s a b; ln -s /pactfs/in c; ln -s /out/job/done d"));
 }

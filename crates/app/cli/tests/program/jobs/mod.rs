@@ -5,6 +5,7 @@ mod answers;
 mod authorship;
 mod blocking;
 mod bounds;
+mod chains;
 #[cfg(target_arch = "x86_64")]
 mod courier;
 mod crashes;
@@ -13,7 +14,9 @@ mod data;
 mod doomed;
 mod draining;
 mod endings;
+mod fitting;
 mod formats;
+mod full_disks;
 mod identity;
 mod inputs;
 mod joining;

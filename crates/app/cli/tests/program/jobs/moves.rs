@@ -64,19 +64,19 @@ fn a_job_may_put_an_older_folder_or_a_link_where_it_has_listed() {
     let unlinking = "pactfs ln -s other $D/k; pactfs cat $D/other; pactfs rm $D/other";
     check(&[
         ("moved", true, [list, "true", moving, "true", "true"]),
-        ("moved-added", true, [list, "true", moving, "true", add]),
+        ("moved-added", false, [list, "true", moving, "true", add]),
         ("moved-listed", false, [list, "true", moving, "pactfs ls $D/new", add]),
         ("moved-removed", false, [list, "true", moving, "true", "pactfs rm -r $D/new"]),
         ("linked", true, [list, "true", linking, "true", "true"]),
-        ("linked-added", true, [list, "true", linking, "true", add]),
+        ("linked-added", false, [list, "true", linking, "true", add]),
         ("linked-listed", false, [list, "true", linking, "pactfs ls $D/new/", add]),
-        ("added-meanwhile", true, [&format!("{list} || exit 1; {moving}"), add, "true", "true", "true"]),
+        ("added-meanwhile", false, [&format!("{list} || exit 1; {moving}"), add, "true", "true", "true"]),
         ("unlinked", true, [unlinking, "true", "pactfs rm $D/k; echo own | pactfs put - $D/k", "true", "true"]),
     ]);
 }
 
 #[test]
-fn in_a_folder_that_the_job_has_made_only_the_names_that_a_task_saw_count() {
+fn all_in_a_folder_that_the_job_has_made_counts_if_a_task_had_missed_that() {
     if !can_mount() {
         return;
     }
@@ -84,12 +84,13 @@ fn in_a_folder_that_the_job_has_made_only_the_names_that_a_task_saw_count() {
     rig.put("/in", "x\n");
     let mut misjudged = Vec::new();
     for (name, command, is_stale) in [
-        ("missed", "cat $D/x; mkdir -p $D/own", false),
-        ("tested", "[ -d $D ] || mkdir $D", false),
+        ("missed", "cat $D/x; mkdir -p $D/own", true),
+        ("tested", "[ -d $D ] || mkdir $D", true),
         ("missed-inside", "mkdir -p $D/own; pactfs cat /missed-inside/x || true", true),
         ("listed", "[ -d $D ] || mkdir $D; ls $D", true),
-        ("made", "mkdir -p $D/own", false),
-        ("tidied", "mkdir -p $D/own; pactfs ls /old; ls $PACTFS_MOUNT/old; rm -r $PACTFS_MOUNT/old", false),
+        ("made", "pactfs mkdir -p /made/own", false),
+        ("missed-by-mount", "mkdir -p $D; cat $D/x || true", true),
+        ("tidied", "pactfs mkdir -p /tidied/own; pactfs ls /old; ls $PACTFS_MOUNT/old; rm -r $PACTFS_MOUNT/old", false),
     ] {
         let map = format!("map = {{ mount = true, command = 'D=$PACTFS_MOUNT/{name}; {command}' }}");
         let run = format!("pactfs job run {}", rig.spec(name, "/in", &map));

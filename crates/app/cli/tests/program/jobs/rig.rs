@@ -71,11 +71,16 @@ impl Rig {
 
     /// Replaces the first worker by one with this `--timeout`.
     pub fn impatient_worker(&self, timeout: &str) -> Killed {
+        self.replace_worker("", &format!("--timeout {timeout} --data impatient"))
+    }
+
+    /// Replaces the first worker by one with these flags, which is started through `wrapper`.
+    pub fn replace_worker(&self, wrapper: &str, own_flags: &str) -> Killed {
         let worker = &self.nodes(Role::Worker)[0];
         self.kill(worker).unwrap();
         let flags =
             format!("--config $(find cluster -name {worker}.toml) --listen {}", self.node(worker).unwrap().addr);
-        Killed(self.spawn(&format!("exec pactfs worker --timeout {timeout} --data impatient {flags} &> log")))
+        Killed(self.spawn(&format!("exec {wrapper} pactfs worker {own_flags} {flags} &> log")))
     }
 
     /// Runs a script that must exit with 1, and returns its stderr.

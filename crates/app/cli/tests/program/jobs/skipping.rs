@@ -25,7 +25,8 @@ fn skipped_maps_are_listed_and_the_jobs_that_waited_run_without_that_list() {
     check_says(&rig.sh("pactfs job status first"), &["1 of 3 maps were skipped", "map task 1 (the line \"bad\""]);
     rig.sh("pactfs job wait second");
     assert_eq!(rig.output("second"), "a\nc\n");
-    check_says(&rig.sh(&format!("pactfs job run {second}")), &["nothing ran"]);
+    check_says(&rig.refused(&format!("pactfs job run {second}")), &["nothing ran", "job first", "were skipped"]);
+    check_says(&rig.refused("pactfs job run local/first.toml"), &["nothing ran", "1 of its maps were skipped"]);
     assert_eq!(rig.run("glob", "/out/first/*", "map.command = 'cat'"), "a\nc\n");
     assert_eq!(rig.run("named", "/out/first/_SKIPPED", "map.command = 'cut -f3'"), "bad\n");
 }

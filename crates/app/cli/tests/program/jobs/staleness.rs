@@ -83,13 +83,15 @@ fn what_a_task_reads_through_a_link_in_its_jobs_output_is_tracked() {
     let rig = Rig::new(1, 1);
     rig.put("/in", "x\n");
     let link = "pactfs ln -s /ref $PACTFS_OUT/ref; pactfs ln -s ../out/ref/a $PACTFS_OUT/a";
+    // That link would dangle once published.
+    let tidy = "reduce.command = 'pactfs rm $PACTFS_OUT/a'";
     for (name, stages) in [
         ("own", format!("map.command = '{link}; pactfs cat $PACTFS_OUT/a'")),
         ("anothers", format!("setup.command = '{link}'\nmap.command = 'pactfs cat $PACTFS_OUT/a'")),
         ("copied", format!("setup.command = '{link}'\nmap.command = 'pactfs cp $PACTFS_OUT/ref/a $PACTFS_OUT/copy'")),
     ] {
         rig.put("/ref/a", "old\n");
-        let run = format!("pactfs job run {}", rig.spec(name, "/in", &stages));
+        let run = format!("pactfs job run {}", rig.spec(name, "/in", &format!("{stages}\n{tidy}")));
         check_says(&rig.sh(&format!("{run}; echo | pactfs put - /ref/unread; {run}")), &["nothing ran"]);
         rig.put("/ref/a", "new\n");
         check_says(&rig.refused(&run), &["/ref/a has changed"]);
@@ -351,6 +353,26 @@ fn a_site_path_that_is_set_while_a_job_runs_outdates_it_too() {
         match name {
             "kept" => check_says(&rig.sh(&format!("pactfs job run {spec}")), &["nothing ran"]),
             _ => check_says(&rig.refused(&format!("pactfs job run {spec}")), &["/.pactfs/site has changed"]),
+        }
+    }
+}
+
+#[test]
+fn a_name_that_a_task_missed_counts_in_a_folder_that_publication_makes() {
+    let rig = Rig::without_accounts(1, 1);
+    rig.put("/in", "x\n");
+    for (name, keys, look) in [
+        ("command", "", "pactfs cat /out/exclude"),
+        ("data", "data = true", "cat $PACTFS_DATA/out/exclude"),
+        ("glob", "data = true", "cat $PACTFS_DATA/*/exclude"),
+        ("mount", "mount = true", "cat $PACTFS_MOUNT/out/exclude"),
+    ] {
+        if keys.is_empty() || can_mount() {
+            let map = format!("[map]\n{keys}\ncommand = '{look}; cat'");
+            let run = format!("pactfs job run {}", rig.spec(name, "/in", &map));
+            check_says(&rig.sh(&format!("{run}; {run}; pactfs put /dev/null /out/exclude")), &["up to date"]);
+            check_says(&rig.refused(&run), &["/out has changed"]);
+            rig.sh("pactfs rm -r /out");
         }
     }
 }

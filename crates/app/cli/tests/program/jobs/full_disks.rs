@@ -1,0 +1,56 @@
+//! An attempt that met a full or failing disk on its worker does not commit, whatever its command made of that.
+
+use pactfs_job_api::{AttemptOutcome, Interruption};
+
+use super::rig::{Killed, Rig, check_says, wait_for};
+
+/// Replaces the worker by one whose folder is on what `mounting` puts at `disk`, unless this machine forbids that.
+fn worker_on(rig: &Rig, mounting: &str) -> Option<Killed> {
+    let wrapper = format!(r#"unshare --mount sh -ec 'mkdir -p disk; {mounting}; exec "$@"' sh"#);
+    if rig.try_sh(&format!("{wrapper} true")).code != Some(0) {
+        crate::support::skip("it takes the right to mount, and loop devices");
+        return None;
+    }
+    Some(rig.replace_worker(&wrapper, "--data disk/worker --slots 1 --task-scratch 2GiB --restart-grace 1s"))
+}
+
+#[test]
+fn a_task_is_run_again_if_its_disk_was_full_even_for_a_time() {
+    let rig = Rig::without_accounts(1, 1);
+    let Some(_worker) = worker_on(&rig, "mount -t tmpfs -o size=1g scratch disk") else { return };
+    rig.sh("seq 300000 | pactfs put - /in");
+    let fill = "fallocate -l $(($(df -B1 --output=avail . | tail -1) - 500000))";
+    for (name, command) in [
+        ("lasting", "tee >(sort > sorted) | wc -l"),
+        ("passing", "cat > sorted || sleep 30; rm -f ballast"),
+        ("failing", "sort > sorted"),
+    ] {
+        let command = format!("[ $PACTFS_ATTEMPT -gt 0 ] || {fill} ballast; {command}");
+        let stages = format!(
+            "format = 'bytes'\nmax_attempts = 1\nduplicates = false\nmap.outputs = ['sorted']\nmap.command = '{command}'"
+        );
+        rig.sh(&format!("pactfs job run {}", rig.spec(name, "/in", &stages)));
+        assert_eq!(rig.sh(&format!("pactfs cat /out/{name}/sorted | wc -l")), "300000\n", "{name}");
+        let first = &rig.attempts(name)[0];
+        assert_eq!((first.outcome, first.cause), (AttemptOutcome::Interrupted, Some(Interruption::Worker)));
+        check_says(&first.reason, &["full disk"]);
+    }
+    assert_eq!(
+        rig.run("piped", "/in", &format!("format = 'bytes'\nmap.command = '{fill} ../ballast; wc -l'")),
+        "300000\n"
+    );
+}
+
+#[test]
+fn an_attempt_does_not_commit_if_its_disk_has_lost_a_write() {
+    let rig = Rig::without_accounts(1, 1);
+    // The disk has less room than it claims, so its writes fail only when the kernel writes them back.
+    let mounting = "mkdir -p thin; mount -t tmpfs -o size=16m thin thin; truncate -s 1g thin/image
+        mkfs.ext4 -q -O ^has_journal -N 4096 thin/image; mount -o loop thin/image disk";
+    let Some(_worker) = worker_on(&rig, mounting) else { return };
+    rig.put("/in", "x\n");
+    let map = "duplicates = false\nmap.command = 'head -c 32M /dev/urandom > step; sync step; rm step; cat'";
+    rig.sh(&format!("pactfs job submit {}", rig.spec("job", "/in", map)));
+    let ended = || rig.attempts("job").into_iter().find(|it| it.outcome != AttemptOutcome::Running);
+    check_says(&wait_for("first attempt", ended).reason, &["has lost a write"]);
+}

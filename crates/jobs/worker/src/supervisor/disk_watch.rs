@@ -1,0 +1,83 @@
+//! Noticing that a disk was full while a command wrote to it.
+//!
+//! Nobody is told of another process's `ENOSPC`, and a shell drops the status of `>(sort)`. A program that meets a full disk
+//! often removes its files, so a look at the end proves nothing either. So a disk counts as full once it is down to a margin, and
+//! is looked at so often that no writer can cross that margin between two looks.
+
+use std::fs;
+use std::path::PathBuf;
+use std::time::{Duration, SystemTime};
+
+use super::launch::Launch;
+use super::limits::Excess;
+use crate::units::mib;
+
+const MARGIN_BYTES_MAX: u64 = 64 << 20;
+/// A small disk's margin is this part of it.
+const MARGINS_PER_DISK: u64 = 32;
+const FILLED_BYTES_PER_MS_MAX: u64 = 8 << 20;
+const LOOK_GAP_MIN: Duration = Duration::from_millis(2);
+/// `fallocate` takes any amount at once.
+const LOOK_GAP_MAX: Duration = Duration::from_millis(100);
+
+pub(super) struct DiskWatch {
+    folders: Vec<WatchedFolder>,
+    /// The most time that may pass before the next look.
+    pub gap: Duration,
+}
+
+struct WatchedFolder {
+    path: PathBuf,
+    /// Its time of modification, while the command is not known to write there. One that only fills a pipe needs no disk.
+    unused_since: Option<SystemTime>,
+}
+
+impl DiskWatch {
+    /// Call it before the command starts. It watches nothing for a script whose exit commits nothing.
+    pub fn new(launch: &Launch) -> Self {
+        let mut folders = Vec::new();
+        if launch.batch.as_ref().is_none_or(|batch| batch.is_atomic) {
+            let temporary = launch.variable("TMPDIR").unwrap_or("/tmp".as_ref());
+            let has_files = fs::read_dir(&launch.folder).is_ok_and(|mut entries| entries.next().is_some());
+            folders.push(WatchedFolder::new((&launch.folder).into(), has_files || !launch.outputs.is_empty()));
+            // A script's may be on its own mount, which reports its failures itself.
+            folders.extend(launch.batch.is_none().then(|| WatchedFolder::new(temporary.into(), false)));
+        }
+        Self { folders, gap: LOOK_GAP_MIN }
+    }
+
+    pub fn look(&mut self) -> Result<(), Excess> {
+        self.gap = Duration::MAX;
+        for folder in &self.folders {
+            let Ok(disk) = rustix::fs::statvfs(&folder.path) else { continue };
+            let margin = MARGIN_BYTES_MAX.min(disk.f_blocks.saturating_mul(disk.f_frsize) / MARGINS_PER_DISK);
+            let free = disk.f_bavail.saturating_mul(disk.f_frsize);
+            let lacks_inodes = disk.f_files > 0 && disk.f_favail == 0;
+            if (free < margin || lacks_inodes) && folder.may_be_used() {
+                let left = if lacks_inodes { "no inode".to_owned() } else { mib(free) };
+                let path = folder.path.display();
+                return Err(Excess::FullDisk(format!(
+                    "met a full disk, so its files may be incomplete: {left} was left for {path}"
+                )));
+            }
+            let filling = Duration::from_millis(free / FILLED_BYTES_PER_MS_MAX);
+            self.gap = self.gap.min(if margin == 0 { LOOK_GAP_MAX } else { filling.clamp(LOOK_GAP_MIN, LOOK_GAP_MAX) });
+        }
+        Ok(())
+    }
+}
+
+impl WatchedFolder {
+    fn new(path: PathBuf, is_used: bool) -> Self {
+        let folder = Self { path, unused_since: None };
+        Self { unused_since: folder.modified().filter(|_| !is_used), ..folder }
+    }
+
+    fn modified(&self) -> Option<SystemTime> {
+        fs::metadata(&self.path).and_then(|folder| folder.modified()).ok()
+    }
+
+    fn may_be_used(&self) -> bool {
+        self.unused_since.is_none() || self.unused_since != self.modified()
+    }
+}
