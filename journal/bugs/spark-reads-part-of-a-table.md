@@ -8,6 +8,6 @@
 
 **Cost.** That refusal.
 
-**Test.** `test_a_folder_that_cannot_be_listed_is_not_read_as_empty` and `test_a_failed_overwrite_through_a_bind_mount_leaves_the_old_table`.
+**Test.** `test_a_listing_during_overwrites_is_never_part_of_a_folder` and `test_a_failed_overwrite_through_a_bind_mount_leaves_the_old_table`.
 
 **Found by.** [A review](../reviews/mount-and-integrations.md).

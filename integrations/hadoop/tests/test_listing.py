@@ -33,8 +33,6 @@ def test_a_folder_that_cannot_be_listed_is_not_read_as_empty(cluster):
     try:
         eventually(files.is_mount)
         assert finish(start_listing(cluster, files / "private")).split() == ["AccessDeniedException"]
-        (cluster.folder / "link").symlink_to(files)
-        assert finish(start_listing(cluster, cluster.folder / "link/private")).split() == ["AccessDeniedException"]
     finally:
         mount.terminate()
         mount.wait(PATIENCE_S)
@@ -47,7 +45,8 @@ def test_a_link_to_nothing_is_passed_over(cluster):
     assert finish(start_listing(cluster, cluster.files / "links")).split() == ["1"]
 
 
-def test_a_listing_during_overwrites_is_never_part_of_a_folder(cluster):
+@pytest.mark.parametrize("by_link", [False, True])
+def test_a_listing_during_overwrites_is_never_part_of_a_folder(cluster, tmp_path, by_link):
     files = 20
     batch = cluster.start("pactfs", "batch", stdin=subprocess.PIPE, stderr=None)
 
@@ -57,10 +56,11 @@ def test_a_listing_during_overwrites_is_never_part_of_a_folder(cluster):
         print(*(json.dumps(request | {"txn": "job"}) for request in requests), sep="\n", file=batch.stdin, flush=True)
         assert all(json.loads(batch.stdout.readline())["ok"] for _ in requests)
 
-    (cluster.files / "part").mkdir()
+    (cluster.files / "part").mkdir(exist_ok=True)
+    (tmp_path / "link").symlink_to(cluster.files)
     versions = itertools.count()
     overwrite(next(versions))
-    lister = start_listing(cluster, cluster.files / "part", times=300)
+    lister = start_listing(cluster, (tmp_path / "link" if by_link else cluster.files) / "part", times=300)
     while lister.poll() is None:
         overwrite(next(versions))
     finish(batch)

@@ -374,9 +374,9 @@ class Backend(AbstractFileSystem):
     ) -> None:
         """fsspec's own makes an empty folder of a local one that it cannot list, or that a link leads to."""
         sources, targets = places(Local(), lpath, self, rpath, recursive, maxdepth)
-        if recursive and maxdepth is None and not isinstance(rpath, list):
+        if recursive and not isinstance(rpath, list):
             for path in set(sources) - set(map(os.path.dirname, sources)):
-                if os.path.isdir(path) and os.listdir(path):
+                if (maxdepth is None or os.path.islink(path)) and os.path.isdir(path) and os.listdir(path):
                     raise errors._of("invalid", f"{path} is a link to a folder, whose files would be left out")
         with _layers.checking_upload(self._files._in_transaction) as more:
             super().put(sources, targets, callback=callback, **options | more)

@@ -359,3 +359,13 @@ def test_patchers_of_different_ranges_do_not_conflict(client, home):
 def test_cat_of_a_tree_gives_its_files(client, spec, home):
     client.put(f"{home}/sub/a", b"reads")
     assert spec.cat(home, recursive=True) == {f"{home}/sub/a": b"reads"}
+
+
+def test_put_refuses_a_link_to_a_folder_whatever_its_depth(client, spec, home, tmp_path):
+    for name in "top", "elsewhere":
+        (tmp_path / name).mkdir()
+    (tmp_path / "elsewhere/reads").touch()
+    (tmp_path / "top/link").symlink_to("../elsewhere")
+    with pytest.raises(errors.Invalid, match="link to a folder"):
+        spec.put(str(tmp_path / "top"), f"{home}/top", recursive=True, maxdepth=5)
+    assert client.listdir(home) == []

@@ -495,3 +495,12 @@ def test_a_job_that_a_killed_snakemake_left_is_cancelled_though_its_rule_was_ren
     states = sorted(job["state"] for job in workflow.jobs())
     workflow.free("first")
     assert states == ["cancelled", "published"]
+
+
+@pytest.mark.xfail(reason="snakemake-copy-loses-its-group", raises=AssertionError, strict=True)
+def test_a_copy_by_cp_p_keeps_its_group(workflow):
+    workflow.write('rule copy:\n    output: "out"\n    shell: "cp -p cohort out"\n')
+    (workflow / "cohort").write_text("patient 1\n")
+    workflow.cluster.run("pactfs", "chown", ":patients", f"/{workflow.folder.name}/cohort")
+    workflow.run()
+    assert workflow.stat("out")["group"] == "patients"

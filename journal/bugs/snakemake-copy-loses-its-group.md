@@ -1,0 +1,11 @@
+# In a Snakemake rule, `cp -p` does not keep the group (open)
+
+**Showed.** A copy of a file of mode 640 has that mode, but the submitter's usual group, whose members can then read it.
+
+**Cause.** An overlay in a user namespace can change only files whose owner and group are mapped there, so the snapshot shows all as the task's own. `cp -p` then has no group to keep.
+
+**Fix.** None. `cp -p` copies no extended attribute, so its result cannot be told from a file that the rule wrote.
+
+**Test.** `test_a_copy_by_cp_p_keeps_its_group`, which is expected to fail.
+
+**Found by.** Reading, while [its family](snakemake-rule-changes-files-group.md) was mended.
