@@ -51,14 +51,21 @@ pub fn split_outside_brackets(list: &str) -> impl Iterator<Item = &str> {
 
 pub fn host_names(list: &str) -> Result<Vec<String>> {
     let mut names = Vec::new();
-    for item in split_outside_brackets(list) {
-        match item.split_once('[').and_then(|(start, rest)| Some((start, rest.split_once(']')?))) {
-            Some((start, (ranges, end))) => {
-                let width = ranges.bytes().take_while(u8::is_ascii_digit).count();
-                names.extend(parse(ranges)?.indexes.iter().map(|index| format!("{start}{index:0width$}{end}")));
+    for mut rest in split_outside_brackets(list) {
+        let mut starts = vec![String::new()];
+        while let Some((text, (ranges, end))) =
+            rest.split_once('[').and_then(|(text, rest)| Some((text, rest.split_once(']')?)))
+        {
+            for start in std::mem::take(&mut starts) {
+                for range in ranges.split(',') {
+                    let width = range.bytes().take_while(u8::is_ascii_digit).count().min(64);
+                    starts.extend(parse(range)?.indexes.iter().map(|index| format!("{start}{text}{index:0width$}")));
+                    ensure!(names.len() + starts.len() <= ARRAY_SIZE_MAX as usize, "that names too many machines");
+                }
             }
-            None => names.push(item.to_owned()),
+            rest = end;
         }
+        names.extend(starts.into_iter().map(|start| start + rest));
     }
     Ok(names)
 }
@@ -81,5 +88,7 @@ mod tests {
     #[test]
     fn machines_keep_their_zeros() {
         assert_eq!(host_names("n[09-10,12]x,big").unwrap(), ["n09x", "n10x", "n12x", "big"]);
+        assert_eq!(host_names("n[10-11,3,005]").unwrap(), ["n10", "n11", "n3", "n005"]);
+        assert_eq!(host_names("n[1-2]x[3-4]").unwrap(), ["n1x3", "n1x4", "n2x3", "n2x4"]);
     }
 }

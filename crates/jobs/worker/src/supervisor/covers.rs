@@ -1,5 +1,5 @@
-//! Read-only covers for the bare folders beneath a submitter's mounts. What a script wrote there would be in no filesystem that
-//! its submitter can see.
+//! Read-only covers for the folders on which a submitter had pactfs mounted. What a script wrote to such a mount would not be fenced
+//! with its run. What it wrote to the bare folder would be in no filesystem that its submitter can see.
 
 use std::ffi::{OsStr, OsString};
 use std::os::fd::{AsFd, AsRawFd, OwnedFd};
@@ -16,11 +16,13 @@ const COVERS_MAX: usize = 1024;
 pub(super) struct Cover(OwnedFd);
 
 impl Cover {
-    /// A user has named `path`, so it hides no folder that has anything in it.
-    pub fn if_empty(path: &Path) -> io::Result<Option<Self>> {
+    /// A user has named `path`, so it hides no folder that has anything in it, unless that `is_login_mount`.
+    pub fn over(path: &Path, is_login_mount: impl Fn(&Path) -> bool) -> io::Result<Option<Self>> {
         let opened = rustix::fs::open(path, OFlags::PATH | OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty());
-        let is_empty = |folder: &OwnedFd| fs::read_dir(path_of(folder)).is_ok_and(|mut names| names.next().is_none());
-        let Some(folder) = opened.ok().filter(is_empty) else { return Ok(None) };
+        let may_hide = |path: String| {
+            is_login_mount(path.as_ref()) || fs::read_dir(path).is_ok_and(|mut names| names.next().is_none())
+        };
+        let Some(folder) = opened.ok().filter(|folder| may_hide(path_of(folder))) else { return Ok(None) };
         let tmpfs = mount::fsopen("tmpfs", FsOpenFlags::FSOPEN_CLOEXEC)?;
         mount::fsconfig_set_string(tmpfs.as_fd(), "mode", "0")?;
         mount::fsconfig_create(tmpfs.as_fd())?;

@@ -95,13 +95,14 @@ impl Namespace {
         Ok(())
     }
 
-    /// Closes each folder on which a script's submitter had pactfs mounted, and which is bare here.
+    /// Closes each folder on which a script's submitter had pactfs mounted, unless that leads to the run's own mount.
     pub fn cover_login_mounts(&mut self, batch: &BatchStart) -> io::Result<()> {
-        for path in covers::paths_in(&batch.login_mounts).filter(|path| Some(path) != self.site.as_ref()) {
-            if is_in_pactfs_mount(&path)? {
-                continue;
-            }
-            self.covers.extend(Cover::if_empty(&path)?);
+        let (site, mounts) = (self.site()?.to_owned(), pactfs_mounts()?);
+        let is_own = |path: &Path| path.starts_with(&site) || device_of(path) == device_of(&site);
+        let is_login_mount =
+            |path: &Path| device_of(path).is_some_and(|device| mounts.iter().any(|mount| mount.device == device));
+        for path in covers::paths_in(&batch.login_mounts).filter(|path| !is_own(path) && !site.starts_with(path)) {
+            self.covers.extend(Cover::over(&path, is_login_mount)?);
             if Path::new(&batch.folder).starts_with(&path) {
                 return Err(io::Error::other(format!(
                     "its folder is in the mount on {}, but scripts find pactfs only at {}; submit it from there",

@@ -236,3 +236,15 @@ fn a_script_that_is_cut_off_from_the_datanodes_runs_again() {
     check_ends(&rig, &id, &["JobState=COMPLETED"]);
     assert_eq!(read(&rig, "out"), "result\n");
 }
+
+#[test]
+fn a_script_writes_nothing_through_its_submitters_mount() {
+    let Some(rig) = rig_without_accounts() else { return };
+    rig.kill("worker1").unwrap();
+    let submitting = r#"mount --make-rshared /; pactfs cluster start --dir cluster worker1
+        pactfs mount files & until mountpoint -q files; do sleep 0.1; done
+        sbatch --wait -o /dev/null --wrap "touch files/ada/unfenced; touch /pactfs/ada/fenced"
+        umount files; wait"#;
+    rig.sh(&format!("{AS_ADA}; mkdir files; unshare --mount --propagation private sh -c '{submitting}'"));
+    assert_eq!(rig.sh("pactfs ls /ada"), "fenced\n");
+}
