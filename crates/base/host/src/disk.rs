@@ -110,6 +110,17 @@ pub struct DiskSpace {
     pub free_bytes: u64,
 }
 
+/// Opens a file that an earlier process wrote in place, so that what is read from it is what the disk has.
+///
+/// That process may have died between a write and its fsync. Or its fsync failed, after which Linux keeps the pages in its
+/// cache as if they had been written, and no later fsync writes them.
+pub fn open_durable(disk: &dyn Disk, name: &str) -> io::Result<Arc<dyn File>> {
+    let file = disk.open(name)?;
+    file.sync().map_err(io::Error::other)?;
+    file.forget_cached(0, file.size()?.next_multiple_of(PAGE_BYTES as u64));
+    Ok(file)
+}
+
 /// Durably replaces a small file. A crash leaves the old content or the new.
 pub fn replace_file(disk: &dyn Disk, name: &str, content: &[u8]) -> io::Result<()> {
     let draft = format!("{name}.new");

@@ -24,7 +24,7 @@ mod tokio_runtime;
 
 pub use bulkhead::Bulkhead;
 pub use connection::{Connection, FRAME_BYTES_MAX, Frame, FrameReceiver, FrameSender, Listener, Network};
-pub use disk::{Disk, DiskSpace, File, PAGE_BYTES, replace_file};
+pub use disk::{Disk, DiskSpace, File, PAGE_BYTES, open_durable, replace_file};
 pub use futures::future::BoxFuture;
 pub use local_disk::LocalDisk;
 pub use memory::memory_bytes;

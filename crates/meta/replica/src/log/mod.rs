@@ -7,6 +7,8 @@
 //! until the namenode has rejoined, and an empty one is begun. Undecided batches are copied before they are [`cut`].
 
 mod cut;
+#[cfg(test)]
+mod failed_sync_tests;
 mod index;
 mod promise;
 mod record;
@@ -19,7 +21,7 @@ use std::io;
 use std::sync::{Arc, Weak};
 
 use pactfs_commit::{Epoch, LogWrite, Mark, Past, Recovered, Splice, Standing, Tail};
-use pactfs_host::{Disk, File, is_named, replace_file};
+use pactfs_host::{Disk, File, is_named, open_durable, replace_file};
 use pactfs_types::{Position, wire};
 use parking_lot::Mutex;
 
@@ -114,9 +116,7 @@ impl DiskLog {
         let mut contents = LogContents { slack_bytes, ..LogContents::default() };
         let LogContents { index, segments, .. } = &mut contents;
         for number in record::segment_numbers(&*disk, SUFFIX)? {
-            let file = disk.open(&segment_name(number))?;
-            // The last process may have died between a write and its fsync, and we are about to vouch for it.
-            record::sync(&*file)?;
+            let file = open_durable(&*disk, &segment_name(number))?;
             record::scan_segment(number, &*file, |place, splice| {
                 index.splice(place, &splice);
                 index.decided = splice.decided;

@@ -6,7 +6,7 @@ use std::io;
 use std::sync::Arc;
 
 use pactfs_commit::Epoch;
-use pactfs_host::{Disk, File, is_named, replace_file};
+use pactfs_host::{Disk, File, is_named, open_durable, replace_file};
 use pactfs_types::wire;
 
 use super::record::{RecordAddress, parse_record, put_record, sync};
@@ -56,7 +56,7 @@ impl Watch {
 impl PromiseFile {
     /// A damaged slot leaves an older promise or none, as an older or empty disk would.
     pub fn open(disk: &dyn Disk) -> io::Result<Self> {
-        let mut content = match disk.open(NAME) {
+        let mut content = match open_durable(disk, NAME) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
             file => file?.read_all()?,
         };
@@ -65,7 +65,6 @@ impl PromiseFile {
             replace_file(disk, NAME, &content)?;
         }
         let file = disk.open(NAME)?;
-        sync(&*file)?;
         let slots = slots_in(&content);
         Ok(Self { file, promise: slots[0].max(slots[1]).unwrap_or_default(), spare: (slots[0] > slots[1]).into() })
     }

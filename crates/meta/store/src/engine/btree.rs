@@ -70,7 +70,7 @@ impl BtreeEngine {
     }
 
     fn reopen(disk: Arc<dyn Disk>) -> io::Result<Self> {
-        let file = PatientFile::held(CheckedFile::open(disk.open(FILE)?)?);
+        let file = PatientFile::held(CheckedFile::open(pactfs_host::open_durable(&*disk, FILE)?)?);
         let latest = BtreeSnapshot::take(open_database(&file, CACHE_BYTES)?, file, disk.clone())?;
         latest.get(header::HEADER_KEY)?.map(|header| header::decode_header(&header)).transpose()?;
         // If the disk is full, what redb has written goes on waiting.
