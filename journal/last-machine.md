@@ -36,4 +36,4 @@ One scenario test made a narrow block by stopping two machines of three. It now 
 
 ## What is left
 
-Blocks are still committed on one machine if all the others that are in service are full or in maintenance, and in one rack if the other racks are away.
+Blocks are still committed in one rack if the other racks are away. They were also committed on one machine if the others were full or in maintenance. [That lost data too](bugs/maintenance-lets-commits-land-on-one-machine.md), so the third option above is now the rule.

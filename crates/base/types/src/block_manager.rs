@@ -164,7 +164,7 @@ pub struct News {
     /// Blocks of which it keeps unfinished copies that their writers have stopped asking after.
     #[serde(with = "crate::format::Since::<3>")]
     pub left_behind: Vec<BlockId>,
-    /// All the others, each with the parts that its writer has been told are kept. That is 0 until this process has told it.
+    /// Those and all the others, each with the parts that its writer has been told are kept. That is 0 until this process has told it.
     #[serde(with = "crate::format::Since::<4>")]
     pub unfinished: Vec<(BlockId, u32)>,
     /// Of each [`CodingOrder`] that it has in hand, or has just ended.

@@ -75,7 +75,7 @@ impl NewsOutbox {
 
     pub fn news(&mut self) -> News {
         // Before the events, so that a copy which is finished meanwhile is in one list or both.
-        let unfinished = first_items(&self.store.kept_uploads(true));
+        let unfinished = first_items(&self.store.kept_uploads());
         self.take_store_events();
         self.fetched.retain(|&copy| self.store.condition(copy) == Some(Condition::Good));
         let queued = [self.new.len(), self.missing.len(), self.corrupt.len(), self.fetched.len(), self.unfetched.len()];
@@ -105,7 +105,7 @@ impl NewsOutbox {
             fetching: Vec::new(),
             probed: self.probed,
             has_more,
-            left_behind: first_items(self.store.kept_uploads(false).iter().map(|(block, _)| block)),
+            left_behind: first_items(self.store.uploads_left_behind().iter().map(|(block, _)| block)),
             unfinished,
             coding: self.coding.clone(),
         }

@@ -20,6 +20,7 @@ use crate::bad_copies::BadCopies;
 use crate::context::Context;
 use crate::pass::{PAGES_PER_REQUEST, page_of_copies};
 use crate::registry::{Datanode, Presence, Registry, SurveyMark};
+use crate::streams::Streams;
 use crate::uncommitted::OpenBlocks;
 use crate::verdicts::Reclaimer;
 
@@ -52,6 +53,7 @@ pub struct Forgetter {
     registry: Arc<Registry>,
     bad_copies: Arc<BadCopies>,
     open_blocks: Arc<OpenBlocks>,
+    streams: Arc<Streams>,
     reclaimer: Arc<Reclaimer>,
     forgettings: Mutex<BTreeMap<NodeName, Forgetting>>,
 }
@@ -62,6 +64,7 @@ impl Forgetter {
         registry: &Arc<Registry>,
         bad_copies: &Arc<BadCopies>,
         open_blocks: &Arc<OpenBlocks>,
+        streams: &Arc<Streams>,
         reclaimer: &Arc<Reclaimer>,
     ) -> Arc<Self> {
         Arc::new(Self {
@@ -69,6 +72,7 @@ impl Forgetter {
             registry: registry.clone(),
             bad_copies: bad_copies.clone(),
             open_blocks: open_blocks.clone(),
+            streams: streams.clone(),
             reclaimer: reclaimer.clone(),
             forgettings: Mutex::default(),
         })
@@ -90,7 +94,9 @@ impl Forgetter {
         {
             return Ok(Response::Waiting(doubt));
         }
-        if !force && let Some(doubt) = self.open_blocks.doubt_about(name) {
+        if !force
+            && let Some(doubt) = self.streams.check_spared(name).err().or_else(|| self.open_blocks.doubt_about(name))
+        {
             return Ok(Response::Waiting(doubt));
         }
         let must_look = !force && self.registry.read().is(name, may_hold_more);

@@ -83,11 +83,13 @@ use pactfs_host::{Host, Task};
 use pactfs_namespace::NewBlock;
 use pactfs_store::Store;
 use pactfs_types::block_manager::{Orders, Report, Request, Response};
+use pactfs_types::coding::DATA_FRAGMENTS;
 use pactfs_types::config::{COPIES_MAX, COPIES_MIN, Layout};
 use pactfs_types::coordinator::Refusal;
 use pactfs_types::datanode::{DatanodeInfo, Sickness};
 use pactfs_types::history::{HistoryMark, Rollback};
 use pactfs_types::metadata_backup::{BackupManifest, BackupResponse};
+use pactfs_types::op::LocatedBlock;
 use pactfs_types::ticket::{Custody, Key, Receipt, Signed};
 use pactfs_types::{BlockId, Error, FilesystemId, Identity, NodeName, Reign, Role, TxnId};
 
@@ -189,14 +191,14 @@ impl BlockManager {
         let open_blocks = OpenBlocks::new(&context, &registry, &bad_copies, &transactions, &copier);
         let watches = Watches::new(&transactions, &open_blocks);
         let rebalancer = Rebalancer::new(&context, &registry, &copier);
-        let maintainer = Maintainer::load(&context, &registry, &bad_copies, &copier, &open_blocks);
-        let narrow = registry.read().narrow_blocks();
         let streams = Streams::new(&registry, &transactions, &open_blocks);
+        let maintainer = Maintainer::load(&context, &registry, &bad_copies, &copier, &open_blocks, &streams);
+        let narrow = registry.read().narrow_blocks();
         let reclaimer = part!(Reclaimer: context, registry, bad_copies, transactions, lister, copier);
         let news = part!(NewsHandler: context, registry, bad_copies, transactions, planner, lister, copier, reclaimer, inventories, open_blocks, streams, watches);
         let reports = Reports::new(&context, &registry, &copier, &inventories, &watches, &rollbacks, &news);
         let checker = Checker::new(&context, &registry, &bad_copies, &inventories);
-        let forgetter = Forgetter::new(&context, &registry, &bad_copies, &open_blocks, &reclaimer);
+        let forgetter = Forgetter::new(&context, &registry, &bad_copies, &open_blocks, &streams, &reclaimer);
         let awaited_work = Arc::new(parking_lot::Mutex::new(0..0));
         let surveyor = part!(Surveyor: context, registry, bad_copies, copier, open_blocks, forgetter, narrow, streams, awaited_work);
         let admin = part!(Admin: context, registry, planner, open_blocks, rollbacks, checker, surveyor, forgetter, maintainer, rebalancer);
@@ -334,19 +336,16 @@ impl BlockManager {
         datanodes.iter().copied().filter(|&name| !registry.is(name, |datanode| datanode.is_live())).collect()
     }
 
-    /// Where else a block that lists only these datanodes may be. A written-off datanode's copies leave the rows, and
-    /// the one that is left may turn out lost; a reader must then wait for that datanode, not call the block corrupt.
-    pub fn unlisted_holders(&self, listed: &[NodeName]) -> Vec<NodeName> {
-        if listed.len() >= COPIES_MIN.into() {
+    /// Where else a block may be, if it lists no piece to spare. A written-off datanode's pieces leave the rows, and
+    /// one that is left may turn out lost; a reader must then wait for that datanode, not call the block corrupt.
+    pub fn unlisted_holders(&self, LocatedBlock { datanodes, fragments, .. }: &LocatedBlock) -> Vec<NodeName> {
+        let copies = datanodes.len() - fragments.len();
+        if copies + (fragments.len() + 1).saturating_sub(DATA_FRAGMENTS.into()) >= COPIES_MIN.into() {
             return Vec::new();
         }
         let registry = self.registry.read();
-        let unaccounted = registry.all().filter(|datanode| datanode.row.written_off || !datanode.row.inventoried);
-        unaccounted
-            .map(|datanode| datanode.name)
-            .filter(|name| !listed.contains(name))
-            .take(COPIES_MAX.into())
-            .collect()
+        let names = registry.unaccounted().map(|datanode| datanode.name);
+        names.filter(|name| !datanodes.contains(name)).take(COPIES_MAX.into()).collect()
     }
 
     pub fn datanodes(&self) -> Vec<DatanodeInfo> {

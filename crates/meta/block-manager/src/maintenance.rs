@@ -24,6 +24,7 @@ use crate::context::Context;
 use crate::copier::Copier;
 use crate::pass::{PAGES_PER_REQUEST, PassCursor, TopUp, page_of_copies};
 use crate::registry::{Datanode, Leave, Registry};
+use crate::streams::Streams;
 use crate::topology::Breadth;
 use crate::uncommitted::OpenBlocks;
 
@@ -95,6 +96,7 @@ pub struct Maintainer {
     bad_copies: Arc<BadCopies>,
     copier: Arc<Copier>,
     open_blocks: Arc<OpenBlocks>,
+    streams: Arc<Streams>,
     /// Taken before the registry's lock.
     state: Mutex<State>,
 }
@@ -110,6 +112,7 @@ impl Maintainer {
         bad_copies: &Arc<BadCopies>,
         copier: &Arc<Copier>,
         open_blocks: &Arc<OpenBlocks>,
+        streams: &Arc<Streams>,
     ) -> Arc<Self> {
         let this = Self {
             context: context.clone(),
@@ -117,6 +120,7 @@ impl Maintainer {
             bad_copies: bad_copies.clone(),
             copier: copier.clone(),
             open_blocks: open_blocks.clone(),
+            streams: streams.clone(),
             state: Mutex::default(),
         };
         // A clock that is behind can begin it anew, but no more.
@@ -238,16 +242,13 @@ impl Maintainer {
         if Breadth::of_many(serving.map(|it| it.site)).hosts < COPIES_MIN.into() {
             return Err(Error::invalid(format!("without {of}, no two machines would be left to hold copies")));
         }
-        let is_streamed_to = |it: &Datanode| it.is_trusted() && it.gauges.vitals.has_unfinished_copies;
-        if let Some(name) = names.iter().find(|&&name| registry.is(name, is_streamed_to)) {
-            return Ok(Some(format!(
-                "{name} has part of a block that is still being written; its writer is moving that"
-            )));
-        }
         let at_hand = BTreeSet::from_iter(registry.all().filter(|it| is_at_hand(it)).map(|it| it.name));
         let may_hold_more = |it: &Datanode| it.row.written_off || !it.row.inventoried;
         let unlisted = Vec::from_iter(names.iter().copied().filter(|&name| registry.is(name, may_hold_more)));
         drop(registry);
+        if let Err(need) = names.iter().try_for_each(|&name| self.streams.check_spared(name)) {
+            return Ok(Some(need));
+        }
         if !application.counted_on.is_subset(&at_hand) || application.unlisted != unlisted {
             application.after = None;
         }

@@ -58,7 +58,7 @@ impl NewsHandler {
 
         let open = news.stored.iter().zip(&verdicts).filter(|(_, verdict)| **verdict == Verdict::Open);
         self.note_open(name, incarnation, open.map(|(&stored, _)| stored).collect());
-        self.streams.note(name, &news.unfinished);
+        self.streams.note(name, &news);
         self.inventories.note_corrupt(name, &news.corrupt);
         self.copier.note_news(name, &news);
         self.hear_of_coding(name, &news).await?;

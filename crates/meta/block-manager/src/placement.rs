@@ -126,26 +126,27 @@ pub fn place(registry: &DatanodeTable, wish: &PlacementRequest, rng: &mut impl R
 
 /// Whether enough datanodes take copies for any block to be written.
 pub fn check_takers(registry: &DatanodeTable) -> Result<(), Refusal> {
-    if registry.takers().count() < COPIES_MIN.into() {
-        let count = |test: &dyn Fn(&Datanode) -> bool| registry.all().filter(|datanode| test(datanode)).count();
+    let (places, needed) = match registry.needs_two_machines() {
+        true => (registry.breadth().1, "2 machines"),
+        false => (registry.takers().count(), "2 datanodes"),
+    };
+    if places >= COPIES_MIN.into() {
+        return Ok(());
+    }
+    let in_service = registry.all().filter(|datanode| datanode.is_in_service());
+    Err(if !registry.are_enough(in_service.clone()) {
+        let count = usize::from(in_service.count() > 0);
+        Refusal::Busy(format!(
+            "a write needs {needed} in service, and there are {count}; start the others, or drain them"
+        ))
+    } else if let Some(dispute) = registry.all().find_map(Datanode::dispute) {
+        Refusal::Busy(format!("a write needs {needed} that take copies, and {dispute}"))
+    } else if registry.are_enough(registry.all().filter(|datanode| registry.would_take_copies(datanode))) {
         // Those that are down may be about to return, as when all restart and a full one reports first.
-        let with_room = count(&|datanode| registry.would_take_copies(datanode));
-        let in_service = count(&Datanode::is_in_service);
-        return Err(if in_service < COPIES_MIN.into() {
-            Refusal::Busy(format!("a write needs 2 datanodes in service, and there are {in_service}"))
-        } else if let Some(dispute) = registry.all().find_map(Datanode::dispute) {
-            Refusal::Busy(format!("a write needs 2 datanodes that take copies, and {dispute}"))
-        } else if with_room >= COPIES_MIN.into() {
-            Refusal::Busy("a write needs 2 datanodes with room, and those that had some are down".into())
-        } else {
-            Error::datanodes_full().into()
-        });
-    }
-    if registry.is_down_to_one_machine() {
-        let why = "a write needs datanodes on 2 machines, and those of all others are down; start them, or drain them";
-        return Err(Refusal::Busy(why.into()));
-    }
-    Ok(())
+        Refusal::Busy(format!("a write needs {needed} with room, and those that had some are down or in maintenance"))
+    } else {
+        Error::datanodes_full().into()
+    })
 }
 
 /// A group may have busier writers than the others, or fewer hosts in some rack.

@@ -54,12 +54,14 @@ pub fn judge<'a>(
     let live = &standing[..standing.partition_point(|(_, datanode)| datanode.is_live())];
     let ((_, anchor), others) = live.split_first()?;
     let farthest = others.iter().map(|(_, other)| Distance::between(anchor.site, other.site)).max()?;
-    (farthest >= attainable(registry, (1, 1)) && !registry.is_down_to_one_machine()).then(|| NewBlock {
-        index: first.copy.block.index,
-        bytes: first.bytes,
-        checksum: first.checksum,
-        copies: standing.iter().map(|(receipt, _)| (receipt.datanode, receipt.copy.nonce)).collect(),
-    })
+    (farthest >= attainable(registry, (1, 1)) && registry.are_enough(live.iter().map(|(_, datanode)| *datanode))).then(
+        || NewBlock {
+            index: first.copy.block.index,
+            bytes: first.bytes,
+            checksum: first.checksum,
+            copies: standing.iter().map(|(receipt, _)| (receipt.datanode, receipt.copy.nonce)).collect(),
+        },
+    )
 }
 
 #[cfg(test)]
@@ -107,7 +109,7 @@ mod tests {
         check(&registry, "a b d", "");
         check(&registry, "d a c", "a c d");
         registry.edit("c", |it| it.gauges.free_bytes = 0);
-        check(&registry, "a b", "a b");
+        check(&registry, "a b", "");
     }
 
     #[test]

@@ -59,10 +59,15 @@ pub fn advice(registry: &DatanodeTable) -> Option<String> {
                       so take no rack or machine away before `pactfs admin wait-safe` returns.";
         return registry.may_have_confined_blocks().then(|| advice.to_owned());
     };
+    let state = match confinement {
+        Confinement::Machine if registry.needs_two_machines() => {
+            "No new data can be written, since all its copies would be on one machine".to_owned()
+        }
+        _ => format!("All copies of new data are {}, since no datanode elsewhere takes any", confinement.words()),
+    };
     Some(format!(
-        "All copies of new data are {}, since no datanode elsewhere takes any. Start those that are down. \
-         Room is made on those that are full; if this lasts, add datanodes beside them or remove files.",
-        confinement.words()
+        "{state}. Start those that are down. \
+         Room is made on those that are full; if this lasts, add datanodes beside them or remove files."
     ))
 }
 

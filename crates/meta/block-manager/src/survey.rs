@@ -80,6 +80,9 @@ impl Surveyor {
         let horizon = survey.horizon.take();
         let outcome = datanodes.and_then(|()| {
             // First, so that a block which is finished meanwhile comes before the horizon.
+            let is_drained = |it: &&Datanode| it.row.draining && only.is_none_or(|name| name == it.name);
+            let drained = Vec::from_iter(self.registry.read().all().filter(is_drained).map(|it| it.name));
+            drained.into_iter().try_for_each(|name| self.streams.check_spared(name))?;
             if only.is_none() && horizon.is_none() {
                 self.streams.survey(began)?;
             }
@@ -126,9 +129,6 @@ impl Surveyor {
             require(datanode.told_all_in >= Some(began), || format!("{name} has yet to report"))?;
             let must_be_empty = only.is_some() || datanode.is_read_only();
             require(!must_be_empty || !has_copies(), || self.state_of_drain(&registry, view, name))?;
-            require(!datanode.row.draining || !datanode.gauges.vitals.has_unfinished_copies, || {
-                format!("{name} has part of a block that is still being written; its writer is moving that")
-            })?;
             datanode.doubt_about_disk(began).filter(|_| only.is_none()).map_or(Ok(()), Err)?;
         }
         if only.is_none() {

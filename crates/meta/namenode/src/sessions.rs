@@ -30,6 +30,8 @@ use crate::txn_table::{self, Marks, ServedTime, SessionRow};
 
 /// Each takes a thread, and may build tens of MiB. A user's further ones wait.
 const LONG_REQUESTS_MAX: usize = 8;
+/// The most transactions without a snapshot that are noted for one session, beyond those that its renewals have listed.
+const UNLISTED_UPLOADS_MAX: usize = 256;
 
 pub(crate) struct Sessions {
     open: RwLock<BTreeMap<SessionId, Arc<Session>>>,
@@ -83,6 +85,15 @@ struct SessionState {
     /// Once it has, its transactions below this are those that may be older than this reign.
     inherited_below: u64,
     txns: FxHashMap<u64, Arc<OpenTxn>>,
+    /// Those that have asked for tickets, with when they first did, and those that an earlier reign left open. A plain write is
+    /// in `txns` only once it commits.
+    uploads: FxHashMap<u64, Option<Instant>>,
+}
+
+impl SessionState {
+    fn without_snapshot(&self) -> impl Iterator<Item = (u64, Option<Instant>)> {
+        self.uploads.iter().map(|(&seq, &since)| (seq, since)).filter(|(seq, _)| !self.txns.contains_key(seq))
+    }
 }
 
 pub(crate) struct OpenTxn {
@@ -142,6 +153,7 @@ impl Sessions {
         usage.listed.fetch_add(row.marks.still_open.len(), Ordering::Relaxed);
         let state = SessionState {
             inherited_quarters: row.marks.silent_quarters,
+            uploads: row.marks.still_open.iter().map(|&seq| (seq, None)).collect(),
             marks: row.marks,
             ended: false,
             silence: Duration::ZERO,
@@ -195,7 +207,8 @@ impl Sessions {
     }
 
     pub fn open_transactions(&self) -> usize {
-        self.usage.lock().values().map(|usage| usage.transactions.load(Ordering::Relaxed)).sum()
+        let begun: usize = self.usage.lock().values().map(|usage| usage.transactions.load(Ordering::Relaxed)).sum();
+        begun + self.all().iter().map(|session| session.state.lock().without_snapshot().count()).sum::<usize>()
     }
 
     /// The oldest snapshot of any transaction that may still commit, or `newest` if there is none.
@@ -240,15 +253,26 @@ impl Sessions {
         state.txns.drain().map(|(_, open)| open.id).collect()
     }
 
-    pub fn transactions_seen_by(&self, user: &User, now: Instant) -> Vec<OpenTransaction> {
+    /// One that has no snapshot yet is given the `newest`. Ages count from when this reign `took_over`, at the earliest.
+    pub fn transactions_seen_by(
+        &self,
+        user: &User,
+        newest: Position,
+        took_over: Instant,
+        now: Instant,
+    ) -> Vec<OpenTransaction> {
         let mut seen = Vec::new();
         for session in self.all().iter().filter(|session| user.superuser || session.user.name == user.name) {
-            seen.extend(session.state.lock().txns.values().map(|open| OpenTransaction {
-                txn: open.id,
+            let state = session.state.lock();
+            let begun =
+                state.txns.iter().map(|(&seq, open)| (seq, open.snapshot.lock().grant.claim.snapshot, open.begun));
+            let others = state.without_snapshot().map(|(seq, since)| (seq, newest, since.unwrap_or(took_over)));
+            seen.extend(begun.chain(others).map(|(seq, snapshot, since)| OpenTransaction {
+                txn: TxnId { session: session.id, seq },
                 user: session.user.name.clone(),
                 host: session.host.clone(),
-                snapshot: open.snapshot.lock().grant.claim.snapshot,
-                age_ms: (now - open.begun).as_millis() as u64,
+                snapshot,
+                age_ms: (now - since.min(now)).as_millis() as u64,
             }));
         }
         seen.sort_unstable_by_key(|open| open.txn);
@@ -365,7 +389,19 @@ impl Session {
     }
 
     pub fn release(&self, seq: u64) {
+        self.forget_upload(seq);
         self.state.lock().txns.remove(&seq);
+    }
+
+    pub fn note_upload(&self, seq: u64, now: Instant) {
+        let mut state = self.state.lock();
+        if state.uploads.len() < state.marks.still_open.len() + UNLISTED_UPLOADS_MAX {
+            state.uploads.entry(seq).or_insert(Some(now));
+        }
+    }
+
+    pub fn forget_upload(&self, seq: u64) {
+        self.state.lock().uploads.remove(&seq);
     }
 
     /// Ends the transactions that a renewal leaves out. Returns nothing if the session has ended.
@@ -403,6 +439,7 @@ impl Session {
             self.write_row(draft, &marks);
         }
         state.txns.retain(|&seq, _| marks.allow(seq));
+        state.uploads.retain(|&seq, _| marks.allow(seq));
         state.marks = marks;
         // Only now: whatever this lets be pruned comes after the row that ends the transactions which could see it.
         if state.inheritance.take_if(|_| complete).is_some() {

@@ -22,7 +22,7 @@ use futures::channel::oneshot;
 use futures::future::join_all;
 use pactfs_compression::StoredChunks;
 use pactfs_host::Instant;
-use pactfs_types::coding::{Fragment, PARITY_FRAGMENTS, cut_at_fragments};
+use pactfs_types::coding::{DATA_FRAGMENTS, Fragment, PARITY_FRAGMENTS, cut_at_fragments};
 use pactfs_types::datanode::{BlockRange, GET_BYTES_MAX, ReadPermit, Refusal, Request, Response};
 use pactfs_types::{BlockId, NodeName, Result, checksum};
 
@@ -320,6 +320,12 @@ impl ChunkSpan {
         self.unlikely.contains(&peer.name) || peer.is_suspect()
     }
 
+    /// Whether so many holders of fragments are down that none of the others can decode it.
+    fn lacks_decoders(&self) -> bool {
+        let are_up = self.decoders.iter().filter(|name| !self.unlikely.contains(name));
+        !self.decoders.is_empty() && !self.unlikely.is_empty() && are_up.count() < DATA_FRAGMENTS.into()
+    }
+
     /// The holder that gives the turns for this span. All readers pick the same.
     fn tracker(&self) -> Option<Arc<DatanodePeer>> {
         let has_it = |name| !self.unlikely.contains(name) && !self.decoders.contains(name);
@@ -510,6 +516,9 @@ impl BlockFetch<'_> {
                     span.untried.push(peer.clone());
                     // That says nothing of the copy, which will be tried again.
                     Err(BlockMiss::NoGoodCopy)
+                }
+                Ok(Err(Refusal::Busy)) if self.cluster.options.outages.is_some() && span.lacks_decoders() => {
+                    Err(BlockMiss::Outage)
                 }
                 Ok(Err(refusal)) => not_now(refusal),
                 Err(_) if self.cluster.options.outages.is_some() && span.unlikely.contains(&peer.name) => {

@@ -103,3 +103,55 @@ fn a_small_cluster_keeps_copies_and_says_why() {
     assert!(advice.contains("stay in copies: twelve fragments need twelve machines"), "{advice}");
     cluster.try_sh("pactfs run -- pactfs set-coding none /f").failed(1, "cannot be part of the transaction");
 }
+
+#[test]
+fn a_block_is_not_called_corrupt_while_datanodes_that_were_written_off_have_its_fragments() {
+    let layout = Layout { block_bytes: BLOCK_BYTES as u32, copies: 3 };
+    let cluster = Cluster::stopped(ClusterShape { datanodes: 15, racks: NonZeroU32::new(15), layout, ..small() });
+    cluster.sh(r#"sed -i '/^repair_grace/d' cluster/cluster.toml
+        grep -q '^.timeouts' cluster/cluster.toml || echo '[timeouts]' >> cluster/cluster.toml
+        sed -i '/^.timeouts/a repair_grace = "5s"' cluster/cluster.toml
+        pactfs node rewrite --dir cluster; pactfs cluster up --dir cluster; pactfs set-coding 8+4 --after 0s /"#);
+    let content = random_bytes(BLOCK_BYTES);
+    cluster.put("/f", &content);
+    await_counts(&cluster, 1, 0);
+    eventually("its copies have gone", || cluster.json("blocks /f")[0]["datanodes"] == serde_json::json!([]));
+    // The first fragment is among those that go away, and no datanode is left to rebuild it on.
+    let left = fragment_holders(&cluster).split_off(4);
+    let away = Vec::from_iter((1..=15).map(|n| format!("dn{n}")).filter(|name| !left.contains(name)));
+    away.iter().for_each(|name| cluster.kill(name).unwrap());
+    eventually("they are written off", || fragment_holders(&cluster).len() == 8);
+    cluster.kill(&left[0]).unwrap();
+    cluster.sh(&format!("rm -r cluster/{}", left[0]));
+    cluster.start(&left[0]).unwrap();
+    eventually("the loss is known", || fragment_holders(&cluster).len() == 7);
+
+    cluster.try_sh("pactfs cat /f --timeout 5s").failed(1, "can be reached");
+    away.iter().for_each(|name| cluster.start(name).unwrap());
+    assert!(cluster.cat("/f") == content);
+}
+
+#[test]
+fn a_task_waits_for_the_holders_of_a_coded_block() {
+    let layout = Layout { block_bytes: BLOCK_BYTES as u32, copies: 3 };
+    let shape =
+        ClusterShape { datanodes: 15, racks: NonZeroU32::new(15), layout, schedulers: 1, workers: 1, ..small() };
+    let (cluster, content) = (Cluster::with(shape), random_bytes(BLOCK_BYTES));
+    cluster.sh("pactfs set-coding 8+4 --after 0s /; echo one | pactfs put - /list");
+    cluster.put("/f", &content);
+    await_counts(&cluster, 1, 0);
+    eventually("its copies have gone", || cluster.json("blocks /f")[0]["datanodes"] == serde_json::json!([]));
+    cluster.sh(r#"printf '%s\n' 'name = "j"' 'input = ["/list"]' 'format = "each-line"' 'output = "/out"' 'duplicates = false' '[map]' \
+            "command = 'echo >> $PWD/starts; until [ -e $PWD/go ]; do sleep 0.1; done; pactfs get /f f && wc -c < f'" > job.toml
+        pactfs job submit job.toml"#);
+    eventually("the task has started", || cluster.scratch().join("starts").exists());
+    let away = &fragment_holders(&cluster)[..5];
+    away.iter().for_each(|name| cluster.kill(name).unwrap());
+    // Another reader, whose timeout is longer than the worker's, gives up first.
+    cluster.try_sh("touch go; pactfs cat /f --timeout 40s").failed(1, "can be reached");
+    away.iter().for_each(|name| cluster.start(name).unwrap());
+    assert_eq!(
+        cluster.sh("pactfs job wait j >&2; pactfs cat /out/part-00000; wc -l < starts"),
+        format!("{BLOCK_BYTES}\n1\n")
+    );
+}

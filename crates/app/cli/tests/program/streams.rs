@@ -6,7 +6,7 @@ use std::process::Stdio;
 use pactfs_cluster::ClusterShape;
 use pactfs_types::config::{BLOCK_BYTES_MAX, Layout};
 
-use crate::support::{Cluster, random_bytes, small};
+use crate::support::{Cluster, eventually, random_bytes, small};
 
 const MIB: usize = 1 << 20;
 
@@ -35,4 +35,25 @@ fn a_stream_outlasts_a_restart_of_all_datanodes_and_fills_whole_blocks() {
 #[test]
 fn so_does_one_from_a_process_that_has_joined_the_transaction() {
     outlasts_a_restart_of_all_datanodes(&["run", "--", "pactfs", "put", "-", "/file"]);
+}
+
+#[test]
+fn a_put_that_is_under_way_is_listed_as_an_open_transaction_through_a_failover() {
+    let cluster = Cluster::new();
+    let mut writer = cluster.command(["put", "-", "/file"]).stdin(Stdio::piped()).spawn().unwrap();
+    let mut stdin = writer.stdin.take().unwrap();
+    stdin.write_all(&random_bytes(4 * MIB)).unwrap();
+    let are_open = |count: usize| {
+        cluster.json("txn list").as_array().unwrap().len() == count
+            && cluster.json("status")["open_transactions"] == count
+    };
+    eventually("it is listed", || are_open(1));
+    let coordinator = cluster.json("status")["coordinator"].as_str().unwrap().to_owned();
+    cluster.kill(&coordinator).unwrap();
+    cluster.start(&coordinator).unwrap();
+    cluster.sh("pactfs mkdir /after");
+    eventually("the next coordinator lists it", || are_open(1));
+    drop(stdin);
+    assert!(writer.wait().unwrap().success());
+    assert!(are_open(0));
 }

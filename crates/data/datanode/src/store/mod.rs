@@ -149,11 +149,15 @@ impl BlockStore {
         self.is_leaving.store(is_leaving, Ordering::Relaxed);
     }
 
-    /// The unfinished copies that were kept, and that their writers have lately asked after, or have not. Each comes with
-    /// the number of parts that this process has vouched for.
-    pub fn kept_uploads(&self, are_wanted: bool) -> Vec<(BlockId, u32)> {
+    /// The unfinished copies that were kept, each with the number of parts that this process has vouched for.
+    pub fn kept_uploads(&self) -> Vec<(BlockId, u32)> {
+        self.volume.index.lock().uploads_where(|upload| upload.is_kept)
+    }
+
+    /// Those of them that their writers have not lately asked after.
+    pub fn uploads_left_behind(&self) -> Vec<(BlockId, u32)> {
         let (index, now) = (self.volume.index.lock(), self.volume.host.now());
-        index.uploads_where(|upload| upload.is_kept && (now - upload.touched_at < WANTED_FOR) == are_wanted)
+        index.uploads_where(|upload| upload.is_kept && now - upload.touched_at >= WANTED_FOR)
     }
 
     /// The space of these transactions' uploads will soon be given back.

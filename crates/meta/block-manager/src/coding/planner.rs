@@ -7,6 +7,7 @@ use pactfs_namespace::{Block, ListedFragment};
 use pactfs_types::coding::{
     CodingOrder, CodingWork, DATA_FRAGMENTS, FRAGMENTS, FragmentSource, FragmentTarget, PerFragment,
 };
+use pactfs_types::config::COPIES_MIN;
 use pactfs_types::{BlockId, NodeName};
 use parking_lot::{Mutex, MutexGuard};
 use rand::seq::SliceRandom;
@@ -54,12 +55,27 @@ impl CodingPlanner {
         fragments.iter().filter_map(source).collect()
     }
 
+    /// For a reader. A fragment that is not listed may be on any datanode that is unaccounted for, so those are sources too, and
+    /// the reader calls the block corrupt only if all of them have answered. One that is down is enough to prevent that.
     pub fn locate(&self, id: BlockId) -> Vec<FragmentSource> {
-        self.context
-            .view()
-            .block(id)
-            .map(|block| self.sources(&self.registry.read(), id, block.fragments()))
-            .unwrap_or_default()
+        let Some(block) = self.context.view().block(id) else { return Vec::new() };
+        let registry = self.registry.read();
+        let mut sources = self.sources(&registry, id, block.fragments());
+        if block.is_coded() && block.redundancy(|_, _| true) < COPIES_MIN {
+            let down = registry.unaccounted().take(1).filter(|it| !it.is_live());
+            let live = registry.unaccounted().filter(|it| it.is_live()).take(FRAGMENTS.into());
+            for Datanode { name, row, .. } in live.chain(down) {
+                let missing = (0..FRAGMENTS).filter(|&number| block.fragments().iter().all(|it| it.number != number));
+                let source = |number| FragmentSource {
+                    number,
+                    datanode: *name,
+                    addr: row.location.addr.clone(),
+                    is_doubtful: true,
+                };
+                sources.extend(missing.map(source));
+            }
+        }
+        sources
     }
 
     /// Takes the block a step towards twelve proved fragments and nothing else. `None` if there is no step to take or to wait for.

@@ -54,7 +54,6 @@ pub struct DatanodeTable {
     taker_hosts: usize,
     /// It counts dead datanodes' hosts too, so that failures change no group.
     hosts: usize,
-    hosts_in_service: usize,
     staying_breadth: Breadth,
     /// The breadth of those that are not being drained, dead or alive.
     whole_breadth: Breadth,
@@ -89,7 +88,6 @@ impl DatanodeTable {
             taker_racks: 0,
             taker_hosts: 0,
             hosts: 0,
-            hosts_in_service: 0,
             staying_breadth: Breadth::default(),
             whole_breadth: Breadth::default(),
             confined_in: None,
@@ -131,7 +129,6 @@ impl DatanodeTable {
         let takes_copies = |datanode: &Datanode| datanode.takes_copies(block_bytes);
         self.takers = self.by_host.iter().copied().filter(|&index| takes_copies(&self.datanodes[index])).collect();
         Breadth { racks: self.taker_racks, hosts: self.taker_hosts } = self.breadth_where(takes_copies);
-        self.hosts_in_service = self.breadth_where(Datanode::is_in_service).hosts;
         self.staying_breadth = self.breadth_where(Datanode::stays);
         self.whole_breadth = self.breadth_where(|it| !it.row.draining);
         self.changes += 1;
@@ -150,10 +147,21 @@ impl DatanodeTable {
         self.staying_breadth.confinement(self.whole_breadth)
     }
 
-    /// Whether all machines but one are away, in a cluster that can do without any one. Writes then wait, since whatever
-    /// took the others may take the last, with all its disks.
-    pub fn is_down_to_one_machine(&self) -> bool {
-        self.hosts_in_service == 1 && self.whole_breadth.hosts >= HOSTS_WITH_A_SPARE
+    /// Whether a block's two copies must be on two machines, as they must in any cluster that can do without one of its machines.
+    pub fn needs_two_machines(&self) -> bool {
+        self.whole_breadth.hosts >= HOSTS_WITH_A_SPARE
+    }
+
+    /// Whether copies on these datanodes would be enough for a commit.
+    pub fn are_enough<'a>(&self, mut datanodes: impl Iterator<Item = &'a Datanode>) -> bool {
+        let Some(first) = datanodes.next() else { return false };
+        datanodes.any(|other| other.site.host != first.site.host || !self.needs_two_machines())
+    }
+
+    /// Those that may hold pieces of blocks which the rows do not list there, with any that are down first.
+    pub fn unaccounted(&self) -> impl Iterator<Item = &Datanode> {
+        let all = self.all().filter(|datanode| datanode.row.written_off || !datanode.row.inventoried);
+        all.clone().filter(|it| !it.is_live()).chain(all.filter(|it| it.is_live()))
     }
 
     pub fn note_confined(&mut self) {

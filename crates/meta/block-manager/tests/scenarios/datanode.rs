@@ -35,6 +35,7 @@ pub struct Datanode {
     pub news: News,
     pub vitals: Vitals,
     pub unfinished: Vec<(BlockId, u32)>,
+    pub left_behind: Vec<BlockId>,
     pub is_full: bool,
     pub disk_bytes: u64,
 }
@@ -52,6 +53,7 @@ impl Datanode {
             news: News::default(),
             vitals: Vitals::default(),
             unfinished: Vec::new(),
+            left_behind: Vec::new(),
             is_full: false,
             disk_bytes: DISK_BYTES,
         }
@@ -128,7 +130,12 @@ impl Datanode {
             free_bytes: if self.is_full { 0 } else { self.disk_bytes.saturating_sub(used_bytes) },
             load: 0,
             vitals: self.vitals,
-            news: News { stored, unfinished: self.unfinished.clone(), ..self.news.clone() },
+            news: News {
+                stored,
+                unfinished: self.unfinished.clone(),
+                left_behind: self.left_behind.clone(),
+                ..self.news.clone()
+            },
         }
     }
 

@@ -3,12 +3,14 @@
 mod datanode;
 mod dead_ends;
 mod forgetting;
+mod last_machine;
 mod log;
 mod maintenance;
 mod operators;
 mod rig;
 mod rot;
 mod spread;
+mod streams;
 mod upkeep;
 
 use std::collections::BTreeSet;

@@ -197,11 +197,12 @@ async fn an_open_transactions_block_gets_its_margin_before_a_maintenance_is_gran
 #[tokio::test]
 async fn it_waits_until_writers_have_moved_the_blocks_that_they_are_filling() {
     let mut rig = impatient().await;
-    rig.datanode("b").vitals.has_unfinished_copies = true;
+    let block = rig.store_block("");
+    rig.datanode("b").unfinished = vec![(block, 1)];
     assert!(!rig.report("b").await.is_leaving);
     let answer = rig.ask(Request::StartMaintenance(Maintenance { of: rack("2"), lasts: HOUR })).await;
-    assert!(matches!(&answer, Ok(Response::Waiting(why)) if why.contains("its writer is moving")), "{answer:?}");
-    rig.datanode("b").vitals.has_unfinished_copies = false;
+    assert!(matches!(&answer, Ok(Response::Waiting(why)) if why.contains("only its writer")), "{answer:?}");
+    rig.datanode("b").unfinished.clear();
     start(&mut rig, rack("2"), HOUR).await.unwrap();
     assert!(rig.report("b").await.is_leaving);
 }

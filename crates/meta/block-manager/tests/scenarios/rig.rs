@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use pactfs_block_manager::{Authentic, BlockManager, Config, Setup};
 use pactfs_host::Host;
-use pactfs_namespace::{ReadView, Snapshot, Transaction};
+use pactfs_namespace::{NewBlock, ReadView, Snapshot, Transaction};
 use pactfs_store::Store;
 use pactfs_types::block_manager::{Location, News, Orders, Report, Request, Response};
 use pactfs_types::config::Layout;
@@ -187,6 +187,24 @@ impl Rig {
     /// The same, with a hole of one byte after each piece.
     pub fn commit_pieces(&mut self, block: BlockId, holders: &str, pieces: Vec<Piece>) -> bool {
         let Some(new) = self.block_manager.judge_receipts(block, &self.receipts(block, holders)) else { return false };
+        self.commit_judged(block, new, pieces);
+        true
+    }
+
+    /// Commits blocks wherever they are, as release 0.4.0 did when only one machine took copies.
+    pub async fn unjudged_blocks(&mut self, count: usize, holders: &str) -> Vec<BlockId> {
+        let blocks = Vec::from_iter((0..count).map(|_| self.store_block(holders)));
+        for &block in &blocks {
+            let copies =
+                self.receipts(block, holders).iter().map(|it| (it.claim().datanode, it.claim().copy.nonce)).collect();
+            let new = NewBlock { index: block.index, bytes: BLOCK_BYTES, checksum: CHECKSUM, copies };
+            self.commit_judged(block, new, vec![Piece { block_index: 0, offset: 0, bytes: BLOCK_BYTES }]);
+        }
+        self.rounds(1).await;
+        blocks
+    }
+
+    fn commit_judged(&mut self, block: BlockId, new: NewBlock, pieces: Vec<Piece>) {
         let (store, user) = (self.log.store.clone(), Identity::new(Role::Admin, "admin").user().unwrap());
         let mut transaction =
             Transaction::new(block.txn, Arc::new(user), Snapshot::new(store.clone(), store.applied()), 0);
@@ -198,7 +216,6 @@ impl Rig {
             transaction.run(&[Op::Write { path: path.clone(), at, pieces: vec![piece] }]).unwrap();
         }
         self.log.write(Some(block.txn), |draft| draft.commit(&transaction, &[new])).unwrap();
-        true
     }
 
     pub fn set_copies(&mut self, block: BlockId, copies: u8) {

@@ -141,11 +141,8 @@ async fn a_survey_does_not_pass_over_a_block_on_one_machine_because_that_is_bein
     rig.config.fetches_max = 0;
     rig.fail_over();
     rig.rounds(3).await;
-    ["x", "y", "z"].into_iter().for_each(|datanode| rig.set_full(datanode, true));
-    rig.rounds(3).await;
-    let block = rig.committed_block("a b").await;
+    let block = rig.unjudged_blocks(1, "a b").await[0];
     rig.set_copies(block, 2);
-    ["x", "y", "z"].into_iter().for_each(|datanode| rig.set_full(datanode, false));
     rig.rounds(3).await;
     for datanode in ["a", "b"] {
         rig.ask(Request::Drain(name(datanode))).await.unwrap();
@@ -366,7 +363,7 @@ async fn grown(datanodes: &str) -> (Rig, Vec<BlockId>, Vec<BlockId>) {
     let old = rig.committed_blocks(30, "a b c").await;
     rig.set_disk_blocks("a b c", 30);
     rig.rounds(3).await;
-    let new = rig.committed_blocks(15, "x y z").await;
+    let new = rig.unjudged_blocks(15, "x y z").await;
     (rig, old, new)
 }
 

@@ -115,7 +115,10 @@ impl Coordinator {
             Request::SetLocks(request) => self.set_locks(peer, applicant, request).await.map(Response::InTheWay),
             Request::Transactions => {
                 let user = peer.user().ok_or_else(|| may_not(peer))?;
-                Ok(Response::Transactions(self.sessions.transactions_seen_by(&user, self.host.now())))
+                let mut open =
+                    self.sessions.transactions_seen_by(&user, self.store.applied(), self.took_over, self.host.now());
+                open.retain(|it| !self.has_outcome(it.txn));
+                Ok(Response::Transactions(open))
             }
             Request::Quotas => self.quotas(peer).await,
             Request::Datanodes => Ok(Response::Datanodes(self.block_manager.datanodes())),

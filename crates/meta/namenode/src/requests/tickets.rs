@@ -31,7 +31,10 @@ impl Coordinator {
             return Err(Error::invalid("a request for tickets avoids too many datanodes, or names no host").into());
         }
         let session = self.sessions.get_own(txn.session, peer)?;
-        if !session.is_some_and(|session| session.allows(txn.seq)) || self.has_outcome(txn) {
+        // Before the outcome is looked up, so that an end which comes in between releases it.
+        session.iter().for_each(|session| session.note_upload(txn.seq, self.host.now()));
+        if !session.as_ref().is_some_and(|session| session.allows(txn.seq)) || self.has_outcome(txn) {
+            session.iter().for_each(|session| session.forget_upload(txn.seq));
             // Its end may still be on its way to the members.
             self.change_for(peer, |_, _| ()).await?;
             return Err(expired(txn).into());
@@ -71,7 +74,7 @@ impl Coordinator {
             for block in &mut located.blocks {
                 block.down = self.block_manager.down_among(&block.datanodes);
                 if block.bytes > 0 {
-                    block.unlisted = self.block_manager.unlisted_holders(&block.datanodes);
+                    block.unlisted = self.block_manager.unlisted_holders(block);
                 }
             }
         }
