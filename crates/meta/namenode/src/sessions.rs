@@ -444,6 +444,10 @@ impl Session {
         // Only now: whatever this lets be pruned comes after the row that ends the transactions which could see it.
         if state.inheritance.take_if(|_| complete).is_some() {
             state.inherited_below = state.marks.done_below;
+            let SessionState { marks, uploads, .. } = &mut *state;
+            for &seq in marks.still_open.iter().filter(|&&seq| txn_table::recorded(draft.view(), txn(seq)).is_none()) {
+                uploads.entry(seq).or_default();
+            }
         }
         open.retain(|&seq| {
             !state.txns.contains_key(&seq) && txn_table::recorded(draft.view(), txn(seq)) == Some(Outcome::Aborted)

@@ -4,8 +4,8 @@ use std::path::Path;
 
 use bytes::Bytes;
 use pactfs_types::op::{
-    Answer, AttributeChange, Detail, Entry, IfExists, Listing, NamedSnapshot, Op, PAGE_MAX, ReadVersion, Removal, Stat,
-    Step, StepResult, WriteAt, XattrChange, Xattrs,
+    Answer, AttributeChange, Detail, Entry, Fields, IfExists, Listing, NamedSnapshot, Op, PAGE_MAX, ReadVersion,
+    Removal, Stat, Step, StepResult, WriteAt, XattrChange, Xattrs,
 };
 use pactfs_types::site::{SITE_SETTING, Site, SiteSetting};
 use pactfs_types::{Error, ErrorKind, FsPath, NAME_BYTES_MAX, Result, TxnId};
@@ -180,7 +180,8 @@ impl Files {
 
 /// Reading.
 impl Files {
-    /// The metadata of a file or folder. It follows symbolic links.
+    /// The metadata of a file or folder. It follows symbolic links. A transaction that asks for this conflicts with any
+    /// write to the file, since it is told the version; [`stat_fields`](Self::stat_fields) asks for less.
     pub async fn stat(&self, path: &FsPath) -> Result<Stat> {
         self.stat_following(path, true).await
     }
@@ -208,7 +209,7 @@ impl Files {
 
     /// Whether the name exists, even as a dangling symbolic link.
     pub async fn exists(&self, path: &FsPath) -> Result<bool> {
-        match self.lstat(path).await {
+        match self.stat_fields(path, false, Fields::Basic).await {
             Err(error) if error.kind == ErrorKind::NotFound => Ok(false),
             found => found.map(|_| true),
         }

@@ -63,9 +63,9 @@ impl FaultyDisk {
     }
 
     /// For each page that a cache would have dropped, whether it has been read since.
-    pub fn forgotten_pages(&self, name: &str) -> Vec<bool> {
-        let state = self.0.lock();
-        state.files[state.names[name]].forgotten_pages.values().copied().collect()
+    pub fn take_forgotten_pages(&self, name: &str) -> Vec<bool> {
+        let state = &mut *self.0.lock();
+        std::mem::take(&mut state.files[state.names[name]].forgotten_pages).into_values().collect()
     }
 
     pub fn wreck(&self) -> Self {

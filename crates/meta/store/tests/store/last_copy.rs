@@ -150,8 +150,11 @@ fn a_scrub_leaves_the_store_in_the_kernels_cache() {
     const STORE_BYTES: usize = 16 << 20;
     let disk = FaultyDisk::default();
     fill(&BTREE(disk.shared()).unwrap(), &"x".repeat(STORE_BYTES / 5000));
-    scrub(&BTREE(disk.shared()).unwrap()).unwrap();
-    let pages = disk.forgotten_pages("rows");
+    let store = BTREE(disk.shared()).unwrap();
+    // The cache may have pages whose fsync failed in an earlier process.
+    assert!(disk.take_forgotten_pages("rows").len() >= STORE_BYTES / PAGE, "it was opened from the cache");
+    scrub(&store).unwrap();
+    let pages = disk.take_forgotten_pages("rows");
     assert!(pages.len() >= STORE_BYTES / PAGE, "only {} pages came from the disk", pages.len());
     assert_eq!(pages.iter().filter(|is_read| !**is_read).count(), 0, "of {} pages", pages.len());
 }
