@@ -4,7 +4,6 @@ This adds the one thing in which docs/guides/mount.md differs from a disk: which
 """
 
 import errno
-import mmap
 import os
 import stat
 from collections.abc import Callable
@@ -75,6 +74,7 @@ class File:
             if writer.appends and writer.is_outdated:
                 if is_local and handle.reads:
                     handle.allow_appended(new[len(old) :])
+                    handle.may_break_off |= handle.is_outdated
             elif handle in sharing:
                 handle.may_show = {new}
                 continue
@@ -103,7 +103,7 @@ class File:
                     handle.may_show.add(self.content())
             elif handle.mount == locker.mount:
                 handle.is_outdated = True
-        locker.may_show, locker.is_outdated = {self.content()}, False
+        locker.may_show, locker.is_outdated, locker.may_break_off = {self.content()}, False, False
         self.sharing.pop(locker.mount, None)
 
 
@@ -119,6 +119,8 @@ class Handle:
     # Whether it may have been left with a version of its own. If so a write in place may be refused.
     is_outdated: bool = False
     is_locker: bool = False
+    # Whether it may share the version of an appender whose bytes have landed elsewhere. If so its reads may be refused.
+    may_break_off: bool = False
 
     @property
     def holds(self) -> bool:
@@ -138,17 +140,13 @@ class Handle:
 
     def allow_appended(self, data: bytes) -> None:
         """If it shares an outdated appender's version, it now shows that with `data` added. Reading it tells whether it does."""
-        found = read_all(self.descriptor)
-        if found.endswith(data) and found[: -len(data)] in self.may_show:
+        found = outcome(lambda: read_all(self.descriptor))
+        if isinstance(found, str):
+            require_equal("a read beside an outdated appender", (found, self.is_outdated or self.may_break_off), ("ESTALE", True))
+        elif found.endswith(data) and found[: -len(data)] in self.may_show:
             self.may_show.add(found)
 
     def check(self, found: bytes) -> None:
-        # A reader that follows an append gets the rest of its last page first.
-        if len(found) % mmap.PAGESIZE == 0 and found not in self.may_show:
-            last_page = found[: -mmap.PAGESIZE]
-            was_shorter = any(found.startswith(it) and it.startswith(last_page) for it in self.may_show)
-            if was_shorter and any(it.startswith(found) for it in self.may_show):
-                return
         if found not in self.may_show:
             nearest = max(self.may_show, key=lambda it: len(os.path.commonprefix([it, found])))
             require_equal(f"descriptor {self.descriptor} shows none of its {len(self.may_show)} versions", found, nearest)

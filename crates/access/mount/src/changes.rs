@@ -126,6 +126,7 @@ impl Tree {
                     layer.times.mtime_ns = change.mtime_ns.or(layer.times.mtime_ns);
                     layer.times.atime_ns = change.atime_ns.or(layer.times.atime_ns);
                     layer.times.ctime_ns = change.ctime_ns;
+                    layer.has_chosen_time = change.mtime_ns.map_or(layer.has_chosen_time, |_| takes_owner);
                 }
                 return Ok(());
             }
@@ -169,6 +170,7 @@ impl Tree {
         }
         // Those who wait for a lock file keep doing this, which must not outdate its holder's node.
         if is_at_open && size == 0 && self.is_empty(file).await? {
+            self.losses.forget(node.inode);
             return self.set_attributes(&file.grip.tenant, node, AttributeChange::written_at(now_ns()), false).await;
         }
         self.edit(file, Edit::Truncate(size)).await?;
@@ -190,7 +192,8 @@ impl Tree {
             return Ok(size == 0);
         }
         self.succeed_other_versions(&file.node, None).await?;
-        Ok(file.grip.tenant.files.lstat(&file.grip.path).await.map_err(FuseError::of_known_file)?.size == 0)
+        let answers = file.grip.tenant.files.run(vec![stat_op(&file.grip.path)]).await;
+        Ok(last_stat(answers.map_err(FuseError::of_known_file)?)?.size == 0)
     }
 
     /// For `truncate`, which commits at once.

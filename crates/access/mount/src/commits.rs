@@ -11,10 +11,12 @@ use std::time::{Duration, Instant};
 
 use fuser::Errno;
 use pactfs_types::coordinator::Outcome;
-use pactfs_types::op::{Op, Stat};
+use pactfs_types::op::{AttributeChange, Op, Stat};
+use pactfs_types::open_files::FileVersion;
 use pactfs_types::{Error, ErrorKind, FsPath, TxnId};
 use tokio::sync::RwLock;
 
+use crate::attributes::now_ns;
 use crate::call::yield_before_copying;
 use crate::fault::{FuseError, Result};
 use crate::layer::Layer;
@@ -25,6 +27,8 @@ use crate::tree::{Tree, describe};
 /// After a conflict, or the end of a session.
 const RESENDS_MAX: u32 = 8;
 const SIBLING_LOOK_GAP: Duration = Duration::from_millis(5);
+/// How much older than a change its time may be. On a disk it is as much, since Linux takes it from its last tick.
+const TIME_LAG_MAX: Duration = Duration::from_millis(10);
 
 impl Tree {
     /// Commits the layers that are sealed. Fails if any of the node's writes has been lost.
@@ -45,6 +49,7 @@ impl Tree {
             }
         };
         while next()?.is_some() {
+            self.break_off_if_unsound(node).await;
             let turn = node.shared.turn.lock().await;
             let Some(layer) = next()? else { break };
             if self.must_wait_for_sibling(node) {
@@ -55,7 +60,12 @@ impl Tree {
                 tokio::time::sleep(SIBLING_LOOK_GAP).await;
                 continue;
             }
-            self.commit_layer(node, &layer).await?;
+            if !node.state.lock().is_about_to_break_off() {
+                self.commit_layer(node, &layer).await?;
+            }
+        }
+        if node.state.lock().has_misled_readers() {
+            self.purge(node).await;
         }
         Ok(())
     }
@@ -125,13 +135,15 @@ impl Tree {
             }
             let (txn, sent) = self.send(node, layer, |_| None).await;
             let Err(error) = sent else { return self.note_committed(node, layer, txn).await };
+            node.state.lock().check_no_loss()?;
             let holder = node.shared.locks.holder(&layer.author.tenant);
             match error.kind {
                 ErrorKind::Exists if layer.only_appends && !is_diverged => {
-                    node.state.lock().diverge();
-                    if self.must_wait_for_sibling(node) {
-                        return Ok(());
+                    {
+                        let state = &mut *node.state.lock();
+                        state.diverge_at(state.settled_size);
                     }
+                    return Ok(());
                 }
                 ErrorKind::NotFound if node.state.lock().give_up_log() => return Ok(()),
                 ErrorKind::Exists | ErrorKind::NotFound => {
@@ -141,6 +153,10 @@ impl Tree {
                 _ if self.is_transaction => return Err(self.lose_to(node, error.into())),
                 ErrorKind::Expired if holder.is_some() && holder.expect("it is there").has_expired().await => {
                     self.lose_locks(node, layer.author.tenant.number);
+                    return Err(self.lose_to(node, FuseError::IO));
+                }
+                ErrorKind::Expired if has_lost_fence(layer).await => {
+                    tracing::warn!("{} was appended to by a program that has lost its lock", describe(node));
                     return Err(self.lose_to(node, FuseError::IO));
                 }
                 ErrorKind::Conflict | ErrorKind::Expired if resends < RESENDS_MAX => resends += 1,
@@ -158,12 +174,12 @@ impl Tree {
         }
     }
 
-    /// `first` may give an edit to make before the layer's. Also gives its transaction, if it had one of its own.
-    pub async fn send(
+    /// `first` may give edits to make before the layer's. Also gives its transaction, if it had one of its own.
+    pub async fn send<I: IntoIterator<Item = Op>>(
         &self,
         node: &Node,
         layer: &Layer,
-        first: impl Fn(&FsPath) -> Option<Op>,
+        first: impl Fn(&FsPath) -> I,
     ) -> (Option<TxnId>, pactfs_types::Result<()>) {
         let mut txn = None;
         if self.is_transaction {
@@ -172,7 +188,7 @@ impl Tree {
             if let Some(link) = node.names().into_iter().next()
                 && let Ok(path) = link.path()
             {
-                match self.send_to(node, layer, first(&path), &path, &mut txn).await {
+                match self.send_to(node, layer, Vec::from_iter(first(&path)), &path, &mut txn).await {
                     Err(Error { kind: ErrorKind::NotFound | ErrorKind::NotADirectory | ErrorKind::Denied, .. }) => {
                         self.nodes.lock().remove_name(node, &link);
                     }
@@ -180,7 +196,18 @@ impl Tree {
                 }
             }
         }
-        let sent = self.send_to(node, layer, first(&layer.author.path), &layer.author.path, &mut txn).await;
+        let (path, given_up) = (&layer.author.path, node.given_up.notified());
+        let sent = tokio::select! {
+            biased;
+            () = async { if node.state.lock().loss.is_none() { given_up.await } } => None,
+            sent = self.send_to(node, layer, Vec::from_iter(first(path)), path, &mut txn) => Some(sent),
+        };
+        // A commit goes on though nobody waits for it.
+        if let Some((txn, client)) = txn.zip(layer.author.tenant.client.as_ref()).filter(|_| sent.is_none()) {
+            _ = client.abort(txn).await;
+        }
+        let sent =
+            sent.unwrap_or_else(|| Err(Error::invalid(format!("the writes to {} are given up", describe(node)))));
         (txn, sent)
     }
 
@@ -188,12 +215,12 @@ impl Tree {
         &self,
         node: &Node,
         layer: &Layer,
-        first: Option<Op>,
+        first: Vec<Op>,
         path: &FsPath,
         txn: &mut Option<TxnId>,
     ) -> pactfs_types::Result<()> {
         let tenant = &layer.author.tenant;
-        let mut change = match node.shared.locks.holder(tenant) {
+        let mut change = match layer.fence.clone().or_else(|| node.shared.locks.holder(tenant)) {
             Some(holder) => holder.change(),
             None => tenant.files.change().await?,
         };
@@ -209,12 +236,49 @@ impl Tree {
                 false => Op::ExpectOpen { path: path.clone(), inode, version: Some(state.version) },
             });
         }
-        change.extend(first.into_iter().chain(layer.ops(&path, staged)));
-        change.apply().await
+        let (timed, times) = (Instant::now(), self.take_times(node, layer));
+        let has_bytes = layer.written_bytes > 0 || !first.is_empty();
+        change.extend(first.into_iter().chain(layer.ops(&path, staged, times)));
+        change.apply().await?;
+        // Whoever has read the old bytes meanwhile would take the new ones for older than that read.
+        if let Some(by) = txn.filter(|_| timed.elapsed() > TIME_LAG_MAX && has_bytes && is_last(node, layer)) {
+            let expect = Op::ExpectOpen { path: path.clone(), inode, version: Some(FileVersion { by, edits: 0 }) };
+            _ = tenant.files.run(vec![expect, Op::SetAttributes { path, change: self.take_times(node, layer) }]).await;
+        }
+        Ok(())
+    }
+
+    /// Those to send with a layer now. A transaction's programs have seen it since it was written.
+    fn take_times(&self, node: &Node, layer: &Layer) -> AttributeChange {
+        if self.is_transaction {
+            return layer.times.clone();
+        }
+        let time_ns = now_ns();
+        let times = layer.times_if_shown_at(time_ns);
+        if is_last(node, layer) {
+            let stat = &mut node.state.lock().stat;
+            (stat.mtime_ns, stat.ctime_ns) = (times.mtime_ns.unwrap_or(time_ns), time_ns);
+        }
+        times
+    }
+
+    /// Call this, with the file's turn, before the node takes the version that `txn` has made.
+    pub fn note_own_successor(&self, node: &Node, txn: Option<TxnId>) {
+        let replaced = Some(node.state.lock()).filter(|state| !state.is_diverged).map(|state| state.version);
+        for (other, by) in self.versions_of(node).iter().filter_map(|other| Some((other, txn?))) {
+            let state = &mut *other.state.lock();
+            if Some(state.own_successor) == replaced {
+                state.own_successor.by = by;
+            }
+        }
     }
 
     /// Readers get a new base with the layer in it, or else keep the layer.
     async fn note_committed(&self, node: &Node, layer: &Layer, txn: Option<TxnId>) -> Result<()> {
+        if layer.empties() {
+            self.losses.forget(node.inode);
+        }
+        self.note_own_successor(node, txn);
         let reader = {
             let state = &mut *node.state.lock();
             state.note_committed(layer.size, txn, self.tick());
@@ -274,8 +338,8 @@ impl Tree {
 
     /// The node's layers will never commit.
     pub fn lose(&self, node: &Node, fault: FuseError) {
-        if let Ok(node) = self.node(node.number) {
-            self.lost.lock().insert(node.inode, node);
+        if let Some(node) = self.node(node.number).ok().filter(|node| node.state.lock().loss.is_none()) {
+            self.losses.add(node, fault);
         }
         let mut state = node.state.lock();
         if state.loss.is_none() {
@@ -287,6 +351,14 @@ impl Tree {
             self.lease_news.notify_one();
         }
     }
+}
+
+fn is_last(node: &Node, layer: &Layer) -> bool {
+    node.state.lock().layers().all(|other| other.number <= layer.number)
+}
+
+async fn has_lost_fence(layer: &Layer) -> bool {
+    if let Some(fence) = &layer.fence { fence.has_expired().await } else { false }
 }
 
 /// Replaces the first layer by its halves, if it has any.

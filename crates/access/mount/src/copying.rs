@@ -48,7 +48,7 @@ impl Tree {
         let (from, range) = (&source.grip.path, start..start + bytes);
         let clone =
             |to: &FsPath| Op::CloneRange { from: from.clone(), version, range: range.clone(), to: to.clone(), offset };
-        self.share(clone, bytes, target, offset).await
+        self.share(clone, bytes, target, offset, source.node.inode == target.node.inode).await
     }
 
     /// The same, from a file in `/.snapshots`.
@@ -69,7 +69,7 @@ impl Tree {
         if !client.ok_or(DECLINED)?.status().await.is_ok_and(|status| status.format >= Format(4)) {
             return Err(DECLINED);
         }
-        self.share(|to| source.clone_op(start..start + bytes, to, offset), bytes, target, offset).await
+        self.share(|to| source.clone_op(start..start + bytes, to, offset), bytes, target, offset, false).await
     }
 
     /// Commits the operation that `clone` makes of the target's path, which lays so many `bytes` at `offset`.
@@ -79,23 +79,30 @@ impl Tree {
         bytes: u64,
         target: &OpenFile,
         offset: u64,
+        is_from_itself: bool,
     ) -> Result<u64> {
         let node = &target.node;
         if offset > FILE_BYTES_MAX - bytes || node.state.lock().reader().is_some() {
             return Err(DECLINED);
         }
         let _order = node.order.lock().await;
-        node.state.lock().seal();
-        self.commit(node).await.map_err(|_| DECLINED)?;
+        // The truncation of `O_TRUNC` commits with the copy, so that nobody finds the file empty.
+        if is_from_itself || self.is_transaction || !node.state.lock().is_only_emptied() {
+            node.state.lock().seal();
+            self.commit(node).await.map_err(|_| DECLINED)?;
+        }
         let _turn = node.shared.turn.lock().await;
+        let empties = node.state.lock().is_only_emptied();
         let layer = {
             let state = node.state.lock();
-            if !state.is_secured || state.is_private || state.has_layers() || state.reader().is_some() {
+            if !state.is_secured || state.is_private || (state.has_layers() && !empties) || state.reader().is_some() {
                 return Err(DECLINED);
             }
             Layer::new(self.tick(), target.grip.clone(), state.stat.size.max(offset + bytes), &self.buffers)
         };
-        let (txn, sent) = self.send(node, &layer, |to| Some(clone(to))).await;
+        let ops =
+            |to: &FsPath| empties.then(|| Op::Truncate { path: to.clone(), size: 0 }).into_iter().chain([clone(to)]);
+        let (txn, sent) = self.send(node, &layer, ops).await;
         if let Err(error) = sent {
             let doubt = txn.zip(target.grip.tenant.client.as_ref()).filter(|_| error.kind == ErrorKind::Unknown);
             let Some((txn, client)) = doubt else { return Err(DECLINED) };
@@ -106,10 +113,18 @@ impl Tree {
                 _ => return Err(self.lose_to(node, FuseError::IO)),
             }
         }
+        if empties {
+            self.losses.forget(node.inode);
+        }
+        self.note_own_successor(node, txn);
         let state = &mut *node.state.lock();
         state.note_committed(layer.size, txn, self.tick());
-        state.note_written(layer.size, layer.times.mtime_ns.unwrap_or(state.stat.mtime_ns), false);
-        (state.base, state.spill) = (None, None);
+        state.note_written(
+            layer.size,
+            layer.times.mtime_ns.filter(|_| self.is_transaction).unwrap_or(state.stat.mtime_ns),
+            false,
+        );
+        (state.base, state.spill, state.open, state.sealed) = Default::default();
         Ok(bytes)
     }
 }

@@ -153,7 +153,7 @@ impl Filesystem for Dispatch {
 
     fn read(
         &self,
-        _: &Request,
+        request: &Request,
         _: INodeNo,
         handle: FileHandle,
         offset: u64,
@@ -162,7 +162,7 @@ impl Filesystem for Dispatch {
         _: Option<LockOwner>,
         reply: ReplyData,
     ) {
-        let (tree, file) = (self.tree.clone(), self.tree.file(handle));
+        let (tree, file, thread) = (self.tree.clone(), self.tree.file(handle), request.pid());
         self.serve(async move {
             yield_before_copying(size as usize).await;
             let range = offset..offset + u64::from(size);
@@ -171,7 +171,11 @@ impl Filesystem for Dispatch {
                     Err(_) if is_past(handle.0) => {
                         tree.snapshots.file(handle)?.read(range, &tree.read_ahead_budget).await
                     }
-                    file => tree.read(&*file?, range).await,
+                    file => {
+                        let file = file?;
+                        tree.secure_if_mapped(&file, thread).await?;
+                        tree.read(&file, range).await
+                    }
                 }
             };
             match tree.watch("read", read).await {

@@ -3,6 +3,9 @@
 //! Each visit is a thread that opens a node by a hidden name, which only such threads are shown. It first gives up its share
 //! in our descriptors. So if we are killed the connection closes, which ends its wait.
 //!
+//! The mount may have been moved, and is then looked for. If it has been detached, as by `umount -l`, only the descriptors of its
+//! programs still lead there. One of our own would keep `umount` from succeeding. A visit can fail, and then proves nothing.
+//!
 //! Most visits take the kernel's lock on the file. So a request may wait for one only if the kernel sends it without that
 //! lock or a folder's, as it does `OPEN`, `FLUSH`, `RELEASE` and `SETLK`. Nobody may wait while holding a file's turn.
 
@@ -10,20 +13,24 @@ use std::cmp;
 use std::ffi::OsStr;
 use std::fs::File;
 use std::io;
-use std::os::fd::OwnedFd;
-use std::os::unix::fs::FileExt;
-use std::path::PathBuf;
+use std::os::fd::{AsRawFd, OwnedFd};
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
 use fuser::{FileHandle, INodeNo};
 use nix::libc;
 use nix::sys::signal::SigSet;
+use pactfs_types::InodeId;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
-use rustix::fs::{AtFlags, StatxFlags, statx};
+use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
+
+use crate::nodes::{Node, usual_number};
+use crate::processes::{Descriptor, KernelFile, mount_point, with_heirs};
 
 /// The folder of the hidden names. The kernel keeps it, so that a visit needs no lock on the top folder.
 pub const DOOR_FOLDER: INodeNo = INodeNo(u64::MAX - 1);
@@ -35,32 +42,49 @@ pub enum Errand {
     /// Has the kernel write back what was stored through mappings, and send an `FSYNC` between two writes. It also proves
     /// that an `unlink` which was under way has finished.
     Collect,
-    /// Writes `rest` at the old `end`, and then the last byte of the new `size` if that lies further on. We discard both.
+    /// Writes `rest` at the old `end`, and then the `last` byte of the new `size` if that lies further on. We discard both.
     ///
     /// A file must grow only so. Given a new size in any answer, the kernel clears or drops pages that a reader may be about to
     /// copy up to a later size.
-    Move { end: u64, rest: Bytes, size: u64, drops_pages: bool },
+    Move { end: u64, rest: Bytes, size: u64, last: u8, drops_pages: bool },
     /// Only has it drop its pages. That takes their locks, but not the file's.
     Purge,
     /// Fails as too large if the size that the kernel knows is above this. It takes no lock.
     CheckSize(u64),
 }
 
+#[derive(Clone, Copy, PartialEq)]
+enum Visitor {
+    KeepsPages,
+    DropsPages,
+    /// It asks for a descriptor's stat, so that we learn which node that has.
+    Probes(Option<INodeNo>),
+}
+
 #[derive(Clone)]
 pub struct Door {
+    /// The mount's minor device number, once it is mounted.
+    pub device: Arc<OnceLock<u32>>,
     pub mounted_on: PathBuf,
     /// The descriptor that `mounted_on` names, if it is below `/proc/self/fd`.
     top: Option<Weak<OwnedFd>>,
     name: String,
     is_introduced: Arc<AtomicBool>,
-    /// The threads that are visiting, and whether each has come to drop pages.
-    visitors: Arc<Mutex<FxHashMap<u32, bool>>>,
+    /// By thread.
+    visitors: Arc<Mutex<FxHashMap<u32, Visitor>>>,
 }
 
 impl Door {
     pub fn new(mounted_on: PathBuf) -> Self {
         let name = format!(".pactfs-door-{:032x}", rand::random::<u128>());
-        Self { mounted_on, top: None, name, is_introduced: Arc::default(), visitors: Arc::default() }
+        Self {
+            device: Arc::default(),
+            mounted_on,
+            top: None,
+            name,
+            is_introduced: Arc::default(),
+            visitors: Arc::default(),
+        }
     }
 
     pub fn through(self, top: Weak<OwnedFd>) -> Self {
@@ -71,7 +95,7 @@ impl Door {
     pub fn introduce(&self) {
         if !self.is_introduced.swap(true, Ordering::Relaxed) {
             let door = self.clone();
-            tokio::spawn(async move { door.visit(INodeNo(0), Errand::Purge).await });
+            tokio::spawn(async move { door.enter(INodeNo(0), InodeId::ROOT, Vec::new(), Errand::Purge).await });
         }
     }
 
@@ -80,7 +104,24 @@ impl Door {
     }
 
     pub fn drops_pages(&self, thread: u32) -> bool {
-        self.visitors.lock().get(&thread) == Some(&true)
+        self.visitors.lock().get(&thread) == Some(&Visitor::DropsPages)
+    }
+
+    /// For a request for a stat. Returns whether it was only a probe, which needs no answer.
+    pub fn note_probe(&self, thread: u32, node: INodeNo) -> bool {
+        let mut visitors = self.visitors.lock();
+        let Some(Visitor::Probes(found)) = visitors.get_mut(&thread) else { return false };
+        *found = Some(node);
+        true
+    }
+
+    pub fn kernel_file(&self, inode: InodeId) -> KernelFile {
+        KernelFile { device: self.device.get().copied().unwrap_or(0), first_number: usual_number(inode).0 }
+    }
+
+    /// Where it is mounted now.
+    pub fn mount_point(&self) -> Option<PathBuf> {
+        mount_point(*self.device.get()?)
     }
 
     /// The node that a visitor means by a name.
@@ -92,8 +133,61 @@ impl Door {
         }
     }
 
-    pub async fn visit(&self, node: INodeNo, errand: Errand) -> io::Result<()> {
-        let (path, visitors) = (self.mounted_on.join(&self.name).join(node.0.to_string()), self.visitors.clone());
+    pub async fn visit(&self, node: &Node, errand: Errand) -> io::Result<()> {
+        let openers = Vec::from_iter(node.state.lock().files.iter().filter_map(|file| file.process));
+        self.enter(node.number, node.inode, openers, errand).await
+    }
+
+    /// A process's descriptors of a file, with their nodes.
+    pub async fn descriptors_in(&self, process: u32, inode: InodeId) -> io::Result<Vec<(Descriptor, INodeNo)>> {
+        self.on_own_thread(move |door, thread| Ok(door.probe(thread, process, inode))).await
+    }
+
+    async fn enter(&self, node: INodeNo, inode: InodeId, openers: Vec<u32>, errand: Errand) -> io::Result<()> {
+        let drops_pages = matches!(errand, Errand::Move { drops_pages: true, .. } | Errand::Purge);
+        let writes = matches!(errand, Errand::Move { .. });
+        let visit = move |door: &Self, thread| {
+            let open = |path: &Path| {
+                door.visitors
+                    .lock()
+                    .insert(thread, if drops_pages { Visitor::DropsPages } else { Visitor::KeepsPages });
+                File::options().read(!writes).write(writes).open(path)
+            };
+            let open_below = |top: &Path| open(&top.join(&door.name).join(node.0.to_string()));
+            // Its number may pass to another file at any time, so we take hold of it before we ask what it is.
+            let reopen = |theirs: Descriptor| {
+                let held = File::options().read(true).custom_flags(libc::O_PATH).open(theirs.path()).ok()?;
+                let path = PathBuf::from(format!("/proc/thread-self/fd/{}", held.as_raw_fd()));
+                (door.node_at(thread, &path)? == node).then(|| open(&path))
+            };
+            let file = open_below(&door.mounted_on).or_else(|error| open_below(&door.mount_point().ok_or(error)?));
+            let file = file.or_else(|error| {
+                let mut users = openers.into_iter().flat_map(with_heirs);
+                let reopen_in = |user| door.kernel_file(inode).descriptors_in(user).into_iter().find_map(reopen);
+                users.find_map(reopen_in).ok_or(error)?
+            });
+            run(&file?, errand)
+        };
+        self.on_own_thread(visit).await
+    }
+
+    fn probe(&self, thread: u32, process: u32, inode: InodeId) -> Vec<(Descriptor, INodeNo)> {
+        let descriptors = self.kernel_file(inode).descriptors_in(process).into_iter();
+        descriptors.filter_map(|it| Some((it, self.node_at(thread, &it.path())?))).collect()
+    }
+
+    fn node_at(&self, thread: u32, path: &Path) -> Option<INodeNo> {
+        self.visitors.lock().insert(thread, Visitor::Probes(None));
+        _ = statx(CWD, path, AtFlags::STATX_FORCE_SYNC, StatxFlags::SIZE);
+        if let Visitor::Probes(found) = self.visitors.lock().get(&thread)? { *found } else { None }
+    }
+
+    /// `work` is given its thread's number.
+    async fn on_own_thread<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&Self, u32) -> io::Result<T> + Send + 'static,
+    ) -> io::Result<T> {
+        let door = self.clone();
         // Its number must not pass to another file during the visit.
         let top = self.top.as_ref().map(|top| top.upgrade().ok_or(io::ErrorKind::NotConnected)).transpose()?;
         let visit = move || {
@@ -104,10 +198,8 @@ impl Door {
                 return Err(io::Error::last_os_error());
             }
             let thread = rustix::thread::gettid().as_raw_pid() as u32;
-            visitors.lock().insert(thread, matches!(errand, Errand::Move { drops_pages: true, .. } | Errand::Purge));
-            let writes = matches!(errand, Errand::Move { .. });
-            let done = File::options().read(!writes).write(writes).open(path).and_then(|file| run(&file, errand));
-            visitors.lock().remove(&thread);
+            let done = work(&door, thread);
+            door.visitors.lock().remove(&thread);
             done
         };
         let joined = tokio::task::spawn_blocking(move || {
@@ -121,12 +213,12 @@ impl Door {
 fn run(file: &File, errand: Errand) -> io::Result<()> {
     match errand {
         Errand::Collect => file.sync_data(),
-        Errand::Move { end, rest, size, .. } => {
+        Errand::Move { end, rest, size, last, .. } => {
             file.write_all_at(&rest, end)?;
             match size.cmp(&(end + rest.len() as u64)) {
                 cmp::Ordering::Less => file.set_len(size),
                 cmp::Ordering::Equal => Ok(()),
-                cmp::Ordering::Greater => file.write_all_at(&[0], size - 1),
+                cmp::Ordering::Greater => file.write_all_at(&[last], size - 1),
             }
         }
         Errand::Purge => Ok(()),

@@ -1,49 +1,56 @@
-//! Fencing: a process that holds an exclusive lock changes names in the session that holds the lock.
+//! Fencing: a process that works under an exclusive lock makes its changes in the session that holds the lock.
 //!
 //! A lock often guards more than its own file. SQLite commits by removing its journal, and a program whose mount had been
 //! paused past its session would remove the journal of the lock's next holder. So such a program's changes fail, until it
-//! has given up the lock that it believes it has.
+//! has given up the lock that it believes it has. `lock_users` says who works under a lock.
 
-use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use pactfs_client::LockHolder;
 use pactfs_types::InodeId;
 use parking_lot::Mutex;
 
 use crate::lock_table::Owner;
-use crate::processes::is_thread_of;
 
-/// By tenant and process. The oldest lock of each comes first.
 #[derive(Default)]
-pub struct Fences(Mutex<BTreeMap<(usize, u32), Vec<Fence>>>);
+pub struct Fences {
+    /// The oldest comes first. No later one's session ends before its.
+    all: Mutex<Vec<Fence>>,
+    changes: AtomicU64,
+}
 
-struct Fence {
-    file: InodeId,
-    owner: Owner,
-    holder: LockHolder,
+#[derive(Clone)]
+pub struct Fence {
+    pub file: InodeId,
+    pub owner: Owner,
+    /// The one that asked for the lock, and the one that opened the file.
+    pub processes: [u32; 2],
+    pub holder: LockHolder,
 }
 
 impl Fences {
     /// One that is there already stays, even if its session has ended.
-    pub fn add(&self, file: InodeId, owner: Owner, process: u32, holder: LockHolder) {
-        let mut processes = self.0.lock();
-        let fences = processes.entry((owner.tenant, process)).or_default();
-        if !fences.iter().any(|fence| (fence.file, fence.owner) == (file, owner)) {
-            fences.push(Fence { file, owner, holder });
+    pub fn add(&self, fence: Fence) {
+        let mut all = self.all.lock();
+        if !all.iter().any(|other| (other.file, other.owner) == (fence.file, fence.owner)) {
+            all.push(fence);
+            self.changes.fetch_add(1, Ordering::SeqCst);
         }
     }
 
     pub fn remove(&self, file: InodeId, owner: Owner) {
-        self.0.lock().retain(|_, fences| {
-            fences.retain(|fence| (fence.file, fence.owner) != (file, owner));
-            !fences.is_empty()
-        });
+        let mut all = self.all.lock();
+        if let Some(place) = all.iter().position(|fence| (fence.file, fence.owner) == (file, owner)) {
+            all.remove(place);
+            self.changes.fetch_add(1, Ordering::SeqCst);
+        }
     }
 
-    /// The session of the oldest exclusive lock that the thread's process holds. No later one ends before it.
-    pub fn of_thread(&self, tenant: usize, thread: u32) -> Option<LockHolder> {
-        let processes = self.0.lock();
-        let mut own = processes.range((tenant, 0)..=(tenant, u32::MAX));
-        own.find(|((_, process), _)| is_thread_of(*process, thread)).map(|(_, fences)| fences[0].holder.clone())
+    pub fn changes(&self) -> u64 {
+        self.changes.load(Ordering::SeqCst)
+    }
+
+    pub fn of_tenant(&self, tenant: usize) -> Vec<Fence> {
+        self.all.lock().iter().filter(|fence| fence.owner.tenant == tenant).cloned().collect()
     }
 }

@@ -97,17 +97,20 @@ impl KernelRequests {
         self.tree.tenants.of_account(request.account).await
     }
 
-    /// The caller, for a change of names: within its [fence](crate::fences), if it has one.
+    /// The caller, for a change of names or attributes: within its [fence](crate::fences), if it has one.
     async fn changer(&self, request: &Call) -> fault::Result<Arc<Tenant>> {
         let tenant = self.caller(request).await?;
-        let Some(holder) = self.tree.fences.of_thread(tenant.number, request.thread) else { return Ok(tenant) };
+        self.tree.check_not_ended()?;
+        let Some(holder) = self.tree.fence_of(tenant.number, request.thread).await else { return Ok(tenant) };
         Ok(Arc::new(Tenant { number: tenant.number, files: holder.files(), client: tenant.client.clone() }))
     }
 
     /// A file that is opened for writing after the lock has been lost could be its next holder's.
     async fn check_fence(&self, request: &Call, file: &OpenFile) -> fault::Result<()> {
-        let holder = self.tree.fences.of_thread(file.grip.tenant.number, request.thread);
-        match holder.filter(|_| file.access.write) {
+        if !file.access.write {
+            return Ok(());
+        }
+        match self.tree.fence_of(file.grip.tenant.number, request.thread).await {
             Some(holder) if holder.has_expired().await => {
                 tracing::warn!("{} may not be written by a program that has lost its lock", describe(&file.node));
                 self.tree.abandon(file, FuseError::IO).await
@@ -129,6 +132,10 @@ impl KernelRequests {
 
     /// For how long the kernel may keep what we know of a node.
     fn time_to_keep(&self, node: &Node) -> Duration {
+        // SQLite takes an empty journal for none, and a lock cannot make the kernel forget a stat.
+        if node.kind == Kind::File && node.state.lock().stat.size == 0 {
+            return Duration::ZERO;
+        }
         let is_for_all = matches!(self.tree.tenants, Tenants::All(_));
         let time = if is_for_all || !node.unlinking.is_closed() { Duration::ZERO } else { self.tree.trust_left(node) };
         // What this mount writes through another version must show at once.
@@ -279,7 +286,7 @@ impl KernelRequests {
             (None, Some(file)) if size == 0 && file.node.number == node.number && is_callers(&file).await => {
                 self.tree.truncate(&file, size, true).await
             }
-            (None, _) => self.tree.truncate_by_path(&self.caller(request).await?, node, size).await,
+            (None, _) => self.tree.truncate_by_path(&self.changer(request).await?, node, size).await,
         }
     }
 
@@ -353,6 +360,10 @@ impl KernelRequests {
                 let attributes = bare_folder(SNAPSHOTS_FOLDER, 0o555);
                 return Ok(KernelEntry { stat_time: Duration::ZERO, name_time: self.folder_name_time, attributes });
             }
+            Err(FuseError(Errno::ENOENT)) => {
+                self.tree.threads.note_missing(request.thread, &link.name);
+                return Err(Errno::ENOENT);
+            }
             found => self.answer(request, found)?,
         };
         if node.kind.is_special() && matches!(self.tree.tenants, Tenants::All(_)) {
@@ -367,7 +378,9 @@ impl KernelRequests {
         ino: INodeNo,
         handle: Option<FileHandle>,
     ) -> Result<(Duration, FileAttr)> {
-        if ino == SNAPSHOTS_FOLDER {
+        if self.tree.door.note_probe(request.thread, ino) {
+            return Err(Errno::ENODATA);
+        } else if ino == SNAPSHOTS_FOLDER {
             return Ok((Duration::ZERO, bare_folder(ino, 0o555)));
         } else if is_past(ino.0) {
             let node = self.tree.snapshots.node(ino)?;
@@ -391,6 +404,7 @@ impl KernelRequests {
             self.tree.refresh(self.caller(request), &node).await?;
             has_true_links = tokio::time::timeout(DOOR_TIME_MAX, node.unlinking.closed()).await.is_ok();
         }
+        node.check_may_be_followed(handle, request.thread)?;
         let size = node.size_when_grown().await;
         let stat = if has_true_links { self.tree.shown(&node) } else { self.kernels_stat(&node) };
         Ok(self.attributes(&node, &Stat { size, ..stat }))
@@ -416,7 +430,7 @@ impl KernelRequests {
                 None => {
                     let Some(change) = self.owner_ids.change(&asked, &self.tree.shown(&node)) else { return Ok(()) };
                     let takes_owner = takes_owner(&asked) || change.owner.is_some() || change.group.is_some();
-                    match self.tree.set_attributes(&*self.caller(request).await?, &node, change, takes_owner).await {
+                    match self.tree.set_attributes(&*self.changer(request).await?, &node, change, takes_owner).await {
                         Err(FuseError(Errno::EACCES)) if takes_owner => Err(FuseError(Errno::EPERM)),
                         set => set,
                     }
@@ -447,7 +461,8 @@ impl KernelRequests {
             let stored = self.tree.snapshots.read_link(&tenant, ino).await?;
             return Ok(self.tree.site_links.shown(&tenant.files, stored).await.map_err(FuseError::from)?.into());
         }
-        Ok(self.tree.read_link(&*self.caller(request).await?, &*self.tree.node(ino)?).await?.into())
+        let target = self.tree.read_link(&*self.caller(request).await?, &*self.tree.node(ino)?).await;
+        Ok(self.answer(request, target)?.into())
     }
 
     pub async fn mkdir(&self, request: &Call, parent: INodeNo, name: &OsStr, mode: Mode) -> Result<KernelEntry> {
@@ -486,7 +501,8 @@ impl KernelRequests {
 
     pub async fn link(&self, request: &Call, ino: INodeNo, parent: INodeNo, name: &OsStr) -> Result<KernelEntry> {
         let (node, link) = (self.tree.node(ino)?, self.link_at(parent, name)?);
-        self.answer(request, self.tree.link(&*self.changer(request).await?, &node, &link).await)?;
+        let is_retry = self.tree.threads.end_path(request.thread).is_some();
+        self.answer(request, self.tree.link(&*self.changer(request).await?, &node, &link, is_retry).await)?;
         Ok(self.entry(&node))
     }
 
@@ -526,6 +542,10 @@ impl KernelRequests {
             return Err(Errno::EINVAL);
         }
         let (old, new) = (self.link_at(parent, name)?, self.link_at(new_parent, new_name)?);
+        let hides_snapshots = new_parent == INodeNo::ROOT && new_name == SNAPSHOTS_NAME && !self.tree.is_transaction;
+        if hides_snapshots && self.tree.nodes.lock().at(&new).is_none() {
+            return Err(READ_ONLY.into());
+        }
         Ok(self.tree.rename(&*self.changer(request).await?, &old, &new, flags.is_empty()).await?)
     }
 
@@ -564,6 +584,7 @@ impl KernelRequests {
     pub async fn flush(&self, request: &Call, handle: FileHandle, owner: LockOwner) -> Result<()> {
         let Ok(file) = self.tree.file(handle) else { return Ok(()) };
         let flushed = match file.access.write {
+            true if self.tree.awaits_first_write(&file, request.thread).await => Ok(()),
             true if self.tree.is_written_behind(&file) => file.node.state.lock().check_no_loss(),
             true => self.tree.flush(&file.node, Some(request.thread)).await,
             false => Ok(()),
@@ -574,6 +595,7 @@ impl KernelRequests {
         // Any child that has inherited the descriptor causes a flush, and ignores its result. So nobody counts as told.
         if flushed.is_err() {
             file.note_failed_close();
+            file.node.state.lock().has_failed_a_close = true;
         }
         Ok(flushed.and(unlocked).and(file.check_not_overtaken())?)
     }
@@ -585,7 +607,7 @@ impl KernelRequests {
         let node = self.tree.node(ino)?;
         {
             let state = &mut *node.state.lock();
-            if state.is_private {
+            if state.is_private && handle != DOOR_HANDLE {
                 return Ok(state.check_no_loss()?);
             }
             state.seal();
@@ -707,12 +729,12 @@ impl KernelRequests {
             XattrFlags::XATTR_REPLACE => XattrChange::Replace(value),
             _ => XattrChange::Set(value),
         };
-        Ok(self.tree.change_xattr(&*self.caller(request).await?, &*self.tree.node(ino)?, name, change).await?)
+        Ok(self.tree.change_xattr(&*self.changer(request).await?, &*self.tree.node(ino)?, name, change).await?)
     }
 
     pub async fn removexattr(&self, request: &Call, ino: INodeNo, name: &OsStr) -> Result<()> {
         let (name, node) = (xattr_name(name)?, self.tree.node(ino)?);
-        Ok(self.tree.change_xattr(&*self.caller(request).await?, &node, name, XattrChange::Remove).await?)
+        Ok(self.tree.change_xattr(&*self.changer(request).await?, &node, name, XattrChange::Remove).await?)
     }
 
     /// Programs open folders just to sync or enter them, so this must not read the listing.

@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Instant;
 
 use bytes::{Bytes, BytesMut};
-use pactfs_client::Change;
+use pactfs_client::{Change, LockHolder};
 use pactfs_types::FsPath;
 use pactfs_types::op::{AttributeChange, Op, Piece, WriteAt};
 
@@ -88,9 +88,15 @@ pub struct Layer {
     pub begun: Instant,
     /// If so it can be committed at the file's true end, whatever others have done.
     pub only_appends: bool,
+    /// Whether its last edit was an append, of which more may be on its way.
+    pub ends_in_append: bool,
+    /// The session of a lock on some file, under which it was appended to. It commits only while that lasts.
+    pub fence: Option<LockHolder>,
     /// The file's, with this layer.
     pub size: u64,
     pub times: AttributeChange,
+    /// Whether a program has named the time of modification.
+    pub has_chosen_time: bool,
     /// The sum of all its writes, overwritten ones too.
     pub written_bytes: usize,
     /// Nothing of what lies beneath shows from here on.
@@ -111,6 +117,9 @@ impl Layer {
             author,
             begun: Instant::now(),
             only_appends: true,
+            ends_in_append: false,
+            fence: None,
+            has_chosen_time: false,
             size,
             times: AttributeChange::written_at(now_ns()),
             written_bytes: 0,
@@ -124,6 +133,11 @@ impl Layer {
 
     pub fn is_full(&self) -> bool {
         self.written_bytes >= LAYER_BYTES_MAX || self.patches.len() >= PATCHES_MAX
+    }
+
+    /// Whether nothing is left of the bytes before it.
+    pub fn empties(&self) -> bool {
+        self.cut == Some(0)
     }
 
     /// For one that will never commit, and so must not keep other files' writers waiting.
@@ -226,8 +240,14 @@ impl Layer {
         Ok(stager.finish().await?.pieces)
     }
 
+    /// The file's, if others come to see this layer at `time_ns`.
+    pub fn times_if_shown_at(&self, time_ns: i64) -> AttributeChange {
+        let mtime_ns = self.times.mtime_ns.filter(|_| self.has_chosen_time).or(Some(time_ns));
+        AttributeChange { mtime_ns, ctime_ns: Some(time_ns), ..self.times.clone() }
+    }
+
     /// `staged` is what [`Self::stage`] gave.
-    pub fn ops(&self, path: &FsPath, mut staged: Vec<Piece>) -> Vec<Op> {
+    pub fn ops(&self, path: &FsPath, mut staged: Vec<Piece>, times: AttributeChange) -> Vec<Op> {
         staged.reverse();
         let mut ops = Vec::from_iter(self.cut.map(|size| Op::Truncate { path: path.clone(), size }));
         if self.floor > self.cut.unwrap_or(0) {
@@ -248,7 +268,7 @@ impl Layer {
         }
         // Namenodes that are full still take a truncation, if it sets no other time.
         let only_cuts = matches!(ops[..], [Op::Truncate { .. }]);
-        let change = AttributeChange { ctime_ns: self.times.ctime_ns.filter(|_| !only_cuts), ..self.times.clone() };
+        let change = AttributeChange { ctime_ns: times.ctime_ns.filter(|_| !only_cuts), ..times };
         ops.push(Op::SetAttributes { path: path.clone(), change });
         ops
     }
@@ -299,11 +319,13 @@ mod tests {
     fn committed_size(size_before: u64, layer: &Layer) -> u64 {
         let stream = Piece { block_index: 0, offset: 0, bytes: u32::MAX };
         let in_place = Layer { only_appends: false, ..layer.clone() };
-        in_place.ops(&FsPath::root(), vec![stream]).into_iter().fold(size_before, |before, op| match op {
-            Op::Truncate { size, .. } => size,
-            Op::Extend { size, .. } => before.max(size),
-            Op::Write { at: WriteAt::Offset(start), pieces, .. } => before.max(start + u64::from(pieces[0].bytes)),
-            _ => before,
+        in_place.ops(&FsPath::root(), vec![stream], layer.times.clone()).into_iter().fold(size_before, |before, op| {
+            match op {
+                Op::Truncate { size, .. } => size,
+                Op::Extend { size, .. } => before.max(size),
+                Op::Write { at: WriteAt::Offset(start), pieces, .. } => before.max(start + u64::from(pieces[0].bytes)),
+                _ => before,
+            }
         })
     }
 

@@ -2,7 +2,7 @@
 //!
 //! A node is *secured* once it has been found to be the newest version under the file's lease. Until then it takes only
 //! appends. The lease spares writers the refusal of their commits, and nothing else rests on it. It is kept for as long as
-//! the file is open for writing in place, unless another client wants it and our writers are idle.
+//! the file is open for writing in place, unless another client wants it and our writers are idle and have [no mapping](crate::mappings).
 //!
 //! A transaction takes no lease, so that tasks can overwrite parts of one file side by side. It has its commands refused
 //! instead, by a [`Guard`].
@@ -65,6 +65,15 @@ impl Tree {
         self.secure_for(file, Guard::InPlace, Occasion::Edit).await
     }
 
+    /// Call this before a read, which may be for a page that is about to be stored to.
+    pub async fn secure_if_mapped(self: &Arc<Self>, file: &OpenFile, thread: u32) -> Result<()> {
+        if self.is_mapped_late(file, thread).await {
+            self.secure(file).await?;
+            file.node.state.lock().has_given_way = false;
+        }
+        Ok(())
+    }
+
     async fn secure_for(self: &Arc<Self>, file: &OpenFile, guard: Guard, occasion: Occasion) -> Result<()> {
         let (node, grip, deadline) = (&file.node, &file.grip, Instant::now() + self.timeout);
         let leasing = timeout(self.timeout, node.shared.leasing.lock());
@@ -125,7 +134,7 @@ impl Tree {
                 (is_meant(&state) && (state.is_secured || state.has_writes_in_place()), state.may_have_stores())
             };
             if is_due && may_have_stores {
-                _ = timeout(DOOR_TIME_MAX, self.door.visit(other.number, Errand::Collect)).await;
+                _ = timeout(DOOR_TIME_MAX, self.door.visit(&other, Errand::Collect)).await;
             }
             if is_due && self.await_seal(&other, None, DOOR_TIME_MAX).await {
                 _ = self.commit(&other).await;
@@ -313,8 +322,17 @@ impl Tree {
                         let state = version.state.lock();
                         state.is_secured || state.has_writes_in_place()
                     });
-                    join_all(in_place.map(|version| tree.collect(version))).await;
-                    node.shared.tenure.lock().iter_mut().for_each(|tenure| tenure.emptying = Emptying::Done);
+                    let vacate = async |version: &Arc<Node>| {
+                        let is_free = tree.vacate_mappings(version).await;
+                        if !is_free || (tree.collect(version).await.is_err() && version.state.lock().is_secured) {
+                            tree.note_opened(version);
+                            return false;
+                        }
+                        true
+                    };
+                    let is_free = join_all(in_place.map(vacate)).await.into_iter().all(|is_free| is_free);
+                    let emptying = if is_free { Emptying::Done } else { Emptying::NotBegun };
+                    node.shared.tenure.lock().iter_mut().for_each(|tenure| tenure.emptying = emptying);
                     tree.lease_news.notify_one();
                 });
             }

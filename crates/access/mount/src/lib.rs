@@ -12,14 +12,15 @@
 //! | `tree`, `nodes`, `state`, `stats` | what the mount holds, and the numbers by which the kernel knows it |
 //! | `names`, `changes`, `recall`, `listing_cache`, `site_links` | names, attributes, and what is remembered of them |
 //! | `opening`, `open_file`, `opener`, `reading`, `read_ahead`, `spill` | open files, and what they read |
-//! | `writing`, `layer`, `commits`, `copying`, `upkeep`, `logs`, `log_copies` | what has yet to commit, and committing it |
-//! | `leases`, `tenure`, `locks`, `lock_table`, `fences` | keeping other clients out |
+//! | `writing`, `appends`, `layer`, `commits`, `losses`, `copying`, `upkeep`, `logs`, `log_copies` | what has yet to commit, and committing it |
+//! | `leases`, `tenure`, `mappings`, `locks`, `lock_table`, `lock_users`, `fences`, `wal` | keeping other clients out |
 //! | `door`, `following`, `reloading`, `holding` | system calls on our own mount, and moving a node on to a newer version |
 //! | `snapshots` | `/.snapshots`, which is read-only |
 //! | `data` | a second, read-only filesystem, which a worker serves to its tasks |
 //! | `attributes`, `fault` | stats, owners and errors as POSIX has them |
 //! | `trouble` | calls that have failed through no fault of their program's |
 
+mod appends;
 mod attributes;
 mod call;
 mod changes;
@@ -41,10 +42,13 @@ mod leases;
 mod listing_cache;
 mod listings;
 mod lock_table;
+mod lock_users;
 mod locks;
 mod log_copies;
 mod logs;
 mod long_listing;
+mod losses;
+mod mappings;
 mod names;
 mod nodes;
 mod open_file;
@@ -68,6 +72,7 @@ mod threads;
 mod tree;
 mod trouble;
 mod upkeep;
+mod wal;
 mod writing;
 
 use pactfs_client::{Client, Files};

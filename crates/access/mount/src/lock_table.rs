@@ -3,10 +3,11 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+use fuser::FileHandle;
 use pactfs_client::LockHolder;
 use pactfs_types::open_files::{Lock, LockKind};
 use parking_lot::Mutex;
-use rangemap::RangeMap;
+use rangemap::{RangeMap, RangeSet};
 use rustc_hash::FxHashMap;
 use tokio::sync::{Notify, watch};
 
@@ -19,10 +20,20 @@ pub struct Owner {
     pub tenant: usize,
 }
 
-#[derive(Clone, Default)]
+/// Who asked for an owner's first lock, and when.
+#[derive(Clone, Copy)]
+pub struct Taking {
+    pub process: u32,
+    pub thread: u32,
+    pub tick: u64,
+}
+
+#[derive(Clone)]
 struct Owned {
-    process: u32,
+    taking: Taking,
     is_exclusive: RangeMap<u64, bool>,
+    /// The open files that were brought up to date for it, and the ranges that it has held ever since.
+    covered: FxHashMap<FileHandle, RangeSet<u64>>,
 }
 
 #[derive(Clone, Default)]
@@ -32,13 +43,46 @@ impl Table {
     /// With the process that holds it.
     pub fn in_the_way(&self, owner: Owner, wanted: &Lock) -> Option<(Lock, u32)> {
         let others = self.0.iter().filter(|(other, _)| other.number != owner.number);
-        let mut locks =
-            others.flat_map(|(other, owned)| locks_of(other.kind, &owned.is_exclusive).map(|it| (it, owned.process)));
+        let mut locks = others
+            .flat_map(|(other, owned)| locks_of(other.kind, &owned.is_exclusive).map(|it| (it, owned.taking.process)));
         locks.find(|(lock, _)| lock.excludes(wanted))
     }
 
-    pub fn set(&mut self, owner: Owner, process: u32, range: Range<u64>, is_exclusive: bool) {
-        self.0.entry(owner).or_insert(Owned { process, ..Owned::default() }).is_exclusive.insert(range, is_exclusive);
+    pub fn set(&mut self, owner: Owner, taking: Taking, range: Range<u64>, is_exclusive: bool) {
+        let new = Owned { taking, is_exclusive: RangeMap::new(), covered: FxHashMap::default() };
+        self.0.entry(owner).or_insert(new).is_exclusive.insert(range, is_exclusive);
+    }
+
+    pub fn taking(&self, owner: Owner) -> Option<Taking> {
+        self.0.get(&owner).map(|owned| owned.taking)
+    }
+
+    /// From now on the owner may rely on what it reads by this open file.
+    pub fn cover(&mut self, owner: Owner, file: FileHandle) {
+        if let Some(owned) = self.0.get_mut(&owner) {
+            owned.covered.insert(file, owned.is_exclusive.iter().map(|(range, _)| range.clone()).collect());
+        }
+    }
+
+    pub fn uncover(&mut self, owner: Owner) {
+        self.0.entry(owner).and_modify(|owned| owned.covered.clear());
+    }
+
+    /// The ranges on which owners rely, through any of these open files.
+    pub fn relied_on(&self, files: &[FileHandle]) -> Vec<(Owner, Range<u64>)> {
+        let of_owner = |(&owner, owned): (&Owner, &Owned)| {
+            let ranges = files.iter().filter_map(|file| owned.covered.get(file)).flat_map(RangeSet::iter);
+            Vec::from_iter(ranges.map(|range| (owner, range.clone())))
+        };
+        self.0.iter().flat_map(of_owner).collect()
+    }
+
+    pub fn has_exclusive(&self) -> bool {
+        self.0.values().any(|owned| owned.is_exclusive.iter().any(|(_, &it)| it))
+    }
+
+    pub fn is_locked_at(&self, offset: u64) -> bool {
+        self.0.values().any(|owned| owned.is_exclusive.contains_key(&offset))
     }
 
     /// Whether the owner has a lock in the range, and if so whether that is exclusive.
@@ -60,14 +104,18 @@ impl Table {
     /// Leaves the owner nothing in the range but `kept`.
     pub fn reduce(&mut self, owner: Owner, range: Range<u64>, kept: &[Lock]) {
         if let Some(owned) = self.0.get_mut(&owner) {
-            owned.is_exclusive.remove(range);
+            owned.is_exclusive.remove(range.clone());
             owned.is_exclusive.extend(kept.iter().map(|lock| (lock.range.clone(), lock.is_exclusive)));
+            for gap in owned.is_exclusive.gaps(&range) {
+                owned.covered.values_mut().for_each(|ranges| ranges.remove(gap.clone()));
+            }
         }
         self.0.retain(|_, owned| !owned.is_exclusive.is_empty());
     }
 
-    pub fn has_fcntl_lock(&self, process: u32) -> bool {
-        self.0.iter().any(|(owner, owned)| owner.kind == LockKind::Fcntl && owned.process == process)
+    pub fn fcntl_owners(&self, process: u32) -> Vec<Owner> {
+        let own = self.0.iter().filter(|(owner, it)| owner.kind == LockKind::Fcntl && it.taking.process == process);
+        own.map(|(&owner, _)| owner).collect()
     }
 
     pub fn remove_tenant(&mut self, tenant: usize) {

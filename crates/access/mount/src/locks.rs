@@ -15,12 +15,15 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::call::Call;
 use crate::fault::{FuseError, Result};
-use crate::lock_table::Owner;
+use crate::fences::Fence;
+use crate::lock_table::{Owner, Taking};
 use crate::nodes::Node;
 use crate::open_file::OpenFile;
 use crate::opener::Stance;
+use crate::reloading::Obstacle;
 use crate::tenants::Grip;
 use crate::tree::{Tree, describe};
+use crate::wal::database_of;
 
 pub const WHOLE_FILE: Range<u64> = 0..u64::MAX;
 /// Between tries for a lock that another mount holds. It doubles each time.
@@ -50,6 +53,12 @@ impl Locking<'_> {
     fn held(&self) -> Option<bool> {
         self.file.node.shared.locks.table.lock().held(self.owner(), &self.range)
     }
+
+    /// Whether its owner had all this already. `kept` is what `acquire` gave.
+    fn adds_nothing(&self, is_exclusive: bool, kept: &[Lock]) -> bool {
+        let had = kept.iter().filter(|it| it.is_exclusive == is_exclusive).map(|it| it.range.end - it.range.start);
+        had.sum::<u64>() == self.range.end - self.range.start
+    }
 }
 
 impl Tree {
@@ -71,20 +80,41 @@ impl Tree {
         waits: bool,
     ) -> Result<()> {
         let (locks, covered) = (&asked.file.node.shared.locks, (asked.kind == LockKind::Fcntl).then_some(process));
-        self.enlist_lockers(asked.file, covered);
-        if asked.held() == Some(true) && !is_exclusive {
-            self.commit_under_lock(asked).await?;
+        let (node, taking) = (&asked.file.node, Taking { process, thread: request.thread, tick: self.tick() });
+        self.check_not_ended()?;
+        if covered.is_some() {
+            self.note_inherited_readers(node, process).await?;
         }
-        loop {
-            let kept = self.acquire(request, asked, is_exclusive, process, waits).await?;
-            let Some(obstacle) = self.catch_up(asked.file, covered).await.transpose() else { break };
-            self.release_range(asked, &kept).await?;
-            let held = obstacle?;
-            let freed = timeout(self.timeout, self.holding.freed(&held, process, self.tick()));
-            if !waits || request.interruptible(freed).await?.is_err() {
-                explain_refusal(&held);
-                return Err(if waits { FuseError::STALE } else { FuseError(Errno::EAGAIN) });
+        self.enlist_lockers(asked.file, covered);
+        match (asked.held(), is_exclusive) {
+            (Some(true), false) => self.commit_under_lock(asked, true).await?,
+            // Linux ends a shared `flock` before it gives the exclusive one, and this descriptor can undo nothing.
+            (Some(false), true) if covered.is_none() && !asked.file.access.write => {
+                locks.table.lock().uncover(asked.owner())
             }
+            _ => {}
+        }
+        let database = database_of(node, &asked.range).filter(|_| asked.held().is_none());
+        loop {
+            if database.is_some() && !locks.table.lock().is_locked_at(asked.range.start) {
+                self.acquire(request, asked, true, taking, waits).await?;
+            }
+            let mut kept = self.acquire(request, asked, is_exclusive, taking, waits).await?;
+            let mut caught_up = self.catch_up(asked.file, covered, &[asked.owner()], false).await;
+            if let Some(database) = &database {
+                kept.clear();
+                caught_up = self.catch_up_database(database, process).await.and(caught_up);
+            }
+            let obstacle = match caught_up.transpose() {
+                None => break,
+                Some(Ok(Obstacle::Locks(..))) if asked.adds_nothing(is_exclusive, &kept) => break,
+                Some(obstacle) => obstacle,
+            };
+            self.reduce(asked, &kept).await;
+            self.outwait(request, asked, obstacle?, process, waits).await?;
+        }
+        if !self.max_age.is_zero() {
+            self.forget_listings();
         }
         // HDF5 takes a file's size and then tries its lock, and overwrites a file that was empty. It has missed a writer, as
         // it would have found out a moment earlier.
@@ -92,10 +122,49 @@ impl Tree {
             return self.unlock(asked).await.and(Err(FuseError(Errno::EAGAIN)));
         }
         match locks.holder(&asked.file.grip.tenant).filter(|_| is_exclusive) {
-            Some(holder) => self.fences.add(asked.file.node.inode, asked.owner(), process, holder),
+            Some(holder) => {
+                let processes = [process, asked.file.process.unwrap_or(process)];
+                self.fences.add(Fence { file: node.inode, owner: asked.owner(), processes, holder });
+            }
             None => self.lift_fence(asked),
         }
-        Ok(())
+        self.check_not_ended()
+    }
+
+    async fn outwait(
+        &self,
+        request: &Call,
+        asked: &Locking<'_>,
+        obstacle: Obstacle,
+        process: u32,
+        waits: bool,
+    ) -> Result<()> {
+        let is_own = matches!(&obstacle, Obstacle::Locks(_, owners) if owners.contains(&asked.owner()));
+        let freed = async {
+            match &obstacle {
+                Obstacle::Reader(node) => self.holding.freed(node, process, self.tick()).await,
+                Obstacle::Locks(node, owners) => loop {
+                    let freed = node.shared.locks.freed.notified();
+                    if !node.relied_on().iter().any(|(owner, _)| owners.contains(owner)) {
+                        break;
+                    }
+                    freed.await;
+                },
+            }
+        };
+        if waits && !is_own && request.interruptible(timeout(self.timeout, freed)).await?.is_ok() {
+            return Ok(());
+        }
+        match &obstacle {
+            Obstacle::Reader(node) => explain_refusal(node),
+            Obstacle::Locks(..) if !waits && !is_own => {}
+            Obstacle::Locks(node, _) => tracing::warn!(
+                "a lock on {} is refused, since another client has changed what an earlier lock guards; \
+                 release the earlier lock, and read the file again",
+                describe(node)
+            ),
+        }
+        Err(if waits || is_own { FuseError::STALE } else { FuseError(Errno::EAGAIN) })
     }
 
     /// Gives what the owner would keep of the range if the lock were taken back.
@@ -104,7 +173,7 @@ impl Tree {
         request: &Call,
         asked: &Locking<'_>,
         is_exclusive: bool,
-        process: u32,
+        taking: Taking,
         waits: bool,
     ) -> Result<Vec<Lock>> {
         let (locks, began, mut gap) = (&asked.file.node.shared.locks, Instant::now(), TRY_GAPS.start);
@@ -112,7 +181,7 @@ impl Tree {
             locks.releasing.closed().await;
             let freed = locks.freed.notified();
             let kept = locks.table.lock().kept_without(asked.owner(), &asked.lock(is_exclusive));
-            let Some(is_local) = self.try_lock(asked, is_exclusive, process).await? else { return Ok(kept) };
+            let Some(is_local) = self.try_lock(asked, is_exclusive, taking).await? else { return Ok(kept) };
             if asked.kind == LockKind::Flock && asked.held().is_some() {
                 // As on Linux, or two who both convert a shared lock would wait for each other.
                 self.unlock(asked).await?;
@@ -135,7 +204,12 @@ impl Tree {
     }
 
     /// If it is refused: whether that is for a lock of this mount.
-    async fn try_lock(self: &Arc<Self>, asked: &Locking<'_>, is_exclusive: bool, process: u32) -> Result<Option<bool>> {
+    async fn try_lock(
+        self: &Arc<Self>,
+        asked: &Locking<'_>,
+        is_exclusive: bool,
+        taking: Taking,
+    ) -> Result<Option<bool>> {
         let (node, grip, tenant) = (&asked.file.node, &asked.file.grip, &asked.file.grip.tenant);
         let locks = &node.shared.locks;
         let _changing = locks.changing.lock().await;
@@ -144,7 +218,7 @@ impl Tree {
             return Ok(Some(true));
         }
         let before = table.union(tenant.number);
-        table.set(asked.owner(), process, asked.range.clone(), is_exclusive);
+        table.set(asked.owner(), taking, asked.range.clone(), is_exclusive);
         if let Some(client) = &tenant.client {
             let holder = if let Some(holder) = locks.holder(tenant) { holder } else { client.lock_holder().await? };
             match holder.set_locks(&grip.path, table.union(tenant.number)).await {
@@ -167,13 +241,20 @@ impl Tree {
                 }
             }
         }
-        *locks.table.lock() = table;
+        locks.table.lock().set(asked.owner(), taking, asked.range.clone(), is_exclusive);
         locks.freed.notify_waiters();
         Ok(None)
     }
 
-    async fn commit_under_lock(self: &Arc<Self>, asked: &Locking<'_>) -> Result<()> {
-        let node = &asked.file.node;
+    /// Commits what the lock's users have written, and with `whole_file` all that anybody has to the locked file.
+    async fn commit_under_lock(self: &Arc<Self>, asked: &Locking<'_>, whole_file: bool) -> Result<()> {
+        let taking = asked.file.node.shared.locks.table.lock().taking(asked.owner());
+        let own = if whole_file { self.commit_versions(&asked.file.node).await } else { Ok(()) };
+        let Some(taking) = taking.filter(|_| !self.is_transaction) else { return own };
+        own.and(self.commit_users_writes(asked.file, taking, whole_file).await)
+    }
+
+    async fn commit_versions(self: &Arc<Self>, node: &Node) -> Result<()> {
         for version in self.versions_of(node) {
             let is_written = {
                 let state = version.state.lock();
@@ -188,33 +269,43 @@ impl Tree {
 
     /// It is released even if this fails, which means that what was written under it has not committed.
     pub async fn unlock(self: &Arc<Self>, asked: &Locking<'_>) -> Result<()> {
-        let committed = self.release_range(asked, &[]).await;
+        let committed = self.release_range(asked).await;
         self.lift_fence(asked);
         committed
     }
 
-    async fn release_range(self: &Arc<Self>, asked: &Locking<'_>, kept: &[Lock]) -> Result<()> {
-        let (node, locks) = (&asked.file.node, &asked.file.node.shared.locks);
+    async fn release_range(self: &Arc<Self>, asked: &Locking<'_>) -> Result<()> {
+        let node = &asked.file.node;
         let check_no_loss = || if asked.file.access.write { node.state.lock().check_no_loss() } else { Ok(()) };
         // Its owner may believe that it holds a lock which was lost, with all that was written under it.
         let Some(was_exclusive) = asked.held() else { return check_no_loss() };
         let mut committed = Ok(());
-        if !self.is_transaction && (was_exclusive || node.state.lock().is_dirty()) {
-            committed = self.commit_under_lock(asked).await;
-            // They must not commit once another may have had the lock.
-            if committed.is_err() {
-                self.lose_dirty(node);
+        if !self.is_transaction {
+            let whole_file = was_exclusive || node.state.lock().is_dirty();
+            committed = self.commit_under_lock(asked, whole_file).await;
+            if whole_file {
+                // They must not commit once another may have had the lock.
+                if committed.is_err() {
+                    self.lose_dirty(node);
+                }
+                node.state.lock().busy_until = std::time::Instant::now();
+                committed = committed.and(check_no_loss());
             }
-            node.state.lock().busy_until = std::time::Instant::now();
-            committed = committed.and(check_no_loss());
+            committed = committed.and(self.check_not_ended());
         }
+        self.reduce(asked, &[]).await;
+        committed
+    }
+
+    /// Leaves the owner nothing of the range but `kept`.
+    async fn reduce(self: &Arc<Self>, asked: &Locking<'_>, kept: &[Lock]) {
+        let (node, locks) = (&asked.file.node, &asked.file.node.shared.locks);
         let _changing = locks.changing.lock().await;
         locks.table.lock().reduce(asked.owner(), asked.range.clone(), kept);
         if !self.report_locks(node, &asked.file.grip).await {
             self.report_locks_later(node, &asked.file.grip);
         }
         locks.freed.notify_waiters();
-        committed
     }
 
     fn lose_dirty(&self, node: &Node) {

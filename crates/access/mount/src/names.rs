@@ -11,7 +11,7 @@ use pactfs_types::op::{Answer, AttributeChange, Detail, Kind, Op, PAGE_MAX, Remo
 use pactfs_types::{FsPath, InodeId};
 
 use crate::attributes::now_ns;
-use crate::door::Errand;
+use crate::door::{DOOR_TIME_MAX, Errand};
 use crate::fault::{FuseError, Result};
 use crate::listing_cache::Asked;
 use crate::long_listing::LongListing;
@@ -39,8 +39,8 @@ pub struct Made {
 
 impl Tree {
     /// The kernel must be told of the node, or it must be given back. That holds for all here that give one.
-    pub async fn look_up(&self, tenant: &Tenant, link: &Link, thread: u32) -> Result<Arc<Node>> {
-        let this_try = self.threads.begin_lookup(thread);
+    pub async fn look_up(self: &Arc<Self>, tenant: &Tenant, link: &Link, thread: u32) -> Result<Arc<Node>> {
+        let this_try = self.threads.begin_lookup(thread, &link.name);
         let reserves = this_try != Try::First && !self.is_transaction;
         if this_try == Try::First
             && let Some(node) = self.recall_node(tenant, link).await?
@@ -51,11 +51,17 @@ impl Tree {
             // What we remember of the name has just proved stale.
             self.note_name(link, false);
         }
+        let mut has_committed = false;
         for _ in 0..TRIES_MAX {
             let files = if reserves { tenant.files.consistent().await? } else { tenant.files.clone() };
             let asked @ Asked { tick: asked_at, .. } = self.asking();
             let (path, answered) = self.run_at(&files, link, |path| vec![stat_op(path)]).await?;
             let stat = last_stat(answers_of(answered)?)?;
+            // The open that follows cannot ask for another try, so its snapshot must have what this mount has written.
+            if reserves && !std::mem::replace(&mut has_committed, true) && self.commit_appends(stat.inode, thread).await
+            {
+                continue;
+            }
             let mut nodes = self.nodes.lock();
             let Some(mut node) = nodes.remember(link, stat.clone(), asked_at) else { continue };
             if reserves && node.kind == Kind::File {
@@ -69,6 +75,17 @@ impl Tree {
             return Ok(node);
         }
         Err(FuseError::STALE)
+    }
+
+    /// Returns whether the file had any. It may not wait for the door.
+    async fn commit_appends(self: &Arc<Self>, file: InodeId, thread: u32) -> bool {
+        let mut versions = self.nodes.lock().of_inode(file);
+        versions.retain(|version| Some(version.state.lock()).is_some_and(|it| it.is_dirty() && !it.is_secured));
+        for version in &versions {
+            self.await_seal(version, Some(thread), DOOR_TIME_MAX).await;
+            _ = self.commit(version).await;
+        }
+        !versions.is_empty()
     }
 
     /// As `look_up`, if a listing has the answer.
@@ -156,7 +173,10 @@ impl Tree {
         }
     }
 
-    pub async fn link(self: &Arc<Self>, tenant: &Tenant, node: &Arc<Node>, link: &Link) -> Result<()> {
+    pub async fn link(self: &Arc<Self>, tenant: &Tenant, node: &Arc<Node>, link: &Link, is_retry: bool) -> Result<()> {
+        if !is_retry {
+            self.check_trusted_name(tenant, node).await?;
+        }
         self.commit_for_new_name(node).await?;
         let mut targets = known_paths(node);
         for _ in 0..TRIES_MAX {
@@ -222,15 +242,17 @@ impl Tree {
             }
         }
         // Its writer may have exited without hearing of the loss, so this caller is told instead.
-        let (lost, version) = (self.lost.lock().remove(&node.inode), node.state.lock().version);
-        let untold = lost.and_then(|lost| {
-            let state = lost.state.lock();
-            state.loss.filter(|_| state.has_untold_loss() && state.version == version)
-        });
-        untold.map_or(Ok(()), |fault| Err(if fault == FuseError::STALE { FuseError::IO } else { fault }))
+        self.losses.tell_of(node)
+    }
+
+    /// With a maximum age a lookup may have asked nobody, and the cluster will not hear of the name that it went by.
+    async fn check_trusted_name(&self, tenant: &Tenant, node: &Node) -> Result<()> {
+        let Some(Ok(path)) = (!self.max_age.is_zero()).then(|| node.path()) else { return Ok(()) };
+        tenant.files.run(vec![Op::Expect { path, inode: node.inode }]).await.map(drop).map_err(FuseError::of_known_file)
     }
 
     pub async fn read_link(&self, tenant: &Tenant, node: &Node) -> Result<String> {
+        self.check_trusted_name(tenant, node).await?;
         let target = node.state.lock().stat.target.clone().ok_or(FuseError(Errno::EINVAL))?;
         let target = self.site_links.shown(&tenant.files, target).await?;
         let Some(link) = node.names().into_iter().next() else { return Ok(target) };
@@ -322,7 +344,7 @@ impl Tree {
         }?;
         self.note_names_changed(&link.folder);
         if has_died {
-            self.lost.lock().remove(&node.inode);
+            self.losses.forget(node.inode);
         } else {
             self.note_names_changed(&node);
         }
@@ -334,7 +356,7 @@ impl Tree {
         }
         if let Some(unlinking) = unlinking {
             let tree = self.clone();
-            tokio::spawn(async move { drop((tree.door.visit(node.number, Errand::Collect).await, unlinking)) });
+            tokio::spawn(async move { drop((tree.door.visit(&node, Errand::Collect).await, unlinking)) });
         }
         Ok(())
     }

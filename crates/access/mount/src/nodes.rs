@@ -17,7 +17,7 @@ use pactfs_types::op::{Kind, Stat};
 use pactfs_types::{FsPath, InodeId, NAME_BYTES_MAX, PATH_BYTES_MAX, wire};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 
 use crate::fault::{FuseError, Result};
 use crate::lock_table::Locks;
@@ -45,6 +45,8 @@ pub struct Node {
     pub reloading: watch::Sender<()>,
     /// Each removal of a link holds a receiver until the kernel is known to have counted it.
     pub unlinking: watch::Sender<()>,
+    /// Ends a commit that is under way, when its writes are given up.
+    pub given_up: Notify,
     /// The one seen last comes first.
     names: Mutex<Vec<Link>>,
 }
@@ -237,6 +239,7 @@ impl Nodes {
             purging,
             reloading,
             unlinking,
+            given_up: Notify::new(),
             names,
         });
         others.push(node.clone());

@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
 
 use fuser::LockOwner;
+use pactfs_client::LockHolder;
 use parking_lot::Mutex;
 
 use crate::fault::{FuseError, Result};
@@ -18,6 +19,8 @@ pub struct OpenFile {
     pub node: Arc<Node>,
     /// With the base that it reads.
     pub read_ahead: Mutex<(Weak<Base>, ReadAhead)>,
+    /// The fence of the thread that last appended, with that thread and the fences' count of changes.
+    pub fence: Mutex<((u32, u64), Option<LockHolder>)>,
     /// The node's count of them when this was opened, until it has been asked about.
     resizings: Mutex<Option<u64>>,
     /// Whether a `close` has failed to commit its writes.
@@ -36,8 +39,16 @@ impl Deref for OpenFile {
 
 impl OpenFile {
     pub fn new(opener: Opener, node: Arc<Node>, resizings: u64) -> Arc<Self> {
-        let (read_ahead, has_failed_to_close, lock_owners) = Default::default();
-        Arc::new(Self { opener, node, read_ahead, resizings: Some(resizings).into(), has_failed_to_close, lock_owners })
+        let (read_ahead, fence, has_failed_to_close, lock_owners) = Default::default();
+        Arc::new(Self {
+            opener,
+            node,
+            read_ahead,
+            fence,
+            resizings: Some(resizings).into(),
+            has_failed_to_close,
+            lock_owners,
+        })
     }
 
     /// Whether another client has changed its size since it was opened. Only the first call can find that.

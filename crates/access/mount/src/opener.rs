@@ -41,6 +41,8 @@ pub struct Opener {
     pub is_maker: bool,
     /// The one that opened it.
     pub process: Option<u32>,
+    /// Those that are known to have inherited it.
+    pub heirs: Vec<u32>,
     pub stance: Stance,
     /// Whether its process has been [told](crate::tree::Tree::alerts_follower) that the file has been rewritten.
     pub is_alerted: bool,
@@ -53,7 +55,12 @@ impl Opener {
     }
 
     pub fn is_reader_in(&self, process: u32) -> bool {
-        self.access.read && self.process == Some(process)
+        self.access.read && (self.process == Some(process) || self.heirs.contains(&process))
+    }
+
+    /// Whether it can be mapped for writing.
+    pub fn may_store(&self) -> bool {
+        self.access.read && self.access.write
     }
 
     pub fn writes_in_place(&self) -> bool {

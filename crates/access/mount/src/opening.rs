@@ -18,6 +18,7 @@ use crate::names::Made;
 use crate::nodes::{Link, Node};
 use crate::open_file::OpenFile;
 use crate::opener::{Opener, Opening, Stance};
+use crate::processes::{inspect, is_thread_of};
 use crate::state::{Base, Verdict};
 use crate::stats::{last_stat, stat_op};
 use crate::tenants::{Grip, Tenant};
@@ -112,6 +113,9 @@ impl Tree {
             } else if access.read && state.reader().is_none() {
                 // Its last reader has just left.
                 continue;
+            }
+            if access.read && retry.is_none() && state.sound_size.is_some() {
+                return Err(FuseError::STALE);
             }
             let file = OpenFile::new(self.opener(grip, opening, false), node.clone(), state.resizings);
             state.files.push(file.opener.clone());
@@ -267,7 +271,17 @@ impl Tree {
 
     fn opener(&self, grip: Grip, Opening { access, appends, process }: Opening, is_maker: bool) -> Opener {
         let handle = FileHandle(self.tick());
-        Opener { handle, grip, access, appends, is_maker, process, stance: Stance::Holding, is_alerted: false }
+        Opener {
+            handle,
+            grip,
+            access,
+            appends,
+            is_maker,
+            process,
+            heirs: Vec::new(),
+            stance: Stance::Holding,
+            is_alerted: false,
+        }
     }
 
     fn register(&self, file: &Arc<OpenFile>) {
@@ -310,6 +324,19 @@ impl Tree {
             && file.node.state.lock().stat.size <= WRITTEN_BEHIND_BYTES_MAX
     }
 
+    /// For a `close`. A shell's `>` empties a file, copies the descriptor and closes the first, all before anything is written.
+    /// The truncation then waits for the writes, as it would with one descriptor.
+    pub async fn awaits_first_write(&self, file: &OpenFile, thread: u32) -> bool {
+        let is_only_emptied = file.node.state.lock().is_only_emptied();
+        let open_files = || self.versions_of(&file.node).iter().map(|it| it.state.lock().files.len()).sum::<usize>();
+        let shown = self.door.kernel_file(file.node.inode);
+        is_only_emptied
+            && !self.is_transaction
+            && file.process.is_some_and(|process| is_thread_of(process, thread))
+            && open_files() == 1
+            && inspect(move || !shown.descriptors_in(thread).is_empty()).await == Some(true)
+    }
+
     /// Undoes an open that the kernel has yet to hear of, and fails with `fault`.
     pub async fn abandon<T>(self: &Arc<Self>, file: &OpenFile, fault: FuseError) -> Result<T> {
         self.detach(file.handle)?;
@@ -329,8 +356,9 @@ impl Tree {
             match is_given_up {
                 // Its program has heard that they failed, and may have done something else about it.
                 Some((_, fault)) => {
-                    let _turn = node.shared.turn.lock().await;
                     self.lose(node, fault);
+                    node.given_up.notify_waiters();
+                    drop(node.shared.turn.lock().await);
                 }
                 None if self.is_written_behind(file) => {}
                 None if node.state.lock().is_dirty() => _ = self.commit(node).await,

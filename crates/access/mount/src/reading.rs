@@ -29,6 +29,8 @@ impl Tree {
             let range = range.start..range.end.min(state.stat.size);
             if range.is_empty() {
                 return Ok(Vec::new());
+            } else if state.is_broken_off && state.sound_size.is_some_and(|size| range.end > size) {
+                return Err(FuseError::STALE);
             }
             let layers = Vec::from_iter(state.layers().flat_map(|layer| layer.patches_in(&range)));
             (range, state.base.clone(), state.spill.clone(), layers)
@@ -68,7 +70,7 @@ impl Tree {
                 }
                 (state.cut_at, state.stat.size)
             };
-            match self.door.visit(node.number, Errand::CheckSize(size)).await {
+            match self.door.visit(node, Errand::CheckSize(size)).await {
                 Err(error) if error.kind() == io::ErrorKind::FileTooLarge => {
                     node.state.lock().check_no_loss()?;
                     if began.elapsed() > self.timeout {

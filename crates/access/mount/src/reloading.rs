@@ -1,6 +1,11 @@
 //! A lock reloads the nodes that it covers, as on NFS, because whoever takes one means to see what its last holder wrote.
 //! It may not while a reader [holds](crate::holding) the version.
+//!
+//! Nor may it change what an earlier lock still guards, since that lock's owner relies on what it has read. The check of the
+//! version at its commit is then all that keeps it from undoing the write of a client that ignores locks, as transactions do.
+//! A lock on some of the file's bytes guards those. One that reaches past the end guards the whole file.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -8,20 +13,68 @@ use pactfs_types::ErrorKind;
 
 use crate::door::Errand;
 use crate::fault::{FuseError, Result};
-use crate::following::first_write;
+use crate::following::new_bytes;
+use crate::lock_table::Owner;
 use crate::nodes::Node;
 use crate::open_file::OpenFile;
 use crate::opener::Stance;
+use crate::read_ahead::ReadSource;
+use crate::state::Base;
 use crate::tree::{Tree, describe};
 
 const RELOADS_MAX: usize = 32;
+/// A longer range is taken to have changed.
+const COMPARED_BYTES_MAX: u64 = 64 << 20;
+/// SQLite locks these bytes for the whole database, however long that is.
+const SQLITE_LOCK_BYTES: Range<u64> = 1 << 30..(1 << 30) + 512;
+
+/// What keeps a node from being reloaded.
+pub enum Obstacle {
+    /// A reader holds its version.
+    Reader(Arc<Node>),
+    /// These owners' locks guard what would change.
+    Locks(Arc<Node>, Vec<Owner>),
+}
 
 enum Reload {
     Done,
     /// A program of this mount has written meanwhile, without the lock.
     Overtaken,
-    /// A reader holds the version.
-    HeldBack,
+    HeldBack(Obstacle),
+}
+
+impl Node {
+    pub fn relied_on(&self) -> Vec<(Owner, Range<u64>)> {
+        let files = Vec::from_iter(self.state.lock().files.iter().map(|file| file.handle));
+        self.shared.locks.table.lock().relied_on(&files)
+    }
+
+    /// The owners whose locks guard something in which `newest` differs.
+    async fn owners_disturbed_by(&self, newest: &Base) -> Result<Vec<Owner>> {
+        let own = {
+            let state = self.state.lock();
+            // As on a disk, where the programs of one machine see each other's writes.
+            let is_ours = !state.is_diverged && state.own_successor == newest.stat.file_version();
+            let reads_alike = state.reader().is_none() || state.is_continued_by(&newest.stat);
+            if is_ours || (reads_alike && !state.files.iter().any(|file| file.writes_in_place())) {
+                return Ok(Vec::new());
+            }
+            state.base.clone().filter(|base| state.reader().is_some() && state.is_version_of(&base.stat))
+        };
+        let mut disturbed = Vec::new();
+        for (owner, range) in self.relied_on() {
+            let is_of_bytes = |own: &&Arc<Base>| {
+                range.end <= own.size().min(newest.size())
+                    && range.end - range.start <= COMPARED_BYTES_MAX
+                    && !SQLITE_LOCK_BYTES.contains(&range.start)
+            };
+            match own.as_ref().filter(is_of_bytes) {
+                Some(own) if own.read(range.clone()).await? == newest.read(range).await? => {}
+                _ => disturbed.push(owner),
+            }
+        }
+        Ok(disturbed)
+    }
 }
 
 impl Tree {
@@ -47,8 +100,14 @@ impl Tree {
         covered
     }
 
-    /// For a lock that has just been taken. Gives the node whose version a reader holds, if there is one in the way.
-    pub async fn catch_up(self: &Arc<Self>, file: &OpenFile, process: Option<u32>) -> Result<Option<Arc<Node>>> {
+    /// For locks that `owners` have just taken, or for a file that their process has opened, in which case it `is_new`.
+    pub async fn catch_up(
+        self: &Arc<Self>,
+        file: &OpenFile,
+        process: Option<u32>,
+        owners: &[Owner],
+        is_new: bool,
+    ) -> Result<Option<Obstacle>> {
         if self.is_transaction || file.node.state.lock().is_private {
             return Ok(None);
         }
@@ -57,10 +116,15 @@ impl Tree {
             let _shifting = file.node.shifting.lock().await;
             for _ in 0..RELOADS_MAX {
                 match self.reload(&file, file.handle == locker).await? {
-                    Reload::HeldBack => return Ok(Some(file.node.clone())),
+                    Reload::HeldBack(Obstacle::Locks(..)) if is_new && file.handle != locker => continue 'covered,
+                    Reload::HeldBack(obstacle) => return Ok(Some(obstacle)),
                     // To one who only appends, another's write without the lock is as if it came a moment later.
                     Reload::Overtaken if !file.appends || file.access.read => {}
-                    Reload::Overtaken | Reload::Done => continue 'covered,
+                    Reload::Overtaken | Reload::Done => {
+                        let mut table = file.node.shared.locks.table.lock();
+                        owners.iter().for_each(|&owner| table.cover(owner, file.handle));
+                        continue 'covered;
+                    }
                 }
             }
             return Err(FuseError::STALE);
@@ -74,8 +138,8 @@ impl Tree {
             return Ok(());
         }
         file.node.reloading.closed().await;
-        let locker = file.process.filter(|&process| file.node.shared.locks.table.lock().has_fcntl_lock(process));
-        if locker.is_some() && self.catch_up(file, locker).await?.is_some() {
+        let owners = file.process.map_or(Vec::new(), |it| file.node.shared.locks.table.lock().fcntl_owners(it));
+        if !owners.is_empty() && self.catch_up(file, file.process, &owners, true).await?.is_some() {
             return Err(FuseError::STALE);
         }
         Ok(())
@@ -86,10 +150,20 @@ impl Tree {
         let node = &file.node;
         {
             let _turn = node.shared.turn.lock().await;
-            match file.grip.tenant.files.lstat(&file.grip.path).await {
-                Ok(stat) if !node.state.lock().is_version_of(&stat) => {}
-                Ok(_) => return Ok(Reload::Done),
-                Err(error) if error.kind == ErrorKind::NotFound => return Ok(Reload::Done),
+            let asked_at = self.tick();
+            let stat = file.grip.tenant.files.lstat(&file.grip.path).await;
+            let state = &mut *node.state.lock();
+            match stat {
+                Ok(stat) if !state.is_version_of(&stat) => {}
+                Ok(stat) => {
+                    state.learn(&stat, asked_at);
+                    return Ok(Reload::Done);
+                }
+                Err(error) if error.kind == ErrorKind::NotFound => {
+                    state.asked_at = self.tick();
+                    state.note_gone();
+                    return Ok(Reload::Done);
+                }
                 Err(error) => return Err(error.into()),
             }
         }
@@ -103,6 +177,8 @@ impl Tree {
             self.collect(node).await?;
         } else if has_writers {
             return Err(FuseError::STALE);
+        } else {
+            self.losses.outlive(node);
         }
         self.relieve_siblings(node, |_| true).await;
         let (errand, _reloading) = {
@@ -112,17 +188,24 @@ impl Tree {
                 (state.reader(), state.stat.size)
             };
             let newest = match self.pin(reader.as_ref().unwrap_or(&file.grip)).await {
-                Err(FuseError::STALE) => return Ok(Reload::Done),
+                Err(FuseError::STALE) => {
+                    node.state.lock().note_gone();
+                    return Ok(Reload::Done);
+                }
                 pinned => pinned?,
             };
-            let rest = if reader.is_some() { first_write(&newest, end).await? } else { Bytes::new() };
+            let disturbed = node.owners_disturbed_by(&newest).await?;
+            if !disturbed.is_empty() {
+                return Ok(Reload::HeldBack(Obstacle::Locks(node.clone(), disturbed)));
+            }
+            let (rest, last) = if reader.is_some() { new_bytes(&newest, end).await? } else { (Bytes::new(), 0) };
             let mut state = node.state.lock();
             if (state.has_layers() && !is_lost) || state.stat.size != end {
                 return Ok(Reload::Overtaken);
             }
             let drops_pages = reader.is_none() || !state.is_continued_by(&newest.stat);
             if drops_pages && end > 0 && state.version_holder().is_some() {
-                return Ok(Reload::HeldBack);
+                return Ok(Reload::HeldBack(Obstacle::Reader(node.clone())));
             }
             let (reloading, size) = (node.reloading.subscribe(), newest.stat.size);
             if is_lost {
@@ -131,12 +214,12 @@ impl Tree {
             state.move_to(newest);
             (state.is_secured, state.changed_at) = (false, self.tick());
             state.is_retired = true;
-            (Errand::Move { end, rest, size, drops_pages }, reloading)
+            (Errand::Move { end, rest, size, last, drops_pages }, reloading)
         };
-        let moved = self.door.visit(node.number, errand).await;
+        let moved = self.door.visit(node, errand).await;
         // An append has come first, and the door's write has been refused.
         if node.state.lock().shifting_to.take().is_none() {
-            _ = self.door.visit(node.number, Errand::Purge).await;
+            _ = self.door.visit(node, Errand::Purge).await;
             return Ok(Reload::Overtaken);
         }
         moved.map_err(|error| {

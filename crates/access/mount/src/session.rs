@@ -106,7 +106,7 @@ impl Mount {
     /// transaction must not commit.
     pub async fn finish(self) -> Result<()> {
         if !self.served.tree.is_transaction {
-            self.served.tree.take_failure();
+            self.served.tree.forget_told_failures();
             return self.served.finish().await;
         }
         self.served.finish().await.and_then(|()| self.served.check_no_trouble())
@@ -121,9 +121,10 @@ impl Served {
         folder: &Path,
     ) -> io::Result<Self> {
         _ = device.set(session.as_fd().try_clone_to_owned()?);
+        let connection = connection_number(folder).inspect(|&number| _ = tree.door.device.set(number));
         tokio::spawn(Tree::keep_up(Arc::downgrade(&tree)));
         if !tree.is_transaction {
-            _ = connection_number(folder).map(widen_read_ahead);
+            _ = connection.map(widen_read_ahead);
             tokio::spawn(Tree::poll(Arc::downgrade(&tree)));
             tokio::spawn(Tree::tend_leases(Arc::downgrade(&tree)));
         }
@@ -163,7 +164,7 @@ impl Served {
         {
             tree.note_failure("wait for the last writes to", &node, FuseError(fuser::Errno::ETXTBSY));
         }
-        tree.end().await;
+        tree.end(self.serving.has_changed().is_ok()).await;
         _ = tokio::time::timeout(VACATING_TIME_MAX, tree.tend_once(true)).await;
         tree.tenants.close().await;
         tree.take_failure().map_or(Ok(()), |failure| Err(anyhow!(failure)))
@@ -173,7 +174,11 @@ impl Served {
 impl Drop for Mount {
     fn drop(&mut self) {
         if let Err(error) = self.unmounter.unmount() {
-            tracing::warn!("cannot unmount: {error}");
+            let door = &self.served.tree.door;
+            match door.mount_point().filter(|folder| *folder != door.mounted_on) {
+                Some(moved) => detach(&moved),
+                None => tracing::warn!("cannot unmount: {error}"),
+            }
         }
     }
 }
@@ -194,9 +199,13 @@ pub fn mount<F: Filesystem>(filesystem: F, folder: &Path, mut config: Config) ->
 /// For a folder on which only we ever mount, in case a janitor was killed along with its process.
 pub fn clear_dead_mount(folder: &Path) {
     if rustix::fs::statfs(folder).err() == Some(rustix::io::Errno::NOTCONN) {
-        let script = r#"fusermount3 -uz "$1" || umount -l "$1""#;
-        _ = Command::new("sh").args(["-c", script, "sh"]).arg(folder).stdin(Stdio::null()).output();
+        detach(folder);
     }
+}
+
+fn detach(folder: &Path) {
+    let script = r#"fusermount3 -uz "$1" || umount -l "$1""#;
+    _ = Command::new("sh").args(["-c", script, "sh"]).arg(folder).stdin(Stdio::null()).output();
 }
 
 fn check_folder(folder: &Path) -> Result<()> {

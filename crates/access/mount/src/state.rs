@@ -57,6 +57,18 @@ pub enum Verdict {
     Outdated,
 }
 
+/// A system call that appends, of which the kernel has sent one request or more.
+#[derive(Clone, Copy)]
+pub struct AppendingCall {
+    /// How many calls that write its thread had made before.
+    pub number: u64,
+    /// Where we began to watch it, and how far it has come.
+    pub start: u64,
+    pub end: u64,
+    /// Whether its rest is taken though there is no room.
+    pub is_excused: bool,
+}
+
 pub struct State {
     /// As programs see it. `changed` is only as late as a stat has shown.
     pub stat: Stat,
@@ -70,18 +82,26 @@ pub struct State {
     pub trusted_until: Instant,
     /// What the node holds, but for its layers.
     pub version: FileVersion,
+    /// What this mount's own commits have made of that, through any node.
+    pub own_successor: FileVersion,
     /// The commits that gave it its last versions, and one that may be under way.
     lineage: VecDeque<TxnId>,
     /// Whether lookups pass it over.
     pub is_retired: bool,
     /// Whether the node is no version of the file at all, as when others have appended between our appends.
     pub is_diverged: bool,
+    /// If it has appends that land elsewhere, or cannot follow: up to where its bytes are those of a version.
+    pub sound_size: Option<u64>,
+    /// Whether its readers get an error from there on.
+    pub is_broken_off: bool,
     /// Whether this mount has removed the file's last name, or anybody a log's. Its writes then stay here.
     pub is_private: bool,
     /// Whether it has been opened as a batch script's log.
     pub is_log: bool,
     /// Whether it was found to be the newest version under the lease that we hold.
     pub is_secured: bool,
+    /// Whether it has let the lease go while it could be mapped for writing without a lock.
+    pub has_given_way: bool,
     /// While the door moves it on: the size that it is to have.
     pub shifting_to: Option<u64>,
     /// Whether that move has given it a size short of that.
@@ -104,6 +124,10 @@ pub struct State {
     pub settled_size: u64,
     /// The thread that made the last write.
     pub last_writer: u32,
+    /// That write's call, while `appends` watches it.
+    pub call: Option<AppendingCall>,
+    /// The tick of the last edit.
+    pub edited_at: u64,
     /// Whether a task is committing it in the background.
     pub is_draining: bool,
     /// A commit of the first layer whose outcome we have yet to learn.
@@ -118,12 +142,15 @@ pub struct State {
     pub has_refused_bytes: bool,
     /// Whether a writer has heard that its last writes have not committed.
     pub is_told: bool,
+    /// Whether a `close` has said so, which its program may not have checked.
+    pub has_failed_a_close: bool,
 }
 
 impl State {
     pub fn new(stat: Stat, asked_at: u64) -> Self {
         Self {
             version: stat.file_version(),
+            own_successor: stat.file_version(),
             settled_size: stat.size,
             stat,
             asked_at,
@@ -134,9 +161,12 @@ impl State {
             lineage: VecDeque::new(),
             is_retired: false,
             is_diverged: false,
+            sound_size: None,
+            is_broken_off: false,
             is_private: false,
             is_log: false,
             is_secured: false,
+            has_given_way: false,
             shifting_to: None,
             is_half_grown: false,
             resizings: 0,
@@ -148,6 +178,8 @@ impl State {
             sealed: VecDeque::new(),
             open: None,
             last_writer: 0,
+            call: None,
+            edited_at: 0,
             is_draining: false,
             doubt: None,
             setback: None,
@@ -155,6 +187,7 @@ impl State {
             cut_at: None,
             has_refused_bytes: false,
             is_told: false,
+            has_failed_a_close: false,
         }
     }
 
@@ -200,7 +233,8 @@ impl State {
         (self.version, self.settled_size) = (base.stat.file_version(), base.stat.size);
         (self.stat, self.shifting_to) = (Stat { size, ..base.stat.clone() }, Some(base.stat.size));
         (self.base, self.spill, self.is_diverged) = (Some(Arc::new(base)), None, false);
-        self.is_half_grown = false;
+        (self.own_successor, self.sound_size, self.is_half_grown) = (self.version, None, false);
+        self.is_broken_off = false;
         self.lineage.clear();
     }
 
@@ -222,7 +256,7 @@ impl State {
         }
         if offset != size {
             (self.stat.size, self.settled_size, self.shifting_to) = (offset, offset, None);
-            self.diverge();
+            self.diverge_at(offset);
         }
         true
     }
@@ -237,6 +271,7 @@ impl State {
     /// A transaction's mount has no `txn` for each commit.
     pub fn note_committed(&mut self, size: u64, txn: Option<TxnId>, tick: u64) {
         self.version.by = txn.unwrap_or(self.version.by);
+        self.own_successor = self.version;
         (self.settled_size, self.changed_at, self.doubt, self.setback) = (size, tick, None, None);
     }
 
@@ -249,6 +284,12 @@ impl State {
 
     pub fn diverge(&mut self) {
         (self.is_diverged, self.is_retired, self.is_secured) = (true, true, false);
+    }
+
+    /// As `diverge`, for a node whose bytes from `size` on are not where the file has them.
+    pub fn diverge_at(&mut self, size: u64) {
+        self.sound_size.get_or_insert(size);
+        self.diverge();
     }
 
     /// Returns false, and does nothing, if it has writes in place.
@@ -287,6 +328,16 @@ impl State {
         self.loss.map_or(Ok(()), Err)
     }
 
+    /// Whether all that it has yet to commit is a truncation to nothing.
+    pub fn is_only_emptied(&self) -> bool {
+        let is_empty = self.open.as_ref().is_some_and(|layer| layer.empties() && layer.size == 0);
+        is_empty && self.sealed.is_empty() && self.is_dirty()
+    }
+
+    pub fn may_be_within_append(&self) -> bool {
+        self.open.as_ref().is_some_and(|layer| layer.ends_in_append) && self.has_writers()
+    }
+
     pub fn has_untold_loss(&self) -> bool {
         self.loss.is_some() && !self.is_told
     }
@@ -301,7 +352,7 @@ impl State {
 
     /// Whether it may be mapped for writing.
     pub fn may_have_stores(&self) -> bool {
-        self.files.iter().any(|file| file.access.read && file.access.write)
+        self.files.iter().any(Opener::may_store)
     }
 
     /// Whether another's commit would cost it writes that it has accepted.

@@ -35,6 +35,8 @@ pub enum Try {
 
 enum Note {
     Retrying(Try, Option<Reservation>),
+    /// A second try has found this name missing. The kernel may ask for it once more, and any other is for a later call.
+    Missed(Try, String),
     /// The truncation of `O_TRUNC` comes next, and names no handle.
     Opened(FileHandle),
 }
@@ -52,10 +54,25 @@ impl Threads {
         self.0.lock().insert(thread, (Note::Opened(handle), Instant::now()));
     }
 
-    pub fn begin_lookup(&self, thread: u32) -> Try {
+    pub fn note_missing(&self, thread: u32, name: &str) {
+        if let Some((note, _)) = self.0.lock().get_mut(&thread)
+            && let Note::Retrying(next, _) = *note
+        {
+            *note = Note::Missed(next, name.to_owned());
+        }
+    }
+
+    pub fn begin_lookup(&self, thread: u32, name: &str) -> Try {
         let mut notes = self.0.lock();
-        if let Some((Note::Retrying(next, _), _)) = notes.get(&thread) {
-            return *next;
+        if let Some((note, _)) = notes.get_mut(&thread) {
+            match *note {
+                Note::Retrying(next, _) => return next,
+                Note::Missed(next, ref missed) if missed == name => {
+                    *note = Note::Retrying(next, None);
+                    return next;
+                }
+                Note::Missed(..) | Note::Opened(_) => {}
+            }
         }
         notes.remove(&thread);
         Try::First

@@ -23,6 +23,7 @@ use crate::holding::Holding;
 use crate::layer::Buffers;
 use crate::listing_cache::ListingCache;
 use crate::log_copies::LogCopies;
+use crate::losses::Losses;
 use crate::nodes::{Link, Node, Nodes};
 use crate::open_file::OpenFile;
 use crate::opener::Opener;
@@ -50,8 +51,7 @@ pub struct Tree {
     pub active: Mutex<FxHashMap<INodeNo, Arc<Node>>>,
     /// A node of each file whose lease we hold, kept likewise.
     pub leased: Mutex<FxHashMap<InodeId, Arc<Node>>>,
-    /// The last node of each file that has lost writes, until the file is renamed, linked or removed.
-    pub lost: Mutex<FxHashMap<InodeId, Arc<Node>>>,
+    pub losses: Losses,
     pub lease_news: Arc<Notify>,
     /// When we last changed a folder's names, or a file's links. A transaction itself has one time for all of those.
     pub naming_times: Mutex<FxHashMap<InodeId, i64>>,
@@ -65,6 +65,8 @@ pub struct Tree {
     pub log_copies: LogCopies,
     pub buffers: Buffers,
     pub read_ahead_budget: ReadAheadBudget,
+    /// It then takes only the rest of the appends that have begun.
+    pub is_ending: AtomicBool,
     pub has_ended: AtomicBool,
     pub writes_behind: AtomicBool,
     ticks: AtomicU64,
@@ -91,7 +93,7 @@ impl Tree {
             closed: Notify::new(),
             active: Mutex::default(),
             leased: Mutex::default(),
-            lost: Mutex::default(),
+            losses: Losses::default(),
             lease_news: Arc::default(),
             naming_times: Mutex::default(),
             threads: Threads::default(),
@@ -104,6 +106,7 @@ impl Tree {
             door,
             buffers: Buffers::default(),
             read_ahead_budget: ReadAheadBudget::default(),
+            is_ending: AtomicBool::new(false),
             has_ended: AtomicBool::new(false),
             writes_behind: AtomicBool::new(false),
             ticks: AtomicU64::new(1),
@@ -150,6 +153,19 @@ impl Tree {
         answer: impl Future<Output = std::result::Result<T, E>>,
     ) -> impl Future<Output = std::result::Result<T, Errno>> {
         self.trouble.watch(&self.tenants, request, answer)
+    }
+
+    /// An everyday mount fails at its end only for what its programs have had no word of.
+    pub fn forget_told_failures(&self) {
+        self.take_failure();
+        if let Some((node, fault)) = self.losses.unreported() {
+            self.note_failure("write to", &node, fault);
+        }
+    }
+
+    /// A mount that has ended confirms nothing more.
+    pub fn check_not_ended(&self) -> Result<()> {
+        if self.has_ended.load(Ordering::SeqCst) { Err(FuseError(Errno::ENOTCONN)) } else { Ok(()) }
     }
 
     pub fn take_failure(&self) -> Option<String> {

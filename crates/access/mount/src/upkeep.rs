@@ -45,7 +45,7 @@ impl Tree {
         let settle = async |node: Arc<Node>| {
             // Its requests also come after the `RELEASE` of any file that has been closed.
             if node.state.lock().has_writers() {
-                _ = self.door.visit(node.number, Errand::Collect).await;
+                _ = self.door.visit(&node, Errand::Collect).await;
             }
             _ = self.flush(&node, None).await;
         };
@@ -70,9 +70,17 @@ impl Tree {
         }
     }
 
-    /// Commits every file, and takes no more writes.
-    pub async fn end(self: &Arc<Self>) {
-        join_all(self.mapped_files().iter().map(|node| self.door.visit(node.number, Errand::Collect))).await;
+    /// Commits every file, and takes no more writes. Unless it `is_served` the kernel has let go, and has written all pages back.
+    pub async fn end(self: &Arc<Self>, is_served: bool) {
+        self.is_ending.store(true, Ordering::SeqCst);
+        let gather = async |node: Arc<Node>| {
+            let collected = if is_served { self.collect_stores(&node).await } else { Ok(()) };
+            if let Err(fault) = self.seal_between_writes(&node, None).await.and(collected) {
+                _ = self.commit(&node).await;
+                self.lose(&node, fault);
+            }
+        };
+        join_all(self.active_nodes().into_iter().filter(|node| !node.state.lock().is_private).map(gather)).await;
         self.has_ended.store(true, Ordering::SeqCst);
         let end = async |node: Arc<Node>| {
             let is_dirty = {

@@ -1,7 +1,7 @@
 //! Taking edits into layers, within one bound on memory for all files.
 //!
 //! The kernel splits a write at pages, and sends an `FSYNC` only between two. So appends are sealed only then, or when
-//! something else shows that their call has returned. Otherwise another mount's could land in the middle of one.
+//! [something else](crate::appends) shows that their call has returned. Otherwise another mount's could land in the middle of one.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use fuser::Errno;
+use pactfs_client::LockHolder;
 use pactfs_types::op::{AttributeChange, FILE_BYTES_MAX};
 use tokio::sync::MutexGuard;
 
@@ -20,6 +21,7 @@ use crate::layer::{LAYER_BYTES_MAX, Layer};
 use crate::nodes::Node;
 use crate::open_file::OpenFile;
 use crate::opener::Opener;
+use crate::processes::writes_made_by;
 use crate::state::State;
 use crate::tree::{Tree, describe};
 
@@ -27,8 +29,6 @@ use crate::tree::{Tree, describe};
 const BUFFERS_BYTES_MAX: usize = 256 << 20;
 /// The bound for one file. Its writers wait while it has more.
 const SEALED_MAX: usize = 2;
-/// A single append that is longer is not kept whole.
-const APPENDS_BYTES_MAX: usize = 2 * LAYER_BYTES_MAX;
 const SEAL_LOOK_GAP: Duration = Duration::from_millis(1);
 const ROOM_LOOK_GAP: Duration = Duration::from_millis(2);
 
@@ -63,7 +63,7 @@ impl Tree {
 
     /// The kernel copies a write into its pages before it asks us, and leaves it there if we refuse. If the write has the lock
     /// of its last page, nobody reads that page, and the door ends only after our answer.
-    async fn purge(self: &Arc<Self>, node: &Arc<Node>) {
+    pub async fn purge(self: &Arc<Self>, node: &Arc<Node>) {
         let has_readers = {
             let state = &mut *node.state.lock();
             state.has_refused_bytes = true;
@@ -73,7 +73,8 @@ impl Tree {
         let purging = tokio::spawn(async move {
             let _purging = node.purging.lock().await;
             if std::mem::take(&mut node.state.lock().has_refused_bytes) {
-                _ = tree.door.visit(node.number, Errand::Purge).await;
+                let has_failed = tree.door.visit(&node, Errand::Purge).await.is_err();
+                node.state.lock().is_retired |= has_failed;
             }
         });
         if has_readers {
@@ -88,10 +89,16 @@ impl Tree {
             // Its program has gone on, so it is taken come what may. Its commit finds out if the node is out of date.
             _ = self.wait_for_room(node).await;
             let allowed = self.check_other_storers(file).await;
-            return allowed.and_then(|()| self.take(file, edit)).inspect_err(|&fault| self.lose(node, fault));
+            return allowed.and_then(|()| self.take(file, edit, None)).inspect_err(|&fault| self.lose(node, fault));
         }
         file.check_not_overtaken()?;
-        self.wait_for_room(node).await?;
+        let fence = match &edit {
+            Edit::Write { offset, data, appends: true, thread } => {
+                self.admit_append(node, *thread, *offset..offset + data.len() as u64).await?;
+                self.fence_of_append(file, *thread).await
+            }
+            _ => self.wait_for_room(node).await.map(|()| None)?,
+        };
         let thread = if let Edit::Write { thread, .. } = edit { Some(thread) } else { None };
         let _succession = self.succeed_other_versions(node, thread).await?;
         let is_allowed = {
@@ -102,7 +109,35 @@ impl Tree {
         if !is_allowed {
             self.secure(file).await?;
         }
-        self.take(file, edit)
+        self.take(file, edit, fence)
+    }
+
+    /// As `wait_for_room`, but it tears no append. It also seals a full layer between two.
+    async fn admit_append(self: &Arc<Self>, node: &Arc<Node>, thread: u32, range: Range<u64>) -> Result<()> {
+        let watch = || {
+            let number = writes_made_by(thread);
+            let state = &mut *node.state.lock();
+            state.watch_call(thread, number, range.clone()) || state.is_call_too_long()
+        };
+        let is_watching = node.state.lock().is_watching_calls();
+        let may_part = is_watching.then(watch);
+        let is_full = || node.state.lock().open.as_ref().is_some_and(Layer::is_full);
+        if may_part == Some(true) {
+            node.state.lock().call = None;
+            if is_full() {
+                node.state.lock().seal();
+                self.drain_soon(node, false);
+            }
+        } else if node.state.lock().call.is_some_and(|call| call.is_excused) {
+            return Ok(());
+        }
+        let Err(fault) = self.wait_for_room(node).await else { return Ok(()) };
+        if may_part.unwrap_or_else(watch) {
+            // So that the next request is known to be a first, too.
+            node.state.lock().seal();
+            return Err(fault);
+        }
+        node.state.lock().call.as_mut().map(|call| call.is_excused = true).ok_or(fault)
     }
 
     /// The kernel writes a page back through any descriptor that maps it, whoever has stored to it.
@@ -163,12 +198,13 @@ impl Tree {
         open_layer() != Some(open)
     }
 
-    fn take(self: &Arc<Self>, file: &OpenFile, edit: Edit) -> Result<()> {
+    fn take(self: &Arc<Self>, file: &OpenFile, edit: Edit, fence: Option<LockHolder>) -> Result<()> {
         let mut guard = file.node.state.lock();
         let state = &mut *guard;
         state.is_told |= state.loss.is_some() && !matches!(edit, Edit::WriteBack { .. });
         state.check_no_loss()?;
-        if self.has_ended.load(Ordering::SeqCst) {
+        self.check_not_ended()?;
+        if self.is_ending.load(Ordering::SeqCst) && edit.appends_to(state) && !state.may_be_within_append() {
             return Err(FuseError(Errno::ENOTCONN));
         } else if state.shifting_to.is_some()
             && !matches!(edit, Edit::Write { offset, appends: true, .. } if state.make_way_for_append(offset))
@@ -185,6 +221,9 @@ impl Tree {
                 // It has the file's lock, which a truncation keeps until it has been applied.
                 (state.last_writer, state.cut_at) = (thread, None);
                 self.write(file, state, offset, data, appends);
+                if let Some(layer) = state.open.as_mut().filter(|layer| layer.fence.is_none() && !state.is_log) {
+                    layer.fence = fence;
+                }
             }
             Edit::WriteBack { offset, mut data } => {
                 data.truncate(usize::try_from(state.stat.size.saturating_sub(offset)).unwrap_or(usize::MAX));
@@ -227,11 +266,13 @@ impl Tree {
         let layer = state.open.get_or_insert_with(|| Layer::new(self.tick(), file.grip.clone(), size, &self.buffers));
         change(layer);
         layer.only_appends &= appends;
+        (layer.ends_in_append, layer.has_chosen_time) = (appends, false);
         layer.times = AttributeChange { atime_ns: layer.times.atime_ns, ..AttributeChange::written_at(time_ns) };
         let size = layer.size;
-        if layer.is_full() && (!layer.only_appends || layer.written_bytes >= APPENDS_BYTES_MAX) {
+        if layer.is_full() && !appends {
             state.seal();
         }
+        state.edited_at = self.tick();
         state.note_written(size, time_ns, appends);
     }
 
@@ -275,7 +316,7 @@ impl Tree {
         }
         if let Some((_, node)) = largest.filter(|_| open_bytes > BUFFERS_BYTES_MAX / 2) {
             let mut state = node.state.lock();
-            if state.open.as_ref().is_some_and(|layer| !layer.only_appends) {
+            if state.open.as_ref().is_some_and(|layer| !layer.ends_in_append) {
                 state.seal();
                 has_sealed = true;
             }
@@ -293,10 +334,9 @@ impl Tree {
         let (tree, node) = (self.clone(), node.clone());
         tokio::spawn(async move {
             loop {
-                if std::mem::take(&mut all) || node.state.lock().open.as_ref().is_some_and(Layer::is_full) {
-                    tree.seal_between_writes(&node, None).await;
-                }
-                let has_failed = tree.commit(&node).await.is_err();
+                let is_due = std::mem::take(&mut all) || node.state.lock().open.as_ref().is_some_and(Layer::is_full);
+                let sealed = if is_due { tree.seal_between_writes(&node, None).await } else { Ok(()) };
+                let has_failed = tree.commit(&node).await.and(sealed).is_err();
                 let state = &mut *node.state.lock();
                 if has_failed || (state.sealed.is_empty() && !state.open.as_ref().is_some_and(Layer::is_full)) {
                     state.is_draining = false;
@@ -308,21 +348,24 @@ impl Tree {
     }
 
     /// It may wait for the door. `thread` is one that is known to be in no write.
-    async fn seal_between_writes(&self, node: &Node, thread: Option<u32>) {
+    pub async fn seal_between_writes(&self, node: &Node, thread: Option<u32>) -> Result<()> {
         let open = {
             let state = &mut *node.state.lock();
             let is_between = thread.is_some_and(|thread| thread != 0 && thread == state.last_writer);
             match &state.open {
-                Some(layer) if layer.only_appends && !is_between && state.has_writers() => layer.number,
-                _ => return state.seal(),
+                Some(layer) if state.may_be_within_append() && !is_between => layer.number,
+                _ => {
+                    state.seal();
+                    return Ok(());
+                }
             }
         };
-        if let Err(error) = self.door.visit(node.number, Errand::Collect).await {
-            tracing::debug!("cannot tell whether an append is under way: {error}");
-            let state = &mut *node.state.lock();
-            if state.open.as_ref().is_some_and(|layer| layer.number == open) {
-                state.seal();
+        match self.door.visit(node, Errand::Collect).await {
+            Err(error) if node.state.lock().open.as_ref().is_some_and(|layer| layer.number == open) => {
+                tracing::warn!("cannot tell whether an append to {} is under way: {error}", describe(node));
+                Err(FuseError::IO)
             }
+            _ => Ok(()),
         }
     }
 
@@ -331,18 +374,28 @@ impl Tree {
         if node.state.lock().is_private {
             return node.state.lock().check_no_loss();
         }
-        self.seal_between_writes(node, thread).await;
-        self.commit(node).await
+        let sealed = self.seal_between_writes(node, thread).await;
+        self.commit(node).await.and(sealed)
     }
 
     /// As `flush`, but first has the kernel write back what was stored through mappings.
     pub async fn collect(self: &Arc<Self>, node: &Arc<Node>) -> Result<()> {
-        let is_dirty = node.state.lock().may_have_stores();
-        // A write-back that fails is noted as a loss.
-        if is_dirty && let Err(error) = self.door.visit(node.number, Errand::Collect).await {
-            tracing::debug!("cannot collect the stores to {}: {error}", describe(node));
+        let collected = self.collect_stores(node).await;
+        self.flush(node, None).await.and(collected)
+    }
+
+    /// Takes into layers what was stored through mappings.
+    pub async fn collect_stores(&self, node: &Node) -> Result<()> {
+        let may_have_stores = || node.state.lock().may_have_stores();
+        if may_have_stores()
+            && let Err(error) = self.door.visit(node, Errand::Collect).await
+            && may_have_stores()
+        {
+            node.state.lock().check_no_loss()?;
+            tracing::warn!("cannot collect the stores to {}: {error}", describe(node));
+            return Err(FuseError::IO);
         }
-        self.flush(node, None).await
+        Ok(())
     }
 }
 

@@ -2,7 +2,7 @@
 //!
 //! These nodes and handles have numbers of their own, by which a request is routed here, and share nothing with the live tree.
 //! Every lookup, listing and `open` asks the cluster with the caller's rights, just as `--at` does. A snapshot's name can pass
-//! to another snapshot, so a node stands for one version of a file, and is read only where that version has been found.
+//! to another snapshot, and its folders are then stale. A file's node stands for one version, and is read only where that is found.
 
 mod file;
 mod nodes;
@@ -18,7 +18,7 @@ use rustc_hash::FxHashMap;
 
 pub use self::file::PastFile;
 pub use self::nodes::PastNode;
-use self::nodes::{PastNodes, Place, shown_number};
+use self::nodes::{PastNodes, Place, position_of, shown_number};
 use crate::attributes::file_type;
 use crate::fault::{FuseError, Result};
 use crate::long_listing::LongListing;
@@ -60,13 +60,16 @@ impl Snapshots {
     /// The node counts as told to the kernel.
     pub async fn look_up(&self, tenant: &Tenant, folder: INodeNo, name: &str) -> Result<(INodeNo, Stat)> {
         let place = match folder {
-            SNAPSHOTS_FOLDER => Place { snapshot: name.to_owned(), path: FsPath::root() },
+            SNAPSHOTS_FOLDER => {
+                Place { snapshot: name.to_owned(), position: position_of(tenant, name).await?, path: FsPath::root() }
+            }
             _ => {
                 let above = self.node(folder)?.place;
                 Place { path: join(&above.path, name)?, ..above }
             }
         };
         let stat = place.files(tenant).lstat(&place.path).await?;
+        place.check_not_replaced(tenant).await?;
         let node = PastNode { place, stat: stat.clone() };
         Ok((self.nodes.lock().remember(node, || INodeNo(self.next_number())), stat))
     }
@@ -121,6 +124,7 @@ impl Snapshots {
         } else {
             let (place, mut listing) = (self.node(number)?.place, LongListing::default());
             place.files(tenant).list_in_pages(&place.path, "", Detail::Names, |page| listing.push(page)).await?;
+            place.check_not_replaced(tenant).await?;
             (Some(place.snapshot), listing)
         };
         let handle = FileHandle(self.next_number());

@@ -2,10 +2,10 @@
 
 use std::collections::hash_map::Entry;
 
-use fuser::INodeNo;
+use fuser::{Errno, INodeNo};
 use pactfs_client::Files;
 use pactfs_types::op::Stat;
-use pactfs_types::{FsPath, InodeId, TxnId, wire};
+use pactfs_types::{FsPath, InodeId, Position, TxnId, wire};
 use rustc_hash::FxHashMap;
 
 use crate::fault::{FuseError, Result};
@@ -14,6 +14,8 @@ use crate::tenants::Tenant;
 #[derive(Clone, PartialEq, Eq, Hash)]
 pub struct Place {
     pub snapshot: String,
+    /// Which snapshot had that name.
+    pub position: Position,
     pub path: FsPath,
 }
 
@@ -21,6 +23,16 @@ impl Place {
     pub fn files(&self, tenant: &Tenant) -> Files {
         tenant.files.at(&self.snapshot)
     }
+
+    /// Call this after a question, to know that no other snapshot has answered it.
+    pub async fn check_not_replaced(&self, tenant: &Tenant) -> Result<()> {
+        if position_of(tenant, &self.snapshot).await? == self.position { Ok(()) } else { Err(FuseError::STALE) }
+    }
+}
+
+pub async fn position_of(tenant: &Tenant, snapshot: &str) -> Result<Position> {
+    let found = tenant.files.snapshots().await?.into_iter().find(|it| it.name == snapshot);
+    found.map(|it| it.position).ok_or(FuseError(Errno::ENOENT))
 }
 
 #[derive(Clone)]

@@ -209,6 +209,19 @@ os.close(os.open(\"n\", os.O_RDONLY)); g = os.open(\"closed\", os.O_CREAT); os.o
 }
 
 #[test]
+fn a_reader_follows_appends_beside_one_who_is_revoked() {
+    check(
+        r#"
+        echo one | pactfs put - /log; mkfifo -m 666 opened
+        coproc as daemon 'exec 3< log; echo; read'
+        read <&${COPROC[0]}
+        as bin 'exec 3< log; read <&3; : > ../opened; until read <&3; do test $SECONDS -lt 60; sleep 0.1; done' & follower=$!
+        : < opened; pactfs user revoke daemon; until ! as daemon 'stat log' &> /dev/null; do :; done
+        echo two | pactfs write --append /log; wait $follower; echo >&${COPROC[1]}"#,
+    );
+}
+
+#[test]
 fn the_helper_for_fstab_returns_once_mounted_and_says_why_if_it_cannot() {
     let Some(cluster) = machine() else { return };
     let helper = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../deploy/mount.pactfs");

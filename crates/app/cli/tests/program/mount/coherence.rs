@@ -24,6 +24,10 @@ struct Mapping {
 impl Mapping {
     fn new(path: &Path, bytes: usize, writes: bool) -> Self {
         let file = File::options().read(true).write(writes).open(path).unwrap();
+        if writes {
+            // Or else it would keep all other writers out.
+            file.lock_shared().and_then(|()| file.unlock()).unwrap();
+        }
         let access = if writes { ProtFlags::READ | ProtFlags::WRITE } else { ProtFlags::READ };
         // SAFETY: the mapping is new.
         let start = unsafe { mmap(std::ptr::null_mut(), bytes, access, MapFlags::SHARED, file, 0) };
@@ -232,6 +236,7 @@ fn the_bytes_of_a_refused_write_are_not_read_back() {
         file = os.open("mount/f", os.O_RDWR)
         pages = mmap.mmap(file, 3)
         pages[0]
+        fcntl.flock(file, fcntl.LOCK_SH), fcntl.flock(file, fcntl.LOCK_UN)
         subprocess.run("pactfs write --offset 0 /f".split(), input=b"new", check=True)
         print(attempt(os.pwrite, file, b"!", 1), os.pread(file, 9, 0), pages[:])"#;
     assert_eq!(cluster.sh(&super::python(&cluster, program)), "ESTALE b'old' b'old'\n");

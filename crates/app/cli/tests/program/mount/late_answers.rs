@@ -108,7 +108,7 @@ async fn mount_with_rival(cluster: &Cluster, appends: bool) -> (Mount, Arc<Rival
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn an_append_lands_once_in_a_file_that_others_append_to_and_rename_and_its_reader_keeps_its_version() {
+async fn an_append_lands_once_in_a_file_that_others_append_to_and_rename_and_is_read_nowhere_else() {
     let Some(cluster) = block_in_place(|| cluster(&["python3"])) else { return };
     let (_mount, rival) = mount_with_rival(&cluster, true).await;
     block_in_place(|| cluster.put("/f", b"old"));
@@ -118,8 +118,9 @@ async fn an_append_lands_once_in_a_file_that_others_append_to_and_rename_and_its
         before = os.pread(file, 1 << 20, 0)
         os.write(file, b'!')
         os.fsync(file)
-        assert os.pread(file, 1 << 20, 0) == before + b'!'
-        print(before.decode(), end='')";
+        after = attempt(os.pread, file, 1 << 20, 0)
+        assert after in (before + b'!', 'ESTALE')
+        print((before if after == 'ESTALE' else after).decode(), end='')";
     let (before, saved) = block_in_place(|| (cluster.sh(&python(&cluster, program)), cluster.sh("pactfs cat /g")));
     assert!(saved.starts_with(&before) && saved.replace('.', "") == "old!", "{before}, and then {saved}");
 }

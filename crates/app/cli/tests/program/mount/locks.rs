@@ -147,6 +147,8 @@ fn a_first_try_at_a_flock_is_refused_if_the_size_has_changed_since_the_open() {
 fn a_program_that_has_lost_its_lock_can_change_no_name_until_it_has_unlocked() {
     let program = r#"
         import concurrent.futures, signal
+        stranger = subprocess.Popen("exec 3<&0; (read _ <&3; mkdir here/by-another) &", shell=True, stdin=-1, stdout=-1)
+        stranger.wait()
         fcntl.lockf(lock := os.open("here/f", os.O_RDWR), fcntl.LOCK_EX)
         open("here/journal", "w").write("mine")
         os.kill(int(sys.argv[1]), signal.SIGSTOP)
@@ -157,7 +159,8 @@ fn a_program_that_has_lost_its_lock_can_change_no_name_until_it_has_unlocked() {
             os.kill(int(sys.argv[1]), signal.SIGCONT)
         calls = [os.unlink, "here/journal"], [os.rename, "here/journal", "here/g"], [open, "here/journal", "w"], [open, "here/new", "w"]
         print(*concurrent.futures.ThreadPoolExecutor(1).map(lambda call: attempt(*call), calls), open("here/journal").read())
-        subprocess.run(["mkdir", "here/by-another"], check=True)
+        assert subprocess.run(["mkdir", "here/by-a-child"]).returncode
+        stranger.communicate(b"\n")
         fcntl.lockf(lock, fcntl.LOCK_UN)
         os.unlink("here/journal")
         print(*os.listdir("there"))"#;

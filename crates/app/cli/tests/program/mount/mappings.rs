@@ -3,7 +3,8 @@
 use super::{Mounted, cluster, python};
 use crate::support::random_bytes;
 
-/// `mapped` gives a mapping whose page is in the kernel's cache. `freeze` returns when all of a process's threads have stopped.
+/// `mapped` gives a mapping whose page is in the kernel's cache. After `give_way` a descriptor's mappings do not keep the lease.
+/// `freeze` returns when all of a process's threads have stopped.
 const HELPERS: &str = r#"
         import ctypes, glob, signal
 
@@ -15,6 +16,11 @@ const HELPERS: &str = r#"
             pages = mmap.mmap(file.fileno(), len(data))
             pages[0]
             return file, pages
+
+        def give_way(file):
+            fcntl.flock(file, fcntl.LOCK_SH)
+            fcntl.flock(file, fcntl.LOCK_UN)
+            return file
 
         def overwrite(name, offset, data):
             with open(f"there/{name}", "r+b", 0) as other:
@@ -48,7 +54,7 @@ fn a_store_to_a_version_that_another_has_replaced_is_refused_unless_a_lock_was_t
             for stored, written in [(b"AACC", b"BB"), (b"ACAC", b"BBBB"), (b"AAAA", b"B"), (b"CCCC", b"BBBBBB")]:
                 for locks in False, True:
                     open("here/f", "wb").write(b"AAAA")
-                    pages = mmap.mmap(file := os.open("here/f", os.O_RDWR), 4)
+                    pages = mmap.mmap(file := give_way(os.open("here/f", os.O_RDWR)), 4)
                     pages[0]
                     write("f", 0, written)
                     theirs = written.ljust(4, b"A")
@@ -87,9 +93,9 @@ fn a_store_to_an_outdated_version_does_not_cost_the_newest_its_lease() {
     let _mounted = [Mounted::new(&cluster, "here"), Mounted::new(&cluster, "there")];
     cluster.put("/f", b"....");
     let program = r#"
-        older = mmap.mmap(os.open("here/f", os.O_RDWR), 4)
+        older = mmap.mmap(give_way(os.open("here/f", os.O_RDWR)), 4)
         overwrite("f", 0, b"1")
-        newer = mmap.mmap(os.open("here/f", os.O_RDWR), 4)
+        newer = mmap.mmap(give_way(os.open("here/f", os.O_RDWR)), 4)
         newer[2:3], older[1:2] = b"N", b"O"
         print(attempt(older.flush))
         open("there/f", "a").write("2")
@@ -106,6 +112,7 @@ fn a_store_that_was_not_synced_comes_before_anothers_later_write() {
         import concurrent.futures
         def case(name, stored, written):
             file, pages = mapped(name, b"AAAA")
+            give_way(file)
             pages[:] = stored
             overwrite(name, 0, written)
             pages.flush() if name < len(cases) else os.close(os.dup(file.fileno()))
@@ -142,7 +149,7 @@ fn two_mounts_that_rename_and_remove_do_not_wait_for_each_others_leases() {
             for count in range(2):
                 os.link(mine := f"{own}/{own}{pair}", f"{mine}.link")
                 with open(mine, "r+b", 0) as file, open(f"{own}/{other}{pair}", "ab", 0) as theirs:
-                    with mmap.mmap(file.fileno(), 4) as pages:
+                    with mmap.mmap(give_way(file.fileno()), 4) as pages:
                         pages[:] = b"%4d" % count
                         together[pair].wait()
                         theirs.write(b"B")
@@ -160,7 +167,7 @@ fn two_mounts_that_rename_and_remove_do_not_wait_for_each_others_leases() {
         workers = [pool.submit(work, *sides, pair) for pair in range(8) for sides in (("here", "there"), ("there", "here"))]
         for thread in workers + [pool.submit(rename, own) for own in ("here", "there")]:
             thread.result()"#;
-    cluster.sh(&python(&cluster, program));
+    cluster.sh(&python(&cluster, &format!("{HELPERS}{program}")));
 }
 
 /// Each read waits for its datanodes while the mapped file is opened and asked for its stat. Just before, this mount has changed it.
@@ -358,6 +365,7 @@ fn what_is_read_into_a_mapping_is_refused_aloud_if_another_mount_has_truncated_t
         nodes = json.loads(subprocess.check_output("pactfs cluster ps --dir cluster --json".split()))
         datanodes = [node["pid"] for node in nodes if node["role"] == "datanode"]
         source, (copy, pages) = open("here/source", "rb", 0), mapped("copy", b"........")
+        give_way(copy)
         reader = threading.Thread(target=source.readinto, args=[memoryview(pages)[1:5]])
         try:
             [freeze(datanode) for datanode in datanodes]

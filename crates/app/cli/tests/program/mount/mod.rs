@@ -11,6 +11,7 @@ mod faults;
 mod growth;
 mod late_answers;
 mod locks;
+mod losses;
 mod lost_answers;
 mod mappings;
 mod max_age;
@@ -23,6 +24,8 @@ mod slurm;
 mod snapshots;
 mod tools;
 mod transaction;
+mod under_locks;
+mod whole_changes;
 
 use std::io::{BufRead, BufReader};
 use std::path::{Path, PathBuf};
@@ -65,6 +68,23 @@ fn python(cluster: &Cluster, program: &str) -> String {
         except OSError as error: return errno.errorcode[error.errno]\nif True:";
     std::fs::write(&file, format!("{start}{program}")).unwrap();
     format!("python3 {}", file.display())
+}
+
+/// What a Python program prints, with the mounts `here`, which has these flags, and `there`. The file `f` holds "0", and
+/// `HERE` is the process of that mount.
+fn said_on_two_mounts(flags: &[&str], program: &str) -> Option<String> {
+    let cluster = cluster(&["python3", "flock"])?;
+    let mounted = [Mounted::with_flags(&cluster, "here", flags), Mounted::new(&cluster, "there")];
+    cluster.put("/f", b"0");
+    let start = format!(
+        "
+        import signal
+        HERE = {}
+        def sh(script):
+            return subprocess.run(['bash', '-ec', script], check=True, stdout=-1, text=True).stdout",
+        mounted[0].process.id()
+    );
+    Some(cluster.sh(&python(&cluster, &format!("{start}{program}"))))
 }
 
 /// One `pactfs mount`, on a folder in the cluster's scratch folder.

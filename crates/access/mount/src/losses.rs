@@ -1,0 +1,73 @@
+//! Writes that will never commit. A loss is remembered until it has been told.
+//!
+//! Its writer is told by a `write`, an `fsync` or an unlock. But many programs never check `close`. So whoever next renames or
+//! links the file, or renames a folder above it, is told instead. Only emptying or removing the file undoes the damage.
+
+use std::sync::Arc;
+
+use pactfs_types::InodeId;
+use pactfs_types::op::Kind;
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+
+use crate::fault::{FuseError, Result};
+use crate::nodes::Node;
+
+#[derive(Default)]
+pub struct Losses(Mutex<FxHashMap<InodeId, Vec<Loss>>>);
+
+struct Loss {
+    node: Arc<Node>,
+    fault: FuseError,
+    /// Whether the node has moved on to another version, so that no writer can hear of this any more.
+    is_outlived: bool,
+}
+
+impl Loss {
+    fn is_untold(&self) -> bool {
+        self.is_outlived || !self.node.state.lock().is_told
+    }
+}
+
+impl Losses {
+    pub fn add(&self, node: Arc<Node>, fault: FuseError) {
+        let mut files = self.0.lock();
+        let losses = files.entry(node.inode).or_default();
+        losses.retain(Loss::is_untold);
+        losses.push(Loss { node, fault, is_outlived: false });
+    }
+
+    /// For a file that has been emptied or removed.
+    pub fn forget(&self, file: InodeId) {
+        self.0.lock().remove(&file);
+    }
+
+    /// For a node that is about to move on.
+    pub fn outlive(&self, node: &Node) {
+        for loss in self.0.lock().get_mut(&node.inode).into_iter().flatten() {
+            loss.is_outlived |= std::ptr::eq(&*loss.node, node) && loss.is_untold();
+        }
+        self.0.lock().entry(node.inode).and_modify(|losses| losses.retain(Loss::is_untold));
+    }
+
+    /// For a file or folder that is to get a new name. If this fails, the losses count as told.
+    pub fn tell_of(&self, node: &Node) -> Result<()> {
+        let mut files = self.0.lock();
+        let mut losses = files.remove(&node.inode).unwrap_or_default();
+        if let Some(Ok(folder)) = (node.kind == Kind::Dir && !files.is_empty()).then(|| node.path()) {
+            let folder = format!("{folder}/");
+            let is_below = |loss: &Loss| loss.node.path().is_ok_and(|path| path.as_str().starts_with(&folder));
+            losses.extend(files.extract_if(|_, losses| losses.iter().any(is_below)).flat_map(|(_, losses)| losses));
+        }
+        // The kernel would take `ESTALE` as its cue to try again.
+        let untold = losses.iter().find(|loss| loss.is_untold());
+        untold.map_or(Ok(()), |loss| Err(if loss.fault == FuseError::STALE { FuseError::IO } else { loss.fault }))
+    }
+
+    /// One that no call has reported, not even a `close`.
+    pub fn unreported(&self) -> Option<(Arc<Node>, FuseError)> {
+        let files = self.0.lock();
+        let loss = files.values().flatten().find(|it| it.is_untold() && !it.node.state.lock().has_failed_a_close)?;
+        Some((loss.node.clone(), loss.fault))
+    }
+}

@@ -1,0 +1,74 @@
+//! A lease is not given away while a writable mapping may take stores, since a store cannot be refused.
+//!
+//! Programs that take turns by locks need no lease between their turns, since each lock brings their mappings up to date. So a
+//! mapping gives way if its descriptor has asked for a lock and none is held here, or if another client holds one.
+//!
+//! A descriptor may also be mapped after it has given way. Its pages were dropped then, so its first touch asks us for one. That
+//! waits for the lease, and fails if the file has changed, which its program gets as `SIGBUS`.
+
+use std::sync::Arc;
+
+use pactfs_types::open_files::{Lock, LockKind};
+
+use crate::door::Errand;
+use crate::nodes::Node;
+use crate::open_file::OpenFile;
+use crate::opener::{Opener, Stance};
+use crate::processes::{inspect, with_heirs};
+use crate::tenants::Grip;
+use crate::tree::Tree;
+
+fn may_store_unlocked(file: &Opener) -> bool {
+    file.may_store() && !file.appends && file.stance != Stance::Locking
+}
+
+impl Tree {
+    /// For a node whose lease another wants. Returns false if it must keep that.
+    pub async fn vacate_mappings(&self, node: &Arc<Node>) -> bool {
+        let is_locked = node.shared.locks.table.lock().has_exclusive();
+        let mut storers = {
+            let state = node.state.lock();
+            if state.is_secured { state.files.clone() } else { Vec::new() }
+        };
+        storers.retain(|it| may_store_unlocked(it) || (it.may_store() && is_locked));
+        let Some(grip) = storers.first().map(|it| &it.grip) else { return true };
+        if self.is_mapped(node, &storers).await && !is_locked_elsewhere(grip).await {
+            return false;
+        } else if !storers.iter().any(may_store_unlocked) {
+            return true;
+        }
+        node.state.lock().has_given_way = true;
+        self.door.visit(node, Errand::Purge).await.is_ok()
+    }
+
+    /// In doubt it is.
+    async fn is_mapped(&self, node: &Node, storers: &[Opener]) -> bool {
+        let Some(mut openers) = storers.iter().map(|it| it.process).collect::<Option<Vec<_>>>() else { return true };
+        openers.dedup();
+        let shown = self.door.kernel_file(node.inode);
+        inspect(move || openers.into_iter().flat_map(with_heirs).any(|it| shown.may_be_mapped_by(it))).await
+            != Some(false)
+    }
+
+    /// Whether a read by this thread may be for a mapping that was made after its descriptor gave way.
+    pub async fn is_mapped_late(&self, file: &OpenFile, thread: u32) -> bool {
+        let may_be = {
+            let state = file.node.state.lock();
+            let is_unlocked = |it: &Opener| it.handle == file.handle && may_store_unlocked(it);
+            state.has_given_way && state.files.iter().any(is_unlocked)
+        };
+        let shown = may_be.then(|| self.door.kernel_file(file.node.inode));
+        if let Some(shown) = shown {
+            inspect(move || shown.may_be_mapped_by(thread)).await != Some(false)
+        } else {
+            false
+        }
+    }
+}
+
+async fn is_locked_elsewhere(Grip { tenant, path }: &Grip) -> bool {
+    let Some(client) = &tenant.client else { return false };
+    let Ok(holder) = client.lock_holder().await else { return false };
+    let test = |kind| holder.test_lock(path, Lock { kind, range: 0..u64::MAX, is_exclusive: true });
+    matches!(tokio::join!(test(LockKind::Flock), test(LockKind::Fcntl)), (Ok(Some(_)), _) | (_, Ok(Some(_))))
+}

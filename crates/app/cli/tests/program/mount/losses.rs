@@ -1,0 +1,128 @@
+//! No write is lost in silence, and a loss is remembered until it has been told.
+
+use super::said_on_two_mounts;
+
+#[test]
+fn a_writable_mapping_keeps_the_lease_even_if_a_child_has_made_it() {
+    let program = r#"
+        file = os.open("there/f", os.O_RDWR)
+        mapper = f"import mmap; pages = mmap.mmap({file}, 1); print(flush=True); input(); pages[:] = b'1'; pages.flush()"
+        child = subprocess.Popen([sys.executable, "-c", mapper], pass_fds=[file], stdin=-1, stdout=-1)
+        child.stdout.readline()
+        print(attempt(lambda: open("here/f", "r+b", 0).write(b"2")))
+        child.communicate(b"\n")
+        os.close(file)
+        print(child.returncode, open("here/f").read())"#;
+    let Some(said) = said_on_two_mounts(&["--timeout", "5s"], program) else { return };
+    assert_eq!(said, "EBUSY\n0 1\n");
+}
+
+#[test]
+fn a_mapping_that_is_made_after_another_has_written_takes_no_store() {
+    let program = r#"
+        for change in "", "printf 2 >&3":
+            os.read(file := os.open("here/f", os.O_RDWR), 1)
+            sh(f"exec 3<> there/f; {change}")
+            mapper = f"import mmap; pages = mmap.mmap({file}, 1); pages[:] = b'1'"
+            print(subprocess.run([sys.executable, "-c", mapper], pass_fds=[file]).returncode)
+            attempt(os.close, file)
+            print(open("there/f").read())"#;
+    let Some(said) = said_on_two_mounts(&[], program) else { return };
+    assert_eq!(said, "0\n1\n-7\n2\n");
+}
+
+#[test]
+fn only_emptying_a_file_that_has_lost_writes_lets_it_be_put_in_place() {
+    let program = r#"
+        sh("mkdir -p here/d here/e; pactfs quota set --user admin --bytes 1MiB")
+        for lost, mode, moved in ("a", "a", "a"), ("d/b", "r", "d"), ("c", "r", "e"), ("g", "w", "g"):
+            os.write(file := os.open(f"here/{lost}", os.O_WRONLY | os.O_CREAT), bytes(2 << 20))
+            assert attempt(os.close, file) == "EDQUOT"
+            with open(f"here/{lost}", mode) as file:
+                mode == "r" or file.write("end")
+            print(attempt(os.rename, f"here/{moved}", f"here/{moved}.done"))"#;
+    let Some(said) = said_on_two_mounts(&[], program) else { return };
+    assert_eq!(said, "EDQUOT\nEDQUOT\nNone\nNone\n");
+}
+
+#[test]
+fn an_unlock_commits_stores_on_a_mount_that_has_been_detached() {
+    let program = r#"
+        pages = mmap.mmap(file := os.open("here/f", os.O_RDWR), 1)
+        sh("fusermount3 -uz here")
+        fcntl.flock(file, fcntl.LOCK_EX)
+        pages[:] = b"1"
+        print(fcntl.flock(file, fcntl.LOCK_UN), open("there/f").read())"#;
+    let Some(said) = said_on_two_mounts(&[], program) else { return };
+    assert_eq!(said, "None 1\n");
+}
+
+#[test]
+fn a_mount_that_is_stopped_confirms_no_store_that_it_loses_and_tears_no_append() {
+    let program = r#"
+        import itertools
+        def count(name):
+            os.ftruncate(file := os.open(name, os.O_RDWR | os.O_CREAT), 8)
+            pages = mmap.mmap(file, 8)
+            for number in itertools.count():
+                fcntl.flock(file, fcntl.LOCK_EX)
+                pages[:] = b"%8d" % number
+                fcntl.flock(file, fcntl.LOCK_UN)
+                yield number
+        def append(name):
+            file, record = os.open(name, os.O_WRONLY | os.O_APPEND | os.O_CREAT), bytes(4_000_001)
+            return (os.write(file, record) for _ in range(10))
+        for turn in range(5):
+            os.mkdir(top := f"mount{turn}")
+            mount, confirmed, children = subprocess.Popen(["pactfs", "mount", top], stderr=-1), [], []
+            mount.stderr.readline()
+            try:
+                for place, work in enumerate([count] * 6 + [append]):
+                    confirmed.append(mmap.mmap(-1, 8))
+                    children.append(os.fork())
+                    if not children[-1]:
+                        try:
+                            for number in work(f"{top}/{turn}.{place}"):
+                                confirmed[-1][:] = b"%8d" % number
+                        finally:
+                            os._exit(0)
+                    while not confirmed[-1][0]:
+                        assert not os.waitpid(children[-1], os.WNOHANG)[0]
+            finally:
+                mount.terminate()
+                mount.communicate()
+            [os.waitpid(child, 0) for child in children]
+            assert all(int(open(f"there/{turn}.{place}").read()) >= int(confirmed[place][:]) for place in range(6))
+            print(os.path.getsize(f"there/{turn}.6") % 4_000_001, end="")"#;
+    let Some(said) = said_on_two_mounts(&[], program) else { return };
+    assert_eq!(said, "00000");
+}
+
+#[test]
+fn writes_whose_close_has_failed_are_not_committed_by_a_try_that_was_waiting() {
+    let program = r#"
+        def append():
+            os.write(file := os.open("here/f", os.O_WRONLY | os.O_APPEND), b"1")
+            os.close(file)
+        sh("for node in dn{1..4}; do pactfs cluster kill --dir cluster $node; done")
+        print(attempt(append))
+        sh("for node in dn{1..4}; do pactfs cluster start --dir cluster $node; done; printf 2 | pactfs write --append /f")
+        # An open waits for a commit that is under way.
+        open("here/f").close()
+        print(open("here/f").read())"#;
+    let Some(said) = said_on_two_mounts(&["--timeout", "10s"], program) else { return };
+    assert_eq!(said, "EIO\n02\n");
+}
+
+#[test]
+fn a_name_that_is_trusted_misdirects_no_change() {
+    let program = r#"
+        sh("cd there; mkdir old new; ln -s old current; echo old > result")
+        sh("ls here/current/ here/current/; cat here/result")
+        sh("cd there; ln -sfn new current; mv result old/; echo new > result")
+        open("here/current/made", "w").close()
+        os.link("here/result", "here/kept")
+        print(*os.listdir("there/new"), open("there/kept").read(), end="")"#;
+    let Some(said) = said_on_two_mounts(&["--max-age", "600s"], program) else { return };
+    assert_eq!(said, "made new\n");
+}

@@ -1,0 +1,136 @@
+//! A lock protects all that is done under it: by children too, and to other files.
+
+use super::said_on_two_mounts;
+
+#[test]
+fn sqlite_does_not_overwrite_a_transactions_row() {
+    let program = r#"
+        import sqlite3
+        db = sqlite3.connect("here/db", isolation_level=None)
+        db.executescript("create table rows (who); begin; select * from rows")
+        insert = "import sqlite3; sqlite3.connect('db', isolation_level=None).execute('insert into rows values (1)')"
+        subprocess.run(["pactfs", "run", "--mount", "--", "sh", "-c", 'cd $PACTFS_MOUNT; python3 -c "$0"', insert], check=True)
+        try:
+            db.execute("insert into rows values (2)"), db.execute("commit")
+        except sqlite3.OperationalError:
+            db.rollback()
+        db.execute("insert into rows values (3)")
+        print(*db.execute("select * from rows"))"#;
+    let Some(said) = said_on_two_mounts(&[], program) else { return };
+    assert_eq!(said, "(1,) (3,)\n");
+}
+
+#[test]
+fn no_lock_changes_what_an_earlier_one_guards() {
+    let program = r#"
+        first, second = os.open("here/f", os.O_RDWR), os.open("here/f", os.O_RDWR)
+        fcntl.flock(first, fcntl.LOCK_SH)
+        sh("printf 1 | pactfs write --offset 0 /f")
+        print(attempt(fcntl.flock, second, fcntl.LOCK_SH | fcntl.LOCK_NB), attempt(fcntl.flock, first, fcntl.LOCK_EX | fcntl.LOCK_NB))
+        print(os.pread(first, 1, 0), fcntl.flock(first, fcntl.LOCK_UN), fcntl.flock(second, fcntl.LOCK_SH), os.pread(second, 1, 0))"#;
+    let Some(said) = said_on_two_mounts(&[], program) else { return };
+    assert_eq!(said, "EAGAIN ESTALE\nb'0' None None b'1'\n");
+}
+
+#[test]
+fn a_lock_on_a_record_guards_only_that() {
+    let program = r#"
+        open("here/f", "w").write("abc")
+        fcntl.lockf(file := os.open("here/f", os.O_RDWR), fcntl.LOCK_SH, 1, 0)
+        for changed, locked in (1, 1), (0, 2):
+            sh(f"printf X | pactfs write --offset {changed} /f")
+            print(attempt(fcntl.lockf, file, fcntl.LOCK_EX, 1, locked), os.pread(file, 3, 0))"#;
+    let Some(said) = said_on_two_mounts(&[], program) else { return };
+    assert_eq!(said, "None b'aXc'\nESTALE b'aXc'\n");
+}
+
+#[test]
+fn a_childs_lock_covers_the_readers_that_it_has_inherited_and_no_others() {
+    let program = r#"
+        inherited = os.open("here/f", os.O_RDONLY)
+        open("there/f", "w").write("1")
+        other = os.open("here/f", os.O_RDONLY)
+        open("there/f", "w").write("2")
+        child = f"import fcntl, os; fcntl.lockf(file := open('here/f', 'r+'), fcntl.LOCK_EX); print(os.pread({inherited}, 1, 0))"
+        subprocess.run([sys.executable, "-c", child], pass_fds=[inherited], check=True)
+        print(os.pread(other, 1, 0))"#;
+    let Some(said) = said_on_two_mounts(&[], program) else { return };
+    assert_eq!(said, "b'2'\nb'1'\n");
+}
+
+#[test]
+fn one_mount_at_a_time_uses_a_database_in_wal_mode() {
+    let program = r#"
+        import sqlite3
+        ours, theirs = (sqlite3.connect(f"{folder}/db", isolation_level=None) for folder in ("here", "there"))
+        ours.executescript("pragma journal_mode = wal; create table rows (n); insert into rows values (1)")
+        try:
+            theirs.execute("insert into rows values (2)")
+        except sqlite3.OperationalError:
+            print("refused")
+        ours.execute("insert into rows values (3)")
+        ours.close()
+        theirs.execute("insert into rows values (4)")
+        theirs.close()
+        print(*sqlite3.connect("here/db").execute("select * from rows"))"#;
+    let Some(said) = said_on_two_mounts(&[], program) else { return };
+    assert_eq!(said, "refused\n(1,) (3,) (4,)\n");
+}
+
+#[test]
+fn all_who_share_a_lock_that_was_lost_are_fenced() {
+    let program = r#"
+        work = "exec 3>> log$0; echo; read _; echo 1 > f && echo wrote; chmod 600 f && echo changed; echo late | cat >&3 && echo appended"
+        ways = ['flock a sh -c "$0" a', 'exec 9> b; flock 9; bash -c "$0" b', 'exec 9> c 4<&0; flock 9; bash -c "$0" c <&4 &']
+        users = [subprocess.Popen(["bash", "-c", way, work], cwd="here", stdin=-1, stdout=-1) for way in ways]
+        [user.stdout.readline() for user in users]
+        os.kill(HERE, signal.SIGSTOP)
+        try:
+            sh("for lock in a b c; do flock there/$lock true; done")
+        finally:
+            os.kill(HERE, signal.SIGCONT)
+        print(*[user.communicate(b"\n")[0] for user in users], sh("cat there/f there/log?"))"#;
+    let Some(said) = said_on_two_mounts(&[], program) else { return };
+    assert_eq!(said, "b'' b'' b'' 0\n");
+}
+
+#[test]
+fn an_unlock_commits_what_was_written_to_other_files() {
+    let program = r#"
+        log, pages = open("here/log", "ab", 0), mmap.mmap(os.open("here/f", os.O_RDWR), 1)
+        lock = os.open("here/lock", os.O_RDONLY | os.O_CREAT)
+        for how, text in (fcntl.LOCK_EX, b"1"), (fcntl.LOCK_SH, b"2"):
+            fcntl.flock(lock, how)
+            log.write(text)
+            pages[:] = text
+            fcntl.flock(lock, fcntl.LOCK_UN)
+            print(open("there/log").read(), open("there/f").read())"#;
+    let Some(said) = said_on_two_mounts(&[], program) else { return };
+    assert_eq!(said, "1 1\n12 2\n");
+}
+
+#[test]
+fn a_lock_shows_that_its_file_has_been_removed() {
+    let program = r#"
+        links = set()
+        for _ in range(30):
+            with open("here/lock", "w+") as waiter:
+                os.unlink("there/lock")
+                fcntl.flock(waiter, fcntl.LOCK_EX)
+                links.add(os.fstat(waiter.fileno()).st_nlink)
+        print(*links)"#;
+    let Some(said) = said_on_two_mounts(&[], program) else { return };
+    assert_eq!(said, "0\n");
+}
+
+#[test]
+fn a_lock_ends_the_trust_in_what_was_missing_or_empty() {
+    let program = r#"
+        open("there/emptied", "w").close()
+        [(os.path.exists("here/new"), os.stat("here/emptied")) for _ in range(3)]
+        sh("printf hot | tee there/new there/emptied")
+        fcntl.flock(open("here/f"), fcntl.LOCK_SH)
+        print(attempt(os.path.getsize, "here/new"), os.path.getsize("here/emptied"))"#;
+    let Some(said) = said_on_two_mounts(&["--max-age", "600s"], program) else { return };
+    assert_eq!(said, "3 3\n");
+}
