@@ -1,0 +1,11 @@
+# A store with no lock is lost in silence beside a program that locks (open)
+
+**Showed.** One program stored to a mapping without a lock, after another mount had written the file under one. Only `close` reported the loss, and Python ignores that.
+
+**Cause.** An `open` that meets a lock takes no lease, and nor does one with `O_APPEND`. A mapping also gives the lease up once its descriptor has asked for a lock.
+
+**Why it is open.** The mount cannot know whether a mapping's program will lock before it stores. To keep the lease, or to fail its page faults, would stop programs that rightly take turns. Neither was built. See [the options](../mount-rules.md#mappings-and-the-lease).
+
+**Test.** `bugs/open/store-beside-a-lock-is-lost-in-silence`.
+
+**Found by.** Reading, while its neighbour was fixed.
