@@ -1,4 +1,4 @@
-# fsspec's `put` with `maxdepth` made an empty folder of a link
+# fsspec's `put` with `maxdepth` passed over a link to a folder
 
 **Showed.** The files that the link led to were left out, with no error.
 

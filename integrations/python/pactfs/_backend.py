@@ -375,7 +375,11 @@ class Backend(AbstractFileSystem):
         """fsspec's own makes an empty folder of a local one that it cannot list, or that a link leads to."""
         sources, targets = places(Local(), lpath, self, rpath, recursive, maxdepth)
         if recursive and not isinstance(rpath, list):
-            for path in set(sources) - set(map(os.path.dirname, sources)):
+            found = set(sources)
+            # Under a limit of depth, the sources have no folders.
+            for top in ([lpath] if isinstance(lpath, (str, os.PathLike)) else lpath) if maxdepth else []:
+                found.update(Local().expand_path(stringify_path(top), True, maxdepth))
+            for path in found - set(map(os.path.dirname, found)):
                 if (maxdepth is None or os.path.islink(path)) and os.path.isdir(path) and os.listdir(path):
                     raise errors._of("invalid", f"{path} is a link to a folder, whose files would be left out")
         with _layers.checking_upload(self._files._in_transaction) as more:
