@@ -21,7 +21,7 @@ use super::settled::{BYTES_MAX, PATH_OVERHEAD_BYTES};
 const NO_NAME: &str = ".pactfs has no such name";
 
 /// What has a name, and whether the job made that.
-type Holder = (Occupant, bool);
+type OccupantAndOrigin = (Occupant, bool);
 
 pub(super) struct Exploration<'a, Now, Pinned> {
     rows: &'a JobRows,
@@ -116,7 +116,7 @@ impl<'a, Now: Ask, Pinned: Ask> Exploration<'a, Now, Pinned> {
         &self,
         path: &FsPath,
         folder: InodeId,
-        mut now: BTreeMap<String, Holder>,
+        mut now: BTreeMap<String, OccupantAndOrigin>,
     ) -> Result<bool> {
         let written = self.rows.folders.get(&folder).into_iter().flat_map(|folder| &folder.names);
         for (name, _) in written.filter(|(_, slot)| slot.written.is_some()) {
@@ -146,7 +146,7 @@ impl<'a, Now: Ask, Pinned: Ask> Exploration<'a, Now, Pinned> {
         Ok(self.is_others_doing(folder, name, then.as_ref().map_or(Occupant::Nothing, Stat::occupant), now))
     }
 
-    fn is_others_doing(&self, folder: InodeId, name: &str, then: Occupant, (now, is_own): Holder) -> bool {
+    fn is_others_doing(&self, folder: InodeId, name: &str, then: Occupant, (now, is_own): OccupantAndOrigin) -> bool {
         let written = self.rows.folders.get(&folder).and_then(|folder| folder.names.get(name)?.written);
         !(is_own || now.is_same(then) || written.is_some_and(|written| written.is_same(now)))
     }
@@ -181,7 +181,7 @@ impl<'a, Now: Ask, Pinned: Ask> Exploration<'a, Now, Pinned> {
         self.expected.push((look, digest));
     }
 
-    fn holder(&self, stat: &Stat) -> Holder {
+    fn holder(&self, stat: &Stat) -> OccupantAndOrigin {
         (stat.occupant(), self.is_made_by_job(stat))
     }
 
