@@ -1,5 +1,8 @@
 //! The row of snapshot schedules, and the snapshots that the coordinator makes and deletes by it.
 
+use std::collections::{BTreeMap, BTreeSet};
+
+use pactfs_store::Store;
 use pactfs_types::op::NamedSnapshot;
 use pactfs_types::schedules::{Schedules, scheduled_name};
 use pactfs_types::{Format, Position};
@@ -7,6 +10,8 @@ use pactfs_types::{Format, Position};
 use crate::rows::key::{Key, Table};
 use crate::rows::view::ReadView;
 use crate::sequencer::{Draft, ROOT_OWNER};
+
+const PAGE: usize = 4096;
 
 pub(crate) fn schedules_key() -> Key {
     Key::new(Table::Setting).with(1_u8)
@@ -17,12 +22,42 @@ impl ReadView<'_> {
         self.get(&schedules_key()).unwrap_or_default()
     }
 
-    /// Oldest first, by position and not by any clock.
+    /// Oldest first, by position and not by any clock. Those of a schedule that has been removed do not count.
     pub fn scheduled_snapshots(self) -> Vec<NamedSnapshot> {
-        let mut snapshots = Vec::from_iter(self.named_pins().filter(|pin| pin.schedule.is_some()));
+        let schedules = self.schedules();
+        let mut snapshots = Vec::from_iter(self.named_pins().filter(|pin| is_scheduled(pin, &schedules)));
         snapshots.sort_by_key(|pin| pin.position);
         snapshots
     }
+}
+
+fn is_scheduled(pin: &NamedSnapshot, schedules: &Schedules) -> bool {
+    pin.schedule.as_ref().is_some_and(|name| schedules.by_name.contains_key(name))
+}
+
+/// Whether blocks of over so many `bytes` are kept only by scheduled snapshots other than the newest.
+///
+/// It may read every superseded version.
+pub fn shedding_frees_over(store: &Store, bytes: u64) -> bool {
+    let (view, end) = (ReadView::newest(store), store.applied());
+    let mut scheduled = view.scheduled_snapshots();
+    scheduled.pop();
+    let may_go = BTreeSet::from_iter(scheduled.iter().map(|pin| pin.position));
+    let stay = BTreeSet::from_iter(view.named_pins().filter(|pin| !scheduled.contains(pin)).map(|pin| pin.position));
+    let (mut versions, mut references, mut freed) = (store.superseded(None, end, PAGE), BTreeMap::new(), 0);
+    while let Some(last) = versions.last().filter(|_| freed <= bytes) {
+        for version in &versions {
+            let shows = |pins: &BTreeSet<Position>| pins.range(version.from..version.until).next().is_some();
+            let Some(id) = ReadView::block_of(version).filter(|_| shows(&may_go) && !shows(&stay)) else { continue };
+            let Some(block) = view.block(id).filter(|block| block.live_references() == 0) else { continue };
+            match references.remove(&id).unwrap_or(0) + 1 {
+                going if going < block.superseded_references() => _ = references.insert(id, going),
+                _ => freed += u64::from(block.bytes),
+            }
+        }
+        versions = store.superseded(Some((last.until, &last.key)), end, PAGE);
+    }
+    freed > bytes
 }
 
 impl Draft {
@@ -58,10 +93,12 @@ impl Draft {
     pub fn shed_snapshot(&mut self, scheduled: &[NamedSnapshot]) -> Option<NamedSnapshot> {
         let [oldest, .., newest] = scheduled else { return None };
         let leaves_newest = self.view().named_pin(&newest.name).as_ref() == Some(newest);
-        (leaves_newest && self.expire_snapshot(oldest.clone())).then(|| {
-            self.set_schedules(&Schedules { shed_ms: Some(self.now_ms()), ..self.view().schedules() });
-            oldest.clone()
-        })
+        (leaves_newest && is_scheduled(oldest, &self.view().schedules()) && self.expire_snapshot(oldest.clone())).then(
+            || {
+                self.set_schedules(&Schedules { shed_ms: Some(self.now_ms()), ..self.view().schedules() });
+                oldest.clone()
+            },
+        )
     }
 
     /// Anybody may take a name, which must not stop a schedule.

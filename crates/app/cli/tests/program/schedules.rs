@@ -147,3 +147,38 @@ fn an_upgraded_cluster_has_none_and_can_have_one_once_it_is_finalized() {
     assert_eq!(cluster.json("snapshot schedule list"), json!([]));
     make_once(&cluster, "seldom");
 }
+
+/// Fills the disks of dn1 and dn2 for three times the coordinator's pause between looks, and demands that `first` stays.
+fn check_first_is_spared(datanodes: u32, before: &str, after: &str) {
+    let shape = ClusterShape { datanodes, layout: Layout { copies: 2, ..small().layout }, ..small() };
+    let Some(SmallDisks(cluster)) = &SmallDisks::around(|| Cluster::stopped(shape)) else { return };
+    cluster
+        .sh("for disk in cluster/dn{1,2}; do mkdir -p $disk; mount -t tmpfs -o size=128m,mode=700 small $disk; done");
+    cluster.up().unwrap();
+    cluster.put("/file", &random_bytes(4 << 20));
+    cluster.sh(before);
+    make_once(cluster, "first");
+    cluster.sh("pactfs rm /file");
+    make_once(cluster, "second");
+    cluster.sh(&format!(
+        "{after}; for look in $(seq 16); do for disk in cluster/dn[12]; do cat /dev/zero >> $disk/filler || true; done; sleep 1; done"
+    ));
+    let left = made_by(cluster, Some("first")).len();
+    cluster.sh("pactfs cluster down --dir cluster; umount --lazy cluster/dn{1,2}");
+    assert_eq!(left, 1);
+}
+
+#[test]
+fn none_is_shed_while_the_datanodes_with_room_are_only_down() {
+    check_first_is_spared(4, "true", "for name in dn3 dn4; do pactfs cluster kill --dir cluster $name; done");
+}
+
+#[test]
+fn none_of_a_removed_schedule_is_shed() {
+    check_first_is_spared(2, "true", "pactfs snapshot schedule remove first");
+}
+
+#[test]
+fn none_is_shed_for_bytes_that_another_snapshot_keeps() {
+    check_first_is_spared(2, "pactfs snapshot create by-hand", "true");
+}

@@ -19,6 +19,8 @@ use crate::coordinator::Coordinator;
 const PAUSE: Duration = Duration::from_millis(250);
 /// Time for pruning to begin freeing what the last snapshot held, before another goes.
 const SHEDDING_PAUSE: Duration = Duration::from_secs(5);
+/// On disks with no byte free, any gain is over a tenth of what is.
+const GAIN_BYTES_MIN: u64 = 64 << 10;
 const ALERT_MS: u64 = 24 * 3600 * 1000;
 
 impl Coordinator {
@@ -34,7 +36,7 @@ impl Coordinator {
                 self.serve_schedules().await?;
             }
             if self.host.now() >= looked_at + SHEDDING_PAUSE {
-                let before = std::mem::replace(&mut shortage, self.pinned_bytes_if_short());
+                let before = std::mem::replace(&mut shortage, self.pinned_bytes_if_short().await);
                 // A shortage must last, and what has been deleted already must have stopped making room.
                 if before.zip(shortage).is_some_and(|(pinned_before, pinned)| pinned >= pinned_before) {
                     self.shed_snapshot().await?;
@@ -76,7 +78,7 @@ impl Coordinator {
         self.host.blocking(move || ReadView::newest(&store).scheduled_snapshots()).await
     }
 
-    fn pinned_bytes_if_short(&self) -> Option<u64> {
+    async fn pinned_bytes_if_short(&self) -> Option<u64> {
         // Nothing can be freed while the inheritance is held.
         if self.inheritance.strong_count() > 0 {
             return None;
@@ -84,7 +86,17 @@ impl Coordinator {
         let space = self.block_manager.space();
         let refusal = self.block_manager.check_takers().err();
         let are_full = matches!(refusal, Some(Refusal::Failed(error)) if error.kind == ErrorKind::NoSpace);
-        (self.reserve.is_surely_short() || would_gain_room(&space, are_full)).then_some(space.pinned_bytes)
+        if self.reserve.is_surely_short() {
+            return Some(space.pinned_bytes);
+        }
+        // One that is down may bring room back. Placement allows for that before it calls the datanodes full.
+        let is_all_counted = self.block_manager.datanodes().iter().all(|it| it.live || it.draining);
+        if !((are_full || is_all_counted) && would_gain_room(&space, are_full)) {
+            return None;
+        }
+        let (store, worthwhile) = (self.store.clone(), worthwhile_bytes(&space).max(GAIN_BYTES_MIN));
+        let would_gain = self.host.blocking(move || pactfs_namespace::shedding_frees_over(&store, worthwhile));
+        would_gain.await.then_some(space.pinned_bytes)
     }
 }
 
@@ -92,7 +104,11 @@ impl Coordinator {
 fn would_gain_room(space: &Space, are_full: bool) -> bool {
     let free_bytes = space.free_bytes.saturating_add(space.awaiting_reclaim_bytes);
     let is_low = free_bytes < space.used_bytes.saturating_add(space.free_bytes) / 20;
-    (are_full || is_low) && space.pinned_bytes > space.awaiting_reclaim_bytes.max(free_bytes / 10)
+    (are_full || is_low) && space.pinned_bytes > worthwhile_bytes(space)
+}
+
+fn worthwhile_bytes(space: &Space) -> u64 {
+    space.awaiting_reclaim_bytes.max(space.free_bytes.saturating_add(space.awaiting_reclaim_bytes) / 10)
 }
 
 #[cfg(test)]
