@@ -31,7 +31,7 @@ pub enum Method {
 }
 
 /// A name that was added, removed or changed. A file has changed if it is another file, or if its bytes, attributes or extended
-/// attributes have been written. A folder has also changed if its names have.
+/// attributes have been written, or its count of links differs. A folder has also changed if its names have.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Difference {
     /// Renames can make it longer than an [`FsPath`] may be.
@@ -262,10 +262,8 @@ async fn if_any(stat: impl Future<Output = Result<Stat>>) -> Result<Option<Stat>
     }
 }
 
-/// The count of links alone is no difference: removing a tree lowers it for the files that have names elsewhere, unwritten.
 fn difference(path: String, [old, new]: [Option<Stat>; 2]) -> Option<Difference> {
-    let without_links = |stat: &Option<Stat>| stat.clone().map(|stat| Stat { links: 0, ..stat });
-    (without_links(&old) != without_links(&new)).then_some(Difference { path, old, new })
+    (old != new).then_some(Difference { path, old, new })
 }
 
 fn missing(name: &str) -> Error {

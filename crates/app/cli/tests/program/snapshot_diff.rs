@@ -33,8 +33,7 @@ async fn compare(client: &Client, old: &str, new: &str) -> usize {
         old: before.get(path).cloned(),
         new: after.get(path).cloned(),
     };
-    let unlinked = |stat: &Option<Stat>| stat.clone().map(|stat| Stat { links: 0, ..stat });
-    let wanted = Vec::from_iter(paths.into_iter().map(both).filter(|it| unlinked(&it.old) != unlinked(&it.new)));
+    let wanted = Vec::from_iter(paths.into_iter().map(both).filter(|it| it.old != it.new));
     for method in [Method::Quick, Method::Full] {
         let (mut diff, mut found) =
             (client.diff_snapshots(old, new, &FsPath::root(), method).await.unwrap(), Vec::new());
@@ -133,4 +132,16 @@ fn a_link_to_a_folder_is_followed() {
     cluster.sh("echo 1 | pactfs put - /run7/calls; pactfs ln -s run7 /latest; pactfs snapshot create old
         pactfs rm /run7/calls; pactfs snapshot create new");
     assert_eq!(cluster.sh("pactfs snapshot diff old new /latest"), "changed  /latest/\nremoved  /latest/calls\n");
+}
+
+#[test]
+fn a_file_that_loses_a_name_with_a_tree_has_changed() {
+    let cluster = Cluster::with(pactfs_cluster::ClusterShape { schedulers: 1, workers: 1, ..small() });
+    // A failed job's removals are kept, so upkeep never comes to write the file's row.
+    let spec = "name = 'tidy'\ninput = ['/stays']\noutput = '/out'\nmax_attempts = 1\n\
+        [map]\ncommand = 'cat; pactfs rm -r /goes'\n[reduce]\ncommand = 'false'\ntasks = 1\n";
+    std::fs::write(cluster.scratch().join("job.toml"), spec).unwrap();
+    cluster.sh("echo 1 | pactfs put - /stays/a; pactfs mkdir -p /goes/sub; pactfs ln /stays/a /goes/sub/b
+        pactfs snapshot create old; pactfs job run job.toml || pactfs snapshot create new");
+    assert_eq!(cluster.sh("pactfs snapshot diff old new /stays"), "changed  /stays/a\n");
 }

@@ -3,16 +3,22 @@
 //! Every change to an inode rewrites its row of activity, and the store indexes the versions that a pin keeps by when they were
 //! superseded. Only an inode's first change supersedes nothing, since it had no such row, so that one leaves a row in
 //! [`Table::FirstChange`]. From a file, its [homes](super::homes) or else its birthplace lead to the folders above it.
+//!
+//! The exception is a file's count of links, which changes unwritten when a tree that holds one of its names is removed.
 
 use bytes::Bytes;
+use pactfs_types::op::Kind;
 use pactfs_types::snapshots::{ChangeCursor, ChangedInodes};
 use pactfs_types::{Format, InodeId, Position};
 use rustc_hash::FxHashSet;
 
-use crate::rows::Inode;
 use crate::rows::key::{Key, Table};
 use crate::rows::snapshot::Snapshot;
 use crate::rows::view::ReadView;
+use crate::rows::{DirEntry, Inode};
+
+/// A page that would have to read more rows of removed trees says that it cannot tell.
+const REMOVED_ROWS_MAX: usize = 1 << 16;
 
 /// The batch that gave an older inode its first row of activity.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -68,6 +74,10 @@ impl Snapshot {
             ChangeCursor::Versions(until, key) => self.superseded(since, (*until, key), limit),
             ChangeCursor::FirstChanges(after) => self.first_changes(since, *after, limit),
         };
+        let Some(relinked) = self.linked_from_removed_trees(since, &unclimbed) else {
+            return ChangedInodes { is_unknown: true, ..ChangedInodes::default() };
+        };
+        unclimbed.extend(relinked);
         let (mut page, mut seen) = (ChangedInodes { next, ..ChangedInodes::default() }, FxHashSet::default());
         while let Some(id) = unclimbed.pop() {
             let Some(inode) = seen.insert(id).then(|| view.get::<Inode>(&Inode::key(id))).flatten() else { continue };
@@ -80,6 +90,35 @@ impl Snapshot {
             page.lacks_folders |= unclimbed.len() == others && id != InodeId::ROOT && view.activity(id).links > 0;
         }
         page
+    }
+
+    /// The files with several names below those of the `changed` folders that have been removed or brought back.
+    fn linked_from_removed_trees(&self, since: Position, changed: &[InodeId]) -> Option<Vec<InodeId>> {
+        let (then, now, mut rows) = (ReadView::at(&self.store, since), self.view(), 0..REMOVED_ROWS_MAX);
+        let parent = |view: ReadView, folder| {
+            view.get::<Inode>(&Inode::key(folder))?.parent.filter(|_| view.activity(folder).links > 0)
+        };
+        let mut is_removed = |view: ReadView, mut folder| {
+            let keep = view.keep();
+            while let Some(above) = parent(view, folder).filter(|_| folder != InodeId::ROOT && Some(folder) != keep) {
+                folder = rows.next().map(|_| above)?;
+            }
+            Some(folder != InodeId::ROOT)
+        };
+        let (mut folders, mut files) = (Vec::new(), Vec::new());
+        for &folder in changed.iter().filter(|&&it| parent(then, it) != parent(now, it)) {
+            folders.extend((is_removed(then, folder)? != is_removed(now, folder)?).then_some(folder));
+        }
+        while let Some(folder) = folders.pop() {
+            for (_, DirEntry { inode, kind }) in now.scan(DirEntry::after(folder, None)) {
+                rows.next()?;
+                match kind {
+                    Kind::Dir => folders.push(inode),
+                    _ => files.extend((now.activity(inode).links > 1).then_some(inode)),
+                }
+            }
+        }
+        Some(files)
     }
 
     fn superseded(

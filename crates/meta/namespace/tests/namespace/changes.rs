@@ -21,7 +21,7 @@ fn walk(fs: &mut Filesystem, at: Position) -> BTreeMap<String, (Stat, Vec<InodeI
         for entry in listing.entries {
             let path = format!("{folder}/{}", entry.name);
             unlisted.extend((entry.kind == Kind::Dir).then(|| (path.clone(), [&above[..], &[entry.inode]].concat())));
-            found.insert(path, (Stat { links: 0, ..entry.stat.unwrap() }, above.clone()));
+            found.insert(path, (entry.stat.unwrap(), above.clone()));
         }
     }
     found
