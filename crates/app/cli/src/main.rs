@@ -21,6 +21,7 @@ mod panics;
 #[cfg(test)]
 mod reference;
 mod replay;
+mod revoked_keys;
 #[expect(unsafe_code, reason = "it enters a mount namespace")]
 mod seclusion;
 #[expect(unsafe_code, reason = "it runs before main")]

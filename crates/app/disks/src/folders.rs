@@ -24,7 +24,7 @@ pub struct Folders {
 
 impl Folders {
     /// It touches none of them, since any may hang.
-    pub(crate) fn list(&self) -> Result<BTreeSet<PathBuf>> {
+    pub fn list(&self) -> Result<BTreeSet<PathBuf>> {
         let mut paths = BTreeSet::from_iter(self.named.iter().cloned());
         if let Some(parent) = &self.parent {
             for entry in fs::read_dir(parent).with_context(|| format!("cannot list {}", parent.display()))? {

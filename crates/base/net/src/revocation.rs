@@ -36,6 +36,8 @@ pub struct RevocationList(Arc<SharedList>);
 struct SharedList {
     /// With its digest. `None` until a first list has been merged.
     known: RwLock<Option<(Revocations, u64)>>,
+    /// What a datanode had heard before it last started. It is only passed on, and not enforced.
+    remembered: RwLock<Revocations>,
     changed: Notify,
 }
 
@@ -55,6 +57,17 @@ impl RevocationList {
         if digest_before != Some(digest) {
             self.0.changed.notify_waiters();
         }
+    }
+
+    pub fn remember(&self, earlier: Revocations) {
+        self.0.remembered.write().merge(earlier);
+    }
+
+    /// All that this node has ever heard of.
+    pub fn remembered(&self) -> Revocations {
+        let mut all = self.0.remembered.read().clone();
+        all.merge(self.0.known.read().as_ref().map(|(list, _)| list.clone()).unwrap_or_default());
+        all
     }
 
     /// Waits until the list is known and has another digest than this, and returns it.
@@ -100,7 +113,9 @@ impl RevocationList {
         let namenode = Channel::<CoordinatorProtocol>::new(host, network, at.addr, Role::Namenode);
         let (mut digest, mut gap) = (None, RETRY_BACKOFF.first);
         loop {
-            let request = Request::Revocations { other_than: digest, list_version: Some(namenodes.version()) };
+            let remembered = (network.identity().role == Role::Datanode).then(|| Box::new(self.remembered()));
+            let request =
+                Request::Revocations { other_than: digest, list_version: Some(namenodes.version()), remembered };
             let answer = namenode.call(&request, REVOCATIONS_HOLD_TIME * 3 / 2).await;
             namenodes.note_poll(at.name, &answer);
             match answer {

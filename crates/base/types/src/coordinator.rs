@@ -149,6 +149,9 @@ pub enum Request {
         /// As for `AwaitReign`.
         #[serde(with = "Since::<4>")]
         list_version: Option<u64>,
+        /// All that a datanode has ever heard of. It counts only during a restore of the metadata.
+        #[serde(with = "Since::<5>")]
+        remembered: Option<Box<Revocations>>,
     },
     /// Answered by `Quotas`. Users see their own and their groups'.
     Quotas,

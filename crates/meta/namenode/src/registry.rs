@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use pactfs_namespace::{Draft, Key, ReadView, Table};
-use pactfs_types::accounts::{Account, Revocations};
+use pactfs_types::accounts::{Account, Revocations, check_account_name};
 use pactfs_types::{KeyGeneration, NodeName, Reign};
 
 /// The rows of [`Table::Account`].
@@ -54,6 +54,22 @@ pub(crate) fn next_generation(draft: &mut Draft, reign: Reign) -> KeyGeneration 
     let generation = KeyGeneration { reign, number: last_generation(draft.view()).number + 1 };
     draft.set(RegistryRow::LastGeneration.key(), &generation);
     generation
+}
+
+/// Revokes whatever `list` does, and the rows do not.
+pub(crate) fn revoke_all(draft: &mut Draft, list: &Revocations, reign: Reign) {
+    for (name, &generation) in list.users.iter().filter(|(name, _)| check_account_name(name).is_ok()) {
+        let before = account(draft.view(), name).unwrap_or_default();
+        if before.generation < generation {
+            let generation = generation.max(next_generation(draft, reign));
+            put_account(draft, name, &Account { generation, is_revoked: true, version: before.version + 1, ..before });
+        }
+    }
+    for name in list.nodes.keys().filter_map(|name| name.parse::<NodeName>().ok()) {
+        if !is_node_revoked(draft.view(), &name) {
+            revoke_node(draft, name, reign);
+        }
+    }
 }
 
 /// It costs in proportion to the users, so call it only when [`last_generation`] has changed.

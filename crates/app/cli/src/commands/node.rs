@@ -33,6 +33,7 @@ use tokio::sync::mpsc;
 use super::figures::Measured;
 use crate::address::{default_port, split_addr, with_port};
 use crate::context::{Context, cores, host_name};
+use crate::revoked_keys::RevokedKeys;
 use crate::{daemon, executor, output, seclusion, units};
 
 const BALLAST_BYTES: u64 = 32 << 20;
@@ -236,7 +237,7 @@ impl ServeCommand {
         let _entered = runtime.enter();
         let (node, visitors) = NodeBase::load(role, flags)?;
         let mut told_to_drain = signal(SignalKind::user_defined1())?;
-        let (mut folder, mut namenode, mut arbiter, mut worker) = (None, None, None, None);
+        let (mut folder, mut namenode, mut arbiter, mut worker, mut disks) = (None, None, None, None, None);
         let running: RunningNode = match &self {
             Self::Namenode { data, peer_listen, audit_size, transaction_memory, founding, .. } => {
                 let (claimed, store) = node.claim(data, |disk| {
@@ -256,7 +257,9 @@ impl ServeCommand {
                     .clone()
             }
             Self::Arbiter(_) => arbiter.insert(node.start_arbiter()?).clone(),
-            Self::Datanode(flags) if flags.data.len() > 1 || flags.disks_in.is_some() => node.start_disks(flags)?,
+            Self::Datanode(flags) if flags.data.len() > 1 || flags.disks_in.is_some() => {
+                disks.insert(node.start_disks(flags)?).clone()
+            }
             Self::Datanode(flags) => {
                 let (claimed, ()) = node.claim(&flags.data[0], |disk| Ok(pactfs_datanode::check_format(disk)?))?;
                 node.start_datanode(folder.insert(claimed).disk(), flags)?
@@ -268,6 +271,10 @@ impl ServeCommand {
             .then(|| Dashboard::start(Host::current(), node.network.clone(), node.config.roster.clone()));
         let among_peers = namenode.as_ref().map(|it| it.namenodes()).or(arbiter.as_ref().map(|it| it.namenodes()));
         let namenodes = among_peers.cloned().unwrap_or_else(|| KnownNamenodes::new(&node.config.roster));
+        let _remembering = match &self {
+            Self::Datanode(flags) => Some(runtime.block_on(node.remember_revocations(flags, disks))),
+            _ => None,
+        };
         let _following = node.revocations.follow(&Host::current(), &node.network, &namenodes);
         let (credentials, measured) = (node.config.credentials.clone(), running.clone());
         let site = Site {
@@ -486,13 +493,24 @@ impl NodeBase {
         Ok(Arc::new(Datanode::start(Host::current(), self.network.clone(), listener, disk, config)?))
     }
 
-    fn start_disks(&self, flags: &DatanodeFlags) -> Result<RunningNode> {
+    fn start_disks(&self, flags: &DatanodeFlags) -> Result<Arc<Disks>> {
         let listener = self.listen()?;
         let (template, gathered) = self.datanode_config(&*listener, flags)?;
         let folders = pactfs_disks::Folders { named: flags.data.clone(), parent: flags.disks_in.clone() };
         let cluster = self.config.credentials.cluster_id().to_string();
         let config = pactfs_disks::Config { template, gathered, cluster, folders };
         Ok(Arc::new(Disks::start(Host::current(), self.network.clone(), listener, config)?))
+    }
+
+    async fn remember_revocations(&self, flags: &DatanodeFlags, disks: Option<Arc<Disks>>) -> pactfs_host::Task {
+        let keys =
+            RevokedKeys { cluster: self.config.credentials.cluster_id().to_string(), list: self.revocations.clone() };
+        let folders = pactfs_disks::Folders { named: flags.data.clone(), parent: flags.disks_in.clone() };
+        keys.load(folders.list().unwrap_or_default()).await;
+        Host::current().spawn(keys.save_forever(move || match &disks {
+            Some(disks) => disks.folders().into_iter().filter_map(|it| it.datanode.map(|_| it.path)).collect(),
+            None => folders.named.clone(),
+        }))
     }
 
     fn start_scheduler(&self, flags: &SchedulerFlags) -> Result<RunningNode> {

@@ -70,7 +70,7 @@ async fn restore(context: &Context, client: &Client, file: &Path) -> Result<()> 
 
     let damage = Damage::assess(context, client, Duration::MAX).await?;
     let warning = format!(
-        "Every change since {} is undone. Keys that were revoked since then work again: repeat those revocations now.",
+        "Every change since {} is undone. Keys that the datanodes knew to be revoked stay so: check `pactfs user list`.",
         units::date(manifest.created_ms)
     );
     let mut report = damage.describe(&manifest);

@@ -215,7 +215,7 @@ pub async fn revoke_node(client: &Client, name: NodeName) -> Result<()> {
 
 pub async fn revoked_nodes(client: &Client) -> Result<Vec<String>> {
     let Response::Revocations(list) =
-        client.request(&Request::Revocations { other_than: None, list_version: None }).await?
+        client.request(&Request::Revocations { other_than: None, list_version: None, remembered: None }).await?
     else {
         bail!(UNEXPECTED)
     };

@@ -173,3 +173,28 @@ fn a_forced_finish_names_files_of_any_depth_and_spares_snapshots_whose_datanodes
     cluster.up().unwrap();
     assert_eq!(cluster.sh("pactfs cat --at sunday /old"), "ACGT\n");
 }
+
+#[test]
+fn keys_that_were_revoked_since_the_backup_stay_so_though_every_node_restarts() {
+    let cluster = Cluster::new();
+    ["ada", "bob"].iter().for_each(|name| _ = cluster.add_user(name, "lab"));
+    cluster.sh("pactfs admin backup monday");
+    cluster.add_user("eve", "lab");
+    cluster.sh("pactfs user revoke ada; pactfs user revoke eve");
+    eventually("a datanode has saved that", || cluster.try_sh("grep -q eve cluster/dn1/revoked-keys").code == Some(0));
+    cluster.sh("pactfs cluster down --dir cluster; rm -r cluster/nn?");
+    start_all_but(&cluster, &[]);
+    let check = || {
+        ["ada", "eve"]
+            .iter()
+            .for_each(|it| cluster.try_sh(&format!("pactfs --cluster {it}.toml ls /")).failed(1, "revoked"));
+        cluster.sh("pactfs --cluster bob.toml ls /; pactfs user list | grep 'eve *revoked'");
+    };
+    cluster.sh(&format!("{RESTORE} monday"));
+    check();
+    cluster.sh(&format!("{RESTORE} --finish; pactfs cluster down --dir cluster"));
+    cluster.up().unwrap();
+    check();
+    cluster.add_user("ada", "lab");
+    cluster.sh("echo back | pactfs --cluster ada.toml put - /ada");
+}

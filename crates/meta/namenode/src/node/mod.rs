@@ -270,7 +270,8 @@ impl NamenodeState {
             }
             Request::LoadBackup(request) => {
                 require_admin(&call.peer)?;
-                let response = Box::pin(self.restoring.serve(&self.replica, &self.store, *request)).await?;
+                let response =
+                    Box::pin(self.restoring.serve(&self.replica, &self.store, &self.revocations, *request)).await?;
                 Ok(Response::Backup(Box::new(response)))
             }
             Request::Allegiance { has_filesystem, filesystem } => {
@@ -283,7 +284,10 @@ impl NamenodeState {
             Request::Audit(search) => Box::pin(self.search_audit_log(&call.peer, *search)).await.map(Response::Audit),
             Request::SideRead(request) => self.side_read(&call.peer, &request).map(Response::Located),
             Request::Revocations { .. } if call.peer.role == Role::User => Err(may_not(&call.peer).into()),
-            Request::Revocations { other_than, list_version } => {
+            Request::Revocations { other_than, list_version, remembered } => {
+                if call.peer.role == Role::Datanode {
+                    self.revocations.hear_datanode(&call.peer.name, *remembered.unwrap_or_default());
+                }
                 let news = self.revocations.list.other_than(other_than).map(Response::Revocations);
                 Ok(Box::pin(self.long_poll(REVOCATIONS_HOLD_TIME, list_version, news)).await.unwrap_or(Response::Done))
             }

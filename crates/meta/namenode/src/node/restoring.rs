@@ -13,6 +13,7 @@ use pactfs_types::metadata_backup::{
 use pactfs_types::{Error, FilesystemId, NodeName};
 use parking_lot::Mutex;
 
+use crate::revocations::StoredRevocations;
 use crate::txn_table;
 
 #[derive(Default)]
@@ -46,6 +47,7 @@ impl Restoring {
         &self,
         replica: &pactfs_replica::Replica,
         store: &pactfs_store::Store,
+        revocations: &StoredRevocations,
         request: LoadRequest,
     ) -> Result<BackupResponse, Refusal> {
         let interrupted = || Error::expired("a restart or another restore has interrupted this one; run it again");
@@ -61,6 +63,9 @@ impl Restoring {
                 let mut loading = self.loading.lock().await;
                 replica.check_all_blank()?;
                 self.check(&manifest)?;
+                if !self.filesystems.lock().keys().any(|name| revocations.has_heard(name)) {
+                    return Err(Refusal::Busy("no datanode has said which keys are revoked; start them".into()));
+                }
                 loading.take_if(|it| it.id != id);
                 if loading.is_none() {
                     let position = manifest.position;

@@ -2,9 +2,11 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use pactfs_namespace::{Draft, ReadView, Transaction};
 use pactfs_types::coordinator::Refusal;
+use pactfs_types::datanode::DatanodeInfo;
 use pactfs_types::metadata_backup::{BackupManifest, BackupRequest, BackupResponse};
 use pactfs_types::op::Op;
 use pactfs_types::{Error, Format, Identity, TxnId, User, check_name};
@@ -13,9 +15,11 @@ use crate::coordinator::Coordinator;
 use crate::exports::Export;
 use crate::pins::Pin;
 use crate::rights::{may_not, require_admin};
-use crate::txn_table;
+use crate::{registry, txn_table};
 
 const PAGE_BYTES: usize = 2 << 20;
+/// Longer than a poll can take. A disk that another datanode has gathered is never heard of under its own name.
+const REVOCATIONS_WAIT_MAX: Duration = Duration::from_secs(15);
 
 impl Coordinator {
     pub(super) async fn serve_backup(
@@ -36,6 +40,7 @@ impl Coordinator {
             BackupRequest::FindLosses { cursor } => return self.find_losses(cursor).await,
             BackupRequest::Finish { manifest, first } => {
                 self.check_writable()?;
+                self.repeat_revocations().await?;
                 let this = self.clone();
                 // The pin outlasts the batch, which may name its position.
                 let first = move |draft: &mut Draft| {
@@ -49,15 +54,34 @@ impl Coordinator {
     }
 
     /// A datanode that was added after the backup, and has not joined yet, is known only from this namenode's file.
-    async fn find_losses(&self, cursor: Option<bytes::Bytes>) -> Result<BackupResponse, Refusal> {
-        let known = self.block_manager.datanodes().into_iter().map(|it| it.name.adder().unwrap_or(it.name));
-        let known = BTreeSet::from_iter(known);
+    async fn find_losses(self: &Arc<Self>, cursor: Option<bytes::Bytes>) -> Result<BackupResponse, Refusal> {
+        let (datanodes, process) =
+            (self.block_manager.datanodes(), |it: &DatanodeInfo| it.name.adder().unwrap_or(it.name));
+        let unheard = datanodes.iter().filter(|it| it.live).map(process).find(|name| !self.revocations.has_heard(name));
+        if let Some(name) = unheard.filter(|_| self.host.now() < self.took_over + REVOCATIONS_WAIT_MAX) {
+            return Ok(BackupResponse::Waiting(format!("{name} has yet to say which keys are revoked")));
+        }
+        self.repeat_revocations().await?;
+        let known = BTreeSet::from_iter(datanodes.iter().map(process));
         let mut response = self.block_manager.find_losses(cursor).await?;
         if let BackupResponse::Losses { found, .. } = &mut response {
             let expected = self.config.replica.settings.datanodes.iter().flatten();
             found.datanodes_down.extend(expected.filter(|name| !known.contains(name)));
         }
         Ok(response)
+    }
+
+    /// Commits the revocations that a restore has undone.
+    async fn repeat_revocations(self: &Arc<Self>) -> Result<(), Refusal> {
+        let remembered = self.revocations.remembered();
+        self.change(move |this, draft| {
+            if pactfs_block_manager::unfinished_restore(draft.view()).is_some() {
+                registry::revoke_all(draft, &remembered, this.leadership.reign());
+            }
+        })
+        .await?;
+        self.revocations.catch_up();
+        Ok(())
     }
 
     async fn begin_backup(self: &Arc<Self>, id: u64, name: String) -> Result<BackupManifest, Refusal> {
