@@ -34,3 +34,9 @@ The folders above a file's names are noted only once the transaction writes, so 
 ## Tests that changed
 
 Three tests of the namespace asserted that a `stat` does not conflict with an overwrite or a link. They now make the same assertion of a caller that asks only for the size.
+
+## The fault check
+
+Its recorder now plays [duels](../verify/faults/load/duels.py) over the version and the count of links, through `batch`, `run` and a transaction's mount.
+With `--minutes 0.7 --seed 1`, release 0.4.0 let both sides commit in all 28 duels, and the run failed. With the fix, one side lost in each of 25.
+The time of access is not duelled over, and the second recorder plays no duels.

@@ -6,6 +6,7 @@ import gc
 from checker import health
 from checker.backups import check_backups
 from checker.care import check_coding, check_crowds, check_maintenance
+from checker.duels import check_duels
 from checker.harsh import check_harsh
 from checker.history import History, check_answers, check_outcomes
 from checker.jobs import check_jobs
@@ -64,6 +65,7 @@ CHECKS = [
     check_answers,
     check_outcomes,
     check_transactions,
+    check_duels,
     check_jobs,
     check_pipelines,
     check_cores,
@@ -168,6 +170,7 @@ def _print_totals(history):
     )
     floods = history.events["flood"]
     print(f"floods: {len(floods)}, with {sum(flood['acknowledged'] for flood in floods)} creates acknowledged")
+    print("duels: " + tally(" ".join([it["field"], *sorted(map(str, it["results"].values()))]) for it in events["duel"]))
     print(f"named snapshots: {tally(txn.result for txn in txns if txn.purpose == 'snapshot')}")
     print(f"files at a quota: {tally(it['error'] or 'made' for event in events['quota'] for it in event['tries'])}")
     print(f"jobs of revoked users: {tally(event['job'] for event in events['revocation'])}")

@@ -15,6 +15,7 @@ from load.archive import Archive
 from load.backups import Backups
 from load.busy_tree import BusyTree
 from load.clients import Client, PythonClient
+from load.duels import duel
 from load.flood import flood
 from load.generation import Generation
 from load.harsh import Harsh
@@ -157,6 +158,7 @@ class Load:
             self.recorder.add("snapshots_begun")
             for work in Snapshots(self, tree).workloads():
                 self._repeat(work)
+        self._repeat(self._duel)
 
     def once(self, work: Callable, *args: Any) -> None:
         """Does it beside the workloads. `finish` waits for it."""
@@ -420,6 +422,10 @@ class Load:
         for command in self._ledgers.links():
             while self.observer.program.run(*command)[0] != 0:
                 self.rest(0.2)
+
+    def _duel(self, draw: random.Random) -> None:
+        self._stopping.wait(draw.uniform(0, 0.5))
+        duel(self, draw, lambda txn, steps: self._settle(self._current, draw, txn, steps))
 
     def _flood(self, draw):
         self._stopping.wait(0.1)

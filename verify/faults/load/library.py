@@ -43,7 +43,8 @@ def perform(op, txn=None, path=None, data="", offset=0, length=None, **fields):
         case "truncate":
             files.truncate(path, fields["size"])
         case "stat":
-            return {"size": files.stat(path).size}
+            stat = files.stat(path)
+            return {"size": stat.size, "links": stat.links}
         case "list":
             return {"names": files.listdir(path)}
         case "rename":

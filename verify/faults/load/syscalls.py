@@ -70,7 +70,8 @@ def perform(op, path="", data="", offset=0, length=1 << 30, hold_s=0, **fields):
         case "truncate":
             os.truncate(path, fields["size"])
         case "stat":
-            return {"size": os.stat(path).st_size}
+            stat = os.stat(path)
+            return {"size": stat.st_size, "links": stat.st_nlink}
         case "list":
             return {"names": sorted(os.listdir(path))}
         case "rename":

@@ -81,6 +81,12 @@ class Transaction:
         reply, op = self._request("stat", ["not_found"], path=path)
         op["exists"] = reply["ok"]
 
+    def field(self, path, name):
+        """One field of a file's `stat`. Only `checker/duels.py` judges it."""
+        reply, _ = self._request("stat", path=path)
+        self._ops.pop()
+        return reply[name]
+
     def list(self, path):
         reply, op = self._request("list", path=path)
         op["names"] = reply["names"]
