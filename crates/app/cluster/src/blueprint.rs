@@ -13,7 +13,7 @@ use pactfs_types::ticket::Key;
 use pactfs_types::{Identity, NodeName, Role};
 use serde::{Deserialize, Serialize};
 
-use crate::files::{check_replaceable, read_toml, sync_folder, write_toml};
+use crate::files::{check_replaceable, read_toml, write_toml};
 use crate::{NodeConfig, Secrets, TimeoutsTable};
 
 const FILE: &str = "cluster.toml";
@@ -295,24 +295,20 @@ impl Blueprint {
                 &ClientConfig { roster: roster.clone(), credentials, authority: None },
             )?;
         }
-        sync_folder(&dir.join("nodes"))?;
         let credentials = self.authority.issue(&Identity::new(Role::Admin, "admin"))?;
         let administrator = ClientConfig { roster, credentials, authority: Some(self.authority.clone()) };
         write_toml(&Self::client_file(dir), &administrator)?;
         if self.others != OtherNames::default() {
             write_toml(&dir.join(OTHER_NAMES_FILE), &self.others)?;
         }
-        sync_folder(dir)?;
         // This comes last, so a crash in the first save leaves a folder that holds no cluster.
-        write_toml(&dir.join(FILE), self)?;
-        sync_folder(dir)
+        write_toml(&dir.join(FILE), self)
     }
 
     /// Writes one node's file, and no other.
     pub fn save_file_of(&self, dir: &Path, name: NodeName) -> Result<()> {
         self.check_holds_no_other_keys(dir)?;
-        write_toml(&Self::node_file(dir, name), &self.config_of(self.node(&name)?, &self.roster())?)?;
-        sync_folder(&dir.join("nodes"))
+        write_toml(&Self::node_file(dir, name), &self.config_of(self.node(&name)?, &self.roster())?)
     }
 
     fn check_holds_no_other_keys(&self, dir: &Path) -> Result<()> {

@@ -33,5 +33,5 @@ pub use local::{ClusterShape, LocalCluster, NO_SCHEDULE_VARIABLE, NodeStatus, OP
 pub use node_config::{NodeConfig, Secrets};
 pub use timeouts::{Timeouts, TimeoutsTable};
 
-pub use crate::files::{check_replaceable, lock, write_private, write_toml};
+pub use crate::files::{PrivateDraft, check_replaceable, lock, write_private, write_toml};
 pub use crate::own_folder::make_own_folder;

@@ -10,7 +10,7 @@ use clap::Subcommand;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use pactfs_client::{Client, ClientConfig};
-use pactfs_cluster::{check_replaceable, write_private, write_toml};
+use pactfs_cluster::{PrivateDraft, check_replaceable, write_private};
 use pactfs_net::TlsNetwork;
 use pactfs_types::accounts::{self, Account, AccountChange};
 use pactfs_types::coordinator::{Request, Response};
@@ -121,13 +121,23 @@ async fn add(context: &Context, name: &str, groups: Vec<String>, out: &Path) -> 
     };
     check_replaceable(out, |_| ClientConfig::load(out).is_ok_and(is_a_users))?;
     config.roster.namenodes = context.client()?.find_namenodes().await;
+    let text_for = |groups: &[String], generation| {
+        let identity = Identity { groups: groups.to_vec(), generation, ..Identity::new(Role::User, name) };
+        let (roster, credentials) = (config.roster.clone(), authority.issue(&identity)?);
+        anyhow::Ok(toml::to_string(&ClientConfig { roster, credentials, authority: None })?)
+    };
+    // Blanks take the file's room before the registry changes, and are no key if a kill leaves them.
+    let draft = PrivateDraft::new(out, &" ".repeat(text_for(&groups, Account::default().generation)?.len()))?;
     let account = register(context, &config, name, &groups).await?;
     let is_registered = account.is_some();
     let Account { groups, generation, .. } = account.unwrap_or(Account { groups, ..Account::default() });
-    let identity = Identity { groups, generation, ..Identity::new(Role::User, name) };
-    let credentials = authority.issue(&identity)?;
-    write_toml(out, &ClientConfig { roster: config.roster, credentials, authority: None })?;
-    let groups = identity.groups;
+    match text_for(&groups, generation).and_then(|text| draft.holding(&text)?.publish()) {
+        Err(error) if is_registered => bail!(Error::unknown(format!(
+            "{name} is now registered, in {}, but has no new key; run this again: {error:#}",
+            describe_groups(&groups)
+        ))),
+        written => written?,
+    }
     context.announce(&json!({"name": name, "groups": groups, "file": out, "registered": is_registered}), || {
         format!("Give {} to {name} (in {}), who sets PACTFS_CLUSTER to it", out.display(), describe_groups(&groups))
     })

@@ -1,5 +1,6 @@
 //! The commands that write a cluster's folder harm no other cluster, and no keys that cannot be made again.
 
+use crate::exiting::preload;
 use crate::support::{Cluster, small};
 
 /// For another cluster at the addresses of this one, which is stopped: `user add` asks whether the namenodes are up.
@@ -59,4 +60,20 @@ fn a_copy_of_a_clusters_folder_does_not_drive_the_original() {
     cluster.try_sh("pactfs cluster up --dir copy").failed(1, "did not start");
     cluster.sh("pactfs cluster down --dir copy");
     assert_eq!(running("alias/"), cluster.ps().len());
+}
+
+#[test]
+fn adding_a_user_exits_1_only_if_nothing_has_changed_and_0_only_if_the_file_is_durable() {
+    let cluster = Cluster::new();
+    cluster.add_user("ada", "lab");
+    let (before, add) = (cluster.json("user list"), "pactfs user add ada --group oncology --out");
+    for out in ["ada.toml/below", "folder/", &"x".repeat(300)] {
+        cluster.try_sh(&format!("{add} {out}")).failed(1, "cannot write");
+        assert_eq!(cluster.json("user list"), before);
+    }
+    let failing = |call| preload(&cluster, &format!("#include <errno.h>\nint {call}() {{ errno = EIO; return -1; }}"));
+    cluster.try_sh(&format!("{} {add} ada.toml", failing("fdatasync"))).failed(1, "cannot write");
+    assert_eq!(cluster.json("user list"), before);
+    cluster.try_sh(&format!("{} {add} ada.toml", failing("fsync"))).failed(3, "is now registered");
+    cluster.try_sh(&format!("{} pactfs user pem --dir pem", failing("fsync"))).failed(1, "cannot sync");
 }
