@@ -4,10 +4,12 @@
 
 **Cause.** Every run gave a file's draft the same name, so that it would replace what a killed run had left.
 
-**Fix.** Each run has names of its own, and removes the drafts that it finds as it lists a folder. A run whose draft is removed fails. A draft's `close` is now heeded, and one that replaces a file is synced first.
+**Fix.** Each run has names of its own, and removes the drafts that it finds as it lists a folder. A run whose draft is removed fails. A draft's `close` is now heeded.
+That alone still let a slow run put its older files over those of a newer run that had succeeded. So exports on one machine whose destinations overlap take turns (`turn.rs`), and each takes its snapshot when its turn begins.
+Refusing the second run would have broken exports of two trees into one folder. A lock file would change the copy's time, and `flock` on the folder would hang under `flock FOLDER pactfs export`. Record locks on the folders do none of that.
 
-**Cost.** One sync for each file that is replaced. It was not timed.
+**Cost.** A paused export holds up the next one, which says so. The locks do not reach other machines.
 
-**Test.** `an_export_never_publishes_the_draft_of_another`.
+**Test.** `exports_whose_destinations_overlap_take_turns`.
 
 **Found by.** An independent test of the operator's tools.

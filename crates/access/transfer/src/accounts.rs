@@ -1,7 +1,13 @@
 //! A cache of this machine's user and group databases. An id that has no name goes by its number, in both directions.
+//!
+//! A database that fails has not said that there is no such name, so that is an error.
 
 use std::collections::HashMap;
+use std::collections::hash_map::Entry;
+use std::path::Path;
 
+use anyhow::{Context, Result};
+use nix::errno::Errno;
 use nix::unistd::{Group, User};
 use parking_lot::Mutex;
 
@@ -11,28 +17,58 @@ pub enum Database {
     Groups,
 }
 
+impl Database {
+    fn answer<T>(self, about: &str, found: nix::Result<Option<T>>) -> Result<Option<T>> {
+        let (what, file) = match self {
+            Self::Users => ("user", "/etc/passwd"),
+            Self::Groups => ("group", "/etc/group"),
+        };
+        match found {
+            // A bare container has no such database.
+            Err(Errno::ENOENT) if !Path::new(file).exists() => Ok(None),
+            found => found.with_context(|| format!("this machine's {what} database failed to look up {about}")),
+        }
+    }
+}
+
 #[derive(Default)]
 pub struct LocalAccounts {
+    goes_by_number: bool,
     names: Mutex<HashMap<(Database, u32), String>>,
     ids: Mutex<HashMap<(Database, String), Option<u32>>>,
 }
 
 impl LocalAccounts {
-    pub fn name(&self, database: Database, id: u32) -> String {
-        let look_up = || match database {
-            Database::Users => Some(User::from_uid(id.into()).ok()??.name),
-            Database::Groups => Some(Group::from_gid(id.into()).ok()??.name),
-        };
-        self.names.lock().entry((database, id)).or_insert_with(|| look_up().unwrap_or_else(|| id.to_string())).clone()
+    /// For a copy that keeps no owners, and so needs no names.
+    pub fn by_number() -> Self {
+        Self { goes_by_number: true, ..Self::default() }
     }
 
-    pub fn id(&self, database: Database, name: &str) -> Option<u32> {
+    pub fn name(&self, database: Database, id: u32) -> Result<String> {
         let look_up = || match database {
-            Database::Users => Some(User::from_name(name).ok()??.uid.as_raw()),
-            Database::Groups => Some(Group::from_name(name).ok()??.gid.as_raw()),
+            _ if self.goes_by_number => Ok(None),
+            Database::Users => Ok(User::from_uid(id.into())?.map(|user| user.name)),
+            Database::Groups => Ok(Group::from_gid(id.into())?.map(|group| group.name)),
+        };
+        Ok(match self.names.lock().entry((database, id)) {
+            Entry::Occupied(known) => known.get().clone(),
+            Entry::Vacant(new) => {
+                let number = id.to_string();
+                new.insert(database.answer(&number, look_up())?.unwrap_or(number)).clone()
+            }
+        })
+    }
+
+    pub fn id(&self, database: Database, name: &str) -> Result<Option<u32>> {
+        let look_up = || match database {
+            Database::Users => Ok(User::from_name(name)?.map(|user| user.uid.as_raw())),
+            Database::Groups => Ok(Group::from_name(name)?.map(|group| group.gid.as_raw())),
         };
         let number = || name.parse().ok().filter(|&id| id != u32::MAX);
-        *self.ids.lock().entry((database, name.to_owned())).or_insert_with(|| look_up().or_else(number))
+        Ok(match self.ids.lock().entry((database, name.to_owned())) {
+            Entry::Occupied(known) => *known.get(),
+            Entry::Vacant(new) => *new.insert(database.answer(name, look_up())?.or_else(number)),
+        })
     }
 
     /// The names for which [`id`](Self::id) has found nothing.

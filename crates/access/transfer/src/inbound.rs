@@ -60,9 +60,12 @@ impl DestinationTree for StoredDestination {
         self.tree.list(folder).await
     }
 
-    fn stamp_for(&self, original: &Facts) -> CopyAttributes {
-        let copies = Some(original.copies).filter(|&copies| original.kind == Kind::Dir && copies > self.copies_min);
-        CopyAttributes { copies, ..stamp_by(&self.user, original) }
+    fn stamp_for(&self, original: &Facts) -> Result<CopyAttributes> {
+        Ok(self.stamp(original))
+    }
+
+    fn is_anothers(&self, copy: &Facts) -> bool {
+        !self.user.superuser && copy.owner != self.user.name
     }
 
     async fn have_same_bytes(&self, folder: &str, files: Vec<Lookalike>) -> Result<Vec<bool>> {
@@ -106,6 +109,11 @@ impl DestinationTree for StoredDestination {
 }
 
 impl StoredDestination {
+    pub fn stamp(&self, original: &Facts) -> CopyAttributes {
+        let copies = Some(original.copies).filter(|&copies| original.kind == Kind::Dir && copies > self.copies_min);
+        CopyAttributes { copies, ..stamp_by(&self.user, original) }
+    }
+
     /// The snapshot that has the origin's name now, if the origin is one and it is listed.
     pub async fn snapshot(&self) -> Result<Option<NamedSnapshot>> {
         let Origin::Snapshot { name, .. } = &self.origin else { return Ok(None) };
@@ -159,7 +167,7 @@ impl StoredDestination {
             }
         };
         let copies = task.copies.filter(|_| original.kind == Kind::File);
-        let stamp = CopyAttributes { copies, ..self.stamp_for(original) };
+        let stamp = CopyAttributes { copies, ..self.stamp(original) };
         change.push(Op::SetAttributes { path, change: attribute_change(stamp) });
         Ok(())
     }

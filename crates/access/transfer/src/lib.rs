@@ -13,12 +13,14 @@
 //! | `stored` | a tree in pactfs |
 //! | `kept` | the files that failed jobs have kept, which a copy of the root includes |
 //! | `inbound`, `outbound` | changing a tree in pactfs, and one on this machine |
+//! | `drafts`, `turn` | an export's unfinished files, and keeping two exports apart |
 //! | `staging` | making a new tree appear whole |
 
 #![forbid(unsafe_code)]
 
 mod accounts;
 mod compare;
+mod drafts;
 mod facts;
 mod inbound;
 mod kept;
@@ -29,15 +31,17 @@ mod outbound;
 mod staging;
 mod stored;
 mod tree;
+mod turn;
 
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use indicatif::ProgressBar;
 use pactfs_client::{Client, Files};
-use pactfs_types::op::{Kind, Op, SYSTEM_FOLDER, Stat};
-use pactfs_types::{FsPath, InodeId};
+use pactfs_types::op::{AttributeChange, Kind, Op, SYSTEM_FOLDER, Stat};
+use pactfs_types::{ErrorKind, FsPath, InodeId, User};
 
+use crate::accounts::LocalAccounts;
 use crate::inbound::{Origin, StoredDestination, attribute_change, stamp_by};
 use crate::kept::WithKeptFiles;
 pub use crate::kept::folders_of_kept_files;
@@ -47,7 +51,8 @@ pub use crate::mirror::{Tally, Unchanged};
 use crate::outbound::LocalDestination;
 use crate::staging::StagedTree;
 use crate::stored::{StoredTree, facts};
-use crate::tree::{DestinationTree, SourceTree, TreeFolder};
+use crate::tree::{SourceTree, TreeFolder};
+use crate::turn::ExportTurn;
 
 /// Copies a local folder to `path`. If that is new, it appears whole. Otherwise what differs is replaced, file by file.
 pub async fn import(
@@ -74,7 +79,7 @@ pub async fn import(
     };
     match client.exists(path).await? {
         true => mirror(&source, &inbound, false, unchanged, progress).await,
-        false => stage(&source, inbound, unchanged, progress).await,
+        false => stage(&source, inbound, &[], unchanged, progress).await,
     }
 }
 
@@ -90,8 +95,29 @@ pub async fn revive_tree(
     let source = StoredTree::new(&client.at(snapshot), from.clone());
     let origin = Origin::Snapshot { name: snapshot.to_owned(), top: from.clone() };
     let (tree, user) = (StoredTree::new(client, to.clone()), client.whoami().await?);
+    let parents = parents_as_they_were(&source.files, to, &user).await?;
     let inbound = StoredDestination { tree, origin, user, copies_min: 0, progress: progress.clone() };
-    stage(&source, inbound, Unchanged::SameBytes, progress).await
+    stage(&source, inbound, &parents, Unchanged::SameBytes, progress).await
+}
+
+/// The folders above `path` that `past` has, from the top down. Their owners and modes may be all that keeps it private.
+async fn parents_as_they_were(past: &Files, path: &FsPath, user: &User) -> Result<Vec<(FsPath, AttributeChange)>> {
+    let mut parents = Vec::new();
+    for folder in Vec::from_iter(std::iter::successors(path.parent(), FsPath::parent)).into_iter().rev().skip(1) {
+        let mut stamp = match past.stat(&folder).await {
+            Ok(stat) if stat.kind == Kind::Dir => stamp_by(user, &facts(stat)),
+            Err(error) if !matches!(error.kind, ErrorKind::NotFound | ErrorKind::NotADirectory | ErrorKind::Denied) => {
+                return Err(error.into());
+            }
+            Ok(_) | Err(_) => break,
+        };
+        if !user.superuser {
+            // It is to be the user's own, who must be able to put the tree in it.
+            stamp.mode |= 0o700;
+        }
+        parents.push((folder, attribute_change(stamp)));
+    }
+    Ok(parents)
 }
 
 /// The same for anything but a folder. It may replace a file. A link at `from` is followed, unless `original` is one.
@@ -107,7 +133,7 @@ pub async fn revive_file(client: &Client, snapshot: String, from: FsPath, to: &F
     Ok(())
 }
 
-/// Copies a folder, as `files` shows it, to the local folder `local`. `files` must show one snapshot.
+/// Copies a folder, at one snapshot, to the local folder `local`. Calls `on_wait` if another export is in its way.
 pub async fn export(
     files: &Files,
     path: &FsPath,
@@ -115,28 +141,38 @@ pub async fn export(
     keeps_owners: bool,
     unchanged: Unchanged,
     progress: &ProgressBar,
+    on_wait: impl FnOnce(),
 ) -> Result<Tally> {
-    let source = StoredTree::new(files, path.clone());
     let top = files.lstat(path).await?;
     ensure!(top.kind == Kind::Dir, "{path} is not a folder; `get` copies one file");
-    let tree = LocalTree::open_or_make(local)?;
-    let outbound =
-        LocalDestination { tree: tree.clone(), source: source.clone(), keeps_owners, progress: progress.clone() };
+    let accounts = if keeps_owners { LocalAccounts::default() } else { LocalAccounts::by_number() };
+    let tree = LocalTree::open_or_make(local, accounts)?;
+    // The snapshot comes after the turn, so that whoever writes last has the newest.
+    let _turn = ExportTurn::take(local, on_wait).await.with_context(|| format!("cannot lock {}", local.display()))?;
+    let source = StoredTree::new(&files.consistent().await?, path.clone());
+    let outbound = LocalDestination {
+        tree: tree.clone(),
+        source: source.clone(),
+        keeps_owners,
+        progress: progress.clone(),
+        filesystems: Default::default(),
+    };
     let source = WithKeptFiles::new(source, top.inode == InodeId::ROOT).await?;
     let tally = mirror(&source, &outbound, false, unchanged, progress).await?;
-    tree.sync().with_context(|| format!("cannot sync {}", local.display()))?;
+    outbound.sync().with_context(|| format!("cannot sync {}", local.display()))?;
     Ok(Tally { unknown_owners: tree.accounts.unknown(), ..tally })
 }
 
 async fn stage(
     source: &impl SourceTree,
     inbound: StoredDestination,
+    parents: &[(FsPath, AttributeChange)],
     unchanged: Unchanged,
     progress: &ProgressBar,
 ) -> Result<Tally> {
     let snapshot = inbound.snapshot().await?;
     let top = source.list(&TreeFolder::TOP).await?.itself;
-    let staging = StagedTree::claim(&inbound.tree.files, &inbound.tree.top, &inbound.user).await?;
+    let staging = StagedTree::claim(&inbound.tree.files, &inbound.tree.top, parents, &inbound.user).await?;
     let tree = StoredTree::new(&inbound.tree.files, staging.draft.clone());
     let copies_min = tree.files.stat(&tree.top).await?.copies;
     let inbound = StoredDestination { tree, copies_min, ..inbound };
@@ -148,6 +184,6 @@ async fn stage(
     }
     // Each request has found the snapshot by its name, so the draft may be a mixture of two.
     ensure!(inbound.snapshot().await? == snapshot, "the snapshot was deleted or replaced meanwhile; run this again");
-    staging.publish(attribute_change(inbound.stamp_for(&top))).await?;
+    staging.publish(attribute_change(inbound.stamp(&top))).await?;
     Ok(tally)
 }

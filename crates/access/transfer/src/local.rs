@@ -34,13 +34,13 @@ impl LocalTree {
         Ok(Self { top: top.into(), top_path: path.to_owned().into(), accounts: Arc::default() })
     }
 
-    pub fn open_or_make(path: &Path) -> Result<Self> {
+    pub fn open_or_make(path: &Path, accounts: LocalAccounts) -> Result<Self> {
         let parents = path.parent().map_or(Ok(()), std::fs::create_dir_all);
         match parents.and_then(|()| DirBuilder::new().mode(0o700).create(path)) {
             Err(error) if error.kind() != io::ErrorKind::AlreadyExists => {
                 bail!("cannot make {}: {error}", path.display())
             }
-            _ => Self::open(path),
+            _ => Ok(Self { accounts: accounts.into(), ..Self::open(path)? }),
         }
     }
 
@@ -74,10 +74,6 @@ impl LocalTree {
         let is_same = (now.id, now.ctime_ns) == (listed.id, listed.ctime_ns) && now.looks_like(listed);
         ensure!(is_same, "{} changed while it was being copied; run the command again to go on", self.shown(path));
         Ok(())
-    }
-
-    pub fn sync(&self) -> io::Result<()> {
-        Ok(rustix::fs::syncfs(&self.top)?)
     }
 
     fn list_now(&self, path: &str) -> Result<Listing> {
@@ -117,8 +113,8 @@ impl LocalTree {
             mode: stat.st_mode as u16 & 0o7777,
             mtime_ns: stat.st_mtime.saturating_mul(1_000_000_000).saturating_add(stat.st_mtime_nsec as i64),
             ctime_ns: stat.st_ctime.saturating_mul(1_000_000_000).saturating_add(stat.st_ctime_nsec as i64),
-            owner: self.accounts.name(Database::Users, stat.st_uid),
-            group: self.accounts.name(Database::Groups, stat.st_gid),
+            owner: self.accounts.name(Database::Users, stat.st_uid)?,
+            group: self.accounts.name(Database::Groups, stat.st_gid)?,
             target,
             copies: 0,
             id: FileId::Local { device: stat.st_dev, inode: stat.st_ino },

@@ -6,12 +6,14 @@
 use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, HashMap, HashSet};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use futures::stream::{self, FuturesUnordered};
 use futures::{StreamExt, TryStreamExt};
 use indicatif::ProgressBar;
 use pactfs_types::op::Kind;
+use pactfs_types::{Error, ErrorKind};
 use parking_lot::Mutex;
+use rustix::io::Errno;
 use serde::Serialize;
 use tokio::sync::Semaphore;
 
@@ -33,6 +35,9 @@ pub struct Tally {
     pub copied_bytes: u64,
     /// The users and groups that this machine does not know.
     pub unknown_owners: Vec<String>,
+    /// The folder that was copied into belongs to somebody else, and keeps its own attributes.
+    #[serde(skip)]
+    pub is_top_left_alone: bool,
 }
 
 /// When a file that the destination has already is left as it is.
@@ -78,6 +83,7 @@ struct MirrorFindings {
     kept_for: HashMap<FileId, FileId>,
     links: Vec<Work>,
     folders: Vec<(Seen, CopyAttributes)>,
+    others_folders: Vec<(Seen, CopyAttributes)>,
 }
 
 struct Mirror<'a, S, D> {
@@ -105,14 +111,30 @@ pub async fn mirror(
     mirror.work_off(vec![Work::Compare(TreeFolder::TOP)]).await?;
     let links = std::mem::take(&mut mirror.findings.lock().links);
     mirror.work_off(links).await?;
-    let MirrorFindings { tally, mut folders, .. } = mirror.findings.into_inner();
+    let MirrorFindings { mut tally, mut folders, mut others_folders, .. } = mirror.findings.into_inner();
+    // Each of these may be refused, which must not leave our own folders closed.
+    let mut stamped = Ok(());
+    others_folders.sort_by_key(|(folder, _)| folder.path.len());
+    for (folder, stamp) in others_folders.into_iter().rev() {
+        let is_top = folder.path.is_empty();
+        match destination.stamp_folders(vec![(folder, stamp)]).await {
+            Err(error) if !is_denial(&error) => return Err(error),
+            Err(_) if is_top => tally.is_top_left_alone = true,
+            result => stamped = stamped.and(result),
+        }
+    }
     folders.retain(|(folder, _)| !(is_draft && folder.path.is_empty()));
     folders.sort_by_key(|(folder, _)| folder.path.len());
     while !folders.is_empty() {
         let deepest = folders.drain(folders.len().saturating_sub(BATCH_TASKS_MAX)..).rev();
         destination.stamp_folders(deepest.collect()).await?;
     }
-    Ok(tally)
+    stamped.map(|()| tally).context("all is copied, but for the attributes of folders that belong to others")
+}
+
+fn is_denial(error: &anyhow::Error) -> bool {
+    error.downcast_ref().is_some_and(|error: &Error| error.kind == ErrorKind::Denied)
+        || error.downcast_ref() == Some(&Errno::PERM)
 }
 
 impl<S: SourceTree, D: DestinationTree> Mirror<'_, S, D> {
@@ -147,7 +169,7 @@ impl<S: SourceTree, D: DestinationTree> Mirror<'_, S, D> {
         let (original, copy) = futures::try_join!(self.source.list(&in_source), self.destination.list(&folder))?;
         Ok(Box::new(Comparison {
             folder: Seen { path: folder.path, id: copy.itself.id },
-            stamp: self.destination.stamp_for(&original.itself),
+            stamp: self.destination.stamp_for(&original.itself)?,
             copy: copy.itself,
             will_be_stamped: false,
             names: Windows::new(original.entries, copy.entries)?,
@@ -179,6 +201,9 @@ impl<S: SourceTree, D: DestinationTree> Mirror<'_, S, D> {
                 deed,
             }));
         }
+        for (name, _) in copies.iter().filter(|(_, copy)| copy.kind == Kind::Dir) {
+            self.destination.sweep(join(&folder.path, name)).await?;
+        }
         copies.retain(|name, copy| self.is_draft || self.destination.is_left_over(name, copy.kind));
         tasks.extend(copies.into_iter().map(|(name, copy)| NameChange {
             name,
@@ -187,15 +212,22 @@ impl<S: SourceTree, D: DestinationTree> Mirror<'_, S, D> {
             deed: Deed::Remove,
         }));
 
-        if !tasks.is_empty() && copy.mode & OWNERS_RIGHTS != OWNERS_RIGHTS {
+        if !tasks.is_empty() && copy.mode & OWNERS_RIGHTS != OWNERS_RIGHTS && !self.destination.is_anothers(copy) {
             copy.mode |= OWNERS_RIGHTS;
             let opened =
                 CopyAttributes { mode: copy.mode, mtime_ns: copy.mtime_ns, owner: None, group: None, copies: None };
             self.destination.stamp_folders(vec![(folder.clone(), opened)]).await?;
         }
+        let needs_stamp = !tasks.is_empty() || !stamp.is_on(copy);
+        // The copies may need the room that these take.
+        for removals in in_batches(tasks.extract_if(.., |task| matches!(task.deed, Deed::Remove)), |_| 0) {
+            self.destination.perform(folder, removals).await?;
+        }
         let mut findings = self.findings.lock();
-        if (!tasks.is_empty() || !stamp.is_on(copy)) && !std::mem::replace(will_be_stamped, true) {
-            findings.folders.push((folder.clone(), stamp.clone()));
+        if needs_stamp && !std::mem::replace(will_be_stamped, true) {
+            let is_anothers = self.destination.is_anothers(copy);
+            let folders = if is_anothers { &mut findings.others_folders } else { &mut findings.folders };
+            folders.push((folder.clone(), stamp.clone()));
         }
         // A link must wait for its file, which may be in any other batch.
         let links = tasks.extract_if(.., |task| matches!(task.deed, Deed::Link(..))).collect();
@@ -245,7 +277,10 @@ impl<S: SourceTree, D: DestinationTree> Mirror<'_, S, D> {
 
     /// `copy` is what has the name in the destination, if that has the original's content.
     fn decide(&self, folder: &Seen, name: &str, original: Facts, copy: Option<&Facts>) -> Result<Option<Deed>> {
-        let is_stamped = copy.is_some_and(|copy| self.destination.stamp_for(&original).is_on(copy));
+        let stamp = self.destination.stamp_for(&original)?;
+        let is_stamped = copy.is_some_and(|copy| stamp.is_on(copy));
+        // Another's file cannot be given a new mode or group, but it can be replaced.
+        let copy = copy.filter(|copy| is_stamped || !self.destination.is_anothers(copy));
         let findings = &mut *self.findings.lock();
         // Stamping a copy would stamp its other names too. And two files must not stay one, though their bytes are equal.
         let may_keep = |copy: &&Facts| {

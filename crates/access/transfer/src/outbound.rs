@@ -1,22 +1,22 @@
-//! Changing a tree on this machine. Each file is written under a temporary name, stamped, and then renamed.
+//! Changing a tree on this machine. Each file is written under a temporary name, synced, stamped, and then renamed.
 
 use std::collections::BTreeMap;
-use std::fs::File;
 use std::io::Write;
 use std::os::fd::{AsRawFd, OwnedFd};
-use std::sync::LazyLock;
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use indicatif::ProgressBar;
 use pactfs_client::{FileRange, TO_THE_END};
 use pactfs_types::op::Kind;
+use parking_lot::Mutex;
 use rustix::fs::{self, AtFlags, FileType, Gid, Mode, OFlags, Timespec, Timestamps, Uid};
 use rustix::io::Errno;
 
 use crate::accounts::Database;
 use crate::compare::have_same_bytes;
-use crate::facts::Facts;
+use crate::drafts::{PRIVATE, Unfinished, close_draft, create_draft, draft_name, is_draft_name, remove_draft, sweep};
+use crate::facts::{Facts, FileId};
 use crate::listing::Listing;
 use crate::local::LocalTree;
 use crate::stored::StoredTree;
@@ -26,25 +26,37 @@ use crate::tree::{
 
 /// A file up to this long is fetched in one request with the others of its batch.
 const SMALL_FILE_BYTES_MAX: u64 = 4 << 20;
-const DRAFT_PREFIX: &str = ".pactfs-draft-";
-const DRAFT_DIGITS: usize = 16;
-const PRIVATE: Mode = Mode::RUSR.union(Mode::WUSR);
 
 pub struct LocalDestination {
     pub tree: LocalTree,
     pub source: StoredTree,
     pub keeps_owners: bool,
     pub progress: ProgressBar,
+    /// A folder on each of the filesystems that the copy lies on, by device.
+    pub filesystems: Mutex<BTreeMap<u64, OwnedFd>>,
 }
 
 impl DestinationTree for LocalDestination {
     async fn list(&self, folder: &TreeFolder) -> Result<Listing> {
-        self.tree.list(folder).await
+        let listing = self.tree.list(folder).await?;
+        let FileId::Local { device, .. } = listing.itself.id else { unreachable!("it was listed here") };
+        if !self.filesystems.lock().contains_key(&device) {
+            let path = folder.path.clone();
+            let opened = self.tree.with(move |tree| tree.open_folder(&path)).await?;
+            self.filesystems.lock().entry(device).or_insert(opened);
+        }
+        Ok(listing)
     }
 
-    fn stamp_for(&self, original: &Facts) -> CopyAttributes {
-        let keeps = |database, name| self.keeps_owners && self.tree.accounts.id(database, name).is_some();
-        CopyAttributes::new(original, keeps(Database::Users, &original.owner), keeps(Database::Groups, &original.group))
+    fn stamp_for(&self, original: &Facts) -> Result<CopyAttributes> {
+        let keeps = |database, name| anyhow::Ok(self.keeps_owners && self.tree.accounts.id(database, name)?.is_some());
+        let keeps_owner = keeps(Database::Users, &original.owner)?;
+        Ok(CopyAttributes::new(original, keeps_owner, keeps(Database::Groups, &original.group)?))
+    }
+
+    fn is_anothers(&self, copy: &Facts) -> bool {
+        let us = rustix::process::geteuid();
+        !us.is_root() && self.tree.accounts.name(Database::Users, us.as_raw()).is_ok_and(|us| us != copy.owner)
     }
 
     async fn have_same_bytes(&self, folder: &str, files: Vec<Lookalike>) -> Result<Vec<bool>> {
@@ -53,11 +65,16 @@ impl DestinationTree for LocalDestination {
     }
 
     fn is_left_over(&self, name: &str, kind: Kind) -> bool {
-        let is_hash = |rest: &str| rest.len() == DRAFT_DIGITS && rest.bytes().all(|digit| digit.is_ascii_hexdigit());
-        kind != Kind::Dir && name.strip_prefix(DRAFT_PREFIX).is_some_and(is_hash)
+        kind != Kind::Dir && is_draft_name(name)
+    }
+
+    async fn sweep(&self, folder: String) -> Result<()> {
+        self.tree.with(|tree| sweep(tree, folder)).await
     }
 
     async fn perform(&self, folder: &Seen, tasks: Vec<NameChange>) -> Result<()> {
+        let (path, names) = (folder.path.clone(), tasks.iter().map(|task| task.name.clone()).collect());
+        let mut drafts = Unfinished { folder: self.tree.with(move |tree| tree.open_folder(&path)).await?, names };
         let (mut ranges, mut contents) = (Vec::new(), Vec::new());
         for task in &tasks {
             let path = join(&folder.path, &task.name);
@@ -66,7 +83,7 @@ impl DestinationTree for LocalDestination {
                     ranges.push(FileRange { path: self.source.path(&path)?, offset: 0, length: SMALL_FILE_BYTES_MAX });
                     contents.push(task.name.clone());
                 }
-                Deed::Copy(Facts { kind: Kind::File, .. }) => self.download(path, task.clone()).await?,
+                Deed::Copy(Facts { kind: Kind::File, .. }) => self.download(path).await?,
                 _ => {}
             }
         }
@@ -78,11 +95,13 @@ impl DestinationTree for LocalDestination {
         let stamp_of = |task: &NameChange| task.deed.original().map(|original| self.stamp_for(original));
         let (stamps, path) = (Vec::from_iter(tasks.iter().map(stamp_of)), folder.path.clone());
         let perform_all = move |tree: &LocalTree| {
-            let folder = tree.open_folder(&path)?;
             tasks.iter().zip(stamps).try_for_each(|(task, stamp)| {
-                let performed = perform_one(tree, &folder, task, stamp, small_files.remove(&task.name));
+                let performed =
+                    perform_one(tree, &drafts.folder, task, stamp.transpose()?, small_files.remove(&task.name));
                 performed.with_context(|| format!("cannot write {}", tree.shown(&join(&path, &task.name))))
-            })
+            })?;
+            drafts.names.clear();
+            Ok(())
         };
         self.tree.with(perform_all).await
     }
@@ -99,8 +118,13 @@ impl DestinationTree for LocalDestination {
 }
 
 impl LocalDestination {
+    /// Makes names and attributes durable, with those that a killed run has left.
+    pub fn sync(&self) -> Result<()> {
+        Ok(self.filesystems.lock().values().try_for_each(fs::syncfs)?)
+    }
+
     /// Leaves a large file under its temporary name.
-    async fn download(&self, path: String, task: NameChange) -> Result<()> {
+    async fn download(&self, path: String) -> Result<()> {
         let mut reader = self.source.files.reader(&self.source.path(&path)?, 0, TO_THE_END);
         let cannot = format!("cannot write {}", self.tree.shown(&path));
         let create = move |tree: &LocalTree| create_draft(&tree.open_folder(split(&path).0)?, split(&path).1);
@@ -110,7 +134,7 @@ impl LocalDestination {
             let write = move |_: &LocalTree| Ok(file.write_all(&bytes).map(|()| file)?);
             file = self.tree.with(write).await.context(cannot.clone())?;
         }
-        self.tree.with(move |_| close_draft(file, &task)).await.context(cannot)
+        self.tree.with(move |_| close_draft(file)).await.context(cannot)
     }
 }
 
@@ -123,13 +147,7 @@ fn perform_one(
 ) -> Result<()> {
     let (name, draft) = (task.name.as_str(), draft_name(&task.name));
     match &task.deed {
-        Deed::Remove => {
-            // Its run may have renamed it since.
-            return match fs::unlinkat(folder, name, AtFlags::empty()) {
-                Err(Errno::NOENT) => Ok(()),
-                removed => Ok(removed?),
-            };
-        }
+        Deed::Remove => return remove_draft(folder, name),
         Deed::Restamp(original, _) => {
             return stamp.map_or(Ok(()), |it| set_stamp(tree, folder, name, original.kind, &it));
         }
@@ -143,24 +161,22 @@ fn perform_one(
             if let Some(bytes) = bytes {
                 let mut file = create_draft(folder, name)?;
                 file.write_all(&bytes)?;
-                close_draft(file, task)?;
+                close_draft(file)?;
             }
         }
-        Deed::Copy(Facts { target: Some(target), .. }) => {
-            afresh(folder, &draft, || fs::symlinkat(target, folder, &draft))?
-        }
+        Deed::Copy(Facts { target: Some(target), .. }) => fs::symlinkat(target, folder, &draft)?,
         Deed::Copy(Facts { kind, .. }) => {
             let kind = if *kind == Kind::Fifo { FileType::Fifo } else { FileType::Socket };
-            afresh(folder, &draft, || fs::mknodat(folder, &draft, kind, PRIVATE, 0))?
+            fs::mknodat(folder, &draft, kind, PRIVATE, 0)?
         }
         Deed::Link(from, first) => {
             let from = tree.open_folder(&from.path)?;
-            afresh(folder, &draft, || fs::linkat(&from, first, folder, &draft, AtFlags::empty()))?
+            fs::linkat(&from, first, folder, &draft, AtFlags::empty())?
         }
     }
     if let Some((original, stamp)) = task.deed.original().zip(stamp) {
         set_stamp(tree, folder, &draft, original.kind, &stamp).map_err(|error| match error.downcast_ref() {
-            Some(&Errno::NOENT) => anyhow::anyhow!("its draft was removed, as another export to this folder would do"),
+            Some(&Errno::NOENT) => anyhow::anyhow!("its draft was removed, as an export from another machine would do"),
             _ => error,
         })?;
     }
@@ -172,39 +188,13 @@ fn perform_one(
     Ok(())
 }
 
-/// No other run has it, so none can publish what another is still writing.
-fn draft_name(name: &str) -> String {
-    static RUN: LazyLock<[u8; 32]> = LazyLock::new(rand::random);
-    format!("{DRAFT_PREFIX}{:.DRAFT_DIGITS$}", blake3::keyed_hash(&RUN, name.as_bytes()).to_hex())
-}
-
-/// The mount and NFS may refuse bytes only now. A power cut must not leave a short file in place of a whole one.
-fn close_draft(file: File, task: &NameChange) -> Result<()> {
-    if task.replaces.is_some() {
-        file.sync_data()?;
-    }
-    Ok(nix::unistd::close(file)?)
-}
-
-fn create_draft(folder: &OwnedFd, name: &str) -> Result<File> {
-    let (draft, flags) = (draft_name(name), OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL | OFlags::CLOEXEC);
-    Ok(afresh(folder, &draft, || fs::openat(folder, &draft, flags, PRIVATE))?.into())
-}
-
-fn afresh<T>(folder: &OwnedFd, draft: &str, make: impl Fn() -> rustix::io::Result<T>) -> rustix::io::Result<T> {
-    match make() {
-        Err(Errno::EXIST) => fs::unlinkat(folder, draft, AtFlags::empty()).and_then(|()| make()),
-        made => made,
-    }
-}
-
 /// The folder's owner may put a link in the name's place at any time, so all is done through one descriptor.
 fn set_stamp(tree: &LocalTree, folder: &OwnedFd, name: &str, kind: Kind, stamp: &CopyAttributes) -> Result<()> {
     let it = fs::openat(folder, name, OFlags::PATH | OFlags::NOFOLLOW | OFlags::CLOEXEC, Mode::empty())?;
     let is_link = FileType::from_raw_mode(fs::fstat(&it)?.st_mode) == FileType::Symlink;
     anyhow::ensure!(is_link == (kind == Kind::Symlink), "it was replaced meanwhile");
-    let id = |database, name: &Option<String>| tree.accounts.id(database, name.as_ref()?);
-    let (owner, group) = (id(Database::Users, &stamp.owner), id(Database::Groups, &stamp.group));
+    let id = |database, name: &Option<String>| name.as_ref().map_or(Ok(None), |it| tree.accounts.id(database, it));
+    let (owner, group) = (id(Database::Users, &stamp.owner)?, id(Database::Groups, &stamp.group)?);
     if owner.or(group).is_some() {
         fs::chownat(&it, "", owner.map(Uid::from_raw), group.map(Gid::from_raw), AtFlags::EMPTY_PATH)?;
     }

@@ -18,13 +18,31 @@ pub struct StagedTree {
 }
 
 impl StagedTree {
-    pub async fn claim(files: &Files, destination: &FsPath, user: &User) -> Result<Self> {
-        let parent = destination.parent().context("/ exists already")?;
-        let key = blake3::hash(format!("{}\0{destination}", user.name).as_bytes());
-        let folder = parent.join(&format!(".pactfs-draft-{:.16}", key.to_hex()))?;
+    /// Each of `parents`, from the top down, gets these attributes if it has to be made.
+    pub async fn claim(
+        files: &Files,
+        destination: &FsPath,
+        parents: &[(FsPath, AttributeChange)],
+        user: &User,
+    ) -> Result<Self> {
+        let destination = destination.clone().without_final_slash();
+        let (parent, name) = destination.parent().zip(destination.name()).context("/ exists already")?;
+        let folder_for = |key: &str| {
+            let hash = blake3::hash(format!("{}\0{key}", user.name).as_bytes());
+            parent.join(&format!(".pactfs-draft-{:.16}", hash.to_hex()))
+        };
+        // Release 0.4.0 went by the whole path, but the parent has other paths through links, and may be renamed.
+        let by_path = folder_for(destination.as_str())?;
+        let folder = if files.exists(&by_path).await? { by_path } else { folder_for(name)? };
         let draft = folder.join(&format!("{:016x}", rand::random::<u64>()))?;
         let mkdir = |path: &FsPath, mode| Op::Mkdir { path: path.clone(), parents: true, mode };
         let claim = async |files: Files| {
+            for (path, change) in parents.iter().cloned() {
+                if !files.exists(&path).await? {
+                    let make = Op::Mkdir { path: path.clone(), parents: false, mode: Some(PRIVATE) };
+                    files.run(vec![make, Op::SetAttributes { path, change }]).await?;
+                }
+            }
             files.run(vec![mkdir(&parent, None), mkdir(&folder, Some(PRIVATE))]).await?;
             // Where others may write, they could have taken the name first.
             let stat = files.lstat(&folder).await?;
@@ -38,7 +56,7 @@ impl StagedTree {
             Ok(true)
         };
         ensure!(files.atomically(claim).await?, "{folder} is needed for the draft, but is not yours alone; remove it");
-        Ok(Self { files: files.clone(), destination: destination.clone(), folder, draft })
+        Ok(Self { files: files.clone(), destination, folder, draft })
     }
 
     /// The top gets its attributes only now, since moving a folder takes the right to write to it.

@@ -111,12 +111,18 @@ pub trait SourceTree {
 
 pub trait DestinationTree {
     async fn list(&self, folder: &TreeFolder) -> Result<Listing>;
-    fn stamp_for(&self, original: &Facts) -> CopyAttributes;
+    fn stamp_for(&self, original: &Facts) -> Result<CopyAttributes>;
+    /// Whether it belongs to somebody else, who alone may change its mode.
+    fn is_anothers(&self, copy: &Facts) -> bool;
     /// For each of these files in `folder`, whether it is known to have its original's bytes.
     async fn have_same_bytes(&self, folder: &str, files: Vec<Lookalike>) -> Result<Vec<bool>>;
     /// Whether a name that the original lacks is another run's unfinished file, and so is to be removed.
     fn is_left_over(&self, _name: &str, _kind: Kind) -> bool {
         false
+    }
+    /// Removes such files from a whole folder that the original lacks.
+    async fn sweep(&self, _folder: String) -> Result<()> {
+        Ok(())
     }
     /// Each file must appear whole and stamped, or not at all.
     async fn perform(&self, folder: &Seen, tasks: Vec<NameChange>) -> Result<()>;

@@ -77,10 +77,11 @@ impl ExportArgs {
     }
 
     async fn export(&self, context: &Context, files: &Files, keeps_owners: bool) -> Result<()> {
-        let (files, progress) = (self.at.of(files).consistent().await?, output::byte_progress(Some(0)));
+        let (files, progress) = (self.at.of(files), output::byte_progress(Some(0)));
+        let on_wait = || output::note(format!("Waiting for another export that writes to {}", self.local.display()));
+        let rule = self.comparison.rule();
         let tally =
-            pactfs_transfer::export(&files, &self.path, &self.local, keeps_owners, self.comparison.rule(), &progress)
-                .await?;
+            pactfs_transfer::export(&files, &self.path, &self.local, keeps_owners, rule, &progress, on_wait).await?;
         progress.finish_and_clear();
         report(context, &tally)
     }
@@ -92,6 +93,9 @@ fn report(context: &Context, tally: &Tally) -> Result<()> {
         output::note(format!(
             "These users or groups are unknown on this machine, so what they own is now yours: {names}"
         ));
+    }
+    if tally.is_top_left_alone {
+        output::note("The folder that you copied into belongs to somebody else, so it keeps its own attributes");
     }
     let Tally { copied, copied_bytes, unchanged, .. } = tally;
     context.announce(tally, || format!("{copied} copied ({}), {unchanged} unchanged", HumanBytes(*copied_bytes)))

@@ -260,13 +260,116 @@ fn midway(cluster: &Cluster, call: &str, script: &str) -> &'static str {
 }
 
 #[test]
-fn an_export_never_publishes_the_draft_of_another() {
+fn exports_whose_destinations_overlap_take_turns() {
     let cluster = cluster();
-    cluster.sh("echo old | pactfs put - /tree/reads; pactfs export /tree copy; pactfs put large /tree/reads");
-    let beside = midway(&cluster, "write", "ulimit -c 0 -f 100; pactfs export /tree copy");
-    cluster.try_sh(&format!("{beside} pactfs export /tree copy")).failed(1, "another export");
-    let after = "cat copy/reads; pactfs export /tree copy > /dev/null; cmp large copy/reads; ls -A copy";
-    assert_eq!(cluster.sh(after), "old\nreads\n");
+    for (first, second) in [("", ""), ("", "/sub"), ("/sub", "")] {
+        let newer = format!(
+            "echo newer | pactfs put - /tree/sub/reads
+            (pactfs export /tree{second} copy{second} && echo done || echo failed) &> said &
+            until [ -s said ]; do sleep 0.02; done"
+        );
+        let beside = midway(&cluster, "write", &newer);
+        let printed = cluster.sh(&format!(
+            "rm -f said; pactfs put large /tree/sub/reads; {beside} pactfs export /tree{first} copy{first} >&2
+            until grep -Ex 'done|failed' said; do sleep 0.02; done; head -c 6 copy/sub/reads | cat -v; ls -A copy/sub"
+        ));
+        assert_eq!(printed, "done\nnewer\nreads\n");
+    }
+    let beside = midway(&cluster, "write", "timeout 60 pactfs export /tree sibling");
+    cluster.sh(&format!(
+        "pactfs put large /tree/sub/reads; {beside} timeout 90 flock copy pactfs export /tree copy; diff -r copy sibling"
+    ));
+}
+
+#[test]
+fn an_export_names_no_file_that_the_disk_has_not_taken() {
+    let cluster = cluster();
+    let failing = preload(
+        &cluster,
+        "#include <errno.h>
+        int fdatasync(int file) { errno = EIO; return -1; }
+        int syncfs(int file) { errno = EIO; return -1; }",
+    );
+    cluster.sh("echo small > small; echo old | pactfs put - /tree/reads; pactfs export /tree copy");
+    for file in ["small", "large"] {
+        cluster.sh(&format!("pactfs put {file} /tree/reads"));
+        for copy in ["copy", "fresh"] {
+            cluster.try_sh(&format!("{failing} pactfs export /tree {copy}")).failed(1, "Input/output error");
+        }
+        assert_eq!(cluster.sh("find copy fresh -type f; cat copy/reads"), "copy/reads\nold\n");
+    }
+}
+
+#[test]
+fn an_export_removes_what_a_killed_one_has_left_whatever_was_renamed_since() {
+    let cluster = cluster();
+    for (top, renamed) in [("file", "a/b/reads"), ("folder", "a")] {
+        let printed = cluster.sh(&format!(
+            "pactfs put large /{top}/a/b/reads; mkdir -p {top}/a/b; echo mine > {top}/a/b/.pactfs-draft-notes
+            (ulimit -c 0 -f 100; pactfs export /{top} {top}) || find {top} -name '.pactfs*' | wc -l
+            pactfs mv /{top}/{renamed} /{top}/new; pactfs export /{top} {top} >&2; find {top} -name '.pactfs*'"
+        ));
+        assert_eq!(printed, format!("2\n{top}/a/b/.pactfs-draft-notes\n"));
+    }
+}
+
+#[test]
+fn an_import_into_anothers_folder_stamps_all_that_it_may() {
+    let cluster = Cluster::new();
+    cluster.add_user("bob", "lab");
+    let import = "pactfs --cluster bob.toml import old /lab";
+    let modes = "pactfs export /lab back >&2; cd back; stat -c '%n %a' . *";
+    cluster.sh("mkdir -m 755 old; echo x > old/notes; chmod 664 old/notes; pactfs import old /lab; chmod 644 old/notes
+        pactfs chown ada:lab /lab; pactfs chmod 2775 /lab; mkdir -m 755 old/run7");
+    assert_eq!(cluster.sh(&format!("{import} >&2; {modes}")), ". 2775\nnotes 644\nrun7 755\n");
+    cluster.sh("pactfs chown ada:lab /lab/run7; chmod 700 old/run7; mkdir -m 750 old/run8");
+    cluster.try_sh(import).failed(1, "attributes of /lab/run7");
+    assert_eq!(cluster.sh(modes), ". 2775\nnotes 644\nrun7 755\nrun8 750\n");
+}
+
+#[test]
+fn missing_folders_above_a_tree_from_a_snapshot_are_made_as_they_were() {
+    let cluster = Cluster::new();
+    cluster.add_user("ada", "lab");
+    cluster.sh("echo secret | pactfs --cluster ada.toml put - /home/ada/thesis/text; pactfs chmod 750 /home/ada
+        pactfs snapshot create monday");
+    for file in ["cluster/client.toml", "ada.toml"] {
+        for to in ["thesis", "thesis/", "new/thesis"] {
+            cluster.sh(&format!(
+                "pactfs rm -r /home; pactfs --cluster {file} cp --at monday -r /home/ada/thesis /home/ada/{to}"
+            ));
+            let home = cluster.json("stat /home/ada");
+            assert_eq!([&home["owner"], &home["group"]], ["ada", "lab"]);
+            assert_eq!(home["mode"], cluster.json("stat --at monday /home/ada")["mode"]);
+        }
+    }
+}
+
+#[test]
+fn an_import_finds_its_draft_however_the_destination_is_spelt() {
+    let cluster = Cluster::new();
+    cluster.sh("mkdir -p tree/sub; touch tree/sub/$'\\xff'; pactfs mkdir /real; pactfs ln -s real /link");
+    for path in ["/real/x/", "/real/x/.", "/link/x"] {
+        cluster.try_sh(&format!("pactfs import tree {path}")).failed(1, "its draft stays");
+    }
+    assert_eq!(cluster.sh("rm tree/sub/*; pactfs import tree /real/x >&2; pactfs ls /real"), "x\n");
+}
+
+#[test]
+fn owners_are_not_guessed_when_the_user_database_fails() {
+    let cluster = Cluster::new();
+    cluster.sh("mkdir tree; touch tree/file; pactfs import tree /tree");
+    for (by_id, by_name) in [("getpwuid_r", "getpwnam_r"), ("getgrgid_r", "getgrnam_r")] {
+        let fail = |call| format!("int {call}() {{ return errno = EIO; }}");
+        let failing = preload(&cluster, &format!("#include <errno.h>\n{}{}", fail(by_id), fail(by_name)));
+        cluster.try_sh(&format!("{failing} pactfs import tree /tree")).failed(1, "database failed");
+        let export = cluster.try_sh(&format!("{failing} pactfs export /tree back"));
+        // Only root keeps owners.
+        match rustix::process::geteuid().is_root() {
+            true => export.failed(1, "database failed"),
+            false => drop(export.succeeded()),
+        }
+    }
 }
 
 #[test]

@@ -1,0 +1,64 @@
+//! Exports whose destinations overlap take turns, or an older one could put its files over those of a newer one.
+//!
+//! Each marks its top and the folders above it with shared record locks, which end with the process, and then looks for
+//! another's marks. `flock` would wait for ever under `flock FOLDER pactfs export`. Other machines do not see the marks.
+
+use std::fs::File;
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::Result;
+use nix::fcntl::{FcntlArg, fcntl};
+use nix::libc;
+
+#[derive(Clone, Copy)]
+enum Mark {
+    IsTop,
+    IsAboveTop,
+}
+
+pub struct ExportTurn {
+    top: File,
+    above: Vec<File>,
+}
+
+impl ExportTurn {
+    /// Calls `on_wait` if it has to wait.
+    pub async fn take(top: &Path, on_wait: impl FnOnce()) -> Result<Self> {
+        let (top, mut on_wait) = (top.canonicalize()?, Some(on_wait));
+        loop {
+            let above = top.ancestors().skip(1).filter_map(|folder| File::open(folder).ok()).collect();
+            let turn = Self { top: File::open(&top)?, above };
+            if turn.claim()? {
+                return Ok(turn);
+            }
+            drop(turn);
+            if let Some(on_wait) = on_wait.take() {
+                on_wait();
+            }
+            // Two may have seen each other's marks.
+            tokio::time::sleep(Duration::from_millis(rand::random_range(20..200))).await;
+        }
+    }
+
+    fn claim(&self) -> nix::Result<bool> {
+        fcntl(&self.top, FcntlArg::F_OFD_SETLK(&lock(Mark::IsTop, libc::F_RDLCK)))?;
+        for folder in &self.above {
+            fcntl(folder, FcntlArg::F_OFD_SETLK(&lock(Mark::IsAboveTop, libc::F_RDLCK)))?;
+            if has_anothers(folder, Mark::IsTop)? {
+                return Ok(false);
+            }
+        }
+        Ok(!has_anothers(&self.top, Mark::IsTop)? && !has_anothers(&self.top, Mark::IsAboveTop)?)
+    }
+}
+
+fn has_anothers(folder: &File, mark: Mark) -> nix::Result<bool> {
+    let mut found = lock(mark, libc::F_WRLCK);
+    fcntl(folder, FcntlArg::F_OFD_GETLK(&mut found))?;
+    Ok(found.l_type != libc::F_UNLCK as i16)
+}
+
+fn lock(mark: Mark, kind: libc::c_int) -> libc::flock {
+    libc::flock { l_type: kind as i16, l_whence: libc::SEEK_SET as i16, l_start: mark as i64, l_len: 1, l_pid: 0 }
+}
