@@ -38,3 +38,8 @@ By hand, 65,000 files went through four losses in a row, with 8 backups and 12 r
 One test at first often waited in vain for a removed file's block to go. A removal is finished by deferred work, and a snapshot made before that keeps the block. The test now truncates the file.
 
 The simulator makes no backups, and has no planted bug for them.
+
+## Under faults
+
+`verify/faults/restores` records writers that fill a folder's quota, and a backup each second, while nodes are killed and paused. It then restores four of the backups.
+One build had two planted bugs: a quota that is checked late, and a backup that keeps no blocks. A run of 30 s found each, as `quotas` and as `restores`. A run of 18 s without them broke no promise.
