@@ -40,3 +40,13 @@ Eight tests had another client write beside a mapping. Their mappings now take a
 | Reload the node | Not built. A reader that had seen the append would get it twice, and miss the other's, in silence. |
 | Give readers and appenders a node each | Not built. Programs of one mount would no longer see each other's writes at once. |
 | Let the append wait 3 s for the readers, and then fail those that stay | Chosen. That test passed 9 times of 9. |
+
+## What it costs
+
+Seconds in three runs each, taken in turn, with every answer checked. The machine was overloaded, and the new program was a test build, so these are rough. We suppose that most of the cost is the second commit that sets the times.
+
+| | before | after |
+|---|---|---|
+| writing 200 small files | 2.8, 3.3, 3.0 | 3.8, 4.3, 3.5 |
+| 40 inserts by SQLite | 3.2, 3.2, 3.5 | 4.6, 5.0, 4.8 |
+| reading a log 100 times while two mounts append | 5.8, 5.7, 4.9 | 7.2, 6.9, 7.9 |

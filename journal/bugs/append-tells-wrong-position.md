@@ -7,8 +7,9 @@
 **Fix.** In part. Files that are open only for writing are [watched for growth](sendfile-misses-growth.md) too, and the reproduction exits 0.
 
 **The rest is open**: another's append that commits in the 20 ms before ours is made, or before ours commits. The kernel chooses the position before it asks us, and nothing in an answer changes it. To put the bytes there would overwrite the other's.
+To hold the lease from `open` to `close`, or to refuse an append that is out of date, would end the promise that any number of mounts can append.
 
-**Test.** `mount::growth::the_kernel_learns_where_an_appender_will_write`. `bugs/open/append-tells-wrong-position` shows the rest.
+**Test.** `bugs/open/append-tells-wrong-position`.
 
 **Cost.** Such files are polled too.
 

@@ -1,9 +1,12 @@
-# A `read` straight into a writable mapping can be lost
+# A `read` straight into a writable mapping can be lost (open)
 
 [The new mount](../versioned-mount.md) drops no page, which leaves one case: an `O_DIRECT` read has pinned its pages when the kernel drops them, as it does after any change of size and when a lock reloads the file. The script shows the first.
 
 The lock's half has the same cause, that no request tells the mount of a pin. A lock must show its last holder's bytes in a mapping, or SQLite and LMDB read old rows, and only a drop can do that. To refuse the lock wherever a page
 might be pinned would refuse every program that maps and locks. The read must also outlast another client's rewrite, and be made outside the lock, so its bytes could never have committed. What is lost is the error.
+
+A growing `ftruncate` drops no page if the mount first stores the new last byte by a notification, as a toy server showed. That was not built here. By reading, the store waits for the page's lock, which a
+page fault can hold while it waits for a write-back that the truncation has put off. To give that wait up would let the store land late, over newer bytes. Shrinking and locks would remain in any case.
 
 What follows is about the old mount.
 

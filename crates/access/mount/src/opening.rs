@@ -269,7 +269,7 @@ impl Tree {
         Ok(file)
     }
 
-    fn opener(&self, grip: Grip, Opening { access, appends, process }: Opening, is_maker: bool) -> Opener {
+    pub fn opener(&self, grip: Grip, Opening { access, appends, process }: Opening, is_maker: bool) -> Opener {
         let handle = FileHandle(self.tick());
         Opener {
             handle,

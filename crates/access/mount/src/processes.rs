@@ -82,6 +82,15 @@ impl Descriptor {
         (mode & 0o400 != 0, mode & 0o200 != 0)
     }
 
+    /// Whether the kernel has given its open file a `flock`, and if so whether that is exclusive.
+    pub fn flock(self) -> Option<bool> {
+        let described = fs::read_to_string(format!("/proc/{}/fdinfo/{}", self.process, self.number)).ok()?;
+        described
+            .lines()
+            .find(|line| line.starts_with("lock:") && line.contains(" FLOCK "))
+            .map(|it| it.contains(" WRITE "))
+    }
+
     /// False too if the kernel will not say.
     pub fn shares_open_file_with(self, other: Self) -> bool {
         const KCMP_FILE: libc::c_long = 0;

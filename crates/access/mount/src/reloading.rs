@@ -10,6 +10,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use pactfs_types::ErrorKind;
+use pactfs_types::op::Kind;
 
 use crate::door::Errand;
 use crate::fault::{FuseError, Result};
@@ -108,7 +109,7 @@ impl Tree {
         owners: &[Owner],
         is_new: bool,
     ) -> Result<Option<Obstacle>> {
-        if self.is_transaction || file.node.state.lock().is_private {
+        if self.is_transaction || file.node.kind == Kind::Dir || file.node.state.lock().is_private {
             return Ok(None);
         }
         let locker = file.handle;

@@ -134,3 +134,19 @@ fn a_lock_ends_the_trust_in_what_was_missing_or_empty() {
     let Some(said) = said_on_two_mounts(&["--max-age", "600s"], program) else { return };
     assert_eq!(said, "3 3\n");
 }
+
+#[test]
+fn commands_under_a_lock_on_a_folder_take_turns() {
+    let program = r#"
+        add = "for _ in $(seq 10); do flock . sh -ec 'exec 4< .; n=$(cat f); sleep 0.02; echo $((n + 1)) > f'; done"
+        adders = [subprocess.Popen(["sh", "-ec", add], cwd=folder) for folder in ["here", "there"] * 2]
+        folder = os.open("here", os.O_RDONLY | os.O_DIRECTORY)
+        for _ in range(10):
+            fcntl.flock(folder, fcntl.LOCK_EX)
+            count = int(open("here/f").read())
+            open("here/f", "w").write(str(count + 1))
+            fcntl.flock(folder, fcntl.LOCK_UN)
+        print(*[adder.wait() for adder in adders], int(open("there/f").read()))"#;
+    let Some(said) = said_on_two_mounts(&[], program) else { return };
+    assert_eq!(said, "0 0 0 0 50\n");
+}
