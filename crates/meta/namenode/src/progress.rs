@@ -39,7 +39,7 @@ pub(crate) struct TxnProgress {
     pub waiting_commit: Option<Committing>,
     /// Whether it has asked to commit before.
     pub has_asked: bool,
-    /// Whether its first request has been put off, so that still nobody has seen its snapshot.
+    /// Whether its first request has been put off, or had only receipts, so that still nobody has seen its snapshot.
     pub is_unseen: bool,
     pub was_evicted: bool,
 }

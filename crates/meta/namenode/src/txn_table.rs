@@ -9,7 +9,7 @@ use pactfs_types::coordinator::Outcome;
 use pactfs_types::format::Since;
 use pactfs_types::namenodes::NamenodeList;
 use pactfs_types::ticket::Bearer;
-use pactfs_types::{Role, SessionId, TxnId, User};
+use pactfs_types::{Error, Role, SessionId, TxnId, User};
 use serde::{Deserialize, Serialize};
 
 const TXNS_PER_ROW: u64 = u64::BITS as u64;
@@ -102,6 +102,9 @@ struct Outcomes {
     /// Those of the aborted that asked to commit and were refused.
     refused: u64,
     written: ServedTime,
+    /// Those of the refused that would have passed a quota.
+    #[serde(with = "Since::<5>")]
+    over_quota: u64,
 }
 
 fn session_key(session: SessionId) -> Key {
@@ -208,21 +211,30 @@ pub(crate) fn record(draft: &mut Draft, txn: TxnId, committed: bool, now: Served
     assert_eq!((row.committed | row.aborted) & bit_of(txn), 0, "transaction {txn} ends twice");
     *(if committed { &mut row.committed } else { &mut row.aborted }) |= bit_of(txn);
     row.written = now;
-    draft.set(key, &row);
+    draft.set_in_force(key, &row);
     usize::from(row.committed | row.aborted == bit_of(txn))
 }
 
-/// As [`record`], for a transaction that asked to commit and could not. The reason is not kept.
-pub(crate) fn record_refusal(draft: &mut Draft, txn: TxnId, now: ServedTime) -> usize {
+/// As [`record`], for a transaction that asked to commit and could not.
+pub(crate) fn record_refusal(draft: &mut Draft, txn: TxnId, why: &Error, now: ServedTime) -> usize {
     let added = record(draft, txn, false, now);
     let mut row: Outcomes = draft.view().get(&outcomes_key(txn)).expect("just written");
     row.refused |= bit_of(txn);
-    draft.set(outcomes_key(txn), &row);
+    row.over_quota |= if why.is_over_quota() { bit_of(txn) } else { 0 };
+    draft.set_in_force(outcomes_key(txn), &row);
     added
 }
 
-pub(crate) fn was_refused(view: ReadView, txn: TxnId) -> bool {
-    view.get::<Outcomes>(&outcomes_key(txn)).is_some_and(|row| row.refused & bit_of(txn) != 0)
+/// Why `txn` could not commit, if it asked to, as far as that is kept.
+pub(crate) fn refusal(view: ReadView, txn: TxnId) -> Option<Error> {
+    let row: Outcomes = view.get(&outcomes_key(txn))?;
+    let has = |bits: u64| bits & bit_of(txn) != 0;
+    if has(row.over_quota) {
+        Some(Error::over_quota(format!("Transaction {txn} changed nothing.")))
+    } else {
+        has(row.refused)
+            .then(|| Error::conflict(format!("transaction {txn} could not commit, and changed nothing; run it again")))
+    }
 }
 
 /// The state of `txn`, or `None` if it is forgotten or never was. Only a draft's view, under which no batch arrives

@@ -71,12 +71,10 @@ impl Coordinator {
     ) -> Result<Executed, Refusal> {
         match outcome {
             Some(Outcome::Committed) => Ok(Executed::Committed { results: None }),
-            // The first answer was lost, as in a failover. "Expired" would tell the client not to try again.
-            Some(Outcome::Aborted) if txn_table::was_refused(ReadView::newest(&self.store), txn) => {
-                Err(Error::conflict(format!("transaction {txn} could not commit, and changed nothing; run it again"))
-                    .into())
+            // The first answer may have been lost, as in a failover. "Expired" would tell the client not to try again.
+            Some(Outcome::Aborted) => {
+                Err(txn_table::refusal(ReadView::newest(&self.store), txn).unwrap_or(why_aborted).into())
             }
-            Some(Outcome::Aborted) => Err(why_aborted.into()),
             Some(Outcome::Open) | None => Err(forgotten(txn).into()),
         }
     }

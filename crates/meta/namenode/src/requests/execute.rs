@@ -158,6 +158,8 @@ impl Coordinator {
             return self.commit(peer, PendingCommit { open, progress, steps, waits_for_room }, permit).await;
         }
 
+        // A large commit sends receipts ahead of its steps. That shows the client nothing of the snapshot.
+        progress.is_unseen = unseen && steps.is_empty() && request.replayed.is_empty() && !request.receipts.is_empty();
         // Later requests read the same snapshot, which stays whole in our store for as long as we are not deposed.
         if !matches!(request.start, Start::Granted(_)) {
             self.leadership.confirm_for_client().await?;
@@ -341,9 +343,9 @@ impl Coordinator {
         if let Some(file) = transaction.file_to_lease().filter(|_| committed.is_ok()) {
             self.lease_to_maker(draft, file, &open.session);
         }
-        let added = match committed {
+        let added = match &committed {
             Ok(()) => txn_table::record(draft, txn, true, self.served_time()),
-            Err(_) => txn_table::record_refusal(draft, txn, self.served_time()),
+            Err(why) => txn_table::record_refusal(draft, txn, why, self.served_time()),
         };
         self.charge_ledger(&open.session, added);
         open.session.release(txn.seq);

@@ -37,3 +37,37 @@ async fn a_repeated_cancellation_is_answered_for_the_job_that_it_ended() {
         assert_eq!(cancel(holder).await, first);
     }
 }
+
+#[tokio::test]
+async fn a_repeated_commit_that_a_quota_refused_is_not_called_a_conflict() {
+    let target = Target::new();
+    target
+        .cluster
+        .sh("pactfs user add eve --out eve.toml; pactfs quota set --user eve --bytes 1; seq 9 | pactfs put - /f");
+    let eve = target.peer(Role::User, "eve");
+    let txn = eve.begin().await;
+    for _ in 0..2 {
+        let copy = Op::Clone { from: "/f".parse().unwrap(), to: "/g".parse().unwrap(), recursive: false };
+        let answer = format!("{:?}", eve.commit(txn, vec![copy], Vec::new()).await);
+        assert!(answer.contains("NoSpace") && answer.contains("quota"), "{answer}");
+    }
+}
+
+/// As a large `put` sends them, which could not read its pipe again.
+#[tokio::test]
+async fn the_coordinator_runs_a_commit_again_though_its_receipts_came_ahead() {
+    let target = Target::new();
+    target.cluster.sh("pactfs user add eve --out eve.toml");
+    let eve = target.peer(Role::User, "eve");
+    for has_read in [false, true] {
+        let txn = eve.begin().await;
+        let receipts = eve.store(&eve.ticket(txn).await, b"mine").await;
+        let reads = Vec::from_iter(has_read.then(|| vec![Op::ReadXattrs { path: path("/f") }]));
+        let opened = eve.ask(Request::Execute(Execute { receipts, ..first_request(txn, reads) })).await;
+        let Ok(Response::Executed(Executed::Open { grant, .. })) = opened else { panic!("{opened:?}") };
+        target.cluster.sh("export PACTFS_CLUSTER=eve.toml; printf them | pactfs put - /new; pactfs mv /new /f");
+        let last = first_request(txn, vec![write_first_block("/f", 4)]);
+        _ = eve.ask(Request::Execute(Execute { start: Start::Granted(grant), number: 1, commit: true, ..last })).await;
+        assert_eq!(target.cluster.sh("pactfs cat /f"), if has_read { "them" } else { "mine" });
+    }
+}
