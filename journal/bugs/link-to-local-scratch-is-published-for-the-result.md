@@ -4,7 +4,9 @@
 
 **Cause.** The worker refused only some links, and publication only those into an output that it replaced.
 
-**Fix.** Publication is rehearsed for every output that has links, and fails if any would dangle. Workers tell the scheduler their `--machine-folders`, into which a link may lead.
+**Fix.** Publication is rehearsed for every output that has links, and fails if any would dangle. A link may lead to `/dev/null`, into its worker's `--machine-folders`, or to a file which that machine had before the job. Each task's record lists those.
+
+At first workers told their folders when they enrolled. An independent test found that a sound job then failed after a takeover, and that a relative link under pactfs's own `/lib` was excused.
 
 **Test.** `no_link_that_would_dangle_is_published`.
 

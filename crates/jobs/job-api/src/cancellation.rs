@@ -56,9 +56,20 @@ pub async fn cancel_without_scheduler(
     client.transact(cancel).await
 }
 
+/// Where a job's folder of wins is, or else where either way of cancelling has put it.
+pub fn places_of_wins(job: &Job) -> Result<[FsPath; 3]> {
+    let wins = job.wins();
+    let name = wins.name().unwrap_or_default();
+    Ok([wins.clone(), job.id.cancelled().join(name)?, work_set_aside(job)?.join(name)?])
+}
+
+fn work_set_aside(job: &Job) -> Result<FsPath> {
+    format!("{}-{CANCELLED}", job.id.work()).parse()
+}
+
 /// For an administrator, who alone can read the job. It looks at nothing else that the submitter could make.
 async fn take_over(txn: Transaction, job: &Job) -> Result<JobState> {
-    let aside: FsPath = format!("{}-{CANCELLED}", job.id.work()).parse()?;
+    let aside = work_set_aside(job)?;
     if txn.exists(&job.published()).await? {
         return Ok(JobState::Published);
     }

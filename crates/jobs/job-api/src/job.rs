@@ -16,6 +16,7 @@
 //!         reads/                what the tasks of a published job saw through `data` or their transactions
 //!         kept-reads/           the same of a failed job's finished tasks
 //!         accepted/             the paths that `job resume --accept` has named, and their rows then
+//!         own-permissions/      the modes and owners that a failed job has set
 //!         joined/               somebody has joined the job while it ran, and no job after it has checked its reads yet
 //!         kept/                 what was `active/ID`, while a failed job may be resumed
 //!     active/ID/                note: the `Job`, which only schedulers can read or change
@@ -307,6 +308,10 @@ impl JobName {
 
     pub fn accepted(&self) -> FsPath {
         self.below("/accepted")
+    }
+
+    pub fn own_permissions(&self) -> FsPath {
+        self.below("/own-permissions")
     }
 
     pub fn joined(&self) -> FsPath {

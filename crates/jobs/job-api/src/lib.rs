@@ -31,7 +31,7 @@
 
 #![forbid(unsafe_code)]
 
-mod cancellation;
+pub mod cancellation;
 mod client;
 mod counted;
 pub mod failpoint;

@@ -260,13 +260,7 @@ pub struct Enrol {
     pub scripts: Option<Vec<ScriptUpdate>>,
     #[serde(with = "Since::<4>")]
     pub counted: Counted,
-    /// A link into one of these leads to a machine's own files. Older workers do not say.
-    #[serde(with = "Since::<5>")]
-    pub machine_folders: Option<Vec<String>>,
 }
-
-/// The default of [`Enrol::machine_folders`], with commas between them.
-pub const MACHINE_FOLDERS: &str = "/bin,/lib,/lib64,/sbin,/usr";
 
 /// A line of a timeline, which the attempt's worker keeps in case the scheduler dies before it has saved it.
 #[derive(Clone, Debug, Serialize, Deserialize)]

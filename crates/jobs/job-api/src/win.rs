@@ -13,18 +13,21 @@ use std::sync::Arc;
 use bytes::Bytes;
 use pactfs_records::Partition;
 use pactfs_types::format::Since;
-use pactfs_types::{Error, Format, Result};
+use pactfs_types::{Error, Format, NodeName, Result};
 use serde::{Deserialize, Serialize};
 
+use crate::Resources;
+use crate::job::AttemptId;
 use crate::reads::{Reads, TaskRows};
 use crate::record;
 use crate::runs::RunId;
 use crate::runs::{Generation, RunSummary};
 
 /// Begins the note of a [`Win`]. A job may outlive the program that began it, and a note of another format may well
-/// decode, to something else. Format 2 only adds to the end, which release 0.1.0 does not read, so it is written at once.
+/// decode, to something else. Later formats only add to the end, which older releases do not read, so they are written at once.
 const WIN_FORMAT: &[u8] = b"win 6";
 const WITH_ROWS: Format = Format(2);
+const WITH_WINNER: Format = Format(5);
 
 /// What a task's committed attempt did. The submitter could forge one, but would mislead only their own job.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -42,16 +45,35 @@ pub struct Win {
     pub left_files: bool,
     #[serde(with = "Since::<2>")]
     pub rows: TaskRows,
+    #[serde(with = "Since::<5>")]
+    pub winner: Option<Arc<Winner>>,
+    /// The files and folders of its machine into which its links may lead. Older workers do not say. Only its record has them.
+    #[serde(with = "Since::<5>")]
+    pub machine_paths: Option<Arc<[String]>>,
+}
+
+/// The attempt that made a [`Win`], for its job's timeline in case its worker's report is lost. Since format 5.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Winner {
+    pub id: AttemptId,
+    pub number: u32,
+    pub worker: NodeName,
+    pub duplicate: bool,
+    pub local: bool,
+    pub allowance: Resources,
+    pub started_ms: u64,
+    /// Until it began to commit.
+    pub duration_ms: u64,
 }
 
 impl Win {
     pub fn to_note(&self) -> Bytes {
-        [WIN_FORMAT, &WITH_ROWS.encode(self)].concat().into()
+        [WIN_FORMAT, &WITH_WINNER.encode(self)].concat().into()
     }
 
     /// Decodes a "won" record's note. A run that has a record is saved, whatever the note says.
     pub fn from_note(note: &[u8]) -> Result<Self> {
-        let decode = |win| WITH_ROWS.decode(win).or_else(|_| Format::FIRST.decode(win)).ok();
+        let decode = |win| [WITH_WINNER, WITH_ROWS, Format::FIRST].into_iter().find_map(|it| it.decode(win).ok());
         note.strip_prefix(WIN_FORMAT).and_then(decode).map(Self::saved).ok_or_else(|| {
             Error::corrupt(
                 "a task's record is unreadable, as when another version of pactfs wrote it; run the job again",
@@ -99,7 +121,15 @@ impl Win {
         match self.is_recorded() {
             true => {
                 let reads = if self.has_rows() { Reads::elsewhere() } else { Reads::default() };
-                Self { run: self.run.clone(), reads, rows: TaskRows::None, ..*self }.without_sample()
+                Self {
+                    run: self.run.clone(),
+                    reads,
+                    rows: TaskRows::None,
+                    winner: self.winner.clone(),
+                    machine_paths: None,
+                    ..*self
+                }
+                .without_sample()
             }
             false => self.clone(),
         }

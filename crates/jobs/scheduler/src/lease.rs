@@ -8,7 +8,7 @@
 //! The rest of this module decides *when* to take over. A standby watches the holder directly, and acts at once when
 //! that process dies. If it merely cannot reach the holder, it leaves a *challenge* in the filesystem, which a holder
 //! that has workers removes. So two schedulers that cannot see each other do not pass the lease to and fro, and
-//! nothing is written while all is well.
+//! nothing is written while all is well. [`crate::reach`] covers a holder that is cut off from workers or datanodes alone.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -23,6 +23,7 @@ use pactfs_types::{Error, ErrorKind, NodeName, Result, Role, wire};
 use parking_lot::Mutex;
 
 use crate::config::SchedulerConfig;
+use crate::reach::Reach;
 
 /// How often the holder looks at its lease.
 pub(crate) const CHECK_GAP: Duration = Duration::from_millis(100);
@@ -47,6 +48,8 @@ enum Absence {
     Dead,
     Silent,
     OutOfTouch,
+    /// It answers us, but workers cannot find it.
+    Shunned,
 }
 
 pub(crate) struct Standby<'a> {
@@ -54,6 +57,7 @@ pub(crate) struct Standby<'a> {
     pub network: &'a Arc<dyn Network>,
     pub client: &'a Client,
     pub config: &'a SchedulerConfig,
+    pub reach: &'a Reach,
     /// The most by which the holder has lately been late, and yet answered.
     pub lateness: Mutex<Duration>,
 }
@@ -74,6 +78,9 @@ impl Standby<'_> {
         let Some((term, holder)) = self.holder().await? else { return self.found().await };
         let (next, mut takeover) = (Term(term.0 + 1), Vec::new());
         let absence = if holder == self.config.name { Absence::Dead } else { self.watch(holder).await };
+        if absence == Absence::OutOfTouch && self.reach.may_be_cut_off() {
+            return Err(Error::unavailable("this standby would do no better"));
+        }
         if absence != Absence::Dead {
             self.challenge(term, holder, absence).await?;
             takeover.push(Op::Remove { path: job::challenge(term), what: Removal::EmptyFolder });
@@ -89,7 +96,9 @@ impl Standby<'_> {
         self.client.mkdir(&challenge).await.or_else(|error| ignore(ErrorKind::Exists, error))?;
         tracing::info!(%holder, ?absence, "challenging a scheduler that does not answer");
         let answers = async {
-            let Some(channel) = self.channel_to(holder) else { return std::future::pending().await };
+            let Some(channel) = self.channel_to(holder).filter(|_| absence != Absence::Shunned) else {
+                return std::future::pending().await;
+            };
             while !matches!(channel.call(&Request::Watch, self.patience()).await, Ok(Ok(_))) {
                 self.host.sleep(CHECK_GAP).await;
             }
@@ -160,6 +169,7 @@ impl Standby<'_> {
         loop {
             let asked = self.host.now();
             match channel.call(&Request::Watch, self.patience()).await {
+                Ok(Ok(_)) if self.reach.have_workers_long_called() => return Absence::Shunned,
                 Ok(Ok(_)) => self.note_lateness(self.host.now() - asked),
                 Ok(Err(_)) => return Absence::OutOfTouch,
                 Err(CallError::Closed) => return Absence::Dead,

@@ -36,6 +36,7 @@ mod map_output_tracker;
 mod planning;
 mod policy;
 mod progress;
+mod reach;
 mod scripts;
 #[cfg(test)]
 mod tests;
@@ -46,13 +47,15 @@ use std::sync::Arc;
 use pactfs_client::{Client, Options};
 use pactfs_host::{Host, Listener, Network, Task};
 use pactfs_job_api::SchedulerStatus;
-use pactfs_job_api::protocol::{Refusal, Scheduling};
+use pactfs_job_api::protocol::{Refusal, Request, Scheduling};
 use pactfs_net::{Reply, RevocationList, serve};
+use pactfs_types::{Error, Role};
 use parking_lot::Mutex;
 
 use crate::active::Active;
 pub use crate::config::SchedulerConfig;
 use crate::lease::Standby;
+use crate::reach::Reach;
 
 /// Runs until dropped.
 pub struct Scheduler {
@@ -75,13 +78,22 @@ impl Scheduler {
         let current: Arc<Mutex<Option<Arc<Active>>>> = Arc::default();
         let (served, watched) = (current.clone(), current.clone());
         let known_revocations = revocations.clone();
+        let reach = Arc::<Reach>::default();
+        let (known_reach, clock) = (reach.clone(), host.clone());
         let serving = serve::<Scheduling, _, _>(&host, listener, move |call| {
+            if call.peer.role == Role::Worker && matches!(call.request, Request::Enrol(_)) && served.lock().is_none() {
+                known_reach.note_workers_call(clock.now());
+            }
+            let gives_way = matches!(call.request, Request::Watch) && known_reach.is_cut_off();
             let (active, key) = (served.lock().clone(), known_revocations.check(&call.peer));
             async move {
                 if let Err(revoked) = key {
                     return Reply::new(Err(revoked.into()));
                 }
                 let Some(active) = active else { return Reply::new(Err(Refusal::Standby)) };
+                if gives_way {
+                    return Reply::new(Err(Error::unavailable("this scheduler reaches no datanode").into()));
+                }
                 Reply::new(active.within_term(active.answer(call)).await.unwrap_or(Err(Refusal::Deposed)))
             }
         });
@@ -89,13 +101,18 @@ impl Scheduler {
             // The lease has a client of its own, so that a look at it never waits behind other requests.
             let [client, lease_client] = [network.clone(), pactfs_net::vital(&network)]
                 .map(|network| Client::new(host.clone(), network, &config.roster, Options::from_env()));
+            let _dialling = {
+                let (reach, host, network, client) = (reach.clone(), host.clone(), network.clone(), client.clone());
+                host.clone().spawn(async move { reach.dial_datanodes(&host, &*network, &client).await })
+            };
             loop {
                 let (host, network, config, lateness) = (&host, &network, &config, Mutex::default());
-                let term = Standby { host, network, client: &lease_client, config, lateness }.acquire().await;
+                let term =
+                    Standby { host, network, client: &lease_client, config, reach: &reach, lateness }.acquire().await;
                 match Active::begin(host, &client, config, term, &revocations).await {
                     Ok((active, _term_guard)) => {
                         *current.lock() = Some(active.clone());
-                        active.serve_term(&lease_client, config).await;
+                        active.serve_term(&lease_client, config, &reach).await;
                         *current.lock() = None;
                         tracing::warn!(term = term.0, "deposed; standing by");
                     }

@@ -38,6 +38,7 @@ const EARLIER_ROUNDS_VALUES_MAX: usize = 8 << 20;
 
 /// What all of a worker's attempts share.
 pub(crate) struct WorkerContext {
+    pub name: pactfs_types::NodeName,
     pub host: Host,
     pub slots: Arc<Semaphore>,
     /// For attempts that store their `outputs`. Tasks that outrun the network would otherwise fill the scratch disk.

@@ -65,7 +65,6 @@ impl OrderDispatcher {
                 addr,
                 capacity,
                 counted: config.counted.clone(),
-                machine_folders: Some(config.machine_folders.iter().map(|it| it.display().to_string()).collect()),
                 term_seen: context.term_seen(),
                 held: held.clone(),
                 held_runs,

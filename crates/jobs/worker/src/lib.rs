@@ -174,6 +174,7 @@ impl Worker {
         let (runs, scratch) = work_directory.map(|it| (it.folder().join("runs"), it.scratch())).unwrap_or_default();
         let folder = work_directory.map(|work_directory| work_directory.folder().to_owned());
         let context = Arc::new(WorkerContext {
+            name: config.name,
             host: host.clone(),
             slots: Arc::new(Semaphore::new(config.slots as usize)),
             uploads: Arc::new(Semaphore::new(config.slots as usize)),

@@ -121,27 +121,13 @@ impl Judge<'_> {
         if task.0 == Stage::Map && self.plan.reduces > 0 { Ok(()) } else { self.check_timeline(task, &winners) }
     }
 
-    /// The timeline must not call a loser committed, nor the winner a loser. The winner has one of the numbers in `winners`.
+    /// The timeline must call the winner committed, and no loser. The winner has one of the numbers in `winners`.
     fn check_timeline(&self, task: StageAndTask, winners: &[u32]) -> JobsVerdict {
         let lines = Vec::from_iter(self.timeline.iter().filter(|it| (it.stage, it.task) == task));
         let committed = Vec::from_iter(lines.iter().filter(|it| it.outcome == AttemptOutcome::Committed));
-        let has_lost = |it: &AttemptReport| match it.outcome {
-            AttemptOutcome::Interrupted => it.rival.is_some(),
-            _ => !it.reason.contains("before its worker reported"),
-        };
-        // A line is lost if its scheduler and its worker both die, and its number may then be used again.
-        let is_denied = |&number: &u32| {
-            let ran =
-                self.executions.iter().filter(|it| (&*it.job_id, it.task, it.attempt) == (self.job_id, task, number));
-            lines.iter().filter(|it| it.attempt == number && it.duration_ms > 0 && has_lost(it)).count() >= ran.count()
-        };
         // A job that falls back has reduces commit again.
-        let is_right = match committed.len() {
-            0 => !winners.iter().all(is_denied),
-            count => {
-                (count == 1 || task.0 == Stage::Reduce) && committed.iter().any(|it| winners.contains(&it.attempt))
-            }
-        };
+        let is_right = (committed.len() == 1 || task.0 == Stage::Reduce)
+            && committed.iter().any(|it| winners.contains(&it.attempt));
         let told = Vec::from_iter(lines.iter().map(|it| (it.attempt, it.outcome, &it.reason)));
         if is_right {
             Ok(())

@@ -369,7 +369,14 @@ impl Model {
             }
             let mut at = match source {
                 Source::Pin(at) => at,
-                Source::Nothing => return Some(TreeAnswer::Failed),
+                Source::Nothing => {
+                    // It is withheld if it would hide what others have put in the job's folder.
+                    let hidden = self.pins[round..].iter().flat_map(|pin| pin.rows_of(&self.pins[round].get(row)));
+                    let hidden = BTreeSet::from_iter(hidden);
+                    let is_folder = matches!(self.pins[round].get(row), Value::Folder(_));
+                    let may_hide = is_folder && self.disturbed.iter().any(|(row, _)| hidden.contains(row));
+                    return (!may_hide).then_some(TreeAnswer::Failed);
+                }
                 Source::Withheld => return Some(TreeAnswer::Withheld),
             };
             if let (true, Value::File(file)) = (at == round, self.pins[at].get(row)) {

@@ -2,8 +2,8 @@
 
 use futures::future::join;
 use pactfs_job_api::{AttemptOutcome, JobState};
-use pactfs_types::op::{Op, USER_NOTE_BYTES_MAX, WriteAt};
-use pactfs_types::{ErrorKind, Role};
+use pactfs_types::op::{Detail, Op, USER_NOTE_BYTES_MAX, WriteAt};
+use pactfs_types::{ErrorKind, NodeName, Role, wire};
 
 use super::{SECOND, path, play, play_adjusted, until};
 use crate::dice::Dice;
@@ -152,6 +152,32 @@ fn a_scheduler_that_no_worker_can_reach_gives_up_its_lease() {
             let (from, to) = ([Role::Worker, Role::Scheduler].map(names).concat(), names(Role::Scheduler)[unreachable]);
             let _cut = world.fabric.sever(LinkCut { from, to: vec![to], loses_frames: true });
             assert_eq!(world.job_client().wait("job0", |_| {}).await.unwrap().state, JobState::Published);
+        });
+    }
+}
+
+#[test]
+fn so_does_one_that_is_cut_off_from_only_the_workers_or_only_the_datanodes() {
+    for others in [Role::Worker, Role::Datanode] {
+        play_adjusted(4, with_one_task, |world| async move {
+            let (names, jobs) =
+                (|role| Vec::from_iter(world.all(role).map(|machine| machine.name)), world.job_client());
+            until(&world, || world.counted("executions") > 0).await;
+            let admin = world.client(Role::Admin);
+            let holder = async || {
+                let leases = admin.list(&pactfs_job_api::job::leases(), Detail::StatsAndNotes).await.unwrap();
+                wire::decode::<NodeName>(leases[0].note.as_ref().unwrap()).unwrap()
+            };
+            let first = holder().await;
+            let _cuts = [(vec![first], names(others)), (names(others), vec![first])]
+                .map(|(from, to)| world.fabric.sever(LinkCut { from, to, loses_frames: true }));
+            for _ in 0..3 {
+                world.host.sleep(40 * SECOND).await;
+                assert_eq!(holder().await != first, names(Role::Scheduler).len() > 1);
+            }
+            if names(Role::Scheduler).len() > 1 {
+                assert_eq!(jobs.wait("job0", |_| {}).await.unwrap().state, JobState::Published);
+            }
         });
     }
 }

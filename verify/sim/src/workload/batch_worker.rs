@@ -36,20 +36,8 @@ pub async fn run(world: Arc<World>, host: Host, network: Arc<dyn Network>, name:
         let (host, addr, held, held_runs, lines, counted) = Default::default();
         let (enrol_id, capacity) = (EnrolId { process, number }, Resources { cores: 2, memory_bytes: 0 });
         let scripts = Some(worker.updates());
-        let enrol = Enrol {
-            worker: name,
-            enrol_id,
-            host,
-            addr,
-            capacity,
-            term_seen,
-            held,
-            held_runs,
-            lines,
-            scripts,
-            counted,
-            machine_folders: None,
-        };
+        let enrol =
+            Enrol { worker: name, enrol_id, host, addr, capacity, term_seen, held, held_runs, lines, scripts, counted };
         if let Ok(Response::Enrolled(enrolment)) =
             worker.link.call(&Request::Enrol(enrol), Bytes::new(), 4 * SILENCE_MAX).await
         {

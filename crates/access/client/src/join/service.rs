@@ -34,6 +34,8 @@ pub struct JoinService {
     pub settlers: Settlers,
     pub unfinished: Unfinished,
     pub doom: SetOnce<Error>,
+    /// The first read that met lost or damaged bytes.
+    pub failed_read: SetOnce<Error>,
     /// A transaction for each named snapshot being read, so that a name cannot change its meaning in mid-file.
     snapshots: Mutex<BTreeMap<String, Arc<OwnedTxn>>>,
     activity: Mutex<ParticipantActivity>,
@@ -81,6 +83,7 @@ impl JoinService {
             settlers: Settlers::default(),
             unfinished: Unfinished::default(),
             doom: SetOnce::new(),
+            failed_read: SetOnce::new(),
             snapshots: Mutex::default(),
             activity: Mutex::default(),
             missed_snapshots: Mutex::default(),
@@ -181,8 +184,13 @@ impl JoinService {
                 return Err(Error::invalid("too many ranges"));
             }
             JoinAction::Read(ranges) => {
-                let portions = read_round(driver, &ranges).await?.into_iter().map(|portion| {
-                    let portion = portion?;
+                let note = |error: &Error| {
+                    if error.kind == pactfs_types::ErrorKind::Corrupt {
+                        _ = self.failed_read.set(error.clone());
+                    }
+                };
+                let portions = read_round(driver, &ranges).await.inspect_err(note)?.into_iter().map(|portion| {
+                    let portion = portion.inspect_err(note)?;
                     let bytes = portion.parts.iter().map(Bytes::len).sum();
                     parts.extend(portion.parts);
                     Ok((bytes, portion.finished, portion.version))

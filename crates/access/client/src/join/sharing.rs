@@ -88,6 +88,11 @@ impl Sharing {
         self.service.doom.wait().await.clone()
     }
 
+    /// The first of the participants' reads that met lost or damaged bytes.
+    pub fn failed_read(&self) -> Option<Error> {
+        self.service.failed_read.get().cloned()
+    }
+
     /// Cuts the participants off, and says whether any of them made a request. If none did, none will be acted on.
     pub fn close(self) -> bool {
         self.service.close()

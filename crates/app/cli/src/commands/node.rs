@@ -195,7 +195,7 @@ pub struct WorkerFlags {
     #[arg(long, value_name = "TIME", env = "PACTFS_RESTART_GRACE", default_value = "1m", value_parser = units::parse_duration_or_seconds)]
     restart_grace: Duration,
     /// A link in a task's `data` that points into one of these leads to this machine's files, as a virtual environment needs
-    #[arg(long, value_name = "FOLDERS", value_delimiter = ',', default_value = pactfs_job_api::protocol::MACHINE_FOLDERS, value_parser = parse_machine_folder)]
+    #[arg(long, value_name = "FOLDERS", value_delimiter = ',', default_value = "/bin,/lib,/lib64,/sbin,/usr", value_parser = parse_machine_folder)]
     machine_folders: Vec<PathBuf>,
     // The kernel would enforce a task's limits, which otherwise are only watched. That is untested, and its gain was
     // not measured. Off, since a worker must not rearrange a cgroup that others share. Turn it on where one is

@@ -18,6 +18,7 @@ mod exploring;
 #[cfg(test)]
 mod forged;
 mod history;
+mod permissions;
 mod redirecting;
 mod released;
 mod rows;
@@ -33,6 +34,7 @@ use pactfs_types::{Position, Result};
 use serde::{Deserialize, Serialize};
 
 pub use history::{History, accepted_rows};
+pub use permissions::OwnPermissions;
 pub use released::Reads;
 pub use rows::{Commit, JobRows};
 pub use settled::Settled;

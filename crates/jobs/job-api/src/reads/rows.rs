@@ -49,7 +49,7 @@ pub struct JobRows {
     /// Some task's record is missing, so neither all reads nor all writes are known.
     pub(super) lacks_tasks: bool,
     pub(super) lacks_reads: bool,
-    rounds: Vec<EarlierRound>,
+    pub(super) rounds: Vec<EarlierRound>,
     own_change_shown: Option<FsPath>,
     /// The reads that merging two folders has yet to fold again. A forged record could make a recursion as deep as it liked.
     unmerged: VecDeque<ReadRow>,
@@ -488,7 +488,7 @@ impl JobRows {
     }
 
     /// For messages and hints. It is as much of the end of the path as is known.
-    fn path_of(&self, mut folder: InodeId, name: &str) -> FsPath {
+    pub(super) fn path_of(&self, mut folder: InodeId, name: &str) -> FsPath {
         let (mut names, mut bytes) = (vec![name], name.len());
         while let Some((above, name)) = self.folders.get(&folder).and_then(|folder| folder.place.as_ref()) {
             (folder, bytes) = (*above, bytes + 1 + name.len());

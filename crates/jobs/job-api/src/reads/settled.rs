@@ -3,12 +3,14 @@
 use std::collections::BTreeSet;
 
 use pactfs_client::{Aspect, Look};
+use pactfs_types::format::Since;
 use pactfs_types::op::Kind;
 use pactfs_types::site::SITE_SETTING;
 use pactfs_types::{FsPath, Result};
 use serde::{Deserialize, Serialize};
 
-use super::digests::{Ask, Digest, Thing, answers, find, is_listing};
+use super::digests::{Ask, Digest, NOTHING, Thing, answers, find, is_listing};
+use super::permissions::{attributes, paths_among};
 use super::redirecting::Redirecting;
 
 /// The most memory for the paths in one record.
@@ -16,7 +18,6 @@ pub(super) const BYTES_MAX: usize = 128 << 20;
 /// What a path takes in memory beside its text.
 pub(super) const PATH_OVERHEAD_BYTES: usize = 96;
 
-/// Release 0.1.0 stores and reads the same.
 #[derive(Default, Serialize, Deserialize)]
 pub struct Settled {
     pub(super) expected: BTreeSet<(Look, Digest)>,
@@ -28,6 +29,9 @@ pub struct Settled {
     /// What it was about to publish, with no link on the way.
     pub(super) output: Option<FsPath>,
     pub(super) is_partial: bool,
+    /// For a published job, the [`attributes`] of the [`paths_among`] those expected. A new mode may be what mends a failed one.
+    #[serde(with = "Since::<5>")]
+    pub(super) attributes: Vec<Digest>,
 }
 
 pub(super) fn is_accepted(look: &Look, accepted: &[FsPath]) -> bool {
@@ -60,10 +64,19 @@ impl Settled {
             Some(Look::Snapshot(None)) => ("the list of snapshots".to_owned(), "read"),
             None => match self.first_diverted(files, accepted).await? {
                 Some(path) => (path.to_string(), "wrote to"),
-                None => return Ok(None),
+                None => return self.compare_attributes(files).await,
             },
         };
         Ok(Some(format!("{what} has changed, which a finished task {verb} through `data` or its transaction")))
+    }
+
+    async fn compare_attributes(&self, files: &impl Ask) -> Result<Option<String>> {
+        let paths = if self.attributes.is_empty() { Vec::new() } else { paths_among(&self.expected) };
+        let mut pairs = self.attributes.iter().zip(attributes(files, &paths).await?);
+        let changed = pairs.position(|(&then, now)| then != NOTHING && then != now).map(|index| &paths[index]);
+        Ok(changed.map(|path| {
+            format!("{path} has changed its mode, owner or extended attributes, which a task may have seen")
+        }))
     }
 
     /// Counts a site path that was set while the job ran as a change between two tasks. `pinned` shows the job's snapshot.

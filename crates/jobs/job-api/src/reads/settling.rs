@@ -14,6 +14,7 @@ use pactfs_types::{FsPath, InodeId, Position, Result};
 
 use super::digests::{Ask, NOTHING, Thing, each, find, hash, way_to};
 use super::exploring::{Exploration, new_parents};
+use super::permissions::{attributes, paths_among};
 use super::rows::{Folder, JobRows, Slot};
 use super::settled::{BYTES_MAX, PATH_OVERHEAD_BYTES, Settled, is_accepted};
 
@@ -86,6 +87,11 @@ impl JobRows {
             {
                 record.expected.insert((Look::At(path, Aspect::Note), hash(&site)));
             }
+        }
+        if output.is_some() {
+            let paths = paths_among(&record.expected);
+            record.attributes = attributes(now, &paths).await?;
+            record.meddled = record.meddled.or(self.first_with_new_permissions(now, pinned, &paths).await?);
         }
         Ok(Settled { output, ..record })
     }

@@ -238,8 +238,7 @@ impl Active {
         if job.resumed_after.is_some() && job.spec.reads_data() {
             persist(&self.host, || self.check_no_own_change_shown(job)).await?;
         }
-        let machine_folders = || self.read(|board| board.fleet.machine_folders.clone());
-        let check_links = || persist(&self.host, || check_no_link_dangles(&submitter, job, machine_folders()));
+        let check_links = || persist(&self.host, || check_no_link_dangles(&submitter, job));
         await_room(&self.host, check_links).await?;
         // Without it, nobody can join the job later. That is no reason to fail it.
         _ = persist(&self.host, || self.store_reads(job, true)).await;
@@ -287,9 +286,11 @@ impl Active {
     pub async fn retire(self: &Arc<Self>, job: &Job, state: JobState, error: Option<String>) -> Result<()> {
         // Two may retire it at once, and it may have been resumed by the time that the second has done.
         let is_on = |board: &Board| board.jobs.get(&job.id).is_some_and(|now| now.job.is_same_round(job));
-        let halt = |board: &mut Board| board.halt(job.id).map(|job| (job.status(), job.unsaved.clone()));
+        let halt = |board: &mut Board| {
+            board.halt(job.id).map(|job| (job.status(), job.unsaved.clone(), job.tasks_accounted_for()))
+        };
         let halted = self.step(|board| if is_on(board) { halt(board) } else { None });
-        let Some((status, unsaved)) = halted else { return Ok(()) };
+        let Some((status, unsaved, known)) = halted else { return Ok(()) };
         let status =
             JobStatus { state, error, ended_ms: Some(now(&self.host).wall_ms), queued_for: None, wait: None, ..status };
         let warning = if state == JobState::Published { self.warn_of_lost_files(job).await } else { None };
@@ -301,7 +302,7 @@ impl Active {
             self.read(|board| announce(board, status.clone()));
         }
         let ((), sessions) = tokio::join!(self.ledger.save_or_drop(job, &unsaved), self.store_origins(job, &status));
-        let verdict = self.ledger.retire(job, &status, sessions).await?;
+        let verdict = self.ledger.retire(job, &status, sessions, known.as_ref()).await?;
         self.step(|board| {
             if !is_on(board) {
                 return;

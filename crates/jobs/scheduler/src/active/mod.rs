@@ -55,6 +55,7 @@ use crate::ledger::Ledger;
 use crate::planning::budget::{TaskBudget, TaskReservation};
 use crate::planning::provenance::InputDigest;
 use crate::progress::{JobPhase, JobProgress};
+use crate::reach::Reach;
 
 /// How often timelines are saved. Failures count against a task's attempts, so a successor must soon know of them.
 const SAVE_GAP: Duration = Duration::from_millis(500);
@@ -160,10 +161,10 @@ impl Active {
     }
 
     /// Returns once another scheduler has the lease.
-    pub async fn serve_term(self: &Arc<Self>, lease_client: &Client, config: &SchedulerConfig) {
+    pub async fn serve_term(self: &Arc<Self>, lease_client: &Client, config: &SchedulerConfig, reach: &Reach) {
         tokio::select! {
             biased;
-            () = self.hold_lease(lease_client) => {}
+            () = self.hold_lease(lease_client, reach) => {}
             () = self.tick() => {}
             () = self.save_timelines() => {}
             () = self.prune_history(config.history) => {}
@@ -226,11 +227,13 @@ impl Active {
         self.host.now() - self.contact.lock().lease_seen < OUT_OF_TOUCH_MIN
     }
 
-    async fn hold_lease(&self, client: &Client) {
+    async fn hold_lease(&self, client: &Client, reach: &Reach) {
         loop {
             failpoint("checking-lease").await;
             let asked = self.host.now();
             let since_workers_call = asked - self.contact.lock().worker_called.min(asked);
+            // Its workers are of no use to it without datanodes.
+            let since_workers_call = if reach.is_cut_off() { Duration::MAX } else { since_workers_call };
             match lease::check(client, self.ledger.term, since_workers_call).await {
                 Ok(true) => {
                     let (mut contact, now) = (self.contact.lock(), self.host.now());

@@ -6,12 +6,13 @@ use std::sync::Arc;
 use pactfs_client::{Client, EarlierRound};
 use pactfs_job_api::Stage;
 use pactfs_job_api::job::{Job, TaskId};
-use pactfs_job_api::reads::{Ending, History, JobRows, Settled, accepted_rows};
+use pactfs_job_api::reads::{Ending, History, JobRows, OwnPermissions, Settled, accepted_rows};
 use pactfs_job_api::record::encode;
 use pactfs_job_api::win::Win;
+use pactfs_net::formats;
 use pactfs_types::op::Op;
 use pactfs_types::used_rows::ReadRow;
-use pactfs_types::{Error, FsPath, Position, Result};
+use pactfs_types::{Error, Format, FsPath, Position, Result};
 
 use super::Active;
 use crate::planning::inputs::InputFiles;
@@ -54,6 +55,10 @@ impl Active {
         Ok(self.ledger.load(&job.name().accepted()).await?.unwrap_or_default())
     }
 
+    async fn own_permissions(&self, job: &Job) -> Result<OwnPermissions> {
+        Ok(self.ledger.load(&job.name().own_permissions()).await?.unwrap_or_default())
+    }
+
     /// The count of its maps, unless there is no need to know what the job has read.
     async fn maps_if_it_has_read(self: &Arc<Self>, job: &Job) -> Result<Option<u32>> {
         let maps = |job: &JobProgress| job.has_read_data.then(|| job.tasks_done_of(Stage::Map).1);
@@ -77,6 +82,13 @@ impl Active {
             return self.ledger.store(job, &job.name().reads(), &reads).await;
         }
         self.ledger.store(job, &job.name().kept_reads(), &(finished, reads)).await?;
+        if job.spec.reads_data() && formats::in_force() >= Format(5) {
+            let set = rows.own_permissions(&submitter.files()).await?;
+            if !set.is_empty() {
+                let all = OwnPermissions::from_iter(self.own_permissions(job).await?.into_iter().chain(set));
+                self.ledger.store(job, &job.name().own_permissions(), &all).await?;
+            }
+        }
         let has_written = rows.into_rounds().and_then(|mut rounds| rounds.pop()).is_some_and(|it| !it.is_empty());
         if has_written && job.spec.reads_data() && self.has_format_2().await? {
             self.ledger.store(job, &job.needs_pin(), &()).await?;
@@ -102,6 +114,7 @@ impl Active {
         }
         let (_, mut rows) = self.rows_of(job, maps).await?;
         rows.forget_replaced_names(&submitter.at(&job.pin)).await?;
+        rows.forget_replaced_permissions(&submitter.at(&job.pin), self.own_permissions(job).await?).await?;
         let mut rounds = rows.into_rounds().ok_or_else(|| {
             Error::invalid("its tasks used too many files to tell what `data` must not show; submit it with --again")
         })?;

@@ -75,7 +75,7 @@ use crate::fleet::{EnrolledWorker, Fleet};
 use crate::policy::congestion::Congestion;
 use crate::policy::shares::{Claimant, Shares};
 use crate::policy::stragglers::Slowdown;
-use crate::progress::{DeferredAction, JobPhase, JobProgress};
+use crate::progress::{DeferredAction, JobProgress};
 
 /// Preempting, and saying why each job waits, look at everything, and so are not done on every tick.
 const REVIEW_GAP: Duration = Duration::from_millis(250);
@@ -254,7 +254,7 @@ impl Board {
 
     /// Stops a job's attempts for good.
     pub fn halt(&mut self, job: JobId) -> Option<&JobProgress> {
-        self.jobs.get_mut(&job)?.phase = JobPhase::Ending;
+        self.jobs.get_mut(&job)?.halt();
         self.changed_jobs.push(job);
         self.lift_all_reservations();
         let attempts: Vec<_> =

@@ -56,7 +56,6 @@ impl Board {
         }
         let mut undelivered = worker.attempts.clone();
         self.fleet.add(worker);
-        self.fleet.note_machine_folders(enrol.machine_folders.as_deref());
         self.changed_workers.push(name);
         self.shares.set_total(self.fleet.total());
         let concerned = [self.strike_off(name), self.credit(name, enrol.held_runs)].concat();

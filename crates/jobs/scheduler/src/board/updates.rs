@@ -10,6 +10,7 @@ use pactfs_types::NodeName;
 
 use super::Board;
 use super::live::AttemptFate;
+use crate::progress::doubt::line_of;
 use crate::progress::{JobPhase, JobProgress};
 
 /// Tasks that run for longer cannot end faster than the coordinator commits, and may spend long in uploading.
@@ -132,7 +133,12 @@ impl Board {
                     self.change_job(job, |job| job.note_made_again(task.index, is_recomputation));
                 }
             }
-            AttemptVerdict::Beaten(win) => self.job(job).note_found_win(task, win),
+            AttemptVerdict::Beaten(win) => {
+                self.job(job).note_found_win(task, win);
+                // One that is still on the board keeps its running log, and gets its line when it is closed.
+                let line = line_of(task, win).filter(|(winner, _)| !self.live.contains_key(winner));
+                self.job(job).note_winner(line);
+            }
             AttemptVerdict::Clashed(why) => self.change_job(job, |job| job.fail_task(task, why)),
             AttemptVerdict::Mismatched(_) => self.change_job(job, |job| job.note_failed_recomputation(task.index)),
             _ => {}

@@ -18,11 +18,11 @@ use std::sync::{Arc, Weak};
 
 use pactfs_host::Instant;
 use pactfs_job_api::job::{AttemptId, Job, JobId};
-use pactfs_job_api::protocol::{Enrol, EnrolId, Enrolment, HeldRuns, MACHINE_FOLDERS, Order, SchedulerTimeouts};
+use pactfs_job_api::protocol::{Enrol, EnrolId, Enrolment, HeldRuns, Order, SchedulerTimeouts};
 use pactfs_job_api::runs::Routes;
 use pactfs_job_api::scripts::{ScriptOrder, ScriptUpdate};
 use pactfs_job_api::{Counted, Resources, WorkerSickness};
-use pactfs_types::{NodeName, PATH_BYTES_MAX, wire};
+use pactfs_types::{NodeName, wire};
 use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::sync::Notify;
 
@@ -33,7 +33,6 @@ use crate::map_output_tracker::HolderLocation;
 
 /// What is left of `EnrolledWorker::recent_exits` after a tick.
 const EXITS_DECAY: f32 = 0.8;
-const MACHINE_FOLDERS_MAX: usize = 1024;
 const ORDERS_AT_ONCE_MAX: usize = 64;
 /// A job's routes name every map's run, and an answer must fit one frame.
 const RUNS_NAMED_AT_ONCE: usize = 100_000;
@@ -46,8 +45,6 @@ pub(crate) struct Fleet {
     pub capacities: BTreeMap<NodeName, (Resources, Counted)>,
     /// The workers that an administrator has taken out of service, enrolled or not.
     pub drained: BTreeSet<NodeName>,
-    /// Those of every worker that has enrolled in this term, if any has.
-    pub machine_folders: Option<BTreeSet<String>>,
     /// It may name workers that have gone.
     by_host: FxHashMap<Arc<str>, Vec<NodeName>>,
     patience: SilenceLimits,
@@ -105,13 +102,6 @@ impl Fleet {
 
     pub fn enrolled(&mut self, enrolment: Enrolment) -> Option<&mut EnrolledWorker> {
         self.workers.get_mut(&enrolment.worker).filter(|worker| worker.enrolment == enrolment)
-    }
-
-    pub fn note_machine_folders(&mut self, told: Option<&[String]>) {
-        let known = self.machine_folders.get_or_insert_default();
-        let told = told.map_or_else(|| MACHINE_FOLDERS.split(',').map(str::to_owned).collect(), <[_]>::to_vec);
-        let room = MACHINE_FOLDERS_MAX - known.len();
-        known.extend(told.into_iter().filter(|folder| folder.len() <= PATH_BYTES_MAX).take(room));
     }
 
     pub fn add(&mut self, mut worker: EnrolledWorker) {

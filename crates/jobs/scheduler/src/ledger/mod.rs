@@ -31,17 +31,19 @@ mod skipping;
 mod timelines;
 pub(crate) mod win_records;
 
+use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 
 use pactfs_client::{Client, Transaction};
 use pactfs_host::Host;
 use pactfs_job_api::failpoint::failpoint;
-use pactfs_job_api::job::{self, Job, JobId, Term};
+use pactfs_job_api::job::{self, Job, JobId, TaskId, Term};
 use pactfs_job_api::record::{decode, decode_with_format, encode};
 use pactfs_job_api::{JobState, JobStatus};
 use pactfs_net::formats;
 use pactfs_types::op::{Answer, Detail, Entry, Kind, Listing, Op, Removal, Step};
 use pactfs_types::{Error, ErrorKind, FsPath, Result, User};
+use rustc_hash::FxHashSet;
 use serde::de::DeserializeOwned;
 
 use self::name_record::{NameRecord, Remains, Sessions};
@@ -49,6 +51,7 @@ use crate::planning::inputs::both;
 use crate::planning::provenance::Provenance;
 
 const RETRY_GAP: Duration = Duration::from_millis(100);
+const WINNER_SEARCHES_MAX: u32 = 16;
 const ROOM_LOOK_GAP: Duration = Duration::from_secs(2);
 const ROOM_WAIT_MAX: Duration = Duration::from_secs(4 * 60);
 /// The user of [`Ledger::outside_reserve`]. It cannot clash with a person's name, since none of those holds a colon.
@@ -100,8 +103,16 @@ impl Ledger {
     /// Its pin goes in the same commit, and so does its folder. If the job may be resumed that is set aside, and so is a pin that
     /// it will need. Either way its warrant ends. What its tasks
     /// removed goes only if it has been published.
-    pub async fn retire(&self, job: &Job, status: &JobStatus, sessions: Sessions) -> Result<Option<JobStatus>> {
-        let (id, name) = (job.id, &job.name());
+    ///
+    /// If attempts may have committed unheard, `known` has the tasks whose winners are in its timeline. The others' are added first.
+    pub async fn retire(
+        &self,
+        job: &Job,
+        status: &JobStatus,
+        sessions: Sessions,
+        known: Option<&FxHashSet<TaskId>>,
+    ) -> Result<Option<JobStatus>> {
+        let (id, name, searches) = (job.id, &job.name(), &AtomicU32::new(0));
         self.transact(&self.client, |txn| async move {
             let looks = [
                 read_note(name.record()),
@@ -131,6 +142,11 @@ impl Ledger {
                 (_, JobState::Failed) if manifest.is_some() => (JobState::Failed, Remains::Work),
                 (_, state) => (state, Remains::Nothing),
             };
+            // The submitter can add records without end, and must not keep the job from ending.
+            if let Some(known) = known.filter(|_| searches.load(Ordering::Relaxed) < WINNER_SEARCHES_MAX) {
+                self.save_unheard_winners(&txn, &job, known).await?;
+                searches.fetch_add(1, Ordering::Relaxed);
+            }
             named.end(JobStatus { state, ..status.clone() }, remains, self.resumable_for);
             named.sessions = sessions.or(named.sessions);
             let mut step = Vec::new();

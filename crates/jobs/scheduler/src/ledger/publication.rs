@@ -1,8 +1,7 @@
 //! Atomic output commit: a job is *published* by one transaction, with the submitter's rights, that renames its output
 //! into place and marks it published. Readers see all of the output or none of it.
 
-use std::collections::BTreeSet;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use pactfs_client::{Client, Files};
 use pactfs_job_api::JobState;
@@ -11,14 +10,20 @@ use pactfs_job_api::job::Job;
 use pactfs_job_api::spec::Spec;
 use pactfs_types::coding::Coding;
 use pactfs_types::op::{Answer, AttributeChange, Detail, Kind, Op, Removal, Stat};
-use pactfs_types::{Error, ErrorKind, Result};
+use pactfs_types::site::link_destination;
+use pactfs_types::used_rows::digest;
+use pactfs_types::{Error, ErrorKind, FsPath, Result};
+use rustc_hash::FxHashSet;
+use tokio::sync::OnceCell;
 
-use super::win_records::require_records;
+use super::win_records::{read_machine_paths, require_records};
 use super::{Ledger, encode, folder, replaced, stat};
 use crate::planning::inputs::is_absence;
 use crate::planning::provenance::{InputDigest, Publication};
 
 const SET_GROUP_ID: u16 = 0o2000;
+/// As on Linux.
+const LINKS_FOLLOWED_MAX: u32 = 40;
 
 /// The group that a set-group-id folder would have given to the output, had that been made in place.
 pub(crate) struct OutputGroup(pub String);
@@ -105,12 +110,9 @@ pub(crate) async fn rehearse(submitter: &Client, spec: &Spec) -> Result<Inherite
 
 /// Fails if a link in the output would dangle, since it may stand for a result. Its target may be another task's file, or one
 /// in the old output, so that is known only once all tasks have finished. If the output has links, this publishes it in a
-/// transaction that it never commits, and asks where each stops. One may lead into the `machine_folders`.
-pub(crate) async fn check_no_link_dangles(
-    submitter: &Client,
-    job: &Job,
-    machine_folders: Option<BTreeSet<String>>,
-) -> Result<()> {
+/// transaction that it never commits, and asks where each stops. One may lead to a machine's own files.
+pub(crate) async fn check_no_link_dangles(submitter: &Client, job: &Job) -> Result<()> {
+    let machine_paths = OnceCell::new();
     let (now, output) = (submitter.consistent().await?, &job.spec.output);
     let (mut unlisted, mut rehearsal) = (vec![(job.id.out(), output.clone(), None)], None);
     let opening = submitter.begin().await?;
@@ -160,16 +162,50 @@ pub(crate) async fn check_no_link_dangles(
                      copy what is to be kept of the old output"
                 )));
             }
-            let folders = machine_folders.as_ref().ok_or_else(|| Error::unavailable("no worker has enrolled yet"))?;
-            if !folders.iter().any(|folder| Path::new(end.as_str()).starts_with(folder)) {
-                return Err(Error::invalid(format!(
-                    "{link:.200} is a link to {end:.200}, which you cannot reach in pactfs, so it would lead nowhere; \
-                     copy the file, leave the link out, or have its folder added to the workers' --machine-folders"
-                )));
+            let Some(paths) = machine_paths.get_or_try_init(|| read_machine_paths(&now, job)).await? else {
+                // An older worker ran some task, so only a link within the output is known to be wrong.
+                if end.below(output).is_none() { continue } else { return Err(dangles(link, &end)) }
+            };
+            if !leads_to_machine(txn, link.clone(), paths).await? {
+                return Err(dangles(link, &end));
             }
         }
     }
     Ok(())
+}
+
+fn dangles(link: &FsPath, end: &FsPath) -> Error {
+    Error::invalid(format!(
+        "{link:.200} is a link to {end:.200}, which you cannot reach in pactfs, so it would lead nowhere; \
+         copy the file, leave the link out, or have its folder added to the workers' --machine-folders"
+    ))
+}
+
+/// Whether `path`, which dangles, leads through a link whose text is at or below one of the `machine_paths`.
+async fn leads_to_machine(files: &Files, mut path: FsPath, machine_paths: &FxHashSet<u64>) -> Result<bool> {
+    let mut links_followed = 0;
+    while links_followed < LINKS_FOLLOWED_MAX {
+        let Some(above) = path.parent() else { break };
+        let Some(found) = unless_refused(files.lstat(&path).await)? else {
+            path = above;
+            continue;
+        };
+        let Some(target) = found.target else { break };
+        let plain = PathBuf::from_iter(Path::new(&target).components());
+        let is_vouched_for = |it: &Path| it == "/dev/null" || machine_paths.contains(&digest(&it.to_string_lossy()));
+        if plain.iter().all(|name| name != "..") && plain.ancestors().any(is_vouched_for) {
+            return Ok(true);
+        }
+        (path, links_followed) = (if target.starts_with('/') { FsPath::root() } else { above }, links_followed + 1);
+        for name in link_destination(files.site().await?.as_ref(), &target).split('/') {
+            path = match name {
+                "" | "." => path,
+                ".." => path.parent().unwrap_or(path),
+                name => path.join(name)?,
+            };
+        }
+    }
+    Ok(false)
 }
 
 /// Gives nothing for an error that trying again would not mend.

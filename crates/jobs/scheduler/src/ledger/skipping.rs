@@ -39,7 +39,12 @@ impl Ledger {
         let mut skipped = self.list_skipped(submitter, job, maps, &unfinished).await?;
         skipped.retain(|&map| (map as usize) < maps.len());
         failpoint("skipping").await;
-        let win = Win { run: job.spec.reduce.as_ref().map(|_| Default::default()), ..Win::default() }.saved();
+        let win = Win {
+            run: job.spec.reduce.as_ref().map(|_| Default::default()),
+            machine_paths: Some([].into()),
+            ..Win::default()
+        }
+        .saved();
         let unrecorded = Vec::from_iter(skipped.iter().filter(|map| unfinished.remove(map)).copied().map(TaskId::map));
         let note = &win.to_note();
         for tasks in unrecorded.chunks(RECORDS_AT_ONCE) {

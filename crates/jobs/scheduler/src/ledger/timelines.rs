@@ -11,14 +11,20 @@ use std::mem::take;
 use std::time::Duration;
 
 use futures::future::try_join_all;
-use pactfs_job_api::job::{self, AttemptId, Job, JobName};
+use pactfs_client::Transaction;
+use pactfs_job_api::cancellation::places_of_wins;
+use pactfs_job_api::job::{self, AttemptId, Job, JobName, TaskId};
 use pactfs_job_api::record::encode;
 use pactfs_job_api::{AttemptOutcome, AttemptReport};
 use pactfs_net::formats;
-use pactfs_types::op::{Entry, IfExists, Kind, NOTE_BYTES_MAX, Op, WriteAt};
+use pactfs_types::op::{Detail, Entry, IfExists, Kind, NOTE_BYTES_MAX, Op, WriteAt};
 use pactfs_types::{Error, ErrorKind, Format, Result};
+use rustc_hash::FxHashSet;
 
+use super::publication::unless_refused;
+use super::win_records::read_unknown_wins;
 use super::{Ledger, note_of, persist, stat};
+use crate::progress::doubt::line_of;
 
 /// Since format 3. A page may be a file, whose note is its lines and then the length of each one's stderr.
 const WITH_FILES: Format = Format(3);
@@ -74,6 +80,29 @@ impl Ledger {
                 return;
             }
         }
+    }
+
+    /// Adds the attempts that have committed unheard, which is any but those of the `known` tasks. `txn` is to retire the job,
+    /// and loses a conflict if one more commits first.
+    pub(super) async fn save_unheard_winners(
+        &self,
+        txn: &Transaction,
+        job: &Job,
+        known: &FxHashSet<TaskId>,
+    ) -> Result<()> {
+        txn.run_steps(vec![vec![Op::List { path: job.wins(), after: None, limit: 1, detail: Detail::Names }]]).await?;
+        for folder in places_of_wins(job)? {
+            let mut after = None;
+            while let Some((wins, next)) =
+                unless_refused(read_unknown_wins(&self.client, job, &folder, known, after).await)?
+            {
+                self.save_or_drop(job, &Vec::from_iter(wins.iter().filter_map(|(task, win)| line_of(*task, win))))
+                    .await;
+                let Some(next) = next else { break };
+                after = Some(next);
+            }
+        }
+        Ok(())
     }
 
     /// The inner error means that the datanodes took too long.

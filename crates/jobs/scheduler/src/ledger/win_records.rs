@@ -9,9 +9,12 @@ use pactfs_job_api::job::{Job, TaskId};
 use pactfs_job_api::reads::{Commit, History};
 use pactfs_job_api::win::Win;
 use pactfs_types::op::{Answer, Detail, Entry, Kind, Listing, Op, PAGE_MAX};
+use pactfs_types::used_rows::digest;
 use pactfs_types::{Error, FsPath, Result, TxnId};
+use rustc_hash::FxHashSet;
 
 use super::stat;
+use crate::planning::budget::TASKS_MAX;
 
 /// Samples of keys beyond this are left out, which can only make a sort's parts less even.
 const SAMPLES_BYTES_MAX: usize = 64 << 20;
@@ -19,6 +22,7 @@ const SAMPLES_BYTES_MAX: usize = 64 << 20;
 /// What a page should take, if its records are like those before it. The allocator keeps many times that.
 const PAGE_BYTES: usize = 512 << 10;
 const FIRST_PAGE_RECORDS: u32 = 16;
+const MACHINE_PATHS_MAX: usize = 1 << 20;
 
 /// The wins of a job that has this many maps. The rows that they have used go to `history`, or are dropped.
 ///
@@ -44,6 +48,7 @@ pub(crate) async fn read_wins(
                     Some(history) => history.add(win.take_rows(), commit),
                     None => drop(win.take_rows()),
                 }
+                win.machine_paths = None;
                 sample_bytes += win.run.as_ref().map_or(0, |run| run.sample.bytes());
                 wins.push((task, if sample_bytes > SAMPLES_BYTES_MAX { win.without_sample() } else { win }));
             }
@@ -81,6 +86,52 @@ pub(super) async fn read_transactions(files: &Files, job: &Job, maps: u32) -> Re
         after = entries.last().filter(|_| more).map(|last| last.name.clone());
         if after.is_none() {
             return Ok(found);
+        }
+    }
+}
+
+/// One page of the submitter's records in `folder`, without those of the `known` tasks, and where to go on from.
+pub(super) async fn read_unknown_wins(
+    files: &Files,
+    job: &Job,
+    folder: &FsPath,
+    known: &FxHashSet<TaskId>,
+    after: Option<String>,
+) -> Result<(Vec<(TaskId, Win)>, Option<String>)> {
+    let Listing { entries, more } = read_page(files, folder, after, PAGE_MAX, Detail::Stats).await?;
+    let is_own =
+        |entry: &&Entry| entry.stat.as_ref().is_some_and(|it| it.kind == Kind::File && it.owner == job.user.name);
+    let unknown = |entry| {
+        Some((task_of(entry, job, TASKS_MAX).filter(|it| !known.contains(it))?, folder.join(&entry.name).ok()?))
+    };
+    let mut wins = Vec::new();
+    for records in Vec::from_iter(entries.iter().filter(is_own).filter_map(unknown)).chunks(FIRST_PAGE_RECORDS as usize)
+    {
+        let steps = records.iter().map(|(_, path)| vec![Op::ReadNote { path: path.clone() }]);
+        for ((task, _), answers) in records.iter().zip(files.run_steps(steps.collect()).await?) {
+            if let Ok([Answer::Note(note)]) = answers.as_deref() {
+                wins.extend(Win::from_note(note).ok().map(|win| (*task, win.abridged())));
+            }
+        }
+    }
+    Ok((wins, entries.last().filter(|_| more).map(|last| last.name.clone())))
+}
+
+/// The digest of each of its tasks' [`Win::machine_paths`], unless some task's are unknown.
+pub(super) async fn read_machine_paths(files: &Files, job: &Job) -> Result<Option<FxHashSet<u64>>> {
+    let (mut paths, mut after) = (FxHashSet::default(), None);
+    loop {
+        let Listing { entries, more } =
+            read_page(files, &job.wins(), after, FIRST_PAGE_RECORDS, Detail::StatsAndNotes).await?;
+        for entry in entries.iter().filter(|entry| task_of(entry, job, TASKS_MAX).is_some()) {
+            let Some(own) = Win::from_note(entry.note.as_deref().unwrap_or_default())?.machine_paths else {
+                return Ok(None);
+            };
+            paths.extend(own.iter().map(digest).take(MACHINE_PATHS_MAX - paths.len()));
+        }
+        after = entries.last().filter(|_| more).map(|last| last.name.clone());
+        if after.is_none() {
+            return Ok(Some(paths));
         }
     }
 }

@@ -200,6 +200,12 @@ impl JobProgress {
         }
     }
 
+    /// No attempt is wanted any more.
+    pub fn halt(&mut self) {
+        self.phase = JobPhase::Ending;
+        self.unsaved.extend(std::mem::take(&mut self.restored));
+    }
+
     /// Whether this may be a task of the job. Before planning, nobody knows.
     pub fn may_have(&self, task: TaskId) -> bool {
         task.index < if self.phase == JobPhase::Planning { TASKS_MAX } else { self.task_count(task.stage) }
@@ -249,10 +255,12 @@ impl JobProgress {
             stage.won = stage.tasks.iter().filter(|task| task.won).count() as u32;
         }
         self.runs.keep_only(self.task_count(Stage::Map));
+        let mut winners = Vec::new();
         for (task, win) in wins {
             if self.may_have(task) {
                 self.note_number(task, 0);
                 self.note_found_win(task, &win);
+                winners.push((task, win));
             }
         }
         seal.into_iter().for_each(|seal| self.take_seal(seal));
@@ -275,6 +283,8 @@ impl JobProgress {
                 self.tally(id, &report);
             }
         }
+        winners.iter().for_each(|(task, win)| self.note_winner(doubt::line_of(*task, win)));
+        self.note_sealed_winners();
         self.open(Stage::Setup).or_else(|| self.give_up_again())
     }
 

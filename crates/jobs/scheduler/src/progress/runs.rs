@@ -12,6 +12,7 @@ use pactfs_job_api::win::{Seal, Win};
 use pactfs_job_api::{AttemptOutcome, Stage};
 use pactfs_types::NodeName;
 
+use super::doubt::line_of;
 use super::{DeferredAction, JobPhase, JobProgress};
 use crate::map_output_tracker::HolderLocation;
 
@@ -59,7 +60,15 @@ impl JobProgress {
     /// Takes the seal that is in the filesystem, whichever scheduler wrote it.
     pub fn install_seal(&mut self, seal: Seal) -> Option<DeferredAction> {
         self.take_seal(seal);
+        self.note_sealed_winners();
         (self.phase == JobPhase::Sealing).then(|| self.open(Stage::Map)).flatten()
+    }
+
+    pub(super) fn note_sealed_winners(&mut self) {
+        let maps = if self.runs.is_sealed() { self.task_count(Stage::Map) } else { 0 };
+        for map in 0..maps {
+            self.note_winner(self.runs.win(map).and_then(|win| line_of(TaskId::map(map), win)));
+        }
     }
 
     pub(super) fn take_seal(&mut self, seal: Seal) {

@@ -190,7 +190,6 @@ impl World {
             addr: name.to_string().into(),
             capacity: capacity(1),
             term_seen: self.term,
-            machine_folders: None,
             held: worker.take_updates(true),
             held_runs: vec![(JOB, worker.job_runs.clone())],
             scripts: None,

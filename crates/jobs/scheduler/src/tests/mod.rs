@@ -107,7 +107,6 @@ impl Scenario {
             addr,
             capacity: capacity(slots),
             term_seen: TERM,
-            machine_folders: None,
             held,
             held_runs,
             scripts: None,

@@ -28,7 +28,6 @@ impl Scenario {
             addr,
             capacity: capacity(1),
             term_seen: TERM,
-            machine_folders: None,
             held: vec![],
             held_runs: vec![],
             scripts: None,

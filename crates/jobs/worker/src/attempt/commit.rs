@@ -2,16 +2,18 @@
 //! "won" record, and the first attempt to do so wins. A map that changed nothing only leaves its run with this worker,
 //! and [`pactfs_shuffle`] says why that is enough.
 
+use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Duration;
 
 use pactfs_client::{Staged, Transaction};
 use pactfs_job_api::Stage;
 use pactfs_job_api::failpoint::failpoint;
 use pactfs_job_api::job::Job;
-use pactfs_job_api::protocol::{AttemptVerdict, Input};
+use pactfs_job_api::protocol::{Attempt, AttemptVerdict, Input};
 use pactfs_job_api::reads::TaskRows;
 use pactfs_job_api::runs::{Recipe, RunSummary, UNSAVED_WORK_MAX};
-use pactfs_job_api::win::Win;
+use pactfs_job_api::win::{Win, Winner};
 use pactfs_records::{RunIndex, Sorter};
 use pactfs_shuffle::{Run, StoredRun};
 use pactfs_types::op::{IfExists, Op, WriteAt};
@@ -19,7 +21,7 @@ use pactfs_types::{FsPath, TaskLabel, wire};
 
 use super::{CommandResults, Printed, RunningAttempt};
 use crate::error::{AttemptError, AttemptResult};
-use crate::outputs::{LocalPlaces, Outputs, refuse_local_links};
+use crate::outputs::{LocalPlaces, Outputs, older_targets, refuse_local_links};
 use crate::streams::on_thread;
 use crate::work_directory::AttemptFolder;
 use crate::working_folder::WorkingFolder;
@@ -38,8 +40,12 @@ impl RunningAttempt {
         self.check_writeback(&mut ran).await?;
         let CommandResults { txn, used_txn, input_bytes, printed, rows, output_bytes, mut last_ops, folder, .. } = ran;
         let rows = self.file_if_many(rows, &txn, &mut last_ops).await?;
-        let (attempt, mut win) =
-            (self.assignment.attempt, Win { input_bytes, output_bytes, ..Win::default() }.with_rows(rows));
+        let (attempt, mut win) = (
+            self.assignment.attempt,
+            Win { input_bytes, output_bytes, winner: Some(self.as_winner()), ..Win::default() }.with_rows(rows),
+        );
+        let plain = |path: &PathBuf| PathBuf::from_iter(path.components()).display().to_string();
+        win.machine_paths = Some(ran.machine_paths.iter().filter(|_| used_txn).map(plain).collect());
         match printed {
             Printed::ForReduces(sorter) => return self.commit_run(txn, used_txn, win, sorter, last_ops).await,
             Printed::Part(staged) if staged.bytes > 0 => {
@@ -58,6 +64,13 @@ impl RunningAttempt {
             }
         }
         self.commit_record(txn, &win, last_ops).await.map(|()| win)
+    }
+
+    fn as_winner(&self) -> Arc<Winner> {
+        let Attempt { id, number, duplicate, local, allowance, .. } = self.assignment.attempt;
+        let duration_ms = self.elapsed().as_millis() as u64;
+        let started_ms = (self.context.host.wall_clock().as_millis() as u64).saturating_sub(duration_ms);
+        Arc::new(Winner { id, number, worker: self.context.name, duplicate, local, allowance, started_ms, duration_ms })
     }
 
     async fn check_writeback(&self, ran: &mut CommandResults) -> AttemptResult<()> {
@@ -215,17 +228,22 @@ impl RunningAttempt {
                     mounts: mounts.chain(ran.data_folder.clone()).chain(site).collect(),
                 };
                 let account = folder.account;
+                // The first is by the scheduler's clock.
+                let began = Duration::from_millis(self.job.job.submitted_ms)
+                    .min(host.wall_clock().saturating_sub(self.elapsed()));
                 let find = move || {
                     let folder = WorkingFolder::open(&places.working, account)?;
                     let entries = folder.find(&wanted)?;
-                    refuse_local_links(&places, &folder, &entries).map(|()| (entries, folder))
+                    refuse_local_links(&places, &folder, &entries)?;
+                    AttemptResult::Ok((older_targets(&places, &folder, &entries, began), entries, folder))
                 };
-                let ((entries, folder), bytes_max) =
+                let ((older, entries, folder), bytes_max) =
                     (host.blocking(find).await?, processes.work_directory.limits.scratch_bytes);
 
                 ran.output_bytes =
                     outputs.store(host, &ran.txn, folder, entries, &mut ran.write_behind, bytes_max).await?;
                 ran.used_txn = true;
+                ran.machine_paths.extend(older);
             }
             self.commit(ran).await
         };

@@ -94,6 +94,8 @@ struct CommandResults {
     data_folder: Option<PathBuf>,
     write_behind: WriteBehind,
     writeback: Option<WritebackCheck>,
+    /// For [`Win::machine_paths`].
+    machine_paths: Vec<PathBuf>,
 }
 
 /// What an attempt's last command printed.

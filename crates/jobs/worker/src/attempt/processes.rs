@@ -117,6 +117,7 @@ impl RunningAttempt {
         let ran = tokio::select! {
             biased;
             Err(error) = txn.ended() => Err(error.into()),
+            error = sharing.doomed() => Err(error.into()),
             ran = data::watch(setting.data, placement.guard(self.run_commands(&setting, input))) => ran,
             timeout = self.time_out(&setting) => Err(timeout),
             never = following => match never {},
@@ -128,6 +129,8 @@ impl RunningAttempt {
         }
         drop(slot);
         let ran = ran.and_then(|ran| Ok(sharing.check_finished().map(|()| ran)?));
+        // A command may take a failed read for the end of its file.
+        let ran = ran.and_then(|ran| sharing.failed_read().map_or(Ok(ran), |error| Err(error.into())));
         let (snapshots, used_txn) = (sharing.snapshots_read(), sharing.close());
         if ran.is_ok() {
             self.note_exit();
@@ -148,6 +151,7 @@ impl RunningAttempt {
             folder: Some(folder),
             write_behind,
             writeback: Some(writeback),
+            machine_paths: processes.data.machine_folders.to_vec(),
             data_folder,
         })
     }

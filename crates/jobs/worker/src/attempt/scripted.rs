@@ -61,6 +61,7 @@ impl RunningAttempt {
             last_ops: Vec::new(),
             folder: None,
             writeback: None,
+            machine_paths: Vec::new(),
             data_folder: None,
             write_behind: Default::default(),
         })

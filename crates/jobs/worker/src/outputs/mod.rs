@@ -10,11 +10,13 @@
 
 pub(crate) mod write_behind;
 
+use std::collections::BTreeSet;
 use std::fs::{File, Metadata};
 use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use pactfs_client::{Files, Staged, Transaction};
@@ -34,6 +36,8 @@ const FILES_AT_ONCE: usize = 8;
 const SEGMENTS_AT_ONCE: usize = 8;
 const SMALL_BYTES_MAX: u64 = 4 << 20;
 const ENTRIES_PER_REQUEST: usize = 512;
+/// They go into the task's record.
+const OLDER_TARGETS_BYTES_MAX: usize = 32 << 10;
 
 /// As on Linux.
 const LINKS_FOLLOWED_MAX: u32 = 40;
@@ -64,6 +68,28 @@ pub(crate) fn refuse_local_links(
         "left {name:.200} as a link into its working folder or $PACTFS_DATA, which would lead nowhere once published; \
          copy the file, link to it by its path in pactfs, or name it in `outputs` too and link to it by a relative path"
     )))
+}
+
+/// The targets of links that this machine has had since before the job `began`, and that so are no result of it. It blocks.
+pub(crate) fn older_targets(
+    places: &LocalPlaces,
+    folder: &WorkingFolder,
+    entries: &OutputEntries,
+    began: Duration,
+) -> Vec<PathBuf> {
+    let targets = entries
+        .values()
+        .filter_map(|it| if let OutputEntry::Link { target } = it { Some(Path::new(target)) } else { None });
+    // We must never enter a mount that we serve.
+    let is_plain =
+        |it: &&Path| it.is_absolute() && !it.starts_with(&places.worker) && it.iter().all(|name| name != "..");
+    let mut bytes = 0;
+    let fits = |target: &&Path| {
+        bytes += target.as_os_str().len();
+        bytes <= OLDER_TARGETS_BYTES_MAX
+    };
+    let older = BTreeSet::from_iter(targets.filter(is_plain)).into_iter().filter(|it| folder.machine_had(it, began));
+    older.take_while(fits).map(Path::to_owned).collect()
 }
 
 fn mtime_ns(metadata: &Metadata) -> i64 {

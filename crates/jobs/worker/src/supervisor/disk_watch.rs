@@ -41,7 +41,9 @@ impl DiskWatch {
             let has_files = fs::read_dir(&launch.folder).is_ok_and(|mut entries| entries.next().is_some());
             folders.push(WatchedFolder::new((&launch.folder).into(), has_files || !launch.outputs.is_empty()));
             // A script's may be on its own mount, which reports its failures itself.
-            folders.extend(launch.batch.is_none().then(|| WatchedFolder::new(temporary.into(), false)));
+            folders.extend(
+                launch.batch.is_none().then(|| WatchedFolder::new(temporary.into(), temporary != launch.folder)),
+            );
         }
         Self { folders, gap: LOOK_GAP_MIN }
     }

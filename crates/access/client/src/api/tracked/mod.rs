@@ -111,10 +111,13 @@ impl TrackedSnapshot {
             Err(lack) => return Ok(Err(lack)),
         };
         let written = self.first_to_write(folder, name);
-        if let Some((round, _)) = written
+        if let Some((round, was_taken)) = written
             && let Ok(now) = self.read_at(folder.round, path).await?
         {
             self.check_bytes(round, path, &now.stat)?;
+            if !was_taken && now.stat.kind == Kind::Dir {
+                self.check_new_folder(round, path, now.stat.inode).await?;
+            }
         }
         let (round, found) = match written {
             Some((round, false)) => (round, Err(Error::not_found(format!("{path} does not exist")))),

@@ -7,7 +7,7 @@
 use std::collections::BTreeSet;
 use std::num::Wrapping;
 
-use pactfs_types::op::{Answer, Kind, Op, SYSTEM_FOLDER, Stat};
+use pactfs_types::op::{Answer, Detail, Kind, Op, SYSTEM_FOLDER, Stat};
 use pactfs_types::site::link_destination;
 use pactfs_types::used_rows::InodeChange;
 use pactfs_types::{Error, FsPath, InodeId, Result};
@@ -71,6 +71,31 @@ impl TrackedSnapshot {
             }
             if sums[0] != sums[1] || self.replaced_in(Folder { inode, ..folder }).next().is_some() {
                 return Err(changed_by_both(path));
+            }
+        }
+        Ok(())
+    }
+
+    /// For a folder that is shown as missing, since `round` made it. That must not hide what others have put below it.
+    pub(super) async fn check_new_folder(&self, round: usize, path: &FsPath, top: InodeId) -> Result<()> {
+        let Some(place) = self.place_of(self.present(), top, path).await? else { return Ok(()) };
+        let (present, mut unlisted) = (self.files.at(&self.pin), vec![(top, place, None)]);
+        while let Some((folder, place, after)) = unlisted.pop() {
+            // One that the job has moved is shown, and checked, under its old path.
+            if after.is_none() && self.place_of(round, folder, &place).await?.is_some() {
+                continue;
+            }
+            let Some(page) = if_there(present.list_page(&place, after, Detail::Stats).await)? else { continue };
+            let last = page.entries.last().filter(|_| page.more);
+            unlisted.extend(last.map(|last| (folder, place.clone(), Some(last.name.clone()))));
+            for entry in page.entries {
+                if !self.has_job_written(folder, &entry.name) {
+                    return Err(changed_by_both(path));
+                }
+                entry.stat.iter().try_for_each(|now| self.check_bytes(round, path, now))?;
+                if entry.kind == Kind::Dir {
+                    unlisted.push((entry.inode, place.join(&entry.name)?, None));
+                }
             }
         }
         Ok(())

@@ -19,7 +19,6 @@ fn enrolment_of(name: &str) -> jobs::Request {
         addr: "127.0.0.1:1".into(),
         capacity: Resources { cores: 1, memory_bytes: 1 << 30 },
         term_seen: Default::default(),
-        machine_folders: None,
         held: Vec::new(),
         held_runs: Vec::new(),
         scripts: None,

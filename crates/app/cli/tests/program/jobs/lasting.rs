@@ -171,5 +171,21 @@ fn no_link_that_would_dangle_is_published() {
         check_says(&rig.refused(&run(command)), &["/out/job/result is a link", "lead nowhere"]);
         assert!(!rig.exists("/out/job"));
     }
-    rig.sh(&run("ln -s /usr/bin/env a; ln -s a b; ln -s /pactfs/in c; ln -s /out/job/done d"));
+    rig.sh(&run("ln -s /usr/bin/env a; ln -s a b; ln -s /pactfs/in c; ln -s /out/job/done d; ln -s /dev/null e"));
+    let under_lib = run("ln -s never result").replace("pactfs job run", "sed -i s,/out/,/lib/,");
+    check_says(&rig.refused(&format!("{under_lib}; pactfs job run --again local/job.toml")), &["lead nowhere"]);
+}
+
+#[test]
+fn a_link_into_a_machine_folder_is_published_though_its_worker_and_scheduler_have_gone() {
+    let rig = Rig::without_accounts(1, 1);
+    let worker = rig.replace_worker("", "--data own --slots 1 --machine-folders /no/such/apps --restart-grace 1s");
+    rig.put("/in", "x\n");
+    rig.arm("publishing");
+    let map = "map = { outputs = ['*'], command = 'ln -s /no/such/apps/python .' }";
+    rig.sh(&format!("pactfs job submit {}", rig.spec("job", "/in", map)));
+    rig.reach("publishing");
+    drop(worker);
+    rig.kill(&rig.holder_of("scheduler")).unwrap();
+    rig.sh("pactfs job wait job");
 }

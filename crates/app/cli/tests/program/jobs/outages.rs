@@ -44,3 +44,23 @@ fn a_task_fails_with_the_cause_if_the_datanodes_come_back_without_its_block() {
     }
     check_says(&rig.refused("pactfs job wait reader"), &["/reference", "every copy is corrupt or missing"]);
 }
+
+#[test]
+fn a_task_that_ignores_a_failed_read_does_not_commit() {
+    let rig = Rig::without_accounts(1, 1);
+    rig.put("/reference", random_bytes(3_000_000));
+    let datanodes = rig.nodes(Role::Datanode);
+    datanodes.iter().for_each(|datanode| rig.kill(datanode).unwrap());
+    datanodes.iter().for_each(|datanode| _ = rig.sh(&format!("rm -r cluster/{datanode}")));
+    datanodes.iter().for_each(|datanode| rig.restart(datanode));
+    rig.put("/in", "x\n");
+    for (keys, read) in [("", "pactfs cat "), ("mount = true", "cat $PACTFS_MOUNT")] {
+        if keys.is_empty() || crate::support::can_mount() {
+            let stages = format!("max_attempts = 1\n[map]\n{keys}\ncommand = 'wc -c < <({read}/reference)'");
+            check_says(
+                &rig.refused(&format!("pactfs job run {}", rig.spec("job", "/in", &stages))),
+                &["corrupt or missing"],
+            );
+        }
+    }
+}

@@ -32,7 +32,7 @@ fn check_fails(rig: &Rig, input: &str, stages: &str, phrases: &[&str]) {
 fn tasks_outputs_are_merged_with_their_modes_and_times_and_cost_no_second_attempt() {
     let rig = rig_with_samples(Rig::new(2, 2));
     let command = "mkdir -p bam/empty logs; seq 700000 > bam/$s.bam; chmod 440 bam/$s.bam; touch -d @1000 bam/$s.bam
-                   ln -s /usr/bin/env bam/$s.link; : > $s.done; : > logs/$s.log; : > logs/unwanted; chmod 550 bam; echo $s";
+                   ln -s /etc/passwd bam/$s.link; : > $s.done; : > logs/$s.log; : > logs/unwanted; chmod 550 bam; echo $s";
     let spec = rig.spec("merged", "/samples", &together("['bam', '*.done', 'logs/*.log']", command));
     rig.sh(&format!("pactfs --cluster ann.toml job run {spec}"));
     assert_eq!(rig.json("--cluster ann.toml job status merged")["attempts"], 4);
@@ -41,7 +41,7 @@ fn tasks_outputs_are_merged_with_their_modes_and_times_and_cost_no_second_attemp
     assert_eq!(listed("bam"), "a.bam a.link b.bam b.link c.bam c.link d.bam d.link empty\n");
     assert_eq!(listed("logs"), "a.log b.log c.log d.log\n");
     rig.sh("pactfs cat /out/merged/bam/c.bam | cmp - <(seq 700000)");
-    rig.sh("pactfs get -r /out/merged/bam got; test $(readlink got/d.link) = /usr/bin/env");
+    rig.sh("pactfs get -r /out/merged/bam got; test $(readlink got/d.link) = /etc/passwd");
     let stat = rig.json("stat /out/merged/bam/b.bam");
     assert_eq!(
         (stat["mode"].as_u64(), stat["mtime"].as_f64(), stat["owner"].as_str()),

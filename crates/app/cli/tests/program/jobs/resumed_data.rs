@@ -362,3 +362,27 @@ fn the_output_of_a_job_that_may_be_resumed_is_reached_by_its_real_path() {
         "real\n"
     );
 }
+
+#[test]
+fn data_hides_neither_what_others_put_in_the_jobs_folder_nor_a_mode_that_they_set_again() {
+    if !can_mount() {
+        return;
+    }
+    let rig = Rig::without_accounts(1, 1);
+    rig.put("/in", "x\n");
+    rig.put("/tool", "");
+    for (name, setup, map) in [
+        ("folder", "pactfs mkdir -p /work/conf", "cat $PACTFS_DATA/work/conf/extra || true"),
+        ("mode", "pactfs chmod 600 /tool", "stat -c %a $PACTFS_DATA/tool"),
+    ] {
+        let stages = format!(
+            "{KEEP_GOING}\nsetup.command = '{setup}'\nmap.data = true\nmap.command = '[ -e $LOCAL/go ] && {{ {map}; }}'"
+        );
+        rig.refused(&format!("pactfs job run {}", rig.spec(name, "/in", &stages)));
+    }
+    // A round that changes nothing comes between.
+    rig.refused("echo extra | pactfs put - /work/conf/extra; pactfs chmod 755 /tool; pactfs job resume mode");
+    check_says(&rig.refused("touch local/go; pactfs job resume folder"), &["the job itself changed /work", "--again"]);
+    rig.sh("pactfs job resume mode; pactfs rm /work/conf/extra; pactfs job resume folder");
+    assert_eq!(rig.output("mode"), "755\n");
+}

@@ -67,7 +67,6 @@ impl PlayedWorker {
             capacity: Resources { cores: 4, memory_bytes: 0 },
             scripts: Some(self.held.clone()),
             term_seen,
-            machine_folders: None,
             held,
             held_runs,
             lines,

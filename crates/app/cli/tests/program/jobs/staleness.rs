@@ -376,3 +376,21 @@ fn a_name_that_a_task_missed_counts_in_a_folder_that_publication_makes() {
         }
     }
 }
+
+#[test]
+fn a_new_mode_outdates_a_job_whose_tasks_saw_that_file() {
+    let rig = Rig::new(1, 1);
+    rig.put("/in", "x\n");
+    rig.put("/tools/call", "");
+    let spec = rig.spec("job", "/in", "replace = true\nmap.command = 'pactfs ls -l /tools/call'");
+    let run = format!("pactfs job run {spec}");
+    check_says(&rig.sh(&format!("{run}; pactfs chmod 600 /in; {run}")), &["up to date"]);
+    check_says(&rig.refused(&format!("pactfs chmod 755 /tools/call; {run}")), &["/tools/call has changed its mode"]);
+
+    rig.arm("task-committed");
+    rig.sh(&format!("pactfs job submit --again {spec}"));
+    rig.reach("task-committed");
+    rig.sh("pactfs chmod 700 /tools/call");
+    rig.release("task-committed");
+    check_says(&rig.refused(&format!("pactfs job wait job; {run}")), &["/tools/call has changed"]);
+}

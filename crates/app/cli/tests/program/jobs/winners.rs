@@ -57,3 +57,19 @@ fn an_attempt_whose_worker_is_silent_until_the_job_ends_is_the_winner() {
     rig.pause(&worker).unwrap();
     assert_eq!(winner(&rig).attempt, 0);
 }
+
+#[test]
+fn so_is_one_whose_worker_and_scheduler_both_die() {
+    let (rig, worker) = with_unreported_commit();
+    let scheduler = rig.holder_of("scheduler");
+    rig.pause(&scheduler).unwrap();
+    [worker, scheduler].iter().for_each(|node| rig.kill(node).unwrap());
+    assert_eq!(winner(&rig).attempt, 0);
+}
+
+#[test]
+fn a_job_that_is_cancelled_names_an_attempt_that_had_committed_unheard() {
+    let (rig, _) = with_unreported_commit();
+    rig.sh("pactfs job cancel job");
+    assert_eq!(Vec::from_iter(rig.attempts("job").iter().map(|it| it.outcome)), [Committed]);
+}

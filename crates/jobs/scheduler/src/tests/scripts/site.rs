@@ -177,7 +177,6 @@ impl Site {
             capacity: Resources { cores, memory_bytes: 0 },
             scripts: Some(self.updates(nth)),
             term_seen,
-            machine_folders: None,
             held,
             held_runs,
             lines,
