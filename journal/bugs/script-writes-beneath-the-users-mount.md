@@ -4,7 +4,7 @@
 
 **Cause.** The script's namespace lacks that mount, so the path led to the bare folder.
 
-**Fix.** `sbatch` lists the mounts of pactfs that it sees. For the run, each of those folders that is bare on the worker gets a read-only cover. So does the mount itself if it reaches the script, as it does where the machine's mounts are shared, since writes through it are not fenced with the run. A script whose own folder is there fails, and says why. The worker's own list would not do, since it lacks later mounts and other machines'.
+**Fix.** `sbatch` lists the mounts of pactfs that it sees. For the run, each of those folders that the worker has gets a read-only cover. So does the mount itself if it reaches the script, as it does where the machine's mounts are shared, since writes through it are not fenced with the run. A script whose own folder is there fails, and says why. The worker's own list would not do, since it lacks later mounts and other machines'.
 
 **Cost.** A script on its submitter's machine can no longer use such a mount, even one of another cluster.
 

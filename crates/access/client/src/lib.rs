@@ -94,6 +94,6 @@ pub use join::{
     descriptors::WaryListener,
     protocol::{JoinConnection, ShortPath},
 };
-pub use run_fence::{RUN_VARIABLE, run_fence};
+pub use run_fence::{RUN_VARIABLE, TROUBLE_VARIABLE, reported_trouble, run_fence};
 pub use sorting::{Sorted, Sorter};
 pub use spool::{Spool, SpooledPage};

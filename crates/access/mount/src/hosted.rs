@@ -53,8 +53,7 @@ impl HostedMount {
         _ = self.served.tree.log_copies.room.set((folder, bytes_max));
     }
 
-    /// Each comes with the path by which its log was opened.
-    pub fn take_log_copies(&self) -> Vec<(pactfs_types::FsPath, std::fs::File)> {
+    pub fn take_log_copies(&self) -> Vec<crate::log_copies::LogCopy> {
         self.served.tree.log_copies.take()
     }
 

@@ -82,6 +82,7 @@ use pactfs_client::{Client, Files};
 pub use crate::data::{DataMount, DataView, LinkRules, Viewer};
 pub use crate::hosted::HostedMount;
 pub use crate::isolation::{bind_mount, isolate_mounts};
+pub use crate::log_copies::LogCopy;
 pub use crate::logs::LOG_FLAGS;
 pub use crate::session::Mount;
 

@@ -5,6 +5,7 @@ use std::io::Write;
 use std::path::PathBuf;
 use std::sync::OnceLock;
 
+use nix::libc::{O_ACCMODE, O_APPEND, O_RDONLY, O_WRONLY};
 use pactfs_types::{FsPath, InodeId};
 use parking_lot::Mutex;
 
@@ -20,11 +21,18 @@ pub struct LogCopies {
     copies: Mutex<Vec<LogCopy>>,
 }
 
-struct LogCopy {
-    inode: InodeId,
-    path: FsPath,
-    file: File,
-    bytes_left: u64,
+/// All that was written to one log, in order.
+pub struct LogCopy {
+    pub inode: InodeId,
+    /// By which it was opened.
+    pub path: FsPath,
+    pub file: File,
+    /// It is 0 once a write has been left out.
+    pub bytes_left: u64,
+    /// Whether the log has been opened again for reading.
+    pub is_read: bool,
+    /// Or for writing from its start, as by `> /dev/stderr`.
+    pub is_overwritten: bool,
 }
 
 impl LogCopies {
@@ -33,7 +41,16 @@ impl LogCopies {
         if copies.len() < LOGS_MAX
             && let (Ok(path), Ok(file)) = (log.path(), tempfile::tempfile_in(folder))
         {
-            copies.push(LogCopy { inode: log.inode, path, file, bytes_left });
+            copies.push(LogCopy { inode: log.inode, path, file, bytes_left, is_read: false, is_overwritten: false });
+        }
+    }
+
+    pub fn note_opened(&self, inode: InodeId, flags: i32) {
+        if self.room.get().is_some()
+            && let Some(copy) = self.copies.lock().iter_mut().find(|copy| copy.inode == inode)
+        {
+            copy.is_read |= flags & O_ACCMODE != O_WRONLY;
+            copy.is_overwritten |= flags & O_ACCMODE != O_RDONLY && flags & O_APPEND == 0;
         }
     }
 
@@ -47,7 +64,7 @@ impl LogCopies {
         }
     }
 
-    pub fn take(&self) -> Vec<(FsPath, File)> {
-        self.copies.lock().drain(..).map(|copy| (copy.path, copy.file)).collect()
+    pub fn take(&self) -> Vec<LogCopy> {
+        std::mem::take(&mut self.copies.lock())
     }
 }

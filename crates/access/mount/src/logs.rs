@@ -17,7 +17,7 @@ pub const LOG_FLAGS: i32 = O_WRONLY | O_APPEND | O_NONBLOCK | O_ASYNC;
 impl Tree {
     pub fn note_if_log(&self, node: &Node, flags: OpenFlags) {
         if flags.0 & LOG_FLAGS != LOG_FLAGS {
-            return;
+            return self.log_copies.note_opened(node.inode, flags.0);
         }
         self.log_copies.begin(node);
         // On other mounts, a file can seem to have gone that has not.

@@ -20,6 +20,7 @@ use crate::protocol::{Holder, Refusal, Request, Response, WhichJob};
 use crate::queues::QueueChange;
 use crate::report::{AttemptOutcome, AttemptReport, JobState, JobStatus, Origin, SchedulerStatus};
 use crate::script_client::ScriptClient;
+use crate::scripts::ScriptRequest;
 use crate::submission::Submission;
 
 /// Finds the active scheduler, and rides out a change of scheduler for up to `timeout`. Clones share connections.
@@ -61,7 +62,16 @@ impl JobClient {
 
     /// A client for batch scripts, on the same connections.
     pub fn scripts(&self) -> ScriptClient {
-        ScriptClient::new(&self.host, self.link.clone(), self.timeout, None)
+        let (jobs, scripts) = (self.clone(), ScriptClient::new(&self.host, self.link.clone(), self.timeout, None));
+        ScriptClient::over(&self.host, move |request| {
+            let (jobs, scripts) = (jobs.clone(), scripts.clone());
+            async move {
+                if matches!(request, ScriptRequest::Submit { .. } | ScriptRequest::Act { .. }) {
+                    jobs.check_run_lasts().await?;
+                }
+                scripts.call(request).await
+            }
+        })
     }
 
     /// Returns once the job is durable. After `Unknown` it is safe to submit it again.

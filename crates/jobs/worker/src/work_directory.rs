@@ -36,7 +36,7 @@ use pactfs_types::{Error, check_name};
 use crate::accounts::Tenancy;
 use crate::config::WorkerConfig;
 use crate::program::{self, closed_to_others};
-use crate::supervisor::launch::{Launch, TaskAccount};
+use crate::supervisor::launch::{Launch, SCRIPTS_TMP, TaskAccount};
 use crate::supervisor::limits::Limits;
 use crate::supervisor::{cgroup, strays};
 use crate::trees;
@@ -45,6 +45,8 @@ use crate::trees;
 const HARMLESS_VARIABLES: [&str; 3] = ["LANG", "LC_ALL", "TZ"];
 /// Beside a batch script. It counts that run's steps.
 pub(crate) const STEPS_FILE: &str = "steps";
+/// Likewise. Its clients report trouble there.
+pub(crate) const TROUBLE_FILE: &str = "trouble";
 
 pub(crate) struct WorkDirectory {
     host: Host,
@@ -242,11 +244,21 @@ impl JobFolder {
         names.any(|name| name.to_str().is_none_or(|name| !name.starts_with('.') && !is_shipped(name)))
     }
 
+    /// It blocks.
+    pub fn script_home(&self, run: impl Display) -> io::Result<AttemptFolder> {
+        let (tmp, home) = (self.folder.path.join(format!("{run}.tmp")), self.attempt_folder(run, false)?);
+        DirBuilder::new().mode(0o700).create(&tmp)?;
+        chown(&tmp, self.account, self.account)?;
+        fs::rename(tmp, home.folder.path.join(SCRIPTS_TMP)).map(|()| home)
+    }
+
     /// A folder that only we may change, and in it a file with this `script`. It blocks.
     pub fn script_folder(&self, run: impl Display, script: &[u8]) -> io::Result<(Scratch, PathBuf)> {
         let folder = Scratch::create(&self.folder.host, self.folder.path.join(format!("{run}.script")))?;
         fs::set_permissions(&folder.path, Permissions::from_mode(0o711))?;
-        write_for(self.account, &folder.path.join(STEPS_FILE), io::empty(), false)?;
+        for name in [STEPS_FILE, TROUBLE_FILE] {
+            write_for(self.account, &folder.path.join(name), io::empty(), false)?;
+        }
         let path = folder.path.join("slurm_script");
         write_for(self.account, &path, script, true).map(|()| (folder, path))
     }

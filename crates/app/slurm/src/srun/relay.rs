@@ -9,9 +9,10 @@ use std::os::unix::process::{CommandExt, ExitStatusExt};
 use std::process::{Child, Command};
 
 use nix::sys::signal::Signal::{self, SIGALRM, SIGCHLD, SIGCONT, SIGHUP, SIGINT, SIGQUIT, SIGTERM, SIGUSR1, SIGUSR2};
-use nix::sys::signal::{SigSet, kill};
+use nix::sys::signal::{SigSet, killpg};
 use nix::sys::signalfd::{SfdFlags, SignalFd};
 use nix::unistd::{Pid, getsid};
+use pactfs_job_api::scripts::RELAY_VARIABLE;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::retry_on_intr;
 
@@ -53,7 +54,8 @@ impl Step {
                 Ok(before.thread_set_mask()?)
             });
         }
-        Ok(Self { process: command.spawn()?, signals, relays })
+        // In our group it would get a signal to that twice.
+        Ok(Self { process: command.process_group(0).spawn()?, signals, relays })
     }
 
     /// Gives its exit code as a shell would, once all that it printed has been written.
@@ -73,18 +75,23 @@ impl Step {
         // This finds the pipes' ends, unless it has left a process behind. What that prints is wanted too.
         self.copy(&mut buffer)?;
         for (pipe, file) in self.relays {
-            Command::new("/bin/cat").stdin(pipe).stdout(file).stderr(std::process::Stdio::null()).spawn()?;
+            Command::new("/bin/cat")
+                .env(RELAY_VARIABLE, "1")
+                .stdin(pipe)
+                .stdout(file)
+                .stderr(std::process::Stdio::null())
+                .spawn()?;
         }
         Ok(status.code().unwrap_or_else(|| 128 + status.signal().unwrap_or(0)) as u8)
     }
 
     fn pass_on_signals(&self) -> io::Result<()> {
-        // The worker's supervisor leads our session, and signals the step itself.
+        // The worker's supervisor leads our session, and signals the step itself. It queues what is meant for us alone.
         let supervisor = getsid(None)?.as_raw() as u32;
         while let Some(received) = self.signals.read_signal()? {
             let signal = Signal::try_from(received.ssi_signo as i32)?;
-            if signal != SIGCHLD && received.ssi_pid != supervisor {
-                _ = kill(Pid::from_raw(self.process.id() as i32), signal);
+            if signal != SIGCHLD && (received.ssi_pid != supervisor || received.ssi_code == nix::libc::SI_QUEUE) {
+                _ = killpg(Pid::from_raw(self.process.id() as i32), signal);
             }
         }
         Ok(())

@@ -23,8 +23,8 @@ mod status;
 
 pub use protocol::{ScriptAction, ScriptPage, ScriptRequest, ScriptResponse};
 pub use run::{
-    KILL_WAIT, LOGIN_MOUNTS_VARIABLE, STEPS_VARIABLE, ScriptEnding, ScriptOrder, ScriptRun, ScriptRunId, ScriptUpdate,
-    ScriptVerdict,
+    KILL_WAIT, LOGIN_MOUNTS_VARIABLE, RELAY_VARIABLE, STEPS_VARIABLE, ScriptEnding, ScriptOrder, ScriptRun,
+    ScriptRunId, ScriptUpdate, ScriptVerdict,
 };
 pub use spec::{
     ARRAY_SIZE_MAX, ArraySpec, Condition, Dependencies, Dependency, SCRIPT_BYTES_MAX, ScriptBody, ScriptId, ScriptRef,

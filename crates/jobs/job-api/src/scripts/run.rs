@@ -26,6 +26,8 @@ pub const KILL_WAIT: Duration = Duration::from_secs(30);
 
 /// Names a file of the run's own, to which each `srun` appends one byte. That byte's offset is the step's number.
 pub const STEPS_VARIABLE: &str = "PACTFS_STEPS";
+/// Marks the `cat` that `srun` leaves to copy what a step's last processes print.
+pub const RELAY_VARIABLE: &str = "SLURM_STEP_RELAY";
 /// Where pactfs was mounted as the script was submitted: paths as `mountinfo` escapes them, with spaces between.
 pub const LOGIN_MOUNTS_VARIABLE: &str = "PACTFS_LOGIN_MOUNTS";
 

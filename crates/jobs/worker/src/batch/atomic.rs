@@ -9,8 +9,7 @@
 //!
 //! Either way the commit comes last, so a run that has won has all of its output.
 
-use std::fs::File;
-use std::io::{self, PipeReader, Seek};
+use std::io::{self, PipeReader};
 use std::os::fd::OwnedFd;
 
 use futures::FutureExt;
@@ -18,22 +17,19 @@ use futures::future::try_join_all;
 use pactfs_client::{CLUSTER_VARIABLE, RUN_VARIABLE, TRANSACTION_CLUSTER_VARIABLE, TRANSACTION_VARIABLE, Transaction};
 use pactfs_job_api::failpoint::failpoint;
 use pactfs_job_api::scripts::{ScriptEnding, ScriptExit, ScriptVerdict};
-use pactfs_mount::Scope;
+use pactfs_mount::{LogCopy, Scope};
+use pactfs_types::ErrorKind;
 use pactfs_types::coordinator::Watch;
 use pactfs_types::op::{IfExists, Op};
-use pactfs_types::{ErrorKind, FsPath};
-use tokio::io::AsyncReadExt;
 use tokio::sync::SetOnce;
 use tokio::sync::mpsc::UnboundedReceiver;
 
-use super::home;
 use super::process::{PreparedRun, finish, nothing};
+use super::{home, own_logs};
 use crate::error::{AttemptError, AttemptResult};
 use crate::supervisor::Exit;
 use crate::supervisor::launch::mount_variables;
 use crate::supervisor::messages::Interruption;
-
-const PIECE_BYTES: u64 = 8 << 20;
 
 pub(super) async fn run(
     run: &PreparedRun,
@@ -80,25 +76,18 @@ async fn run_with_own_logs(
     ending: &mut ScriptEnding,
 ) -> AttemptResult<()> {
     let (streams, mut copies) = ([nothing()?, nothing()?, nothing()?], Vec::new());
-    let aborted = match work(run, streams, Some(&mut copies), ordered, ending).await {
+    let mut worked = work(run, streams, Some(&mut copies), ordered, ending).await;
+    if let Ok(Some(txn)) = &worked {
+        worked = own_logs::make_whole(txn, &copies, run.spec().append).await.and(worked);
+    }
+    let aborted = match worked {
         Ok(Some(txn)) => match commit(run, txn).await {
             Err(error) if error.kind != ErrorKind::Unknown => Err(error.into()),
             committed => return Ok(committed?),
         },
         worked => worked.map(drop),
     };
-    aborted.and(store_copies(run, copies).await)
-}
-
-async fn store_copies(run: &PreparedRun, copies: Vec<(FsPath, File)>) -> AttemptResult<()> {
-    for (path, mut copy) in copies {
-        copy.rewind()?;
-        let (mut copy, mut piece) = (tokio::fs::File::from_std(copy), Vec::new());
-        while (&mut copy).take(PIECE_BYTES).read_to_end(&mut piece).await? > 0 {
-            run.client.append(&path, std::mem::take(&mut piece).into()).await?;
-        }
-    }
-    Ok(())
+    aborted.and(own_logs::store(&run.client, &copies).await)
 }
 
 /// `message` says how the last run ended. Only the log's name is compared, since the way to it may have links.
@@ -118,7 +107,7 @@ async fn commit(run: &PreparedRun, txn: Transaction) -> pactfs_types::Result<()>
 async fn work(
     run: &PreparedRun,
     streams: [OwnedFd; 3],
-    copies: Option<&mut Vec<(FsPath, File)>>,
+    copies: Option<&mut Vec<LogCopy>>,
     ordered: UnboundedReceiver<Interruption>,
     ending: &mut ScriptEnding,
 ) -> AttemptResult<Option<Transaction>> {
@@ -144,6 +133,7 @@ async fn work(
         }
         finish(mount).await?;
         sharing.check_finished()?;
+        sharing.failed_read().map_or(Ok(()), Err)?;
         home::check_has_no_results(run).await?;
         Ok(Some(txn.clone()))
     };

@@ -23,7 +23,5 @@ pub(super) async fn run(
     if run.client.has_lost_locks() {
         return Err(AttemptError::CutShort("lost its locks, since its session had ended".to_owned()));
     }
-    let refused =
-        run.trouble.lack_of_room.get().map(|error| AttemptError::Failed(format!("a command was refused: {error}")));
-    ran.and(finished).and(saved).and(refused.map_or(Ok(()), Err))
+    ran.and(finished).and(saved).and(run.trouble.check_none(&run.host).await)
 }

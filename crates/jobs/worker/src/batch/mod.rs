@@ -9,6 +9,8 @@
 //! | `runner` | what all runs share, and one run from its order to its report |
 //! | `everyday`, `atomic` | an ordinary run, and one that is one transaction |
 //! | `process` | a run's folder, environment, mount and process |
+//! | `own_logs` | the logs that an atomic run writes within its transaction |
+//! | `trouble` | errors that its commands have met |
 //! | `home` | results that it has left in its temporary home |
 //! | `alarms` | its time limit and its signals |
 //! | `socket`, `link` | the two ends of the socket by which its commands act with its rights |
@@ -18,6 +20,8 @@ mod atomic;
 mod everyday;
 mod home;
 pub(crate) mod link;
+mod own_logs;
 mod process;
 pub(crate) mod runner;
 mod socket;
+mod trouble;

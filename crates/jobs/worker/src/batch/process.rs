@@ -9,7 +9,7 @@ use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
 
 use futures::FutureExt;
-use pactfs_client::{Client, RUN_VARIABLE, SCRIPT_VARIABLE, run_fence};
+use pactfs_client::{Client, RUN_VARIABLE, SCRIPT_VARIABLE, TROUBLE_VARIABLE, run_fence};
 use pactfs_host::Host;
 use pactfs_job_api::scripts::{
     KILL_WAIT, LOGIN_MOUNTS_VARIABLE, STEPS_VARIABLE, ScriptEnding, ScriptExit, ScriptRun, ScriptSpec, ScriptVerdict,
@@ -20,7 +20,8 @@ use pactfs_types::site::Site;
 use tokio::sync::mpsc::{self, UnboundedReceiver};
 
 use super::alarms;
-use super::socket::{CommandTrouble, RunRights, RunSocket};
+use super::socket::{RunRights, RunSocket};
+use super::trouble::CommandTrouble;
 use crate::context::{Processes, WorkerContext};
 use crate::devices::HeldDevices;
 use crate::error::{AttemptError, AttemptResult};
@@ -29,7 +30,7 @@ use crate::supervisor::launch::{BatchStart, Launch};
 use crate::supervisor::limits::Excess;
 use crate::supervisor::messages::Interruption;
 use crate::supervisor::pool::Supervisor;
-use crate::work_directory::{AttemptFolder, JobFolder, STEPS_FILE, Scratch};
+use crate::work_directory::{AttemptFolder, JobFolder, STEPS_FILE, Scratch, TROUBLE_FILE};
 
 /// These describe the place from which a script was submitted, and would mislead it.
 const UNINHERITED: [&str; 7] = [
@@ -70,8 +71,8 @@ impl PreparedRun {
         scheduler: ScriptClient,
     ) -> AttemptResult<Self> {
         let (host, id, content) = (context.host.clone(), run.id(), run.body.script.clone());
-        let making = host
-            .blocking(move || io::Result::Ok((folder.attempt_folder(id, false)?, folder.script_folder(id, &content)?)));
+        let making =
+            host.blocking(move || io::Result::Ok((folder.script_home(id)?, folder.script_folder(id, &content)?)));
         let (folders, site) = tokio::join!(making, client.site());
         let ((home, (control, script)), site) = (folders?, site?.unwrap_or_default());
         for path in [run.status.spec.folder.clone(), run.status.stdout_path(), run.status.stderr_path()] {
@@ -80,7 +81,7 @@ impl PreparedRun {
             }
         }
         let devices = Arc::new(take_devices(context, &run.status.spec).await?);
-        let trouble = Arc::<CommandTrouble>::default();
+        let trouble = Arc::new(CommandTrouble::new(control.path.join(TROUBLE_FILE)));
         let rights = RunRights {
             scheduler,
             client: (!run.status.spec.atomic).then(|| client.clone()),
@@ -188,6 +189,7 @@ impl PreparedRun {
         set("PATH", path);
         set(SCRIPT_VARIABLE, self.socket.path.clone().into());
         set(RUN_VARIABLE, self.fence.clone().into());
+        set(TROUBLE_VARIABLE, self.trouble.reports.clone().into());
         set(STEPS_VARIABLE, self.script.with_file_name(STEPS_FILE).into());
         self.run.variables().into_iter().for_each(|(name, value)| set(name, value.into()));
         for (name, numbers) in self.devices.variables() {
@@ -232,7 +234,8 @@ impl PreparedRun {
             Exit::Code(code) => (ScriptVerdict::Exited, ScriptExit { code: code as u8, signal: 0 }),
             Exit::Signal(signal) => (ScriptVerdict::Exited, ScriptExit { code: 0, signal: signal as u8 }),
             Exit::Excess(Excess::Memory(_)) => (ScriptVerdict::OutOfMemory, killed),
-            Exit::Excess(Excess::FullDisk(why) | Excess::Other(why)) => (ScriptVerdict::Failed(why), killed),
+            Exit::Excess(Excess::FullDisk(why)) => (ScriptVerdict::Lost(why), killed),
+            Exit::Excess(Excess::Other(why)) => (ScriptVerdict::Failed(why), killed),
             Exit::NotStarted(why) => (ScriptVerdict::Failed(why), ScriptExit { code: 1, signal: 0 }),
         };
         let verdict = stopped_as.into_inner().unwrap_or(verdict);

@@ -14,12 +14,13 @@ use pactfs_client::{Client, JoinConnection, Sharing, ShortPath, Transaction, War
 use pactfs_host::{Host, Task};
 use pactfs_job_api::ScriptClient;
 use pactfs_job_api::scripts::{SCRIPT_BYTES_MAX, ScriptRequest};
-use pactfs_types::{Error, ErrorKind, Result, TxnId, wire};
+use pactfs_types::{Error, Result, TxnId, wire};
 use tokio::net::UnixListener;
-use tokio::sync::{Semaphore, SetOnce};
+use tokio::sync::{Semaphore, watch};
 use tokio::task::JoinSet;
 
 use super::link::{ENCODING, RunRequest, RunResponse};
+use super::trouble::CommandTrouble;
 use crate::context::Processes;
 
 /// Further commands wait in the socket's backlog.
@@ -42,26 +43,6 @@ pub(super) struct RunRights {
     pub trouble: Arc<CommandTrouble>,
 }
 
-/// The first errors that the run's commands have met, and that the script may have ignored.
-#[derive(Default)]
-pub(super) struct CommandTrouble {
-    /// Another run might not meet it.
-    pub interruption: SetOnce<Error>,
-    pub lack_of_room: SetOnce<Error>,
-}
-
-impl CommandTrouble {
-    fn note(&self, error: &Error) {
-        match error.kind {
-            ErrorKind::Unavailable | ErrorKind::Expired | ErrorKind::Unknown => {
-                _ = self.interruption.set(error.clone())
-            }
-            ErrorKind::NoSpace => _ = self.lack_of_room.set(error.clone()),
-            _ => {}
-        }
-    }
-}
-
 /// Dropping it cuts the commands off, and aborts their transactions.
 pub(super) struct RunSocket {
     pub path: PathBuf,
@@ -74,6 +55,7 @@ struct Caller {
     number: u64,
     open: Option<(Transaction, Sharing)>,
     last_tried: Option<TxnId>,
+    _connected: watch::Receiver<()>,
 }
 
 impl RunSocket {
@@ -92,7 +74,7 @@ async fn accept(listener: WaryListener, rights: Arc<RunRights>) {
             biased;
             Some(_) = connections.join_next() => {}
             accepted = listener.0.accept(), if connections.len() < CONNECTIONS_MAX => {
-                let caller = Caller { rights: rights.clone(), number, open: None, last_tried: None };
+                let caller = Caller { rights: rights.clone(), number, open: None, last_tried: None, _connected: rights.trouble.callers.subscribe() };
                 match accepted.and_then(|(stream, _)| JoinConnection::with_participant(stream)) {
                     Ok(connection) => _ = connections.spawn(caller.serve(connection, turns.clone())),
                     Err(_) => tokio::time::sleep(ACCEPT_PAUSE).await,
@@ -123,6 +105,13 @@ impl Caller {
         }
     }
 
+    fn note_failed_read(&self) {
+        self.open
+            .iter()
+            .filter_map(|(_, sharing)| sharing.failed_read())
+            .for_each(|error| self.rights.trouble.note(&error));
+    }
+
     async fn watch_transaction(&self) -> Infallible {
         if let Some((txn, _)) = &self.open {
             _ = txn.ended().await.inspect_err(|error| self.rights.trouble.note(error));
@@ -143,6 +132,7 @@ impl Caller {
                 self.begin().await.inspect_err(|error| self.rights.trouble.note(error)).map(RunResponse::Begun)
             }
             RunRequest::Commit => {
+                self.note_failed_read();
                 let (txn, sharing) = self.open.take().ok_or_else(|| Error::invalid("no transaction has begun"))?;
                 sharing.check_finished()?;
                 sharing.close();
@@ -165,6 +155,12 @@ impl Caller {
         let sharing = sharing.map_err(|error| Error::unavailable(error.to_string()))?;
         (self.last_tried, self.open) = (Some(txn.id()), Some((txn, sharing)));
         Ok(name)
+    }
+}
+
+impl Drop for Caller {
+    fn drop(&mut self) {
+        self.note_failed_read();
     }
 }
 

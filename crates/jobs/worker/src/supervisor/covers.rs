@@ -16,13 +16,11 @@ const COVERS_MAX: usize = 1024;
 pub(super) struct Cover(OwnedFd);
 
 impl Cover {
-    /// A user has named `path`, so it hides no folder that has anything in it, unless that `is_login_mount`.
-    pub fn over(path: &Path, is_login_mount: impl Fn(&Path) -> bool) -> io::Result<Option<Self>> {
+    /// A user has named `path`, so `may_hide` is asked about the folder that it really leads to.
+    pub fn over(path: &Path, may_hide: impl Fn(&Path) -> bool) -> io::Result<Option<Self>> {
         let opened = rustix::fs::open(path, OFlags::PATH | OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty());
-        let may_hide = |path: String| {
-            is_login_mount(path.as_ref()) || fs::read_dir(path).is_ok_and(|mut names| names.next().is_none())
-        };
-        let Some(folder) = opened.ok().filter(|folder| may_hide(path_of(folder))) else { return Ok(None) };
+        let may_hide = |folder: &OwnedFd| fs::read_link(path_of(folder)).is_ok_and(|real| may_hide(&real));
+        let Some(folder) = opened.ok().filter(may_hide) else { return Ok(None) };
         let tmpfs = mount::fsopen("tmpfs", FsOpenFlags::FSOPEN_CLOEXEC)?;
         mount::fsconfig_set_string(tmpfs.as_fd(), "mode", "0")?;
         mount::fsconfig_create(tmpfs.as_fd())?;

@@ -15,6 +15,7 @@ use std::process::ExitStatus;
 use std::time::{Duration, Instant};
 use std::{fs, io, thread};
 
+use pactfs_job_api::scripts::RELAY_VARIABLE;
 use rustix::io::Errno;
 use rustix::process::{Pid, PidfdFlags, Signal, WaitId, WaitIdOptions, WaitOptions, getpid};
 
@@ -83,7 +84,9 @@ impl Descendants {
         if children.is_empty() {
             return Some(Ok(()));
         }
-        if !children.into_iter().all(is_daemon) {
+        // A step's relay ends with its last writer, which may be one of the daemons.
+        let (daemons, others): (Vec<_>, Vec<_>) = children.into_iter().partition(|&child| is_daemon(child));
+        if daemons.is_empty() || !others.into_iter().all(|pid| procfs::has_variable(pid, RELAY_VARIABLE.as_bytes())) {
             return None;
         }
         let is_busy = |pid| procfs::stat(pid).is_some_and(|stat| stat.is_runnable);

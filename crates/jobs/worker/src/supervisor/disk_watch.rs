@@ -10,6 +10,7 @@ use std::time::{Duration, SystemTime};
 
 use super::launch::Launch;
 use super::limits::Excess;
+use super::namespace::is_in_pactfs_mount;
 use crate::units::mib;
 
 const MARGIN_BYTES_MAX: u64 = 64 << 20;
@@ -33,17 +34,23 @@ struct WatchedFolder {
 }
 
 impl DiskWatch {
-    /// Call it before the command starts. It watches nothing for a script whose exit commits nothing.
+    /// Call it before the command starts.
     pub fn new(launch: &Launch) -> Self {
         let mut folders = Vec::new();
-        if launch.batch.as_ref().is_none_or(|batch| batch.is_atomic) {
+        if launch.batch.is_some() {
+            // Its own mount reports its failures itself.
+            let temporary = Some(launch.scripts_tmp()).filter(|path| !is_in_pactfs_mount(path).unwrap_or(true));
+            folders.extend(
+                [(&launch.folder).into()]
+                    .into_iter()
+                    .chain(temporary)
+                    .map(|it| WatchedFolder::new(PathBuf::clone(&it), !it.starts_with(&launch.folder))),
+            );
+        } else {
             let temporary = launch.variable("TMPDIR").unwrap_or("/tmp".as_ref());
             let has_files = fs::read_dir(&launch.folder).is_ok_and(|mut entries| entries.next().is_some());
             folders.push(WatchedFolder::new((&launch.folder).into(), has_files || !launch.outputs.is_empty()));
-            // A script's may be on its own mount, which reports its failures itself.
-            folders.extend(
-                launch.batch.is_none().then(|| WatchedFolder::new(temporary.into(), temporary != launch.folder)),
-            );
+            folders.push(WatchedFolder::new(temporary.into(), temporary != launch.folder));
         }
         Self { folders, gap: LOOK_GAP_MIN }
     }

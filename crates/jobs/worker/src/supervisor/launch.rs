@@ -21,7 +21,7 @@ pub const MOUNT_VARIABLE: &str = "PACTFS_MOUNT";
 /// A job's `env` is for its command and not for a wrapper, which gets those variables under names with this prefix.
 const WITHHELD: &str = "PACTFS_ENV_";
 /// In a batch script's home. It is hidden, so what is left there is not taken for results.
-const SCRIPTS_TMP: &str = ".tmp";
+pub(crate) const SCRIPTS_TMP: &str = ".tmp";
 
 /// A command to run.
 #[derive(Serialize, Deserialize)]
@@ -105,6 +105,12 @@ impl Launch {
         given.and_then(|(_, folder)| std::fs::metadata(folder).ok()).is_some_and(|it| it.is_dir() && is_open(&it))
     }
 
+    /// A batch script's `TMPDIR`.
+    pub(super) fn scripts_tmp(&self) -> PathBuf {
+        let given = self.variable("TMPDIR").filter(|_| self.may_use("TMPDIR", libc::S_IXOTH | libc::S_IWOTH));
+        given.map_or_else(|| Path::new(&self.folder).join(SCRIPTS_TMP), PathBuf::from)
+    }
+
     pub fn spawn(&self, streams: &[OwnedFd; 3], cgroup: Option<&Cgroup>) -> io::Result<Pid> {
         let mut command = Command::new(&self.program);
         command.args(&self.arguments);
@@ -112,11 +118,9 @@ impl Launch {
         let runs_in = self.batch.as_ref().map_or(&*self.folder, |batch| batch.folder.as_ref());
         command.env_clear().envs(environment).env("PWD", runs_in).current_dir(&self.folder);
         // A script's come from another machine and another account. A home that can only be read may hold its programs.
-        let (home, tmp) = (PathBuf::from(&self.folder), Path::new(&self.folder).join(SCRIPTS_TMP));
-        for (variable, bits, own) in [("HOME", libc::S_IXOTH, home), ("TMPDIR", libc::S_IXOTH | libc::S_IWOTH, tmp)] {
-            if self.batch.is_some() && !self.may_use(variable, bits) {
-                command.env(variable, own);
-            }
+        if self.batch.is_some() {
+            command.envs((!self.may_use("HOME", libc::S_IXOTH)).then_some(("HOME", &self.folder)));
+            command.env("TMPDIR", self.scripts_tmp());
         }
         let [stdin, stdout, stderr] = streams;
         // In a group of its own, a script's `kill 0` spares the supervisor.
@@ -172,7 +176,6 @@ impl BatchStart {
     }
 
     fn enter(&self, is_unprivileged: bool) -> Result<(), String> {
-        _ = rustix::fs::mkdir(SCRIPTS_TMP, Mode::RWXU);
         rustix::process::umask(Mode::from_bits_truncate(self.umask));
         if is_unprivileged {
             // Until someone asks, the kernel takes the top folder to be root's, and in a user namespace lets nobody change it.

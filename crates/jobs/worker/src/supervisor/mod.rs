@@ -321,11 +321,16 @@ impl WatchedCommand<'_> {
             self.kill_at.get_or_insert(Instant::now() + KILL_WAIT);
             return self.descendants.terminate_all();
         };
-        let is_meant = |pid| match target {
-            SignalTarget::Shell => pid == self.command,
-            SignalTarget::Steps => procfs::has_variable(pid, STEP_MARK),
-            SignalTarget::All => true,
-        };
+        if target == SignalTarget::Shell {
+            if self.descendants.all().contains(&self.command) {
+                let value = libc::sigval { sival_ptr: std::ptr::null_mut() };
+                // It may be `srun`, which knows by a queued signal that its step has not had it too.
+                // SAFETY: the value is only copied.
+                unsafe { libc::sigqueue(self.command.as_raw_pid(), number.into(), value) };
+            }
+            return;
+        }
+        let is_meant = |pid| target == SignalTarget::All || procfs::has_variable(pid, STEP_MARK);
         if let Some(number) = std::num::NonZero::new(number.into()) {
             // SAFETY: it goes to other processes, so the numbers that our C library reserves do not matter.
             self.descendants.signal_some(unsafe { Signal::from_raw_nonzero_unchecked(number) }, is_meant);

@@ -97,12 +97,17 @@ impl Namespace {
 
     /// Closes each folder on which a script's submitter had pactfs mounted, unless that leads to the run's own mount.
     pub fn cover_login_mounts(&mut self, batch: &BatchStart) -> io::Result<()> {
-        let (site, mounts) = (self.site()?.to_owned(), pactfs_mounts()?);
-        let is_own = |path: &Path| path.starts_with(&site) || device_of(path) == device_of(&site);
-        let is_login_mount =
-            |path: &Path| device_of(path).is_some_and(|device| mounts.iter().any(|mount| mount.device == device));
-        for path in covers::paths_in(&batch.login_mounts).filter(|path| !is_own(path) && !site.starts_with(path)) {
-            self.covers.extend(Cover::over(&path, is_login_mount)?);
+        let (site, work) = (batch.mount_point(), self.private.parent().unwrap_or(&self.private));
+        // We need these to watch and end the script.
+        let (trees, folders) = ([&site, work, "/proc".as_ref(), "/sys".as_ref()], ["/dev", "/etc", LOCKS]);
+        let may_hide = |path: &Path| {
+            !trees.iter().any(|tree| tree.starts_with(path) || path.starts_with(tree))
+                && !folders.iter().any(|folder| Path::new(folder).starts_with(path))
+        };
+        for path in
+            covers::paths_in(&batch.login_mounts).filter(|path| may_hide(path) && !path.starts_with(&batch.site))
+        {
+            self.covers.extend(Cover::over(&path, may_hide)?);
             if Path::new(&batch.folder).starts_with(&path) {
                 return Err(io::Error::other(format!(
                     "its folder is in the mount on {}, but scripts find pactfs only at {}; submit it from there",

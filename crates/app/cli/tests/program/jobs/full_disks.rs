@@ -5,7 +5,7 @@ use pactfs_job_api::{AttemptOutcome, Interruption};
 use super::rig::{Killed, Rig, check_says, wait_for};
 
 /// Replaces the worker by one whose folder is on what `mounting` puts at `disk`, unless this machine forbids that.
-fn worker_on(rig: &Rig, mounting: &str) -> Option<Killed> {
+pub fn worker_on(rig: &Rig, mounting: &str) -> Option<Killed> {
     let wrapper = format!(r#"unshare --mount sh -ec 'mkdir -p disk; {mounting}; exec "$@"' sh"#);
     if rig.try_sh(&format!("{wrapper} true")).code != Some(0) {
         crate::support::skip("it takes the right to mount, and loop devices");

@@ -45,6 +45,7 @@ mod scheduling;
 mod script_log;
 mod script_output;
 mod script_runs;
+mod script_steps;
 mod sealing;
 mod site_path;
 mod skipping;

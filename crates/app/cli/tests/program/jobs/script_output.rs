@@ -12,52 +12,6 @@ fn rig_without_accounts() -> Option<Rig> {
     can_mount_as_root().then(|| with_ada(Rig::without_accounts(1, 1)))
 }
 
-/// Slurm 22.05.8 gives these names and contents.
-#[test]
-fn steps_have_their_own_numbers_and_files() {
-    let Some(rig) = rig(1) else { return };
-    let commands = "set -e; mkdir sub
-        srun -o part-%J echo a; srun -o part-%j.%2s echo b; srun -D sub -o relative echo c
-        for n in $(seq 6); do srun sh -c 'echo $SLURM_STEP_ID' & done | sort | xargs
-        srun -o none echo dropped; srun -o all echo kept; srun -o none -e all sh -c 'echo why >&2'";
-    check_ends(&rig, &submit(&rig, "-o log", commands), &["JobState=COMPLETED"]);
-    assert_eq!(rig.sh("pactfs ls /ada | tr -d / | xargs"), "log part-1.0 part-1.01 relative sub\n");
-    assert_eq!(read(&rig, "log"), "3 4 5 6 7 8\nkept\nwhy\n");
-}
-
-#[test]
-fn a_step_that_opens_its_streams_by_name_empties_no_log() {
-    let Some(rig) = rig(1) else { return };
-    let commands = "set -e; echo 1; srun sh -c 'echo 2 > /dev/stdout; echo 3 > /dev/stderr; seq 4 100000'
-        srun -o /dev/stdout echo 100001; echo 100002 >&2
-        srun sh -c '(until test -e go; do sleep 0.1; done; echo 100003) &'; touch go
-        until grep -q 100003 log; do sleep 0.1; done";
-    check_ends(&rig, &submit(&rig, "-o log -e /dev/stdout", commands), &["JobState=COMPLETED"]);
-    assert!(read(&rig, "log") == rig.sh("seq 100003"));
-}
-
-#[test]
-fn steps_inherit_the_open_mode() {
-    let Some(rig) = rig(1) else { return };
-    let commands =
-        "srun -o kept echo a; srun -o kept echo b; srun -o cut echo a; srun --open-mode=truncate -o cut echo b";
-    check_ends(&rig, &submit(&rig, "--open-mode=append", commands), &[]);
-    assert_eq!([read(&rig, "kept"), read(&rig, "cut")], ["a\nb\n", "b\n"]);
-}
-
-#[test]
-fn a_step_gets_each_signal_once_and_what_its_trap_prints_is_kept() {
-    let Some(rig) = rig(1) else { return };
-    let step = r#"trap "echo usr1; touch heard" USR1; trap "sleep 1; echo term; exit" TERM; touch ready
-        while :; do sleep 0.1; done"#;
-    let commands = format!("srun bash -c '{step}' & until test -e ready; do sleep 0.1; done; kill -USR1 $!; wait");
-    let id = submit(&rig, "-o log -e /dev/null", &commands);
-    eventually("the step had its signal", || rig.exists("/ada/heard"));
-    rig.sh(&format!("{AS_ADA}; scancel {id}"));
-    check_ends(&rig, &id, &["JobState=CANCELLED"]);
-    assert_eq!(read(&rig, "log"), "usr1\nterm\n");
-}
-
 #[test]
 fn an_atomic_script_reads_what_it_has_printed() {
     let Some(rig) = rig(1) else { return };
@@ -112,7 +66,7 @@ fn a_script_that_ignores_a_refused_write_has_not_completed() {
 #[test]
 fn results_in_a_temporary_home_are_saved_and_fail_their_script() {
     let Some(rig) = rig(1) else { return };
-    let harmless = "set -e; mkdir ~/empty ~/.cache; touch ~/.cache/x $TMPDIR/x";
+    let harmless = "set -e; mkdir ~/empty ~/.cache; touch ~/.cache/x $TMPDIR/x; ln -s /etc/passwd ~/link";
     check_ends(&rig, &submit(&rig, "--export=HOME=/missing", harmless), &["JobState=COMPLETED"]);
     let moving = "set -e; echo work > calls; mkdir ~/results; mv calls ~/results";
     let id = submit(&rig, "--export=HOME=/missing", moving);
@@ -138,13 +92,14 @@ fn the_log_of_a_script_that_works_in_shared_memory_is_not_taken_for_a_leftover()
 #[test]
 fn a_script_writes_nothing_beneath_its_submitters_mount() {
     let Some(rig) = rig_without_accounts() else { return };
-    let submitting = r#"pactfs mount "my files" & until mountpoint -q "my files"; do sleep 0.1; done
+    let submitting = r#"touch "my files/old"; mount -t tmpfs login "my files"
+        pactfs mount "my files" & until test -e "my files/ada"; do sleep 0.1; done
         (cd "my files"; sbatch -o /dev/null --wrap true); sbatch -o /dev/null --wrap "echo x > my\ files/result"
         umount "my files"; wait"#;
     rig.sh(&format!("{AS_ADA}; mkdir 'my files'; unshare --mount --propagation private sh -c '{submitting}'"));
     check_ends(&rig, "1", &["JobState=FAILED", "scripts find pactfs only at /pactfs"]);
     check_ends(&rig, "2", &["JobState=FAILED"]);
-    assert_eq!(rig.sh("ls 'my files'"), "");
+    assert_eq!(rig.sh("ls 'my files'"), "old\n");
     rig.sh(&format!("{AS_ADA}; cd 'my files'; sbatch --wait --wrap 'touch local'; test -e local"));
 }
 
@@ -197,7 +152,12 @@ fn what_a_script_does_with_its_submitters_key_ends_with_its_run() {
     let id = submit(&rig, "", &format!("cd {here}; export -p | grep PACTFS_ > variables; {import}"));
     check_ends(&rig, &id, &["JobState=COMPLETED"]);
     rig.sh("echo too late > results/result");
-    for late in [import, &format!("pactfs job submit {spec}"), "PACTFS_SCRIPT= pactfs rm /ada/results/result"] {
+    for late in [
+        import,
+        &format!("pactfs job submit {spec}"),
+        "PACTFS_SCRIPT= pactfs rm /ada/results/result",
+        "PACTFS_SCRIPT= bin/sbatch --wrap true",
+    ] {
         rig.try_sh(&format!("bash -c '. ./variables; {late}'")).failed(1, "has ended or was given up");
     }
     assert_eq!(read(&rig, "results/result"), "first\n");
@@ -247,4 +207,56 @@ fn a_script_writes_nothing_through_its_submitters_mount() {
         umount files; wait"#;
     rig.sh(&format!("{AS_ADA}; mkdir files; unshare --mount --propagation private sh -c '{submitting}'"));
     assert_eq!(rig.sh("pactfs ls /ada"), "fenced\n");
+}
+
+#[test]
+fn an_atomic_script_that_looks_at_its_log_commits_nothing_that_a_spoilt_log_has_misled() {
+    let Some(rig) = rig(3) else { return };
+    let noting = "seq 3; ls -l > /dev/null; echo note > /dev/stderr; echo 4";
+    check_ends(&rig, &submit(&rig, "--atomic -o kept", noting), &["JobState=COMPLETED"]);
+    let id = submit(&rig, "--atomic -o read", &format!("{noting}; sort read > result"));
+    check_ends(&rig, &id, &["JobState=FAILED", "overwrote its log"]);
+    assert_eq!([read(&rig, "kept"), read(&rig, "read")], ["1\n2\n3\nnote\n4\n"; 2]);
+    let id = submit(&rig, "--atomic --open-mode=append -o rows", "seq 3; sort rows > result");
+    check_ends(&rig, &id, &["JobState=FAILED", "leave out --open-mode"]);
+    assert!(!rig.exists("/ada/result"));
+}
+
+#[test]
+fn a_script_that_ignores_a_refused_import_has_not_completed() {
+    let Some(rig) = rig_without_accounts() else { return };
+    rig.sh("pactfs quota set --user ada --bytes 1000");
+    let id = submit(
+        &rig,
+        "-o /dev/null --export=ALL,TMPDIR=",
+        "seq 10000 > $TMPDIR/large; pactfs import $TMPDIR /ada/results; true",
+    );
+    check_ends(&rig, &id, &["JobState=FAILED", "quota"]);
+}
+
+#[test]
+fn a_script_that_ignores_a_failed_read_has_not_completed() {
+    let Some(rig) = rig(1) else { return };
+    rig.put("/reference", random_bytes(3_000_000));
+    let datanodes = rig.nodes(pactfs_types::Role::Datanode);
+    datanodes.iter().for_each(|name| rig.kill(name).unwrap());
+    datanodes.iter().for_each(|name| _ = rig.sh(&format!("rm -r cluster/{name}")));
+    datanodes.iter().for_each(|name| rig.restart(name));
+    for flags in ["", "--atomic"] {
+        let id = submit(&rig, flags, "pactfs cat /reference | wc -c > count");
+        check_ends(&rig, &id, &["JobState=FAILED", "corrupt or missing"]);
+    }
+}
+
+#[test]
+fn a_script_whose_scratch_disk_was_full_is_lost() {
+    let Some(rig) = rig_without_accounts() else { return };
+    let Some(_worker) = super::full_disks::worker_on(&rig, "mkdir -p tmp; mount -t tmpfs -o size=32m tmp tmp") else {
+        return;
+    };
+    let commands = "cat /dev/zero > $TMPDIR/$SLURM_JOB_ID; true";
+    for flags in ["", "--atomic"] {
+        let flags = format!("{flags} --no-requeue --export=TMPDIR={}/tmp", rig.scratch().display());
+        check_ends(&rig, &submit(&rig, &flags, commands), &["JobState=NODE_FAIL", "full disk"]);
+    }
 }

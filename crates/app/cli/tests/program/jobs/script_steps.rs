@@ -1,0 +1,79 @@
+//! What `srun` gives its steps.
+
+use super::script_runs::{AS_ADA, check_ends, read, rig, submit};
+use crate::support::eventually;
+
+/// Slurm 22.05.8 gives these names and contents.
+#[test]
+fn steps_have_their_own_numbers_and_files() {
+    let Some(rig) = rig(1) else { return };
+    let commands = "set -e; mkdir sub
+        srun -o part-%J echo a; srun -o part-%j.%2s echo b; srun -D sub -o relative echo c
+        for n in $(seq 6); do srun sh -c 'echo $SLURM_STEP_ID' & done | sort | xargs
+        srun -o none echo dropped; srun -o all echo kept; srun -o none -e all sh -c 'echo why >&2'";
+    check_ends(&rig, &submit(&rig, "-o log", commands), &["JobState=COMPLETED"]);
+    assert_eq!(rig.sh("pactfs ls /ada | tr -d / | xargs"), "log part-1.0 part-1.01 relative sub\n");
+    assert_eq!(read(&rig, "log"), "3 4 5 6 7 8\nkept\nwhy\n");
+}
+
+#[test]
+fn a_step_that_opens_its_streams_by_name_empties_no_log() {
+    let Some(rig) = rig(1) else { return };
+    let commands = "set -e; echo 1; srun sh -c 'echo 2 > /dev/stdout; echo 3 > /dev/stderr; seq 4 100000'
+        srun -o /dev/stdout echo 100001; echo 100002 >&2
+        srun sh -c '(until test -e go; do sleep 0.1; done; echo 100003) &'; touch go
+        until grep -q 100003 log; do sleep 0.1; done";
+    check_ends(&rig, &submit(&rig, "-o log -e /dev/stdout", commands), &["JobState=COMPLETED"]);
+    assert!(read(&rig, "log") == rig.sh("seq 100003"));
+}
+
+#[test]
+fn steps_inherit_the_open_mode() {
+    let Some(rig) = rig(1) else { return };
+    let commands =
+        "srun -o kept echo a; srun -o kept echo b; srun -o cut echo a; srun --open-mode=truncate -o cut echo b";
+    check_ends(&rig, &submit(&rig, "--open-mode=append", commands), &[]);
+    assert_eq!([read(&rig, "kept"), read(&rig, "cut")], ["a\nb\n", "b\n"]);
+}
+
+#[test]
+fn a_step_gets_each_signal_once_and_what_its_trap_prints_is_kept() {
+    let Some(rig) = rig(1) else { return };
+    let step = r#"trap "echo usr1; touch heard" USR1; trap "sleep 1; echo term; exit" TERM; touch ready
+        while :; do sleep 0.1; done"#;
+    let commands = format!("srun bash -c '{step}' & until test -e ready; do sleep 0.1; done; kill -USR1 $!; wait");
+    let id = submit(&rig, "-o log -e /dev/null", &commands);
+    eventually("the step had its signal", || rig.exists("/ada/heard"));
+    rig.sh(&format!("{AS_ADA}; scancel {id}"));
+    check_ends(&rig, &id, &["JobState=CANCELLED"]);
+    assert_eq!(read(&rig, "log"), "usr1\nterm\n");
+}
+
+#[test]
+fn a_signal_for_a_script_that_has_become_srun_reaches_its_step() {
+    let Some(rig) = rig(1) else { return };
+    let step = r#"trap "exit 7" USR1; touch ready; while :; do sleep 0.1; done"#;
+    let id = submit(&rig, "", &format!("exec srun bash -c '{step}'"));
+    eventually("the step was ready", || rig.exists("/ada/ready"));
+    rig.sh(&format!("{AS_ADA}; scancel --batch --signal=USR1 {id}"));
+    check_ends(&rig, &id, &["ExitCode=7:0"]);
+}
+
+#[test]
+fn a_signal_to_the_group_of_srun_reaches_its_step_only_through_it() {
+    let Some(rig) = rig(1) else { return };
+    let commands = r#"set -m; await() { until test -e $1; do sleep 0.1; done; }
+        srun bash -c 'trap "echo once >> heard" USR1; touch ready
+            until test -e enough; do test -e sent && touch seen; sleep 0.1; done' &
+        set +m; await ready; kill -STOP $!; kill -USR1 -- -$!; touch sent; await seen; test -e heard && exit 1
+        kill -CONT $!; await heard; touch enough"#;
+    check_ends(&rig, &submit(&rig, "", commands), &["JobState=COMPLETED"]);
+    assert_eq!(read(&rig, "heard"), "once\n");
+}
+
+#[test]
+fn an_atomic_script_does_not_wait_for_a_steps_daemon() {
+    let Some(rig) = rig(1) else { return };
+    let id = submit(&rig, "--atomic", "srun sh -c 'setsid sleep 1000 &' &> $TMPDIR/log");
+    check_ends(&rig, &id, &["JobState=COMPLETED"]);
+}

@@ -1,0 +1,49 @@
+//! The logs that an atomic run has written within its transaction.
+
+use std::io::Seek;
+
+use pactfs_client::Files;
+use pactfs_mount::LogCopy;
+use pactfs_types::ErrorKind;
+use tokio::io::AsyncReadExt;
+
+use crate::error::{AttemptError, AttemptResult};
+
+const PIECE_BYTES: u64 = 8 << 20;
+
+/// Call it before the commit. Such a run's streams are files where another's are pipes, so `> /dev/stderr` has emptied its log.
+/// That is undone. It fails if the script may have made results from anything but what it printed.
+pub(super) async fn make_whole(txn: &Files, copies: &[LogCopy], appends: bool) -> AttemptResult<()> {
+    for copy @ LogCopy { path, .. } in copies.iter().filter(|copy| appends || copy.is_overwritten) {
+        let is_in_place = match txn.stat(path).await {
+            Err(error) if matches!(error.kind, ErrorKind::NotFound | ErrorKind::NotADirectory) => false,
+            stat => stat?.inode == copy.inode,
+        };
+        let is_used = copy.is_read || !is_in_place;
+        if appends && (is_used || copy.is_overwritten) {
+            return Err(AttemptError::Failed(format!(
+                "read, moved or overwrote its log {path}, which has what earlier runs printed too; leave out --open-mode=append"
+            )));
+        } else if copy.is_overwritten && (is_used || copy.bytes_left == 0) {
+            return Err(AttemptError::Failed(format!(
+                "overwrote its log {path}, as `> /dev/stderr` does; write `>&2` or `>> /dev/stderr` instead"
+            )));
+        } else if copy.is_overwritten {
+            txn.truncate(path, 0).await?;
+            store(txn, std::slice::from_ref(copy)).await?;
+        }
+    }
+    Ok(())
+}
+
+/// Appends each copy to its log.
+pub(super) async fn store(files: &Files, copies: &[LogCopy]) -> AttemptResult<()> {
+    for copy in copies {
+        (&copy.file).rewind()?;
+        let (mut file, mut piece) = (tokio::fs::File::from_std(copy.file.try_clone()?), Vec::new());
+        while (&mut file).take(PIECE_BYTES).read_to_end(&mut piece).await? > 0 {
+            files.append(&copy.path, std::mem::take(&mut piece).into()).await?;
+        }
+    }
+    Ok(())
+}
