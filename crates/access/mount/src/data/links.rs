@@ -20,14 +20,16 @@ pub struct LinkRules {
 
 impl LinkRules {
     /// The target of `link` as the kernel must be told it, in the view whose folder is `top`.
-    pub(super) fn shown_target(&self, top: &Path, link: &FsPath, target: &str) -> Vec<u8> {
+    pub(super) fn shown_target(&self, top: &Path, owns_all: bool, link: &FsPath, target: &str) -> Vec<u8> {
         // Programs store the text that they read, and only the site path means the same everywhere.
-        let top = self.site.as_ref().filter(|_| self.is_at_site).map_or(top, |site| site.path.as_str().as_ref());
+        let root = self.site.as_ref().filter(|_| self.is_at_site).map_or(top, |site| site.path.as_str().as_ref());
         match self.site.as_ref().and_then(|site| Some((site, site.within(target)?))) {
-            Some((_, within)) if climbs_out(within) => target_within(top, link, &format!("{NOWHERE}{within}")),
-            Some((_, within)) => target_within(top, link, within),
+            Some((_, within)) if climbs_out(within) => target_within(root, link, &format!("{NOWHERE}{within}")),
+            Some((_, within)) => target_within(root, link, within),
             None if leads_to_machine(&self.machine_folders, target.as_ref()) => target.into(),
-            None => target_within(top, link, target),
+            // Under an overlay such a target must mean what it says, so the task must be able to tell the prefix.
+            None if owns_all => target_within(top, link, target),
+            None => target_within(root, link, target),
         }
     }
 }

@@ -188,7 +188,7 @@ impl Filesystem for DataRequests {
             return reply.error(Errno::ESTALE);
         };
         let Some(target) = stat.target else { return reply.error(Errno::EACCES) };
-        reply.data(&view.links.shown_target(&view.top, &path, &target));
+        reply.data(&view.links.shown_target(&view.top, view.owns_all, &path, &target));
     }
 
     fn open(&self, request: &Request, number: INodeNo, _: OpenFlags, _: bool, reply: ReplyOpen) {
