@@ -63,7 +63,6 @@ mod config;
 mod data;
 mod join;
 mod link;
-mod run_fence;
 mod sorting;
 mod spool;
 mod txn;
@@ -94,6 +93,6 @@ pub use join::{
     descriptors::WaryListener,
     protocol::{JoinConnection, ShortPath},
 };
-pub use run_fence::{RUN_VARIABLE, TROUBLE_VARIABLE, reported_trouble, run_fence};
 pub use sorting::{Sorted, Sorter};
 pub use spool::{Spool, SpooledPage};
+pub use txn::run_fence::{RUN_VARIABLE, TROUBLE_VARIABLE, reported_trouble, run_fence};

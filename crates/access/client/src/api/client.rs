@@ -20,9 +20,9 @@ use crate::config::{ClientConfig, Options, check_joinable};
 use crate::data::plane::DataPlane;
 use crate::link::cluster::ClusterLink;
 use crate::link::errors::{link_error, unexpected};
-use crate::run_fence;
 use crate::txn::login::Login;
 use crate::txn::owned::OwnedTxn;
+use crate::txn::run_fence;
 
 /// A connection to a cluster. Clones share it, and any number of tasks may use it at once.
 ///

@@ -432,8 +432,9 @@ impl Driver {
         if matches!(state.phase, TxnPhase::Ended(_)) {
             return;
         }
-        state.phase =
-            TxnPhase::Ended(result.clone().inspect_err(|why| crate::run_fence::report(self.warrant.as_ref(), why)));
+        state.phase = TxnPhase::Ended(
+            result.clone().inspect_err(|why| crate::txn::run_fence::report(self.warrant.as_ref(), why)),
+        );
         state.idle_log = None;
         drop(state);
         if let Err(why) = result {

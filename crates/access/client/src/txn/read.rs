@@ -55,7 +55,7 @@ pub async fn read_round(driver: &Arc<Driver>, ranges: &[FileRange]) -> Result<Ve
                 Err(RangeFailure::Refused(error)) => results[index] = Err(error),
                 Err(RangeFailure::Missed(miss @ BlockMiss::NoGoodCopy)) if vain_locations >= LOCATIONS_MAX => {
                     let error = Error::corrupt(format!("{path} has a block of which {miss}; run `pactfs fsck`"));
-                    crate::run_fence::report(driver.warrant.as_ref(), &error);
+                    crate::txn::run_fence::report(driver.warrant.as_ref(), &error);
                     results[index] = Err(error);
                 }
                 Err(RangeFailure::Missed(miss @ BlockMiss::NotNow(_))) if retries.has_run_out() => {
