@@ -11,6 +11,6 @@ Resuming counts only the names in folders that the job made, so that a failed ta
 
 **Test.** `a_name_that_a_task_missed_counts_in_a_folder_that_publication_makes` and `a_name_behind_a_missing_one_counts_once_the_job_has_made_a_way_to_it`. The random jobs of `reads/tests.rs` no longer excuse such a file, and the model of `sim --reads` demands the rule.
 
-**Cost.** A mount looks up each name before it makes it. So the job whose `mkdir` on a mount makes a shared folder is stale once others write there, and resuming it needs `--accept`. [Nothing tells that from a missed file](test-for-folder-counts-as-listing.md). Such a tree is listed twice when the job ends, and counts towards the size of its record. Records that older releases made stay as they are.
+**Cost.** A job that tests for a shared folder and then makes it, as `os.makedirs` does for parents, is stale once others write there, and resuming it needs `--accept`. [Nothing tells that from a missed file](test-for-folder-counts-as-listing.md). Such a tree is listed twice when the job ends, and counts towards the size of its record. Records that older releases made stay as they are.
 
 **Found by.** An independent test of jobs.

@@ -159,8 +159,8 @@ impl Tree {
         let node = node.or_else(|| nodes.at(link).inspect(|it| nodes.keep(it.number))).ok_or(FuseError::STALE)?;
         drop(nodes);
         self.trust(&node, asked);
-        // Its listing must not let its maker do more than its mode does.
-        if kind == Kind::Dir && mode & 0o500 == 0o500 {
+        // Its listing must not let its maker do more than its mode does. A transaction must record each name that it misses.
+        if kind == Kind::Dir && mode & 0o500 == 0o500 && !self.is_transaction {
             self.remember_entries(tenant, &node, asked, &[]);
         }
         Ok(Made { node, stat, answers })

@@ -35,7 +35,8 @@ pub struct UsedRows {
 pub enum ReadRow {
     /// The reader has looked at it, or at something below it. For a file that counts as reading its bytes.
     Name(NameRow),
-    /// The reader has only written there, or further down.
+    /// The reader has only written there, or further down. Beside the same row as a `Name`, it says that only a kernel missed
+    /// the name, in making it.
     Passed(NameRow),
     /// A folder, and the sum of each name's [`listing_share`].
     Listing(InodeId, u64),

@@ -29,6 +29,14 @@ pub(super) struct Task {
     pub written: UsedRows,
 }
 
+impl Task {
+    fn has_missed_only_to_make(&self, row: &NameRow) -> bool {
+        let missing = NameRow { occupant: Occupant::Nothing, ..row.clone() };
+        let has = |row: ReadRow| self.read.binary_search_by(|read| (**read).cmp(&row)).is_ok();
+        has(ReadRow::Passed(missing.clone())) && has(ReadRow::Name(missing))
+    }
+}
+
 #[derive(Default)]
 pub struct JobRows {
     pub(super) folders: HashMap<InodeId, Folder>,
@@ -74,6 +82,8 @@ pub(super) struct Slot {
     pub occupant: Occupant,
     /// It stays so whatever the job puts there.
     pub is_looked_at: bool,
+    /// How many records say so, up to 255.
+    looks: u8,
     /// Whether a task has found something else there than the map had.
     pub is_mixed: bool,
     /// Whether the job has put the occupant there.
@@ -366,6 +376,7 @@ impl JobRows {
         self.set(row);
         let slot = self.slot_mut(row);
         slot.written = if is_merged { Some(row.occupant) } else { slot.written };
+        slot.looks = slot.looks.saturating_add(is_look.into());
         slot.is_looked_at |= is_look || (is_others && held_what_was_read);
         (slot.is_mixed, slot.is_own) = (slot.is_mixed || is_others, slot.is_own && !is_others);
         if let (true, Occupant::File(inode, _)) = (slot.is_looked_at, row.occupant) {
@@ -392,7 +403,7 @@ impl JobRows {
             share(row, before) != NOTHING && before.kind() != row.occupant.kind();
         let is_listed = self.folders[&row.folder].rest.is_some();
         let slot = self.set(row);
-        if slot.is_looked_at || is_listed {
+        if (slot.is_looked_at && !(slot.looks == 1 && task.has_missed_only_to_make(row))) || is_listed {
             slot.unexplored_since.get_or_insert(task.commit.position);
             slot.was_missed |= before == Occupant::Nothing;
         }
@@ -473,6 +484,7 @@ impl JobRows {
         let unknown = Slot {
             occupant: Occupant::Nothing,
             is_looked_at: false,
+            looks: 0,
             is_mixed: false,
             is_own: false,
             written: None,

@@ -74,6 +74,8 @@ pub(super) struct ReadSet {
     pub unverifiable: Option<&'static str>,
     /// Whether the running operation tells its caller what it finds. A write that succeeds does not.
     pub is_looking: bool,
+    /// Whether the running step makes a name that a kernel has just had to look up.
+    pub follows_lookup: bool,
     /// The names that the running step has read without looking.
     passed: Vec<Key>,
     /// The folders that it has made and listed. There is nothing to validate, but what others add there makes a job stale.
@@ -90,6 +92,7 @@ pub(super) struct CheckedPrefix {
 struct RowRead {
     present: bool,
     purpose: Purpose,
+    misses: Misses,
     /// How many reads came before it.
     number: u32,
     subject: Subject,
@@ -102,6 +105,16 @@ enum Purpose {
     Looking,
     /// The row is a note that has been given to the caller, and not just copied.
     Answering,
+}
+
+/// How often a caller has been told that a row is missing.
+#[derive(Clone, Copy, PartialEq)]
+enum Misses {
+    None,
+    One,
+    /// A kernel then made that name, so no program saw the miss.
+    OnlyToMake,
+    More,
 }
 
 struct FileReads {
@@ -168,9 +181,24 @@ impl ReadSet {
             self.passed.push(key.clone());
         }
         match self.rows.entry(key) {
-            Occupied(mut known) => known.get_mut().purpose = purpose.max(known.get().purpose),
+            Occupied(known) => {
+                let known = known.into_mut();
+                known.purpose = purpose.max(known.purpose);
+                if self.is_looking {
+                    known.note_look();
+                } else if self.follows_lookup && known.misses == Misses::One {
+                    known.misses = Misses::OnlyToMake;
+                }
+            }
             Vacant(slot) => {
-                slot.insert(RowRead { present, purpose, number: self.count as u32, subject: self.subject.clone() });
+                let misses = if self.is_looking && !present { Misses::One } else { Misses::None };
+                slot.insert(RowRead {
+                    present,
+                    purpose,
+                    misses,
+                    number: self.count as u32,
+                    subject: self.subject.clone(),
+                });
                 self.counted();
             }
         }
@@ -179,7 +207,7 @@ impl ReadSet {
     /// A write that fails tells its caller what is, or is not, at its path.
     pub fn end_step(&mut self, has_failed: bool) {
         for key in self.passed.drain(..).filter(|_| has_failed) {
-            self.rows.entry(key).and_modify(|read| read.purpose = Purpose::Looking);
+            self.rows.entry(key).and_modify(|read| (read.purpose, read.misses) = (Purpose::Looking, Misses::More));
         }
     }
 
@@ -193,6 +221,10 @@ impl ReadSet {
 
     pub fn is_looked_at(&self, key: &Key) -> bool {
         self.rows.get(key).is_some_and(|read| read.purpose > Purpose::Writing)
+    }
+
+    pub fn was_missed_only_to_make(&self, key: &Key) -> bool {
+        self.rows.get(key).is_some_and(|read| read.misses == Misses::OnlyToMake)
     }
 
     /// Each row, in no order, and whether it has been looked at.
@@ -325,6 +357,14 @@ impl ReadSet {
 }
 
 impl RowRead {
+    fn note_look(&mut self) {
+        self.misses = match self.misses {
+            Misses::None if !self.present => Misses::One,
+            Misses::One => Misses::More,
+            settled => settled,
+        };
+    }
+
     fn kind(&self, key: &Key) -> Read {
         match () {
             () if is_size_key(key) => Read::Size,

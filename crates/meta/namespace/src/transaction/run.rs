@@ -31,6 +31,7 @@ impl Transaction {
         (self.expected, self.open_files.own, self.work_left) = (None, None, Some(*budget));
         self.trace.begin_step();
         let mut answer_bytes = 0;
+        self.reads.follows_lookup = is_making_by_mount(step);
         let run_one = |op| {
             self.spend(1)?;
             let answer = self.run_traced(op)?;
@@ -207,4 +208,15 @@ impl Transaction {
     pub(crate) fn job(&self) -> Option<u64> {
         self.label.as_ref().map(|label| FxBuildHasher.hash_one((&self.user.name, &label.job)))
     }
+}
+
+/// Only a mount makes a folder or a link and sets both of its times to one moment, in a step that ends by describing it.
+fn is_making_by_mount(step: &[Op]) -> bool {
+    let is_making = |pair: &[Op]| match pair {
+        [Op::Mkdir { .. } | Op::Symlink { .. }, Op::SetAttributes { change, .. }] => {
+            change.of_link && change.atime_ns.is_some() && change.atime_ns == change.mtime_ns
+        }
+        _ => false,
+    };
+    matches!(step.last(), Some(Op::Stat { .. } | Op::StatFields { .. })) && step.windows(2).any(is_making)
 }

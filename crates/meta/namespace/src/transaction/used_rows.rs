@@ -168,6 +168,8 @@ impl Transaction {
         }
         let mark = |(row, is_looked_at)| if is_looked_at { ReadRow::Name(row) } else { ReadRow::Passed(row) };
         read.extend(rows.into_iter().map(mark));
+        let made = names.keys().filter(|key| self.reads.was_missed_only_to_make(key));
+        read.extend(made.map(|key| ReadRow::Passed(name_row(snapshot, key))));
     }
 
     /// A copy reads the note of each original, and nearly all have none. Those are left out.

@@ -39,6 +39,13 @@ fn a_task_is_run_again_if_its_disk_was_full_even_for_a_time() {
         rig.run("piped", "/in", &format!("format = 'bytes'\nmap.command = '{fill} ../ballast; wc -l'")),
         "300000\n"
     );
+    // No time of a folder tells of a write to an older file.
+    let stages = format!(
+        "format = 'bytes'\nenv.TMPDIR = '$LOCAL/../disk'\nmap.command = '{fill} ../../../bin/ballast; sleep 30'"
+    );
+    rig.sh(&format!("pactfs job submit {}", rig.spec("temporary", "/in", &stages)));
+    let ended = || rig.attempts("temporary").into_iter().find(|it| it.outcome != AttemptOutcome::Running);
+    check_says(&wait_for("first attempt", ended).reason, &["full disk"]);
 }
 
 #[test]

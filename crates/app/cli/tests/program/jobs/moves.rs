@@ -88,9 +88,11 @@ fn all_in_a_folder_that_the_job_has_made_counts_if_a_task_had_missed_that() {
         ("tested", "[ -d $D ] || mkdir $D", true),
         ("missed-inside", "mkdir -p $D/own; pactfs cat /missed-inside/x || true", true),
         ("listed", "[ -d $D ] || mkdir $D; ls $D", true),
-        ("made", "pactfs mkdir -p /made/own", false),
+        ("made", "mkdir -p $D/own; echo ok > $D/own/log", false),
+        ("missed-by-command", "pactfs cat /missed-by-command/x; mkdir $D", true),
+        ("made-by-command", "cat $D/x; pactfs mkdir /made-by-command", true),
         ("missed-by-mount", "mkdir -p $D; cat $D/x || true", true),
-        ("tidied", "pactfs mkdir -p /tidied/own; pactfs ls /old; ls $PACTFS_MOUNT/old; rm -r $PACTFS_MOUNT/old", false),
+        ("tidied", "mkdir -p $D/own; pactfs ls /old; ls $PACTFS_MOUNT/old; rm -r $PACTFS_MOUNT/old", false),
     ] {
         let map = format!("map = {{ mount = true, command = 'D=$PACTFS_MOUNT/{name}; {command}' }}");
         let run = format!("pactfs job run {}", rig.spec(name, "/in", &map));
