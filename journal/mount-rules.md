@@ -17,9 +17,9 @@ The mount now reads those three facts from `/proc` (`processes.rs`). It never wr
 |---|---|
 | Never reload beneath any lock | Not built. A program that holds one record's lock and takes another's would fail whenever another mount had written any record. |
 | Reload only if the other writer held a lock | Not built. A version does not say how it was written, so this needs a new stored field for each file. |
-| Compare the locked bytes in both versions | Chosen. A lock that reaches past the end stands for the whole file. So do SQLite's, which lie within a database of over 1 GiB. |
+| Compare the locked bytes in both versions | Chosen. A lock on over 64 MiB stands for the whole file, and so do SQLite's. At first any lock past the end did too, which [stopped sound programs](bugs/presence-lock-fails-record-locks.md). |
 
-A program that lets one byte within its file stand for all of it, and takes a second lock after a transaction has written elsewhere, is still reloaded. On a disk it would see that write too.
+A program that lets one byte stand for its whole file, and takes a second lock after a transaction has written elsewhere, is still reloaded. On a disk it would see that write too.
 
 ## Mappings and the lease
 

@@ -6,7 +6,7 @@
 
 **Fix.** The lock table records which open files each owner has relied on, and for which ranges. A reload that would change such a range is refused. The owner gets `ESTALE`, and other owners wait. [Why ranges are compared](../mount-rules.md#what-a-lock-guards).
 
-**Cost.** A program that keeps a lock on the whole file, or past its end, and takes a second kind of lock to see others' writes, now gets `ESTALE`. Range locks are compared by reading both versions.
+**Cost.** A program that keeps a lock while a client without one changes those bytes must unlock before it can lock again. Range locks are compared by reading both versions.
 
 **Test.** `mount::under_locks::sqlite_does_not_overwrite_a_transactions_row`, `no_lock_changes_what_an_earlier_one_guards` and `a_lock_on_a_record_guards_only_that`.
 

@@ -147,6 +147,9 @@ impl Tree {
                 }
                 ErrorKind::NotFound if node.state.lock().give_up_log() => return Ok(()),
                 ErrorKind::Exists | ErrorKind::NotFound => {
+                    if error.kind == ErrorKind::NotFound {
+                        node.state.lock().note_gone();
+                    }
                     tracing::warn!("another client has changed or removed {}", describe(node));
                     return Err(self.lose_to(node, FuseError::STALE));
                 }

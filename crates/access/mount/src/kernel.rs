@@ -586,7 +586,7 @@ impl KernelRequests {
     pub async fn flush(&self, request: &Call, handle: FileHandle, owner: LockOwner) -> Result<()> {
         let Ok(file) = self.tree.file(handle) else { return Ok(()) };
         let flushed = match file.access.write {
-            true if self.tree.awaits_first_write(&file, request.thread).await => Ok(()),
+            true if self.tree.awaits_first_write(&file).await => Ok(()),
             true if self.tree.is_written_behind(&file) => file.node.state.lock().check_no_loss(),
             true => self.tree.flush(&file.node, Some(request.thread)).await,
             false => Ok(()),

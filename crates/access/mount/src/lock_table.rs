@@ -68,6 +68,13 @@ impl Table {
         self.0.entry(owner).and_modify(|owned| owned.covered.clear());
     }
 
+    /// A process that takes `fcntl` locks beside its `flock` goes by those for what it reads.
+    pub fn uncover_flocks(&mut self, process: u32) {
+        let flocks =
+            self.0.iter_mut().filter(|(owner, it)| owner.kind == LockKind::Flock && it.taking.process == process);
+        flocks.for_each(|(_, owned)| owned.covered.clear());
+    }
+
     /// The ranges on which owners rely, through any of these open files.
     pub fn relied_on(&self, files: &[FileHandle]) -> Vec<(Owner, Range<u64>)> {
         let of_owner = |(&owner, owned): (&Owner, &Owned)| {
@@ -81,8 +88,8 @@ impl Table {
         self.0.values().any(|owned| owned.is_exclusive.iter().any(|(_, &it)| it))
     }
 
-    pub fn is_locked_at(&self, offset: u64) -> bool {
-        self.0.values().any(|owned| owned.is_exclusive.contains_key(&offset))
+    pub fn processes_at(&self, offset: u64) -> Vec<u32> {
+        self.0.values().filter(|owned| owned.is_exclusive.contains_key(&offset)).map(|it| it.taking.process).collect()
     }
 
     /// Whether the owner has a lock in the range, and if so whether that is exclusive.

@@ -42,8 +42,8 @@ impl Tree {
         Some(fences.swap_remove(place).holder)
     }
 
-    /// A write in place names the version that it replaces. An append names none, so only its lock can keep it from coming late.
-    pub async fn fence_of_append(&self, file: &OpenFile, thread: u32) -> Option<LockHolder> {
+    /// As `fence_of`, and remembered for the next write.
+    pub async fn fence_of_writer(&self, file: &OpenFile, thread: u32) -> Option<LockHolder> {
         let (asked, (answered, known)) = ((thread, self.fences.changes()), file.fence.lock().clone());
         if asked == answered {
             return known;
@@ -128,6 +128,10 @@ impl Tree {
         };
         let (is_fenced, is_lockers, has_writers) = {
             let state = node.state.lock();
+            if state.stat.links == 0 {
+                // The lock's next holder misses nothing.
+                return Ok(());
+            }
             (state.layers().any(|it| it.fence.is_some()), state.last_writer == taking.thread, state.has_writers())
         };
         // They must not commit once another may have had the lock.

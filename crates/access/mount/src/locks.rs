@@ -23,7 +23,7 @@ use crate::opener::Stance;
 use crate::reloading::Obstacle;
 use crate::tenants::Grip;
 use crate::tree::{Tree, describe};
-use crate::wal::database_of;
+use crate::wal::{CONNECTED_BYTE, database_of};
 
 pub const WHOLE_FILE: Range<u64> = 0..u64::MAX;
 /// Between tries for a lock that another mount holds. It doubles each time.
@@ -84,26 +84,28 @@ impl Tree {
         self.check_not_ended()?;
         if covered.is_some() {
             self.note_inherited_readers(node, process).await?;
+            locks.table.lock().uncover_flocks(process);
         }
         self.enlist_lockers(asked.file, covered);
         match (asked.held(), is_exclusive) {
             (Some(true), false) => self.commit_under_lock(asked, true).await?,
-            // Linux ends a shared `flock` before it gives the exclusive one, and this descriptor can undo nothing.
-            (Some(false), true) if covered.is_none() && !asked.file.access.write => {
+            // Linux ends a shared `flock` before it gives the exclusive one, and this descriptor can overwrite nothing.
+            (Some(false), true) if covered.is_none() && !asked.file.writes_in_place() => {
                 locks.table.lock().uncover(asked.owner())
             }
             _ => {}
         }
-        let database = database_of(node, &asked.range).filter(|_| asked.held().is_none());
+        let database = database_of(node, &asked.range).filter(|_| asked.held().is_none() && !self.is_transaction);
+        let connects = database.is_some() && asked.range.start == CONNECTED_BYTE;
         loop {
-            if database.is_some() && !locks.table.lock().is_locked_at(asked.range.start) {
+            if connects && locks.table.lock().processes_at(CONNECTED_BYTE).is_empty() {
                 self.acquire(request, asked, true, taking, waits).await?;
             }
             let mut kept = self.acquire(request, asked, is_exclusive, taking, waits).await?;
             let mut caught_up = self.catch_up(asked.file, covered, &[asked.owner()], false).await;
             if let Some(database) = &database {
                 kept.clear();
-                caught_up = self.catch_up_database(database, process).await.and(caught_up);
+                caught_up = self.admit_to_database(database, node, process, connects).await.and(caught_up);
             }
             let obstacle = match caught_up.transpose() {
                 None => break,
@@ -251,7 +253,10 @@ impl Tree {
         let taking = asked.file.node.shared.locks.table.lock().taking(asked.owner());
         let own = if whole_file { self.commit_versions(&asked.file.node).await } else { Ok(()) };
         let Some(taking) = taking.filter(|_| !self.is_transaction) else { return own };
-        own.and(self.commit_users_writes(asked.file, taking, whole_file).await)
+        let others = self.commit_users_writes(asked.file, taking, whole_file).await;
+        // A lock on a part of a file answers only for that file. SQLite has committed by now, and must not hear otherwise.
+        let reaches_end = asked.file.node.shared.locks.table.lock().held(asked.owner(), &(i64::MAX as u64..u64::MAX));
+        if reaches_end.is_some() { own.and(others) } else { own }
     }
 
     async fn commit_versions(self: &Arc<Self>, node: &Node) -> Result<()> {

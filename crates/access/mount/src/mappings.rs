@@ -41,12 +41,12 @@ impl Tree {
         self.door.visit(node, Errand::Purge).await.is_ok()
     }
 
-    /// In doubt it is.
+    /// In doubt it is. One that is read-only counts, since `mprotect` can change that.
     async fn is_mapped(&self, node: &Node, storers: &[Opener]) -> bool {
         let Some(mut openers) = storers.iter().map(|it| it.process).collect::<Option<Vec<_>>>() else { return true };
         openers.dedup();
         let shown = self.door.kernel_file(node.inode);
-        inspect(move || openers.into_iter().flat_map(with_heirs).any(|it| shown.may_be_mapped_by(it))).await
+        inspect(move || openers.into_iter().flat_map(with_heirs).any(|it| shown.may_be_mapped_by(it, false))).await
             != Some(false)
     }
 
@@ -59,7 +59,7 @@ impl Tree {
         };
         let shown = may_be.then(|| self.door.kernel_file(file.node.inode));
         if let Some(shown) = shown {
-            inspect(move || shown.may_be_mapped_by(thread)).await != Some(false)
+            inspect(move || shown.may_be_mapped_by(thread, true)).await != Some(false)
         } else {
             false
         }

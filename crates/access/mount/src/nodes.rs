@@ -107,7 +107,7 @@ impl Link {
         Name { folder: self.folder.number, name: self.name.clone() }
     }
 
-    fn is(&self, other: &Self) -> bool {
+    pub fn is(&self, other: &Self) -> bool {
         Arc::ptr_eq(&self.folder, &other.folder) && self.name == other.name
     }
 }

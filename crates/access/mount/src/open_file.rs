@@ -9,7 +9,7 @@ use pactfs_client::LockHolder;
 use parking_lot::Mutex;
 
 use crate::fault::{FuseError, Result};
-use crate::nodes::Node;
+use crate::nodes::{Link, Node};
 use crate::opener::{Opener, Stance};
 use crate::read_ahead::ReadAhead;
 use crate::state::Base;
@@ -17,6 +17,7 @@ use crate::state::Base;
 pub struct OpenFile {
     pub opener: Opener,
     pub node: Arc<Node>,
+    opened_as: Option<Link>,
     /// With the base that it reads.
     pub read_ahead: Mutex<(Weak<Base>, ReadAhead)>,
     /// The fence of the thread that last appended, with that thread and the fences' count of changes.
@@ -39,10 +40,12 @@ impl Deref for OpenFile {
 
 impl OpenFile {
     pub fn new(opener: Opener, node: Arc<Node>, resizings: u64) -> Arc<Self> {
+        let opened_as = node.names().into_iter().next();
         let (read_ahead, fence, has_failed_to_close, lock_owners) = Default::default();
         Arc::new(Self {
             opener,
             node,
+            opened_as,
             read_ahead,
             fence,
             resizings: Some(resizings).into(),
@@ -55,6 +58,10 @@ impl OpenFile {
     pub fn has_missed_a_size(&self) -> bool {
         let at_open = self.resizings.lock().take();
         at_open.is_some_and(|at_open| at_open != self.node.state.lock().resizings)
+    }
+
+    pub fn was_opened_as(&self, link: &Link) -> bool {
+        self.opened_as.as_ref().is_some_and(|own| own.is(link))
     }
 
     pub fn check_not_overtaken(&self) -> Result<()> {

@@ -18,7 +18,7 @@ use crate::names::Made;
 use crate::nodes::{Link, Node};
 use crate::open_file::OpenFile;
 use crate::opener::{Opener, Opening, Stance};
-use crate::processes::{inspect, is_thread_of};
+use crate::processes::inspect;
 use crate::state::{Base, Verdict};
 use crate::stats::{last_stat, stat_op};
 use crate::tenants::{Grip, Tenant};
@@ -325,16 +325,14 @@ impl Tree {
     }
 
     /// For a `close`. A shell's `>` empties a file, copies the descriptor and closes the first, all before anything is written.
-    /// The truncation then waits for the writes, as it would with one descriptor.
-    pub async fn awaits_first_write(&self, file: &OpenFile, thread: u32) -> bool {
+    /// The truncation then waits for the writes, for as long as the opener has a descriptor.
+    pub async fn awaits_first_write(&self, file: &OpenFile) -> bool {
         let is_only_emptied = file.node.state.lock().is_only_emptied();
-        let open_files = || self.versions_of(&file.node).iter().map(|it| it.state.lock().files.len()).sum::<usize>();
+        let writers_of = |node: &Arc<Node>| node.state.lock().files.iter().filter(|it| it.access.write).count();
+        let Some(opener) = file.process.filter(|_| is_only_emptied && !self.is_transaction) else { return false };
         let shown = self.door.kernel_file(file.node.inode);
-        is_only_emptied
-            && !self.is_transaction
-            && file.process.is_some_and(|process| is_thread_of(process, thread))
-            && open_files() == 1
-            && inspect(move || !shown.descriptors_in(thread).is_empty()).await == Some(true)
+        self.versions_of(&file.node).iter().map(writers_of).sum::<usize>() == 1
+            && inspect(move || shown.descriptors_in(opener).iter().any(|it| it.access().1)).await == Some(true)
     }
 
     /// Undoes an open that the kernel has yet to hear of, and fails with `fault`.

@@ -34,11 +34,11 @@ impl KernelFile {
         descriptors_of(process).filter(|&(_, device, number)| self.is(device, number)).map(|it| it.0).collect()
     }
 
-    /// Whether the process has a shared, writable mapping of it, or hides its mappings. It may block.
-    pub fn may_be_mapped_by(self, process: u32) -> bool {
+    /// Whether the process has a shared mapping of it, which may have to be `writable`, or hides its mappings. It may block.
+    pub fn may_be_mapped_by(self, process: u32, writable: bool) -> bool {
         let is_meant = |line: &str| {
             let mut fields = line.split_ascii_whitespace();
-            fields.nth(1).filter(|rights| rights.contains('w') && rights.contains('s'))?;
+            fields.nth(1).filter(|rights| (rights.contains('w') || !writable) && rights.contains('s'))?;
             let (major, minor) = fields.nth(1)?.split_once(':')?;
             let device = (u32::from_str_radix(major, 16).ok()?, u32::from_str_radix(minor, 16).ok()?);
             Some(self.is(device, fields.next()?.parse().ok()?))
@@ -147,7 +147,13 @@ pub fn with_heirs(process: u32) -> impl Iterator<Item = u32> {
         if !has_exited(process) {
             let parents = FxHashMap::from_iter(all.iter().filter_map(|&it| Some((it, status(it, ["PPid:"])?[0]))));
             let ancestors = |heir: &u32| std::iter::successors(parents.get(heir), |it| parents.get(it));
-            all.retain(|heir| ancestors(heir).take(LINEAGE_MAX).any(|&it| it == process));
+            let descends = |heir: &u32, from: &u32| ancestors(heir).take(LINEAGE_MAX).any(|it| it == from);
+            let name = |process: u32| fs::read(format!("/proc/{process}/comm")).ok();
+            // An orphan has passed to one of its ancestors. If it has kept a mapping it still runs the same program.
+            let may_be_orphan = |it: &u32| {
+                parents.get(it).is_some_and(|parent| descends(&process, parent)) && name(*it) == name(process)
+            };
+            all.retain(|it| descends(it, &process) || may_be_orphan(it));
         }
         all
     });

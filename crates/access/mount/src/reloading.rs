@@ -3,7 +3,7 @@
 //!
 //! Nor may it change what an earlier lock still guards, since that lock's owner relies on what it has read. The check of the
 //! version at its commit is then all that keeps it from undoing the write of a client that ignores locks, as transactions do.
-//! A lock on some of the file's bytes guards those. One that reaches past the end guards the whole file.
+//! A lock on some of the file's bytes guards those.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -64,10 +64,8 @@ impl Node {
         };
         let mut disturbed = Vec::new();
         for (owner, range) in self.relied_on() {
-            let is_of_bytes = |own: &&Arc<Base>| {
-                range.end <= own.size().min(newest.size())
-                    && range.end - range.start <= COMPARED_BYTES_MAX
-                    && !SQLITE_LOCK_BYTES.contains(&range.start)
+            let is_of_bytes = |_: &&Arc<Base>| {
+                range.end - range.start <= COMPARED_BYTES_MAX && !SQLITE_LOCK_BYTES.contains(&range.start)
             };
             match own.as_ref().filter(is_of_bytes) {
                 Some(own) if own.read(range.clone()).await? == newest.read(range).await? => {}
@@ -230,7 +228,9 @@ impl Tree {
         })?;
         // Until now it had the old size, so a `stat` by name was not to find it.
         let _turn = node.shared.turn.lock().await;
-        if has_asked && !node.state.lock().is_diverged {
+        // Nor does it take the place of one that is in use under a lock, whose pages later programs may have to share.
+        let is_in_use = |other: &Arc<Node>| !other.relied_on().is_empty() && !other.state.lock().is_retired;
+        if has_asked && !self.versions_of(node).iter().any(is_in_use) && !node.state.lock().is_diverged {
             self.make_current(node);
         }
         Ok(Reload::Done)

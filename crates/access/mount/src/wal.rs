@@ -1,8 +1,8 @@
 //! SQLite's WAL mode, which one mount at a time may use on a database.
 //!
-//! Its connections share an index by mapping the file `NAME-shm`, and read that without a lock, so they must share pages. Each
-//! holds a lock on one byte of it for as long as it is connected. The first of a mount gets that lock only if no other mount has
-//! it. SQLite locks neither the log nor, again, the database, so that lock brings those up to date too.
+//! Its connections share an index by mapping the file `NAME-shm`, and read that, the log and the database without locking them.
+//! So they must share the pages of all three. Each holds a lock on one byte of the index for as long as it is connected. The
+//! first of a mount gets that lock only if no other mount has it, and it brings the log and the database up to date too.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -15,28 +15,53 @@ use crate::reloading::Obstacle;
 use crate::tree::Tree;
 
 /// SQLite calls it the dead man's switch.
-const CONNECTED_BYTE: Range<u64> = 128..129;
+pub const CONNECTED_BYTE: u64 = 128;
+const FIRST_LOCK_BYTE: u64 = 120;
 
-/// The database to which a lock of this range connects, if it is such a lock.
+/// The database whose index this node is, if SQLite would lock that range of it.
 pub fn database_of(node: &Node, range: &Range<u64>) -> Option<Link> {
-    let Link { folder, name } = (*range == CONNECTED_BYTE).then(|| node.names())?.into_iter().next()?;
+    let is_sqlites = range.start >= FIRST_LOCK_BYTE && range.end <= CONNECTED_BYTE + 1;
+    let Link { folder, name } = is_sqlites.then(|| node.names())?.into_iter().next()?;
     Some(Link { folder, name: name.strip_suffix("-shm")?.to_owned() })
 }
 
 impl Tree {
-    /// The process has opened both while another mount may have been writing them.
-    pub async fn catch_up_database(self: &Arc<Self>, database: &Link, process: u32) -> Result<()> {
-        for link in [database.clone(), Link { name: format!("{}-wal", database.name), ..database.clone() }] {
-            let Some(node) = self.nodes.lock().at(&link) else { continue };
-            let reader = self.versions_of(&node).iter().find_map(|version| {
-                version.state.lock().files.iter().find(|file| file.is_reader_in(process)).map(|file| file.handle)
-            });
-            let Some(file) = reader.and_then(|handle| self.file(handle).ok()) else { continue };
-            let owners = node.shared.locks.table.lock().fcntl_owners(process);
-            match self.catch_up(&file, Some(process), &owners, false).await? {
-                Some(Obstacle::Reader(_)) => return Err(FuseError(Errno::EAGAIN)),
-                Some(Obstacle::Locks(..)) => return Err(FuseError::STALE),
-                None => {}
+    /// For a lock on the `index`, by which the process `connects` or else begins a transaction. It may have opened the other
+    /// files while another mount was writing them.
+    pub async fn admit_to_database(
+        self: &Arc<Self>,
+        database: &Link,
+        index: &Node,
+        process: u32,
+        connects: bool,
+    ) -> Result<()> {
+        // As it has if its connections have lost their locks.
+        index.state.lock().check_no_loss()?;
+        let connected = index.shared.locks.table.lock().processes_at(CONNECTED_BYTE);
+        for ending in ["", "-wal", "-shm"] {
+            let link = Link { name: format!("{}{ending}", database.name), ..database.clone() };
+            let mut files =
+                Vec::from_iter(self.open_files.lock().values().filter(|it| it.was_opened_as(&link)).cloned());
+            files.retain(|file| connected.iter().any(|&other| file.is_reader_in(other)));
+            let Some(own) = files.iter().find(|file| file.is_reader_in(process)) else { continue };
+            let is_apart = files.iter().any(|other| other.node.number != own.node.number);
+            if connects && !is_apart {
+                let owners = own.node.shared.locks.table.lock().fcntl_owners(process);
+                match self.catch_up(own, Some(process), &owners, false).await? {
+                    Some(Obstacle::Reader(_)) => return Err(FuseError(Errno::EAGAIN)),
+                    Some(Obstacle::Locks(..)) => return Err(FuseError::STALE),
+                    None => {}
+                }
+            }
+            // One that is connected already must not fail for another that is just being refused.
+            let is_split =
+                files.iter().any(|other| other.is_reader_in(process) && other.node.number != own.node.number);
+            if is_split || (connects && (is_apart || own.node.state.lock().stat.links == 0)) {
+                tracing::warn!(
+                    "process {process} has an outdated {} open, and must connect to that database again",
+                    link.name
+                );
+                return Err(FuseError::STALE);
             }
         }
         Ok(())

@@ -95,7 +95,17 @@ impl Tree {
         let fence = match &edit {
             Edit::Write { offset, data, appends: true, thread } => {
                 self.admit_append(node, *thread, *offset..offset + data.len() as u64).await?;
-                self.fence_of_append(file, *thread).await
+                self.fence_of_writer(file, *thread).await
+            }
+            // Its commit names the version that it replaces, so it needs the lock only to begin.
+            Edit::Write { thread, .. } if node.state.lock().open.is_none() => {
+                if let Some(fence) = self.fence_of_writer(file, *thread).await
+                    && fence.has_expired().await
+                {
+                    tracing::warn!("{} may not be written by a program that has lost its lock", describe(node));
+                    return Err(FuseError::IO);
+                }
+                self.wait_for_room(node).await.map(|()| None)?
             }
             _ => self.wait_for_room(node).await.map(|()| None)?,
         };

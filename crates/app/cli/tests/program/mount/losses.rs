@@ -126,3 +126,21 @@ fn a_name_that_is_trusted_misdirects_no_change() {
     let Some(said) = said_on_two_mounts(&["--max-age", "600s"], program) else { return };
     assert_eq!(said, "made new\n");
 }
+
+#[test]
+fn a_mapping_keeps_the_lease_if_an_orphan_has_it_or_it_could_be_made_writable() {
+    let program = r#"
+        def write():
+            return attempt(lambda: open("here/f", "r+b", 0).write(b"2"))
+        with open("there/f", "r+b") as file, mmap.mmap(file.fileno(), 1, prot=mmap.PROT_READ):
+            print(write(), flush=True)
+        with open("there/f", "r+b") as file, mmap.mmap(file.fileno(), 1):
+            ended, living = os.pipe()
+            if not os.fork():
+                os.fork() or os.close(living) or os.read(ended, 1)
+                os._exit(0)
+            os.wait()
+        print(write())"#;
+    let Some(said) = said_on_two_mounts(&["--timeout", "5s"], program) else { return };
+    assert_eq!(said, "EBUSY\nEBUSY\n");
+}

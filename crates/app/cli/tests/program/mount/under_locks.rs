@@ -80,8 +80,8 @@ fn one_mount_at_a_time_uses_a_database_in_wal_mode() {
 #[test]
 fn all_who_share_a_lock_that_was_lost_are_fenced() {
     let program = r#"
-        work = "exec 3>> log$0; echo; read _; echo 1 > f && echo wrote; chmod 600 f && echo changed; echo late | cat >&3 && echo appended"
-        ways = ['flock a sh -c "$0" a', 'exec 9> b; flock 9; bash -c "$0" b', 'exec 9> c 4<&0; flock 9; bash -c "$0" c <&4 &']
+        work = "exec 3>> log$0 5> log${0^}; echo; read _; echo 1 > f && echo wrote; chmod 600 f && echo changed; echo late | cat >&3 && echo appended; echo late >&5 && echo overwrote"
+        ways = ['flock a bash -c "$0" a', 'exec 9> b; flock 9; bash -c "$0" b', 'exec 9> c 4<&0; flock 9; bash -c "$0" c <&4 &']
         users = [subprocess.Popen(["bash", "-c", way, work], cwd="here", stdin=-1, stdout=-1) for way in ways]
         [user.stdout.readline() for user in users]
         os.kill(HERE, signal.SIGSTOP)
@@ -149,4 +149,63 @@ fn commands_under_a_lock_on_a_folder_take_turns() {
         print(*[adder.wait() for adder in adders], int(open("there/f").read()))"#;
     let Some(said) = said_on_two_mounts(&[], program) else { return };
     assert_eq!(said, "0 0 0 0 50\n");
+}
+
+#[test]
+fn a_lock_that_only_marks_a_file_as_in_use_hinders_no_other() {
+    let program = r#"
+        for name, mark in ("byte", lambda it: fcntl.lockf(it, fcntl.LOCK_SH, 1, 99)), ("flock", lambda it: fcntl.flock(it, fcntl.LOCK_SH)):
+            open(f"here/{name}", "w").write("0")
+            mark(file := os.open(f"here/{name}", os.O_RDWR))
+            open(f"there/{name}", "r+").write("1")
+            print(attempt(fcntl.lockf, file, fcntl.LOCK_EX, 1, 0), os.read(file, 1))
+        fcntl.flock(log := open("here/f", "a+b", 0), fcntl.LOCK_SH)
+        open("there/f", "a").write("1")
+        log.write(b"2")
+        print(attempt(fcntl.flock, log, fcntl.LOCK_EX), attempt(os.pread, log.fileno(), 9, 0))"#;
+    let Some(said) = said_on_two_mounts(&[], program) else { return };
+    assert_eq!(said, "None b'1'\nNone b'1'\nNone b'012'\n");
+}
+
+#[test]
+fn a_log_that_has_been_removed_fails_no_commit_of_sqlites() {
+    let program = r#"
+        import sqlite3
+        db, log = sqlite3.connect("here/db", isolation_level=None), open("here/log", "ab", 0)
+        os.unlink("there/log")
+        db.execute("begin"), db.execute("create table rows as select 1")
+        log.write(b"made")
+        db.execute("commit")
+        print(*sqlite3.connect("there/db").execute("select * from rows"), attempt(log.close))"#;
+    let Some(said) = said_on_two_mounts(&[], program) else { return };
+    assert_eq!(said, "(1,) ESTALE\n");
+}
+
+#[test]
+fn a_wal_connection_that_shares_no_pages_with_the_others_is_refused() {
+    let program = r#"
+        import sqlite3
+        def tried(db):
+            try: return db.execute("select count(*) from rows").fetchall()
+            except sqlite3.OperationalError: return "refused"
+        connect = "import sqlite3, sys; db = sqlite3.connect(sys.argv[1]); db.executescript(sys.argv[2]); print(flush=True); sys.stdin.read(); db.close()"
+        def connected(folder, statements):
+            (child := subprocess.Popen([sys.executable, "-c", connect, f"{folder}/db", statements], stdin=-1, stdout=-1)).stdout.readline()
+            return child
+        early = sqlite3.connect("here/db")
+        connected("there", "pragma journal_mode = wal; create table rows (n)").communicate()
+        other = connected("here", "insert into rows values (1)")
+        print(tried(early), early.close(), tried(late := sqlite3.connect("here/db")))
+        other.communicate()
+        # Nor does one go on that has lost its locks.
+        waiter = subprocess.Popen(["sh", "-c", 'read _; flock there/f "$@"', "sh", sys.executable, "-c", connect, "there/db", "delete from rows"], stdin=-1, stdout=-1)
+        fcntl.flock(held := open("here/f"), fcntl.LOCK_SH)
+        os.kill(HERE, signal.SIGSTOP)
+        try:
+            waiter.communicate(b"\n")
+        finally:
+            os.kill(HERE, signal.SIGCONT)
+        print(waiter.returncode, tried(late), tried(late))"#;
+    let Some(said) = said_on_two_mounts(&[], program) else { return };
+    assert_eq!(said, "refused None [(1,)]\n0 refused refused\n");
 }

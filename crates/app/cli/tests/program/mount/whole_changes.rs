@@ -53,7 +53,7 @@ fn a_seek_does_not_stop_within_a_large_append() {
 #[test]
 fn neither_a_shell_nor_cp_shows_a_file_empty_while_it_rewrites_it() {
     let program = r#"
-        script = "echo 1 > g; for n in $(seq 30); do echo $n > f; cp g f; done"
+        script = "echo 1 > g; for n in $(seq 30); do echo $n > f; cp g f; { m=$(echo $n); echo $m; } 3< f > f; done"
         writer, sizes = subprocess.Popen(["bash", "-ec", script], cwd="here"), {1}
         while writer.poll() is None:
             sizes.add(len(open("there/f").read()))
