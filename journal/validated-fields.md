@@ -31,6 +31,11 @@ The folders above a file's names are noted only once the transaction writes, so 
 
 `Op::Revalidate` gives a size that is not validated. Only the client's cache uses it, and it reports what it served with `HasRead`.
 
+## What it costs old clients
+
+A mount, `du` or `ls -l` of 0.4.0 sends `Op::Stat`, just as its `stat --json` does. An independent test showed that against a new coordinator these conflict with any write to the file.
+The coordinator cannot tell them apart, and the alternative is the lost update, so they conflict until they are upgraded.
+
 ## Tests that changed
 
 Three tests of the namespace asserted that a `stat` does not conflict with an overwrite or a link. They now make the same assertion of a caller that asks only for the size.
@@ -40,3 +45,4 @@ Three tests of the namespace asserted that a `stat` does not conflict with an ov
 Its recorder now plays [duels](../verify/faults/load/duels.py) over the version and the count of links, through `batch`, `run` and a transaction's mount.
 With `--minutes 0.7 --seed 1`, release 0.4.0 let both sides commit in all 28 duels, and the run failed. With the fix, one side lost in each of 25.
 The time of access is not duelled over, and the second recorder plays no duels.
+One test of the program asserted the same of a link, and now asserts the conflict. The recorded folders' answers are compared without the part of a folder's version that told of its names.

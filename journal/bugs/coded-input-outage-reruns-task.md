@@ -10,4 +10,6 @@
 
 **Test.** `coding::a_task_waits_for_the_holders_of_a_coded_block`.
 
+**Missed at first.** An independent test of the fix paused the holders. The others then gave no answer in time, which now counts as the outage too.
+
 **Found by.** An independent test of blocks, on `caa620de`.

@@ -14,4 +14,6 @@ We did not bound the depth at `mkdir` and `mv`: that needs each tree's height, a
 
 **Test.** `depth::each_step_of_totalling_a_deep_tree_is_bounded_and_no_wrong_total_is_told`, in the namespace.
 
+**Missed at first.** An independent test of the fix held another user up for 30 s with 300 one-byte appends to a deep file, through a hard link. Such commits now count as long ones, of which a user has one at a time. `depth::a_small_change_to_a_deep_file_is_known_to_take_long` tests that.
+
 **Found by.** An independent test of transactions, on `caa620de`.

@@ -10,4 +10,6 @@
 
 **Test.** `last_machine.rs`, in the block manager's scenarios.
 
+**Missed at first.** An independent test of the fix lost data in the same way with one machine drained, since that was not counted among the three. A machine now counts until it is forgotten, so draining dead machines no longer lets writes go on: forgetting them does.
+
 **Found by.** An independent test of blocks, on `caa620de`.

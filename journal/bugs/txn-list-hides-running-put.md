@@ -10,4 +10,6 @@
 
 **Test.** `streams::a_put_that_is_under_way_is_listed_as_an_open_transaction_through_a_failover`.
 
+**Missed at first.** An independent test of the fix paused the writer before its first renewal, and replaced the coordinator. A transaction is now also noted when a datanode reports its blocks.
+
 **Found by.** An independent test of blocks, on `caa620de`.

@@ -648,7 +648,9 @@ impl Stat {
     pub fn version(&self) -> String {
         let (changed, by) =
             if self.kind == Kind::Dir { (0, self.inode.txn) } else { (self.changed.0, self.changed_by) };
-        format!("{}-{changed}-{by}", self.inode)
+        // The time tells the edits of this transaction from as many of another.
+        let own_edits = if self.edits == 0 { String::new() } else { format!("-{}-{}", self.edits, self.ctime_ns) };
+        format!("{}-{changed}-{by}{own_edits}", self.inode)
     }
 }
 

@@ -137,7 +137,7 @@ pub fn check_takers(registry: &DatanodeTable) -> Result<(), Refusal> {
     Err(if !registry.are_enough(in_service.clone()) {
         let count = usize::from(in_service.count() > 0);
         Refusal::Busy(format!(
-            "a write needs {needed} in service, and there are {count}; start the others, or drain them"
+            "a write needs {needed} in service, and there are {count}; start or undrain the others, or forget them"
         ))
     } else if let Some(dispute) = registry.all().find_map(Datanode::dispute) {
         Refusal::Busy(format!("a write needs {needed} that take copies, and {dispute}"))

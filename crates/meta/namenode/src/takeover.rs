@@ -186,7 +186,10 @@ impl pactfs_block_manager::Coordinator for ForBlockManager {
     fn has_ended(&self, txn: TxnId) -> bool {
         let Some(this) = self.coordinator.upgrade() else { return false };
         // "No" is always safe, and for a session that is open it needs no row decoded.
-        if this.sessions.get(txn.session).is_some_and(|session| session.allows(txn.seq)) && !this.has_outcome(txn) {
+        if let Some(session) = this.sessions.get(txn.session).filter(|it| it.allows(txn.seq) && !this.has_outcome(txn))
+        {
+            // A datanode has its blocks, which may be all that this reign ever hears of a paused writer.
+            session.note_upload(txn.seq, this.host.now());
             return false;
         }
         let ended = txn_table::has_ended(ReadView::newest(&this.store), txn);

@@ -38,6 +38,8 @@ const EXTENTS_REPLACED_MAX: usize = 200_000;
 
 /// Scanning this many takes about a millisecond.
 const BRIEF_EXTENTS_MAX: usize = 2048;
+/// So does changing the totals of this many.
+const BRIEF_FOLDERS_MAX: usize = 256;
 
 /// If a file's other names take more work than this to rule out, the count that its transaction made is relied on.
 const CENSUS_WORK_MAX: usize = 512;
@@ -107,7 +109,7 @@ impl Draft {
         Ok(())
     }
 
-    /// Whether validating and committing this would scan many extents, which a request of a few bytes can ask for.
+    /// Whether validating and committing this would scan many extents or folders, which a request of a few bytes can ask for.
     pub fn would_take_long(&self, transaction: &Transaction) -> bool {
         let edited = transaction.contents().filter(|&(file, _)| !transaction.made(file));
         let holes = edited.flat_map(|(file, content)| {
@@ -117,7 +119,9 @@ impl Draft {
             holes.into_iter().map(move |hole| (file, hole))
         });
         let replaced = holes.flat_map(|(file, hole)| self.newest_extents(file, hole));
+        let touched = transaction.writes.touches.keys().copied().filter(|&inode| !transaction.made(inode));
         transaction.loans().next().is_some()
+            || self.totals_above(touched).nth(BRIEF_FOLDERS_MAX).is_some()
             || transaction.extents_to_check(self).chain(replaced).nth(BRIEF_EXTENTS_MAX).is_some()
     }
 

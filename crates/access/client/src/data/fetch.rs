@@ -486,6 +486,7 @@ impl BlockFetch<'_> {
         let GetCall { peer, spans, asked_at, is_in_crowd, .. } = &self.gets[get];
         // A call lasts this long only while bytes are crossing.
         let has_queued = self.cluster.host.now() - *asked_at > self.cluster.options.datanode_timeout;
+        let waits_out = self.cluster.options.outages.is_some();
         let not_now = |why: &dyn fmt::Display| Err(BlockMiss::NotNow(format!("datanode {}: {why}", peer.name)));
         if let Ok((Response::Ranges { used_disk: true, .. }, _)) = answer {
             self.runs.note_disk_used(self.cluster.host.now());
@@ -517,13 +518,13 @@ impl BlockFetch<'_> {
                     // That says nothing of the copy, which will be tried again.
                     Err(BlockMiss::NoGoodCopy)
                 }
-                Ok(Err(Refusal::Busy)) if self.cluster.options.outages.is_some() && span.lacks_decoders() => {
+                Ok(Err(Refusal::Busy)) | Err(_)
+                    if waits_out && span.decoders.contains(&peer.name) && span.lacks_decoders() =>
+                {
                     Err(BlockMiss::Outage)
                 }
                 Ok(Err(refusal)) => not_now(refusal),
-                Err(_) if self.cluster.options.outages.is_some() && span.unlikely.contains(&peer.name) => {
-                    Err(BlockMiss::Outage)
-                }
+                Err(_) if waits_out && span.unlikely.contains(&peer.name) => Err(BlockMiss::Outage),
                 Err(why) => not_now(why),
             };
             span.calls_running -= 1;

@@ -431,7 +431,7 @@ impl World {
                 Ok(Answer::Done)
             }
             Op::Locate { path, offset, length } => Ok(Answer::Located(self.locate(path, *offset, *length, bearer))),
-            Op::Stat { path, .. } => Err(Error::not_found(path.as_str())),
+            Op::Stat { path, .. } | Op::StatFields { path, .. } => Err(Error::not_found(path.as_str())),
             _ => Ok(Answer::Done),
         });
         answers.collect()

@@ -133,6 +133,15 @@ fn a_block_is_not_called_corrupt_while_datanodes_that_were_written_off_have_its_
 
 #[test]
 fn a_task_waits_for_the_holders_of_a_coded_block() {
+    task_outwaits_holders("kill", "start");
+}
+
+#[test]
+fn it_does_so_for_paused_ones_too() {
+    task_outwaits_holders("pause", "resume");
+}
+
+fn task_outwaits_holders(leave: &str, come_back: &str) {
     let layout = Layout { block_bytes: BLOCK_BYTES as u32, copies: 3 };
     let shape =
         ClusterShape { datanodes: 15, racks: NonZeroU32::new(15), layout, schedulers: 1, workers: 1, ..small() };
@@ -146,10 +155,10 @@ fn a_task_waits_for_the_holders_of_a_coded_block() {
         pactfs job submit job.toml"#);
     eventually("the task has started", || cluster.scratch().join("starts").exists());
     let away = &fragment_holders(&cluster)[..5];
-    away.iter().for_each(|name| cluster.kill(name).unwrap());
+    away.iter().for_each(|name| _ = cluster.sh(&format!("pactfs cluster {leave} --dir cluster {name}")));
     // Another reader, whose timeout is longer than the worker's, gives up first.
     cluster.try_sh("touch go; pactfs cat /f --timeout 40s").failed(1, "can be reached");
-    away.iter().for_each(|name| cluster.start(name).unwrap());
+    away.iter().for_each(|name| _ = cluster.sh(&format!("pactfs cluster {come_back} --dir cluster {name}")));
     assert_eq!(
         cluster.sh("pactfs job wait j >&2; pactfs cat /out/part-00000; wc -l < starts"),
         format!("{BLOCK_BYTES}\n1\n")

@@ -126,7 +126,13 @@ fn copy_of_store(cluster: &Cluster) -> Store {
 fn says_all(now: &Value, then: &Value) -> bool {
     match (now, then) {
         (Value::Object(now), Value::Object(then)) => {
-            then.iter().all(|(key, then)| now.get(key).is_some_and(|now| says_all(now, then)))
+            // Up to 0.4.0 a folder's version went on, after its inode, to tell when its names had changed.
+            let inode = |version: &Value| Vec::from_iter(version.as_str().unwrap().split('-').take(2)).join("-");
+            let is_folder = then.get("type").is_some_and(|kind| kind == "dir");
+            let agree = |key, now, then| {
+                if is_folder && key == "version" { inode(now) == inode(then) } else { says_all(now, then) }
+            };
+            then.iter().all(|(key, then)| now.get(key).is_some_and(|now| agree(key.as_str(), now, then)))
         }
         (Value::Array(now), Value::Array(then)) => {
             now.len() == then.len() && now.iter().zip(then).all(|(now, then)| says_all(now, then))

@@ -6,7 +6,7 @@ use pactfs_types::ErrorKind;
 use crate::support::Cluster;
 
 #[test]
-fn times_and_counts_of_links_are_those_of_the_snapshot_and_cause_no_conflict() {
+fn times_and_counts_of_links_are_those_of_the_snapshot_and_only_counts_cause_conflicts() {
     let cluster = Cluster::new();
     cluster.sh("echo old > old; touch -d @1000000000 old
         for name in rewritten removed linked; do pactfs put old /tree/$name; done
@@ -17,9 +17,12 @@ fn times_and_counts_of_links_are_those_of_the_snapshot_and_cause_no_conflict() {
     assert_eq!(cluster.sh(&format!("pactfs run -- sh -ec '(unset PACTFS_TXN; {change}); {look}'")), monday);
     assert_eq!(cluster.sh(&format!("at='--at monday'; {look}")), monday);
 
-    let change = "pactfs ln /tree/linked /tree/third; pactfs put old /tree/rewritten";
     let look = "for path in /tree /tree/linked /tree/rewritten; do pactfs stat $path; done";
-    cluster.sh(&format!("pactfs run -- sh -ec '{look}; (unset PACTFS_TXN; {change}); pactfs mkdir /done'"));
+    let beside = |change| {
+        cluster.try_sh(&format!("pactfs run -- sh -ec '{look}; (unset PACTFS_TXN; {change}); pactfs mkdir /done'"))
+    };
+    beside("pactfs ln /tree/linked /tree/third").failed(1, "count of links");
+    beside("pactfs put old /tree/rewritten; pactfs mkdir /tree/new").succeeded();
 }
 
 #[tokio::test]

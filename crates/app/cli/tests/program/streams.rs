@@ -48,11 +48,14 @@ fn a_put_that_is_under_way_is_listed_as_an_open_transaction_through_a_failover()
             && cluster.json("status")["open_transactions"] == count
     };
     eventually("it is listed", || are_open(1));
+    eventually("it has stored blocks", || cluster.json("df")["used_bytes"].as_u64() > Some(3 * MIB as u64));
+    cluster.sh(&format!("kill -STOP {}", writer.id()));
     let coordinator = cluster.json("status")["coordinator"].as_str().unwrap().to_owned();
     cluster.kill(&coordinator).unwrap();
     cluster.start(&coordinator).unwrap();
     cluster.sh("pactfs mkdir /after");
     eventually("the next coordinator lists it", || are_open(1));
+    cluster.sh(&format!("kill -CONT {}", writer.id()));
     drop(stdin);
     assert!(writer.wait().unwrap().success());
     assert!(are_open(0));

@@ -148,8 +148,9 @@ impl DatanodeTable {
     }
 
     /// Whether a block's two copies must be on two machines, as they must in any cluster that can do without one of its machines.
+    /// A machine counts until it is forgotten, whatever its state.
     pub fn needs_two_machines(&self) -> bool {
-        self.whole_breadth.hosts >= HOSTS_WITH_A_SPARE
+        self.hosts >= HOSTS_WITH_A_SPARE
     }
 
     /// Whether copies on these datanodes would be enough for a commit.

@@ -5,7 +5,7 @@ use std::time::Duration;
 use pactfs_types::block_manager::{HostOrRack, Maintenance, Request};
 use pactfs_types::coordinator::Refusal;
 
-use crate::rig::Rig;
+use crate::rig::{Rig, name};
 
 const TWO_DISKS_EACH: &str = "a@r/a a2@r/a b@r/b b2@r/b c@r/c c2@r/c";
 
@@ -29,4 +29,16 @@ async fn a_cluster_with_room_on_only_one_machine_is_full() {
     let block = rig.store_block("a a2");
     assert!(!rig.commit(block, "a a2"));
     assert!(matches!(rig.block_manager.place(3, None, &[]), Err(Refusal::Failed(error)) if error.is_datanodes_full()));
+}
+
+#[tokio::test]
+async fn a_drained_machine_counts_until_it_is_forgotten() {
+    let mut rig = Rig::finalized("a@r/a a2@r/a b@r/b c@r/c", |_| ()).await;
+    rig.ask(Request::Drain(name("b"))).await.unwrap();
+    rig.stop("b").await;
+    rig.stop("c").await;
+    let block = rig.store_block("a a2");
+    assert!(!rig.commit(block, "a a2"));
+    rig.ask_until(Request::Forget { datanode: name("b"), force: false }).await;
+    assert!(rig.commit(block, "a a2"));
 }

@@ -15,8 +15,8 @@
 //!
 //! A file is written by handle, with no path. So each counted file has a row that leads back to its folder.
 
-use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
 
 use pactfs_types::batch::RowValue;
 use pactfs_types::op::Kind;
@@ -160,6 +160,24 @@ impl Totalling {
 }
 
 impl Draft {
+    /// The folders whose totals a change to these files and folders may change, each once.
+    pub(crate) fn totals_above(&self, inodes: impl Iterator<Item = InodeId>) -> impl Iterator<Item = InodeId> {
+        let (view, mut seen, mut above) = (self.view(), BTreeSet::new(), None);
+        let with_homes = move |inode| view.counted_in(inode).map(|(folder, _)| folder).chain([inode]);
+        let mut starts = inodes.take_while(|_| self.may_have_totals).flat_map(with_homes);
+        std::iter::from_fn(move || {
+            loop {
+                let folder = above.take().or_else(|| starts.next())?;
+                if seen.insert(folder)
+                    && let Some(tree) = view.tree(folder)
+                {
+                    above = tree.above;
+                    return Some(folder);
+                }
+            }
+        })
+    }
+
     /// Call this before `rows` are written. All names go before any arrives, so that folders never form a loop.
     pub(crate) fn count_departures(
         &mut self,

@@ -3,7 +3,7 @@
 use pactfs_namespace::{Thresholds, TreeWalk};
 use pactfs_types::{PATH_BYTES_MAX, wire};
 
-use crate::script::Script;
+use crate::script::{Script, parse};
 
 /// Makes `/top`, with `rounds` times `levels` folders in a chain below it. A file at the bottom is also at `/shortcut`.
 fn nest(script: &mut Script, levels: usize, rounds: usize) {
@@ -50,4 +50,19 @@ fn each_step_of_totalling_a_deep_tree_is_bounded_and_no_wrong_total_is_told() {
     settle(&mut script, "0:401");
     script.play("now du /q => 0 1 401 \n now rm-r /q/moved");
     settle(&mut script, "0:0");
+}
+
+/// A user's long commits wait for one another, so that other users' pass them.
+#[test]
+fn a_small_change_to_a_deep_file_is_known_to_take_long() {
+    let mut script = Script::new();
+    nest(&mut script, 100, 3);
+    script.play("now put /top/shallow x; folder-quota /top 1000 1000");
+    for (step, is_long) in
+        [("append /shortcut x", true), ("ln /shortcut /top/link", true), ("append /top/shallow x", false)]
+    {
+        let mut txn = script.fs.begin("admin");
+        script.fs.run(&mut txn, &parse(step)).unwrap();
+        assert_eq!(script.fs.draft().would_take_long(&txn), is_long, "{step}");
+    }
 }

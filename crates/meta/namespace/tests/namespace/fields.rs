@@ -135,3 +135,19 @@ fn a_transaction_that_commits_would_have_been_told_the_same_at_its_commit() {
     }
     assert!(commits > 1000 && conflicts > 100, "{commits} commits and {conflicts} conflicts");
 }
+
+#[test]
+fn each_of_a_transactions_own_writes_gives_a_new_version() {
+    let mut script = Script::new();
+    let mut versions = vec![script.play("now put /f abc").fs.stat("/f").unwrap().version()];
+    for _ in 0..2 {
+        let mut txn = script.play("now touch / 1").fs.begin("admin");
+        for _ in 0..2 {
+            script.fs.run(&mut txn, &parse("write /f 0 x")).unwrap();
+            let answers = txn.run(&[Op::Stat { path: "/f".parse().unwrap(), follow: false }]).unwrap();
+            let [Answer::Stat(stat)] = &answers[..] else { unreachable!() };
+            assert!(!versions.contains(&stat.version()), "{versions:?}");
+            versions.push(stat.version());
+        }
+    }
+}
