@@ -4,7 +4,8 @@
 
 **Cause.** The kernel sends FUSE no request for a lock on a folder.
 
-**Why it is open.** Nothing that a mount answers can make that call wait or fail. It could only refuse to open a folder that another mount has locked, which would stop `ls` there.
+**Why it is open.** Nothing that a mount answers can make that call wait or fail. But an independent test showed a way: a helper's own `flock` on the folder made `flock -n` fail and `flock` wait, and `/proc/locks` named the waiter.
+The mount could hold one from each `open` until it has the cluster's. Then `LOCK_NB` would also fail when nobody has the lock. That was not built.
 
 **Test.** `bugs/open/folder-lock-returns-before-it-is-held`.
 

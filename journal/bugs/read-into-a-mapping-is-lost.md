@@ -7,6 +7,7 @@ might be pinned would refuse every program that maps and locks. The read must al
 
 A growing `ftruncate` drops no page if the mount first stores the new last byte by a notification, as a toy server showed. That was not built here. By reading, the store waits for the page's lock, which a
 page fault can hold while it waits for a write-back that the truncation has put off. To give that wait up would let the store land late, over newer bytes. Shrinking and locks would remain in any case.
+An independent reader noted that the mount could now refuse a change of size while `/proc` shows a writable mapping. That would stop every program that grows a mapped file, and was not built either.
 
 What follows is about the old mount.
 
