@@ -14,6 +14,7 @@ The entries on backups, packed rows, catching up by file and direct writes descr
 | [log-and-catch-up](log-and-catch-up.md) | How does a checked protocol survive real disks and long logs? |
 | [concurrency-control](concurrency-control.md) | How are transactions serializable with no locks? |
 | [fewer-conflicts](fewer-conflicts.md) | How do two `mkdir -p` both commit, and how is a doomed attempt stopped at no cost to commits? |
+| [validated-fields](validated-fields.md) | How is a version or a count of links validated, while writers of one file still do not conflict? |
 | [removing-a-tree](removing-a-tree.md) | How is every folder's permission checked without visiting every folder? |
 | [snapshot-rights](snapshot-rights.md) | How does closing a file close it in old snapshots too? |
 | [database](database.md) | A B-tree or a merge tree? |
@@ -63,6 +64,7 @@ The entries on backups, packed rows, catching up by file and direct writes descr
 | [snapshots-on-a-mount](snapshots-on-a-mount.md) | How does a mount show snapshots, and never change a file behind the kernel? |
 | [metadata-backup](metadata-backup.md) | How is a backup of the metadata restored, without letting the lost history back in? |
 | [offsite-backups](offsite-backups.md) | How are the bytes copied off the site, and what does a point cost? |
+| [one-backup-at-a-time](one-backup-at-a-time.md) | How do backups take turns at a target? |
 | [witnesses](witnesses.md) | How do datanodes notice that the namenodes have been rolled back, without a false alarm? |
 | [copysets](copysets.md) | How does a worker write to few datanodes, and what does that cost repair? |
 | [taking-a-disk](taking-a-disk.md) | When is it safe to take a disk, and what may an operator be told while the coordinator does not know? |
@@ -98,6 +100,7 @@ The entries on backups, packed rows, catching up by file and direct writes descr
 | [job-inputs](job-inputs.md) | How are links in an input treated, and how is a scheduler kept from running out of memory? |
 | [ending-a-command](ending-a-command.md) | When has a task's command ended, and why did our tests miss what real pipelines do? |
 | [batch-scripts](batch-scripts.md) | How are a million scripts a day stored, started once and fenced? |
+| [completed-needs-proof](completed-needs-proof.md) | What must be true before a script is called `COMPLETED`? |
 | [long-tasks](long-tasks.md) | How do tasks of hours last through restarts and outages, at no cost to short ones, and what must a job pin? |
 | [scripts-on-workers](scripts-on-workers.md) | How does a command get the site path and a named account, and who serves a batch script's mount? |
 | [outputs-and-limits](outputs-and-limits.md) | How are a task's files collected safely, and its memory bounded without a cgroup? |
@@ -111,6 +114,7 @@ The entries on backups, packed rows, catching up by file and direct writes descr
 | [renovation](renovation.md) | What was removed, moved and renamed so that the layout shows the design, and what did that cost? |
 | [mount](mount.md) | How do unmodified programs take part in a transaction? |
 | [versioned-mount](versioned-mount.md) | How does a mount use the page cache, when other clients change its files? |
+| [mount-rules](mount-rules.md) | What may a mount confirm, and what may it show? |
 | [locks-and-readers](locks-and-readers.md) | What happens when a lock needs a newer version than a reader beside it has? |
 | [mount-speed](mount-speed.md) | How near can the everyday mount come to twice GlusterFS's speed, and still show every commit at once? |
 | [all-users](all-users.md) | How does one mount serve every account, when the kernel shares its caches between them? |

@@ -1,6 +1,6 @@
 # Bugs
 
-One file for each bug that was found in `e9bd3a6` or in its fixes. Each ends with who found it; for the older ones that was worked out afterwards, from the reviews that name them. Those that are still open are under the README's [known issues](../../docs/known-issues.md).
+One file for each bug that was found in `e9bd3a6` or later. Each ends with who found it; for the older ones that was worked out afterwards, from the reviews that name them. Those that are still open are under the README's [known issues](../../README.md#known-issues).
 
 | name | what went wrong |
 |---|---|
@@ -16,14 +16,27 @@ One file for each bug that was found in `e9bd3a6` or in its fixes. Each ends wit
 | [admin-reads-follow-users-link](admin-reads-follow-users-link.md) | A user's link led an administrator to read another's closed file |
 | [admin-writes-follow-users-link](admin-writes-follow-users-link.md) | A user's link led an administrator to overwrite, remove or copy another's files |
 | [administrator-cannot-cancel-without-scheduler](administrator-cannot-cancel-without-scheduler.md) | An administrator could not cancel a user's job while no scheduler ran |
+| [afresh-never-ends-beside-the-backup-service](afresh-never-ends-beside-the-backup-service.md) | `create --afresh` never ended beside the service |
+| [all-users-reader-fails-when-another-leaves-a-group](all-users-reader-fails-when-another-leaves-a-group.md) | With `--all-users`, a reader fails when another user leaves a group (open) |
+| [all-users-watch-shows-a-closed-folders-names](all-users-watch-shows-a-closed-folders-names.md) | With `--all-users`, a watch shows the names in a closed folder (open) |
 | [anothers-append-hides-own-writes](anothers-append-hides-own-writes.md) | Somebody else's append hid from a resumed job that `data` showed its own writes |
 | [answered-put-still-queued](answered-put-still-queued.md) | A datanode said that a put which it had answered was still queued |
+| [append-lifts-the-bar-on-a-file-with-lost-writes](append-lifts-the-bar-on-a-file-with-lost-writes.md) | An append let a file with lost writes be put in place |
 | [append-tells-wrong-position](append-tells-wrong-position.md) | After an append, the descriptor's position can be wrong (open) |
+| [arrows-destructor-within-a-call-saves-half-a-file](arrows-destructor-within-a-call-saves-half-a-file.md) | A destructor of Arrow's that runs within a call saves half a file (open) |
 | [asyncio-task-joins-anothers-transaction](asyncio-task-joins-anothers-transaction.md) | One asyncio task's write by URL was lost when another task's transaction aborted |
+| [atomic-rerun-empties-its-log](atomic-rerun-empties-its-log.md) | An atomic script's second run emptied its log |
+| [atomic-rerun-reads-its-aborted-runs-output](atomic-rerun-reads-its-aborted-runs-output.md) | An atomic script read its aborted run's output |
 | [atomic-script-commits-half-a-file](atomic-script-commits-half-a-file.md) | An atomic script committed half a file |
+| [atomic-script-completes-without-its-output](atomic-script-completes-without-its-output.md) | An atomic script completed without its output |
 | [atomic-script-conflicts-with-its-log](atomic-script-conflicts-with-its-log.md) | An atomic script that ran `ls -l` could never commit |
+| [atomic-script-hangs-on-a-steps-daemon](atomic-script-hangs-on-a-steps-daemon.md) | An atomic script hung on a step's daemon |
+| [atomic-script-packs-its-output-empty](atomic-script-packs-its-output-empty.md) | An atomic script packed its output empty |
+| [backup-has-neither-input-nor-output-of-a-job](backup-has-neither-input-nor-output-of-a-job.md) | A point had neither the input nor the output of a job |
+| [bad-sector-leaks-its-whole-segment](bad-sector-leaks-its-whole-segment.md) | One bad sector in a segment's table leaks the whole segment (open) |
 | [bare-snapshot-in-transaction](bare-snapshot-in-transaction.md) | The Rust library could make a snapshot inside a transaction |
 | [batch-ignores-misspelt-field](batch-ignores-misspelt-field.md) | A `batch` request with a misspelt `txn` committed by itself |
+| [batch-reorders-one-transaction](batch-reorders-one-transaction.md) | `batch` ran the requests of a joined transaction in any order |
 | [batch-rounds-long-numbers](batch-rounds-long-numbers.md) | `batch` rounded an `id` or a label that was a long number |
 | [batch-takes-a-final-dot](batch-takes-a-final-dot.md) | `batch` removed, and `mv` moved, a folder by a path that ends in a dot |
 | [batch-takes-txid-for-no-label](batch-takes-txid-for-no-label.md) | A `batch` request that had `txid` in place of `txn` committed by itself |
@@ -43,12 +56,18 @@ One file for each bug that was found in `e9bd3a6` or in its fixes. Each ends wit
 | [cache-shared-by-processes-loses-appends](cache-shared-by-processes-loses-appends.md) | Processes that shared a cache lost appends |
 | [cache-splices-dropped-file](cache-splices-dropped-file.md) | A cached file that was dropped was published within the next one for its path |
 | [cached-patch-undoes-own-transactions-write](cached-patch-undoes-own-transactions-write.md) | A patch through a cache can undo a write of its own transaction |
+| [cancelled-arrays-fill-the-scheduler](cancelled-arrays-fill-the-scheduler.md) | Cancelled arrays filled the scheduler's memory |
+| [cancelling-array-on-full-disks-stops-scripts](cancelling-array-on-full-disks-stops-scripts.md) | Cancelling an array on full disks stopped all scripts |
 | [capital-m-means-months](capital-m-means-months.md) | `2M` was two months in a flag, and two minutes in a job's spec |
+| [cat-exits-0-though-its-file-was-not-saved](cat-exits-0-though-its-file-was-not-saved.md) | A command exited 0 though its output was not saved |
 | [cat-in-run-splices-put](cat-in-run-splices-put.md) | Under `run`, `cat` went on in what `put` had written over its file |
 | [cat-in-run-splices-two-files](cat-in-run-splices-two-files.md) | Under `run`, `cat` went on in whatever file took its name |
 | [chain-of-duplicates-never-ends](chain-of-duplicates-never-ends.md) | On full datanodes a job could go on for ever |
 | [chain-up-to-date-while-predecessor-reruns](chain-up-to-date-while-predecessor-reruns.md) | A job was called up to date while the job before it ran again, or had failed |
 | [changed-block-size-drops-records](changed-block-size-drops-records.md) | A job lost or repeated records if the block size changed while it ran |
+| [checked-filecache-keeps-old-bytes](checked-filecache-keeps-old-bytes.md) | A checked `filecache` kept old bytes under a new key |
+| [checked-link-count-is-not-validated](checked-link-count-is-not-validated.md) | Two transactions that each counted two links removed both |
+| [checked-version-is-not-validated](checked-version-is-not-validated.md) | Two transactions that checked a file's version both committed |
 | [checkpoint-fills-its-source](checkpoint-fills-its-source.md) | A namenode that was paused while it fetched a checkpoint filled the disk of its source |
 | [checkpoint-passes-for-removed-store](checkpoint-passes-for-removed-store.md) | A namenode that had just stored a checkpoint could stop, saying that its files were removed |
 | [chmod-hides-growth](chmod-hides-growth.md) | For a second after `chmod` or `O_TRUNC`, `sendfile` and mappings miss another mount's growth |
@@ -56,11 +75,16 @@ One file for each bug that was found in `e9bd3a6` or in its fixes. Each ends wit
 | [chmod-takes-a-sign](chmod-takes-a-sign.md) | `chmod +111` set mode 0111 |
 | [clearing-kept-files-stops-jobs](clearing-kept-files-stops-jobs.md) | An administrator who cleared out what failed jobs had kept stopped other jobs |
 | [close-breaks-another-threads-tuple](close-breaks-another-threads-tuple.md) | A stream that was collected could make another thread's `tuple(...)` fail |
+| [closed-compressor-saves-nothing](closed-compressor-saves-nothing.md) | Closing a compressor of fsspec's saved nothing |
 | [closed-stdin-empties-file](closed-stdin-empties-file.md) | `put -` with stdin closed emptied the file |
 | [closed-stream-reopened-by-name](closed-stream-reopened-by-name.md) | `put /dev/stdin` with stdin closed emptied the file |
 | [cluster-up-obeys-planted-folder](cluster-up-obeys-planted-folder.md) | `cluster up` ran a cluster that another account had planted |
+| [coded-block-called-corrupt-while-holders-are-down](coded-block-called-corrupt-while-holders-are-down.md) | A coded block was called corrupt while its holders were down |
+| [coded-input-outage-reruns-task](coded-input-outage-reruns-task.md) | A task did not wait for the holders of a coded block |
+| [coded-input-outage-with-rot-reruns-task](coded-input-outage-with-rot-reruns-task.md) | A task does not wait if four holders of a coded block are down and a fifth fragment is rotten (open) |
 | [collected-wrapper-publishes-half-a-file](collected-wrapper-publishes-half-a-file.md) | A wrapper that was collected published half a file |
-| [command-crashes-detaching-a-thread](command-crashes-detaching-a-thread.md) | A command can crash while it detaches a thread (open) |
+| [command-aborts-as-it-exits](command-aborts-as-it-exits.md) | A command that had succeeded could die of SIGABRT as it exited |
+| [command-crashes-detaching-a-thread](command-crashes-detaching-a-thread.md) | A command could crash while it detached a thread |
 | [commit-crashes-beside-a-generator](commit-crashes-beside-a-generator.md) | A commit could crash Python 3.13.0 while another thread dropped a generator |
 | [commit-crashes-in-a-collection](commit-crashes-in-a-collection.md) | A commit could crash Python 3.11 if another thread ended during a collection |
 | [commit-crashes-in-a-finalizer](commit-crashes-in-a-finalizer.md) | A commit could crash Python 3.11 or 3.12 if a file was left open and another thread's function ended at that moment |
@@ -74,33 +98,49 @@ One file for each bug that was found in `e9bd3a6` or in its fixes. Each ends wit
 | [copied-output-taken-for-move](copied-output-taken-for-move.md) | A task failed for a move that it had not made, or that could lose nothing |
 | [copied-samples-fill-the-scheduler](copied-samples-fill-the-scheduler.md) | Copies of one task's record filled the scheduler with samples of keys |
 | [copies-of-a-block-can-differ](copies-of-a-block-can-differ.md) | A user could commit a block whose copies held different bytes |
+| [copies-split-hard-linked-fifos-and-links](copies-split-hard-linked-fifos-and-links.md) | Copies split hard-linked FIFOs and symbolic links |
+| [copy-from-snapshots-mixes-two-snapshots](copy-from-snapshots-mixes-two-snapshots.md) | A copy from `.snapshots` mixed two snapshots |
 | [copy-of-busy-file-starves](copy-of-busy-file-starves.md) | A copy of a file that was being appended to took thirty times as long as before |
 | [count-on-lost-snapshot-panics](count-on-lost-snapshot-panics.md) | Counting a file's links could stop a namenode that had just been deposed |
 | [cp-copies-link-not-file](cp-copies-link-not-file.md) | `cp` of a symbolic link made another link, and no copy |
 | [cp-ignores-folders-copies](cp-ignores-folders-copies.md) | `cp` ignored the number of copies of the folder that it copied into |
 | [cp-of-link-destroys-its-target](cp-of-link-destroys-its-target.md) | `cp` of a link onto its own target destroyed that file |
+| [cp-within-a-mount-empties-its-target-first](cp-within-a-mount-empties-its-target-first.md) | `cp` within a mount showed others an empty file |
 | [ctrl-c-leaves-fsspec-transaction-open](ctrl-c-leaves-fsspec-transaction-open.md) | Ctrl-C left `with spec.transaction` open, and later writes were lost in it |
 | [ctrl-c-leaves-nested-wrapper-open](ctrl-c-leaves-nested-wrapper-open.md) | Ctrl-C still left a transaction open within two wrappers |
 | [ctrl-c-leaves-started-transaction-open](ctrl-c-leaves-started-transaction-open.md) | Ctrl-C can leave open an fsspec transaction that no `with` of its own ends |
+| [ctrl-c-swallows-later-writes](ctrl-c-swallows-later-writes.md) | After Ctrl-C an fsspec transaction swallowed later writes |
+| [cut-off-scheduler-keeps-its-lease](cut-off-scheduler-keeps-its-lease.md) | A scheduler that was cut off from only the workers, or only the datanodes, kept its lease |
+| [cut-off-script-is-failed-not-requeued](cut-off-script-is-failed-not-requeued.md) | A script that was cut off failed, and was not requeued |
+| [daemons-mapping-loses-its-lease](daemons-mapping-loses-its-lease.md) | A daemon's mapping lost its lease |
 | [damaged-namenode-is-admitted](damaged-namenode-is-admitted.md) | A namenode that knew its store to be damaged was admitted to a view that did not need it |
 | [damaged-sort-spill-is-published](damaged-sort-spill-is-published.md) | A byte that changed on a worker's scratch disk was published |
 | [damaged-store-without-log-is-deleted](damaged-store-without-log-is-deleted.md) | A store that had been set aside was deleted unasked, if its log was lost too |
+| [data-beside-a-mount-shows-the-workers-path](data-beside-a-mount-shows-the-workers-path.md) | Beside a mount, links in `data` name the worker's folder (open) |
 | [datanode-outage-reruns-task](datanode-outage-reruns-task.md) | An outage of the datanodes throws away a task that reads by a command |
 | [dead-datanode-keeps-machine-in-old-rack](dead-datanode-keeps-machine-in-old-rack.md) | A dead datanode's old rack was taken for its machine's |
 | [declare-lost-beside-a-blank-namenode](declare-lost-beside-a-blank-namenode.md) | `declare-lost` was offered and taken though another namenode had started on an empty folder |
 | [deep-tree-is-missed-by-job](deep-tree-is-missed-by-job.md) | A job was called up to date though the depths of a tree that it had listed had changed |
+| [deep-tree-keeps-a-restore-from-finishing](deep-tree-keeps-a-restore-from-finishing.md) | A deep tree kept a restore of the metadata from finishing |
+| [deep-tree-stops-backups](deep-tree-stops-backups.md) | One user's deep tree stopped all backups |
 | [deep-tree-stops-walks](deep-tree-stops-walks.md) | `mv` could nest a tree so deep that no walk reached its bottom |
+| [deep-tree-under-a-quota-stalls-all-commits](deep-tree-under-a-quota-stalls-all-commits.md) | A deep tree under a quota stalled all commits |
 | [delayed-stat-hides-commands-append](delayed-stat-hides-commands-append.md) | Under `run --mount`, a new `open` and `read` can miss a command's append |
+| [deleting-old-metadata-backup-frees-the-new](deleting-old-metadata-backup-frees-the-new.md) | Deleting one backup of the metadata freed another of the same name |
 | [dependent-expires-before-resumed-job](dependent-expires-before-resumed-job.md) | A waiting job was discarded while the job before it could still be resumed |
 | [dependent-resumed-though-predecessor-reruns](dependent-resumed-though-predecessor-reruns.md) | A job was resumed with another, though a third that it came after had been submitted again |
 | [deposed-scheduler-shortens-workers-lease](deposed-scheduler-shortens-workers-lease.md) | A deposed scheduler could make a paused worker lose its attempts |
 | [deposed-sequencer-reads-successors-batches](deposed-sequencer-reads-successors-batches.md) | A coordinator that was deposed in the middle of a read stopped with "the queue has no gaps" |
+| [diff-misses-count-of-links](diff-misses-count-of-links.md) | `snapshot diff` missed a change in a file's count of links |
+| [diff-of-linked-folder-shows-nothing](diff-of-linked-folder-shows-nothing.md) | `snapshot diff` of a link to a folder showed nothing |
 | [doomed-questions-stall-all-commits](doomed-questions-stall-all-commits.md) | Asking which transactions are doomed stalled everybody's commits |
 | [dotdot-after-link-loses-replaced-file](dotdot-after-link-loses-replaced-file.md) | Replacing an output destroys a file that the new one reaches by `..` after a link |
 | [drain-exits-1-and-drains](drain-exits-1-and-drains.md) | `admin drain` exited 1, and then drained the datanode |
 | [drain-passes-open-transactions-last-copies](drain-passes-open-transactions-last-copies.md) | A dead datanode was called drained though it had the last copies of an open transaction's blocks |
 | [drain-passes-written-off-datanode](drain-passes-written-off-datanode.md) | `drain` called a dead datanode drained though it had the last copies |
+| [drain-stalls-on-a-snapshot](drain-stalls-on-a-snapshot.md) | A drain stalls on a file that only a snapshot holds, and does not name it (open) |
 | [drained-datanode-takes-machines-rack](drained-datanode-takes-machines-rack.md) | A machine left its rack when the only datanode that named it was drained |
+| [drained-machine-still-has-copies](drained-machine-still-has-copies.md) | `drain --host` said "stop it" of a machine that still had copies |
 | [duplicates-put-off-failure-on-full-datanodes](duplicates-put-off-failure-on-full-datanodes.md) | On full datanodes a task with duplicates took 45 minutes to fail, not four |
 | [duplicates-use-up-retries](duplicates-use-up-retries.md) | Three seconds of full datanodes failed a sound job |
 | [eight-links-cost-writer-its-name](eight-links-cost-writer-its-name.md) | A writer lost its writes after eight other links of its file had come and gone |
@@ -109,41 +149,64 @@ One file for each bug that was found in `e9bd3a6` or in its fixes. Each ends wit
 | [emptied-namenode-passes-wait-safe](emptied-namenode-passes-wait-safe.md) | A namenode whose folder was emptied while it ran passed `wait-safe` and `fsck` |
 | [empty-eras-slow-the-sequencer](empty-eras-slow-the-sequencer.md) | A file's empty eras multiplied the work of a commit |
 | [empty-restart-makes-new-filesystem](empty-restart-makes-new-filesystem.md) | Namenodes that all started empty made a new filesystem, if the arbiters had restarted too |
+| [ended-scripts-fill-disks-past-quota](ended-scripts-fill-disks-past-quota.md) | Ended scripts filled the disks past a quota |
+| [estale-for-a-path-that-always-exists](estale-for-a-path-that-always-exists.md) | A path that exists in every commit can give `ESTALE` (open) |
 | [example-sum-rounds-large-counts](example-sum-rounds-large-counts.md) | The k-mer example rounded counts of 2^31 and more |
 | [exclusive-create-refuses-own-file](exclusive-create-refuses-own-file.md) | `O_EXCL` made a file and then said that it existed |
+| [exec-srun-drops-the-batch-signal](exec-srun-drops-the-batch-signal.md) | `exec srun` dropped the script's signal |
 | [expired-tickets-starve-retries](expired-tickets-starve-retries.md) | Uploads whose tickets had expired together gave up on healthy datanodes |
+| [export-destroys-good-copy-on-failing-disk](export-destroys-good-copy-on-failing-disk.md) | An export to a failing disk destroyed the good copy |
+| [failed-close-commits-afterwards](failed-close-commits-afterwards.md) | The writes of a failed `close` committed afterwards |
+| [failed-close-commits-beside-another-appender](failed-close-commits-beside-another-appender.md) | The writes of a failed `close` commit later beside another appender (open) |
+| [failed-fsync-is-vouched-for-after-restart](failed-fsync-is-vouched-for-after-restart.md) | A namenode vouched for a record whose fsync had failed |
 | [failed-get-empties-linked-file](failed-get-empties-linked-file.md) | A `get` that failed had emptied the file behind a link |
 | [failed-get-leaves-read-only-draft](failed-get-leaves-read-only-draft.md) | A `get -r` that failed left its draft behind, if the tree had a read-only folder |
 | [failed-job-destroys-moved-files](failed-job-destroys-moved-files.md) | A failed job destroyed older files that its tasks had moved into its output |
 | [failed-jobs-statuses-use-up-reserve](failed-jobs-statuses-use-up-reserve.md) | The final statuses of failed jobs used up the namenodes' reserve |
+| [failed-prune-drops-the-sound-points](failed-prune-drops-the-sound-points.md) | A `prune` that failed had already dropped the sound points |
 | [failed-run-keeps-batch-commits](failed-run-keeps-batch-commits.md) | A failed `run` kept what `batch` had committed under a label |
 | [failed-steps-are-not-charged](failed-steps-are-not-charged.md) | A short request could hold one of the coordinator's shared threads for seconds |
+| [failed-user-add-changes-the-groups](failed-user-add-changes-the-groups.md) | A failed `user add` changed the groups |
+| [failing-user-database-turns-owners-into-numbers](failing-user-database-turns-owners-into-numbers.md) | A failing user database turned owners into numbers |
 | [failover-leaves-fates-behind](failover-leaves-fates-behind.md) | A failover could leave the records of removed files behind |
 | [failover-lets-drain-pass-open-blocks](failover-lets-drain-pass-open-blocks.md) | After a failover, `drain` and `forget` pass the last copies of an open transaction's blocks |
 | [fault-runs-samples-cannot-resume](fault-runs-samples-cannot-resume.md) | A job that listed the folder in which it kept its side effects could not be resumed |
+| [fifteen-datanodes-cannot-code](fifteen-datanodes-cannot-code.md) | Fifteen datanodes in seven racks leave many blocks uncoded (open) |
 | [file-made-in-moving-folder-is-replaced](file-made-in-moving-folder-is-replaced.md) | A job with `replace = true` destroyed a file that was made in a folder while its task was moving that above the output |
+| [file-missed-beside-the-output-is-forgotten](file-missed-beside-the-output-is-forgotten.md) | A file that a task had missed did not count, if the job then made its folder |
 | [file-moved-in-two-steps-is-lost](file-moved-in-two-steps-is-lost.md) | A failed job lost a file that a task had moved by way of its working folder |
 | [file-moved-through-link-is-lost](file-moved-through-link-is-lost.md) | A failed job lost a file that a task had renamed through a link and then moved into its outputs |
 | [file-published-beneath-open-writer](file-published-beneath-open-writer.md) | A file was published without the end that its Parquet, ORC or compressing writer still owed |
 | [filled-holes-make-false-conflict](filled-holes-make-false-conflict.md) | In a very sparse file, a transaction could lose a conflict to a write far away |
+| [final-slash-gives-another-draft](final-slash-gives-another-draft.md) | `/x/` and `/x` had different drafts |
 | [finalizer-that-calls-exit-publishes](finalizer-that-calls-exit-publishes.md) | A finalizer that called a file's `__exit__` published half of it |
+| [flock-command-loses-an-update-after-a-pause](flock-command-loses-an-update-after-a-pause.md) | The command under flock(1) went on after its lock was lost |
+| [flock-on-a-folder-is-granted-twice](flock-on-a-folder-is-granted-twice.md) | Commands under a `flock` on a folder ran side by side |
+| [folder-lock-returns-before-it-is-held](folder-lock-returns-before-it-is-held.md) | A `flock` on a folder returns before the cluster has granted it (open) |
+| [folder-quota-can-be-passed](folder-quota-can-be-passed.md) | Moving in a large tree takes a folder past its quota (open) |
 | [folder-swap-gives-enoent](folder-swap-gives-enoent.md) | A path that existed in every commit was not found |
 | [follower-advised-to-resume](follower-advised-to-resume.md) | A job that had only waited for a failed one gave advice that is refused |
+| [follower-reads-a-log-that-never-was](follower-reads-a-log-that-never-was.md) | A reader got a log that never was |
 | [footer-behind-zlib-is-missed](footer-behind-zlib-is-missed.md) | A whole Parquet or ORC file was refused if a layer wrote a short header of its own |
 | [footer-through-a-layer-is-missed](footer-through-a-layer-is-missed.md) | A whole Parquet or ORC file was refused if a layer lay between it and its writer |
+| [forced-restore-deletes-snapshots](forced-restore-deletes-snapshots.md) | A forced restore deleted snapshots whose datanodes were only down |
 | [foreign-store-joins-beside-own-log](foreign-store-joins-beside-own-log.md) | A namenode ran on another filesystem's store, if its own log reached that position |
 | [forged-index-fills-a-worker](forged-index-fills-a-worker.md) | A forged index of a saved run filled a worker's memory |
 | [forged-publication-defeats-cancel](forged-publication-defeats-cancel.md) | A submitter could pass a job off as published, and so defeat an administrator's cancellation |
 | [forged-snapshot-name-swells-an-error](forged-snapshot-name-swells-an-error.md) | A forged record could put megabytes into a job's error |
 | [forget-gives-up-last-copies](forget-gives-up-last-copies.md) | `forget` let go of a datanode that had the last copies of many blocks |
+| [forget-gives-up-streamed-block](forget-gives-up-streamed-block.md) | `drain` and `forget` gave up the last copy of a block that was being written |
 | [forget-passes-drained-unmounted-disk](forget-passes-drained-unmounted-disk.md) | `forget` let go of a datanode whose unmounted disk had a block's last copy, if it had been drained since |
 | [forget-passes-unmounted-disk](forget-passes-unmounted-disk.md) | `forget` let go of a datanode whose unmounted disk had a block's last copy |
+| [forked-child-reads-old-bytes-under-its-lock](forked-child-reads-old-bytes-under-its-lock.md) | A child read old bytes under its `fcntl` lock |
 | [freed-account-brings-leftovers](freed-account-brings-leftovers.md) | A task account that the operator had freed brought its last owner's things, or had two owners |
+| [fsck-calls-sound-blocks-missing](fsck-calls-sound-blocks-missing.md) | `fsck` calls new blocks missing if their datanodes return while it counts (open) |
 | [fsck-destroys-the-only-good-chunk](fsck-destroys-the-only-good-chunk.md) | `fsck` turned a readable file into a lost one |
 | [fsck-forgets-corrupt-copies](fsck-forgets-corrupt-copies.md) | `fsck`, run again and again, kept corrupt copies from being replaced |
 | [fsck-hangs-on-hung-disk](fsck-hangs-on-hung-disk.md) | `fsck` never ended while a datanode's disk hung |
 | [fsck-hangs-on-idle-hung-disk](fsck-hangs-on-idle-hung-disk.md) | `fsck` waited for ever for a hung disk while nobody was writing |
 | [fsck-misses-ruined-segment-tables](fsck-misses-ruined-segment-tables.md) | Ruined segment tables passed `fsck`, and cost their copies at the next restart |
+| [fsck-of-a-deep-tree-kills-each-coordinator](fsck-of-a-deep-tree-kills-each-coordinator.md) | `fsck` of a deep tree killed each coordinator in turn |
 | [fsck-skips-open-transactions-copies](fsck-skips-open-transactions-copies.md) | Rot in the copies of an open transaction passed `fsck`, and was signed for |
 | [fsck-times-out-on-large-namespace](fsck-times-out-on-large-namespace.md) | `fsck` timed out on a sound cluster with many files |
 | [fsck-times-out-on-many-folders](fsck-times-out-on-many-folders.md) | `fsck` could time out on a sound cluster that was nearly all folders |
@@ -151,6 +214,7 @@ One file for each bug that was found in `e9bd3a6` or in its fixes. Each ends wit
 | [fsspec-cache-heeds-few-signs](fsspec-cache-heeds-few-signs.md) | fsspec's caches still uploaded half a file, or none, in silence |
 | [fsspec-cache-uploads-dropped-file](fsspec-cache-uploads-dropped-file.md) | fsspec's caches uploaded a text file that had been dropped half way |
 | [fsspec-cache-uploads-half-a-file](fsspec-cache-uploads-half-a-file.md) | fsspec's caches uploaded half a file after a failure |
+| [fsspec-cat-of-a-tree-always-fails](fsspec-cat-of-a-tree-always-fails.md) | fsspec's `cat` of a tree always failed |
 | [fsspec-closed-compressor-saves-nothing](fsspec-closed-compressor-saves-nothing.md) | Closing a compressed file from `fsspec.open(...).open()` saved nothing |
 | [fsspec-commit-publishes-half-a-file](fsspec-commit-publishes-half-a-file.md) | The end of `with spec.transaction` published files without their ends |
 | [fsspec-copies-replace-each-other](fsspec-copies-replace-each-other.md) | fsspec's `put`, `get`, `copy`, `mv` and `rm` lost files that were not named |
@@ -160,6 +224,8 @@ One file for each bug that was found in `e9bd3a6` or in its fixes. Each ends wit
 | [fsspec-move-lands-in-folder-that-is-moved](fsspec-move-lands-in-folder-that-is-moved.md) | A move replaced a file in a folder that another was about to move |
 | [fsspec-moves-replace-what-others-move](fsspec-moves-replace-what-others-move.md) | One of a list of moves replaced a file that another was moving |
 | [fsspec-outage-gives-short-listing](fsspec-outage-gives-short-listing.md) | During an outage fsspec listed a tree without some of its folders |
+| [fsspec-outcome-says-committed-for-unsaved-file](fsspec-outcome-says-committed-for-unsaved-file.md) | The outcome of making a folder passed for that of its file |
+| [fsspec-put-with-maxdepth-empties-a-link](fsspec-put-with-maxdepth-empties-a-link.md) | fsspec's `put` with `maxdepth` passed over a link to a folder |
 | [fsspec-rm-follows-link](fsspec-rm-follows-link.md) | A pattern given to fsspec's `rm` or `mv` took files beyond a symbolic link |
 | [fsspec-url-escapes-on-pyarrows-threads](fsspec-url-escapes-on-pyarrows-threads.md) | A partitioned dataset that was written by URL escaped its transaction |
 | [fsspec-url-in-child-process-escapes-transaction](fsspec-url-in-child-process-escapes-transaction.md) | A URL that was handed to a spawned process stood outside `with spec.transaction` |
@@ -168,48 +234,69 @@ One file for each bug that was found in `e9bd3a6` or in its fixes. Each ends wit
 | [ftruncate-succeeds-after-lost-writes](ftruncate-succeeds-after-lost-writes.md) | `ftruncate` succeeded on a descriptor whose writes had been lost |
 | [full-disk-deletes-what-was-set-aside](full-disk-deletes-what-was-set-aside.md) | A namenode with a full disk deleted the last copy of commits that it had set aside |
 | [full-namenodes-drop-timeline-lines](full-namenodes-drop-timeline-lines.md) | A job's timeline lost the attempts that ended while the namenodes were full |
+| [full-namenodes-refuse-a-removal](full-namenodes-refuse-a-removal.md) | On full namenodes, somebody else's job makes a removal fail (open) |
 | [full-namenodes-take-no-removal](full-namenodes-take-no-removal.md) | Namenodes whose disks were filled to the last byte could commit no removal |
+| [full-scratch-disk-publishes-cut-output](full-scratch-disk-publishes-cut-output.md) | A task that met a full scratch disk published a file that was cut short |
 | [generator-closed-in-except-loses-file](generator-closed-in-except-loses-file.md) | A generator that was closed in an `except` block still discarded its file in silence |
 | [generator-discards-file-in-silence](generator-discards-file-in-silence.md) | A generator that was closed discarded its file, and nobody was told |
 | [get-appends-to-open-file](get-appends-to-open-file.md) | `get` to an open descriptor added the file to what that held before |
 | [get-names-a-copy-that-is-not-on-disk](get-names-a-copy-that-is-not-on-disk.md) | `get` gave its copy its name before that was on the disk |
 | [get-to-descriptor-is-written-over](get-to-descriptor-is-written-over.md) | What `get` wrote to `/dev/stdout` was written over by the next command |
+| [given-up-run-imports-over-its-successor](given-up-run-imports-over-its-successor.md) | A run that was given up imported over its successor |
+| [given-up-run-still-submits-and-cancels](given-up-run-still-submits-and-cancels.md) | A run that was given up still submitted and cancelled scripts |
 | [glob-bars-resume-with-added-sample](glob-bars-resume-with-added-sample.md) | A missing sample cannot be added before `resume` if finished tasks globbed its folder |
 | [glob-picks-wrong-files](glob-picks-wrong-files.md) | `[^U]*` picked exactly the files that it should have left out |
 | [glob-with-final-slash-takes-files](glob-with-final-slash-takes-files.md) | A glob with a final slash also matched files |
+| [gpu-task-is-never-retried](gpu-task-is-never-retried.md) | A task with a GPU was never run again after one failed attempt |
+| [gpu-task-outgrows-every-gpu-worker](gpu-task-outgrows-every-gpu-worker.md) | A task with a GPU was given more memory than any worker with a GPU had |
 | [half-full-namenode-never-rejoins](half-full-namenode-never-rejoins.md) | A namenode whose store took over half of its disk never rejoined |
 | [handed-on-stack-ends-transaction](handed-on-stack-ends-transaction.md) | A transaction was aborted in silence when a guard let go of its `ExitStack` |
 | [hangup-loses-mounts-writes](hangup-loses-mounts-writes.md) | Closing a mount's terminal lost its uncommitted writes |
 | [hard-link-reopens-file-in-snapshot](hard-link-reopens-file-in-snapshot.md) | Removing a second link reopened a closed file in a snapshot |
 | [held-back-removal-does-not-wait](held-back-removal-does-not-wait.md) | A mount did not wait for room when its removal or truncation was held back |
+| [hidden-files-in-a-scripts-home-are-dropped](hidden-files-in-a-scripts-home-are-dropped.md) | Hidden files in a script's home are dropped (open) |
+| [host-list-pads-every-number](host-list-pads-every-number.md) | A list of machines padded every number |
 | [hung-coordinator-disk-stops-cluster](hung-coordinator-disk-stops-cluster.md) | A coordinator whose disk hung on a read stopped every client, and nobody took over |
 | [hung-disk-stalls-next-failover](hung-disk-stalls-next-failover.md) | A failover waited 30 s for a hung disk, beside two healthy namenodes |
+| [hung-flush-holds-commits](hung-flush-holds-commits.md) | A coordinator whose flush hangs stops all commits for 30 s (open) |
 | [hung-mount-on-a-file-stops-users-tasks](hung-mount-on-a-file-stops-users-tasks.md) | A mount that did not answer still hung the walk, unless it was listed as a folder |
 | [hung-mount-stops-tidying](hung-mount-stops-tidying.md) | A mount that did not answer kept every account's leftovers from being removed |
 | [hung-mount-stops-users-tasks](hung-mount-stops-users-tasks.md) | A mount that did not answer, within an account's folder, stopped that user's tasks |
 | [idle-participants-keep-others-out](idle-participants-keep-others-out.md) | The 1,025th process to join a transaction waited for an earlier one to end |
 | [idle-store-is-refused](idle-store-is-refused.md) | `msync` could fail with `ESTALE` though nothing was lost |
+| [ignored-read-error-is-published](ignored-read-error-is-published.md) | A task that ignored a failed read was published |
+| [import-exits-1-after-committing](import-exits-1-after-committing.md) | `import` exited 1 after it had published its tree |
+| [import-into-shared-folder-never-finishes](import-into-shared-folder-never-finishes.md) | An import into another user's folder never finished |
+| [import-links-a-file-to-anothers-bytes](import-links-a-file-to-anothers-bytes.md) | An import gave a file the bytes of another |
+| [import-tears-a-mapped-file](import-tears-a-mapped-file.md) | An import tore a file that was changed through a mapping |
 | [indexes-of-runs-fill-a-worker](indexes-of-runs-fill-a-worker.md) | The indexes of a job's runs could fill a worker's memory |
+| [interrupted-change-of-namenodes](interrupted-change-of-namenodes.md) | After a power cut during `node join`, writes wait and the command cannot be run again (open) |
 | [interrupted-read-skips-bytes](interrupted-read-skips-bytes.md) | A read that was tried again after Ctrl-C skipped bytes |
 | [ipc-file-published-without-footer](ipc-file-published-without-footer.md) | An Arrow IPC file was published without its footer |
 | [ipc-lookalike-is-refused](ipc-lookalike-is-refused.md) | A whole file that began as an Arrow IPC file does was refused |
 | [job-counts-own-output-through-link](job-counts-own-output-through-link.md) | A job took in its own earlier output if a link lay on either path |
 | [job-escapes-pactfs-run](job-escapes-pactfs-run.md) | A job started under `run` stayed outside its transaction |
 | [job-list-shows-others-outputs](job-list-shows-others-outputs.md) | `job list` showed where other users' jobs write |
+| [job-logs-lose-committed-attempts](job-logs-lose-committed-attempts.md) | `job logs` lacked attempts that had committed |
 | [job-of-a-million-lines-is-refused](job-of-a-million-lines-is-refused.md) | A job of exactly 1,000,000 lines was refused |
 | [job-output-ignores-set-copies](job-output-ignores-set-copies.md) | A job's output ignored its folder's number of copies |
 | [job-that-changes-its-data-cannot-resume](job-that-changes-its-data-cannot-resume.md) | A job that changes what its tasks read through `data` cannot be finished by `job resume` |
 | [joined-build-mismatch](joined-build-mismatch.md) | A process of another build could join a transaction, and fail after it had changed something |
 | [joined-chain-answers-with-old-reference](joined-chain-answers-with-old-reference.md) | Joining a running chain of jobs answered with an old reference |
 | [keep-going-output-is-not-its-real-path](keep-going-output-is-not-its-real-path.md) | With `keep_going`, `$PACTFS_OUT` is not its own real path |
+| [killed-backup-jams-its-target-for-good](killed-backup-jams-its-target-for-good.md) | What a killed backup left could fill its target for good |
 | [killed-command-makes-job-stale](killed-command-makes-job-stale.md) | A job could never be up to date or resumed, if a task ended while a killed command's change was under way |
 | [killed-daemon-leaves-cut-output](killed-daemon-leaves-cut-output.md) | A job published a file that a killed daemon had only half written |
+| [killed-export-leaves-half-a-file-for-good](killed-export-leaves-half-a-file-for-good.md) | A killed export left half a file for good |
 | [killed-workers-transactions-last-longer](killed-workers-transactions-last-longer.md) | The transactions of a killed worker stayed open for 40 s |
+| [large-appends-side-by-side-are-torn](large-appends-side-by-side-are-torn.md) | Large appends side by side were torn |
 | [large-block-never-repaired-from-slow-source](large-block-never-repaired-from-slow-source.md) | A block that took over 10 s to fetch was never repaired |
 | [large-block-never-stored-on-slow-link](large-block-never-stored-on-slow-link.md) | A block that took over 10 s to send was never stored |
 | [large-job-fails-after-its-last-map](large-job-fails-after-its-last-map.md) | A very large job failed for good after its last map |
+| [large-put-from-pipe-is-not-retried](large-put-from-pipe-is-not-retried.md) | A large `put` from a pipe was not run again after a conflict |
 | [large-read-never-ends-on-slow-link](large-read-never-ends-on-slow-link.md) | One large read over a slow link never ended |
 | [large-records-swell-scheduler](large-records-swell-scheduler.md) | Reading a job's large records took nearly all the memory that its test allows |
+| [last-commits-are-cut-in-silence](last-commits-are-cut-in-silence.md) | A namenode rejoins without its last confirmed commit, and `status` is silent (open) |
 | [last-link-of-many-is-not-seen](last-link-of-many-is-not-seen.md) | A file's last link was taken for one of several, if thousands had gone with a tree |
 | [last-links-stall-all-commits](last-links-stall-all-commits.md) | One commit that ruled out other links stalled all commits for a minute |
 | [last-transaction-number-commits-twice](last-transaction-number-commits-twice.md) | The last transaction number of a session could commit twice, and so free a block of another user's file |
@@ -220,6 +307,8 @@ One file for each bug that was found in `e9bd3a6` or in its fixes. Each ends wit
 | [later-job-hides-kept-files](later-job-hides-kept-files.md) | Running a job again hid where the files that it had removed were kept |
 | [later-move-hides-anothers-change](later-move-hides-anothers-change.md) | A job that had read two versions of a file was called up to date, because a task had moved it |
 | [later-task-hides-anothers-change](later-task-hides-anothers-change.md) | A job was called up to date though somebody had changed a file between two of its tasks |
+| [leaving-a-group-breaks-scripts-lock](leaving-a-group-breaks-scripts-lock.md) | Leaving a group broke a script's lock |
+| [leaving-a-group-tears-scripts-output](leaving-a-group-tears-scripts-output.md) | Leaving a group tore a script's output |
 | [lent-files-commit-or-close](lent-files-commit-or-close.md) | In the Rust library, a handle that was lent out could commit or end a transaction |
 | [lingering-sockets-pile-up-threads](lingering-sockets-pile-up-threads.md) | A task could leave its worker any number of sleeping threads |
 | [link-by-descriptor-gives-enoent](link-by-descriptor-gives-enoent.md) | A link by descriptor fails with `ENOENT` after another mount's move or removal |
@@ -227,6 +316,7 @@ One file for each bug that was found in `e9bd3a6` or in its fixes. Each ends wit
 | [link-gives-enoent-beside-unlink](link-gives-enoent-beside-unlink.md) | `link` can fail with `ENOENT` while another link of the file is being removed |
 | [link-into-replaced-output-loses-file](link-into-replaced-output-loses-file.md) | Replacing an output destroyed a file that the new one linked to |
 | [link-through-link-loses-replaced-file](link-through-link-loses-replaced-file.md) | Replacing an output destroyed a file that the new one reached through two links |
+| [link-to-local-scratch-is-published-for-the-result](link-to-local-scratch-is-published-for-the-result.md) | A link to nothing was published in place of a result |
 | [link-to-output-makes-job-stale](link-to-output-makes-job-stale.md) | A job was stale at once for its own link to its output |
 | [link-to-unpublished-output-dangles](link-to-unpublished-output-dangles.md) | A job published links that led nowhere |
 | [link-with-dots-makes-job-stale](link-with-dots-makes-job-stale.md) | A job that read through a link with `..` in its target was never up to date |
@@ -234,6 +324,10 @@ One file for each bug that was found in `e9bd3a6` or in its fixes. Each ends wit
 | [links-above-the-output-are-lost](links-above-the-output-are-lost.md) | A link or an empty folder that a task left in the folder above `$PACTFS_OUT` was thrown away |
 | [listing-shows-half-a-transaction](listing-shows-half-a-transaction.md) | A long listing showed a renamed file under neither name, or both |
 | [lock-changes-anothers-version](lock-changes-anothers-version.md) | A lock moves a reader that takes none on to a newer version |
+| [lock-file-holder-reads-old-ledger](lock-file-holder-reads-old-ledger.md) | A lock file does not bring other open files up to date (open) |
+| [lock-file-is-released-before-its-writes-commit](lock-file-is-released-before-its-writes-commit.md) | A lock file was released before the writes that it guarded had committed |
+| [lock-on-one-byte-lets-the-rest-be-reloaded](lock-on-one-byte-lets-the-rest-be-reloaded.md) | A lock on one byte lets the rest of its file be reloaded (open) |
+| [locks-fail-beside-other-programs](locks-fail-beside-other-programs.md) | A lock can fail beside a program that takes none (open) |
 | [lone-corrupt-copy-is-read-without-end](lone-corrupt-copy-is-read-without-end.md) | A block's last copy, if corrupt, was read again without end |
 | [long-lines-fill-worker](long-lines-fill-worker.md) | A merge held a whole long line of every run at once |
 | [long-logs-wait-for-each-other](long-logs-wait-for-each-other.md) | Two tasks with very many requests each waited for the other's memory |
@@ -243,6 +337,7 @@ One file for each bug that was found in `e9bd3a6` or in its fixes. Each ends wit
 | [lookup-answered-from-earlier-call](lookup-answered-from-earlier-call.md) | A name in a moved folder was looked up as an earlier call had seen it |
 | [lost-block-raises-no-alert](lost-block-raises-no-alert.md) | A block whose copies were all corrupt showed in no status or metric |
 | [lost-lock-goes-unnoticed](lost-lock-goes-unnoticed.md) | A program whose lock was lost read two versions, or unlocked as if its writes had committed |
+| [lost-locks-holder-still-writes-in-place](lost-locks-holder-still-writes-in-place.md) | The holder of a lost lock wrote an open file in place |
 | [lost-name-slows-growth](lost-name-slows-growth.md) | An open file whose name another mount had removed was followed only once a second |
 | [lost-or-crowded-lease-stops-jobs-for-good](lost-or-crowded-lease-stops-jobs-for-good.md) | An administrator's slip could stop all jobs for good |
 | [lost-page-write-reads-as-zeros](lost-page-write-reads-as-zeros.md) | A page whose write the disk had lost passed its checksum, and files read as zeros |
@@ -252,15 +347,26 @@ One file for each bug that was found in `e9bd3a6` or in its fixes. Each ends wit
 | [ls-shows-early-time-as-1970](ls-shows-early-time-as-1970.md) | `ls -l` and `stat` showed any time before 1970 as its first second |
 | [machine-that-names-two-racks](machine-that-names-two-racks.md) | A machine whose datanodes named two racks could be counted in the wrong one |
 | [made-folder-hides-missed-name](made-folder-hides-missed-name.md) | A job stayed up to date when a name appeared that a task on a mount had missed, if the job had made its folder |
+| [maintenance-lets-commits-land-on-one-machine](maintenance-lets-commits-land-on-one-machine.md) | Commits were confirmed on one machine while another was in maintenance |
+| [maintenance-strands-open-transactions](maintenance-strands-open-transactions.md) | `maintenance start` let every holder of an open transaction's block be switched off |
+| [make-keeps-a-target-that-was-closed-late](make-keeps-a-target-that-was-closed-late.md) | `make` keeps a target that was closed after its source was edited (open) |
+| [make-misses-a-write-that-commits-later](make-misses-a-write-that-commits-later.md) | `make` and `tar -g` missed a write that committed after they had run |
 | [many-cats-in-one-pipeline-hang](many-cats-in-one-pipeline-hang.md) | Many `cat`s in one pipeline hung a transaction for ever |
 | [many-reads-bar-resume](many-reads-bar-resume.md) | A job could be neither resumed nor joined if one task had looked at 2,000 paths |
 | [mapped-page-races-with-pwrite](mapped-page-races-with-pwrite.md) | A busy mapping undid `pwrite`s to its page |
+| [mapped-stores-are-lost-in-silence-beside-another-mount](mapped-stores-are-lost-in-silence-beside-another-mount.md) | Half of a file that two mounts had mapped was lost in silence |
 | [mapper-takes-key-for-pattern](mapper-takes-key-for-pattern.md) | fsspec's mapper took a missing key for a pattern |
+| [mapping-after-a-read-loses-its-stores](mapping-after-a-read-loses-its-stores.md) | A late mapping of pages that were read loses its stores in silence (open) |
 | [mapping-does-not-follow-moved-folder](mapping-does-not-follow-moved-folder.md) | A mapping got no lease just after its folder had moved |
+| [mapping-made-writable-later-loses-its-stores](mapping-made-writable-later-loses-its-stores.md) | A mapping that `mprotect` made writable lost its stores |
 | [mapping-stays-stale](mapping-stays-stale.md) | Mappings and `sendfile` went on giving old bytes |
 | [mapping-undoes-confirmed-write](mapping-undoes-confirmed-write.md) | A store through a mapping undid confirmed bytes elsewhere in its page |
 | [marks-break-threads-and-processes](marks-break-threads-and-processes.md) | Marking a block's threads and processes broke some, and missed one kind |
+| [max-age-hides-sqlites-hot-journal](max-age-hides-sqlites-hot-journal.md) | With `--max-age`, SQLite missed a hot journal |
+| [max-age-writes-through-an-old-link](max-age-writes-through-an-old-link.md) | With `--max-age`, changes went through a link that had been replaced |
+| [mended-skipped-sample-leaves-job-up-to-date](mended-skipped-sample-leaves-job-up-to-date.md) | A job with skipped maps stayed up to date when their files were mended |
 | [merged-parent-makes-job-stale](merged-parent-makes-job-stale.md) | An undisturbed job was stale, if one task's missing parents were merged with a folder that another moved there |
+| [metadata-backup-among-the-newest-loses-its-blocks](metadata-backup-among-the-newest-loses-its-blocks.md) | `admin backup --keep 3` freed the second newest backup |
 | [million-pieces-cannot-be-copied](million-pieces-cannot-be-copied.md) | A file of over a million scattered pieces could not be copied |
 | [missing-slash-loses-results](missing-slash-loses-results.md) | What a task wrote to `$PACTFS_OUT` with no slash was thrown away |
 | [mixed-workers-show-commands](mixed-workers-show-commands.md) | A worker that may not mount showed its tasks the commands of one that may |
@@ -279,6 +385,7 @@ One file for each bug that was found in `e9bd3a6` or in its fixes. Each ends wit
 | [nearly-full-datanode-stops-all-writes](nearly-full-datanode-stops-all-writes.md) | One nearly full datanode stopped all large writes |
 | [new-file-cannot-be-read](new-file-cannot-be-read.md) | A new file could not be read if another mount removed it at once |
 | [new-job-after-joined-submit-uses-old-reference](new-job-after-joined-submit-uses-old-reference.md) | A new job after a joined `submit` used an old reference |
+| [new-mode-leaves-job-up-to-date](new-mode-leaves-job-up-to-date.md) | A job stayed up to date when a file that it had archived got another mode |
 | [new-parent-of-output-hides-new-files](new-parent-of-output-hides-new-files.md) | A job was up to date though a fresh run would read new files in a folder that it had made |
 | [new-scratch-disk-hands-on-accounts](new-scratch-disk-hands-on-accounts.md) | A new scratch disk handed one user's account to the next |
 | [new-site-path-leaves-jobs-up-to-date](new-site-path-leaves-jobs-up-to-date.md) | A job stayed up to date though a new site path had cut the links that it read through |
@@ -286,6 +393,9 @@ One file for each bug that was found in `e9bd3a6` or in its fixes. Each ends wit
 | [o-sync-write-lost](o-sync-write-lost.md) | `O_SYNC` committed nothing |
 | [old-datanode-folder-is-touched](old-datanode-folder-is-touched.md) | An old data folder was accepted, or was changed before it was refused |
 | [old-import-hides-lost-store](old-import-hides-lost-store.md) | A namenode that had once given up its store threw its log away when it lost the next |
+| [old-incomplete-record-stays-up-to-date](old-incomplete-record-stays-up-to-date.md) | A record of reads from before format 5 is taken for complete (open) |
+| [old-namenode-after-a-restore](old-namenode-after-a-restore.md) | After a restore, one namenode on its old disk stops a cold start (open) |
+| [old-snakemake-job-runs-on-under-another-name](old-snakemake-job-runs-on-under-another-name.md) | A job that a killed Snakemake left ran on after its rule was renamed |
 | [older-backups-overtake-newer-namenode](older-backups-overtake-newer-namenode.md) | A namenode's newer commits were replaced, if the others were restored from backups and had run far past it |
 | [older-rows-delete-newer-blocks](older-rows-delete-newer-blocks.md) | Namenodes that serve older rows had the newer blocks deleted |
 | [one-bad-read-stops-repair-for-good](one-bad-read-stops-repair-for-good.md) | One failed read of a block's last copy stopped its repair for good |
@@ -304,20 +414,27 @@ One file for each bug that was found in `e9bd3a6` or in its fixes. Each ends wit
 | [opening-for-writing-bars-resume](opening-for-writing-bars-resume.md) | A job could not be resumed if a task had only opened for writing a file that another read through `data` |
 | [outcome-stays-open-through-failovers](outcome-stays-open-through-failovers.md) | A dead client's transaction stayed open for as long as failovers went on |
 | [outputs-glob-skips-non-utf8-folder](outputs-glob-skips-non-utf8-folder.md) | A glob in `outputs` passed over a folder whose name was not UTF-8 |
+| [overlapping-exports-publish-a-cut-file](overlapping-exports-publish-a-cut-file.md) | An export published the half-written draft of another |
 | [own-link-makes-job-stale](own-link-makes-job-stale.md) | A job was called stale for a link that it had made, copied or moved something through |
+| [own-mounts-write-leaves-version-unchanged](own-mounts-write-leaves-version-unchanged.md) | A write through a transaction's mount leaves the file's version unchanged until the commit (open) |
 | [own-move-onto-listed-name-makes-job-stale](own-move-onto-listed-name-makes-job-stale.md) | A job was called stale for moving an older folder to a name that it had listed |
+| [own-write-leaves-version-unchanged](own-write-leaves-version-unchanged.md) | A transaction's own write left the file's version unchanged |
 | [own-write-through-link-makes-job-stale](own-write-through-link-makes-job-stale.md) | A job was called stale for its own write, if it made that through a link |
 | [pandas-2-writes-parquet-to-local-disk](pandas-2-writes-parquet-to-local-disk.md) | With pandas 2, `to_parquet` wrote to the local disk instead of the open file |
 | [parent-in-moved-folder-makes-job-stale](parent-in-moved-folder-makes-job-stale.md) | A job is called stale if a parent that it makes is merged with a folder that it has only listed |
 | [passing-name-in-listed-folder-is-missed](passing-name-in-listed-folder-is-missed.md) | A job was called up to date though a name that it had listed was gone |
 | [path-descriptor-sees-old-folder](path-descriptor-sees-old-folder.md) | After `O_PATH`, a thread can see a twice-moved folder as it was |
 | [paused-command-outstays-timeout](paused-command-outstays-timeout.md) | A command that was held up now and then outstayed a short timeout by minutes |
+| [paused-mount-loses-open-files-bytes](paused-mount-loses-open-files-bytes.md) | A paused mount loses the bytes of open files that have gone (open) |
 | [paused-worker-loses-its-attempts](paused-worker-loses-its-attempts.md) | A worker that was silent for 26 s lost all its attempts |
 | [pieces-of-saved-runs-fill-a-worker](pieces-of-saved-runs-fill-a-worker.md) | A reduce kept 32 KiB for each tiny piece that it had read of a saved run |
 | [pool-forked-in-block-never-writes](pool-forked-in-block-never-writes.md) | A pool that forked its workers inside a block could never use pactfs again |
 | [pool-tasks-outlive-failed-transaction](pool-tasks-outlive-failed-transaction.md) | A pool's remaining tasks committed after their transaction had failed |
+| [presence-lock-fails-record-locks](presence-lock-fails-record-locks.md) | A lock that marked a file as in use failed its record locks |
 | [printed-worker-command-gives-away-its-key](printed-worker-command-gives-away-its-key.md) | The worker's command that `pactfs init` printed let any task read a superuser's key |
 | [probe-ends-slow-transfer](probe-ends-slow-transfer.md) | A probe that timed out could end the slow transfer that it waited behind |
+| [prune-cannot-make-room-in-full-target](prune-cannot-make-room-in-full-target.md) | `prune` could not make room in a full target |
+| [prune-deletes-every-point-after-read-errors](prune-deletes-every-point-after-read-errors.md) | Two seconds of read errors made `prune` delete every point |
 | [put-fails-on-a-very-slow-link](put-fails-on-a-very-slow-link.md) | A large block could not be stored over a link of less than about 140 KB/s |
 | [put-fails-on-slow-link](put-fails-on-slow-link.md) | `put` always failed on a link of 50 Mbit/s or less |
 | [put-replaces-under-reader](put-replaces-under-reader.md) | `pactfs put` over a file gives its readers on a mount a mixture |
@@ -328,23 +445,29 @@ One file for each bug that was found in `e9bd3a6` or in its fixes. Each ends wit
 | [pyarrow-writer-open-at-commit](pyarrow-writer-open-at-commit.md) | A commit published a file whose pyarrow writer was never closed |
 | [python-append-plus-loses-lines](python-append-plus-loses-lines.md) | Appenders with `a+` overwrote each other's lines |
 | [python-append-repeats-byte-order-mark](python-append-repeats-byte-order-mark.md) | Appending text put a byte order mark in the middle of a file, or none at its start |
+| [python-appender-tells-position-zero](python-appender-tells-position-zero.md) | In a transaction an appender's `tell` counted from 0 |
 | [python-close-returns-unsaved](python-close-returns-unsaved.md) | A `close` that had failed succeeded when it was tried again |
 | [python-connect-acts-on-wrong-cluster](python-connect-acts-on-wrong-cluster.md) | Under `pactfs run`, Python ignored the cluster file that it was given |
 | [python-file-splices-put](python-file-splices-put.md) | In a transaction, a Python file goes on in what `put` has written over it |
 | [python-lost-file-hidden-from-run](python-lost-file-hidden-from-run.md) | `pactfs run` and tasks committed without a file that a Python process had lost |
 | [python-missing-snapshot-looks-empty](python-missing-snapshot-looks-empty.md) | A snapshot that did not exist looked like an empty filesystem |
+| [python-publishes-half-a-file](python-publishes-half-a-file.md) | A Python program's clean-up published half a file |
 | [python-reader-never-recovers](python-reader-never-recovers.md) | After one read had timed out, a Python reader raised the same error for ever |
 | [python-rename-splits-open-file](python-rename-splits-open-file.md) | A file that was renamed while open was split in two |
 | [python-run-commits-without-a-file](python-run-commits-without-a-file.md) | Under `pactfs run`, a script lost a file and the rest committed |
 | [queued-job-ignores-folders-group-and-copies](queued-job-ignores-folders-group-and-copies.md) | A job that waited ignored its folder's group and number of copies |
 | [queued-leases-outlast-the-right-to-write](queued-leases-outlast-the-right-to-write.md) | A user who had lost the right to write a file was still given its lease |
+| [queued-url-outlives-failed-transaction](queued-url-outlives-failed-transaction.md) | A URL that a failed block left in a pool is written all the same (open) |
 | [queued-work-outlives-failed-transaction](queued-work-outlives-failed-transaction.md) | Work on a queue can commit after its transaction has failed |
+| [quota-refusal-is-told-as-a-conflict](quota-refusal-is-told-as-a-conflict.md) | After a failover a quota's refusal was told as a conflict |
+| [rack-change-leaves-fragments-crowded](rack-change-leaves-fragments-crowded.md) | After `set-rack`, a coded block kept four fragments in one rack for good |
 | [rack-returns-and-its-copies-are-deleted](rack-returns-and-its-copies-are-deleted.md) | A machine came back after 42 s, and its copies were deleted |
 | [read-into-a-mapping-is-lost](read-into-a-mapping-is-lost.md) | A `read` straight into a writable mapping can be lost (open) |
-| [resumed-data-hides-change-to-replacement](resumed-data-hides-change-to-replacement.md) | A resumed job's `data` hides some changes to what the job put in another thing's place |
 | [read-into-write-only-mapping-fails](read-into-write-only-mapping-fails.md) | A `read` into a mapping that may only be written failed with `EFAULT` |
 | [read-of-changing-file-never-ends](read-of-changing-file-never-ends.md) | A read of a file that kept changing could go on for ever |
 | [read-only-mapping-misses-command](read-only-mapping-misses-command.md) | Under `run --mount`, a read-only mapping misses a command's changes |
+| [read-parquet-mixes-two-versions](read-parquet-mixes-two-versions.md) | `read_parquet` can mix two versions of a file (open) |
+| [read-that-climbs-out-of-a-missing-folder-is-forgotten](read-that-climbs-out-of-a-missing-folder-is-forgotten.md) | A look that climbs out of a missing folder is forgotten (open) |
 | [read-through-own-link-is-forgotten](read-through-own-link-is-forgotten.md) | A job was called up to date though a file had changed that it read through a link of its own |
 | [reader-discards-unclosed-writes](reader-discards-unclosed-writes.md) | After writes were lost, everybody was shown the old file with no error |
 | [reader-gets-estale](reader-gets-estale.md) | A reader got `ESTALE` |
@@ -352,11 +475,13 @@ One file for each bug that was found in `e9bd3a6` or in its fixes. Each ends wit
 | [reader-holds-up-forget-after-failover](reader-holds-up-forget-after-failover.md) | After a failover, a reader on a mount holds up `forget` |
 | [reader-makes-writer-fail](reader-makes-writer-fail.md) | A reader made another process's write fail |
 | [readers-collapse-on-shared-link](readers-collapse-on-shared-link.md) | Readers that shared a link all failed |
+| [readers-cp-on-mount-decodes-archive](readers-cp-on-mount-decodes-archive.md) | A reader's `cp` on a mount decodes somebody else's coded file (open) |
 | [reads-of-many-jobs-fill-the-scheduler](reads-of-many-jobs-fill-the-scheduler.md) | The reads of one user's jobs added up in the scheduler as they ended |
 | [readv-writes-outside-its-buffers](readv-writes-outside-its-buffers.md) | The mount wrote outside the buffers of a `readv` that overwrote its own vector |
 | [rebalance-leaves-blocks-in-one-rack](rebalance-leaves-blocks-in-one-rack.md) | A rebalance left both copies of a block on one machine |
 | [rebalance-never-ends](rebalance-never-ends.md) | A rebalance that could move nothing never ended |
 | [records-of-reads-outlive-all-files](records-of-reads-outlive-all-files.md) | Each ended job that had used its transaction kept a block for 30 days |
+| [redirected-rewrite-still-shows-an-empty-file](redirected-rewrite-still-shows-an-empty-file.md) | A rewrite still showed an empty file beside a reader or a child |
 | [refusals-outgrow-a-frame](refusals-outgrow-a-frame.md) | Refusals of changes could outgrow a frame |
 | [refused-abort-leaves-work-to-commit](refused-abort-leaves-work-to-commit.md) | Work whose `abort` was refused was committed with the label's next transaction |
 | [refused-forget-writes-datanode-off](refused-forget-writes-datanode-off.md) | A refused `forget` had written the datanode off all the same |
@@ -377,16 +502,24 @@ One file for each bug that was found in `e9bd3a6` or in its fixes. Each ends wit
 | [removed-folder-hides-anothers-change](removed-folder-hides-anothers-change.md) | A job that had seen two states of a folder was called up to date, if it then removed that folder |
 | [removed-link-closes-file-in-snapshot](removed-link-closes-file-in-snapshot.md) | Removing a second link closed an open file in a snapshot |
 | [removed-link-shares-another-jobs-part](removed-link-shares-another-jobs-part.md) | A task could keep a second name for another job's part |
+| [removed-lock-file-still-shows-a-link](removed-lock-file-still-shows-a-link.md) | A removed lock file still showed a link |
 | [removed-log-fails-script](removed-log-fails-script.md) | Removing a running script's log failed it |
+| [removed-log-fails-sqlites-commit](removed-log-fails-sqlites-commit.md) | A removed log failed SQLite's commit |
+| [removed-queue-returns-open-to-all](removed-queue-returns-open-to-all.md) | A removed queue came back open to all |
+| [removed-schedules-snapshots-are-shed](removed-schedules-snapshots-are-shed.md) | Full disks cost the snapshots of a removed schedule |
 | [removed-system-folder-mixes-up-jobs](removed-system-folder-mixes-up-jobs.md) | After an administrator removed `/.pactfs`, a job published another's output |
 | [removed-working-folder-conflicts-with-root](removed-working-folder-conflicts-with-root.md) | A `stat` of a removed working folder conflicted with any new name in `/` |
 | [removing-another-link-fails-writer](removing-another-link-fails-writer.md) | A writer lost its writes when another client removed a different link of its file |
 | [rename-just-after-commit-fails-reader](rename-just-after-commit-fails-reader.md) | A reader got `ESTALE` if its file was renamed just after its own mount's commit |
+| [rename-refused-while-folder-is-counted](rename-refused-while-folder-is-counted.md) | A rename within a folder is refused while its new quota is being counted (open) |
 | [renamed-then-moved-file-is-lost](renamed-then-moved-file-is-lost.md) | A failed job lost a file that a task had renamed, and then moved into its `outputs` |
+| [renaming-above-a-mount-loses-stores-under-a-lock](renaming-above-a-mount-loses-stores-under-a-lock.md) | A mount that was moved or detached lost stores under a lock |
+| [renaming-over-snapshots-replaces-them](renaming-over-snapshots-replaces-them.md) | A rename could replace `.snapshots` |
 | [renewals-fill-namenode-disks](renewals-fill-namenode-disks.md) | One user's renewals could fill the namenodes' disks, so that not even a removal committed |
 | [renewals-stall-every-commit](renewals-stall-every-commit.md) | One user's renewals could stall everybody's commits |
 | [repair-collapses-on-slow-link](repair-collapses-on-slow-link.md) | Repair over a slow link made hardly a copy |
 | [repair-fails-on-a-very-slow-link](repair-fails-on-a-very-slow-link.md) | A block of several parts was never repaired over a link of less than about 90 KB/s |
+| [repair-insists-on-unreachable-rack](repair-insists-on-unreachable-rack.md) | Repair keeps choosing a rack that cannot reach the source (open) |
 | [repair-waits-a-heartbeat-between-fetches](repair-waits-a-heartbeat-between-fetches.md) | Repair was too slow for the simulator's limit, from seed 7307277 |
 | [repeated-after-ignores-folders-copies](repeated-after-ignores-folders-copies.md) | A job that named another twice in `after` ignored its folder's copies |
 | [repeated-cancellation-ends-next-job](repeated-cancellation-ends-next-job.md) | One `job cancel` could end two jobs |
@@ -396,30 +529,44 @@ One file for each bug that was found in `e9bd3a6` or in its fixes. Each ends wit
 | [replica-test-finds-folder-locked](replica-test-finds-folder-locked.md) | A test of the replicas once found a restarted node's folder locked |
 | [restart-forgets-known-rot](restart-forgets-known-rot.md) | After a restart, `wait-safe` passed a copy that `fsck` had found corrupt |
 | [restart-lets-unread-copies-displace-good-ones](restart-lets-unread-copies-displace-good-ones.md) | A datanode that restarts while it reads what it brought back has good copies deleted for unread ones |
+| [restart-of-roomy-datanodes-sheds-the-snapshots](restart-of-roomy-datanodes-sheds-the-snapshots.md) | A restart of the datanodes that had room cost the scheduled snapshots |
 | [restarted-namenode-fetches-needless-checkpoint](restarted-namenode-fetches-needless-checkpoint.md) | A namenode that was away only briefly could need a whole checkpoint |
+| [restore-revives-revoked-keys](restore-revives-revoked-keys.md) | A restore of the metadata revived revoked keys |
+| [restore-splits-linked-symlink](restore-splits-linked-symlink.md) | Two names of one symbolic link were restored as two links |
+| [restore-with-final-slash-opens-private-home](restore-with-final-slash-opens-private-home.md) | A final slash made a restore open a private home |
 | [restored-live-backup-gives-wrong-answers](restored-live-backup-gives-wrong-answers.md) | A namenode that was restored from a backup of its running self gave wrong answers |
 | [restored-namenodes-swap-in-anothers-bytes](restored-namenodes-swap-in-anothers-bytes.md) | After the namenodes were restored, a file turned into another user's bytes |
 | [restored-namenodes-take-empty-filesystem](restored-namenodes-take-empty-filesystem.md) | Namenodes that were given their real folders back overwrote them with an empty filesystem |
+| [restored-parent-folder-loses-its-quota](restored-parent-folder-loses-its-quota.md) | A folder above a restored tree came back without its quota |
 | [results-above-the-output-are-lost](results-above-the-output-are-lost.md) | What a task wrote in the folder above `$PACTFS_OUT` was thrown away |
 | [resume-changes-pactfs-out](resume-changes-pactfs-out.md) | `$PACTFS_OUT` was another path after `job resume` |
 | [resume-misses-file-taken-from-removed-folder](resume-misses-file-taken-from-removed-folder.md) | A job could be resumed though a file that it read was moved away, if it then removed that file's folder |
 | [resume-mixes-old-and-new](resume-mixes-old-and-new.md) | A resumed job published samples of which some had seen the old reference and some the new |
+| [resumed-data-hides-change-to-replacement](resumed-data-hides-change-to-replacement.md) | A resumed job's `data` hides some changes to what the job put in another thing's place |
 | [resumed-data-hides-mended-file](resumed-data-hides-mended-file.md) | A resumed job read the old bytes of a file that both it and others had changed |
+| [resumed-data-hides-others-changes](resumed-data-hides-others-changes.md) | A resumed job's `data` hid what others had done |
 | [resumed-data-shows-own-folder-times](resumed-data-shows-own-folder-times.md) | After `job resume`, `data` shows the times and counts of links that the job's writes have left |
 | [resumed-data-shows-own-touch](resumed-data-shows-own-touch.md) | After `job resume`, `data` showed the job's own `touch` and `chmod` |
 | [resumed-data-shows-own-writes](resumed-data-shows-own-writes.md) | After `job resume`, `data` showed what the job's finished tasks had written |
+| [resumed-dependent-enters-closed-queue](resumed-dependent-enters-closed-queue.md) | A resumed dependent entered a closed queue |
 | [resumed-job-is-stale-at-once](resumed-job-is-stale-at-once.md) | A resumed job can be called stale as soon as it has published |
 | [resumed-jobs-use-up-reserve](resumed-jobs-use-up-reserve.md) | A user could use up the namenodes' reserve by resuming a job that kept failing |
 | [resumed-listing-shows-own-names](resumed-listing-shows-own-names.md) | After `job resume`, a listing through `data` shows names that the job has added |
 | [retired-job-taken-for-running](retired-job-taken-for-running.md) | A job that was retired while its name was being looked up was joined as if it still ran |
+| [retried-wal-connection-corrupts-the-database](retried-wal-connection-corrupts-the-database.md) | A WAL connection that tried again ruined its database |
 | [retries-cut-stdin-short](retries-cut-stdin-short.md) | `run --retries` gave a command only the start of its stdin |
 | [returning-copies-displace-good-ones](returning-copies-displace-good-ones.md) | The unread copies of a returning datanode took the place of good ones |
 | [returning-copies-still-displace-good-ones](returning-copies-still-displace-good-ones.md) | Unread copies still took the place of good ones, if they spread a block or another holder was away |
 | [returning-namenode-waits-on-hung-disk](returning-namenode-waits-on-hung-disk.md) | A returning namenode asked only the follower whose disk hung |
+| [revived-folders-lose-their-coding](revived-folders-lose-their-coding.md) | `cp --at -r` dropped folders' coding and extended attributes |
 | [revived-name-is-not-seen-as-link](revived-name-is-not-seen-as-link.md) | A file of very many names was taken for dead, though a kept tree had just brought one back |
+| [revived-tree-gets-an-open-parent](revived-tree-gets-an-open-parent.md) | `cp --at -r` made a private parent open to all |
+| [revoked-reader-stops-others-following](revoked-reader-stops-others-following.md) | A revoked reader kept others from following a log |
+| [revoked-user-fails-others-writes](revoked-user-fails-others-writes.md) | A revoked user's descriptor fails others' stores (open) |
 | [rewritten-file-changed-before-job-ends](rewritten-file-changed-before-job-ends.md) | A job was called up to date though somebody had overwritten a file that it had read and rewritten |
 | [rewritten-file-changed-in-same-batch](rewritten-file-changed-in-same-batch.md) | A change in the very batch that committed a task was taken for the task's own |
 | [rm-takes-a-final-dot](rm-takes-a-final-dot.md) | `rm -r /results/.` removed the folder |
+| [rollback-goes-unnoticed](rollback-goes-unnoticed.md) | Namenodes on old disks serve old rows while no datanode runs (open) |
 | [rot-in-one-part-is-never-mended](rot-in-one-part-is-never-mended.md) | Two copies that were rotten within the same MiB were never mended |
 | [run-ignores-cluster-flag](run-ignores-cluster-flag.md) | Under `run`, a command ignored the cluster and user that it was given |
 | [run-joins-job-with-old-input](run-joins-job-with-old-input.md) | `job run` joined a running job whose input had since been corrected |
@@ -440,7 +587,14 @@ One file for each bug that was found in `e9bd3a6` or in its fixes. Each ends wit
 | [scattered-file-cannot-be-truncated](scattered-file-cannot-be-truncated.md) | A file of very many scattered pieces could not be emptied in one step |
 | [scattered-rot-erases-filesystem](scattered-rot-erases-filesystem.md) | Rot that nobody looked for gathered on all three namenodes, which then erased themselves |
 | [scheduler-multiplies-huge-requests](scheduler-multiplies-huge-requests.md) | The scheduler made ten times a request's size of it |
+| [scratch-write-error-publishes-zeros](scratch-write-error-publishes-zeros.md) | A write that the scratch disk lost was published as zeros |
+| [script-completes-though-its-import-was-refused](script-completes-though-its-import-was-refused.md) | A script completed though its import was refused |
+| [script-completes-with-cut-output-on-full-scratch](script-completes-with-cut-output-on-full-scratch.md) | A script completed with cut output on a full scratch disk |
+| [script-completes-with-hole-after-full-disks](script-completes-with-hole-after-full-disks.md) | A script completed with a hole in its output |
 | [script-inherits-a-gpu](script-inherits-a-gpu.md) | A script inherited the number of another's GPU |
+| [script-saves-in-a-home-that-is-removed](script-saves-in-a-home-that-is-removed.md) | A script saved its results in a home that was removed |
+| [script-writes-beneath-a-mount-with-a-leftover](script-writes-beneath-a-mount-with-a-leftover.md) | A script wrote beneath a mount whose folder had a leftover |
+| [script-writes-beneath-the-users-mount](script-writes-beneath-the-users-mount.md) | A script wrote beneath its user's mount |
 | [scrub-misses-or-forgets-damage](scrub-misses-or-forgets-damage.md) | `fsck` passed a store that the next start would set aside, and a scrub could forget what another had found |
 | [scrubber-never-returns-to-old-blocks](scrubber-never-returns-to-old-blocks.md) | The scrubber never came back to old blocks while new ones were written |
 | [second-cut-file-is-not-recovered](second-cut-file-is-not-recovered.md) | The way back to a cut commit worked only once |
@@ -448,43 +602,70 @@ One file for each bug that was found in `e9bd3a6` or in its fixes. Each ends wit
 | [second-fsck-finds-the-same-copy](second-fsck-finds-the-same-copy.md) | `fsck` said to run it again, and then failed on the same copy |
 | [second-mount-of-transaction-loses-write](second-mount-of-transaction-loses-write.md) | Two mounts of one transaction missed each other's writes |
 | [second-restart-fails-renewing-put](second-restart-fails-renewing-put.md) | Two quick restarts of datanodes failed a large put at its commit |
-| [seek-stops-within-large-append](seek-stops-within-large-append.md) | A seek to the end can stop within another client's large append (open) |
+| [seek-stops-within-large-append](seek-stops-within-large-append.md) | A seek to the end can stop within another client's large append |
 | [sendfile-can-copy-padding](sendfile-can-copy-padding.md) | `sendfile` can copy the padding of a file's last page |
 | [sendfile-from-data-hangs-worker](sendfile-from-data-hangs-worker.md) | Tasks that sent files of `data` to stdout with `sendfile` hung their worker past `kill -9` |
 | [sendfile-misses-growth](sendfile-misses-growth.md) | `sendfile` and mappings never saw a file grow that had had no pages |
+| [sendfile-stops-within-huge-append](sendfile-stops-within-huge-append.md) | `sendfile` can stop within another client's append of over 64 MiB (open) |
 | [sendfile-zeros-after-truncate](sendfile-zeros-after-truncate.md) | `sendfile` gave zeros after a file was cut and grew again |
 | [setup-overwrites-keys](setup-overwrites-keys.md) | Setting up replaced keys that cannot be made again |
+| [shell-rewrite-shows-an-empty-file](shell-rewrite-shows-an-empty-file.md) | A shell's `>` showed others an empty file |
 | [shipped-folders-spin-worker-after-cancel](shipped-folders-spin-worker-after-cancel.md) | A job that shipped many deep folders kept its worker busy long after it was cancelled |
 | [short-log-speaks-for-unreadable-store](short-log-speaks-for-unreadable-store.md) | A store that could not be read was deleted on the word of a log that had lost its end |
 | [short-store-stops-every-start](short-store-stops-every-start.md) | A namenode whose store had lost its last pages panicked at every start |
 | [silent-datanodes-go-unheard](silent-datanodes-go-unheard.md) | Blank namenodes made a second filesystem, if all the datanodes that remembered the first were silent |
 | [silent-namenode-delays-writes-after-full-disks](silent-namenode-delays-writes-after-full-disks.md) | After the namenodes had been full, one that was paused stalled writes for 2 s more |
 | [silent-sockets-delay-commands](silent-sockets-delay-commands.md) | A stranger's silent sockets delayed everybody's commands |
+| [silent-target-outlasts-timeout](silent-target-outlasts-timeout.md) | A silent target outlasted `--timeout` |
 | [silent-workers-transactions-last-longer](silent-workers-transactions-last-longer.md) | The transactions of a silent worker stay open for 40 s, where 20 were promised |
 | [size-watch-slows-a-commit](size-watch-slows-a-commit.md) | A mount kept asking for the size of a file whose commit was waiting for answers |
+| [skipped-list-is-counted-as-data-after-upgrade](skipped-list-is-counted-as-data-after-upgrade.md) | A job from before an upgrade read `_SKIPPED` as data |
 | [slash-in-links-target-is-dropped](slash-in-links-target-is-dropped.md) | A link whose target ended in a slash led to a file |
 | [slow-answer-shows-a-hole](slow-answer-shows-a-hole.md) | The reader of a removed file saw zeros, if the coordinator had been slow |
 | [slow-appends-outlast-a-tests-wait](slow-appends-outlast-a-tests-wait.md) | Two tests waited for more compaction than slow appends bring about |
+| [slow-link-never-catches-up](slow-link-never-catches-up.md) | A namenode never fetches a batch that takes over 30 s to cross its link (open) |
 | [slow-namenode-is-admitted-while-idle](slow-namenode-is-admitted-while-idle.md) | A namenode whose disk was still slow was admitted again, and stalled writes for over a second |
 | [slow-pipe-into-put-fills-worker](slow-pipe-into-put-fills-worker.md) | A task that piped single bytes into `pactfs put` made its worker hold gigabytes |
 | [slow-put-blames-the-coordinator](slow-put-blames-the-coordinator.md) | A put that could not reach a datanode blamed the coordinator |
 | [slow-read-has-no-second-try](slow-read-has-no-second-try.md) | A slow read failed at its first mishap, and fetched much of its data twice |
 | [slow-thread-refuses-a-store](slow-thread-refuses-a-store.md) | A store to bytes that another had just appended was refused if a thread stalled for 10 ms |
 | [small-blocks-fail-on-slow-link](small-blocks-fail-on-slow-link.md) | `put` always failed on a slow link if its blocks were small |
+| [snakemake-copy-loses-its-group](snakemake-copy-loses-its-group.md) | In a Snakemake rule, `cp -p` does not keep the group (open) |
+| [snakemake-equal-appends-are-lost](snakemake-equal-appends-are-lost.md) | Snakemake jobs that appended the same line added it once |
+| [snakemake-failed-update-undoes-others-writes](snakemake-failed-update-undoes-others-writes.md) | A failed Snakemake job undid others' writes |
+| [snakemake-rule-changes-files-group](snakemake-rule-changes-files-group.md) | A Snakemake rule opened a private file to another group |
 | [snapshot-forgets-ninth-way-to-file](snapshot-forgets-ninth-way-to-file.md) | A snapshot refused a file to some of those who had lost it with one tree |
 | [snapshot-in-run-lacks-saved-data](snapshot-in-run-lacks-saved-data.md) | A snapshot made inside a transaction lacked what had been saved |
 | [snapshot-refuses-file-that-lost-a-link](snapshot-refuses-file-that-lost-a-link.md) | A snapshot refused colleagues a file that had lost a second link |
 | [snapshot-refuses-tree-being-removed](snapshot-refuses-tree-being-removed.md) | A snapshot refused a tree that was being removed |
 | [snapshot-shows-later-link-counts](snapshot-shows-later-link-counts.md) | A snapshot showed each file's present count of links |
 | [snapshot-shows-later-times](snapshot-shows-later-times.md) | A snapshot showed each file's present time |
+| [snapshots-are-shed-for-no-gain](snapshots-are-shed-for-no-gain.md) | Scheduled snapshots were shed for bytes that another snapshot kept |
+| [sound-resume-is-refused-or-stale](sound-resume-is-refused-or-stale.md) | A sound resume is refused, or its job is stale at once (open) |
 | [spare-room-is-given-up-in-vain](spare-room-is-given-up-in-vain.md) | Namenodes gave up half of `spare-room`, and still could not vote |
+| [spark-commit-drops-a-tasks-file](spark-commit-drops-a-tasks-file.md) | A Spark commit replaced one of its own files |
+| [spark-failed-save-as-table-loses-table](spark-failed-save-as-table-loses-table.md) | A failed `saveAsTable` lost the old table |
+| [spark-overwrites-of-new-partition-add-up](spark-overwrites-of-new-partition-add-up.md) | Two overwrites of a new partition added up |
+| [spark-reader-counts-half-an-append](spark-reader-counts-half-an-append.md) | A Spark reader counted half an append |
+| [spark-reader-misses-new-partitions](spark-reader-misses-new-partitions.md) | A Spark reader can miss the partitions that a commit added (open) |
+| [spark-reads-part-of-a-table](spark-reads-part-of-a-table.md) | Spark used its own code through a link or a bind mount |
 | [spent-allowance-bars-removals](spent-allowance-bars-removals.md) | On full namenodes a user who had kept trying could not remove his own files |
 | [splice-to-stdout-freezes-worker](splice-to-stdout-freezes-worker.md) | A task that spliced from a quiet socket to its stdout stopped its worker for everybody |
+| [sqlite-overwrites-a-transactions-row](sqlite-overwrites-a-transactions-row.md) | SQLite overwrote a row that a transaction had committed |
+| [sqlite-wal-on-two-mounts-loses-committed-rows](sqlite-wal-on-two-mounts-loses-committed-rows.md) | SQLite in WAL mode lost rows on two mounts |
 | [stale-declare-lost-loses-commits](stale-declare-lost-loses-commits.md) | A declaration that had ended still let a namenode go on from its old log |
 | [starved-client-gives-up](starved-client-gives-up.md) | A client with no processor time gave up on a healthy coordinator |
 | [status-says-writable-while-writes-fail](status-says-writable-while-writes-fail.md) | `status` showed nothing amiss while every `put` was refused |
+| [status-vouches-for-target-with-no-point](status-vouches-for-target-with-no-point.md) | `status` called a target with no point seconds behind |
+| [step-empties-its-jobs-log](step-empties-its-jobs-log.md) | A step emptied its job's log |
+| [step-gets-a-groups-signal-twice](step-gets-a-groups-signal-twice.md) | A step got a group's signal twice |
+| [step-ignores-open-mode-append](step-ignores-open-mode-append.md) | A step ignored `--open-mode=append` |
+| [steps-overwrite-each-others-output](steps-overwrite-each-others-output.md) | Steps overwrote each other's output |
 | [stolen-key-cannot-be-shut-out](stolen-key-cannot-be-shut-out.md) | A leaver's or a stolen key could not be shut out |
 | [stopped-mount-waits-for-each-file](stopped-mount-waits-for-each-file.md) | A mount that was stopped in an outage took a timeout for each file with writes |
+| [stopping-mount-commits-part-of-an-append](stopping-mount-commits-part-of-an-append.md) | A mount that was stopping committed part of an append |
+| [stopping-mount-confirms-unlocks-and-loses-their-stores](stopping-mount-confirms-unlocks-and-loses-their-stores.md) | A mount that was stopping confirmed unlocks and lost their stores |
+| [store-beside-a-lock-is-lost-in-silence](store-beside-a-lock-is-lost-in-silence.md) | A store with no lock is lost in silence beside a program that locks (open) |
 | [store-of-an-outdated-byte-is-lost](store-of-an-outdated-byte-is-lost.md) | A store of the value that a stale page already holds was lost |
 | [store-undoes-commands-truncation](store-undoes-commands-truncation.md) | Under `run --mount`, a mapping's stores can undo a command's truncation |
 | [stores-undo-later-utime](stores-undo-later-utime.md) | A store through a mapping can replace a time that was set after it |
@@ -492,6 +673,9 @@ One file for each bug that was found in `e9bd3a6` or in its fixes. Each ends wit
 | [submitted-jobs-use-up-reserve](submitted-jobs-use-up-reserve.md) | Jobs that had already been submitted could use up the namenodes' reserve |
 | [submitter-undoes-administrators-cancel](submitter-undoes-administrators-cancel.md) | A submitter could undo an administrator's cancellation while no scheduler ran |
 | [swapped-namenode-files-pass-wait-safe](swapped-namenode-files-pass-wait-safe.md) | A namenode whose files were swapped for copies, or cut short, while it ran passed `wait-safe` |
+| [tail-stops-for-good-after-two-mounts-append](tail-stops-for-good-after-two-mounts-append.md) | `tail -F` stopped for good after two mounts had appended |
+| [tar-of-data-stores-the-workers-path](tar-of-data-stores-the-workers-path.md) | `tar` of `data` stored links to a folder on the worker |
+| [target-on-own-mount-counts-as-a-backup](target-on-own-mount-counts-as-a-backup.md) | A target on the cluster's own mount counted as a backup |
 | [task-accounts-are-used-up](task-accounts-are-used-up.md) | A cluster that was made afresh ran out of task accounts |
 | [task-changes-another-jobs-part](task-changes-another-jobs-part.md) | A task could change another running job's part by `chmod`, or by a hard link that was made earlier |
 | [task-freezes-its-worker](task-freezes-its-worker.md) | A task could freeze its worker by passing it sockets |
@@ -502,24 +686,32 @@ One file for each bug that was found in `e9bd3a6` or in its fixes. Each ends wit
 | [tasks-together-fill-worker](tasks-together-fill-worker.md) | Nothing bounded what all of a worker's tasks together could make it hold |
 | [test-for-folder-counts-as-listing](test-for-folder-counts-as-listing.md) | Testing for a folder before making it counts as listing it |
 | [tests-of-runs-need-a-roomy-disk](tests-of-runs-need-a-roomy-disk.md) | Two tests of shelved runs failed on a machine whose disk was nearly full |
+| [third-job-of-chain-turns-up-to-date-again](third-job-of-chain-turns-up-to-date-again.md) | The last job of a chain was up to date again once the first had been run again |
 | [three-rotten-copies-lose-a-good-chunk](three-rotten-copies-lose-a-good-chunk.md) | With all three copies of a block damaged, repair deleted the only good instance of a chunk |
 | [tidying-kept-tree-changes-snapshot](tidying-kept-tree-changes-snapshot.md) | Removing part of a kept tree gave a closed file away in a snapshot, and refused an open one |
 | [tidying-removes-others-folders](tidying-removes-others-folders.md) | Removing an account's leftovers also removed other people's folders |
 | [tight-member-fills-its-disk-with-its-log](tight-member-fills-its-disk-with-its-log.md) | A namenode that rejoined on a tight disk filled it with its own log, for good |
+| [tight-namenode-fills-its-disk-as-it-starts](tight-namenode-fills-its-disk-as-it-starts.md) | A namenode with little room could fill its disk as it started, and stay out |
 | [tight-namenode-repeats-checkpoints](tight-namenode-repeats-checkpoints.md) | A namenode with almost no room took one checkpoint after another while a heavy load lasted |
+| [tight-namenode-stays-out](tight-namenode-stays-out.md) | Large commits fill a namenode that has little room, and it stays out (open) |
 | [tight-namenode-takes-needless-checkpoints](tight-namenode-takes-needless-checkpoints.md) | A namenode on a tight disk took a checkpoint for a backlog that it had room for |
 | [tight-namenode-waits-for-timed-flushes](tight-namenode-waits-for-timed-flushes.md) | A namenode on a tight disk caught up more slowly than the others committed |
 | [tracking-of-late-work-harms-sound-programs](tracking-of-late-work-harms-sound-programs.md) | Keeping track of a block's late work slowed or stopped sound programs |
 | [trailing-slash-replaces-file](trailing-slash-replaces-file.md) | Two moves to `/done/` destroyed the first file |
+| [transactions-writes-have-early-times](transactions-writes-have-early-times.md) | What a mounted transaction writes has times from before its commit (open) |
 | [trial-file-outlives-power-cut](trial-file-outlives-power-cut.md) | A datanode that had been sick kept 1 MiB of its disk for good after a power cut |
 | [truncating-reader-gets-estale](truncating-reader-gets-estale.md) | A descriptor opened with `O_RDWR` and `O_TRUNC` could not read after another mount's rename |
 | [truncations-scan-without-bound](truncations-scan-without-bound.md) | One commit's truncations could keep the sequencer for as long as their user liked |
 | [twice-moved-file-hides-anothers-change](twice-moved-file-hides-anothers-change.md) | A job that had read two versions of a file was called up to date, because its tasks moved it before and after the change |
 | [two-local-clusters-take-one-port](two-local-clusters-take-one-port.md) | Two local clusters that were made at the same moment took the same ports |
 | [two-removals-wait-for-each-others-leases](two-removals-wait-for-each-others-leases.md) | Two mounts that removed names of files which they had stored to waited 20 s for each other |
+| [two-s3-servers-share-one-alert](two-s3-servers-share-one-alert.md) | Two targets with one address shared one alert |
 | [two-workers-share-an-account](two-workers-share-an-account.md) | Two workers on one machine gave two users the same account |
+| [txn-list-hides-running-put](txn-list-hides-running-put.md) | `txn list` did not show a `put` that was under way |
 | [unanswered-cancellation-ends-next-job](unanswered-cancellation-ends-next-job.md) | A `job cancel` that gave up on the schedulers could end a second job |
+| [unclosed-file-is-lost-unheard-at-os-exit](unclosed-file-is-lost-unheard-at-os-exit.md) | A file that is never closed is lost unheard at `os._exit` (open) |
 | [undecided-commit-is-cut-after-restores](undecided-commit-is-cut-after-restores.md) | A namenode cut the last copy of its last commits, if the others were restored from backups that lack only those |
+| [unended-transaction-swallows-later-writes](unended-transaction-swallows-later-writes.md) | An fsspec transaction that is never ended swallows later writes (open) |
 | [unequal-namenode-disks-stop-all-commits](unequal-namenode-disks-stop-all-commits.md) | With disks of unequal size, a user could fill two namenodes, and then nothing committed |
 | [unfinished-uploads-bar-large-writes](unfinished-uploads-bar-large-writes.md) | One user's unfinished uploads barred everybody's large blocks |
 | [unknown-sessions-stall-all-commits](unknown-sessions-stall-all-commits.md) | Requests about a session that does not exist stalled everybody's commits |
@@ -530,10 +722,16 @@ One file for each bug that was found in `e9bd3a6` or in its fixes. Each ends wit
 | [unreachable-scheduler-keeps-lease](unreachable-scheduler-keeps-lease.md) | A scheduler that nobody could call kept its lease |
 | [unreported-change-exits-1](unreported-change-exits-1.md) | A command exited 1 after its change, if it could not print |
 | [unsynced-store-mixes-with-later-write](unsynced-store-mixes-with-later-write.md) | A store that was not yet synced was mixed with another's later write |
+| [untouched-chain-is-stale-at-once](untouched-chain-is-stale-at-once.md) | A chain was stale as soon as it had published, if its first job had made the project's folder on a mount |
 | [unwritten-file-leaves-fate](unwritten-file-leaves-fate.md) | A file that one transaction made, linked and removed left a row behind |
 | [up-to-date-ignores-listings-and-transaction](up-to-date-ignores-listings-and-transaction.md) | A job was called up to date though what its tasks had listed, missed or read in their transactions had changed |
 | [upgrade-leaves-kept-files-behind](upgrade-leaves-kept-files-behind.md) | `get -r /` left out what failed jobs had kept |
+| [upgraded-lock-fails-after-appends](upgraded-lock-fails-after-appends.md) | An appender could not convert its shared `flock` |
+| [user-exhausts-a-node](user-exhausts-a-node.md) | One user can fill the disks past his quota, or exhaust a node's memory (open) |
+| [user-floods-the-audit-log](user-floods-the-audit-log.md) | Any user can push everybody's records out of the audit log (open) |
 | [valid-gzip-called-damaged](valid-gzip-called-damaged.md) | A sound gzip file was called damaged if it began as BGZF |
+| [wait-for-memory-uses-up-commits-timeout](wait-for-memory-uses-up-commits-timeout.md) | A commit's wait for memory uses up its timeout (open) |
+| [wait-safe-misses-paused-writers-block](wait-safe-misses-paused-writers-block.md) | `wait-safe` and `drain` missed the block of a paused writer |
 | [wait-safe-passes-draining-machine](wait-safe-passes-draining-machine.md) | `wait-safe` passed a block whose only machine was being drained |
 | [wait-safe-passes-half-repaired-block](wait-safe-passes-half-repaired-block.md) | `wait-safe` passed a block that had regained only one of the copies that it lacked |
 | [wait-safe-passes-open-block-on-one-machine](wait-safe-passes-open-block-on-one-machine.md) | `wait-safe` passed an open transaction's block on one machine, if the others were full |
@@ -541,18 +739,23 @@ One file for each bug that was found in `e9bd3a6` or in its fixes. Each ends wit
 | [wait-safe-passes-with-dead-disk](wait-safe-passes-with-dead-disk.md) | `wait-safe` passed over a datanode whose disk was dead |
 | [wait-silent-about-stale-job](wait-silent-about-stale-job.md) | After a refused submission, `job wait` reported yesterday's job as if it were today's |
 | [waiting-block-has-no-time-left](waiting-block-has-no-time-left.md) | A block that had waited long for its turn failed without being tried |
-| [tight-namenode-fills-its-disk-as-it-starts](tight-namenode-fills-its-disk-as-it-starts.md) | A namenode with little room could fill its disk as it started, and stay out |
-| [command-aborts-as-it-exits](command-aborts-as-it-exits.md) | A command that had succeeded could die of SIGABRT as it exited |
 | [waiting-requests-fill-the-coordinator](waiting-requests-fill-the-coordinator.md) | Requests that waited took ten times the memory that they were charged for |
+| [wal-reader-answers-from-the-past-after-a-pause](wal-reader-answers-from-the-past-after-a-pause.md) | A WAL connection answered from the past after a pause |
 | [why-discloses-replaced-input](why-discloses-replaced-input.md) | `why` disclosed a line of a private input |
 | [why-names-overwritten-job](why-names-overwritten-job.md) | `why` named a job whose bytes another job had replaced |
 | [wide-tree-fills-the-scheduler](wide-tree-fills-the-scheduler.md) | Checking a tree kept the whole path of every folder that was still to be listed |
 | [wiped-promise-passes-wait-safe](wiped-promise-passes-wait-safe.md) | `wait-safe` passed though a running namenode's promise had been wiped |
+| [worker-stores-blocks-without-a-warrant](worker-stores-blocks-without-a-warrant.md) | A worker's key can store blocks in a former submitter's name (open) |
 | [worker-with-many-runs-never-enrols](worker-with-many-runs-never-enrols.md) | A worker that held very many runs could never enrol again |
+| [workers-lock-the-backup-out-of-its-target](workers-lock-the-backup-out-of-its-target.md) | The workers' tasks locked a backup out of its own target |
 | [write-at-end-overwrites-append](write-at-end-overwrites-append.md) | A write at the end of a file overwrote a confirmed append |
 | [writer-does-not-follow-moved-folder](writer-does-not-follow-moved-folder.md) | A writer lost its writes when another client moved its folder |
 | [writer-loses-twice-moved-folder](writer-loses-twice-moved-folder.md) | A writer lost its writes when its folder moved twice in quick succession |
+| [writer-misses-own-writes-after-a-vanished-file](writer-misses-own-writes-after-a-vanished-file.md) | A writer missed its own appends after another file had vanished |
 | [writer-waits-for-slow-link](writer-waits-for-slow-link.md) | A writer waited for a slow link though a fast datanode had come back |
+| [writes-from-before-a-pause-commit-after-the-lock](writes-from-before-a-pause-commit-after-the-lock.md) | Writes from before a pause can commit after their lock file has passed on (open) |
+| [writes-stall-for-seconds](writes-stall-for-seconds.md) | Writes stall for over 2 s on a very large, overloaded cluster (open) |
+| [writes-through-fsspec-caches](writes-through-fsspec-caches.md) | fsspec's caches lost writes, and kept aborted ones |
 | [writev-append-is-torn](writev-append-is-torn.md) | A `writev` of over 256 parts can be torn by another append |
 | [written-name-becomes-link](written-name-becomes-link.md) | A job stayed up to date though a name that it wrote to had become a link to a file that it read |
 | [young-namenode-folder-is-misread](young-namenode-folder-is-misread.md) | A young namenode folder of the last format was accepted, and misread |
