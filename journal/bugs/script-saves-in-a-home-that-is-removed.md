@@ -4,7 +4,7 @@
 
 **Cause.** `HOME` is replaced by the run's own folder if the account cannot enter it. Nothing looked at what was left there.
 
-**Fix.** Files there that are not under a hidden name fail the script, and are first copied to its folder. An atomic script commits nothing. `TMPDIR` has moved to a hidden folder. A script's folder or log in `/dev/shm` is now spared by the clean-up, as one in `/tmp` was. [The decision](../completed-needs-proof.md) has the options.
+**Fix.** Files there that are neither empty nor under a hidden name fail the script, and are first copied to its folder. An atomic script commits nothing. `TMPDIR` has moved to a hidden folder. A script's folder or log in `/dev/shm` is now spared by the clean-up, as one in `/tmp` was. [The decision](../completed-needs-proof.md) has the options.
 
 **Cost.** A script whose programs leave files that are not hidden in such a home now fails. What it puts under a hidden name is still dropped.
 

@@ -1,6 +1,6 @@
 //! Results that a script has left in its account's home, which is removed when the run ends.
 //!
-//! Hidden names are taken for programs' settings and caches, and links and empty folders for nothing.
+//! Hidden names are taken for programs' settings and caches, and links, empty files and empty folders for nothing.
 
 use std::fs;
 
@@ -9,7 +9,7 @@ use crate::error::{AttemptError, AttemptResult};
 use crate::supervisor::Exit;
 
 /// Exits 0 if the folder `$0` has no results, and 3 once it has copied them to `$1`.
-const RESCUE: &str = r#"found=$(find "$0"/* -type f -print -quit) && test -z "$found" && exit
+const RESCUE: &str = r#"found=$(find "$0"/* -type f ! -empty -print -quit) && test -z "$found" && exit
 test "$1" && mkdir -p "$1" && cp -R "$0"/* "$1" && exit 3; exit 1"#;
 
 /// Fails if there are any. They are first copied to the script's folder, unless it is atomic and so has changed nothing.

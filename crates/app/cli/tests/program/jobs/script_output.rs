@@ -66,7 +66,8 @@ fn a_script_that_ignores_a_refused_write_has_not_completed() {
 #[test]
 fn results_in_a_temporary_home_are_saved_and_fail_their_script() {
     let Some(rig) = rig(1) else { return };
-    let harmless = "set -e; mkdir ~/empty ~/.cache; touch ~/.cache/x $TMPDIR/x; ln -s /etc/passwd ~/link";
+    let harmless =
+        "set -e; mkdir ~/empty ~/.cache; touch ~/mark; echo x | tee ~/.cache/x $TMPDIR/x; ln -s /etc/passwd ~/link";
     check_ends(&rig, &submit(&rig, "--export=HOME=/missing", harmless), &["JobState=COMPLETED"]);
     let moving = "set -e; echo work > calls; mkdir ~/results; mv calls ~/results";
     let id = submit(&rig, "--export=HOME=/missing", moving);
