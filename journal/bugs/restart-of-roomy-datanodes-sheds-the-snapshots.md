@@ -4,9 +4,9 @@
 
 **Cause.** Free room was summed over those that reported.
 
-**Fix.** The rule of 5% applies only while no datanode is down. Refusing writes as full already allowed for those that are.
+**Fix.** Datanodes count as short only while none is down. A first fix made an exception for writes that are refused as full, and an independent test showed that those are, once the absent datanodes have been written off.
 
-**Cost.** With a datanode down and not drained, nothing is shed until writes are refused as full.
+**Cost.** With a datanode down and not drained, nothing is shed for the datanodes' room, even if writes are refused.
 
 **Test.** `none_is_shed_while_the_datanodes_with_room_are_only_down`.
 

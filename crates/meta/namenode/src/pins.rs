@@ -138,6 +138,15 @@ impl Pins {
         lasting.rfind(|(position, (_, holders))| **position != own || *holders > 1).map(|(position, _)| *position)
     }
 
+    /// Each pinned position, with its count of pins, whole and narrow.
+    pub fn counts(&self) -> BTreeMap<Position, usize> {
+        let (state, mut counts) = (self.0.state.lock(), BTreeMap::new());
+        for (position, (_, holders)) in state.holders.iter().chain(&state.narrow) {
+            *counts.entry(*position).or_default() += holders;
+        }
+        counts
+    }
+
     /// Leaves in `versions` those that no pin can see. `life` is from where one was written to where it was superseded.
     pub fn retain_unseen<T>(
         &self,

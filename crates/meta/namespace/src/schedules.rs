@@ -1,6 +1,6 @@
 //! The row of snapshot schedules, and the snapshots that the coordinator makes and deletes by it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use pactfs_store::Store;
 use pactfs_types::op::NamedSnapshot;
@@ -35,29 +35,38 @@ fn is_scheduled(pin: &NamedSnapshot, schedules: &Schedules) -> bool {
     pin.schedule.as_ref().is_some_and(|name| schedules.by_name.contains_key(name))
 }
 
-/// Whether blocks of over so many `bytes` are kept only by scheduled snapshots other than the newest.
+/// The position of the snapshot to shed, if over so many `bytes` are kept by no `pins` but scheduled snapshots other than the
+/// newest. It is the oldest that shows half of an even share of those bytes.
 ///
-/// It may read every superseded version.
-pub fn shedding_frees_over(store: &Store, bytes: u64) -> bool {
+/// It reads every superseded version.
+pub fn worth_shedding(store: &Store, mut pins: BTreeMap<Position, usize>, bytes: u64) -> Option<Position> {
     let (view, end) = (ReadView::newest(store), store.applied());
-    let mut scheduled = view.scheduled_snapshots();
-    scheduled.pop();
-    let may_go = BTreeSet::from_iter(scheduled.iter().map(|pin| pin.position));
-    let stay = BTreeSet::from_iter(view.named_pins().filter(|pin| !scheduled.contains(pin)).map(|pin| pin.position));
-    let (mut versions, mut references, mut freed) = (store.superseded(None, end, PAGE), BTreeMap::new(), 0);
-    while let Some(last) = versions.last().filter(|_| freed <= bytes) {
+    let mut shown = BTreeMap::new();
+    for pin in view.scheduled_snapshots().iter().rev().skip(1) {
+        shown.insert(pin.position, 0);
+        pins.entry(pin.position).and_modify(|count| *count = count.saturating_sub(1));
+    }
+    pins.retain(|_, count| *count > 0);
+    let (mut versions, mut partly_freed, mut freed) = (store.superseded(None, end, PAGE), BTreeMap::new(), 0);
+    while let Some(last) = versions.last() {
         for version in &versions {
-            let shows = |pins: &BTreeSet<Position>| pins.range(version.from..version.until).next().is_some();
-            let Some(id) = ReadView::block_of(version).filter(|_| shows(&may_go) && !shows(&stay)) else { continue };
+            let life = version.from..version.until;
+            let would_go = shown.range(life.clone()).next().is_some() && pins.range(life.clone()).next().is_none();
+            let Some(id) = ReadView::block_of(version).filter(|_| would_go) else { continue };
             let Some(block) = view.block(id).filter(|block| block.live_references() == 0) else { continue };
-            match references.remove(&id).unwrap_or(0) + 1 {
-                going if going < block.superseded_references() => _ = references.insert(id, going),
-                _ => freed += u64::from(block.bytes),
+            let (references, lives) = partly_freed.remove(&id).unwrap_or((0, life.clone()));
+            let lives = lives.start.min(life.start)..lives.end.max(life.end);
+            if references + 1 < block.superseded_references() {
+                partly_freed.insert(id, (references + 1, lives));
+            } else {
+                freed += u64::from(block.bytes);
+                shown.range_mut(lives).for_each(|(_, shown)| *shown += u64::from(block.bytes));
             }
         }
         versions = store.superseded(Some((last.until, &last.key)), end, PAGE);
     }
-    freed > bytes
+    let share = freed.checked_div(2 * shown.len() as u64).filter(|_| freed > bytes)?;
+    shown.into_iter().find(|(_, shown)| *shown > share).map(|(position, _)| position)
 }
 
 impl Draft {

@@ -170,7 +170,8 @@ fn check_first_is_spared(datanodes: u32, before: &str, after: &str) {
 
 #[test]
 fn none_is_shed_while_the_datanodes_with_room_are_only_down() {
-    check_first_is_spared(4, "true", "for name in dn3 dn4; do pactfs cluster kill --dir cluster $name; done");
+    // They are written off after 30 s.
+    check_first_is_spared(4, "true", "for name in dn3 dn4; do pactfs cluster kill --dir cluster $name; done; sleep 33");
 }
 
 #[test]
@@ -181,4 +182,18 @@ fn none_of_a_removed_schedule_is_shed() {
 #[test]
 fn none_is_shed_for_bytes_that_another_snapshot_keeps() {
     check_first_is_spared(2, "pactfs snapshot create by-hand", "true");
+}
+
+#[test]
+fn none_is_shed_for_bytes_that_a_reader_keeps() {
+    let reader = "pactfs run -- sh -c 'pactfs cat /file; touch read; while mountpoint cluster/dn1; do sleep 1; done'";
+    check_first_is_spared(2, &format!("{reader} &> /dev/null & until [ -e read ]; do sleep 0.1; done"), "true");
+}
+
+#[test]
+fn none_is_shed_for_bytes_that_only_later_ones_show() {
+    let scratch = "head -c 4M /dev/urandom | pactfs put - /scratch
+        for name in third fourth; do pactfs snapshot schedule set $name --every 1000d --keep 1
+            until pactfs snapshot list | grep $name; do sleep 0.1; done; pactfs truncate --size 0 /scratch; done";
+    check_first_is_spared(2, "echo precious | pactfs put - /file", scratch);
 }

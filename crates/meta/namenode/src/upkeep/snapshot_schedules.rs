@@ -9,10 +9,10 @@ use std::time::Duration;
 
 use pactfs_namespace::ReadView;
 use pactfs_replica::Deposed;
-use pactfs_types::ErrorKind;
 use pactfs_types::block_manager::Space;
 use pactfs_types::coordinator::Refusal;
 use pactfs_types::op::NamedSnapshot;
+use pactfs_types::{ErrorKind, Position};
 
 use crate::coordinator::Coordinator;
 
@@ -22,6 +22,13 @@ const SHEDDING_PAUSE: Duration = Duration::from_secs(5);
 /// On disks with no byte free, any gain is over a tenth of what is.
 const GAIN_BYTES_MIN: u64 = 64 << 10;
 const ALERT_MS: u64 = 24 * 3600 * 1000;
+
+#[derive(Clone, Copy)]
+struct Shortage {
+    pinned_bytes: u64,
+    /// Older snapshots hold too little of the room.
+    spare_before: Position,
+}
 
 impl Coordinator {
     pub(crate) async fn serve_schedules_forever(self: Arc<Self>) -> Result<(), Deposed> {
@@ -36,10 +43,12 @@ impl Coordinator {
                 self.serve_schedules().await?;
             }
             if self.host.now() >= looked_at + SHEDDING_PAUSE {
-                let before = std::mem::replace(&mut shortage, self.pinned_bytes_if_short().await);
+                let before = std::mem::replace(&mut shortage, self.shortage().await);
                 // A shortage must last, and what has been deleted already must have stopped making room.
-                if before.zip(shortage).is_some_and(|(pinned_before, pinned)| pinned >= pinned_before) {
-                    self.shed_snapshot().await?;
+                if let Some((_, now)) =
+                    before.zip(shortage).filter(|(before, now)| now.pinned_bytes >= before.pinned_bytes)
+                {
+                    self.shed_snapshot(now.spare_before).await?;
                 }
                 looked_at = self.host.now();
             }
@@ -63,8 +72,9 @@ impl Coordinator {
         serving.await.map(drop)
     }
 
-    async fn shed_snapshot(&self) -> Result<(), Deposed> {
-        let scheduled = self.scheduled_snapshots().await;
+    async fn shed_snapshot(&self, spare_before: Position) -> Result<(), Deposed> {
+        let mut scheduled = self.scheduled_snapshots().await;
+        scheduled.retain(|it| it.position >= spare_before);
         if scheduled.len() > 1
             && let Some(shed) = self.pipeline.submit(move |draft| draft.shed_snapshot(&scheduled)).await?
         {
@@ -78,7 +88,7 @@ impl Coordinator {
         self.host.blocking(move || ReadView::newest(&store).scheduled_snapshots()).await
     }
 
-    async fn pinned_bytes_if_short(&self) -> Option<u64> {
+    async fn shortage(&self) -> Option<Shortage> {
         // Nothing can be freed while the inheritance is held.
         if self.inheritance.strong_count() > 0 {
             return None;
@@ -87,16 +97,18 @@ impl Coordinator {
         let refusal = self.block_manager.check_takers().err();
         let are_full = matches!(refusal, Some(Refusal::Failed(error)) if error.kind == ErrorKind::NoSpace);
         if self.reserve.is_surely_short() {
-            return Some(space.pinned_bytes);
+            return Some(Shortage { pinned_bytes: space.pinned_bytes, spare_before: Position(0) });
         }
-        // One that is down may bring room back. Placement allows for that before it calls the datanodes full.
+        // One that is down may bring room back.
         let is_all_counted = self.block_manager.datanodes().iter().all(|it| it.live || it.draining);
-        if !((are_full || is_all_counted) && would_gain_room(&space, are_full)) {
+        if !(is_all_counted && would_gain_room(&space, are_full)) {
             return None;
         }
-        let (store, worthwhile) = (self.store.clone(), worthwhile_bytes(&space).max(GAIN_BYTES_MIN));
-        let would_gain = self.host.blocking(move || pactfs_namespace::shedding_frees_over(&store, worthwhile));
-        would_gain.await.then_some(space.pinned_bytes)
+        let (store, pins, worthwhile) =
+            (self.store.clone(), self.pins.counts(), worthwhile_bytes(&space).max(GAIN_BYTES_MIN));
+        let spare_before =
+            self.host.blocking(move || pactfs_namespace::worth_shedding(&store, pins, worthwhile)).await?;
+        Some(Shortage { pinned_bytes: space.pinned_bytes, spare_before })
     }
 }
 
