@@ -61,7 +61,7 @@ pub(crate) fn revoke_all(draft: &mut Draft, list: &Revocations, reign: Reign) {
     for (name, &generation) in list.users.iter().filter(|(name, _)| check_account_name(name).is_ok()) {
         let before = account(draft.view(), name).unwrap_or_default();
         if before.generation < generation {
-            let generation = generation.max(next_generation(draft, reign));
+            next_generation(draft, reign);
             put_account(draft, name, &Account { generation, is_revoked: true, version: before.version + 1, ..before });
         }
     }
@@ -69,6 +69,15 @@ pub(crate) fn revoke_all(draft: &mut Draft, list: &Revocations, reign: Reign) {
         if !is_node_revoked(draft.view(), &name) {
             revoke_node(draft, name, reign);
         }
+    }
+}
+
+/// Revokes the keys that a lost history may have issued to users who count as revoked. Nodes' lists never shrink, so this
+/// must wait until that history cannot return.
+pub(crate) fn revoke_later_keys(draft: &mut Draft, reign: Reign) {
+    for (name, before) in accounts(draft.view()).into_iter().filter(|(_, account)| account.is_revoked) {
+        let generation = before.generation.max(next_generation(draft, reign));
+        put_account(draft, &name, &Account { generation, version: before.version + 1, ..before });
     }
 }
 

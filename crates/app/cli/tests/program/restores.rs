@@ -198,3 +198,18 @@ fn keys_that_were_revoked_since_the_backup_stay_so_though_every_node_restarts() 
     cluster.add_user("ada", "lab");
     cluster.sh("echo back | pactfs --cluster ada.toml put - /ada");
 }
+
+#[test]
+fn a_restore_that_is_given_up_revokes_no_key() {
+    let cluster = Cluster::new();
+    cluster.add_user("ada", "lab");
+    cluster.put("/reads", &random_bytes(1 << 20));
+    cluster.sh("pactfs admin backup monday; pactfs user revoke ada; pactfs user add ada --out ada.toml");
+    eventually("a datanode has saved that", || cluster.try_sh("grep -q ada cluster/dn1/revoked-keys").code == Some(0));
+    lose_namenodes(&cluster, "old");
+    cluster.sh(&format!("{RESTORE} monday"));
+    ["nn1", "nn2", "nn3"].iter().for_each(|name| cluster.kill(name).unwrap());
+    cluster.sh("rm -r cluster/nn?; mv old/nn? cluster");
+    cluster.up().unwrap();
+    cluster.sh("pactfs --cluster ada.toml cat /reads > /dev/null");
+}

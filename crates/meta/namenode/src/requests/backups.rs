@@ -45,7 +45,9 @@ impl Coordinator {
                 // The pin outlasts the batch, which may name its position.
                 let first = move |draft: &mut Draft| {
                     let pin = this.pins.newest();
-                    this.commit_step(draft, user, &pin, &first).map(|()| pin)
+                    this.commit_step(draft, user, &pin, &first)?;
+                    registry::revoke_later_keys(draft, this.leadership.reign());
+                    Ok(pin)
                 };
                 self.block_manager.finish_restore(manifest, first).await?;
             }
