@@ -4,7 +4,7 @@
 
 **Cause.** The cluster's record was named after the address alone.
 
-**Fix.** It is named after the address and the server, or for a folder the machine. A target that is reached from a new host is known by its id, and keeps its record.
+**Fix.** It also has the server, or for a folder the machine. A target that is reached from a new host is known by its id, and keeps its record.
 
 **Cost.** None. Only the second of two such targets gets a longer name.
 

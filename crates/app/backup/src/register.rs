@@ -3,7 +3,6 @@
 //! A run makes a *witness*, a folder, after it has taken its snapshot. A filesystem that has the witness therefore has all the
 //! history up to that snapshot, and means the same bytes by a block's id. One that is foreign or was rolled back lacks it.
 
-use std::cmp::Reverse;
 use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
@@ -52,28 +51,25 @@ impl TargetHealth {
     }
 }
 
-/// A target's health, and the file that holds it. That is named after the address and the host by which it was last reached.
+/// A target's health, with the host by which it was last reached. That is one more key of the note, which release 0.4.0 drops.
 #[derive(Clone)]
 pub struct HealthRecord {
-    file: FsPath,
+    host: Option<String>,
     pub health: TargetHealth,
 }
 
 impl HealthRecord {
-    /// The most recently saved target comes first.
     async fn all(files: &Files) -> Result<Vec<Self>> {
         let entries = or_nothing(files.list(&path("targets"), Detail::StatsAndNotes).await)?;
-        let mut all = Vec::from_iter(entries.iter().filter_map(|entry| {
-            let health = serde_json::from_slice(entry.note.as_ref()?).ok()?;
-            Some(Self { file: path("targets").join(&entry.name).ok()?, health })
-        }));
-        all.sort_by_key(|it| Reverse(it.health.saved_ms));
-        Ok(all)
+        let parse = |note: &[u8]| {
+            let note: serde_json::Value = serde_json::from_slice(note).ok()?;
+            Some(Self { host: note["host"].as_str().map(str::to_owned), health: serde_json::from_value(note).ok()? })
+        };
+        Ok(entries.iter().filter_map(|entry| parse(entry.note.as_ref()?)).collect())
     }
 
-    /// Release 0.4.0 left the host out.
     fn was_reached_by(&self, address: &TargetAddress) -> bool {
-        [on_host(address), address.to_string()].iter().any(|name| self.file == health_file(name))
+        self.health.has_address(address) && self.host.as_ref().is_none_or(|host| *host == address.host())
     }
 
     /// That of the target which should be at `address`. A folder may be one that other machines have mounted too.
@@ -85,47 +81,35 @@ impl HealthRecord {
 
     /// Updates or makes that of a target which has been opened.
     pub async fn open(files: &Files, target: &Target, saved_ms: u64, every_ms: Option<u64>) -> Result<Self> {
-        let address = &target.store.address;
-        let is_its = |it: &Self| {
-            it.was_reached_by(address) || (it.health.has_address(address) && it.health.target_id == target.id())
-        };
-        let (earlier, others): (Vec<_>, Vec<_>) = Self::all(files).await?.into_iter().partition(is_its);
-        let has_namesake = others.iter().any(|it| it.health.target == address.to_string());
-        let name = if has_namesake { on_host(address) } else { address.to_string() };
-        let known = earlier.first().map_or(TargetHealth { target: name, ..Default::default() }, |it| it.health.clone());
+        let (address, all) = (&target.store.address, Self::all(files).await?);
+        let by_id = all.iter().find(|it| it.health.has_address(address) && it.health.target_id == target.id());
+        let has_namesake = all.iter().any(|it| it.health.target == address.to_string());
+        let name = if has_namesake { format!("{address} on {}", address.host()) } else { address.to_string() };
+        let known = by_id.or(all.iter().find(|it| it.was_reached_by(address)));
+        let known = known.map_or(TargetHealth { target: name, ..Default::default() }, |it| it.health.clone());
         let health = TargetHealth {
             target_id: target.id().to_owned(),
             saved_ms,
             every_ms: every_ms.or(known.every_ms),
             ..known
         };
-        let record = Self { file: health_file(&on_host(address)), health };
-        record.save(files).await?;
-        for moved in earlier.iter().filter(|it| it.file != record.file) {
-            or_nothing(files.remove(&moved.file).await)?;
-        }
-        Ok(record)
+        let record = Self { host: Some(address.host()), health };
+        record.save(files).await.map(|()| record)
     }
 
     pub async fn save(&self, files: &Files) -> Result<()> {
-        let mut step = make_folders();
-        step.push(Op::Create { path: self.file.clone(), if_exists: IfExists::Keep, mode: Some(0o600) });
-        step.push(Op::WriteNote { path: self.file.clone(), note: serde_json::to_vec(&self.health)?.into() });
+        let (path, mut step, mut note) =
+            (health_file(&self.health.target), make_folders(), serde_json::to_value(&self.health)?);
+        note["host"] = self.host.clone().into();
+        step.push(Op::Create { path: path.clone(), if_exists: IfExists::Keep, mode: Some(0o600) });
+        step.push(Op::WriteNote { path, note: note.to_string().into() });
         Ok(files.run(step).await.map(drop)?)
     }
 }
 
-fn on_host(address: &TargetAddress) -> String {
-    format!("{address} on {}", address.host())
-}
-
 /// Every target to which this cluster has been backed up. For administrators.
 pub async fn health_of_targets(files: &Files) -> Result<Vec<TargetHealth>> {
-    let mut all = Vec::from_iter(HealthRecord::all(files).await?.into_iter().map(|it| it.health));
-    // Two machines that use one folder at once leave a record each.
-    all.sort_by(|a, b| a.target.cmp(&b.target));
-    all.dedup_by(|a, b| (&a.target, &a.target_id) == (&b.target, &b.target_id));
-    Ok(all)
+    Ok(HealthRecord::all(files).await?.into_iter().map(|it| it.health).collect())
 }
 
 /// Has the cluster stop watching a target, and drop the snapshot that it kept for it. The target is not touched.
@@ -135,11 +119,11 @@ pub async fn forget(files: &Files, target: &str) -> Result<()> {
     let (meant, others): (Vec<_>, Vec<_>) = HealthRecord::all(files).await?.into_iter().partition(is_meant);
     let known = Vec::from_iter(others.iter().map(|it| &it.health.target));
     anyhow::ensure!(!meant.is_empty(), "the cluster knows no target {target}, but only these: {known:?}");
-    for HealthRecord { file, health } in meant {
+    for HealthRecord { health, .. } in meant {
         for pin in pins_for(files, &health.target_id).await? {
             or_nothing(files.delete_snapshot(&pin).await)?;
         }
-        files.remove(&file).await?;
+        files.remove(&health_file(&health.target)).await?;
     }
     Ok(())
 }

@@ -92,8 +92,20 @@ impl Client {
         };
         let sides = [self.at(old), self.at(new)];
         let links = <[_; 2]>::from(try_join(if_any(sides[0].lstat(top)), if_any(sides[1].lstat(top))).await?);
-        let ends = <[_; 2]>::from(try_join(if_any(sides[0].stat(top)), if_any(sides[1].stat(top))).await?);
-        let stats = [0, 1].map(|side| ends[side].clone().or(links[side].clone()));
+        let mut stats = links.clone();
+        for (files, stat) in
+            sides.iter().zip(&mut stats).filter(|(_, it)| it.as_ref().is_some_and(|it| it.kind == Kind::Symlink))
+        {
+            match if_any(files.stat(top)).await {
+                Err(error) if error.kind == ErrorKind::Denied => diff.closed_folders = 1,
+                // It loops, and so leads nowhere.
+                Err(error) if error.kind == ErrorKind::Invalid => {}
+                end => *stat = end?.or(stat.take()),
+            }
+        }
+        if diff.closed_folders > 0 {
+            stats = links.clone();
+        }
         if stats == [None, None] {
             return Err(Error::not_found(format!("neither {old} nor {new} has {top}")));
         }

@@ -192,4 +192,10 @@ fn targets_with_one_address_on_two_machines_are_watched_apart() {
     cluster.sh(&format!("mv near vault; {}; {}", create("near", ""), create("sharing-with-near", "")));
     let shown = cluster.sh("until pactfs status | grep /vault; do sleep 1; done");
     assert!(shown.lines().count() == 3 && shown.contains("/vault on far is"), "{shown}");
+    // That is where release 0.4.0 keeps the record, and looks for it after going back.
+    let address = cluster.scratch().canonicalize().unwrap().join("vault");
+    cluster.sh(&format!(
+        "pactfs stat /.pactfs/backups/targets/{:.32}",
+        blake3::hash(address.as_os_str().as_encoded_bytes()).to_hex()
+    ));
 }

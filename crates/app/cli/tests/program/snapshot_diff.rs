@@ -145,3 +145,10 @@ fn a_file_that_loses_a_name_with_a_tree_has_changed() {
         pactfs snapshot create old; pactfs job run job.toml || pactfs snapshot create new");
     assert_eq!(cluster.sh("pactfs snapshot diff old new /stays"), "changed  /stays/a\n");
 }
+
+#[test]
+fn a_link_that_loops_is_compared_itself() {
+    let cluster = Cluster::new();
+    cluster.sh("pactfs snapshot create old; pactfs ln -s loop /loop; pactfs snapshot create new");
+    assert_eq!(cluster.sh("pactfs snapshot diff old new /loop"), "added    /loop\n");
+}

@@ -1,0 +1,13 @@
+# `snapshot diff` failed on a link that loops
+
+**Showed.** It exited 1, where release 0.4.0 reported the link's change.
+
+**Cause.** [Following PATH](diff-of-linked-folder-shows-nothing.md) fell back to the link only if that dangled.
+
+**Fix.** It also does if the link loops. If it leads through a closed folder, the link is compared and that folder counts as left out.
+
+**Cost.** None.
+
+**Test.** `a_link_that_loops_is_compared_itself`.
+
+**Found by.** An independent test of the fixes to backups and snapshots.
