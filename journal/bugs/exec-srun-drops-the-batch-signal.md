@@ -4,7 +4,7 @@
 
 **Cause.** Since [a fix](step-empties-its-jobs-log.md), `srun` stays beside its step. It dropped all of the supervisor's signals, taking the step to have had them too.
 
-**Fix.** The supervisor queues a signal that is for the script alone, and `srun` passes those on.
+**Fix.** `srun` passes on [whatever was sent to it alone](killed-step-writes-on-over-its-retry.md), whoever sent it.
 
 **Cost.** None.
 

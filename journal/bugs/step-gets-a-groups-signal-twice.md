@@ -4,10 +4,10 @@
 
 **Cause.** Since [a fix](step-empties-its-jobs-log.md), `srun` passes signals on. The step was in its group too.
 
-**Fix.** The step has a group of its own, to which `srun` sends each signal.
+**Fix.** `srun` passes on only what was sent to it alone, which [an idle child](killed-step-writes-on-over-its-retry.md) lets it tell.
 
-**Cost.** `STOP` to that group no longer reaches the step, and `KILL` only its first process.
+**Cost.** That child.
 
-**Test.** `a_signal_to_the_group_of_srun_reaches_its_step_only_through_it`.
+**Test.** `a_signal_to_the_group_of_srun_reaches_its_step_once`.
 
 **Found by.** An independent test of the fixes to batch scripts.

@@ -14,6 +14,7 @@
 //! | `courier` | the input and output of a command that runs inside the owner |
 //! | `service` | carrying out a participant's request |
 //! | `settlers` | processes that gather writes, and must hand them in before others are served |
+//! | `sources` | the paths that participants have read or copied |
 //! | `unfinished` | files that participants have begun and not finished |
 //! | `descriptors` | descriptors that a participant passes to the owner |
 //! | `budget` | how much of the owner's memory participants may take |
@@ -31,4 +32,5 @@ pub mod protocol;
 pub mod service;
 pub mod settlers;
 pub mod sharing;
+pub mod sources;
 pub mod unfinished;

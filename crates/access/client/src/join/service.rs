@@ -16,6 +16,7 @@ use tokio::sync::{Semaphore, SetOnce};
 use super::budget::ParticipantBudget;
 use super::protocol::{JoinAction, Request, Response, TxnDescription, take};
 use super::settlers::Settlers;
+use super::sources::Sources;
 use super::unfinished::Unfinished;
 use crate::data::own_blocks::BlockNeed;
 use crate::data::pending_step::PendingStep;
@@ -33,6 +34,7 @@ pub struct JoinService {
     pub places_to_stay: Semaphore,
     pub settlers: Settlers,
     pub unfinished: Unfinished,
+    pub sources: Sources,
     pub doom: SetOnce<Error>,
     /// The first read that met lost or damaged bytes.
     pub failed_read: SetOnce<Error>,
@@ -82,6 +84,7 @@ impl JoinService {
             places_to_stay: Semaphore::new(places_to_stay),
             settlers: Settlers::default(),
             unfinished: Unfinished::default(),
+            sources: Sources::default(),
             doom: SetOnce::new(),
             failed_read: SetOnce::new(),
             snapshots: Mutex::default(),
@@ -139,6 +142,7 @@ impl JoinService {
         }
         at.as_deref().map(pactfs_types::check_name).transpose()?;
         self.budget.log(&action).await?;
+        self.sources.note(&action);
         let txn = match at {
             Some(snapshot) => self.reading(snapshot).await?,
             None => self.txn.clone(),

@@ -93,6 +93,11 @@ impl Sharing {
         self.service.failed_read.get().cloned()
     }
 
+    /// The files and trees that participants have read or copied. Nothing if there were too many to note.
+    pub fn sources(&self) -> Option<Vec<pactfs_types::FsPath>> {
+        self.service.sources.all()
+    }
+
     /// Cuts the participants off, and says whether any of them made a request. If none did, none will be acted on.
     pub fn close(self) -> bool {
         self.service.close()

@@ -1,6 +1,7 @@
 //! `srun`: one task, within the job that calls it. Each call is a *step*, with a number and streams of its own.
 
 mod relay;
+mod witness;
 
 use std::ffi::OsString;
 use std::fs::File;

@@ -1,5 +1,5 @@
 //! A step's process. As in Slurm it writes to pipes, so by opening `/dev/stdout` again it cannot empty a log. We copy those to
-//! their files, and pass on the signals that we are sent.
+//! their files, and pass on the signals that are sent to us alone.
 
 use std::fs::File;
 use std::io::{self, PipeReader, Read, Write};
@@ -9,12 +9,14 @@ use std::os::unix::process::{CommandExt, ExitStatusExt};
 use std::process::{Child, Command};
 
 use nix::sys::signal::Signal::{self, SIGALRM, SIGCHLD, SIGCONT, SIGHUP, SIGINT, SIGQUIT, SIGTERM, SIGUSR1, SIGUSR2};
-use nix::sys::signal::{SigSet, killpg};
+use nix::sys::signal::{SigSet, kill};
 use nix::sys::signalfd::{SfdFlags, SignalFd};
-use nix::unistd::{Pid, getsid};
+use nix::unistd::Pid;
 use pactfs_job_api::scripts::RELAY_VARIABLE;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::retry_on_intr;
+
+use super::witness::Witness;
 
 const PASSED_ON: [Signal; 8] = [SIGHUP, SIGINT, SIGQUIT, SIGTERM, SIGUSR1, SIGUSR2, SIGALRM, SIGCONT];
 /// The most that a pipe can hold. A read that empties it splits no line that was written whole.
@@ -23,6 +25,7 @@ const PIPE_BYTES_MAX: usize = 1 << 20;
 pub struct Step {
     process: Child,
     signals: SignalFd,
+    witness: Witness,
     relays: Vec<(PipeReader, File)>,
 }
 
@@ -54,8 +57,7 @@ impl Step {
                 Ok(before.thread_set_mask()?)
             });
         }
-        // In our group it would get a signal to that twice.
-        Ok(Self { process: command.process_group(0).spawn()?, signals, relays })
+        Ok(Self { process: command.spawn()?, signals, witness: Witness::start()?, relays })
     }
 
     /// Gives its exit code as a shell would, once all that it printed has been written.
@@ -85,13 +87,11 @@ impl Step {
         Ok(status.code().unwrap_or_else(|| 128 + status.signal().unwrap_or(0)) as u8)
     }
 
-    fn pass_on_signals(&self) -> io::Result<()> {
-        // The worker's supervisor leads our session, and signals the step itself. It queues what is meant for us alone.
-        let supervisor = getsid(None)?.as_raw() as u32;
+    fn pass_on_signals(&mut self) -> io::Result<()> {
         while let Some(received) = self.signals.read_signal()? {
             let signal = Signal::try_from(received.ssi_signo as i32)?;
-            if signal != SIGCHLD && (received.ssi_pid != supervisor || received.ssi_code == nix::libc::SI_QUEUE) {
-                _ = killpg(Pid::from_raw(self.process.id() as i32), signal);
+            if signal != SIGCHLD && !self.witness.has_had(signal)? {
+                _ = kill(Pid::from_raw(self.process.id() as i32), signal);
             }
         }
         Ok(())

@@ -144,6 +144,7 @@ async fn work(
     };
     if let Some((copies, mount)) = copies.zip(mounted) {
         *copies = mount.take_log_copies();
+        own_logs::note_reads(&txn, copies, sharing.sources()).await;
     }
     // When a transaction ends under a script, the script fails too, and is not to blame.
     txn.ended().now_or_never().transpose()?;

@@ -1,15 +1,26 @@
 //! The logs that an atomic run has written within its transaction.
 
 use std::io::Seek;
+use std::path::Path;
 
 use pactfs_client::Files;
 use pactfs_mount::LogCopy;
-use pactfs_types::ErrorKind;
+use pactfs_types::{ErrorKind, FsPath};
 use tokio::io::AsyncReadExt;
 
 use crate::error::{AttemptError, AttemptResult};
 
 const PIECE_BYTES: u64 = 8 << 20;
+
+/// Marks the logs that the run's commands have read, by their [`sources`](pactfs_client::Sharing::sources).
+pub(super) async fn note_reads(txn: &Files, copies: &mut [LogCopy], sources: Option<Vec<FsPath>>) {
+    for source in sources.unwrap_or_else(|| vec![FsPath::root()]) {
+        let inode = txn.stat(&source).await.ok().map(|stat| stat.inode);
+        for copy in &mut *copies {
+            copy.is_read |= inode == Some(copy.inode) || Path::new(copy.path.as_str()).starts_with(source.as_str());
+        }
+    }
+}
 
 /// Call it before the commit. Such a run's streams are files where another's are pipes, so `> /dev/stderr` has emptied its log.
 /// That is undone. It fails if the script may have made results from anything but what it printed.

@@ -37,6 +37,7 @@ pub struct Descendants {
     spared: Vec<Pid>,
     /// Where the command's output goes.
     stdout: Option<PathBuf>,
+    stderr: Option<PathBuf>,
     mounts: Vec<PathBuf>,
     /// A task's working folder, and its `outputs`.
     kept: Option<(PathBuf, Vec<String>)>,
@@ -59,6 +60,7 @@ impl Descendants {
             spared: own_children(),
             stdout: names[1].clone().filter(|name| name != Path::new("/dev/null")),
             mounts,
+            stderr: None,
             kept: None,
             stdout_twins: [0, 2].into_iter().filter(|&stream| names[stream as usize] == names[1]).collect(),
             waiting_since: None,
@@ -69,6 +71,11 @@ impl Descendants {
     /// Counts what `outputs` names in `folder` as output too. There must be no symbolic link in that path.
     pub fn keeping(self, folder: &Path, outputs: &[String]) -> Self {
         Self { kept: Some((folder.to_owned(), outputs.to_vec())), ..self }
+    }
+
+    /// A daemon may hold this file as its stderr, though it lies in one of the mounts.
+    pub(crate) fn with_stderr(self, stderr: Option<PathBuf>) -> Self {
+        Self { stderr, ..self }
     }
 
     /// Reaps those that have exited, and gives the status of `command` if it is among them.
@@ -201,7 +208,8 @@ impl Descendants {
         if as_stdout.any(|file| Some(&file.name) == self.stdout.as_ref()) {
             return Some("its stdout".to_owned());
         }
-        let mut written = open.into_iter().map(|file| file.name).chain(procfs::files_mapped_for_writing(pid));
+        let open = open.into_iter().filter(|file| file.descriptor != 2 || Some(&file.name) != self.stderr.as_ref());
+        let mut written = open.map(|file| file.name).chain(procfs::files_mapped_for_writing(pid));
         written.find_map(|file| Some(format!("{} open for writing", self.name_as_output(&file)?)))
     }
 

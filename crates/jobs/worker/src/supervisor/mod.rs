@@ -172,7 +172,9 @@ impl Supervision {
             Vec::from_iter(launch.batch.iter().filter(|batch| batch.is_atomic).map(|batch| batch.mount_point()));
         let descendants =
             Descendants::adopt(streams.each_ref(), mounts)?.keeping(launch.folder.as_ref(), &launch.outputs);
-        Ok((launch.spawn(&streams, cgroup.as_ref())?, descendants, cgroup))
+        let command = launch.spawn(&streams, cgroup.as_ref())?;
+        let logs = launch.batch.as_ref().filter(|batch| batch.is_atomic).and_then(|batch| batch.logs.as_ref());
+        Ok((command, descendants.with_stderr(logs.and_then(|[_, stderr]| fs::canonicalize(stderr).ok())), cgroup))
     }
 
     /// Gives the next command its account's entry, and its view of the filesystem.
@@ -321,16 +323,11 @@ impl WatchedCommand<'_> {
             self.kill_at.get_or_insert(Instant::now() + KILL_WAIT);
             return self.descendants.terminate_all();
         };
-        if target == SignalTarget::Shell {
-            if self.descendants.all().contains(&self.command) {
-                let value = libc::sigval { sival_ptr: std::ptr::null_mut() };
-                // It may be `srun`, which knows by a queued signal that its step has not had it too.
-                // SAFETY: the value is only copied.
-                unsafe { libc::sigqueue(self.command.as_raw_pid(), number.into(), value) };
-            }
-            return;
-        }
-        let is_meant = |pid| target == SignalTarget::All || procfs::has_variable(pid, STEP_MARK);
+        let is_meant = |pid| match target {
+            SignalTarget::Shell => pid == self.command,
+            SignalTarget::Steps => procfs::has_variable(pid, STEP_MARK),
+            SignalTarget::All => true,
+        };
         if let Some(number) = std::num::NonZero::new(number.into()) {
             // SAFETY: it goes to other processes, so the numbers that our C library reserves do not matter.
             self.descendants.signal_some(unsafe { Signal::from_raw_nonzero_unchecked(number) }, is_meant);

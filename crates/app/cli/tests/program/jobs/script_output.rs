@@ -220,6 +220,11 @@ fn an_atomic_script_that_looks_at_its_log_commits_nothing_that_a_spoilt_log_has_
     assert_eq!([read(&rig, "kept"), read(&rig, "read")], ["1\n2\n3\nnote\n4\n"; 2]);
     let id = submit(&rig, "--atomic --open-mode=append -o rows", "seq 3; sort rows > result");
     check_ends(&rig, &id, &["JobState=FAILED", "leave out --open-mode"]);
+    for (log, reading) in [("copied", "pactfs cp /ada/copied /ada/result"), ("shown", "pactfs cat /ada/shown > result")]
+    {
+        let id = submit(&rig, &format!("--atomic --open-mode=append -o {log}"), &format!("seq 3; {reading}"));
+        check_ends(&rig, &id, &["JobState=FAILED", "leave out --open-mode"]);
+    }
     assert!(!rig.exists("/ada/result"));
 }
 
@@ -260,4 +265,11 @@ fn a_script_whose_scratch_disk_was_full_is_lost() {
         let flags = format!("{flags} --no-requeue --export=TMPDIR={}/tmp", rig.scratch().display());
         check_ends(&rig, &submit(&rig, &flags, commands), &["JobState=NODE_FAIL", "full disk"]);
     }
+}
+
+#[test]
+fn a_daemon_may_hold_the_stderr_of_an_atomic_script_that_looks_at_its_log() {
+    let Some(rig) = rig(1) else { return };
+    let id = submit(&rig, "--atomic", "setsid sleep 1000 > /dev/null & ls -l; touch result");
+    check_ends(&rig, &id, &["JobState=COMPLETED", "Restarts=1 "]);
 }

@@ -60,13 +60,13 @@ fn a_signal_for_a_script_that_has_become_srun_reaches_its_step() {
 }
 
 #[test]
-fn a_signal_to_the_group_of_srun_reaches_its_step_only_through_it() {
+fn a_signal_to_the_group_of_srun_reaches_its_step_once() {
     let Some(rig) = rig(1) else { return };
     let commands = r#"set -m; await() { until test -e $1; do sleep 0.1; done; }
-        srun bash -c 'trap "echo once >> heard" USR1; touch ready
-            until test -e enough; do test -e sent && touch seen; sleep 0.1; done' &
-        set +m; await ready; kill -STOP $!; kill -USR1 -- -$!; touch sent; await seen; test -e heard && exit 1
-        kill -CONT $!; await heard; touch enough"#;
+        srun bash -c 'trap "echo once >> heard" USR1
+            trap "touch last" USR2; touch armed; until test -e enough; do sleep 0.1; done' &
+        set +m; await armed; kill -STOP $!; kill -USR1 -- -$!; await heard
+        kill -CONT $!; kill -USR2 $!; await last; touch enough"#;
     check_ends(&rig, &submit(&rig, "", commands), &["JobState=COMPLETED"]);
     assert_eq!(read(&rig, "heard"), "once\n");
 }
@@ -76,4 +76,14 @@ fn an_atomic_script_does_not_wait_for_a_steps_daemon() {
     let Some(rig) = rig(1) else { return };
     let id = submit(&rig, "--atomic", "srun sh -c 'setsid sleep 1000 &' &> $TMPDIR/log");
     check_ends(&rig, &id, &["JobState=COMPLETED"]);
+}
+
+#[test]
+fn a_steps_children_get_the_signals_of_its_group_and_not_those_of_srun() {
+    let Some(rig) = rig(1) else { return };
+    let commands = r#"set -m; await() { until test -s $1; do sleep 0.1; done; }
+        srun bash -c 'trap "echo > heard" USR1; sleep 1000 & echo $! > child; while :; do wait; sleep 0.1; done' &
+        set +m; await child; kill -USR1 $!; await heard; grep -qa sleep /proc/$(< child)/cmdline || exit 1
+        kill -KILL -- -$!; while kill -0 $(< child); do sleep 0.1; done"#;
+    check_ends(&rig, &submit(&rig, "", commands), &["JobState=COMPLETED"]);
 }
