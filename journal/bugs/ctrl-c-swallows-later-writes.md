@@ -11,3 +11,5 @@
 **Test.** `test_a_transaction_whose_function_was_interrupted_swallows_no_later_write`.
 
 **Found by.** An independent test of the clients.
+
+**An independent test of the fix** found that it left out coroutines and generators. They count now: see `test_a_transaction_whose_coroutine_failed_swallows_no_later_write`. Before Python 3.13, one that is cancelled where it waits may look as if it still waited, and so is missed.

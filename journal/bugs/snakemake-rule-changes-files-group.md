@@ -11,3 +11,5 @@
 **Test.** `test_files_that_a_rule_changes_or_moves_keep_their_owners_groups_copies_and_coding` and `test_an_append_does_not_undo_anothers_chmod`.
 
 **Found by.** An independent test of the clients.
+
+**An independent test of the fix** found that a copy of a hard-linked file stayed a link, `sed -i.bak` still lost the group, a link to another's file failed the job, and a second hard link went stale. A copy now counts as a move only if the file has one name, a refused link becomes a copy, and the snapshot gives each name its own node. `test_copies_and_backups_of_hard_linked_and_private_files_come_out_as_on_a_disk` and the next test show these.

@@ -8,6 +8,8 @@
 
 **Cost.** Those refusals. The guards name functions of fsspec's, so a new release of it must be tested.
 
-**Test.** The last six tests of `test_caches.py`.
+**Test.** `test_a_cache_neither_appends_nor_patches`, and those after it in `test_caches.py`.
 
 **Found by.** An independent test of the clients.
+
+**An independent test of the fix** found that it missed `open_files`, compressors, archives and a file that is never closed, and refused a write within an `except` block. All are now decided as the cache opens the file.

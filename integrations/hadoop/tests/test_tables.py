@@ -151,3 +151,26 @@ def test_a_query_has_the_partitions_that_a_commit_has_just_added(spark, cluster,
     make_sales(spark, cluster, table)
     append_to_each_shop(cluster, table, 3)
     assert spark.table("sales").count() in (2, 5)
+
+
+def overwrite_sales(spark, first, count=1):
+    spark.range(first, first + count).selectExpr("id", "id as day").write.saveAsTable("sales", "parquet", "overwrite", ["day"])
+
+
+def test_save_as_table_replaces_every_partition_and_rivals_take_turns(spark):
+    spark.conf.set("spark.sql.sources.partitionOverwriteMode", "dynamic")
+    overwrite_sales(spark, 0)
+    with ThreadPoolExecutor() as pool:
+        list(pool.map(lambda first: overwrite_sales(spark, first), [1, 2]))
+    assert spark.table("sales").collect() in ([(1, 1)], [(2, 2)])
+    overwrite_sales(spark, 0, count=0)
+    assert spark.table("sales").count() == 0
+
+
+@one_catalog
+def test_save_as_table_leaves_another_table_in_its_default_folder_alone(spark, table):
+    spark.range(7).write.saveAsTable("archive", path=spark.conf.get("spark.sql.warehouse.dir") + "/sales")
+    spark.range(1).write.saveAsTable("sales", path=f"file://{table}")
+    with pytest.raises(Exception, match="LOCATION_ALREADY_EXISTS"):
+        overwrite_sales(spark, 0)
+    assert spark.table("archive").count() == 7

@@ -14,6 +14,8 @@ from typing import Any
 # These instructions call nothing. They only drop references.
 _DROPPING = ("POP_TOP", "POP_EXCEPT", "STORE_FAST", "DELETE_FAST", "STORE_DEREF", "DELETE_DEREF")
 _DROPPING_GLOBALS = ("STORE_NAME", "DELETE_NAME", "STORE_GLOBAL", "DELETE_GLOBAL")
+_ASYNCHRONOUS = inspect.CO_COROUTINE | inspect.CO_ASYNC_GENERATOR
+_RESUMABLE = _ASYNCHRONOUS | inspect.CO_GENERATOR
 
 
 def frames() -> Iterator[FrameType]:
@@ -66,24 +68,32 @@ class Opener:
 
 
 class Beginners:
-    """The functions that were running when a transaction began, as far out as its coroutine."""
+    """The functions that were running when a transaction began, as far out as its event loop."""
 
     def __init__(self) -> None:
         self._running: set[FrameType] = set()
+        self._thread, in_task = threading.get_ident(), False
         for frame in frames():
-            if frame.f_code.co_flags & (inspect.CO_COROUTINE | inspect.CO_ASYNC_GENERATOR):
+            if in_task and not frame.f_code.co_flags & _RESUMABLE:
                 break
-            if not frame.f_code.co_flags & inspect.CO_GENERATOR:
-                self._running.add(frame)
+            in_task |= bool(frame.f_code.co_flags & _ASYNCHRONOUS)
+            self._running.add(frame)
+
+    def _has_ended(self, frame: FrameType) -> bool:
+        if sys.version_info < (3, 13) and frame.f_code.co_flags & _RESUMABLE:
+            # There `clear` would end one that is only suspended.
+            following = frame.f_code.co_code[frame.f_lasti + 2 : frame.f_lasti + 3]
+            is_suspended = _instruction(frame) == "YIELD_VALUE" or dis.opmap.get("YIELD_FROM", -1) in list(following)
+            return self._thread == threading.get_ident() and not is_suspended and frame not in frames()
+        try:
+            frame.clear()
+        except RuntimeError:
+            return False
+        return True
 
     def have_failed(self) -> bool:
         """Whether an exception has ended one of them."""
-        for frame in self._running.copy():
-            try:
-                frame.clear()
-            except RuntimeError:
-                # It is still running.
-                continue
+        for frame in filter(self._has_ended, self._running.copy()):
             if not _instruction(frame).startswith("RETURN_"):
                 return True
             self._running.discard(frame)

@@ -8,13 +8,14 @@ from __future__ import annotations
 import contextlib
 import itertools
 import os
+import re
 import sys
 import threading
 from collections.abc import Callable, Iterable, Iterator
 from typing import Any
 
 import fsspec
-from fsspec.core import OpenFile, OpenFiles, open_files
+from fsspec.core import OpenFile, OpenFiles, get_compression, open_files
 from fsspec.implementations.cached import (
     CachingFileSystem,
     LocalTempFile,
@@ -27,6 +28,8 @@ from . import _callers, errors
 
 _ARCHIVES_CLOSE_THEIR_FILES = int(fsspec.__version__.split(".")[0]) >= 2027
 _last_download = threading.local()
+# For each path that is being written through a cache, the exception that is too old to be that file's failure.
+_handled_at_open: dict[str, BaseException | None] = {}
 
 
 def check_will_be_closed(path: str) -> None:
@@ -45,10 +48,31 @@ def check_will_be_closed(path: str) -> None:
 def check_cache_may_open() -> None:
     """A cache that has a copy makes no call on us as it opens it, except to have the path spelt."""
     for frame in itertools.islice(_callers.frames(), 2):
-        if frame.f_code.co_name == "_open" and isinstance(frame.f_locals.get("self"), WholeFileCacheFileSystem):
-            if "a" in (mode := frame.f_locals["mode"]) or {"r", "+"} <= set(mode):
-                message = f"a cache would change its own copy of {frame.f_locals['path']}, which may be old"
-                raise errors._of("invalid", f"{message}; append to it or patch it with no cache")
+        if frame.f_code.co_name == "_un_chain" and (call := _callers.call_of(open_files)):
+            if re.search(r"\b(simple|file)cache(://)?::", url := "::".join(frame.f_locals["bits"])):
+                _check_mode(url, call.f_locals["mode"])
+        elif frame.f_code.co_name == "_open" and isinstance(frame.f_locals.get("self"), WholeFileCacheFileSystem):
+            _check_mode(frame.f_locals["path"], frame.f_locals["mode"])
+            if "r" not in frame.f_locals["mode"]:
+                _prepare_to_write(frame.f_locals["self"], frame.f_locals["path"])
+
+
+def _check_mode(path: str, mode: str) -> None:
+    if "a" in mode or {"r", "+"} <= set(mode):
+        message = f"a cache would change its own copy of {path}, which may be old"
+        raise errors._of("invalid", f"{message}; append to it or patch it with no cache")
+
+
+def _prepare_to_write(cache: Any, path: str) -> None:
+    check_will_be_closed(path)
+    call = _callers.call_of(fsspec.AbstractFileSystem.open)
+    if call and get_compression(path, call.f_locals["compression"]):
+        raise errors._of("invalid", f"fsspec would not close {path}, so it would not be saved; use no cache")
+    _handled_at_open[path] = sys.exc_info()[1]
+    # Its copy is about to differ from the version that it is filed under.
+    if cache.check_files and (filed := cache._metadata.check_file(path, None)):
+        cache._metadata.update_file(path, filed[0] | {"uid": ""})
+        cache.save_cache()
 
 
 def check_may_cache(path: str, is_joined: bool) -> None:
@@ -112,6 +136,8 @@ def _copies_being_uploaded() -> list[Any]:
 def _check_whole(copy: Any) -> None:
     in_block = any(_callers.call_of(layer.__exit__) for layer in (LocalTempFile, OpenFile, OpenFiles))
     failure = _callers.leaving_failure() if in_block else sys.exc_info()[1]
+    if failure is _handled_at_open.pop(copy.path, None):
+        failure = None
     many = _callers.call_of(OpenFiles.__exit__)
     if isinstance(failure, (Exception, KeyboardInterrupt)) and not isinstance(failure, StopIteration):
         raise failure

@@ -197,3 +197,35 @@ def test_a_download_that_fails_leaves_no_old_bytes_under_the_new_key(client, spe
         outage.setattr(type(spec), "get_file", lambda *_, **__: 1 / 0)
         read(cache, path)
     assert read(cache, path) == b"new"
+
+
+@KINDS
+def test_other_ways_in_which_a_cache_would_lose_a_write_are_refused(client, path, kind):
+    url = f"{kind}::pactfs://{path}"
+    for way in [
+        lambda: fsspec.open_files(url, "ab"),
+        lambda: fsspec.open_files([url], "r+b"),
+        lambda: fsspec.url_to_fs(url)[0].open(path, "w", compression="gzip"),
+        lambda: fsspec.open(url, "wb", compression="gzip").open(),
+        lambda: fsspec.open(f"zip://a::{url}", "wb", zip={"mode": "w"}),
+    ]:
+        with pytest.raises(errors.Invalid):
+            way()
+    assert client.read(path) == b"old"
+
+
+def test_a_file_that_is_opened_in_an_except_block_is_uploaded_there(client, spec, path, tmp_path):
+    try:
+        1 / 0
+    except ZeroDivisionError:
+        file = checked(spec, tmp_path).open(path, "wb")
+        file.write(b"new")
+        file.close()
+    assert client.read(path) == b"new"
+
+
+def test_a_checked_cache_does_not_give_a_file_that_was_never_closed(spec, path, tmp_path):
+    cache = checked(spec, tmp_path)
+    read(cache, path)
+    cache.open(path, "wb").write(b"half")
+    assert read(cache, path) == b"old"

@@ -1,5 +1,6 @@
 """What fsspec's calls and transactions leave behind when they fail."""
 
+import asyncio
 import contextlib
 
 import fsspec
@@ -41,3 +42,19 @@ def test_the_outcome_of_making_a_folder_does_not_pass_for_that_of_its_file(spec,
     monkeypatch.setattr(type(spec.client), "mkdir", lose_the_answer)
     with pytest.raises(errors.Unavailable, match="repeat the call"):
         fsspec.open(f"pactfs://{home}/f", "wb")
+
+
+def test_a_transaction_whose_coroutine_failed_swallows_no_later_write(client, spec, home):
+    async def fail():
+        spec.start_transaction()
+        await asyncio.to_thread(spec.touch, f"{home}/inside")
+        raise KeyError
+
+    async def go_on():
+        with contextlib.suppress(KeyError):
+            await fail()
+        with pytest.raises(errors.Invalid, match="now aborted"):
+            spec.touch(f"{home}/refused")
+
+    asyncio.run(go_on())
+    assert client.listdir(home) == []

@@ -166,6 +166,9 @@ class Changes:
         self.may_replace = may_replace
         self.spared = spared
         """Folders whose removal is ignored."""
+        self.models: dict[Path, Any] = {}
+        """For a new file, the one that it stands in for, if that is no longer there to be asked."""
+        self.found: dict[Path, Any] = {}
         self.entries = {entry.path: entry for entry in self.walk(Path(), is_new=False)}
 
     def walk(self, folder: Path, is_new: bool) -> Iterator[Entry]:
@@ -202,12 +205,18 @@ class Changes:
             self.store_file(first, sources.get(first.path))
             for other in others:
                 self.make_way(other)
-                pactfs("ln", f"/{first.path}", f"/{other.path}")
+                # Only here does it show that the file is another's, which the submitter may copy but not link to.
+                if subprocess.run(["pactfs", "ln", f"/{first.path}", f"/{other.path}"], capture_output=True).returncode != 0:
+                    pactfs("put", str("upper" / other.path), f"/{other.path}")
+                    take_after(current(first.path) or clash(first.path), other.path)
 
         rest = (entry for entry in self.entries.values() if stat.S_IFMT(entry.new.st_mode) not in (stat.S_IFDIR, stat.S_IFREG))
         with ThreadPoolExecutor(UPLOADS_AT_ONCE) as pool:
-            list(pool.map(store_names, names.values()))
+            # Writing a file changes the version of its other names, so all are looked at first.
             list(pool.map(self.store_other, rest))
+            paths = [path for paths in names.values() for path in paths]
+            self.found = dict(zip(paths, pool.map(current, paths), strict=True))
+            list(pool.map(store_names, names.values()))
 
     def find_renamed(self, files: list[Entry]) -> dict[Path, Path]:
         """The old name of each file that has a new one. `mv` moves a folder by copying it, so copies count too."""
@@ -217,7 +226,17 @@ class Changes:
             if entry.old and not entry.is_merged and not entry.is_in_place() and entry.path not in self.spared:
                 for path in leaves_in_snapshot(entry.path):
                     vacated.setdefault(attribute("lower" / path, VERSION), []).append(path)
-        return {file.path: vacated[file.origin].pop() for file in strays if vacated.get(file.origin)}
+        sources = {}
+        for file in filter(lambda file: vacated.get(file.origin), strays):
+            source = vacated[file.origin].pop()
+            found = current(source) or clash(source)
+            # A copy shares nothing with the old file's other names, and its maker may give it any mode.
+            may_have_mode = found["owner"] == submitter() or ("lower" / source).lstat().st_mode == file.new.st_mode
+            if file.is_copied_up() or (found["links"] == 1 and may_have_mode):
+                sources[file.path] = source
+            else:
+                self.models[file.path] = found
+        return sources
 
     @staticmethod
     def check_links_agree(files: list[Entry], sources: dict[Path, Path]) -> None:
@@ -245,6 +264,7 @@ class Changes:
         place = parking / uuid.uuid4().hex
         pactfs("mv", f"/{source}", f"/{place}")
         if source in self.entries:
+            self.models.setdefault(source, found)
             self.entries[source] = replace(self.entries[source], old=None)
         return place
 
@@ -263,9 +283,10 @@ class Changes:
         path, upper, mode = entry.path, "upper" / entry.path, stat.S_IMODE(entry.new.st_mode)
         source = renamed_from or (path if entry.old else None)
         keeps_mode = source is not None and ("lower" / source).lstat().st_mode == entry.new.st_mode
-        if source and entry.is_unchanged_from(source):
+        is_parted = entry.origin and not entry.is_copied_up() and (current(path) or {}).get("links", 1) > 1
+        if source and entry.is_unchanged_from(source) and not is_parted:
             if entry.new.st_nlink > 1 and not renamed_from:
-                entry.check_against(current(path))
+                entry.check_against(self.found[path])
             if not keeps_mode and (current(path) or {}).get("type") == "file":
                 chmod(path, mode)
             return
@@ -273,6 +294,8 @@ class Changes:
         if not found or found["type"] != "file":
             self.remove(entry, found)
             pactfs("put", str(upper), f"/{path}")
+            if path in self.models:
+                take_after(self.models[path], path)
             return
         is_same_file = entry.is_copied_up() and (renamed_from or entry.is_in_place())
         # Writing into the file that is there keeps its owner, group, copies, coding and other names.
@@ -281,8 +304,10 @@ class Changes:
                 chmod(path, found["mode"] | stat.S_IWUSR)
             pactfs("put", str(upper), f"/{path}")
         elif is_same_file:
-            with upper.open("rb") as content:
-                pactfs("put", "-", f"/{path}", stdin=content)
+            # Snakemake touches an output, and with it any file that it is a link to.
+            if not (source and entry.new.st_nlink > 1 and entry.has_bytes_of(source)):
+                with upper.open("rb") as content:
+                    pactfs("put", "-", f"/{path}", stdin=content)
             if not keeps_mode:
                 chmod(path, mode)
             return
@@ -304,7 +329,7 @@ class Changes:
 
     def check(self, entry: Entry) -> Any:
         """What is there now, which the entry may replace."""
-        found = current(entry.path)
+        found = self.found[entry.path] if entry.path in self.found else current(entry.path)
         if not self.may_replace(entry.path):
             entry.check_against(found)
         return found

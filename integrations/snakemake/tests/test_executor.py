@@ -504,3 +504,38 @@ def test_a_copy_by_cp_p_keeps_its_group(workflow):
     workflow.cluster.run("pactfs", "chown", ":patients", f"/{workflow.folder.name}/cohort")
     workflow.run()
     assert workflow.stat("out")["group"] == "patients"
+
+
+def test_copies_and_backups_of_hard_linked_and_private_files_come_out_as_on_a_disk(workflow):
+    workflow.write("""
+rule copy:
+    output: touch("out")
+    shell: "touch raw; cp -a staged mine; rm staged; cp -a parted spare; mv spare parted; sed -i.bak s/s/S/ cohort"
+""")
+    for name in "raw", "cohort":
+        (workflow / name).write_text("secret")
+    for name in "staged", "parted":
+        os.link(workflow / "raw", workflow / name)
+    workflow.cluster.run("pactfs", "chown", ":patients", f"/{workflow.folder.name}/cohort")
+    workflow.run()
+    assert [workflow.stat(name)["links"] for name in ("raw", "mine", "parted")] == [1, 1, 1]
+    assert workflow.stat("cohort")["group"] == workflow.stat("cohort.bak")["group"] == "patients"
+
+
+def test_a_link_to_a_file_that_the_submitter_may_only_read_is_stored_as_a_copy(workflow):
+    cluster, key = workflow.cluster, workflow.signals / "ada.toml"
+    cluster.run("pactfs", "user", "add", "ada", "--out", key)
+    workflow.write('rule stage:\n    output: "out"\n    shell: "ln ref out"\n')
+    (workflow / "ref").write_text("ACGT")
+    cluster.run("pactfs", "chown", "ada", f"/{workflow.folder.name}")
+    files = cluster.folder / "ada"
+    files.mkdir()
+    mount = cluster.start("pactfs", "mount", "--cluster", key, files, stdout=None)
+    try:
+        eventually(files.is_mount)
+        Workflow(cluster, files / workflow.folder.name).run("--pactfs-cluster", key)
+    finally:
+        mount.terminate()
+        mount.wait()
+    assert (workflow / "out").read_text() == "ACGT"
+    assert (workflow.stat("ref")["owner"], workflow.stat("out")["owner"]) == ("admin", "ada")

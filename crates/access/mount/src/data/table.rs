@@ -33,8 +33,18 @@ pub enum NodeBody {
 /// All that the views which share a node must agree on.
 #[derive(Clone, PartialEq, Eq, Hash)]
 enum NodeIdentity {
-    Shared { content: blake3::Hash, owner: u32, mode: u16, mtime_ns: i64, version: Option<String> },
-    Own { top: PathBuf, path: FsPath },
+    Shared {
+        content: blake3::Hash,
+        owner: u32,
+        mode: u16,
+        mtime_ns: i64,
+        version: Option<String>,
+        name: Option<FsPath>,
+    },
+    Own {
+        top: PathBuf,
+        path: FsPath,
+    },
 }
 
 struct Node {
@@ -97,7 +107,9 @@ impl ViewNodes {
         let identity = match content {
             Some(content) => {
                 let version = view.owns_all.then(|| stat.version());
-                NodeIdentity::Shared { content, owner: uid, mode: perm, mtime_ns: stat.mtime_ns, version }
+                // An overlay copies each name of a file apart, and must not take them for one.
+                let name = (view.owns_all && stat.links != 1).then(|| path.clone());
+                NodeIdentity::Shared { content, owner: uid, mode: perm, mtime_ns: stat.mtime_ns, version, name }
             }
             None => NodeIdentity::Own { top: view.top.clone(), path: path.clone() },
         };
