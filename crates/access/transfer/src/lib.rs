@@ -133,7 +133,8 @@ pub async fn revive_file(client: &Client, snapshot: String, from: FsPath, to: &F
     Ok(())
 }
 
-/// Copies a folder, at one snapshot, to the local folder `local`. Calls `on_wait` if another export is in its way.
+/// Copies a folder, at one snapshot, to the local folder `local`. If another export is in its way, it calls `on_wait`
+/// and waits for `patience` at most.
 pub async fn export(
     files: &Files,
     path: &FsPath,
@@ -141,14 +142,15 @@ pub async fn export(
     keeps_owners: bool,
     unchanged: Unchanged,
     progress: &ProgressBar,
-    on_wait: impl FnOnce(),
+    (patience, on_wait): (std::time::Duration, impl FnOnce()),
 ) -> Result<Tally> {
     let top = files.lstat(path).await?;
     ensure!(top.kind == Kind::Dir, "{path} is not a folder; `get` copies one file");
     let accounts = if keeps_owners { LocalAccounts::default() } else { LocalAccounts::by_number() };
     let tree = LocalTree::open_or_make(local, accounts)?;
     // The snapshot comes after the turn, so that whoever writes last has the newest.
-    let _turn = ExportTurn::take(local, on_wait).await.with_context(|| format!("cannot lock {}", local.display()))?;
+    let _turn =
+        ExportTurn::take(local, patience, on_wait).await.with_context(|| format!("cannot lock {}", local.display()))?;
     let source = StoredTree::new(&files.consistent().await?, path.clone());
     let outbound = LocalDestination {
         tree: tree.clone(),

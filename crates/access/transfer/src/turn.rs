@@ -5,9 +5,9 @@
 
 use std::fs::File;
 use std::path::Path;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use nix::fcntl::{FcntlArg, fcntl};
 use nix::libc;
 
@@ -23,9 +23,9 @@ pub struct ExportTurn {
 }
 
 impl ExportTurn {
-    /// Calls `on_wait` if it has to wait.
-    pub async fn take(top: &Path, on_wait: impl FnOnce()) -> Result<Self> {
-        let (top, mut on_wait) = (top.canonicalize()?, Some(on_wait));
+    /// Calls `on_wait` if it has to wait, and fails after `patience`.
+    pub async fn take(top: &Path, patience: Duration, on_wait: impl FnOnce()) -> Result<Self> {
+        let (top, mut on_wait, began) = (top.canonicalize()?, Some(on_wait), Instant::now());
         loop {
             let above = top.ancestors().skip(1).filter_map(|folder| File::open(folder).ok()).collect();
             let turn = Self { top: File::open(&top)?, above };
@@ -33,6 +33,10 @@ impl ExportTurn {
                 return Ok(turn);
             }
             drop(turn);
+            ensure!(
+                began.elapsed() < patience,
+                "another export still writes to it, or to a folder above or below it; end that, or give a longer --timeout"
+            );
             if let Some(on_wait) = on_wait.take() {
                 on_wait();
             }

@@ -79,9 +79,10 @@ impl ExportArgs {
     async fn export(&self, context: &Context, files: &Files, keeps_owners: bool) -> Result<()> {
         let (files, progress) = (self.at.of(files), output::byte_progress(Some(0)));
         let on_wait = || output::note(format!("Waiting for another export that writes to {}", self.local.display()));
+        let waiting = (context.timeout, on_wait);
         let rule = self.comparison.rule();
         let tally =
-            pactfs_transfer::export(&files, &self.path, &self.local, keeps_owners, rule, &progress, on_wait).await?;
+            pactfs_transfer::export(&files, &self.path, &self.local, keeps_owners, rule, &progress, waiting).await?;
         progress.finish_and_clear();
         report(context, &tally)
     }

@@ -410,3 +410,12 @@ fn folders_from_a_snapshot_keep_their_coding_and_extended_attributes() {
     assert_eq!([&cluster.json("stat /tree")["coding"], &cluster.json("stat /tree/sub")["coding"]], ["8+4"; 2]);
     assert_eq!(on_each(r#"getxattr(it, "user.study")"#), "b'7' b'7'\n");
 }
+
+#[test]
+fn an_export_waits_for_its_turn_no_longer_than_its_timeout() {
+    let cluster = Cluster::new();
+    let above = std::fs::File::open(cluster.scratch()).unwrap();
+    // To an export this looks like the marks of another.
+    rustix::fs::fcntl_lock(&above, rustix::fs::FlockOperation::LockShared).unwrap();
+    cluster.try_sh("timeout 100 pactfs export / copy --timeout 10s").failed(1, "another export still writes");
+}
