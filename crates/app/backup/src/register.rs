@@ -44,16 +44,14 @@ impl TargetHealth {
         (is_overdue || self.trouble.is_some())
             .then(|| format!("The backup to {target} is {} behind: {why}.", humantime::format_duration(age)))
     }
-
-    /// A second target with one address is told apart by its host.
-    fn has_address(&self, address: &TargetAddress) -> bool {
-        self.target.strip_prefix(&address.to_string()).is_some_and(|rest| rest.is_empty() || rest.starts_with(" on "))
-    }
 }
 
-/// A target's health, with the host by which it was last reached. That is one more key of the note, which release 0.4.0 drops.
+/// A target's health, with its address and the host by which it was last reached. Those are further keys of the note,
+/// which release 0.4.0 drops.
 #[derive(Clone)]
 pub struct HealthRecord {
+    /// A second target with one address has its host in its name too.
+    address: String,
     host: Option<String>,
     pub health: TargetHealth,
 }
@@ -63,26 +61,31 @@ impl HealthRecord {
         let entries = or_nothing(files.list(&path("targets"), Detail::StatsAndNotes).await)?;
         let parse = |note: &[u8]| {
             let note: serde_json::Value = serde_json::from_slice(note).ok()?;
-            Some(Self { host: note["host"].as_str().map(str::to_owned), health: serde_json::from_value(note).ok()? })
+            let address = note["address"].as_str().or(note["target"].as_str())?.to_owned();
+            Some(Self {
+                address,
+                host: note["host"].as_str().map(str::to_owned),
+                health: serde_json::from_value(note).ok()?,
+            })
         };
         Ok(entries.iter().filter_map(|entry| parse(entry.note.as_ref()?)).collect())
     }
 
     fn was_reached_by(&self, address: &TargetAddress) -> bool {
-        self.health.has_address(address) && self.host.as_ref().is_none_or(|host| *host == address.host())
+        self.address == address.to_string() && self.host.as_ref().is_none_or(|host| *host == address.host())
     }
 
     /// That of the target which should be at `address`. A folder may be one that other machines have mounted too.
     pub async fn expected(files: &Files, address: &TargetAddress) -> Result<Option<Self>> {
         let (all, is_folder) = (Self::all(files).await?, matches!(address, TargetAddress::Folder(_)));
-        let shared = all.iter().find(|it| is_folder && it.health.has_address(address));
+        let shared = all.iter().find(|it| is_folder && it.address == address.to_string());
         Ok(all.iter().find(|it| it.was_reached_by(address)).or(shared).cloned())
     }
 
     /// Updates or makes that of a target which has been opened.
     pub async fn open(files: &Files, target: &Target, saved_ms: u64, every_ms: Option<u64>) -> Result<Self> {
         let (address, all) = (&target.store.address, Self::all(files).await?);
-        let by_id = all.iter().find(|it| it.health.has_address(address) && it.health.target_id == target.id());
+        let by_id = all.iter().find(|it| it.address == address.to_string() && it.health.target_id == target.id());
         let has_namesake = all.iter().any(|it| it.health.target == address.to_string());
         let name = if has_namesake { format!("{address} on {}", address.host()) } else { address.to_string() };
         let known = by_id.or(all.iter().find(|it| it.was_reached_by(address)));
@@ -93,13 +96,14 @@ impl HealthRecord {
             every_ms: every_ms.or(known.every_ms),
             ..known
         };
-        let record = Self { host: Some(address.host()), health };
+        let record = Self { address: address.to_string(), host: Some(address.host()), health };
         record.save(files).await.map(|()| record)
     }
 
     pub async fn save(&self, files: &Files) -> Result<()> {
         let (path, mut step, mut note) =
             (health_file(&self.health.target), make_folders(), serde_json::to_value(&self.health)?);
+        note["address"] = self.address.clone().into();
         note["host"] = self.host.clone().into();
         step.push(Op::Create { path: path.clone(), if_exists: IfExists::Keep, mode: Some(0o600) });
         step.push(Op::WriteNote { path, note: note.to_string().into() });

@@ -138,13 +138,11 @@ impl Pins {
         lasting.rfind(|(position, (_, holders))| **position != own || *holders > 1).map(|(position, _)| *position)
     }
 
-    /// Each pinned position, with its count of pins, whole and narrow.
-    pub fn counts(&self) -> BTreeMap<Position, usize> {
-        let (state, mut counts) = (self.0.state.lock(), BTreeMap::new());
-        for (position, (_, holders)) in state.holders.iter().chain(&state.narrow) {
-            *counts.entry(*position).or_default() += holders;
-        }
-        counts
+    /// How many whole pins each position has, and the snapshots of the narrow ones.
+    pub fn all(&self) -> (BTreeMap<Position, usize>, Vec<Arc<Snapshot>>) {
+        let state = self.0.state.lock();
+        let whole = state.holders.iter().map(|(position, (_, holders))| (*position, *holders));
+        (whole.collect(), state.narrow.values().map(|(snapshot, _)| snapshot.clone()).collect())
     }
 
     /// Leaves in `versions` those that no pin can see. `life` is from where one was written to where it was superseded.

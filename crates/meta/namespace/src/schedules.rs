@@ -1,6 +1,7 @@
 //! The row of snapshot schedules, and the snapshots that the coordinator makes and deletes by it.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use pactfs_store::Store;
 use pactfs_types::op::NamedSnapshot;
@@ -8,6 +9,7 @@ use pactfs_types::schedules::{Schedules, scheduled_name};
 use pactfs_types::{Format, Position};
 
 use crate::rows::key::{Key, Table};
+use crate::rows::snapshot::Snapshot;
 use crate::rows::view::ReadView;
 use crate::sequencer::{Draft, ROOT_OWNER};
 
@@ -39,7 +41,12 @@ fn is_scheduled(pin: &NamedSnapshot, schedules: &Schedules) -> bool {
 /// newest. It is the oldest that shows half of an even share of those bytes.
 ///
 /// It reads every superseded version.
-pub fn worth_shedding(store: &Store, mut pins: BTreeMap<Position, usize>, bytes: u64) -> Option<Position> {
+pub fn worth_shedding(
+    store: &Store,
+    mut pins: BTreeMap<Position, usize>,
+    narrow: &[Arc<Snapshot>],
+    bytes: u64,
+) -> Option<Position> {
     let (view, end) = (ReadView::newest(store), store.applied());
     let mut shown = BTreeMap::new();
     for pin in view.scheduled_snapshots().iter().rev().skip(1) {
@@ -53,6 +60,9 @@ pub fn worth_shedding(store: &Store, mut pins: BTreeMap<Position, usize>, bytes:
             let life = version.from..version.until;
             let would_go = shown.range(life.clone()).next().is_some() && pins.range(life.clone()).next().is_none();
             let Some(id) = ReadView::block_of(version).filter(|_| would_go) else { continue };
+            if narrow.iter().any(|pin| life.contains(&pin.position()) && pin.needs_row(&version.key)) {
+                continue;
+            }
             let Some(block) = view.block(id).filter(|block| block.live_references() == 0) else { continue };
             let (references, lives) = partly_freed.remove(&id).unwrap_or((0, life.clone()));
             let lives = lives.start.min(life.start)..lives.end.max(life.end);

@@ -206,3 +206,10 @@ fn a_tree_of_any_depth_delays_no_point() {
     cluster.sh(&format!("pactfs mkdir -p /{chain}; pactfs mv /deep /{chain}d"));
     assert!(cluster.sh("timeout 100 pactfs backup create vault 2>&1").contains("lacks the paths of over"));
 }
+
+#[test]
+fn a_target_whose_name_begins_anothers_is_a_target_of_its_own() {
+    let cluster = Cluster::new();
+    cluster.sh("pactfs backup create 'vault on nas'; pactfs backup create vault");
+    cluster.sh("pactfs backup forget vault; pactfs backup forget 'vault on nas'");
+}

@@ -197,3 +197,24 @@ fn none_is_shed_for_bytes_that_only_later_ones_show() {
             until pactfs snapshot list | grep $name; do sleep 0.1; done; pactfs truncate --size 0 /scratch; done";
     check_first_is_spared(2, "echo precious | pactfs put - /file", scratch);
 }
+
+#[test]
+fn a_job_over_other_files_does_not_stop_shedding() {
+    let shape = ClusterShape { datanodes: 2, schedulers: 1, layout: Layout { copies: 2, ..small().layout }, ..small() };
+    let Some(SmallDisks(cluster)) = &SmallDisks::around(|| Cluster::stopped(shape)) else { return };
+    cluster
+        .sh("for disk in cluster/dn{1,2}; do mkdir -p $disk; mount -t tmpfs -o size=128m,mode=700 small $disk; done");
+    cluster.up().unwrap();
+    cluster.put("/file", &random_bytes(4 << 20));
+    let spec = "name = 'waits'\ninput = ['/in']\noutput = '/out'\nmap.command = 'cat'\n";
+    std::fs::write(cluster.scratch().join("job.toml"), spec).unwrap();
+    cluster.sh("echo x | pactfs put - /in; pactfs job submit job.toml");
+    make_once(cluster, "first");
+    cluster.sh("pactfs rm /file");
+    make_once(cluster, "second");
+    eventually("a snapshot is shed", || {
+        cluster.sh("for disk in cluster/dn{1,2}; do cat /dev/zero >> $disk/filler 2> /dev/null || true; done");
+        made_by(cluster, Some("first")).is_empty()
+    });
+    cluster.sh("pactfs cluster down --dir cluster; umount --lazy cluster/dn{1,2}");
+}

@@ -104,10 +104,10 @@ impl Coordinator {
         if !(is_all_counted && would_gain_room(&space, are_full)) {
             return None;
         }
-        let (store, pins, worthwhile) =
-            (self.store.clone(), self.pins.counts(), worthwhile_bytes(&space).max(GAIN_BYTES_MIN));
+        let (store, (pins, narrow), worthwhile) =
+            (self.store.clone(), self.pins.all(), worthwhile_bytes(&space).max(GAIN_BYTES_MIN));
         let spare_before =
-            self.host.blocking(move || pactfs_namespace::worth_shedding(&store, pins, worthwhile)).await?;
+            self.host.blocking(move || pactfs_namespace::worth_shedding(&store, pins, &narrow, worthwhile)).await?;
         Some(Shortage { pinned_bytes: space.pinned_bytes, spare_before })
     }
 }

@@ -1,0 +1,13 @@
+# A revocation outlives a restore that is given up (open)
+
+**Showed.** After `user revoke` during a restore, and then putting the old disks back, datanodes refuse a key that `user list` calls good, and new ones.
+
+**Cause.** Nodes' lists never shrink, and the old history never learns from them.
+
+**Fix.** None was tried.
+
+**Cost.** None.
+
+**Test.** `bugs/open/repeated-revocation-outlives-an-abandoned-restore`.
+
+**Found by.** An independent test of the fixes to backups and snapshots.
